@@ -1,0 +1,89 @@
+//! Slow-lane calls and their receipts.
+
+use crate::{event::*, units::*};
+use serde::{Deserialize, Serialize};
+
+/// What a call runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Target {
+    /// An existing program.
+    Program(AccountId),
+    /// Opens a program account with this WebAssembly, and runs its constructor.
+    Deploy(bytes::Bytes),
+    /// Opens a program account with the code of an existing one, and runs its constructor.
+    DeployCopy(AccountId),
+}
+
+/// What a program may do to the sender's account during one call.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// The most that it may take from the sender's margin.
+    pub spend: Atoms,
+    /// Whether it may place, replace and cancel the sender's orders.
+    pub trade: bool,
+}
+
+/// A slow-lane transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    /// What it runs.
+    pub target: Target,
+    /// The program's input.
+    pub input: bytes::Bytes,
+    /// The most gas that it may use, late gas included.
+    pub gas_limit: Gas,
+    /// The most late gas that it may use.
+    pub late_gas_limit: Gas,
+    /// What the program may do to the sender's account.
+    pub grant: Grant,
+}
+
+/// Why a call had no effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Revert {
+    /// The program gave up, with this message.
+    #[error("the program aborted: {0}")]
+    Aborted(String),
+    /// The program faulted.
+    #[error("the program trapped: {0}")]
+    Trapped(String),
+    /// It passed its gas limit.
+    #[error("out of gas")]
+    OutOfGas,
+    /// It passed its late gas limit.
+    #[error("out of late gas")]
+    OutOfLateGas,
+    /// An action was refused, and the program had not asked to handle that.
+    #[error("an action was refused: {0}")]
+    Refused(Reject),
+    /// The code to deploy is not a valid program.
+    #[error("bad program: {0}")]
+    BadProgram(String),
+}
+
+/// The one outcome of a queued call.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The call.
+    pub call: CallId,
+    /// The program that it ran or deployed; none if a deployment failed.
+    pub program: Option<AccountId>,
+    /// The boundary that its reads showed.
+    pub read: Boundary,
+    /// The boundary as of which it took effect.
+    pub settled: Boundary,
+    /// All gas used, late gas included.
+    pub gas: Gas,
+    /// The late part of it.
+    pub late_gas: Gas,
+    /// What the sender paid.
+    pub fee: Atoms,
+    /// The program's output, or why it had no effect.
+    pub outcome: Result<bytes::Bytes, Revert>,
+    /// The fills of the orders that it sent. Empty after a revert.
+    pub fills: Vec<(AccountId, Fill)>,
+    /// What its programs emitted. Empty after a revert.
+    pub events: Vec<(AccountId, bytes::Bytes)>,
+}

@@ -1,0 +1,1 @@
+//! The native protocol between a client and a gateway.

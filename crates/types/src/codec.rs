@@ -1,0 +1,181 @@
+//! The one encoding of messages: `postcard`, alone or as a packed run.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::marker::PhantomData;
+
+/// Bytes that are not the message that they should be.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Malformed {
+    /// They end early, or hold an impossible value.
+    #[error("malformed message: {0}")]
+    Invalid(#[from] postcard::Error),
+    /// They go on after the message.
+    #[error("malformed message: {0} bytes after its end")]
+    Trailing(usize),
+}
+
+/// Appends a value's encoding.
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) {
+    postcard::to_io(value, out).expect("a vector accepts every write");
+}
+
+/// Encodes a value.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut out = Vec::new();
+    encode_into(value, &mut out);
+    out
+}
+
+/// Decodes a value from the start of `bytes`, and returns what follows it.
+pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
+    Ok(postcard::take_from_bytes(bytes)?)
+}
+
+/// Decodes a value that fills `bytes` exactly.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
+    match decode_prefix(bytes)? {
+        (value, []) => Ok(value),
+        (_, rest) => Err(Malformed::Trailing(rest.len())),
+    }
+}
+
+/// A run of encoded `T`s, each behind its length.
+///
+/// It can be routed, joined and stored without decoding its items.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent, bound = "")]
+pub struct Packed<T> {
+    bytes: Bytes,
+    #[serde(skip)]
+    item: PhantomData<fn() -> T>,
+}
+
+impl<T> Packed<T> {
+    /// Wraps bytes that [`Packed::bytes`] gave.
+    pub fn from_bytes(bytes: Bytes) -> Self {
+        Self { bytes, item: PhantomData }
+    }
+
+    /// The whole run.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// Whether it has no items.
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    /// Each item's encoding. A damaged length ends the run.
+    pub fn raw(&self) -> impl Iterator<Item = &[u8]> + Clone {
+        let mut rest = &self.bytes[..];
+        std::iter::from_fn(move || {
+            let (item, tail) = decode_prefix::<&[u8]>(rest).ok()?;
+            rest = tail;
+            Some(item)
+        })
+    }
+}
+
+impl<T: DeserializeOwned> Packed<T> {
+    /// Each item.
+    pub fn iter(&self) -> impl Iterator<Item = Result<T, Malformed>> {
+        self.raw().map(decode)
+    }
+}
+
+impl<T> Clone for Packed<T> {
+    fn clone(&self) -> Self {
+        Self::from_bytes(self.bytes.clone())
+    }
+}
+
+impl<T> Default for Packed<T> {
+    fn default() -> Self {
+        Self::from_bytes(Bytes::new())
+    }
+}
+
+impl<'a, T: Serialize> FromIterator<&'a T> for Packed<T> {
+    fn from_iter<I: IntoIterator<Item = &'a T>>(items: I) -> Self {
+        let mut packer = Packer::default();
+        items.into_iter().for_each(|item| packer.push(item));
+        packer.take()
+    }
+}
+
+/// Builds a [`Packed`] run.
+#[derive(Debug)]
+pub struct Packer<T> {
+    bytes: Vec<u8>,
+    item: PhantomData<fn() -> T>,
+}
+
+impl<T> Default for Packer<T> {
+    fn default() -> Self {
+        Self { bytes: Vec::new(), item: PhantomData }
+    }
+}
+
+impl<T> Packer<T> {
+    /// Appends an item.
+    pub fn push(&mut self, item: &T)
+    where
+        T: Serialize,
+    {
+        self.push_with(|out| encode_into(item, out));
+    }
+
+    /// Appends an item whose encoding `write` adds to the buffer.
+    pub fn push_with(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+        // Most items are short, so write after a one-byte length and move the few that are not.
+        let at = self.bytes.len();
+        self.bytes.push(0);
+        write(&mut self.bytes);
+        let length = self.bytes.len() - at - 1;
+        if length < 0x80 {
+            self.bytes[at] = length as u8;
+        } else {
+            self.bytes.splice(at..=at, encode(&length));
+        }
+    }
+
+    /// Appends an item that is already encoded.
+    pub fn push_raw(&mut self, item: &[u8]) {
+        encode_into(&item.len(), &mut self.bytes);
+        self.bytes.extend_from_slice(item);
+    }
+
+    /// Appends a whole run.
+    pub fn append(&mut self, run: &Packed<T>) {
+        self.bytes.extend_from_slice(run.bytes());
+    }
+
+    /// The bytes so far.
+    pub fn size(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Takes the run, and leaves the packer empty.
+    pub fn take(&mut self) -> Packed<T> {
+        Packed::from_bytes(std::mem::take(&mut self.bytes).into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_packed_run_gives_back_short_and_long_items() {
+        let items: Vec<String> = [0, 126, 127, 128, 70_000].map(|n| "x".repeat(n)).into();
+        let run: Packed<String> = decode(&encode(&items.iter().collect::<Packed<_>>())).unwrap();
+        assert_eq!(run.iter().collect::<Result<Vec<_>, _>>().unwrap(), items);
+    }
+
+    #[test]
+    fn bytes_after_a_message_are_an_error() {
+        assert_eq!(decode::<u8>(&[1, 2]), Err(Malformed::Trailing(1)));
+    }
+}

@@ -1,0 +1,33 @@
+//! The entries of the one replicated log.
+//!
+//! A log reads `Genesis`, then for each fast block any number of `Requests` and one `Close`.
+//! After the `Close` of block `10n` come any number of `Settle` and one `Seal` for boundary `n`,
+//! before anything of the next block.
+
+use crate::{codec::Packed, keys::KeyGrant, request::Request, units::*};
+use serde::{Deserialize, Serialize};
+
+/// What a new cluster starts from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Genesis {
+    /// The keys of [`AccountId::VENUE`], which get key ids from 0.
+    pub keys: Vec<KeyGrant>,
+    /// The venue's time until the first block closes.
+    pub time: Millis,
+}
+
+/// One entry of the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's text covers its fields")]
+pub enum Entry {
+    /// The first entry.
+    Genesis(Genesis),
+    /// A piece of the open fast block. Its requests run at the time of the last close.
+    Requests(Packed<Request>),
+    /// Ends a fast block and advances the venue's time, which never goes back.
+    Close { block: BlockNumber, time: Millis },
+    /// At least the first `calls` calls settle at this boundary, so followers can start on them.
+    Settle { boundary: Boundary, calls: u32 },
+    /// Exactly the first `calls` calls settle, and the state is then that of this boundary.
+    Seal { boundary: Boundary, calls: u32 },
+}

@@ -1,0 +1,221 @@
+//! What happens to an account. Its events are enough to rebuild its orders and positions.
+
+use crate::{call::Receipt, op::*, units::*};
+use serde::{Deserialize, Serialize};
+
+/// An account's part in a trade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fill {
+    /// The order that traded; none if the venue closed the position.
+    pub client_id: Option<ClientOrderId>,
+    /// Where.
+    pub market: MarketId,
+    /// The trade's number in that market.
+    pub trade: TradeSeq,
+    /// The account's side.
+    pub side: Side,
+    /// The price.
+    pub price: Ticks,
+    /// The size.
+    pub lots: Lots,
+    /// What is left of the order.
+    pub lots_left: Lots,
+    /// How the account came to trade.
+    pub kind: FillKind,
+    /// What the account paid, or earned if negative.
+    pub fee: Atoms,
+    /// The profit that this fill realised, before the fee.
+    pub realised: Atoms,
+    /// The account's position afterwards.
+    pub position: NetLots,
+}
+
+/// How an account came to trade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FillKind {
+    /// Its order was resting.
+    Maker,
+    /// Its order was incoming.
+    Taker,
+    /// It was liquidated.
+    Liquidated,
+    /// It was closed against a bankrupt account.
+    Deleveraged,
+    /// The market was settled.
+    Settled,
+}
+
+/// Why an order was removed other than by a cancel that named it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RemoveReason {
+    /// The rest of an immediate order.
+    Unfilled,
+    /// The account asked to cancel all.
+    CancelAll,
+    /// The account's own incoming order would have traded with it.
+    SelfTrade,
+    /// The account lacked the margin when it matched or triggered.
+    MarginShort,
+    /// It would no longer reduce the position.
+    ReduceOnly,
+    /// The dead-man switch fired.
+    DeadMan,
+    /// The account is being liquidated.
+    Liquidation,
+    /// The market was settled.
+    MarketSettled,
+    /// It reached the bound on matching work.
+    WorkLimit,
+}
+
+/// Why collateral changed other than by a fill.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TransferReason {
+    /// Money entered the venue.
+    Deposit,
+    /// Money left the venue.
+    Withdrawal,
+    /// A funding payment.
+    Funding(MarketId),
+    /// The insurance fund covered a loss, or took a fee.
+    Insurance,
+    /// Money moved to or from this program's cash.
+    Program(AccountId),
+    /// A call's largest possible fee was held, or the unused part returned.
+    Gas,
+}
+
+/// Why the engine turned an operation down. It had no effect, and the answer is durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Reject {
+    #[error("the request expired before it ran")]
+    Expired,
+    #[error("this key may not do that")]
+    NotPermitted,
+    #[error("unknown market")]
+    UnknownMarket,
+    #[error("unknown account")]
+    UnknownAccount,
+    #[error("unknown program")]
+    UnknownProgram,
+    #[error("unknown key")]
+    UnknownKey,
+    #[error("the market is not open")]
+    MarketNotOpen,
+    #[error("price out of range")]
+    PriceOutOfRange,
+    #[error("size out of range")]
+    SizeOutOfRange,
+    #[error("amount out of range")]
+    AmountOutOfRange,
+    #[error("leverage out of range")]
+    LeverageOutOfRange,
+    #[error("time out of range")]
+    TimeOutOfRange,
+    #[error("a setting is out of range")]
+    SettingOutOfRange,
+    #[error("a live order already has this client id or tag")]
+    DuplicateClientId,
+    #[error("the name or key is already in use")]
+    AlreadyInUse,
+    #[error("a post-only order would trade")]
+    WouldCross,
+    #[error("a fill-or-kill order cannot fill in full")]
+    CannotFill,
+    #[error("a reduce-only order would not reduce the position")]
+    WouldIncrease,
+    #[error("not enough margin")]
+    MarginShort,
+    #[error("not enough cash")]
+    CashShort,
+    #[error("the position would pass the market's limit")]
+    PositionLimit,
+    #[error("too many open orders")]
+    OpenOrderLimit,
+    #[error("too many operations in this block")]
+    RateLimit,
+    #[error("no room for another key, account or market")]
+    TableFull,
+    #[error("the margin mode cannot change, or does not allow this")]
+    MarginMode,
+    #[error("the mark price is stale")]
+    StalePrice,
+    #[error("the account is being liquidated")]
+    Liquidating,
+    #[error("the account is healthy or has no such position")]
+    NotLiquidatable,
+    #[error("the account's last owner or operator key cannot be revoked")]
+    LastKey,
+    #[error("the gas limit is out of range")]
+    GasOutOfRange,
+    #[error("the input or code is too large")]
+    TooLarge,
+    #[error("too much gas is queued")]
+    QueueFull,
+}
+
+/// Something that happened to an account.
+///
+/// Each operation yields one *result*, followed by its *consequences*.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant's text covers its fields")]
+pub enum Event {
+    /// Result: the order was accepted. It is live until it is filled, cancelled or removed.
+    Placed { order: Order, order_id: OrderId, extras: Option<Box<OrderExtras>> },
+    /// Result: the order was cancelled with `lots` open.
+    Cancelled { client_id: ClientOrderId, market: MarketId, lots: Lots },
+    /// Result: the order now has this price and open size.
+    Replaced {
+        client_id: ClientOrderId,
+        market: MarketId,
+        order_id: OrderId,
+        price: Ticks,
+        lots: Lots,
+    },
+    /// Result: the order to cancel or replace is not live.
+    Gone(OrderRef),
+    /// Result: the operation was turned down.
+    Rejected { client_id: Option<ClientOrderId>, reason: Reject },
+    /// Result: the operation succeeded, and has nothing more to tell.
+    Done,
+    /// Result: the call is in the queue, behind `ahead` others.
+    Queued { call: CallId, ahead: u32 },
+    /// Result: the key was added.
+    KeyAdded(KeyId),
+    /// Result: the key was revoked.
+    KeyRevoked(KeyId),
+    /// Result: the account was opened.
+    AccountOpened(AccountId),
+    /// Result: the market was listed.
+    MarketListed(MarketId),
+    /// Consequence: a trade.
+    Filled(Box<Fill>),
+    /// Consequence: an order was removed with `lots` open.
+    Removed { client_id: ClientOrderId, market: MarketId, lots: Lots, reason: RemoveReason },
+    /// Consequence: a waiting order's trigger fired, and it entered the book.
+    Triggered { client_id: ClientOrderId, market: MarketId, order_id: OrderId },
+    /// Consequence: collateral changed by `amount`.
+    Transfer { amount: Box<Atoms>, reason: TransferReason },
+    /// Consequence: one of the account's calls settled.
+    Receipt(Box<Receipt>),
+}
+
+impl Event {
+    /// Whether this is the one result of an operation, and not a consequence.
+    pub fn is_result(&self) -> bool {
+        !matches!(
+            self,
+            Self::Filled(_)
+                | Self::Removed { .. }
+                | Self::Triggered { .. }
+                | Self::Transfer { .. }
+                | Self::Receipt(_)
+        )
+    }
+}

@@ -1,0 +1,37 @@
+//! Who may act for an account.
+
+use serde::{Deserialize, Serialize};
+
+/// The public half of a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PublicKey {
+    /// Logs on over the native protocol.
+    Ed25519([u8; 32]),
+    /// An Ethereum-style address, which signs Hyperliquid API requests. It belongs to at most
+    /// one account, because those requests do not name theirs.
+    Address([u8; 20]),
+}
+
+/// What a key may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Everything within its own account.
+    Owner,
+    /// Trades and reads its account, but cannot move money out or change keys.
+    Trader,
+    /// Sets mark prices. Only on the venue's account.
+    Oracle,
+    /// Runs the venue. Only on the venue's account.
+    Operator,
+}
+
+/// A key and its rights.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyGrant {
+    /// The key.
+    pub key: PublicKey,
+    /// Its rights.
+    pub role: Role,
+}

@@ -1,0 +1,30 @@
+//! The units and messages that every other crate speaks. No logic, no IO.
+//!
+//! Messages are encoded with `postcard`, which numbers enum variants by position. The order of
+//! variants and fields is therefore part of the wire and storage formats.
+
+pub mod call;
+pub mod client_wire;
+pub mod codec;
+pub mod entry;
+pub mod event;
+pub mod feed;
+pub mod keys;
+pub mod market;
+pub mod node_wire;
+pub mod op;
+pub mod query;
+pub mod record;
+pub mod request;
+pub mod units;
+
+pub use call::*;
+pub use entry::*;
+pub use event::*;
+pub use feed::*;
+pub use keys::*;
+pub use market::*;
+pub use op::*;
+pub use query::*;
+pub use request::*;
+pub use units::*;

@@ -1,0 +1,88 @@
+//! A market's terms, and the venue's limits.
+
+use crate::units::*;
+use serde::{Deserialize, Serialize};
+
+/// What is fixed when a market is listed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MarketSpec {
+    /// A unique name, such as `BTC`.
+    pub name: String,
+    /// Atoms that one lot is worth at a price of one tick. At least 1, so every trade is exact.
+    pub tick_value: u32,
+    /// For display: one lot is `10^-lot_decimals` units of the asset.
+    pub lot_decimals: u8,
+    /// The terms at listing.
+    pub terms: MarketTerms,
+}
+
+/// What the operator may change later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MarketTerms {
+    /// The highest leverage that an account may choose, and its leverage until it chooses.
+    pub leverage_max: u16,
+    /// Below this share of its positions' value, programs may liquidate an account.
+    pub maintenance: Ppm,
+    /// Below this smaller share, the engine liquidates it.
+    pub backstop: Ppm,
+    /// Charged on the value that a liquidation closes.
+    pub liquidation_fee: Ppm,
+    /// Charged to the resting side of a trade. Negative is a rebate.
+    pub maker_fee: Ppm,
+    /// Charged to the incoming side of a trade.
+    pub taker_fee: Ppm,
+    /// The largest position, counting open orders, that one account may hold.
+    pub position_max: Lots,
+}
+
+impl Default for MarketTerms {
+    fn default() -> Self {
+        Self {
+            leverage_max: 20,
+            maintenance: Ppm(30_000),
+            backstop: Ppm(20_000),
+            liquidation_fee: Ppm(5_000),
+            maker_fee: Ppm(100),
+            taker_fee: Ppm(400),
+            position_max: Lots(1 << 40),
+        }
+    }
+}
+
+/// What a market accepts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MarketStatus {
+    /// Everything.
+    Open,
+    /// Cancels only.
+    CancelOnly,
+    /// Nothing trades, triggers or is liquidated.
+    Halted,
+    /// Closed for good, at a final price.
+    Settled,
+}
+
+/// Venue-wide settings that the operator may change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Limits {
+    /// Live orders of one account.
+    pub open_orders_max: u32,
+    /// Operations of one account in one fast block. Cancels are exempt.
+    pub ops_per_block_max: u32,
+    /// Nobody is liquidated on a mark price older than this.
+    pub price_age_max: Millis,
+    /// Time between funding payments.
+    pub funding_interval: Millis,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            open_orders_max: 1_000_000,
+            ops_per_block_max: 200_000,
+            price_age_max: Millis(5_000),
+            funding_interval: Millis(3_600_000),
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! The protocol between a replica and the gateways and tools that connect to it.
+
+use crate::{codec::Packed, feed::*, query::*, request::Request, units::*};
+use serde::{Deserialize, Serialize};
+
+/// What a gateway or tool sends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's text covers its fields")]
+pub enum ToReplica {
+    /// Authenticated requests for the leader of `term`.
+    ///
+    /// Of one link's forwards for one term, a prefix is logged. So a gateway sends everything
+    /// unanswered again, in order, when the term or the link changes, and at no other time.
+    Forward { term: u64, requests: Packed<Request> },
+    /// Starts the feed at the first piece of block `from`, or of the next block. It replaces any
+    /// earlier feed on this link, and is answered by [`FromReplica::Feed`].
+    Follow { from: Option<BlockId> },
+    /// Ends the feed.
+    Unfollow,
+    /// Asks a question, to be answered as of block `at_least` or later.
+    Query { id: u64, at_least: BlockId, query: Query },
+    /// Asks something of this replica itself.
+    Control { id: u64, control: Control },
+}
+
+/// What a replica sends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's text covers its fields")]
+pub enum FromReplica {
+    /// Sent every [`PULSE_MS`], and at once when the term or the leader changes.
+    Pulse(Pulse),
+    /// The chunks after this start at this block. An error means that it is no longer kept.
+    Feed(Result<BlockId, QueryError>),
+    /// The feed's next piece.
+    Chunk(Chunk),
+    /// Answers a query.
+    Reply { id: u64, result: QueryResult },
+    /// Answers a control.
+    Controlled { id: u64, result: Result<ControlReply, String> },
+}
+
+/// Time between pulses.
+pub const PULSE_MS: u64 = 20;
+
+/// What a gateway needs in order to route and to admit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pulse {
+    /// The replica's term.
+    pub term: u64,
+    /// Whether it leads that term, has recently heard from a majority, and takes forwards.
+    pub leads: bool,
+    /// Whether it may serve feeds and queries: it has rejoined, and its hash has not diverged.
+    pub serves: bool,
+    /// The last block that it has executed.
+    pub executed: BlockId,
+    /// How far its execution is behind its log.
+    pub lag_ms: u32,
+}
+
+/// An operator's or a test's command to one replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's text covers its fields")]
+pub enum Control {
+    /// Gives [`ControlReply::Status`].
+    Status,
+    /// Hands leadership to a voter, or to the most level one. Leader only.
+    HandOver { to: Option<NodeId> },
+    /// Adds a replica without a vote. Leader only.
+    AddObserver { id: NodeId, address: String },
+    /// Gives a level observer a vote. Leader only.
+    Promote(NodeId),
+    /// Removes a replica. Leader only.
+    Remove(NodeId),
+    /// Injects a fault. Refused unless the replica was started with faults allowed.
+    Fault(Fault),
+}
+
+/// A fault that cannot be caused from outside the process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's text covers its fields")]
+pub enum Fault {
+    /// Keeps replicating and voting, but executes nothing.
+    Stall { for_ms: u64 },
+    /// Drops everything to and from other replicas.
+    Isolate { for_ms: u64 },
+    /// Answers only when this replica is next partway through settling a slow block.
+    AwaitMidSettle,
+}
+
+/// The answer to a [`Control`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ControlReply {
+    /// It is done.
+    Done,
+    /// How the replica is.
+    Status(Box<ReplicaStatus>),
+}
+
+/// A replica's part in the cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaRole {
+    /// Loading its state or catching up. It neither votes nor answers.
+    #[default]
+    Rejoining,
+    /// Votes and follows.
+    Follower,
+    /// Orders the log.
+    Leader,
+    /// Follows without a vote.
+    Observer,
+    /// Its hash differs from the majority's. It must be rebuilt.
+    Diverged,
+}
+
+/// How a replica is, for operators.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// Which.
+    pub id: NodeId,
+    /// Its part.
+    pub role: ReplicaRole,
+    /// What it tells gateways.
+    pub pulse: Pulse,
+    /// The leader that it knows.
+    pub leader: Option<NodeId>,
+    /// The voters, as it knows them.
+    pub voters: Vec<NodeId>,
+    /// The observers, as it knows them.
+    pub observers: Vec<NodeId>,
+    /// What it is waiting for, if it cannot serve.
+    pub waiting_for: Option<String>,
+    /// Its hashes at recent boundaries, oldest first.
+    pub hashes: Vec<(Boundary, StateHash)>,
+    /// Checkpoints completed since it started.
+    pub checkpoints: u64,
+    /// The size of the replicated state in its memory.
+    pub state_bytes: u64,
+    /// The size of its data folder.
+    pub disk_bytes: u64,
+    /// How its last catch-up went, once it is level.
+    pub recovery: Option<Recovery>,
+    /// Its recent slow blocks, oldest first.
+    pub slow_blocks: Vec<SlowBlockCost>,
+}
+
+/// How a replica caught up after its start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// From its start until it was level.
+    pub level_after_ms: u64,
+    /// The history that it covered once its state was loaded.
+    pub history_ms: u64,
+    /// How long that took.
+    pub replay_ms: u64,
+}
+
+/// What one slow block cost on one replica.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlowBlockCost {
+    /// The boundary at which it settled.
+    pub boundary: Boundary,
+    /// Its calls.
+    pub calls: u32,
+    /// The time to run each of them once, summed.
+    pub cpu_us: u64,
+    /// The time for which settling held the matching thread.
+    pub settle_us: u64,
+    /// The calls that had to run again while settling.
+    pub reruns: u32,
+}

@@ -1,0 +1,149 @@
+//! What a request can ask for. Each operation gets exactly one result [`crate::Event`].
+
+use crate::{call::*, keys::*, market::*, units::*};
+use serde::{Deserialize, Serialize};
+
+/// How long an order lives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TimeInForce {
+    /// Trades what it can, and rests.
+    GoodTillCancel,
+    /// Trades what it can, and is removed.
+    ImmediateOrCancel,
+    /// Rests, or is rejected if it would trade.
+    PostOnly,
+    /// Trades in full, or not at all.
+    FillOrKill,
+}
+
+/// A limit order. A market order is an immediate one whose price is its bound.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Order {
+    /// The account's name for it.
+    pub client_id: ClientOrderId,
+    /// Where.
+    pub market: MarketId,
+    /// Which way.
+    pub side: Side,
+    /// The worst price at which it trades.
+    pub price: Ticks,
+    /// How much.
+    pub lots: Lots,
+    /// How long it lives.
+    pub tif: TimeInForce,
+    /// Whether it may only shrink the position.
+    pub reduce_only: bool,
+}
+
+/// The mark price at which a waiting order enters the book.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Trigger {
+    /// A buy fires at or above this mark, a sell at or below it.
+    Stop(Ticks),
+    /// A buy fires at or below this mark, a sell at or above it.
+    TakeProfit(Ticks),
+}
+
+/// The rarely used parts of an order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OrderExtras {
+    /// A second name, unique among the account's live orders.
+    pub tag: Option<OrderTag>,
+    /// Holds the order back until the mark price reaches a level.
+    pub trigger: Option<Trigger>,
+}
+
+/// Names one of the sender's live orders.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OrderRef {
+    /// By client id.
+    Id(ClientOrderId),
+    /// By tag. Boxed to keep the common operations small.
+    Tag(Box<OrderTag>),
+}
+
+/// How a position is backed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MarginMode {
+    /// By the whole account.
+    Cross,
+    /// By collateral set aside for it alone.
+    Isolated,
+}
+
+/// One operation of a request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant's text covers its fields")]
+pub enum Op {
+    /// Places an order.
+    Place { order: Order, extras: Option<Box<OrderExtras>> },
+    /// Removes an order.
+    Cancel(OrderRef),
+    /// Gives an order a new price and a new open size. Only a reduction keeps its queue place.
+    Replace { order: OrderRef, price: Ticks, lots: Lots },
+    /// Removes the account's orders in one market, or in all.
+    CancelAll { market: Option<MarketId> },
+    /// Arms the dead-man switch to cancel everything at a time, or disarms it.
+    SetDeadMan { at: Option<Millis> },
+    /// Chooses the leverage and margin mode for a market.
+    SetLeverage { market: MarketId, leverage: u16, mode: MarginMode },
+    /// Moves collateral into an isolated position, or out of it if negative.
+    AdjustIsolated { market: MarketId, amount: Box<Atoms> },
+    /// Takes money out of the venue.
+    Withdraw(Box<Atoms>),
+    /// Lets another key act for the account.
+    AddKey(Box<KeyGrant>),
+    /// Ends a key's rights, from this place in the log on.
+    RevokeKey(KeyId),
+    /// Queues a call or a deployment in the slow lane.
+    Call(Box<Call>),
+    /// Sets mark prices. Oracle only.
+    SetPrices(Vec<(MarketId, Ticks)>),
+    /// Runs the venue. Operator only.
+    Admin(Box<Admin>),
+}
+
+impl Op {
+    /// Places a plain order.
+    pub fn place(order: Order) -> Self {
+        Self::Place { order, extras: None }
+    }
+
+    /// Cancels by client id.
+    pub fn cancel(client_id: ClientOrderId) -> Self {
+        Self::Cancel(OrderRef::Id(client_id))
+    }
+
+    /// Whether this only takes risk away, and so passes throttles and goes first under overload.
+    pub fn is_cancel(&self) -> bool {
+        matches!(self, Self::Cancel(_) | Self::CancelAll { .. } | Self::SetDeadMan { .. })
+    }
+}
+
+/// An operator's action.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant's text covers its fields")]
+pub enum Admin {
+    /// Opens the next account, with these owner keys and a first deposit.
+    OpenAccount { owners: Vec<PublicKey>, deposit: Atoms },
+    /// Credits money that has arrived at the venue.
+    Deposit { account: AccountId, amount: Atoms },
+    /// Adds outside money to the insurance fund.
+    FundInsurance(Atoms),
+    /// Lists the next market, with its first mark price.
+    ListMarket { spec: MarketSpec, mark: Ticks },
+    /// Opens, restricts or halts a market.
+    SetStatus { market: MarketId, status: MarketStatus },
+    /// Cancels a market's orders and closes its positions at a final price.
+    SettleMarket { market: MarketId, price: Ticks },
+    /// Changes a market's margin rates, fees and position limit.
+    SetTerms { market: MarketId, terms: MarketTerms },
+    /// Changes the venue's limits.
+    SetLimits(Limits),
+}

@@ -1,0 +1,225 @@
+//! Questions about the state or its history. An answer is exactly as of one closed block.
+
+use crate::{call::*, feed::*, keys::*, market::*, op::*, request::*, units::*};
+use serde::{Deserialize, Serialize};
+
+/// The most orders, levels or history items in one reply.
+pub const PAGE_MAX: u32 = 5_000;
+
+/// A question.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant's text covers its fields")]
+pub enum Query {
+    /// A key's rights. An address key needs no `account`. Gives [`Reply::Key`].
+    Key { account: Option<AccountId>, key: PublicKey },
+    /// An account's live keys. Gives [`Reply::Keys`].
+    Keys(AccountId),
+    /// Gives [`Reply::Account`].
+    Account(AccountId),
+    /// Live orders with order ids above `after`, oldest first. Gives [`Reply::Orders`].
+    Orders { account: AccountId, after: OrderId, limit: u32 },
+    /// One live order. Gives [`Reply::Orders`], empty if it is gone.
+    Order { account: AccountId, order: OrderRef },
+    /// Gives [`Reply::Markets`].
+    Markets,
+    /// The best `depth` levels of each side. Gives [`Reply::Book`].
+    Book { market: MarketId, depth: u32 },
+    /// Gives [`Reply::Venue`].
+    Venue,
+    /// Gives [`Reply::Program`].
+    Program(AccountId),
+    /// One value of a program's storage. Gives [`Reply::Storage`].
+    Storage { program: AccountId, key: bytes::Bytes },
+    /// How many calls wait ahead of one. Gives [`Reply::QueuePlace`].
+    QueuePlace(CallId),
+    /// Runs a call alone and undoes it. Gives [`Reply::DryRun`].
+    DryRun { sender: AccountId, call: Call },
+    /// The number of a stream's last item. Gives [`Reply::StreamEnd`].
+    StreamEnd(Stream),
+    /// From the archive: a stream's items numbered above `after`. Gives [`Reply::History`].
+    History { stream: Stream, after: u64, limit: u32 },
+    /// From the archive: the first answer to a resent request. Gives [`Reply::FirstAnswer`].
+    FirstAnswer(NotRun),
+}
+
+/// The answer to a [`Query`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each query names its reply")]
+pub enum Reply {
+    Key(KeyInfo),
+    Keys(Vec<(KeyId, KeyGrant)>),
+    Account(AccountInfo),
+    Orders(Vec<OrderInfo>),
+    Markets(Vec<MarketInfo>),
+    Book(BookLevels),
+    Venue(VenueInfo),
+    Program(ProgramInfo),
+    Storage(Option<bytes::Bytes>),
+    /// None once the call has settled.
+    QueuePlace(Option<u32>),
+    DryRun(Receipt),
+    StreamEnd(u64),
+    /// May be shorter than asked for; empty only at the stream's end.
+    History(Vec<(BlockHead, StreamItem)>),
+    /// None if the request never ran.
+    FirstAnswer(Option<(BlockHead, Update)>),
+}
+
+/// Why a query has no answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum QueryError {
+    #[error("{0}")]
+    Rejected(crate::Reject),
+    #[error("the cursor is older than the archive's retention")]
+    TooOld,
+    #[error("the cursor is beyond the end of the stream")]
+    BeyondEnd,
+    #[error("too many queries are waiting; try again")]
+    Busy,
+    #[error("no replica is level with the log; try again")]
+    Unavailable,
+}
+
+/// A reply, and the block that it is exact for.
+pub type QueryResult = Result<(BlockHead, Reply), QueryError>;
+
+/// A live key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyInfo {
+    /// Its account.
+    pub account: AccountId,
+    /// Its number there.
+    pub id: KeyId,
+    /// Its rights.
+    pub role: Role,
+    /// A new session needs an id above this.
+    pub session_floor: SessionId,
+    /// The account's last update.
+    pub last_update: UpdateSeq,
+}
+
+/// An account's money and positions, at current mark prices.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountInfo {
+    /// Which.
+    pub id: AccountId,
+    /// Cross collateral.
+    pub collateral: Atoms,
+    /// Cross collateral, plus cross positions' unrealised profit and unpaid funding.
+    pub equity: Atoms,
+    /// What cross positions and open orders need.
+    pub initial_margin: Atoms,
+    /// Below this equity, the cross positions can be liquidated.
+    pub maintenance_margin: Atoms,
+    /// What could leave the account now.
+    pub withdrawable: Atoms,
+    /// Live orders.
+    pub open_orders: u32,
+    /// When the dead-man switch fires.
+    pub dead_man: Option<Millis>,
+    /// Each market in which it has a position, orders or settings, in market order.
+    pub positions: Vec<PositionInfo>,
+}
+
+/// An account's stake in one market.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PositionInfo {
+    /// Where.
+    pub market: MarketId,
+    /// The position.
+    pub lots: NetLots,
+    /// What it cost to open: negative when short.
+    pub cost: Atoms,
+    /// Its value at the mark price, less its cost.
+    pub unrealised: Atoms,
+    /// Funding that it has earned, or owes if negative, and that is not yet in its collateral.
+    pub funding: Atoms,
+    /// Open size of resting buy orders.
+    pub bid_lots: Lots,
+    /// Open size of resting sell orders.
+    pub ask_lots: Lots,
+    /// The chosen leverage.
+    pub leverage: u16,
+    /// Collateral set aside, if the position is isolated.
+    pub isolated: Option<Atoms>,
+}
+
+/// A live order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OrderInfo {
+    /// The order, with its open size.
+    pub order: Order,
+    /// Its place in the queue.
+    pub order_id: OrderId,
+    /// Its tag, and its trigger if that has not fired.
+    pub extras: OrderExtras,
+}
+
+/// A market today.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MarketInfo {
+    /// Which.
+    pub id: MarketId,
+    /// Its listing, with the current terms.
+    pub spec: MarketSpec,
+    /// What it accepts.
+    pub status: MarketStatus,
+    /// The mark price.
+    pub mark: Ticks,
+    /// When that was set.
+    pub mark_time: Millis,
+    /// The best bid.
+    pub bid: Option<Ticks>,
+    /// The best ask.
+    pub ask: Option<Ticks>,
+    /// The last funding rate: longs pay when it is positive.
+    pub funding_rate: Ppm,
+    /// The sum of long positions.
+    pub open_interest: Lots,
+    /// The last trade's number.
+    pub last_trade: TradeSeq,
+}
+
+/// The venue's totals.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VenueInfo {
+    /// Accounts opened, programs included.
+    pub accounts: u32,
+    /// Live orders.
+    pub open_orders: u64,
+    /// All deposits, less all withdrawals.
+    pub net_deposits: Atoms,
+    /// The insurance fund.
+    pub insurance: Atoms,
+    /// Trading and gas fees earned.
+    pub fees: Atoms,
+    /// All programs' cash.
+    pub cash: Atoms,
+    /// Held for the fees of queued calls.
+    pub escrow: Atoms,
+    /// Calls waiting to settle.
+    pub queued_calls: u32,
+    /// Accounts waiting for the engine to liquidate them.
+    pub liquidations_pending: u32,
+    /// The time of the oldest mark price of an open market.
+    pub oldest_mark: Option<Millis>,
+    /// The current limits.
+    pub limits: Limits,
+}
+
+/// A deployed program.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramInfo {
+    /// Its account.
+    pub id: AccountId,
+    /// Who deployed it.
+    pub deployer: AccountId,
+    /// The size of its code.
+    pub code_bytes: u32,
+    /// Its slow-lane cash.
+    pub cash: Atoms,
+}

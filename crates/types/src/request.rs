@@ -1,0 +1,78 @@
+//! Requests, their identity, and the updates that answer them.
+
+use crate::{event::Event, op::Op, units::*};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// The most operations in one request.
+pub const REQUEST_OPS_MAX: usize = 1_000;
+/// The most bytes in one encoded request. A deployment's code must fit.
+pub const REQUEST_BYTES_MAX: usize = 512 << 10;
+
+/// A request's identity within its account.
+///
+/// A request runs only if `seq` is above every `seq` that has run in its session. So it runs at
+/// most once, and never after a later one. A key remembers its most recently used sessions; a
+/// new one needs an id above any that it has forgotten, so clients derive ids from the time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RequestId {
+    /// The key that the gateway authenticated.
+    pub key: KeyId,
+    /// The session.
+    pub session: SessionId,
+    /// Rises within the session, from 1. Gaps are allowed.
+    pub seq: u64,
+}
+
+/// A batch of operations, which run in order, each with its own result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// Whose it is.
+    pub account: AccountId,
+    /// Its identity.
+    pub id: RequestId,
+    /// Once the venue's time is past this, every operation is rejected as expired.
+    pub expires: Option<Millis>,
+    /// What to do.
+    pub ops: SmallVec<[Op; 1]>,
+}
+
+/// Says which request an update answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    /// The request.
+    pub id: RequestId,
+    /// Its place, from 0, among the requests that ran in its block. With it, what clients were
+    /// told is enough to rebuild the log's order and audit it.
+    pub ordinal: u32,
+}
+
+/// The start of an [`Update`], which can be decoded without the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpdateHead {
+    /// Whose it is.
+    pub account: AccountId,
+    /// Its number in the account's stream.
+    pub seq: UpdateSeq,
+    /// Set if this update is a request's acknowledgement.
+    pub answer: Option<Answer>,
+}
+
+/// One numbered item of an account's stream.
+///
+/// An acknowledgement is an update too: it holds everything that the request did to its own
+/// account, fills included. There is no second copy of a result that could disagree.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Update {
+    /// Whose it is, and what it answers.
+    pub head: UpdateHead,
+    /// What happened, in order.
+    pub events: SmallVec<[Event; 1]>,
+}
+
+impl Update {
+    /// The events split by operation: each slice is a result followed by its consequences.
+    pub fn per_op(&self) -> impl Iterator<Item = &[Event]> {
+        self.events.chunk_by(|_, next| !next.is_result())
+    }
+}
