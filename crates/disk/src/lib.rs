@@ -1,0 +1,73 @@
+//! The file system that replicas store through, so that a simulator can break it.
+//!
+//! Names are relative paths with `/`, such as `log/00000007`; folders appear as needed. A change
+//! of *names* is durable when its call returns. A change of *contents* is durable only after
+//! [`File::sync`]: until then a power loss may keep all of it, none, or some of its sectors.
+
+mod real;
+mod sim;
+
+pub use real::RealDisk;
+pub use sim::SimDisk;
+
+use std::{fmt::Debug, io, sync::Arc};
+
+/// A replica's data folder.
+pub trait Disk: Debug + Send + Sync {
+    /// Makes an empty file, in place of any of that name.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
+
+    /// Opens a file for reading and writing, or fails with [`io::ErrorKind::NotFound`].
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+
+    /// Atomically renames a file within its folder, in place of any of the new name.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Removes a file, if it exists. Open handles can still read it.
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// The files directly in a folder, sorted, without the folder's name. A missing folder is empty.
+    fn list(&self, folder: &str) -> io::Result<Vec<String>>;
+
+    /// The size of all files.
+    fn used_bytes(&self) -> io::Result<u64>;
+
+    /// A whole file, or `None` if it does not exist.
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        let file = match self.open(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            other => other?,
+        };
+        let mut bytes = vec![0; file.size()? as usize];
+        file.read_at(0, &mut bytes)?;
+        Ok(Some(bytes))
+    }
+
+    /// Durably replaces a whole file. A crash leaves the old or the new, and perhaps `NAME.tmp`.
+    fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let draft = format!("{name}.tmp");
+        let file = self.create(&draft)?;
+        file.write_at(0, bytes)?;
+        file.sync()?;
+        self.rename(&draft, name)
+    }
+}
+
+/// An open file. It has no cursor, so threads can share it.
+pub trait File: Debug + Send + Sync {
+    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Writes all of `bytes` at `offset`. A gap after the old end reads as zeros.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Cuts the file, or extends it with zeros.
+    fn set_size(&self, size: u64) -> io::Result<()>;
+
+    /// Its length.
+    fn size(&self) -> io::Result<u64>;
+
+    /// Makes its contents and length durable. After a failure their state is unknown, so the
+    /// caller must stop and not try again.
+    fn sync(&self) -> io::Result<()>;
+}

@@ -1,0 +1,69 @@
+//! The real and the simulated disk keep the same contract, and the simulated one breaks as told.
+
+use kestrel_disk::{Disk, RealDisk, SimDisk};
+use std::{collections::BTreeSet, io::ErrorKind};
+
+fn keeps_the_contract(disk: &dyn Disk) {
+    assert_eq!(disk.list("a").unwrap(), [""; 0]);
+    assert_eq!(disk.open("a/x").unwrap_err().kind(), ErrorKind::NotFound);
+    let file = disk.create("a/x").unwrap();
+    file.write_at(2, b"cd").unwrap();
+    assert_eq!(file.read_at(1, &mut [0; 4]).unwrap_err().kind(), ErrorKind::UnexpectedEof);
+    disk.replace("a/b/c", b"deep").unwrap();
+    disk.replace("a/w", b"1").unwrap();
+    disk.rename("a/x", "a/y").unwrap();
+    assert_eq!(disk.list("a").unwrap(), ["w", "y"]);
+    assert_eq!(disk.read("a/y").unwrap().unwrap(), b"\0\0cd");
+    assert_eq!(disk.used_bytes().unwrap(), 9);
+    disk.remove("a/y").unwrap();
+    disk.remove("a/y").unwrap();
+    assert_eq!(disk.read("a/y").unwrap(), None);
+    assert_eq!(file.size().unwrap(), 4);
+}
+
+#[test]
+fn both_disks_keep_the_contract() {
+    let folder = tempfile::tempdir().unwrap();
+    keeps_the_contract(&RealDisk::new(folder.path().join("new/data")).unwrap());
+    keeps_the_contract(&SimDisk::new(0));
+}
+
+#[test]
+fn a_power_loss_keeps_synced_bytes_and_loses_keeps_or_tears_the_rest() {
+    let outcomes = (0..40).map(|seed| {
+        let disk = SimDisk::new(seed);
+        let file = disk.create("f").unwrap();
+        file.write_at(0, &[1; 10]).unwrap();
+        file.sync().unwrap();
+        file.write_at(10, &[2; 500]).unwrap();
+        disk.lose_power();
+        let bytes = disk.read("f").unwrap().unwrap();
+        assert_eq!(bytes[..10], [1; 10]);
+        bytes.iter().filter(|byte| **byte == 2).count()
+    });
+    let outcomes: BTreeSet<_> = outcomes.collect();
+    assert!(outcomes.contains(&0) && outcomes.contains(&500) && outcomes.len() > 2);
+}
+
+#[test]
+fn replace_is_atomic_at_every_step() {
+    for steps in 0..5 {
+        let disk = SimDisk::new(steps);
+        disk.replace("f", b"old").unwrap();
+        disk.fail_after(Some(steps));
+        let expected = if disk.replace("f", b"new").is_ok() { b"new" } else { b"old" };
+        disk.lose_power();
+        assert_eq!(disk.read("f").unwrap().unwrap(), expected);
+    }
+}
+
+#[test]
+fn a_copy_escapes_later_damage_and_a_full_disk_refuses_to_grow() {
+    let disk = SimDisk::new(0);
+    disk.replace("f", &[0; 8]).unwrap();
+    let copy = disk.copy();
+    disk.flip_bit("f").unwrap();
+    assert_ne!(disk.read("f").unwrap(), copy.read("f").unwrap());
+    disk.set_capacity(Some(10));
+    assert_eq!(disk.replace("g", &[0; 3]).unwrap_err().kind(), ErrorKind::StorageFull);
+}
