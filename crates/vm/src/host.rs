@@ -1,0 +1,132 @@
+//! What a running program asks of its driver, and the answers.
+//!
+//! By the time that a driver sees a host call, its sizes, amounts and rights have been checked and
+//! its fixed gas has been charged. "The program" is [`crate::Run::program`].
+
+use crate::Code;
+use bytes::Bytes;
+use kestrel_types::*;
+
+/// A question or an action.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant's text covers its fields")]
+pub enum HostCall {
+    /// The program's value, with all earlier writes. Gives [`Reply::Value`].
+    Get(Bytes),
+    /// The program's value at the call's boundary. Gives [`Reply::Value`].
+    GetAtBoundary(Bytes),
+    /// Writes the program's value, or deletes it. Gives [`Reply::Stored`].
+    Set { key: Bytes, value: Option<Bytes> },
+    /// The program's cash. Gives [`Reply::Cash`].
+    Cash,
+    /// A market at the boundary, with at most `depth` levels a side. Gives [`Reply::Market`].
+    Market { market: MarketId, depth: u32 },
+    /// An account at the boundary, plus what the slow block did to it. Gives [`Reply::Account`].
+    Account(AccountId),
+    /// The code of a program that this one calls. Gives [`Reply::Code`].
+    Code(AccountId),
+    /// Action: runs `Place`, `Cancel`, `Replace` and `CancelAll` operations for `account`, in
+    /// order. If `strict`, stops after the first refusal. Gives [`Reply::Traded`].
+    Orders { account: AccountId, ops: Vec<Op>, strict: bool },
+    /// Action: moves a positive amount from an account's margin to the program's cash. Gives
+    /// [`Reply::Acted`].
+    Take { from: AccountId, amount: Atoms },
+    /// Action: moves a positive amount from the program's cash to an account's margin. Gives
+    /// [`Reply::Acted`].
+    Pay { to: AccountId, amount: Atoms },
+    /// Action: refused unless `free` could leave the account now. Gives [`Reply::Acted`].
+    RequireMargin { account: AccountId, free: Atoms },
+    /// Action: the real account, now. Gives [`Reply::Account`].
+    CurrentAccount(AccountId),
+    /// Action: the program liquidates an account's position. Gives [`Reply::Traded`], with one
+    /// result.
+    Liquidate { account: AccountId, market: MarketId },
+}
+
+impl HostCall {
+    /// Whether this is a message to the fast lane, which only settling can answer.
+    pub fn is_action(&self) -> bool {
+        matches!(
+            self,
+            Self::Orders { .. }
+                | Self::Take { .. }
+                | Self::Pay { .. }
+                | Self::RequireMargin { .. }
+                | Self::CurrentAccount(_)
+                | Self::Liquidate { .. }
+        )
+    }
+}
+
+/// The answer to a [`HostCall`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply {
+    /// A stored value, if there is one.
+    Value(Option<Bytes>),
+    /// The write was made.
+    Stored,
+    /// The program's cash.
+    Cash(Atoms),
+    /// None if there is no such market.
+    Market(Option<MarketView>),
+    /// None if there is no such account.
+    Account(Option<AccountInfo>),
+    /// None if there is no such program.
+    Code(Option<Code>),
+    /// What orders or a liquidation did.
+    Traded(Traded),
+    /// Whether an action was applied.
+    Acted(Result<(), Reject>),
+}
+
+/// A market as a program reads it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MarketView {
+    /// What it accepts.
+    pub status: MarketStatus,
+    /// Atoms that one lot is worth at a price of one tick.
+    pub tick_value: u32,
+    /// The mark price.
+    pub mark: Ticks,
+    /// When that was set.
+    pub mark_time: Millis,
+    /// The last funding rate.
+    pub funding_rate: Ppm,
+    /// Bid levels, best first.
+    pub bids: Vec<(Ticks, Lots)>,
+    /// Ask levels, best first.
+    pub asks: Vec<(Ticks, Lots)>,
+}
+
+/// What a batch of orders, or a liquidation, did.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Traded {
+    /// One result for each operation that ran.
+    pub results: Vec<OpResult>,
+    /// The acting account's fills, in order.
+    pub fills: Vec<Fill>,
+    /// How many `Filled` and `Removed` events it caused, over all accounts.
+    pub work: u64,
+}
+
+/// The result of one operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OpResult {
+    /// It was applied.
+    Done,
+    /// The order to cancel or replace is not live.
+    Gone,
+    /// It was turned down.
+    Rejected(Reject),
+}
+
+impl OpResult {
+    /// The reason, if this result aborts a call that does not handle refusals.
+    pub fn refusal(self) -> Option<Reject> {
+        match self {
+            // An immediate order that does not fill is an ordinary reply.
+            Self::Done | Self::Gone | Self::Rejected(Reject::CannotFill) => None,
+            Self::Rejected(reason) => Some(reason),
+        }
+    }
+}
