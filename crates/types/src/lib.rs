@@ -9,6 +9,7 @@ pub mod codec;
 pub mod entry;
 pub mod event;
 pub mod feed;
+pub mod frame;
 pub mod keys;
 pub mod market;
 pub mod node_wire;

@@ -1,0 +1,258 @@
+//! Runs a cluster as processes on one machine, for `up`, the demo, benchmarks and tests.
+//!
+//! Every process that a [`LocalCluster`] starts is killed when it is dropped.
+
+mod ports;
+mod process;
+
+use anyhow::{Context, Result, bail};
+use kestrel_net::*;
+use kestrel_types::{NodeId, node_wire::ReplicaStatus};
+use ports::PortLease;
+use process::Process;
+pub use process::exit_with_parent_if_asked;
+use rustix::process::Signal;
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+/// The shape of a local cluster.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The `kestrel` binary.
+    pub binary: PathBuf,
+    /// Where it lives, and is resumed from. Without one, a temporary folder that is removed.
+    pub dir: Option<PathBuf>,
+    /// Voters, numbered from 1.
+    pub voters: u64,
+    /// Observers, numbered after the voters.
+    pub observers: u64,
+    /// Gateways, numbered from 1.
+    pub gateways: u32,
+    /// More arguments for every replica.
+    pub replica_args: Vec<String>,
+    /// More arguments for every gateway.
+    pub gateway_args: Vec<String>,
+}
+
+impl Options {
+    /// Five voters and two gateways in a temporary folder.
+    pub fn new(binary: impl Into<PathBuf>) -> Self {
+        Self {
+            binary: binary.into(),
+            dir: None,
+            voters: 5,
+            observers: 0,
+            gateways: 2,
+            replica_args: Vec::new(),
+            gateway_args: Vec::new(),
+        }
+    }
+
+    /// The same, with replicas that accept injected faults.
+    pub fn allowing_faults(mut self) -> Self {
+        self.replica_args.push("--allow-faults".into());
+        self
+    }
+}
+
+/// A cluster of child processes.
+pub struct LocalCluster {
+    processes: HashMap<NodeName, Process>,
+    options: Options,
+    config: ClusterConfig,
+    linker: Linker,
+    resumed: bool,
+    _ports: Option<PortLease>,
+    // Last, so that it is removed after the processes have died.
+    _temporary: Option<tempfile::TempDir>,
+}
+
+impl LocalCluster {
+    /// Creates or resumes the cluster and starts every node. It serves once it has a leader.
+    pub fn start(options: Options) -> Result<Self> {
+        let (dir, temporary) = match &options.dir {
+            Some(dir) => (dir.clone(), None),
+            None => {
+                let temporary = tempfile::Builder::new().prefix("kestrel-").tempdir()?;
+                (temporary.path().into(), Some(temporary))
+            }
+        };
+        let file = dir.join(CLUSTER_FILE_NAME);
+        let resumed = file.exists();
+        let (config, ports) = if resumed {
+            (ClusterConfig::load(&file)?, None)
+        } else {
+            let ports = PortLease::take()?;
+            (found(&dir, &options, &ports)?, Some(ports))
+        };
+        let linker = Linker::new(&config, NodeName::Tool)?;
+        let processes = HashMap::new();
+        let mut cluster = Self {
+            processes,
+            options,
+            config,
+            linker,
+            resumed,
+            _ports: ports,
+            _temporary: temporary,
+        };
+        for replica in cluster.config.replicas.clone() {
+            let create: &[&str] = if resumed { &[] } else { &["--create"] };
+            cluster.start_with(NodeName::Replica(replica.id), create)?;
+        }
+        for gateway in cluster.config.gateways.clone() {
+            cluster.restart(NodeName::Gateway(gateway.id))?;
+        }
+        Ok(cluster)
+    }
+
+    /// Its cluster file, which also leads to its keys.
+    pub fn config(&self) -> &ClusterConfig {
+        &self.config
+    }
+
+    /// Whether its folder already held a cluster.
+    pub fn resumed(&self) -> bool {
+        self.resumed
+    }
+
+    /// For sending controls to its replicas.
+    pub fn linker(&self) -> &Linker {
+        &self.linker
+    }
+
+    /// A replica's data folder.
+    pub fn data_dir(&self, id: NodeId) -> PathBuf {
+        self.config.dir.join(NodeName::Replica(id).to_string())
+    }
+
+    /// Where a node's output goes.
+    pub fn log_path(&self, node: NodeName) -> PathBuf {
+        self.config.dir.join("logs").join(format!("{node}.log"))
+    }
+
+    /// A running node's process id.
+    pub fn pid(&self, node: NodeName) -> Option<u32> {
+        self.processes.get(&node).map(Process::id)
+    }
+
+    /// Starts a node again, killing it first if it runs.
+    pub fn restart(&mut self, node: NodeName) -> Result<()> {
+        self.start_with(node, &[])
+    }
+
+    /// Starts a node with extra arguments, killing it first if it runs.
+    pub fn start_with(&mut self, node: NodeName, extra: &[&str]) -> Result<()> {
+        self.kill(node);
+        let mut command = std::process::Command::new(&self.options.binary);
+        match node {
+            NodeName::Replica(id) => {
+                command.args(["replica", "--id", &id.to_string(), "--data"]).arg(self.data_dir(id));
+                command.args(&self.options.replica_args);
+            }
+            NodeName::Gateway(id) => {
+                command.args(["gateway", "--id", &id.to_string()]).args(&self.options.gateway_args);
+            }
+            NodeName::Tool => bail!("a tool is not a node that can be started"),
+        }
+        command.arg("--cluster").arg(self.config.path()).args(extra);
+        self.processes.insert(node, Process::spawn(command, &self.log_path(node))?);
+        Ok(())
+    }
+
+    /// Crashes a node, keeping its data, and waits until it is gone.
+    pub fn kill(&mut self, node: NodeName) {
+        self.processes.remove(&node);
+    }
+
+    /// Crashes a replica and erases its data.
+    pub fn wipe(&mut self, id: NodeId) -> Result<()> {
+        self.kill(NodeName::Replica(id));
+        Ok(std::fs::remove_dir_all(self.data_dir(id))?)
+    }
+
+    /// Freezes a node.
+    pub fn pause(&self, node: NodeName) -> Result<()> {
+        self.process(node)?.signal(Signal::STOP)
+    }
+
+    /// Wakes a frozen node.
+    pub fn resume(&self, node: NodeName) -> Result<()> {
+        self.process(node)?.signal(Signal::CONT)
+    }
+
+    fn process(&self, node: NodeName) -> Result<&Process> {
+        self.processes.get(&node).with_context(|| format!("{node} is not running"))
+    }
+
+    /// Fails, with the end of its log, if a node has stopped by itself. Reports each node once.
+    pub fn check_alive(&mut self) -> Result<()> {
+        let mut nodes = self.processes.iter_mut();
+        match nodes.find_map(|(node, process)| Some((*node, process.obituary()?))) {
+            Some((node, obituary)) => {
+                self.kill(node);
+                bail!("{node} stopped: {obituary}")
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// The status of each replica that answers within a second, in order of id.
+    pub async fn statuses(&self) -> Vec<ReplicaStatus> {
+        let mut asks = tokio::task::JoinSet::new();
+        for replica in self.config.replicas.clone() {
+            let linker = self.linker.clone();
+            let ask = async move { linker.status(&replica).await };
+            asks.spawn(tokio::time::timeout(Duration::from_secs(1), ask));
+        }
+        let mut statuses: Vec<_> = asks.join_all().await.into_iter().flatten().flatten().collect();
+        statuses.sort_by_key(|status| status.id);
+        statuses
+    }
+
+    /// Polls the replicas until `check` finds something in their statuses.
+    pub async fn wait_for<T>(
+        &mut self,
+        what: &str,
+        patience: Duration,
+        check: impl Fn(&[ReplicaStatus]) -> Option<T>,
+    ) -> Result<T> {
+        let deadline = Instant::now() + patience;
+        loop {
+            self.check_alive()?;
+            let statuses = self.statuses().await;
+            if let Some(found) = check(&statuses) {
+                return Ok(found);
+            }
+            if Instant::now() > deadline {
+                let brief = statuses.iter().map(|s| (s.id, s.role, s.pulse, &s.waiting_for));
+                bail!("waited {patience:?} for {what}: {:?}", brief.collect::<Vec<_>>());
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    /// Waits up to a minute for a leader.
+    pub async fn leader(&mut self) -> Result<NodeId> {
+        self.wait_for("a leader", Duration::from_secs(60), |statuses| {
+            let leaders = statuses.iter().filter(|status| status.pulse.leads);
+            leaders.max_by_key(|status| status.pulse.term).map(|status| status.id)
+        })
+        .await
+    }
+}
+
+fn found(dir: &Path, options: &Options, ports: &PortLease) -> Result<ClusterConfig> {
+    let mut ports = ports.ports().map(Address::loopback);
+    let mut address = || ports.next().context("too many nodes for one local cluster");
+    let gateways = (1..=options.gateways)
+        .map(|id| Ok(GatewayConfig { id, http: address()?, address: address()? }))
+        .collect::<Result<_>>()?;
+    let replicas = (1..=options.voters + options.observers)
+        .map(|id| {
+            Ok(ReplicaConfig { id: NodeId(id), address: address()?, voter: id <= options.voters })
+        })
+        .collect::<Result<_>>()?;
+    found_cluster(dir, replicas, gateways)
+}

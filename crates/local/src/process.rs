@@ -1,0 +1,66 @@
+//! One child process, which dies with its owner.
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+/// Set for a child that should exit when its standard input closes, as it does if the parent is
+/// killed without a chance to clean up.
+pub const EXIT_WITH_PARENT: &str = "KESTREL_EXIT_WITH_PARENT";
+const OBITUARY_LINES: usize = 12;
+
+/// Makes this process exit when the [`crate::LocalCluster`] that started it is gone.
+pub fn exit_with_parent_if_asked() {
+    if std::env::var_os(EXIT_WITH_PARENT).is_some() {
+        std::thread::spawn(|| {
+            let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            std::process::exit(1);
+        });
+    }
+}
+
+pub struct Process {
+    child: Child,
+    log: PathBuf,
+}
+
+impl Process {
+    pub fn spawn(mut command: Command, log: &Path) -> Result<Self> {
+        std::fs::create_dir_all(log.parent().context("a log needs a folder")?)?;
+        let output = std::fs::File::options().create(true).append(true).open(log)?;
+        command.env(EXIT_WITH_PARENT, "1").stdin(Stdio::piped());
+        // Its own group, so that Ctrl-C reaches only the parent, which then stops it.
+        command.stdout(output.try_clone()?).stderr(output).process_group(0);
+        let child = command.spawn().with_context(|| format!("cannot start {command:?}"))?;
+        Ok(Self { child, log: log.into() })
+    }
+
+    pub fn id(&self) -> u32 {
+        self.child.id()
+    }
+
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        Ok(kill_process(Pid::from_child(&self.child), signal)?)
+    }
+
+    /// How it ended and its last words, if it has ended.
+    pub fn obituary(&mut self) -> Option<String> {
+        let status = self.child.try_wait().ok()??;
+        let log = std::fs::read_to_string(&self.log).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        Some(format!(
+            "{status}\n{}",
+            lines[lines.len().saturating_sub(OBITUARY_LINES)..].join("\n")
+        ))
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        // Both fail only if it is already gone.
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}

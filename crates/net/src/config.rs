@@ -1,0 +1,215 @@
+//! The cluster file: who the nodes are and where. It holds no secret, so clients get a copy.
+
+use anyhow::{Context, Result, bail, ensure};
+use kestrel_types::{AccountId, KeyGrant, NodeId, PublicKey, Role};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+
+/// The format of the cluster file.
+pub const CLUSTER_FILE_VERSION: u32 = 1;
+/// The cluster file's name within a cluster's folder.
+pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
+
+/// A whole cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterConfig {
+    /// The file's format.
+    pub version: u32,
+    /// Random, so that one cluster's disks and logons are never taken for another's.
+    #[serde(with = "hex")]
+    pub id: [u8; 16],
+    /// The operator's first public key.
+    #[serde(with = "hex")]
+    pub operator: [u8; 32],
+    /// The oracle's first public key.
+    #[serde(with = "hex")]
+    pub oracle: [u8; 32],
+    /// The certificate, in PEM, that signs every node's.
+    pub authority: String,
+    /// Replicas and observers.
+    #[serde(rename = "replica")]
+    pub replicas: Vec<ReplicaConfig>,
+    /// Gateways.
+    #[serde(rename = "gateway")]
+    pub gateways: Vec<GatewayConfig>,
+    /// The folder that the file was read from. Keys are in `keys/` there.
+    #[serde(skip)]
+    pub dir: PathBuf,
+}
+
+/// One replica or observer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplicaConfig {
+    /// Its number, from 1.
+    pub id: NodeId,
+    /// Where peers and gateways reach it.
+    pub address: Address,
+    /// Whether it votes when the cluster is created. After that, the log says who votes.
+    pub voter: bool,
+}
+
+/// One gateway.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayConfig {
+    /// Its number, from 1.
+    pub id: u32,
+    /// Where native clients reach it. TLS unless this is a loopback address.
+    pub address: Address,
+    /// Where it serves HTTP: the console, metrics and the JSON APIs.
+    pub http: Address,
+}
+
+/// A `host:port`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Address {
+    /// A name or an IP address.
+    pub host: String,
+    /// The port.
+    pub port: u16,
+}
+
+impl Address {
+    /// A port on this machine's loopback.
+    pub fn loopback(port: u16) -> Self {
+        Self { host: "127.0.0.1".into(), port }
+    }
+
+    /// Whether traffic to it stays on one machine.
+    pub fn is_loopback(&self) -> bool {
+        self.host.eq_ignore_ascii_case("localhost")
+            || self.host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback())
+    }
+
+    /// Looks the host up. Blocks if it is a name.
+    pub fn resolve(&self) -> std::io::Result<SocketAddr> {
+        let unknown = || std::io::Error::other(format!("{} has no address", self.host));
+        (self.host.as_str(), self.port).to_socket_addrs()?.next().ok_or_else(unknown)
+    }
+
+    /// What its owner binds: a named host may resolve differently at home, so all interfaces.
+    pub fn listen(&self) -> std::io::Result<SocketAddr> {
+        if self.is_loopback() || self.host.parse::<IpAddr>().is_ok() {
+            self.resolve()
+        } else {
+            Ok(SocketAddr::from(([0, 0, 0, 0], self.port)))
+        }
+    }
+}
+
+impl std::str::FromStr for Address {
+    type Err = anyhow::Error;
+    fn from_str(text: &str) -> Result<Self> {
+        match text.trim().rsplit_once(':').map(|(host, port)| (host, port.parse())) {
+            Some((host, Ok(port))) if !host.is_empty() => {
+                Ok(Self { host: host.trim_matches(['[', ']']).into(), port })
+            }
+            _ => bail!("`{text}` is not an address of the form host:port"),
+        }
+    }
+}
+
+impl TryFrom<String> for Address {
+    type Error = anyhow::Error;
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
+
+impl From<Address> for String {
+    fn from(address: Address) -> Self {
+        address.to_string()
+    }
+}
+
+impl std::fmt::Display for Address {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { host, port } = self;
+        if host.contains(':') { write!(f, "[{host}]:{port}") } else { write!(f, "{host}:{port}") }
+    }
+}
+
+impl ClusterConfig {
+    /// Reads and checks a cluster file.
+    pub fn load(path: &Path) -> Result<Self> {
+        let read = || -> Result<Self> {
+            let mut config: Self = toml::from_str(&std::fs::read_to_string(path)?)?;
+            config.dir = path.parent().unwrap_or(Path::new("")).into();
+            config.check()?;
+            Ok(config)
+        };
+        read().with_context(|| format!("cannot use the cluster file {}", path.display()))
+    }
+
+    /// Writes the cluster file into [`ClusterConfig::dir`].
+    pub fn save(&self) -> Result<()> {
+        self.check()?;
+        Ok(std::fs::write(self.path(), toml::to_string_pretty(self)?)?)
+    }
+
+    fn check(&self) -> Result<()> {
+        ensure!(
+            self.version == CLUSTER_FILE_VERSION,
+            "it has version {}, and this build reads version {CLUSTER_FILE_VERSION}",
+            self.version
+        );
+        let (mut replicas, mut gateways) = (BTreeSet::from([0]), BTreeSet::from([0]));
+        for id in self.replicas.iter().map(|replica| replica.id.0) {
+            ensure!(replicas.insert(id), "replica id {id} is zero or used twice");
+        }
+        for id in self.gateways.iter().map(|gateway| gateway.id) {
+            ensure!(gateways.insert(id), "gateway id {id} is zero or used twice");
+        }
+        Ok(())
+    }
+
+    /// Where [`ClusterConfig::save`] writes.
+    pub fn path(&self) -> PathBuf {
+        self.dir.join(CLUSTER_FILE_NAME)
+    }
+
+    /// One replica.
+    pub fn replica(&self, id: NodeId) -> Result<&ReplicaConfig> {
+        let found = self.replicas.iter().find(|replica| replica.id == id);
+        found.with_context(|| format!("the cluster file has no replica {id}"))
+    }
+
+    /// One gateway.
+    pub fn gateway(&self, id: u32) -> Result<&GatewayConfig> {
+        let found = self.gateways.iter().find(|gateway| gateway.id == id);
+        found.with_context(|| format!("the cluster file has no gateway {id}"))
+    }
+
+    /// The venue account's first keys: the operator's, then the oracle's.
+    pub fn genesis_keys(&self) -> Vec<KeyGrant> {
+        vec![
+            KeyGrant { key: PublicKey::Ed25519(self.operator), role: Role::Operator },
+            KeyGrant { key: PublicKey::Ed25519(self.oracle), role: Role::Oracle },
+        ]
+    }
+
+    /// The folder of secrets.
+    pub fn keys_dir(&self) -> PathBuf {
+        self.dir.join("keys")
+    }
+
+    /// The operator's [`crate::KeyFile`].
+    pub fn operator_key(&self) -> PathBuf {
+        self.keys_dir().join("operator.key")
+    }
+
+    /// The oracle's [`crate::KeyFile`].
+    pub fn oracle_key(&self) -> PathBuf {
+        self.keys_dir().join("oracle.key")
+    }
+
+    /// An account's [`crate::KeyFile`]. `kestrel up` writes them from account 1, the default.
+    pub fn account_key(&self, account: AccountId) -> PathBuf {
+        self.keys_dir().join(format!("account-{account}.key"))
+    }
+}

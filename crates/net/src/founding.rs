@@ -1,0 +1,74 @@
+//! Writes the keys and the cluster file of a new cluster, and certificates for later nodes.
+
+use crate::*;
+use anyhow::{Context, Result, ensure};
+use kestrel_types::AccountId;
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+/// Creates a cluster's folder: its file, its authority, and a key for every node and role.
+pub fn found_cluster(
+    dir: &Path,
+    replicas: Vec<ReplicaConfig>,
+    gateways: Vec<GatewayConfig>,
+) -> Result<ClusterConfig> {
+    let authority_key = KeyPair::generate()?;
+    let [operator, oracle] = [(); 2].map(|()| KeyFile::generate(AccountId::VENUE));
+    let config = ClusterConfig {
+        version: CLUSTER_FILE_VERSION,
+        id: rand::random(),
+        operator: operator.public_bytes(),
+        oracle: oracle.public_bytes(),
+        authority: authority_params().self_signed(&authority_key)?.pem(),
+        replicas,
+        gateways,
+        dir: dir.into(),
+    };
+    ensure!(!config.path().exists(), "{} already holds a cluster", dir.display());
+    std::fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    std::fs::DirBuilder::new().recursive(true).mode(0o700).create(config.keys_dir())?;
+    write_secret(&authority_key_path(&config), &authority_key.serialize_pem())?;
+    operator.save(&config.operator_key())?;
+    oracle.save(&config.oracle_key())?;
+    issue_missing_certificates(&config)?;
+    config.save()?;
+    Ok(config)
+}
+
+/// Signs a certificate for each node of the cluster file that has none, and returns their files.
+pub fn issue_missing_certificates(config: &ClusterConfig) -> Result<Vec<PathBuf>> {
+    let key_path = authority_key_path(config);
+    let key = std::fs::read_to_string(&key_path)
+        .with_context(|| format!("cannot read the authority's key {}", key_path.display()))?;
+    let issuer = Issuer::new(authority_params(), KeyPair::from_pem(&key)?);
+
+    let replicas = config.replicas.iter().map(|node| (NodeName::Replica(node.id), vec![]));
+    let gateways = config.gateways.iter().map(|node| {
+        // Browsers and HTTP clients check the host that they dialled.
+        (NodeName::Gateway(node.id), vec![node.http.host.clone()])
+    });
+    let mut issued = Vec::new();
+    for (name, mut hosts) in replicas.chain(gateways).chain([(NodeName::Tool, vec![])]) {
+        let path = name.identity_path(config);
+        if !path.exists() {
+            hosts.push(name.dns_name());
+            let key = KeyPair::generate()?;
+            let certificate = CertificateParams::new(hosts)?.signed_by(&key, &issuer)?;
+            write_secret(&path, &(certificate.pem() + &key.serialize_pem()))?;
+            issued.push(path);
+        }
+    }
+    Ok(issued)
+}
+
+fn authority_key_path(config: &ClusterConfig) -> PathBuf {
+    config.keys_dir().join("authority.pem")
+}
+
+fn authority_params() -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.distinguished_name.push(DnType::CommonName, "Kestrel cluster authority");
+    params
+}

@@ -1,0 +1,91 @@
+//! Framed messages over asynchronous streams.
+
+use bytes::{Buf, Bytes, BytesMut};
+use kestrel_types::{codec, frame};
+use serde::{Serialize, de::DeserializeOwned};
+use std::io;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+const READ_BYTES_MIN: usize = 16 << 10;
+
+/// Reads frames. Its methods may be cancelled without losing bytes.
+#[derive(Debug)]
+pub struct FrameReader<R> {
+    stream: R,
+    buffer: BytesMut,
+    /// The longest frame that it accepts.
+    pub bytes_max: usize,
+}
+
+impl<R: AsyncRead + Unpin> FrameReader<R> {
+    /// Reads frames of at most `bytes_max` from `stream`.
+    pub fn new(stream: R, bytes_max: usize) -> Self {
+        Self { stream, buffer: BytesMut::new(), bytes_max }
+    }
+
+    /// The next frame's body. The end of the stream is an error.
+    pub async fn next_frame(&mut self) -> io::Result<Bytes> {
+        loop {
+            let body = frame::first(&self.buffer, self.bytes_max).map_err(invalid)?;
+            if let Some(length) = body.map(<[u8]>::len) {
+                self.buffer.advance(frame::HEADER_BYTES);
+                return Ok(self.buffer.split_to(length).freeze());
+            }
+            self.buffer.reserve(READ_BYTES_MIN);
+            if self.stream.read_buf(&mut self.buffer).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+    }
+
+    /// The next message.
+    pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        codec::decode(&self.next_frame().await?).map_err(invalid)
+    }
+}
+
+/// Writes frames, gathering them until a flush.
+#[derive(Debug)]
+pub struct FrameWriter<W> {
+    stream: W,
+    buffer: Vec<u8>,
+}
+
+impl<W: AsyncWrite + Unpin> FrameWriter<W> {
+    /// Writes frames to `stream`.
+    pub fn new(stream: W) -> Self {
+        Self { stream, buffer: Vec::new() }
+    }
+
+    /// Adds a message to the next flush.
+    pub fn queue<T: Serialize>(&mut self, message: &T) {
+        frame::put(message, &mut self.buffer);
+    }
+
+    /// Adds bytes that are already framed to the next flush.
+    pub fn queue_framed(&mut self, frames: &[u8]) {
+        self.buffer.extend_from_slice(frames);
+    }
+
+    /// The bytes that wait for a flush.
+    pub fn queued_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Writes all that is queued. If this is cancelled, the stream is no longer usable.
+    pub async fn flush(&mut self) -> io::Result<()> {
+        self.stream.write_all(&self.buffer).await?;
+        self.buffer.clear();
+        self.stream.flush().await
+    }
+
+    /// Queues a message and flushes.
+    pub async fn send<T: Serialize>(&mut self, message: &T) -> io::Result<()> {
+        self.queue(message);
+        self.flush().await
+    }
+}
+
+pub(crate) fn invalid(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, error)
+}

@@ -1,0 +1,83 @@
+//! A user's secret key on disk.
+
+use anyhow::{Context, Result, ensure};
+use ed25519_dalek::SigningKey;
+use kestrel_types::{AccountId, PublicKey};
+use serde::{Deserialize, Serialize};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+const KEY_FILE_VERSION: u32 = 1;
+
+/// A secret key, and the account that it acts for.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeyFile {
+    version: u32,
+    /// The account.
+    pub account: AccountId,
+    #[serde(with = "hex")]
+    secret: [u8; 32],
+}
+
+impl KeyFile {
+    /// A key with a given secret.
+    pub fn new(account: AccountId, secret: [u8; 32]) -> Self {
+        Self { version: KEY_FILE_VERSION, account, secret }
+    }
+
+    /// A fresh random key.
+    pub fn generate(account: AccountId) -> Self {
+        Self::new(account, rand::random())
+    }
+
+    /// Reads a key file.
+    pub fn load(path: &Path) -> Result<Self> {
+        let read = || -> Result<Self> {
+            // The parser's full report quotes the line, which may be the secret.
+            let key: Self = toml::from_str(&std::fs::read_to_string(path)?)
+                .map_err(|error| anyhow::anyhow!("{}", error.message()))?;
+            ensure!(key.version == KEY_FILE_VERSION, "unknown version {}", key.version);
+            Ok(key)
+        };
+        read().with_context(|| format!("cannot use the key file {}", path.display()))
+    }
+
+    /// Writes a new key file. An existing one is never overwritten.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        write_secret(path, &toml::to_string(self)?)
+    }
+
+    /// The key, for signing.
+    pub fn signing_key(&self) -> SigningKey {
+        SigningKey::from_bytes(&self.secret)
+    }
+
+    /// The public half's bytes.
+    pub fn public_bytes(&self) -> [u8; 32] {
+        self.signing_key().verifying_key().to_bytes()
+    }
+
+    /// The public half.
+    pub fn public(&self) -> PublicKey {
+        PublicKey::Ed25519(self.public_bytes())
+    }
+}
+
+impl std::fmt::Debug for KeyFile {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("KeyFile").field("account", &self.account).finish_non_exhaustive()
+    }
+}
+
+/// Creates a file that only its owner can read. Fails if the file exists.
+pub fn write_secret(path: &Path, text: &str) -> Result<()> {
+    let write = || {
+        let mut file =
+            std::fs::File::options().write(true).create_new(true).mode(0o600).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()
+    };
+    write().with_context(|| format!("cannot create {}", path.display()))
+}

@@ -1,0 +1,20 @@
+//! How the processes of a cluster find, trust and talk to each other.
+
+mod config;
+mod founding;
+mod framed;
+mod key_file;
+mod replica_link;
+mod tls;
+
+pub use config::*;
+pub use founding::*;
+pub use framed::*;
+pub use key_file::*;
+pub use replica_link::*;
+pub use tls::*;
+
+/// Where `kestrel up` keeps its cluster unless told otherwise.
+pub const DEFAULT_DIR: &str = "kestrel-data";
+/// That cluster's file.
+pub const DEFAULT_CLUSTER_FILE: &str = "kestrel-data/cluster.toml";

@@ -1,0 +1,49 @@
+//! Nodes accept only the cluster's own certificates, each under its own name.
+
+use kestrel_net::*;
+use kestrel_types::NodeId;
+use tokio::net::TcpListener;
+
+const ONE: NodeName = NodeName::Replica(NodeId(1));
+const TWO: NodeName = NodeName::Replica(NodeId(2));
+
+fn cluster(dir: &tempfile::TempDir) -> ClusterConfig {
+    let replica = |id| ReplicaConfig { id: NodeId(id), address: Address::loopback(1), voter: true };
+    found_cluster(dir.path(), vec![replica(1), replica(2)], vec![]).unwrap()
+}
+
+/// The name that replica 1 accepts when `caller` dials it, expecting replica `expected`.
+async fn accepted(config: &ClusterConfig, caller: Linker, expected: u64) -> Option<NodeName> {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = Address::loopback(listener.local_addr().unwrap().port());
+    let server = Linker::new(config, ONE).unwrap();
+    let accept = async { server.accept(listener.accept().await.unwrap().0).await };
+    let (_link, accepted) = tokio::join!(caller.connect(NodeId(expected), &address), accept);
+    accepted.ok().map(|(name, ..)| name)
+}
+
+#[tokio::test]
+async fn only_a_node_with_its_own_certificate_gets_in() {
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (ours, theirs) = (cluster(&dirs[0]), cluster(&dirs[1]));
+    let linker = |config| Linker::new(config, TWO).unwrap();
+    assert_eq!(accepted(&ours, linker(&ours), 1).await, Some(TWO));
+    assert_eq!(accepted(&ours, linker(&ours), 2).await, None, "the wrong replica answered");
+
+    let trusting = ClusterConfig { authority: ours.authority.clone(), ..theirs };
+    assert_eq!(accepted(&ours, linker(&trusting), 1).await, None, "another cluster's node");
+
+    std::fs::rename(NodeName::Tool.identity_path(&ours), TWO.identity_path(&ours)).unwrap();
+    assert_eq!(accepted(&ours, linker(&ours), 1).await, None, "a tool posing as a replica");
+}
+
+#[test]
+fn a_cluster_file_saved_on_windows_reads_the_same() {
+    let dir = tempfile::tempdir().unwrap();
+    let config = cluster(&dir);
+    let text = std::fs::read_to_string(config.path()).unwrap();
+    std::fs::write(config.path(), format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
+    let read = ClusterConfig::load(&config.path()).unwrap();
+    assert_eq!((&read.id, &read.replicas), (&config.id, &config.replicas));
+    Linker::new(&read, ONE).unwrap();
+}
