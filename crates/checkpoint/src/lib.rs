@@ -1,0 +1,46 @@
+//! The replicated state on disk, kept current without ever reading the live state.
+//!
+//! A *run* holds what one boundary changed. The *base* is cut by key range into *shards*, each
+//! exact as of its own boundary. The *manifest* names the shards and one boundary; the state at
+//! that boundary is each shard overlaid with the runs after it. Replacing the manifest is the
+//! only commit point, so the state and its log position are saved together or not at all.
+//!
+//! Changes are absolute (set or delete), so overlaying a shard with runs that it already includes
+//! does no harm. That is why merging can rewrite one shard at a time, and why a transfer can take
+//! different key ranges from different peers.
+
+mod manifest;
+mod merge;
+mod page;
+mod snapshot;
+mod store;
+mod table;
+mod transfer;
+
+pub use manifest::{FileName, Manifest, Stamp};
+pub use snapshot::{RecordHash, Snapshot};
+pub use store::{Store, Tuning};
+pub use transfer::{Download, Progress, Reply, Request, Transfer, answer};
+
+/// The folder of the data folder that holds every file of this crate.
+pub const FOLDER: &str = "checkpoint";
+
+/// The version of every format of this crate.
+pub const FORMAT_VERSION: u32 = 1;
+
+/// Why a checkpoint could not be read or written.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The disk failed or is full. The replica must stop.
+    #[error("checkpoint storage failed: {0}")]
+    Io(#[from] std::io::Error),
+    /// A file is missing or is not what was written. A peer's copy can replace it.
+    #[error("the checkpoint is damaged: {0}")]
+    Damaged(String),
+    /// An intact file was written by a build with another format.
+    #[error("the checkpoint has format version {0}, but this build reads {FORMAT_VERSION}")]
+    Version(u32),
+}
+
+/// The result of this crate's operations.
+pub type Result<T> = std::result::Result<T, Error>;

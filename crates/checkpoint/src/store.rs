@@ -1,0 +1,218 @@
+//! Adds runs, commits checkpoints, and merges runs into the base one shard at a time.
+//!
+//! Merging needs one shard of spare disk and memory, whatever the size of the state.
+
+use crate::{
+    Error, FOLDER, FileName, Manifest, Result, Snapshot, Stamp,
+    snapshot::Shard,
+    table::{Cursor, KeyRange, Table, TableWriter, write_file},
+};
+use kestrel_disk::Disk;
+use kestrel_types::{Boundary, record::Records};
+use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
+
+/// Sizes and limits. They affect only cost, so replicas may differ in them.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// A page's size before compression.
+    pub page_bytes: usize,
+    /// The size at which a shard ends.
+    pub shard_bytes: u64,
+    /// The most runs that a load has to read.
+    pub unmerged_runs_max: usize,
+    /// Their most bytes, unless half of the base is more.
+    pub unmerged_bytes_max: u64,
+    /// Recent runs are kept for peers that lag, up to this many.
+    pub kept_runs: usize,
+    /// And up to this many bytes.
+    pub kept_bytes: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            page_bytes: 64 << 10,
+            shard_bytes: 16 << 20,
+            unmerged_runs_max: 900,
+            unmerged_bytes_max: 256 << 20,
+            kept_runs: 300,
+            kept_bytes: 1 << 30,
+        }
+    }
+}
+
+/// The one writer of a data folder's checkpoint.
+#[derive(Debug)]
+pub struct Store {
+    tuning: Tuning,
+    committed: Snapshot,
+    /// Durable runs after the committed boundary, which a restart drops.
+    fresh: Vec<Arc<Table>>,
+}
+
+impl Store {
+    /// Opens the checkpoint, and removes whatever a crash left unfinished.
+    pub fn open(disk: Arc<dyn Disk>, tuning: Tuning) -> Result<Self> {
+        let store = Self { tuning, committed: Snapshot::open(disk)?, fresh: Vec::new() };
+        store.remove_unused()?;
+        Ok(store)
+    }
+
+    /// Makes the checkpoint that a [`crate::Transfer`] fetched this folder's own.
+    pub fn install(disk: Arc<dyn Disk>, tuning: Tuning, manifest: &Manifest) -> Result<Self> {
+        manifest.write(&*disk)?;
+        Self::open(disk, tuning)
+    }
+
+    /// The last committed checkpoint. It can be read until the next commit or merge.
+    pub fn committed(&self) -> &Snapshot {
+        &self.committed
+    }
+
+    /// The state after the last run.
+    pub fn tip(&self) -> &Stamp {
+        self.fresh.last().and_then(|run| run.stamp()).unwrap_or(&self.committed.stamp)
+    }
+
+    /// The size of the runs that are not committed yet.
+    pub fn fresh_bytes(&self) -> u64 {
+        size_of_tables(&self.fresh)
+    }
+
+    /// Saves what the boundary after the tip changed.
+    pub fn add_run(&mut self, stamp: Stamp, changes: &Records) -> Result<()> {
+        assert_eq!(stamp.boundary.0, self.tip().boundary.0 + 1, "a gap between runs");
+        let mut writer = TableWriter::new(self.tuning.page_bytes, Some(stamp));
+        changes.iter().for_each(|(key, value)| writer.push(key, value));
+        let (table, bytes) = writer.finish();
+        write_file(self.disk(), table.name, &bytes)?;
+        self.fresh.push(table);
+        Ok(())
+    }
+
+    /// Takes the run after the tip, which a [`crate::Download`] has put in place, and reads it.
+    pub fn adopt_run(&mut self) -> Result<(Stamp, Records)> {
+        let name = FileName::Run(Boundary(self.tip().boundary.0 + 1));
+        let table = Table::open(self.disk(), name)?;
+        let mut changes = Records::default();
+        let mut cursor = Cursor::first(self.disk(), &table, KeyRange::default())?;
+        while let Some(on) = &mut cursor {
+            changes.push(on.at.key(), on.at.value());
+            if !on.advance()? {
+                break;
+            }
+        }
+        let stamp = table.stamp().cloned().ok_or_else(|| Error::Damaged(name.path()))?;
+        self.fresh.push(table);
+        Ok((stamp, changes))
+    }
+
+    /// Makes the tip the state that a restart loads.
+    pub fn commit(&mut self) -> Result<()> {
+        self.committed.stamp = self.tip().clone();
+        self.committed.runs.append(&mut self.fresh);
+        self.save()
+    }
+
+    /// Merges runs into one shard, if any is due. Returns the bytes written.
+    pub fn merge_step(&mut self) -> Result<Option<u64>> {
+        let Some(first) = self.due_shard() else { return Ok(None) };
+        let (writer, end, cut) = self.merge_from(first)?;
+        let (mut table, mut written) = (None, 0);
+        if !writer.is_empty() {
+            let (new, bytes) = writer.finish();
+            // Equal contents have equal names, and the file in use must not be rewritten.
+            if !self.committed.manifest().files().any(|name| name == new.name) {
+                write_file(self.disk(), new.name, &bytes)?;
+            }
+            (table, written) = (Some(new), bytes.len() as u64);
+        }
+        let (shards, as_of) = (&mut self.committed.shards, self.committed.stamp.boundary);
+        let merged = Shard { start: shards[first].start.clone(), as_of, table };
+        if let Some(key) = cut {
+            shards[end].start = key;
+        }
+        shards.splice(first..end, [merged]);
+        self.save()?;
+        Ok(Some(written))
+    }
+
+    /// Builds a shard that starts where `first` does. Returns it, the first old shard that it
+    /// does not wholly replace, and the key at which that one now starts, if that has moved.
+    fn merge_from(&self, first: usize) -> Result<(TableWriter, usize, Option<Vec<u8>>)> {
+        let mut writer = TableWriter::new(self.tuning.page_bytes, None);
+        for shard in first..self.committed.shards.len() {
+            // Going on past a border absorbs shards that have shrunk.
+            if writer.size() >= self.tuning.shard_bytes / 4 {
+                return Ok((writer, shard, None));
+            }
+            let flow = self.committed.visit_shard(shard, |key, value| {
+                if writer.size() >= self.tuning.shard_bytes {
+                    return ControlFlow::Break(key.to_vec());
+                }
+                writer.push(key, Some(value));
+                ControlFlow::Continue(())
+            })?;
+            if let ControlFlow::Break(key) = flow {
+                return Ok((writer, shard, Some(key)));
+            }
+        }
+        Ok((writer, self.committed.shards.len(), None))
+    }
+
+    /// The oldest shard if runs have piled up, or else one whose changes outweigh it.
+    fn due_shard(&self) -> Option<usize> {
+        let Snapshot { shards, .. } = &self.committed;
+        let (oldest, _) = shards.iter().enumerate().min_by_key(|(_, shard)| shard.as_of)?;
+        let unmerged = self.committed.runs_after(shards[oldest].as_of);
+        let base_bytes = |at: usize| {
+            shards[at].table.as_ref().map_or(0, |it| it.bytes_within(self.committed.range(at)))
+        };
+        let base: u64 = (0..shards.len()).map(base_bytes).sum();
+        if unmerged.len() > self.tuning.unmerged_runs_max
+            || size_of_tables(unmerged) > self.tuning.unmerged_bytes_max.max(base / 2)
+        {
+            return Some(oldest);
+        }
+        (0..shards.len()).find(|&at| {
+            let runs = self.committed.runs_after(shards[at].as_of).iter();
+            let changes: u64 = runs.map(|run| run.bytes_within(self.committed.range(at))).sum();
+            changes > 2 * self.tuning.shard_bytes
+        })
+    }
+
+    /// Writes the manifest without the runs that nobody needs, then removes their files.
+    fn save(&mut self) -> Result<()> {
+        let Snapshot { shards, runs, .. } = &self.committed;
+        let oldest = shards.iter().map(|shard| shard.as_of).min().unwrap_or_default();
+        let mut bytes = 0;
+        let for_peers = runs.iter().rev().take(self.tuning.kept_runs).take_while(|run| {
+            bytes += run.size;
+            bytes <= self.tuning.kept_bytes
+        });
+        let dropped = runs.len() - for_peers.count().max(self.committed.runs_after(oldest).len());
+        self.committed.runs.drain(..dropped);
+        self.committed.manifest().write(self.disk())?;
+        self.remove_unused()
+    }
+
+    fn remove_unused(&self) -> Result<()> {
+        let manifest = self.committed.manifest();
+        let used = manifest.files().chain(self.fresh.iter().map(|run| run.name));
+        let used: BTreeSet<String> = used.map(FileName::base).collect();
+        for name in self.disk().list(FOLDER)? {
+            if name != "manifest" && !used.contains(&name) {
+                self.disk().remove(&format!("{FOLDER}/{name}"))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn disk(&self) -> &dyn Disk {
+        &*self.committed.disk
+    }
+}
+
+fn size_of_tables(tables: &[Arc<Table>]) -> u64 {
+    tables.iter().map(|table| table.size).sum()
+}
