@@ -1,0 +1,152 @@
+//! One account's stream: it must tell one story, and the venue's readings must match that story.
+
+use crate::verdict::{Verdict, require};
+use crate::{Summary, cursor::Cursor, orders::Orders, requests::Requests};
+use kestrel_types::*;
+use std::collections::{BTreeMap, VecDeque};
+
+#[derive(Debug)]
+pub(crate) struct Account {
+    id: AccountId,
+    pub cursor: Cursor,
+    pub requests: Requests,
+    pub orders: Orders,
+    /// Cross and isolated collateral. Unknown until read, if the stream was joined midway; so
+    /// are the markets that `positions` lacks.
+    balance: Option<i128>,
+    positions: BTreeMap<MarketId, Position>,
+    /// Calls that were queued and have no receipt yet, oldest first.
+    calls: VecDeque<CallId>,
+    /// A receipt for a call below this may be for one queued before the stream was joined.
+    first_call: Option<CallId>,
+}
+
+#[derive(Debug, Default)]
+struct Position {
+    lots: i128,
+    last_trade: TradeSeq,
+}
+
+impl Account {
+    /// An account whose stream is followed after update `after`.
+    pub fn new(id: AccountId, after: u64) -> Self {
+        Self {
+            id,
+            cursor: Cursor::after(after),
+            requests: Requests::default(),
+            orders: if after == 0 { Orders::none() } else { Orders::default() },
+            balance: (after == 0).then_some(0),
+            positions: BTreeMap::new(),
+            calls: VecDeque::new(),
+            first_call: (after == 0).then_some(CallId(0)),
+        }
+    }
+
+    pub fn update(&mut self, at: Millis, block: BlockHead, update: &Update, all: &mut Summary) {
+        let (head, stream) = (update.head, Stream::Account(self.id));
+        if !self.cursor.advance(stream, head.seq.0, block.id, &mut all.verdict) {
+            return;
+        }
+        let ordinal = head.answer.map(|answer| answer.ordinal);
+        all.blocks.see(block, ordinal, &mut all.verdict);
+        if let Some(answer) = head.answer
+            && let Some(sent) = self.requests.answered(answer.id, block, update, &mut all.verdict)
+        {
+            all.majority.acknowledged(sent, at);
+        }
+        for event in &update.events {
+            self.orders.apply(self.id, event, &mut all.verdict);
+            match event {
+                Event::Filled(fill) => {
+                    self.fill(fill, &mut all.verdict);
+                    all.trades.fill(block.id, self.id, fill, false, &mut all.verdict);
+                }
+                Event::Transfer { amount, .. } => self.credit(amount.0),
+                Event::Queued { call, .. } => {
+                    self.first_call.get_or_insert(*call);
+                    self.calls.push_back(*call);
+                    all.calls.queued(*call, block.id, ordinal.unwrap_or(0), &mut all.verdict);
+                }
+                Event::Receipt(receipt) => {
+                    self.receipt(receipt.call, &mut all.verdict);
+                    all.receipt(block, receipt);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn credit(&mut self, amount: i128) {
+        self.balance = self.balance.map(|balance| balance.saturating_add(amount));
+    }
+
+    fn fill(&mut self, fill: &Fill, verdict: &mut Verdict) {
+        let signed = i128::from(fill.lots.0) * if fill.side == Side::Buy { 1 } else { -1 };
+        let after = i128::from(fill.position.0);
+        let unseen = if self.balance.is_some() { 0 } else { after - signed };
+        let position = self.positions.entry(fill.market);
+        let position = position.or_insert(Position { lots: unseen, ..Position::default() });
+        let account = self.id;
+        require!(
+            verdict,
+            Durable,
+            position.lots + signed == after && fill.trade > position.last_trade,
+            "account {account}: {fill:?} cannot follow {position:?}"
+        );
+        *position = Position { lots: after, last_trade: fill.trade };
+        self.credit(fill.realised.0.saturating_sub(fill.fee.0));
+    }
+
+    fn receipt(&mut self, call: CallId, verdict: &mut Verdict) {
+        if self.first_call.is_none_or(|first| call < first) {
+            return;
+        }
+        let (account, due) = (self.id, self.calls.front().copied());
+        require!(
+            verdict,
+            CallOrder,
+            due == Some(call),
+            "account {account} got the receipt of call {call} when {due:?} was due"
+        );
+        while self.calls.pop_front_if(|queued| *queued <= call).is_some() {}
+    }
+
+    pub fn oldest_unsettled_call(&self) -> Option<CallId> {
+        self.calls.front().copied()
+    }
+
+    /// Whether a reading as of `block` is not already behind the stream.
+    pub fn is_at(&self, block: BlockHead) -> bool {
+        self.cursor.block <= block.id
+    }
+
+    pub fn compare(&mut self, info: &AccountInfo, verdict: &mut Verdict) {
+        let account = self.id;
+        self.orders.compare_count(account, info.open_orders, verdict);
+        let isolated = info.positions.iter().filter_map(|position| position.isolated);
+        let balance = isolated.fold(info.collateral.0, |sum, atoms| sum.saturating_add(atoms.0));
+        let read = info.positions.iter().map(|position| (position.market, position.lots.0.into()));
+        let read: BTreeMap<MarketId, i128> = read.filter(|(_, lots)| *lots != 0).collect();
+        let Some(told) = self.balance else {
+            self.balance = Some(balance);
+            read.into_iter()
+                .for_each(|(id, lots)| self.positions.entry(id).or_default().lots = lots);
+            return;
+        };
+        verdict.coverage.accounts_compared += 1;
+        require!(
+            verdict,
+            Conservation,
+            told == balance,
+            "account {account} holds {balance}, but its stream adds up to {told}"
+        );
+        let told = self.positions.iter().map(|(market, position)| (*market, position.lots));
+        let told: BTreeMap<_, _> = told.filter(|(_, lots)| *lots != 0).collect();
+        require!(
+            verdict,
+            Durable,
+            told == read,
+            "account {account} holds {read:?}, but its fills add up to {told:?}"
+        );
+    }
+}

@@ -1,0 +1,204 @@
+//! One account's requests: each is answered at most once, as it was sent, and never if refused.
+//!
+//! Only unanswered requests are kept whole. A refused one is simply forgotten, because any answer
+//! in a recorded session that matches no waiting request is a violation.
+
+use crate::verdict::{Verdict, require};
+use kestrel_types::*;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use std::collections::{BTreeMap, VecDeque};
+
+/// Sessions remembered for one account.
+const SESSIONS_MAX: usize = 4_096;
+/// Answers remembered for comparing, of requests that were sent once and of those sent again.
+const ANSWERS_MAX: [usize; 2] = [16, 65_536];
+
+#[derive(Debug, Default)]
+pub(crate) struct Requests {
+    waiting: FxHashMap<RequestId, Waiting>,
+    sessions: BTreeMap<(SessionId, KeyId), Session>,
+    /// Digests of recent answers, indexed by whether the request was resent.
+    answers: [VecDeque<(RequestId, u64)>; 2],
+}
+
+#[derive(Debug)]
+struct Waiting {
+    first_sent: Millis,
+    ops: SmallVec<[Op; 1]>,
+    resent: bool,
+    /// The digest of an answer that overtook the stream.
+    first_answer: Option<u64>,
+}
+
+#[derive(Debug, Default)]
+struct Session {
+    /// The first request that the history shows being sent. Earlier ones are not judged.
+    first_sent: Option<u64>,
+    last_run: u64,
+}
+
+impl Requests {
+    pub fn sent(&mut self, at: Millis, request: Request, verdict: &mut Verdict) {
+        let id = request.id;
+        if let Some(waiting) = self.waiting.get_mut(&id) {
+            verdict.coverage.resent += u64::from(!waiting.resent);
+            waiting.resent = true;
+            return;
+        }
+        let session = self.session(id);
+        session.first_sent.get_or_insert(id.seq);
+        if id.seq <= session.last_run {
+            verdict.coverage.resent += 1;
+            if let Some(digest) = self.answer_to(id) {
+                self.remember(id, digest, true);
+            }
+        } else {
+            let waiting =
+                Waiting { first_sent: at, ops: request.ops, resent: false, first_answer: None };
+            self.waiting.insert(id, waiting);
+        }
+    }
+
+    pub fn refused(&mut self, account: AccountId, id: RequestId, verdict: &mut Verdict) {
+        verdict.coverage.refused += 1;
+        let ran = match self.waiting.remove(&id) {
+            Some(waiting) => waiting.first_answer.is_some(),
+            None => self.answer_to(id).is_some(),
+        };
+        require!(verdict, Refusal, !ran, "account {account}: {id:?} ran, and was then refused");
+    }
+
+    /// Takes an answer from the stream, and returns when its request was first sent.
+    pub fn answered(
+        &mut self,
+        id: RequestId,
+        block: BlockHead,
+        update: &Update,
+        verdict: &mut Verdict,
+    ) -> Option<Millis> {
+        let account = update.head.account;
+        let session = self.session(id);
+        let (last, recorded) = (session.last_run, session.first_sent.is_some_and(|s| s <= id.seq));
+        session.last_run = last.max(id.seq);
+        require!(
+            verdict,
+            AtMostOnce,
+            id.seq > last,
+            "account {account}: {id:?} ran when its session had reached {last}"
+        );
+        let digest = digest(block, update);
+        let waiting = self.waiting.remove(&id);
+        self.remember(id, digest, waiting.as_ref().is_some_and(|waiting| waiting.resent));
+        let Some(waiting) = waiting else {
+            require!(
+                verdict,
+                Refusal,
+                !recorded || id.seq <= last,
+                "account {account}: {id:?} ran, but was refused or never sent"
+            );
+            return None;
+        };
+        verdict.coverage.acknowledged += 1;
+        if let Some(first) = waiting.first_answer {
+            compare_answers(first, digest, update, verdict);
+        }
+        let mut results = update.events.iter().filter(|event| event.is_result());
+        let fits = waiting.ops.iter().all(|op| results.next().is_some_and(|r| answers(r, op)));
+        require!(
+            verdict,
+            AtMostOnce,
+            fits && results.next().is_none(),
+            "account {account}: the results of {id:?} are not those of the operations sent"
+        );
+        Some(waiting.first_sent)
+    }
+
+    /// Takes an answer that came outside the stream, which has reached update `streamed`.
+    pub fn first_answer(
+        &mut self,
+        block: BlockHead,
+        update: &Update,
+        streamed: u64,
+        verdict: &mut Verdict,
+    ) {
+        let (head, digest) = (update.head, digest(block, update));
+        let Some(Answer { id, .. }) = head.answer else {
+            return verdict.flag(crate::Rule::AtMostOnce, format_args!("{head:?} answers nothing"));
+        };
+        if let Some(waiting) = self.waiting.get_mut(&id) {
+            require!(verdict, AtMostOnce, head.seq.0 > streamed, "{head:?} was not in the stream");
+            if let Some(earlier) = waiting.first_answer.replace(digest) {
+                compare_answers(earlier, digest, update, verdict);
+            }
+        } else if let Some(streamed) = self.answer_to(id) {
+            compare_answers(streamed, digest, update, verdict);
+        }
+    }
+
+    pub fn in_doubt(&self) -> u64 {
+        self.waiting.values().filter(|waiting| waiting.first_answer.is_none()).count() as u64
+    }
+
+    fn session(&mut self, id: RequestId) -> &mut Session {
+        if self.sessions.len() > SESSIONS_MAX {
+            self.sessions.pop_first();
+        }
+        self.sessions.entry((id.session, id.key)).or_default()
+    }
+
+    fn answer_to(&self, id: RequestId) -> Option<u64> {
+        let mut newest_first = self.answers.iter().flat_map(|answers| answers.iter().rev());
+        newest_first.find(|(answered, _)| *answered == id).map(|(_, digest)| *digest)
+    }
+
+    fn remember(&mut self, id: RequestId, digest: u64, resent: bool) {
+        let answers = &mut self.answers[usize::from(resent)];
+        if answers.len() == ANSWERS_MAX[usize::from(resent)] {
+            answers.pop_front();
+        }
+        answers.push_back((id, digest));
+    }
+}
+
+fn compare_answers(first: u64, second: u64, update: &Update, verdict: &mut Verdict) {
+    verdict.coverage.first_answers_compared += 1;
+    require!(verdict, AtMostOnce, first == second, "{:?} has two different results", update.head);
+}
+
+fn digest(block: BlockHead, update: &Update) -> u64 {
+    thread_local!(static BYTES: std::cell::RefCell<Vec<u8>> = const { std::cell::RefCell::new(Vec::new()) });
+    BYTES.with_borrow_mut(|bytes| {
+        bytes.clear();
+        codec::encode_into(&(block.id, update), bytes);
+        xxhash_rust::xxh3::xxh3_64(bytes)
+    })
+}
+
+/// Whether `result` can be the result of `op`.
+fn answers(result: &Event, op: &Op) -> bool {
+    let names =
+        |order: &OrderRef, id| matches!(order, OrderRef::Tag(_)) || *order == OrderRef::Id(id);
+    match (op, result) {
+        (_, Event::Rejected { .. }) => true,
+        // The venue may shrink a reduce-only order to the position.
+        (Op::Place { order: sent, .. }, Event::Placed { order, .. }) => {
+            order == sent
+                || (sent.reduce_only
+                    && order.lots < sent.lots
+                    && Order { lots: sent.lots, ..*order } == *sent)
+        }
+        (Op::Cancel(order), Event::Cancelled { client_id, .. }) => names(order, *client_id),
+        (
+            Op::Replace { order, price, lots },
+            Event::Replaced { client_id, price: p, lots: l, .. },
+        ) => names(order, *client_id) && p == price && l <= lots,
+        (Op::Cancel(order) | Op::Replace { order, .. }, Event::Gone(gone)) => order == gone,
+        (Op::Place { .. } | Op::Cancel(_) | Op::Replace { .. }, _) => false,
+        (Op::Call(_), result) => matches!(result, Event::Queued { .. }),
+        (Op::AddKey(_), result) => matches!(result, Event::KeyAdded(_)),
+        (Op::RevokeKey(key), result) => *result == Event::KeyRevoked(*key),
+        (Op::Admin(_), Event::AccountOpened(_) | Event::MarketListed(_)) => true,
+        (_, result) => *result == Event::Done,
+    }
+}

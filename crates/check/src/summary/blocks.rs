@@ -1,0 +1,104 @@
+//! Everyone sees the same blocks, and no two requests claim one place in the log.
+
+use crate::verdict::{Verdict, require};
+use kestrel_types::*;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Blocks in the window: about five minutes.
+const WINDOW: usize = 3_000;
+/// Places in one block that are checked for a second claim.
+const PLACES_MAX: u32 = 1 << 22;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Blocks(#[serde(with = "super::pairs")] BTreeMap<BlockId, Seen>);
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Seen {
+    head: BlockHead,
+    /// A bit for each place in the block whose request was answered.
+    places: Vec<u64>,
+    receipts: u32,
+}
+
+impl Blocks {
+    pub fn see(&mut self, head: BlockHead, ordinal: Option<u32>, verdict: &mut Verdict) {
+        let seen = self.entry(head, verdict);
+        let Some(place) = ordinal else { return };
+        let exists = head.id.lane == Lane::Fast && place < head.count;
+        require!(verdict, Agreement, exists, "{head:?} has no request {place}");
+        if place < PLACES_MAX {
+            seen.claim(place as usize / 64, 1 << (place % 64), verdict);
+        }
+    }
+
+    pub fn receipt(&mut self, block: BlockId) {
+        self.0.entry(block).and_modify(|seen| seen.receipts += 1);
+    }
+
+    /// Whether this is a slow block of which every receipt was seen.
+    pub fn has_all_receipts(&self, block: BlockId) -> bool {
+        block.lane == Lane::Slow
+            && self.0.get(&block).is_some_and(|seen| seen.receipts == seen.head.count)
+    }
+
+    pub fn merge(&mut self, other: Self, verdict: &mut Verdict) {
+        for theirs in other.0.into_values() {
+            let seen = self.entry(theirs.head, verdict);
+            seen.receipts += theirs.receipts;
+            for (word, bits) in theirs.places.into_iter().enumerate() {
+                seen.claim(word, bits, verdict);
+            }
+        }
+    }
+
+    pub fn trim(&mut self, verdict: &mut Verdict) {
+        self.retire(WINDOW, verdict);
+    }
+
+    pub fn retire(&mut self, keep: usize, verdict: &mut Verdict) {
+        while self.0.len() > keep
+            && let Some((_, Seen { head, receipts, .. })) = self.0.pop_first()
+        {
+            require!(
+                verdict,
+                CallOrder,
+                receipts <= head.count,
+                "{head:?} has {receipts} receipts"
+            );
+            if let Some((_, Seen { head: next, .. })) = self.0.first_key_value() {
+                require!(verdict, StreamOrder, head.time <= next.time, "{next:?} follows {head:?}");
+            }
+        }
+    }
+
+    fn entry(&mut self, head: BlockHead, verdict: &mut Verdict) -> &mut Seen {
+        let seen = self.0.entry(head.id).or_insert_with(|| Seen { head, ..Seen::default() });
+        require!(
+            verdict,
+            Agreement,
+            seen.head == head,
+            "{head:?} was also seen as {:?}",
+            seen.head
+        );
+        seen
+    }
+}
+
+impl Seen {
+    fn claim(&mut self, word: usize, bits: u64, verdict: &mut Verdict) {
+        if self.places.len() <= word {
+            self.places.resize(word + 1, 0);
+        }
+        let twice = self.places[word] & bits;
+        require!(
+            verdict,
+            Agreement,
+            twice == 0,
+            "two requests were told that they are number {} of {:?}",
+            word * 64 + twice.trailing_zeros() as usize,
+            self.head.id
+        );
+        self.places[word] |= bits;
+    }
+}

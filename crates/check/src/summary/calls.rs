@@ -1,0 +1,109 @@
+//! Calls are numbered in log order, and settle once each, in that order.
+
+use crate::verdict::{Verdict, require};
+use kestrel_types::*;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Calls in the window, in about 100 bytes each.
+const WINDOW: usize = 1_000_000;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Calls {
+    calls: BTreeMap<CallId, Seen>,
+    /// The lowest call whose sender read its stream to the end and found no receipt.
+    first_unsettled: Option<CallId>,
+    /// The last retired call whose place in the log is known, and that place.
+    last_queued: Option<(CallId, Place)>,
+    /// The last retired call that settled, and where.
+    last_settled: Option<(CallId, Boundary)>,
+}
+
+/// A fast block, and a request's number in it.
+type Place = (BlockNumber, u32);
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Seen {
+    queued: Option<Place>,
+    settled: Option<Boundary>,
+}
+
+impl Calls {
+    pub fn queued(&mut self, call: CallId, block: BlockId, ordinal: u32, verdict: &mut Verdict) {
+        self.see(call, Seen { queued: Some((block.number, ordinal)), settled: None }, verdict);
+    }
+
+    pub fn settled(&mut self, receipt: &Receipt, block: BlockId, verdict: &mut Verdict) {
+        let Receipt { call, read, settled, .. } = *receipt;
+        verdict.coverage.calls_settled += 1;
+        verdict.coverage.calls_reverted += u64::from(receipt.outcome.is_err());
+        require!(
+            verdict,
+            CallOrder,
+            settled.0.checked_sub(1) == Some(read.0)
+                && block.lane == Lane::Slow
+                && block.number.boundary() == Some(settled),
+            "call {call} read boundary {read}, settled at {settled} and was reported in {block:?}"
+        );
+        self.see(call, Seen { queued: None, settled: Some(settled) }, verdict);
+    }
+
+    pub fn unsettled(&mut self, call: Option<CallId>) {
+        self.first_unsettled = self.first_unsettled.into_iter().chain(call).min();
+    }
+
+    pub fn merge(&mut self, other: Self, verdict: &mut Verdict) {
+        self.unsettled(other.first_unsettled);
+        other.calls.into_iter().for_each(|(call, seen)| self.see(call, seen, verdict));
+    }
+
+    pub fn trim(&mut self, verdict: &mut Verdict) {
+        while self.calls.len() > WINDOW {
+            self.retire_first(verdict);
+        }
+    }
+
+    pub fn finish(&mut self, verdict: &mut Verdict) {
+        while !self.calls.is_empty() {
+            self.retire_first(verdict);
+        }
+        if let (Some(lost), Some((last, _))) = (self.first_unsettled, self.last_settled) {
+            require!(verdict, CallOrder, last < lost, "call {last} settled, but not call {lost}");
+        }
+    }
+
+    fn see(&mut self, call: CallId, new: Seen, verdict: &mut Verdict) {
+        let seen = self.calls.entry(call).or_default();
+        require!(
+            verdict,
+            CallOrder,
+            seen.queued.and(new.queued).is_none() && seen.settled.and(new.settled).is_none(),
+            "call {call} was queued or settled twice: {seen:?} and {new:?}"
+        );
+        *seen = Seen { queued: seen.queued.or(new.queued), settled: seen.settled.or(new.settled) };
+    }
+
+    fn retire_first(&mut self, verdict: &mut Verdict) {
+        let Some((call, Seen { queued, settled })) = self.calls.pop_first() else { return };
+        if let Some(place) = queued
+            && let Some((earlier, other)) = self.last_queued.replace((call, place))
+        {
+            let ordered = earlier >= call || other <= place;
+            require!(verdict, CallOrder, ordered, "call {call} was logged before call {earlier}");
+        }
+        if let Some(boundary) = settled
+            && let Some((earlier, other)) = self.last_settled.replace((call, boundary))
+        {
+            let ordered = earlier >= call || other <= boundary;
+            require!(verdict, CallOrder, ordered, "call {call} settled before call {earlier}");
+        }
+        if let (Some((block, _)), Some(boundary)) = (queued, settled) {
+            require!(
+                verdict,
+                CallOrder,
+                block.0.div_ceil(BLOCKS_PER_BOUNDARY) < boundary.0,
+                "call {call} was logged in block {block}, too late to settle at {boundary}"
+            );
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! What can be judged only across observers: blocks, trades, calls, hashes, money and outages.
+//!
+//! Each part keeps a bounded window of what was seen, compares a new sighting with the earlier
+//! ones at once, and judges an item's order and completeness as it leaves the window.
+
+mod blocks;
+mod calls;
+mod hashes;
+mod majority;
+mod money;
+mod trades;
+
+use crate::verdict::{Verdict, require};
+use kestrel_types::*;
+use serde::{Deserialize, Serialize};
+
+/// What one or more checkers gathered. Summaries can be sent and merged in any order.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Summary {
+    pub(crate) verdict: Verdict,
+    pub(crate) blocks: blocks::Blocks,
+    pub(crate) trades: trades::Trades,
+    pub(crate) calls: calls::Calls,
+    pub(crate) hashes: hashes::Hashes,
+    pub(crate) majority: majority::Majority,
+    pub(crate) money: money::Money,
+}
+
+impl Summary {
+    /// Adds another summary, and compares what the two have both seen.
+    pub fn merge(&mut self, other: Self) {
+        self.verdict.merge(other.verdict);
+        self.blocks.merge(other.blocks, &mut self.verdict);
+        self.trades.merge(other.trades, &mut self.verdict);
+        self.calls.merge(other.calls, &mut self.verdict);
+        self.hashes.merge(other.hashes, &mut self.verdict);
+        self.majority.merge(other.majority);
+        self.money.merge(other.money);
+        self.trim();
+    }
+
+    /// The violations found so far.
+    pub fn violations(&self) -> &[crate::Violation] {
+        &self.verdict.violations
+    }
+
+    /// Judges whatever is left, once every checker's last summary is merged.
+    pub fn finish(mut self) -> Verdict {
+        let verdict = &mut self.verdict;
+        self.trades.retire(0, &self.blocks, verdict);
+        self.calls.finish(verdict);
+        self.blocks.retire(0, verdict);
+        self.hashes.finish(verdict);
+        self.majority.finish(verdict);
+        self.money.finish(verdict);
+        self.verdict
+    }
+
+    pub(crate) fn trim(&mut self) {
+        self.trades.trim(&self.blocks, &mut self.verdict);
+        self.calls.trim(&mut self.verdict);
+        self.blocks.trim(&mut self.verdict);
+    }
+
+    pub(crate) fn receipt(&mut self, block: BlockHead, receipt: &Receipt) {
+        let (verdict, call) = (&mut self.verdict, receipt.call);
+        self.calls.settled(receipt, block.id, verdict);
+        self.blocks.receipt(block.id);
+        require!(
+            verdict,
+            Atomic,
+            receipt.outcome.is_ok() || (receipt.fills.is_empty() && receipt.events.is_empty()),
+            "call {call} reverted, but left fills or events"
+        );
+        for (account, fill) in &receipt.fills {
+            self.trades.fill(block.id, *account, fill, true, verdict);
+        }
+    }
+}
+
+/// Encodes a map as a list of pairs, so that formats whose keys must be text can carry it too.
+mod pairs {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use std::collections::BTreeMap;
+
+    pub fn serialize<K: Serialize, V: Serialize, S: Serializer>(
+        map: &BTreeMap<K, V>,
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        to.collect_seq(map)
+    }
+
+    pub fn deserialize<'a, K: Deserialize<'a> + Ord, V: Deserialize<'a>, D: Deserializer<'a>>(
+        from: D,
+    ) -> Result<BTreeMap<K, V>, D::Error> {
+        Ok(Vec::<(K, V)>::deserialize(from)?.into_iter().collect())
+    }
+}
