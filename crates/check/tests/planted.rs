@@ -1,0 +1,218 @@
+//! Each check must fail on the fault that it is meant to catch, and on nothing in a clean history.
+
+mod story;
+
+use kestrel_check::*;
+use kestrel_types::*;
+use story::*;
+
+impl Story {
+    fn find(&self, name: &str) -> usize {
+        self.0.iter().position(|(known, ..)| *known == name).expect(name)
+    }
+
+    fn lose(&mut self, name: &str) {
+        self.0.remove(self.find(name));
+    }
+
+    fn repeat(&mut self, name: &str) {
+        let at = self.find(name);
+        self.0.insert(at, self.0[at].clone());
+    }
+
+    fn record(&mut self, name: &str) -> &mut Record {
+        let at = self.find(name);
+        &mut self.0[at].2
+    }
+
+    fn update(&mut self, name: &str) -> (&mut BlockHead, &mut Update) {
+        match self.record(name) {
+            Record::Update { block, update } | Record::FirstAnswer { block, update } => {
+                (block, update)
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn event(&mut self, name: &str) -> &mut Event {
+        self.update(name).1.events.last_mut().unwrap()
+    }
+
+    fn fill(&mut self, name: &str) -> &mut Fill {
+        let Event::Filled(fill) = self.event(name) else { panic!("{name}") };
+        fill
+    }
+
+    fn receipt(&mut self, name: &str) -> &mut Receipt {
+        let Event::Receipt(receipt) = self.event(name) else { panic!("{name}") };
+        receipt
+    }
+
+    fn account(&mut self, name: &str) -> &mut AccountInfo {
+        let Record::ClosingAccount { info, .. } = self.record(name) else { panic!("{name}") };
+        info
+    }
+
+    fn orders(&mut self) -> &mut Vec<OrderInfo> {
+        let Record::Orders { orders, .. } = self.record("orders") else { panic!() };
+        orders
+    }
+
+    /// The verdict of one checker, and that of three whose summaries cross a wire after every
+    /// record and follow no order exactly.
+    fn verdicts(&self) -> [Verdict; 2] {
+        let mut lone = Checker::default();
+        let mut split = [0; 3].map(Checker::with_exact_orders_max);
+        let mut all = Summary::default();
+        for (_, at, record) in &self.0 {
+            lone.observe(*at, record.clone());
+            let checker = &mut split[account_of(record).0 as usize % 3];
+            checker.observe(*at, record.clone());
+            all.merge(codec::decode(&codec::encode(&checker.take_summary())).unwrap());
+        }
+        split.into_iter().for_each(|checker| all.merge(checker.into_summary()));
+        [lone.finish(), all.finish()]
+    }
+}
+
+fn account_of(record: &Record) -> AccountId {
+    match record {
+        Record::Sent(request) => request.account,
+        Record::Update { update, .. } | Record::FirstAnswer { update, .. } => update.head.account,
+        Record::ClosingAccount { info, .. } => info.id,
+        Record::Refused { account, .. }
+        | Record::StreamEnd { account, .. }
+        | Record::Orders { account, .. } => *account,
+        _ => AccountId::VENUE,
+    }
+}
+
+#[test]
+fn a_faultless_history_passes_and_exercises_every_check() {
+    let expected = Coverage {
+        acknowledged: 4,
+        refused: 1,
+        resent: 1,
+        in_doubt: 0,
+        first_answers_compared: 1,
+        stream_items: 12,
+        trades: 2,
+        trades_seen_from_both_sides: 2,
+        calls_settled: 2,
+        calls_reverted: 1,
+        accounts_compared: 2,
+        order_lists_compared: 1,
+        accounts_added_up: 3,
+        hashes_compared: 1,
+        outages: 1,
+        updates_replayed: 0,
+    };
+    for verdict in Story::faultless().verdicts() {
+        assert_eq!((verdict.violations, verdict.coverage), (vec![], expected.clone()));
+    }
+}
+
+macro_rules! planted {
+    ($($name:ident breaks $rule:ident: |$story:ident| $plant:expr;)*) => {$(
+        #[test]
+        fn $name() {
+            let mut $story = Story::faultless();
+            $plant;
+            for verdict in $story.verdicts() {
+                assert!(verdict.broke(Rule::$rule), "{:#?}", verdict.violations);
+            }
+        }
+    )*};
+}
+
+planted! {
+    a_lost_order breaks Durable: |s| { s.orders().pop(); s.account("maker").open_orders = 1 };
+    a_swapped_order breaks Durable: |s| s.orders()[1].order.client_id.0 = 9;
+    a_fill_missing_from_the_position breaks Durable: |s| s.account("taker").positions[0].lots.0 = 0;
+    a_fill_applied_twice breaks Durable: |s| s.fill("sold to call").position.0 = -9;
+    a_stream_that_ends_early breaks Durable: |s| s.lose("receipt 2");
+    a_gap_in_an_account breaks StreamOrder: |s| s.lose("sold");
+    a_repeat_in_an_account breaks StreamOrder: |s| s.repeat("sold");
+    a_gap_in_the_trades breaks StreamOrder: |s| s.lose("trade 1");
+    an_earlier_block breaks StreamOrder: |s| *s.update("queued 2").0 = fast(2);
+    time_that_goes_back breaks StreamOrder: |s| s.update("quoted").0.time = Millis(1);
+    a_refused_request_that_runs breaks Refusal: |s| s.update("queued 1").1.head.answer =
+        Some(Answer { id: id(2), ordinal: 0 });
+    a_refusal_of_what_ran breaks Refusal: |s| *s.record("refused") =
+        Record::Refused { account: TAKER, id: id(1) };
+    a_resend_that_runs_again breaks AtMostOnce: |s| s.update("queued 1").1.head.answer =
+        Some(Answer { id: id(1), ordinal: 0 });
+    a_resend_with_another_result breaks AtMostOnce: |s| s.fill("first answer").fee = Atoms(2);
+    an_operation_without_a_result breaks AtMostOnce: |s| s.update("quoted").1.events.pop();
+    a_result_of_another_operation breaks AtMostOnce: |s| *s.event("queued 1") = Event::Done;
+    sides_that_differ breaks Agreement: |s| s.fill("taken").price = Ticks(99);
+    two_sellers breaks Agreement: |s| s.fill("taken").side = Side::Sell;
+    two_requests_in_one_place breaks Agreement: |s| s.update("queued 2").1.head.answer =
+        Some(Answer { id: id(2), ordinal: 0 });
+    two_versions_of_a_block breaks Agreement: |s| s.update("queued 2").0.count = 3;
+    replicas_that_diverge breaks Hash: |s| *s.record("hash 2") =
+        Record::Hash { node: NodeId(2), boundary: Boundary(2), hash: StateHash(6) };
+    calls_numbered_out_of_log_order breaks CallOrder: |s| *s.update("queued 1").0 = fast(8);
+    a_call_that_is_overtaken breaks CallOrder: |s| {
+        *s.update("receipt 1").0 = slow(30);
+        let receipt = s.receipt("receipt 1");
+        (receipt.read, receipt.settled) = (Boundary(2), Boundary(3));
+    };
+    a_call_that_is_skipped breaks CallOrder: |s| s.lose("receipt 1");
+    a_call_that_settles_twice breaks CallOrder: |s| s.receipt("receipt 2").call = CallId(1);
+    a_read_of_another_boundary breaks CallOrder: |s| s.receipt("receipt 1").read = Boundary(2);
+    a_call_that_settles_too_soon breaks CallOrder: |s| *s.update("queued 2").0 = fast(11);
+    a_revert_that_keeps_its_fills breaks Atomic: |s| s.receipt("receipt 1").outcome =
+        Err(Revert::OutOfGas);
+    a_revert_that_leaves_the_maker_filled breaks Atomic: |s| {
+        let receipt = s.receipt("receipt 1");
+        (receipt.outcome, receipt.fills) = (Err(Revert::OutOfGas), vec![]);
+    };
+    money_from_nowhere breaks Conservation: |s| s.account("program").collateral.0 += 1;
+    money_moved_in_silence breaks Conservation: |s| {
+        s.account("maker").collateral.0 += 1;
+        s.account("taker").collateral.0 -= 1;
+    };
+    a_position_without_a_counterparty breaks Conservation: |s|
+        s.account("program").positions[0].lots.0 = 2;
+    an_acknowledgement_in_an_outage breaks Majority: |s| *s.record("outage") =
+        Record::NoMajority { from: Millis(400), until: Millis(800) };
+}
+
+#[test]
+fn an_order_of_the_wrong_size_is_caught_while_orders_are_followed_exactly() {
+    let mut story = Story::faultless();
+    story.orders()[0].order.lots.0 += 1;
+    assert!(story.verdicts()[0].broke(Rule::Durable));
+}
+
+#[test]
+fn a_file_gives_back_what_two_writers_wrote_and_damage_is_named() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("history");
+    let records: Vec<_> = Story::faultless().0.into_iter().map(|(_, at, r)| (at, r)).collect();
+    for half in records.chunks(records.len().div_ceil(2)) {
+        let mut writer = HistoryWriter::append_to(&path).unwrap();
+        half.iter().for_each(|(at, record)| writer.write(*at, record).unwrap());
+        writer.flush().unwrap();
+    }
+    let mut read = Vec::new();
+    read_history(&path, |at, record| read.push((at, record))).unwrap();
+    assert_eq!(read, records);
+
+    let bytes = std::fs::read(&path).unwrap();
+    let error = |bytes: &[u8]| {
+        std::fs::write(&path, bytes).unwrap();
+        read_history(&path, |_, _| {}).unwrap_err()
+    };
+    let flipped = |at: usize| {
+        let mut bytes = bytes.clone();
+        bytes[at] ^= 4;
+        bytes
+    };
+    assert!(matches!(error(&bytes[..bytes.len() - 1]), HistoryError::Damaged(1..)));
+    assert!(matches!(error(&flipped(40)), HistoryError::Damaged(0)));
+    assert!(matches!(error(&flipped(4)), HistoryError::Version(5)));
+    assert!(matches!(error(b""), HistoryError::NotAHistory));
+    assert!(matches!(error(b"seed = 1"), HistoryError::NotAHistory));
+}
