@@ -1,1 +1,272 @@
-//! The native protocol between a client and a gateway.
+//! The native protocol between a client and a gateway. `docs/protocol.md` is its manual.
+//!
+//! A frame is a little-endian `u32` length and one message. The gateway opens with
+//! [`FromGateway::Hello`], whose first field is the version in every version.
+
+use crate::{codec, feed::*, node_wire::*, op::Op, query::*, request::*, units::*};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// The version of this protocol.
+pub const CLIENT_PROTOCOL: u16 = 1;
+/// The largest frame from a client that has not proved a key.
+pub const GUEST_FRAME_BYTES_MAX: usize = 4 << 10;
+/// The largest frame from a client that has. The rest of a request's room is for its identity.
+pub const CLIENT_FRAME_BYTES_MAX: usize = REQUEST_BYTES_MAX - 32;
+/// The largest frame from a gateway.
+pub const GATEWAY_FRAME_BYTES_MAX: usize = 256 << 20;
+/// The most unanswered queries and controls on one connection.
+pub const QUERIES_MAX: usize = 256;
+/// The most streams that one connection may follow.
+pub const SUBSCRIPTIONS_MAX: usize = 4_096;
+
+/// What a client sends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's text covers its fields")]
+pub enum ToGateway {
+    /// The first message. Without credentials, the connection may read only what is public.
+    Logon { version: u16, credentials: Option<Box<Credentials>> },
+    /// A request of the connection's session. `seq` must rise within a connection. `resend` must
+    /// be set if the request may have reached any gateway before.
+    Request { seq: u64, resend: bool, expires: Option<Millis>, ops: SmallVec<[Op; 1]> },
+    /// A question, to be answered as of block `at_least` or later.
+    Query { id: u64, at_least: BlockId, query: Box<Query> },
+    /// Follows a stream's items numbered above `after`, or those from now on. A book that is
+    /// followed from now on starts with a snapshot.
+    Subscribe { stream: Stream, after: Option<u64> },
+    /// Stops following a stream.
+    Unsubscribe(Stream),
+    /// Turns [`FromGateway::Closed`] on or off.
+    WatchBlocks(bool),
+    /// An operator's command to one replica, or to the leader.
+    Control { id: u64, node: Option<NodeId>, control: Control },
+    /// Asks how the cluster is. It needs neither a key nor a majority.
+    Status { id: u64 },
+    /// Asks for a [`FromGateway::Pong`].
+    Ping,
+}
+
+/// Proof of a key, and what to resume.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credentials {
+    /// The account to act for.
+    pub account: AccountId,
+    /// One of its Ed25519 keys.
+    pub key: [u8; 32],
+    /// The session of this connection's requests.
+    pub session: SessionId,
+    /// The key's signature over [`logon_text`], as its halves `R` and `s`.
+    pub signature: [[u8; 32]; 2],
+    /// Which of the account's updates to send.
+    pub updates: Updates,
+}
+
+/// Which of its own account's updates a connection gets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Updates {
+    /// Only the answers to its requests, as [`FromGateway::Answered`].
+    AnswersOnly,
+    /// All after [`KeyInfo::last_update`].
+    FromNow,
+    /// All after this one.
+    After(UpdateSeq),
+}
+
+/// What a client signs to log on.
+pub fn logon_text(challenge: &[u8; 32], account: AccountId, session: SessionId) -> Vec<u8> {
+    codec::encode(&("kestrel logon", CLIENT_PROTOCOL, challenge, account, session))
+}
+
+/// What a gateway sends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's text covers its fields")]
+pub enum FromGateway {
+    /// The first message.
+    Hello { version: u16, challenge: [u8; 32] },
+    /// The last message. Unanswered requests are in doubt.
+    Bye(Goodbye),
+    /// The logon succeeded. The client may send nothing else before this.
+    Welcome(Option<KeyInfo>),
+    /// The items and answers after this belong to this block, until the next marker.
+    Block(BlockHead),
+    /// A followed stream's next item. An update that names a request *acknowledges* it.
+    Item(StreamItem),
+    /// *Acknowledges* a request whose update is not part of what this connection follows.
+    Answered(Update),
+    /// The request is *refused*: it has not run and never will.
+    Refused { seq: u64, why: Refusal },
+    /// The request is *in doubt*: it may have run, or may yet.
+    InDoubt { seq: u64, why: Doubt },
+    /// The stream's items will follow, numbered above `after`.
+    Subscribed { stream: Stream, after: u64 },
+    /// A book's levels. Its deltas will follow.
+    Snapshot(BookLevels),
+    /// The stream is not followed, or no longer.
+    Ended { stream: Stream, why: ReadError },
+    /// This block has closed. Streams that are level have had all their items of it.
+    Closed(BlockHead),
+    /// Answers a query.
+    Reply { id: u64, result: Box<Result<(BlockHead, Reply), ReadError>> },
+    /// Answers a control.
+    Controlled { id: u64, result: Result<ControlReply, String> },
+    /// Answers [`ToGateway::Status`].
+    Status { id: u64, status: ClusterStatus },
+    /// Answers a ping. A client should try another gateway if this one is not `serving`.
+    Pong { serving: bool },
+}
+
+/// Why a request will never run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Refusal {
+    #[error("no majority of replicas is reachable")]
+    NoMajority,
+    #[error("the venue is overloaded")]
+    Overloaded,
+    #[error("a later request of the session ran first, or the session is too old")]
+    Superseded,
+    #[error("a request needs 1 to {REQUEST_OPS_MAX} operations")]
+    OpCount,
+    #[error("a request may take at most {CLIENT_FRAME_BYTES_MAX} bytes")]
+    TooLarge,
+    #[error("a request needs a key")]
+    NoKey,
+    /// Only a client says this, of a request that it never sent.
+    #[error("no gateway could take the request")]
+    Unreachable,
+}
+
+/// Why a request's fate is unknown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Doubt {
+    /// The gateway keeps the request while the connection lasts, and an answer will follow.
+    #[error("no majority of replicas is reachable")]
+    NoMajority,
+    /// The request will not run again, but whether it ran is no longer known. This is final.
+    #[error("its first answer would be older than the archive's retention")]
+    TooOld,
+    /// Only a client says this, when it stops waiting.
+    #[error("no answer came in time")]
+    TimedOut,
+}
+
+/// Why a query or a subscription failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum ReadError {
+    #[error(transparent)]
+    Query(#[from] QueryError),
+    #[error("reading that needs the account's key or the operator's")]
+    NotPermitted,
+    #[error("the connection already follows that stream")]
+    AlreadyFollowed,
+    #[error("a connection may follow at most {SUBSCRIPTIONS_MAX} streams")]
+    TooManyStreams,
+}
+
+/// Why a gateway ends a connection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Goodbye {
+    #[error("the gateway speaks protocol version {0}")]
+    Version(u16),
+    #[error("{0}")]
+    Malformed(String),
+    #[error("a frame of {size} bytes is over the limit of {max}")]
+    FrameTooLarge { size: u64, max: u64 },
+    #[error("a connection starts with one logon, and then waits for the welcome")]
+    OutOfTurn,
+    #[error("request numbers must rise, from 1")]
+    SeqNotRising,
+    #[error("the logon's signature is wrong")]
+    BadSignature,
+    #[error("the account does not exist or does not have this key")]
+    UnknownKey,
+    #[error("the key was revoked")]
+    Revoked,
+    #[error("the account's updates cannot be resumed: {0}")]
+    CannotResume(QueryError),
+    #[error("the logon took too long")]
+    LogonTimeout,
+    #[error("the client is not reading fast enough")]
+    SlowReader,
+    #[error("the gateway is overloaded")]
+    Overloaded,
+    #[error("no majority of replicas is reachable")]
+    NoMajority,
+    #[error("the gateway lost its place in the feed")]
+    FeedLost,
+}
+
+impl Goodbye {
+    /// Whether connecting again with the same key and cursor may help.
+    pub fn is_transient(&self) -> bool {
+        use Goodbye::*;
+        matches!(self, LogonTimeout | SlowReader | Overloaded | NoMajority | FeedLost)
+    }
+}
+
+/// The cluster as one gateway sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// The replica that takes requests.
+    pub leader: Option<NodeId>,
+    /// The last block that the gateway has passed on.
+    pub head: Option<BlockHead>,
+    /// The replicas whose feeds the gateway takes.
+    pub feeds: Vec<NodeId>,
+    /// Every configured replica, with its recent status if it is reachable.
+    pub replicas: Vec<(NodeId, Option<ReplicaStatus>)>,
+}
+
+/// Appends one frame.
+pub fn put_frame<T: Serialize>(message: &T, out: &mut Vec<u8>) {
+    put_frame_with(out, |out| codec::encode_into(message, out));
+}
+
+/// Appends one frame whose message `write` adds to the buffer.
+pub fn put_frame_with(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+    let at = out.len();
+    out.extend_from_slice(&[0; 4]);
+    write(out);
+    let length = (out.len() - at - 4) as u32;
+    out[at..at + 4].copy_from_slice(&length.to_le_bytes());
+}
+
+/// Takes the first frame's message off `bytes`, if it is all there. An error is the size of a
+/// frame over `max`.
+pub fn take_frame<'a>(bytes: &mut &'a [u8], max: usize) -> Result<Option<&'a [u8]>, usize> {
+    let Some((length, rest)) = bytes.split_first_chunk() else { return Ok(None) };
+    let length = u32::from_le_bytes(*length) as usize;
+    if length > max {
+        return Err(length);
+    }
+    let Some((message, rest)) = rest.split_at_checked(length) else { return Ok(None) };
+    *bytes = rest;
+    Ok(Some(message))
+}
+
+/// The start of a frame whose end has not arrived. It holds no memory between whole frames.
+#[derive(Debug, Default)]
+pub struct PartialFrame(Vec<u8>);
+
+impl PartialFrame {
+    /// Shows `consume` what was kept followed by `bytes`, and keeps what it leaves in the slice.
+    pub fn feed<R>(&mut self, mut bytes: &[u8], consume: impl FnOnce(&mut &[u8]) -> R) -> R {
+        if self.0.is_empty() {
+            let result = consume(&mut bytes);
+            self.0.extend_from_slice(bytes);
+            return result;
+        }
+        self.0.extend_from_slice(bytes);
+        let mut rest = &self.0[..];
+        let result = consume(&mut rest);
+        if rest.len() < self.0.len() {
+            self.0 = rest.to_vec();
+        }
+        result
+    }
+}

@@ -1,0 +1,355 @@
+//! The client's protocol logic, without sockets or clocks: bytes in, notices and bytes out.
+//!
+//! A session outlives its connections. After each logon it sends every unanswered request again,
+//! in order and marked as a resend, and resumes every stream from its cursor. It checks that
+//! streams have no gap or repeat. Queries and controls are not repeated.
+
+use ed25519_dalek::{Signer, SigningKey};
+use kestrel_types::{client_wire::*, codec, node_wire::ControlReply, *};
+use smallvec::SmallVec;
+use std::collections::{BTreeMap, VecDeque};
+
+/// The position of [`ToGateway::Request`] in its enum.
+const REQUEST_TAG: u8 = 1;
+
+/// An account and one of its keys.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    /// The account.
+    pub account: AccountId,
+    /// The key.
+    pub key: SigningKey,
+}
+
+/// Something that the gateway said. `T` is the tag given to [`Session::submit`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant's text covers its fields")]
+pub enum Notice<T> {
+    /// The logon succeeded.
+    Ready(Option<KeyInfo>),
+    /// A followed stream's next item. If it is the update that acknowledges one of this session's
+    /// requests, `answers` has that request's number and tag.
+    Item { head: BlockHead, item: StreamItem, answers: Option<(u64, T)> },
+    /// A request is acknowledged by an update outside what the session follows.
+    Answered { seq: u64, tag: T, head: BlockHead, update: Update },
+    /// A request will never run.
+    Refused { seq: u64, tag: T, why: Refusal },
+    /// A request is in doubt. If `tag` is given back, that is final; otherwise an answer follows.
+    InDoubt { seq: u64, tag: Option<T>, why: Doubt },
+    /// A stream is followed from `after`. Repeated after each logon.
+    Subscribed { stream: Stream, after: u64 },
+    /// A book's levels, from which its deltas go on.
+    Snapshot { head: BlockHead, book: BookLevels },
+    /// A stream is no longer followed.
+    Ended { stream: Stream, why: ReadError },
+    /// A block has closed.
+    Closed(BlockHead),
+    /// Answers a query.
+    Reply { id: u64, result: Box<Result<(BlockHead, Reply), ReadError>> },
+    /// Answers a control.
+    Controlled { id: u64, result: Result<ControlReply, String> },
+    /// Answers a request for the cluster's status.
+    Status { id: u64, status: ClusterStatus },
+    /// Answers a ping.
+    Pong { serving: bool },
+}
+
+/// Why a connection must be dropped.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum SessionError {
+    #[error(transparent)]
+    Bye(#[from] Goodbye),
+    #[error("the gateway sent a {0}")]
+    Malformed(#[from] codec::Malformed),
+    #[error("the gateway sent a frame of {0} bytes")]
+    FrameTooLarge(usize),
+    #[error("the gateway sent item {got} of {stream:?} after item {after}")]
+    Gap { stream: Stream, after: u64, got: u64 },
+}
+
+#[derive(Debug)]
+struct Unanswered<T> {
+    seq: u64,
+    tag: T,
+    sent: bool,
+    /// The encoded expiry and operations.
+    body: SmallVec<[u8; 32]>,
+}
+
+/// One ordered run of requests, and the streams followed beside it.
+///
+/// Connect, pass what arrives to [`Session::receive`], and write [`Session::output`]. Call
+/// [`Session::disconnected`] when the connection ends or `receive` fails.
+#[derive(Debug)]
+pub struct Session<T = ()> {
+    identity: Option<Box<Identity>>,
+    id: SessionId,
+    /// Known once the logon on the current connection has succeeded.
+    welcome: Option<Option<KeyId>>,
+    next_seq: u64,
+    unanswered: VecDeque<Unanswered<T>>,
+    updates: Updates,
+    cursors: BTreeMap<Stream, Option<u64>>,
+    watches_blocks: bool,
+    marker: BlockHead,
+    input: PartialFrame,
+    output: Vec<u8>,
+}
+
+impl<T> Session<T> {
+    /// A session that acts for an account. `id` must be above those that the key used long ago,
+    /// and not in use: see [`RequestId`].
+    pub fn new(identity: Identity, id: SessionId, updates: Updates) -> Self {
+        Self { identity: Some(Box::new(identity)), id, updates, ..Self::guest() }
+    }
+
+    /// A session that only reads what is public.
+    pub fn guest() -> Self {
+        Self {
+            identity: None,
+            id: SessionId(0),
+            welcome: None,
+            next_seq: 1,
+            unanswered: VecDeque::new(),
+            updates: Updates::AnswersOnly,
+            cursors: BTreeMap::new(),
+            watches_blocks: false,
+            marker: BlockHead::default(),
+            input: PartialFrame::default(),
+            output: Vec::new(),
+        }
+    }
+
+    /// The session's id.
+    pub fn id(&self) -> SessionId {
+        self.id
+    }
+
+    /// Whether the current connection is logged on.
+    pub fn is_ready(&self) -> bool {
+        self.welcome.is_some()
+    }
+
+    /// The requests without a final answer, oldest first.
+    pub fn unanswered(&self) -> impl ExactSizeIterator<Item = (u64, &T)> {
+        self.unanswered.iter().map(|request| (request.seq, &request.tag))
+    }
+
+    /// The bytes to write to the connection.
+    pub fn output(&self) -> &[u8] {
+        &self.output
+    }
+
+    /// Drops the first `count` bytes of the output.
+    pub fn wrote(&mut self, count: usize) {
+        self.output.drain(..count);
+    }
+
+    /// Forgets the connection. Requests made from now on wait for the next logon.
+    pub fn disconnected(&mut self) {
+        self.welcome = None;
+        self.input = PartialFrame::default();
+        self.output.clear();
+    }
+
+    /// Goes on under a new id from the next connection, because the venue forgot the old one.
+    pub(crate) fn renew(&mut self, id: SessionId) {
+        assert!(self.unanswered.iter().all(|request| !request.sent), "a resend keeps its identity");
+        self.id = id;
+        self.disconnected();
+    }
+
+    /// Sends a request now or after the next logon, and returns its number. The caller keeps it
+    /// within [`CLIENT_FRAME_BYTES_MAX`].
+    pub fn submit(&mut self, ops: &[Op], expires: Option<Millis>, tag: T) -> u64 {
+        let seq = self.next_seq;
+        self.next_seq += 1;
+        let at = self.output.len();
+        codec::encode_into(&(expires, ops), &mut self.output);
+        let body = SmallVec::from_slice(&self.output[at..]);
+        self.output.truncate(at);
+        let mut request = Unanswered { seq, tag, sent: false, body };
+        if self.is_ready() {
+            request.send(&mut self.output);
+        }
+        self.unanswered.push_back(request);
+        seq
+    }
+
+    /// Takes back a request if it was never sent, so that it will never run.
+    pub fn withdraw(&mut self, seq: u64) -> Option<T> {
+        let at = self.unanswered.binary_search_by_key(&seq, |request| request.seq).ok()?;
+        if self.unanswered[at].sent { None } else { self.settle(seq) }
+    }
+
+    /// Follows a stream from a cursor, or from now on, across connections.
+    pub fn subscribe(&mut self, stream: Stream, after: Option<u64>) {
+        self.cursors.insert(stream, after);
+        self.send(&ToGateway::Subscribe { stream, after });
+    }
+
+    /// Stops following a stream.
+    pub fn unsubscribe(&mut self, stream: Stream) {
+        self.cursors.remove(&stream);
+        self.send(&ToGateway::Unsubscribe(stream));
+    }
+
+    /// Turns [`Notice::Closed`] on or off, across connections.
+    pub fn watch_blocks(&mut self, on: bool) {
+        self.watches_blocks = on;
+        self.send(&ToGateway::WatchBlocks(on));
+    }
+
+    /// Sends a query, a control, a status request or a ping, if the session is ready.
+    pub fn send(&mut self, message: &ToGateway) {
+        if self.is_ready() {
+            put_frame(message, &mut self.output);
+        }
+    }
+
+    /// Takes bytes from the connection, and reports each message that they complete.
+    pub fn receive(
+        &mut self,
+        bytes: &[u8],
+        mut notify: impl FnMut(Notice<T>),
+    ) -> Result<(), SessionError> {
+        let mut input = std::mem::take(&mut self.input);
+        let result = input.feed(bytes, |rest| {
+            while let Some(frame) =
+                take_frame(rest, GATEWAY_FRAME_BYTES_MAX).map_err(SessionError::FrameTooLarge)?
+            {
+                if let Some(notice) = self.handle(codec::decode(frame)?)? {
+                    notify(notice);
+                }
+            }
+            Ok(())
+        });
+        self.input = input;
+        result
+    }
+
+    fn handle(&mut self, message: FromGateway) -> Result<Option<Notice<T>>, SessionError> {
+        let head = self.marker;
+        Ok(match message {
+            FromGateway::Hello { version: CLIENT_PROTOCOL, challenge } => {
+                self.log_on(&challenge);
+                None
+            }
+            FromGateway::Hello { version, .. } => return Err(Goodbye::Version(version).into()),
+            FromGateway::Bye(why) => return Err(why.into()),
+            FromGateway::Welcome(key) => {
+                self.resume(key);
+                Some(Notice::Ready(key))
+            }
+            FromGateway::Block(head) => {
+                self.marker = head;
+                None
+            }
+            FromGateway::Item(item) => self.advance(&item)?.then(|| {
+                let answers = match &item {
+                    StreamItem::Update(update) => self.settle_by(update),
+                    _ => None,
+                };
+                Notice::Item { head, item, answers }
+            }),
+            FromGateway::Answered(update) => {
+                self.settle_by(&update).map(|(seq, tag)| Notice::Answered { seq, tag, head, update })
+            }
+            FromGateway::Refused { seq, why } => {
+                self.settle(seq).map(|tag| Notice::Refused { seq, tag, why })
+            }
+            FromGateway::InDoubt { seq, why: why @ Doubt::TooOld } => {
+                self.settle(seq).map(|tag| Notice::InDoubt { seq, tag: Some(tag), why })
+            }
+            FromGateway::InDoubt { seq, why } => Some(Notice::InDoubt { seq, tag: None, why }),
+            FromGateway::Subscribed { stream, after } => self.cursors.get_mut(&stream).map(|at| {
+                at.get_or_insert(after);
+                Notice::Subscribed { stream, after }
+            }),
+            FromGateway::Snapshot(book) => Some(Notice::Snapshot { head, book }),
+            FromGateway::Ended { stream, why } => {
+                self.cursors.remove(&stream);
+                Some(Notice::Ended { stream, why })
+            }
+            FromGateway::Closed(head) => Some(Notice::Closed(head)),
+            FromGateway::Reply { id, result } => Some(Notice::Reply { id, result }),
+            FromGateway::Controlled { id, result } => Some(Notice::Controlled { id, result }),
+            FromGateway::Status { id, status } => Some(Notice::Status { id, status }),
+            FromGateway::Pong { serving } => Some(Notice::Pong { serving }),
+        })
+    }
+
+    fn log_on(&mut self, challenge: &[u8; 32]) {
+        let credentials = self.identity.as_ref().map(|identity| {
+            let signature = identity.key.sign(&logon_text(challenge, identity.account, self.id));
+            Box::new(Credentials {
+                account: identity.account,
+                key: identity.key.verifying_key().to_bytes(),
+                session: self.id,
+                signature: [*signature.r_bytes(), *signature.s_bytes()],
+                updates: self.updates,
+            })
+        });
+        put_frame(&ToGateway::Logon { version: CLIENT_PROTOCOL, credentials }, &mut self.output);
+    }
+
+    fn resume(&mut self, key: Option<KeyInfo>) {
+        self.welcome = Some(key.map(|key| key.id));
+        if let (Some(key), Updates::FromNow) = (key, self.updates) {
+            self.updates = Updates::After(key.last_update);
+        }
+        for request in &mut self.unanswered {
+            request.send(&mut self.output);
+        }
+        for (&stream, &after) in &self.cursors {
+            put_frame(&ToGateway::Subscribe { stream, after }, &mut self.output);
+        }
+        if self.watches_blocks {
+            self.send(&ToGateway::WatchBlocks(true));
+        }
+    }
+
+    /// Moves the item's cursor. False if the item was under way when its stream was given up.
+    fn advance(&mut self, item: &StreamItem) -> Result<bool, SessionError> {
+        let (stream, got) = item.place();
+        let cursor = match (&mut self.updates, &self.identity) {
+            (Updates::After(seq), Some(own)) if stream == Stream::Account(own.account) => &mut seq.0,
+            _ => match self.cursors.get_mut(&stream) {
+                Some(Some(cursor)) => cursor,
+                _ => return Ok(false),
+            },
+        };
+        if got != *cursor + 1 {
+            return Err(SessionError::Gap { stream, after: *cursor, got });
+        }
+        *cursor = got;
+        Ok(true)
+    }
+
+    fn settle_by(&mut self, update: &Update) -> Option<(u64, T)> {
+        let id = update.head.answer?.id;
+        let ours = self.identity.as_ref()?.account == update.head.account
+            && self.welcome == Some(Some(id.key))
+            && id.session == self.id;
+        if ours { Some((id.seq, self.settle(id.seq)?)) } else { None }
+    }
+
+    fn settle(&mut self, seq: u64) -> Option<T> {
+        let at = match self.unanswered.front() {
+            Some(oldest) if oldest.seq == seq => 0,
+            _ => self.unanswered.binary_search_by_key(&seq, |request| request.seq).ok()?,
+        };
+        self.unanswered.remove(at).map(|request| request.tag)
+    }
+}
+
+impl<T> Unanswered<T> {
+    fn send(&mut self, output: &mut Vec<u8>) {
+        put_frame_with(output, |out| {
+            codec::encode_into(&(REQUEST_TAG, self.seq, self.sent), out);
+            out.extend_from_slice(&self.body);
+        });
+        self.sent = true;
+    }
+}
