@@ -62,8 +62,8 @@ pub enum SessionError {
     Bye(#[from] Goodbye),
     #[error("the gateway sent a {0}")]
     Malformed(#[from] codec::Malformed),
-    #[error("the gateway sent a frame of {0} bytes")]
-    FrameTooLarge(usize),
+    #[error("the gateway sent too much: {0}")]
+    FrameTooLong(#[from] frame::FrameTooLong),
     #[error("the gateway sent item {got} of {stream:?} after item {after}")]
     Gap { stream: Stream, after: u64, got: u64 },
 }
@@ -204,7 +204,7 @@ impl<T> Session<T> {
     /// Sends a query, a control, a status request or a ping, if the session is ready.
     pub fn send(&mut self, message: &ToGateway) {
         if self.is_ready() {
-            put_frame(message, &mut self.output);
+            frame::put(message, &mut self.output);
         }
     }
 
@@ -216,10 +216,8 @@ impl<T> Session<T> {
     ) -> Result<(), SessionError> {
         let mut input = std::mem::take(&mut self.input);
         let result = input.feed(bytes, |rest| {
-            while let Some(frame) =
-                take_frame(rest, GATEWAY_FRAME_BYTES_MAX).map_err(SessionError::FrameTooLarge)?
-            {
-                if let Some(notice) = self.handle(codec::decode(frame)?)? {
+            while let Some(body) = take_frame(rest, GATEWAY_FRAME_BYTES_MAX)? {
+                if let Some(notice) = self.handle(codec::decode(body)?)? {
                     notify(notice);
                 }
             }
@@ -253,9 +251,9 @@ impl<T> Session<T> {
                 };
                 Notice::Item { head, item, answers }
             }),
-            FromGateway::Answered(update) => {
-                self.settle_by(&update).map(|(seq, tag)| Notice::Answered { seq, tag, head, update })
-            }
+            FromGateway::Answered(update) => self
+                .settle_by(&update)
+                .map(|(seq, tag)| Notice::Answered { seq, tag, head, update }),
             FromGateway::Refused { seq, why } => {
                 self.settle(seq).map(|tag| Notice::Refused { seq, tag, why })
             }
@@ -291,7 +289,7 @@ impl<T> Session<T> {
                 updates: self.updates,
             })
         });
-        put_frame(&ToGateway::Logon { version: CLIENT_PROTOCOL, credentials }, &mut self.output);
+        frame::put(&ToGateway::Logon { version: CLIENT_PROTOCOL, credentials }, &mut self.output);
     }
 
     fn resume(&mut self, key: Option<KeyInfo>) {
@@ -303,7 +301,7 @@ impl<T> Session<T> {
             request.send(&mut self.output);
         }
         for (&stream, &after) in &self.cursors {
-            put_frame(&ToGateway::Subscribe { stream, after }, &mut self.output);
+            frame::put(&ToGateway::Subscribe { stream, after }, &mut self.output);
         }
         if self.watches_blocks {
             self.send(&ToGateway::WatchBlocks(true));
@@ -314,7 +312,9 @@ impl<T> Session<T> {
     fn advance(&mut self, item: &StreamItem) -> Result<bool, SessionError> {
         let (stream, got) = item.place();
         let cursor = match (&mut self.updates, &self.identity) {
-            (Updates::After(seq), Some(own)) if stream == Stream::Account(own.account) => &mut seq.0,
+            (Updates::After(seq), Some(own)) if stream == Stream::Account(own.account) => {
+                &mut seq.0
+            }
             _ => match self.cursors.get_mut(&stream) {
                 Some(Some(cursor)) => cursor,
                 _ => return Ok(false),
@@ -346,7 +346,7 @@ impl<T> Session<T> {
 
 impl<T> Unanswered<T> {
     fn send(&mut self, output: &mut Vec<u8>) {
-        put_frame_with(output, |out| {
+        frame::put_with(output, |out| {
             codec::encode_into(&(REQUEST_TAG, self.seq, self.sent), out);
             out.extend_from_slice(&self.body);
         });

@@ -1,8 +1,9 @@
 //! The native protocol between a client and a gateway. `docs/protocol.md` is its manual.
 //!
-//! A frame is a little-endian `u32` length and one message. The gateway opens with
+//! Each [`crate::frame`] holds one message. The gateway opens with
 //! [`FromGateway::Hello`], whose first field is the version in every version.
 
+use crate::frame::{self, FrameTooLong};
 use crate::{codec, feed::*, node_wire::*, op::Op, query::*, request::*, units::*};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -175,8 +176,6 @@ pub enum Goodbye {
     Version(u16),
     #[error("{0}")]
     Malformed(String),
-    #[error("a frame of {size} bytes is over the limit of {max}")]
-    FrameTooLarge { size: u64, max: u64 },
     #[error("a connection starts with one logon, and then waits for the welcome")]
     OutOfTurn,
     #[error("request numbers must rise, from 1")]
@@ -222,31 +221,11 @@ pub struct ClusterStatus {
     pub replicas: Vec<(NodeId, Option<ReplicaStatus>)>,
 }
 
-/// Appends one frame.
-pub fn put_frame<T: Serialize>(message: &T, out: &mut Vec<u8>) {
-    put_frame_with(out, |out| codec::encode_into(message, out));
-}
-
-/// Appends one frame whose message `write` adds to the buffer.
-pub fn put_frame_with(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
-    let at = out.len();
-    out.extend_from_slice(&[0; 4]);
-    write(out);
-    let length = (out.len() - at - 4) as u32;
-    out[at..at + 4].copy_from_slice(&length.to_le_bytes());
-}
-
-/// Takes the first frame's message off `bytes`, if it is all there. An error is the size of a
-/// frame over `max`.
-pub fn take_frame<'a>(bytes: &mut &'a [u8], max: usize) -> Result<Option<&'a [u8]>, usize> {
-    let Some((length, rest)) = bytes.split_first_chunk() else { return Ok(None) };
-    let length = u32::from_le_bytes(*length) as usize;
-    if length > max {
-        return Err(length);
-    }
-    let Some((message, rest)) = rest.split_at_checked(length) else { return Ok(None) };
-    *bytes = rest;
-    Ok(Some(message))
+/// Takes the first frame off `bytes` once all of it has arrived, and returns its body.
+pub fn take_frame<'a>(bytes: &mut &'a [u8], max: usize) -> Result<Option<&'a [u8]>, FrameTooLong> {
+    let body = frame::first(bytes, max)?;
+    *bytes = &bytes[body.map_or(0, |body| frame::HEADER_BYTES + body.len())..];
+    Ok(body)
 }
 
 /// The start of a frame whose end has not arrived. It holds no memory between whole frames.

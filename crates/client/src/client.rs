@@ -1,0 +1,294 @@
+//! The handle that users hold.
+
+use crate::driver::{Answer, Command, Driver, Waiter};
+use crate::link::{Gateways, Link};
+use crate::{Blocks, ClientError, Identity, Notice, Session, Subscription};
+use kestrel_net::{ClusterConfig, KeyFile, client_tls};
+use kestrel_types::node_wire::{Control, ControlReply};
+use kestrel_types::{client_wire::*, *};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout};
+
+type Result<T> = std::result::Result<T, ClientError>;
+
+/// A session id from the time in milliseconds, with random low bits against a clash.
+pub fn new_session_id() -> SessionId {
+    let millis = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
+    SessionId((millis as u64) << 20 | rand::random_range(0..1 << 20))
+}
+
+/// How a [`Client`] connects.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// The only gateway to use. By default, any in the cluster file.
+    pub gateway: Option<u32>,
+    /// How long to wait for a gateway, and for each answer.
+    pub timeout: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { gateway: None, timeout: Duration::from_secs(10) }
+    }
+}
+
+/// A request's acknowledgement: it ran in a block that is durable on a majority.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Ack {
+    /// The block.
+    pub head: BlockHead,
+    /// Each operation's result and consequences. See [`Update::per_op`].
+    pub update: Update,
+}
+
+/// A request under way.
+pub struct Pending {
+    outcomes: mpsc::UnboundedReceiver<Result<Ack>>,
+    _client: Client,
+}
+
+impl Pending {
+    /// The request's answer.
+    ///
+    /// After the timeout it gives [`ClientError::InDoubt`]. The client goes on resending, so
+    /// waiting again gives the true answer whenever the cluster is back.
+    pub async fn wait(&mut self) -> Result<Ack> {
+        self.outcomes.recv().await.unwrap_or(Err(ClientError::InDoubt(Doubt::TimedOut)))
+    }
+}
+
+/// A connection to a cluster, which finds a live gateway, reconnects and resends by itself.
+///
+/// Clones share one session, whose requests run in the order in which they were made. A query
+/// shows everything that the client was told before.
+#[derive(Clone)]
+pub struct Client {
+    commands: mpsc::UnboundedSender<Command>,
+    gateways: Gateways,
+    identity: Option<Identity>,
+    key: Option<KeyInfo>,
+    timeout: Duration,
+}
+
+impl Client {
+    /// Logs on. Without a key, the client can read only what is public.
+    pub async fn connect(cluster: &ClusterConfig, key: Option<&KeyFile>) -> anyhow::Result<Self> {
+        Self::connect_with(cluster, key, Options::default()).await
+    }
+
+    /// Logs on, with options. Errors of the logon itself are [`ClientError`]s.
+    pub async fn connect_with(
+        cluster: &ClusterConfig,
+        key: Option<&KeyFile>,
+        options: Options,
+    ) -> anyhow::Result<Self> {
+        let list = match options.gateway {
+            Some(id) => vec![cluster.gateway(id)?.clone()],
+            None => cluster.gateways.clone(),
+        };
+        anyhow::ensure!(!list.is_empty(), "the cluster file names no gateway");
+        let gateways = Gateways { list: list.into(), tls: client_tls(cluster)?.into() };
+        let identity = key.map(|key| Identity { account: key.account, key: key.signing_key() });
+        let mut link = Link::new(gateways.clone(), session(&identity, Updates::FromNow));
+        let key = match timeout(options.timeout, log_on(&mut link)).await {
+            Ok(result) => result?,
+            Err(_) => return Err(ClientError::Unreachable(link.last_failure).into()),
+        };
+        let (commands, inbox) = mpsc::unbounded_channel();
+        tokio::spawn(Driver::new(link).run(inbox));
+        Ok(Self { commands, gateways, identity, key, timeout: options.timeout })
+    }
+
+    /// The key's account and rights, as of the first logon.
+    pub fn key(&self) -> Option<KeyInfo> {
+        self.key
+    }
+
+    /// Sends a request without waiting. It is rejected if the venue's time passes `expires` first.
+    pub fn submit(&self, ops: Vec<Op>, expires: Option<Millis>) -> Pending {
+        self.submit_for(ops, expires, None)
+    }
+
+    /// Sends a request and waits for its answer. Rejected operations are among its events.
+    pub async fn request(&self, ops: Vec<Op>) -> Result<Ack> {
+        self.submit(ops, None).wait().await
+    }
+
+    /// Runs one operation. Its rejection is an error.
+    pub async fn run(&self, op: Op) -> Result<Ack> {
+        accepted(self.request(vec![op]).await?)
+    }
+
+    /// Places an order. The acknowledgement holds its immediate fills.
+    pub async fn place(&self, order: Order) -> Result<Ack> {
+        self.run(Op::place(order)).await
+    }
+
+    /// Cancels an order. The result is [`Event::Gone`] if it was not live.
+    pub async fn cancel(&self, client_id: ClientOrderId) -> Result<Ack> {
+        self.run(Op::cancel(client_id)).await
+    }
+
+    /// Runs an operator's action, and returns its result.
+    pub async fn admin(&self, action: Admin) -> Result<Event> {
+        let ack = self.run(Op::Admin(Box::new(action))).await?;
+        ack.update.events.into_iter().next().ok_or(ClientError::Unexpected)
+    }
+
+    /// Queues a call or a deployment, and waits as long as it takes for its receipt.
+    pub async fn call(&self, call: Call) -> Result<Receipt> {
+        self.queue_call(call).await?.1.await
+    }
+
+    /// Queues a call. Returns its acknowledgement, with [`Event::Queued`], and its future receipt.
+    pub async fn queue_call(
+        &self,
+        call: Call,
+    ) -> Result<(Ack, impl Future<Output = Result<Receipt>> + use<>)> {
+        let (answer, receipt) = oneshot::channel();
+        let mut pending = self.submit_for(vec![Op::Call(Box::new(call))], None, Some(answer));
+        let ack = accepted(pending.wait().await?)?;
+        Ok((ack, async move {
+            let _keeps_the_client = pending;
+            receipt.await.unwrap_or(Err(ClientError::Unexpected))
+        }))
+    }
+
+    /// Asks a question. The reply is exact for the block that comes with it.
+    pub async fn query(&self, query: Query) -> Result<(BlockHead, Reply)> {
+        let message = ToGateway::Query { id: 0, at_least: BlockId::default(), query: query.into() };
+        match self.ask(message).await? {
+            Notice::Reply { result, .. } => Ok((*result)?),
+            _ => Err(ClientError::Unexpected),
+        }
+    }
+
+    /// An account's money and positions.
+    pub async fn account(&self, account: AccountId) -> Result<AccountInfo> {
+        match self.query(Query::Account(account)).await?.1 {
+            Reply::Account(info) => Ok(info),
+            _ => Err(ClientError::Unexpected),
+        }
+    }
+
+    /// An account's live orders, oldest first. Each page of [`PAGE_MAX`] is of one block.
+    pub async fn orders(&self, account: AccountId) -> Result<Vec<OrderInfo>> {
+        let mut orders: Vec<OrderInfo> = Vec::new();
+        loop {
+            let after = orders.last().map_or(OrderId(0), |order| order.order_id);
+            match self.query(Query::Orders { account, after, limit: PAGE_MAX }).await?.1 {
+                Reply::Orders(page) if page.is_empty() => return Ok(orders),
+                Reply::Orders(page) => orders.extend(page),
+                _ => return Err(ClientError::Unexpected),
+            }
+        }
+    }
+
+    /// Every market.
+    pub async fn markets(&self) -> Result<Vec<MarketInfo>> {
+        match self.query(Query::Markets).await?.1 {
+            Reply::Markets(markets) => Ok(markets),
+            _ => Err(ClientError::Unexpected),
+        }
+    }
+
+    /// A book's best levels.
+    pub async fn book(&self, market: MarketId, depth: u32) -> Result<BookLevels> {
+        match self.query(Query::Book { market, depth }).await?.1 {
+            Reply::Book(book) => Ok(book),
+            _ => Err(ClientError::Unexpected),
+        }
+    }
+
+    /// The cluster as a gateway sees it. A client without a key gets it without a majority too.
+    pub async fn status(&self) -> Result<ClusterStatus> {
+        match self.ask(ToGateway::Status { id: 0 }).await? {
+            Notice::Status { status, .. } => Ok(status),
+            _ => Err(ClientError::Unexpected),
+        }
+    }
+
+    /// Gives an operator's command to one replica, or to the leader.
+    pub async fn control(&self, node: Option<NodeId>, control: Control) -> Result<ControlReply> {
+        match self.ask(ToGateway::Control { id: 0, node, control }).await? {
+            Notice::Controlled { result, .. } => result.map_err(ClientError::Control),
+            _ => Err(ClientError::Unexpected),
+        }
+    }
+
+    /// Follows a stream's items numbered above `after`, or those from now on.
+    pub async fn subscribe(&self, stream: Stream, after: Option<u64>) -> Result<Subscription> {
+        let mut link = self.side_link();
+        link.session.subscribe(stream, after);
+        let late = |_| ClientError::Unreachable("the subscription did not start in time".into());
+        timeout(self.timeout, Subscription::start(link)).await.map_err(late)?
+    }
+
+    /// Follows the closing of blocks.
+    pub fn blocks(&self) -> Blocks {
+        let mut link = self.side_link();
+        link.session.watch_blocks(true);
+        Blocks::new(link)
+    }
+
+    fn side_link(&self) -> Link<()> {
+        Link::new(self.gateways.clone(), session(&self.identity, Updates::AnswersOnly))
+    }
+
+    fn submit_for(
+        &self,
+        ops: Vec<Op>,
+        expires: Option<Millis>,
+        receipt: Option<Answer<Receipt>>,
+    ) -> Pending {
+        /// Room for the request's tag, number, mark and expiry.
+        const ENVELOPE_BYTES: usize = 32;
+        let (sender, outcomes) = mpsc::unbounded_channel();
+        if self.identity.is_none() {
+            _ = sender.send(Err(ClientError::Refused(Refusal::NoKey)));
+        } else if codec::encode(&ops).len() + ENVELOPE_BYTES > CLIENT_FRAME_BYTES_MAX {
+            _ = sender.send(Err(ClientError::Refused(Refusal::TooLarge)));
+        } else {
+            let deadline = Some(Instant::now() + self.timeout).into();
+            let waiter = Waiter { outcomes: sender, receipt, deadline };
+            _ = self.commands.send(Command::Submit { ops, expires, waiter });
+        }
+        Pending { outcomes, _client: self.clone() }
+    }
+
+    async fn ask(&self, message: ToGateway) -> Result<Notice<()>> {
+        let (answer, answered) = oneshot::channel();
+        let deadline = Instant::now() + self.timeout;
+        _ = self.commands.send(Command::Ask { message, deadline, answer });
+        answered.await.map_err(|_| ClientError::Unreachable("the runtime has stopped".into()))?
+    }
+}
+
+fn session<T>(identity: &Option<Identity>, updates: Updates) -> Session<T> {
+    identity.clone().map_or_else(Session::guest, |it| Session::new(it, new_session_id(), updates))
+}
+
+async fn log_on(link: &mut Link<Waiter>) -> Result<Option<KeyInfo>> {
+    loop {
+        link.step().await?;
+        match link.notices.pop_front() {
+            // This machine's clock is behind that of the key's other users.
+            Some(Notice::Ready(Some(key))) if key.session_floor >= link.session.id() => {
+                let above = key.session_floor.0.saturating_add(rand::random_range(1..1 << 20));
+                link.session.renew(SessionId(above));
+                link.notices.clear();
+                link.reconnect();
+            }
+            Some(Notice::Ready(key)) => return Ok(key),
+            _ => {}
+        }
+    }
+}
+
+fn accepted(ack: Ack) -> Result<Ack> {
+    match ack.update.events.first() {
+        Some(Event::Rejected { reason, .. }) => Err(ClientError::Rejected(*reason)),
+        _ => Ok(ack),
+    }
+}

@@ -1,0 +1,206 @@
+//! Keeps a [`Session`] connected to some gateway that serves.
+//!
+//! It moves on to the next gateway when the connection fails, stays silent after a ping, or says
+//! that it has no leader.
+
+use crate::{Notice, Session, SessionError};
+use kestrel_net::{GatewayConfig, NodeName, tokio_rustls::TlsConnector};
+use kestrel_types::client_wire::{Goodbye, ToGateway};
+use std::{collections::VecDeque, io, pin::Pin, sync::Arc, time::Duration};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+const PING_EVERY: Duration = Duration::from_millis(500);
+/// Pings that a connection may leave in silence. Counted, not timed, so that a caller who stops
+/// polling for a while does not blame the gateway.
+const SILENT_PINGS_MAX: u32 = 6;
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The mean pause after every gateway has failed.
+const RETRY_MS: u64 = 100;
+const READ_BYTES: usize = 32 << 10;
+
+trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+impl<S: AsyncRead + AsyncWrite + Send + Sync + Unpin> Socket for S {}
+
+type Dial = Pin<Box<dyn Future<Output = io::Result<Box<dyn Socket>>> + Send + Sync>>;
+
+/// The gateways that a client may use.
+#[derive(Clone)]
+pub(crate) struct Gateways {
+    pub list: Arc<[GatewayConfig]>,
+    pub tls: TlsConnector,
+}
+
+impl Gateways {
+    fn dial(&self, index: usize, pause: Duration) -> Dial {
+        let (GatewayConfig { id, address, .. }, tls) = (self.list[index].clone(), self.tls.clone());
+        let connect = async move {
+            let tcp = TcpStream::connect((address.host.as_str(), address.port)).await?;
+            tcp.set_nodelay(true)?;
+            Ok(if address.is_loopback() {
+                Box::new(tcp) as Box<dyn Socket>
+            } else {
+                Box::new(tls.connect(NodeName::Gateway(id).server_name(), tcp).await?)
+            })
+        };
+        Box::pin(async move {
+            sleep(pause).await;
+            timeout(DIAL_TIMEOUT, connect).await?
+        })
+    }
+}
+
+struct Connection {
+    reader: ReadHalf<Box<dyn Socket>>,
+    writer: WriteHalf<Box<dyn Socket>>,
+    buffer: Vec<u8>,
+    unflushed: bool,
+    ping_at: Instant,
+    silent_pings: u32,
+}
+
+enum State {
+    Dialling(Dial),
+    Connected(Connection),
+}
+
+/// Why a connection was given up.
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Session(#[from] SessionError),
+}
+
+pub(crate) struct Link<T> {
+    pub session: Session<T>,
+    /// What has arrived and is not yet handled.
+    pub notices: VecDeque<Notice<T>>,
+    /// Why the last connection ended.
+    pub last_failure: String,
+    gateways: Gateways,
+    current: usize,
+    state: State,
+    /// Attempts since the last logon.
+    failures: usize,
+    /// Whether a gateway has said, since the last logon, that it has no leader.
+    leaderless: bool,
+}
+
+impl<T> Link<T> {
+    pub fn new(gateways: Gateways, session: Session<T>) -> Self {
+        let current = rand::random_range(0..gateways.list.len());
+        Self {
+            session,
+            notices: VecDeque::new(),
+            last_failure: "no gateway has answered".into(),
+            state: State::Dialling(gateways.dial(current, Duration::ZERO)),
+            gateways,
+            current,
+            failures: 0,
+            leaderless: false,
+        }
+    }
+
+    /// Whether every gateway was just tried in vain, and one said that there is no majority.
+    pub fn lacks_majority(&self) -> bool {
+        self.leaderless && self.failures >= self.gateways.list.len()
+    }
+
+    /// Makes one step of progress. It may be cancelled. An error is final.
+    pub async fn step(&mut self) -> Result<(), SessionError> {
+        let result = match &mut self.state {
+            State::Dialling(dial) => match dial.await {
+                Ok(socket) => {
+                    self.state = State::Connected(Connection::new(socket));
+                    Ok(())
+                }
+                Err(error) => Err(error.into()),
+            },
+            State::Connected(connection) => {
+                connection.exchange(&mut self.session, &mut self.notices).await
+            }
+        };
+        if self.session.is_ready() {
+            (self.failures, self.leaderless) = (0, false);
+        }
+        let Err(failure) = result else { return Ok(()) };
+        self.last_failure = format!("{}: {failure}", self.gateways.list[self.current].address);
+        self.reconnect();
+        match failure {
+            Failure::Io(_) => Ok(()),
+            Failure::Session(SessionError::Bye(why)) if why.is_transient() => {
+                self.leaderless |= why == Goodbye::NoMajority;
+                Ok(())
+            }
+            Failure::Session(error) => Err(error),
+        }
+    }
+
+    /// Drops the connection, and tries the next gateway.
+    pub fn reconnect(&mut self) {
+        self.session.disconnected();
+        self.failures += 1;
+        self.current = (self.current + 1) % self.gateways.list.len();
+        let rested = self.failures.is_multiple_of(self.gateways.list.len());
+        let pause = if rested { rand::random_range(0..2 * RETRY_MS) } else { 0 };
+        self.state =
+            State::Dialling(self.gateways.dial(self.current, Duration::from_millis(pause)));
+    }
+}
+
+impl Connection {
+    fn new(socket: Box<dyn Socket>) -> Self {
+        let (reader, writer) = tokio::io::split(socket);
+        let (buffer, ping_at) = (Vec::with_capacity(READ_BYTES), Instant::now() + PING_EVERY);
+        Self { reader, writer, buffer, unflushed: false, ping_at, silent_pings: 0 }
+    }
+
+    async fn exchange<T>(
+        &mut self,
+        session: &mut Session<T>,
+        notices: &mut VecDeque<Notice<T>>,
+    ) -> Result<(), Failure> {
+        self.buffer.clear();
+        let (output, writer) = (session.output(), &mut self.writer);
+        let write = async {
+            if output.is_empty() {
+                writer.flush().await.map(|()| 0)
+            } else {
+                writer.write(output).await
+            }
+        };
+        tokio::select! {
+            count = self.reader.read_buf(&mut self.buffer) => {
+                if count? == 0 {
+                    return Err(io::Error::other("the gateway closed the connection").into());
+                }
+                self.silent_pings = 0;
+                let mut serving = true;
+                session.receive(&self.buffer, |notice| match notice {
+                    Notice::Pong { serving: says } => serving = says,
+                    notice => notices.push_back(notice),
+                })?;
+                if !serving {
+                    return Err(SessionError::Bye(Goodbye::NoMajority).into());
+                }
+            }
+            count = write, if !output.is_empty() || self.unflushed => {
+                let count = count?;
+                self.unflushed = count > 0;
+                session.wrote(count);
+            }
+            () = sleep_until(self.ping_at) => {
+                self.silent_pings += 1;
+                if self.silent_pings > SILENT_PINGS_MAX {
+                    return Err(io::Error::other("the gateway does not answer").into());
+                }
+                self.ping_at = Instant::now() + PING_EVERY;
+                session.send(&ToGateway::Ping);
+            }
+        }
+        Ok(())
+    }
+}
