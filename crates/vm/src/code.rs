@@ -1,19 +1,193 @@
-//! Compiled programs.
+//! Checks and compiles programs.
+//!
+//! Compilation is eager, so that no call's gas depends on who ran a function first.
 
+use crate::{gas, limits::*};
 use bytes::Bytes;
+use kestrel_types::Gas;
+use std::sync::Arc;
+use wasmi::{CompilationMode, Config, EnforcedLimits, Engine, ExternType, Module, ValType};
+use wasmparser::{ElementItems, Parser, Payload};
 
 /// A valid, compiled program. Cheap to clone; equal if the WebAssembly is.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Code(Bytes);
+#[derive(Clone)]
+pub struct Code(Arc<Compiled>);
+
+struct Compiled {
+    wasm: Bytes,
+    module: Module,
+    shape: Shape,
+}
+
+/// The sizes that decide what starting a program costs.
+#[derive(Default)]
+struct Shape {
+    items: u64,
+    table_entries: u64,
+    memory_bytes: u64,
+    data_bytes: u64,
+    locals_max: u64,
+}
 
 impl Code {
     /// Checks and compiles WebAssembly, or gives the text of a `Revert::BadProgram`.
     pub fn compile(wasm: Bytes) -> Result<Self, String> {
-        Ok(Self(wasm))
+        within("bytes of code", wasm.len() as u64, CODE_MAX as u64)?;
+        if !wasm.starts_with(b"\0asm") {
+            return Err("it is not a WebAssembly binary".into());
+        }
+        let shape = Shape::of(&wasm).map_err(|error| error.to_string())?;
+        within("functions, globals, exports and segments", shape.items, ITEMS_MAX)?;
+        within("table entries and initial values", shape.table_entries, TABLE_MAX as u64)?;
+        within("bytes of memory", shape.memory_bytes, MEMORY_MAX as u64)?;
+        within("locals in one function", shape.locals_max, LOCALS_MAX)?;
+        // An engine never frees code, so each program has its own, which goes when it does.
+        let module =
+            Module::new(&Engine::new(&config()), &wasm).map_err(|error| error.to_string())?;
+        check_interface(&module)?;
+        Ok(Self(Arc::new(Compiled { wasm, module, shape })))
     }
 
     /// The WebAssembly.
     pub fn wasm(&self) -> &Bytes {
-        &self.0
+        &self.0.wasm
+    }
+
+    /// What every start of this program costs, before its first instruction.
+    pub fn start_gas(&self) -> Gas {
+        let Shape { items, table_entries, memory_bytes, data_bytes, .. } = self.0.shape;
+        Gas(gas::START + gas::START_ITEM * (items + table_entries))
+            + gas::copy((memory_bytes + data_bytes) as usize)
+    }
+
+    pub(crate) fn module(&self) -> &Module {
+        &self.0.module
+    }
+}
+
+impl PartialEq for Code {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0) || self.wasm() == other.wasm()
+    }
+}
+
+impl Eq for Code {}
+
+impl std::fmt::Debug for Code {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Code({} bytes)", self.wasm().len())
+    }
+}
+
+fn within(what: &str, count: u64, limit: u64) -> Result<(), String> {
+    if count > limit {
+        return Err(format!("it has {count} {what}; the limit is {limit}"));
+    }
+    Ok(())
+}
+
+fn config() -> Config {
+    let mut config = Config::default();
+    config
+        .floats(false)
+        .wasm_multi_memory(false)
+        .wasm_tail_call(false)
+        .wasm_extended_const(false)
+        // One-byte pages let a small program start with, and park with, a few KiB.
+        .wasm_custom_page_sizes(true)
+        .allow_start_fn(false)
+        .ignore_custom_sections(true)
+        .enforced_limits(EnforcedLimits::strict())
+        .compilation_mode(CompilationMode::Eager)
+        .consume_fuel(true)
+        .operator_cost(gas::instructions())
+        .fuel_cost(gas::bulk())
+        .set_max_recursion_depth(RECURSION_MAX)
+        .set_max_stack_height(STACK_MAX)
+        .set_max_cached_stacks(0);
+    config
+}
+
+fn check_interface(module: &Module) -> Result<(), String> {
+    let is_function = |ty: &ExternType, params: &[ValType], results: &[ValType]| {
+        ty.func().is_some_and(|ty| ty.params() == params && ty.results() == results)
+    };
+    for (index, import) in module.imports().enumerate() {
+        let named =
+            (import.module(), import.name()) == (kestrel_abi::MODULE, kestrel_abi::FUNCTION);
+        if index > 0 || !named || !is_function(import.ty(), &[ValType::I32; 7], &[ValType::I32]) {
+            return Err(format!(
+                "it may import only the function {}.{}, once",
+                kestrel_abi::MODULE,
+                kestrel_abi::FUNCTION
+            ));
+        }
+    }
+    if module.get_export("memory").is_none_or(|ty| ty.memory().is_none()) {
+        return Err("it must export its memory as `memory`".into());
+    }
+    if !module.get_export("call").is_some_and(|ty| is_function(&ty, &[], &[])) {
+        return Err("it must export a function `call`, without parameters or results".into());
+    }
+    if module.get_export("init").is_some_and(|ty| !is_function(&ty, &[], &[])) {
+        return Err("its export `init` must be a function without parameters or results".into());
+    }
+    Ok(())
+}
+
+impl Shape {
+    fn of(wasm: &[u8]) -> wasmparser::Result<Self> {
+        let mut shape = Self::default();
+        for payload in Parser::new(0).parse_all(wasm) {
+            shape.add(payload?)?;
+        }
+        Ok(shape)
+    }
+
+    fn add(&mut self, payload: Payload) -> wasmparser::Result<()> {
+        match payload {
+            Payload::FunctionSection(section) => self.items += u64::from(section.count()),
+            Payload::GlobalSection(section) => self.items += u64::from(section.count()),
+            Payload::ExportSection(section) => {
+                self.items += u64::from(section.count());
+                // Each start copies the names.
+                self.data_bytes += section.range().len() as u64;
+            }
+            Payload::DataSection(section) => {
+                self.items += u64::from(section.count());
+                self.data_bytes += section.range().len() as u64;
+            }
+            Payload::MemorySection(section) => {
+                for memory in section {
+                    let memory = memory?;
+                    let page = 1 << memory.page_size_log2.unwrap_or(16).min(16);
+                    self.memory_bytes = memory.initial.saturating_mul(page);
+                }
+            }
+            Payload::TableSection(section) => {
+                for table in section {
+                    self.table_entries = self.table_entries.saturating_add(table?.ty.initial);
+                }
+            }
+            Payload::ElementSection(section) => {
+                self.items += u64::from(section.count());
+                for segment in section {
+                    let entries = match segment?.items {
+                        ElementItems::Functions(items) => items.count(),
+                        ElementItems::Expressions(_, items) => items.count(),
+                    };
+                    self.table_entries = self.table_entries.saturating_add(entries.into());
+                }
+            }
+            Payload::CodeSectionEntry(body) => {
+                let mut locals = 0;
+                for group in body.get_locals_reader()? {
+                    locals += u64::from(group?.0);
+                }
+                self.locals_max = self.locals_max.max(locals);
+            }
+            _ => {}
+        }
+        Ok(())
     }
 }

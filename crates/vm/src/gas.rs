@@ -1,16 +1,123 @@
 //! The price list. One gas is about a nanosecond of one core.
 
+use crate::{HostCall, Reply};
 use kestrel_types::Gas;
+use wasmi::{CustomFuelCosts, OperatorCost};
 
 /// Names this list and the interpreter's costs. Replicas with different versions would diverge.
 pub const VERSION: u32 = 1;
+
+/// Gas for a microsecond of one core.
+pub const PER_MICROSECOND: u64 = 1_000;
 
 /// The most gas that one call may use.
 pub const CALL_MAX: Gas = Gas(250_000_000);
 /// The most late gas that one call may use.
 pub const LATE_MAX: Gas = Gas(10_000_000);
 
+/// Starting a program.
+pub const START: u64 = 2_000;
+/// Each of its functions, globals, exports, segments and table entries, at every start.
+pub const START_ITEM: u64 = 30;
+/// Bytes of memory that one gas clears or copies.
+pub const BYTES_PER_GAS: u64 = 8;
+/// Every host call.
+pub const HOST_CALL: u64 = 200;
+/// Reading a value, cash, a market, an account or a program's code.
+pub const READ: u64 = 300;
+/// Writing or deleting a value.
+pub const WRITE: u64 = 1_000;
+/// Each byte that outlasts the call: of a key and value written, an event or the output.
+pub const KEPT_BYTE: u64 = 10;
+/// Each book level read.
+pub const LEVEL: u64 = 10;
+/// Each position of an account read.
+pub const POSITION: u64 = 50;
+/// Any action.
+pub const ACTION: u64 = 1_000;
+/// Each operation in a batch of orders, with its undoing.
+pub const ORDER: u64 = 600;
+/// Each fill and each removed order that an action causes, on any account, with its undoing.
+pub const WORK: u64 = 400;
+
 /// Deploying, before the constructor runs.
 pub fn deploy(code_bytes: usize) -> Gas {
     Gas(50_000 + 100 * code_bytes as u64)
+}
+
+/// The part of a host call's price that is known before it is answered, beyond [`HOST_CALL`].
+pub(crate) fn request(call: &HostCall) -> Gas {
+    Gas(match call {
+        HostCall::Set { key, value } => {
+            WRITE + kept(key.len() + value.as_ref().map_or(0, |value| value.len())).0
+        }
+        HostCall::Orders { ops, .. } => ACTION + ORDER * ops.len() as u64,
+        call if call.is_action() => ACTION,
+        _ => READ,
+    })
+}
+
+/// The part that depends on the answer, beyond copying it.
+pub(crate) fn reply(reply: &Reply) -> Gas {
+    Gas(match reply {
+        Reply::Market(Some(market)) => LEVEL * (market.bids.len() + market.asks.len()) as u64,
+        Reply::Account(Some(account)) => POSITION * account.positions.len() as u64,
+        Reply::Traded(traded) => traded.work.saturating_mul(WORK),
+        _ => 0,
+    })
+}
+
+pub(crate) fn copy(bytes: usize) -> Gas {
+    Gas(bytes as u64 / BYTES_PER_GAS)
+}
+
+pub(crate) fn kept(bytes: usize) -> Gas {
+    Gas(KEPT_BYTE * bytes as u64)
+}
+
+/// Instructions cost 1, but for these.
+pub(crate) fn instructions() -> OperatorCost {
+    const DIVIDE: u8 = 6;
+    const BULK: u8 = 20;
+    OperatorCost {
+        // The interpreter folds these into the instruction that uses them.
+        local_get: 0,
+        i32_const: 0,
+        i64_const: 0,
+        br_table: 4,
+        call: 15,
+        call_indirect: 25,
+        i32_div_s: DIVIDE,
+        i32_div_u: DIVIDE,
+        i32_rem_s: DIVIDE,
+        i32_rem_u: DIVIDE,
+        i64_div_s: DIVIDE,
+        i64_div_u: DIVIDE,
+        i64_rem_s: DIVIDE,
+        i64_rem_u: DIVIDE,
+        memory_grow: 50,
+        memory_copy: BULK,
+        memory_fill: BULK,
+        memory_init: BULK,
+        data_drop: BULK,
+        elem_drop: BULK,
+        table_get: BULK,
+        table_set: BULK,
+        table_size: BULK,
+        table_grow: 50,
+        table_copy: BULK,
+        table_fill: BULK,
+        table_init: BULK,
+        ..OperatorCost::default()
+    }
+}
+
+/// What bulk instructions add for their size.
+pub(crate) fn bulk() -> CustomFuelCosts {
+    // Code is compiled when it is deployed, and `deploy` prices that.
+    CustomFuelCosts {
+        bytes_copied_per_fuel: BYTES_PER_GAS as u32,
+        fuel_per_bytes_translated: 0,
+        fuel_per_bytes_validated: 0,
+    }
 }

@@ -11,7 +11,10 @@
 mod code;
 pub mod gas;
 mod host;
+mod instance;
 mod meter;
+mod reply;
+mod request;
 mod run;
 
 pub use code::Code;
@@ -31,4 +34,26 @@ pub mod limits {
     pub const VALUE_MAX: usize = 16 << 10;
     /// Book levels that a program can read on each side.
     pub const DEPTH_MAX: u32 = 32;
+    /// Bytes of one program's memory.
+    pub const MEMORY_MAX: usize = 2 << 20;
+    /// Bytes of one program's interpreter stack.
+    pub const STACK_MAX: usize = 256 << 10;
+    /// Nested function calls within one program.
+    pub const RECURSION_MAX: usize = 256;
+    /// Functions, globals, exports and segments of one program, together.
+    pub const ITEMS_MAX: u64 = 4_096;
+    /// Entries of its function table. At deployment, their initial values count too.
+    pub const TABLE_MAX: usize = 4_096;
+    /// Locals of one function.
+    pub const LOCALS_MAX: u64 = 1_024;
+    /// Programs running at once in one call.
+    pub const PROGRAMS_MAX: usize = 4;
+    /// Operations in one batch of orders.
+    pub const BATCH_MAX: usize = 2_000;
+    /// Bytes of one call's events, counting 16 more for each.
+    pub const EVENTS_MAX: usize = 64 << 10;
+    /// Bytes of an abort's message that a receipt keeps.
+    pub const MESSAGE_MAX: usize = 256;
+    /// Atoms that one action may move or require.
+    pub const AMOUNT_MAX: i128 = 1 << 96;
 }

@@ -51,6 +51,10 @@ impl Meter {
         Ok(())
     }
 
+    pub(crate) fn lower_limit(&mut self, limit: Gas) {
+        self.limit = limit.0.clamp(self.used, self.limit);
+    }
+
     pub(crate) fn exhaust(&mut self) -> Revert {
         self.used = self.ceiling();
         if self.used < self.limit { Revert::OutOfLateGas } else { Revert::OutOfGas }

@@ -1,8 +1,11 @@
 //! One call, from its start to its end.
 
+use crate::instance::{Instance, Stop};
+use crate::reply::Answer;
+use crate::request::Request;
 use crate::*;
 use bytes::Bytes;
-use kestrel_types::{AccountId, Boundary, Grant, Millis, Revert};
+use kestrel_types::{AccountId, Atoms, Boundary, Gas, Grant, Millis, Reject, Revert};
 
 /// Which of a program's two functions runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +53,33 @@ pub enum Step {
 #[derive(Debug)]
 pub struct Run {
     meter: Meter,
+    /// The running program is last. Empty once the run is over.
+    frames: Vec<Frame>,
+    waiting: Option<Waiting>,
+    events: Vec<(AccountId, Bytes)>,
+    event_bytes: usize,
+}
+
+#[derive(Debug)]
+struct Frame {
+    instance: Instance,
+    /// Its grant shrinks with each take from the sender.
+    context: Context,
+    /// What `Fetch` gives.
+    unfetched: Vec<u8>,
+}
+
+/// What to do with the driver's reply.
+#[derive(Debug)]
+enum Waiting {
+    Answer { handles_refusal: bool, positions: bool, spends: Atoms },
+    Enter { context: Context, input: Vec<u8> },
+}
+
+/// What follows a stop of the running program.
+enum Next {
+    Continue(Answer),
+    Stop(Step),
 }
 
 impl Run {
@@ -61,22 +91,42 @@ impl Run {
         input: &[u8],
         meter: Meter,
     ) -> (Self, Step) {
-        let _ = (code, entry, context, input, meter);
-        todo!()
+        let frames = Vec::with_capacity(1);
+        let mut run = Self { meter, frames, waiting: None, events: Vec::new(), event_bytes: 0 };
+        let stop = run.enter(code, entry, context, input.to_vec());
+        let step = run.drive(stop);
+        (run, step)
     }
 
     /// Answers the last host call, and runs to the next stop.
     ///
     /// # Panics
-    /// If the run is over, or the reply is not of the kind that the host call names.
+    /// If the run is over.
     pub fn resume(&mut self, reply: Reply) -> Step {
-        let _ = reply;
-        todo!()
+        let stop = match (self.waiting.take().expect("the run waits for a reply"), reply) {
+            (Waiting::Enter { context, input }, Reply::Code(Some(code))) => {
+                self.enter(&code, Entry::Call, context, input)
+            }
+            (Waiting::Enter { .. }, _) => Err(Revert::Refused(Reject::UnknownProgram)),
+            (Waiting::Answer { handles_refusal, positions, spends }, reply) => {
+                if reply == Reply::Acted(Ok(())) {
+                    self.top().context.grant.spend -= spends;
+                }
+                self.meter
+                    .charge(gas::reply(&reply))
+                    .and_then(|()| reply::encode(reply, handles_refusal, positions))
+                    .and_then(|answer| self.answer(answer))
+            }
+        };
+        self.drive(stop)
     }
 
     /// The program that made the last host call.
+    ///
+    /// # Panics
+    /// If the run is over.
     pub fn program(&self) -> AccountId {
-        todo!()
+        self.frames.last().expect("the run is not over").context.program
     }
 
     /// The gas so far.
@@ -93,6 +143,144 @@ impl Run {
     /// The most [`Traded::work`] that the remaining gas pays for. With more, the call runs out of
     /// gas whatever else the reply says, so a driver may stop as soon as it has passed this.
     pub fn work_left(&self) -> u64 {
-        todo!()
+        self.meter.left().0 / gas::WORK
+    }
+
+    /// Lowers the gas limit, but not below what is used, so that a driver can bound its wait.
+    pub fn lower_limit(&mut self, limit: Gas) {
+        self.meter.lower_limit(limit);
+    }
+
+    /// Roughly the memory that the run holds while it waits.
+    pub fn memory_bytes(&self) -> usize {
+        let frames = self.frames.iter().map(|frame| frame.instance.size() + frame.unfetched.len());
+        frames.sum::<usize>() + self.event_bytes
+    }
+
+    fn top(&mut self) -> &mut Frame {
+        self.frames.last_mut().expect("the run is not over")
+    }
+
+    fn enter(
+        &mut self,
+        code: &Code,
+        entry: Entry,
+        context: Context,
+        input: Vec<u8>,
+    ) -> Result<Stop, Revert> {
+        self.meter.charge(code.start_gas() + gas::copy(input.len()))?;
+        self.frames.push(Frame { instance: Instance::new(code)?, context, unfetched: input });
+        let frame = self.frames.last_mut().expect("just pushed");
+        frame.instance.start(entry, &mut self.meter)
+    }
+
+    /// Hands the running program its answer, and runs it on.
+    fn answer(&mut self, answer: Answer) -> Result<Stop, Revert> {
+        let frame = self.frames.last_mut().expect("the run is not over");
+        let status = match answer {
+            Answer::Status(status) => status,
+            Answer::Bytes(bytes) => {
+                self.meter.charge(gas::copy(bytes.len()))?;
+                let length = bytes.len() as i32;
+                if !frame.instance.write_reply(&bytes)? {
+                    frame.unfetched = bytes;
+                }
+                length
+            }
+        };
+        frame.instance.resume(status, &mut self.meter)
+    }
+
+    /// Serves the requests that need no driver, until one does or the call ends.
+    fn drive(&mut self, mut stop: Result<Stop, Revert>) -> Step {
+        loop {
+            match stop.and_then(|stop| self.serve(stop)) {
+                Ok(Next::Continue(answer)) => stop = self.answer(answer),
+                Ok(Next::Stop(step)) => return step,
+                Err(revert) => {
+                    self.frames.clear();
+                    return Step::Done(Err(revert));
+                }
+            }
+        }
+    }
+
+    fn serve(&mut self, stop: Stop) -> Result<Next, Revert> {
+        let Stop::Asked(raw) = stop else { return self.leave(Vec::new()) };
+        self.meter.charge(Gas(gas::HOST_CALL))?;
+        match request::decode(&raw, self.top().instance.memory())? {
+            Request::Context => {
+                let frame = self.top();
+                Ok(Next::Continue(reply::context(&frame.context, frame.unfetched.len())))
+            }
+            Request::Fetch => {
+                Ok(Next::Continue(Answer::Bytes(std::mem::take(&mut self.top().unfetched))))
+            }
+            Request::Return(output) => self.leave(output),
+            Request::Abort(message) => Err(Revert::Aborted(message)),
+            Request::Emit(event) => self.emit(event),
+            Request::Call { program, grant, input } => self.call(program, grant, input),
+            Request::Host { call, handles_refusal, positions } => {
+                self.ask(call, handles_refusal, positions)
+            }
+        }
+    }
+
+    fn leave(&mut self, output: Vec<u8>) -> Result<Next, Revert> {
+        self.frames.pop();
+        if !self.frames.is_empty() {
+            return Ok(Next::Continue(Answer::Bytes(output)));
+        }
+        self.meter.charge(gas::kept(output.len()))?;
+        let events = std::mem::take(&mut self.events);
+        Ok(Next::Stop(Step::Done(Ok(Output { output: output.into(), events }))))
+    }
+
+    fn emit(&mut self, event: Bytes) -> Result<Next, Revert> {
+        let size = event.len() + 16;
+        self.meter.charge(gas::kept(size))?;
+        self.event_bytes += size;
+        if self.event_bytes > limits::EVENTS_MAX {
+            return Err(request::too_large("the call's events", limits::EVENTS_MAX));
+        }
+        self.events.push((self.program(), event));
+        Ok(Next::Continue(Answer::DONE))
+    }
+
+    fn call(&mut self, program: AccountId, grant: Grant, input: Vec<u8>) -> Result<Next, Revert> {
+        if self.frames.iter().any(|frame| frame.context.program == program) {
+            return Err(Revert::Trapped(format!("program {program} is already running")));
+        }
+        if self.frames.len() == limits::PROGRAMS_MAX {
+            return Err(Revert::Trapped(format!(
+                "more than {} programs deep",
+                limits::PROGRAMS_MAX
+            )));
+        }
+        let call = HostCall::Code(program);
+        self.meter.charge(gas::request(&call))?;
+        let caller = self.top().context;
+        let context = Context { program, sender: caller.program, grant, ..caller };
+        self.waiting = Some(Waiting::Enter { context, input });
+        Ok(Next::Stop(Step::Host(call)))
+    }
+
+    fn ask(
+        &mut self,
+        call: HostCall,
+        handles_refusal: bool,
+        positions: bool,
+    ) -> Result<Next, Revert> {
+        if call.is_action() {
+            self.meter.mark_late();
+        }
+        self.meter.charge(gas::request(&call))?;
+        match request::permit(&call, &self.top().context) {
+            Ok(spends) => {
+                self.waiting = Some(Waiting::Answer { handles_refusal, positions, spends });
+                Ok(Next::Stop(Step::Host(call)))
+            }
+            Err(reason) => reply::refuse(reason, handles_refusal).map(Next::Continue),
+        }
     }
 }

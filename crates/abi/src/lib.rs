@@ -1,0 +1,118 @@
+//! The bytes that pass between a program and the interpreter.
+//!
+//! A program imports one function, [`MODULE`]`.`[`FUNCTION`]:
+//!
+//! ```text
+//! (op, head, head_len, tail, tail_len, out, out_len) -> status
+//! ```
+//!
+//! [`Op`] says what `head` and `tail` hold. A status of zero or more is the reply's length. The
+//! reply is written to `out` if it fits, and otherwise waits for [`Op::Fetch`]. A negative status
+//! is [`NONE`] or a [`Refusal`].
+//!
+//! Every message has a fixed, little-endian layout, so that interpreted code spends no gas on
+//! decoding. Deployed programs depend on these layouts: a change needs a new function name.
+
+#![no_std]
+
+mod messages;
+
+pub use messages::*;
+use zerocopy::{Immutable, IntoBytes, TryFromBytes};
+
+const _: () = assert!(cfg!(target_endian = "little"), "messages are read in place");
+
+/// The module of a program's one import.
+pub const MODULE: &str = "kestrel";
+/// Its name, which carries the version of this interface.
+pub const FUNCTION: &str = "host_v1";
+
+/// Added to an action's [`Op`] to get a refusal back, where it would otherwise revert the call.
+pub const HANDLE_REFUSAL: u32 = 1 << 8;
+/// The status for a value, market or account that does not exist.
+pub const NONE: i32 = -1;
+
+/// What a program asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes)]
+#[repr(u8)]
+pub enum Op {
+    /// Replies with the [`Context`].
+    Context = 0,
+    /// Replies with what is waiting: at first the call's input, later a reply that did not fit.
+    Fetch = 1,
+    /// Ends the program, with `tail` as its output.
+    Return = 2,
+    /// Reverts the call, with `tail` as the message.
+    Abort = 3,
+    /// Adds `tail` to the receipt's events.
+    Emit = 4,
+    /// Runs the program that the [`Call`] in `head` names on `tail`, and replies with its output.
+    Call = 5,
+    /// Replies with the value of the key in `head`.
+    Get = 6,
+    /// The same, as of the boundary.
+    GetAtBoundary = 7,
+    /// Stores `tail` under the key in `head`.
+    Set = 8,
+    /// Deletes the key in `head`.
+    Delete = 9,
+    /// Replies with the program's cash, an `i128`.
+    Cash = 10,
+    /// Takes a [`MarketQuery`]. Replies with a [`Market`], its bid [`Level`]s and its asks.
+    Market = 11,
+    /// Takes an [`AccountQuery`]. Replies with an [`Account`] and its [`Position`]s.
+    Account = 12,
+    /// The same as an action, on the real account.
+    CurrentAccount = 13,
+    /// Runs the [`Order`]s in `tail` for the `u32` account in `head`. Replies with a [`Traded`],
+    /// its [`Fill`]s and an [`OrderStatus`] for each order.
+    Orders = 14,
+    /// Moves the [`Money`] in `head` from that account's margin to the program's cash.
+    Take = 15,
+    /// Moves the [`Money`] in `head` from the program's cash to that account's margin.
+    Pay = 16,
+    /// Requires that the [`Money`] in `head` could leave that account.
+    RequireMargin = 17,
+    /// Takes a [`Liquidate`]. Replies as [`Op::Orders`] does, with one status.
+    Liquidate = 18,
+}
+
+/// Why an action was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable)]
+#[repr(u8)]
+#[allow(missing_docs, reason = "each is the venue's rejection of the same name")]
+pub enum Refusal {
+    /// A reason that is newer than this interface.
+    Other = 2,
+    NotPermitted = 3,
+    UnknownMarket = 4,
+    UnknownAccount = 5,
+    MarketNotOpen = 6,
+    PriceOutOfRange = 7,
+    SizeOutOfRange = 8,
+    AmountOutOfRange = 9,
+    DuplicateClientId = 10,
+    WouldCross = 11,
+    CannotFill = 12,
+    WouldIncrease = 13,
+    MarginShort = 14,
+    CashShort = 15,
+    PositionLimit = 16,
+    OpenOrderLimit = 17,
+    RateLimit = 18,
+    StalePrice = 19,
+    Liquidating = 20,
+    NotLiquidatable = 21,
+}
+
+impl Refusal {
+    /// The status that reports it.
+    pub fn status(self) -> i32 {
+        -(self as i32)
+    }
+
+    /// The refusal with this number.
+    pub fn from_code(code: u8) -> Self {
+        Self::try_read_from_bytes(&[code]).unwrap_or(Self::Other)
+    }
+}

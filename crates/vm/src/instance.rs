@@ -1,0 +1,164 @@
+//! One program's memory and suspended stack. The only module that runs WebAssembly.
+//!
+//! An instance is never reused, so nothing can leak from one call into the next.
+
+use crate::{Code, Entry, Meter, limits};
+use kestrel_types::{Gas, Revert};
+use wasmi::{
+    Caller, Error, Func, Memory, Store, StoreLimits, StoreLimitsBuilder, TrapCode,
+    TypedResumableCall, TypedResumableCallHostTrap, Val,
+};
+
+/// A place in a program's memory, as the program gave it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Span {
+    start: u32,
+    length: u32,
+}
+
+/// The arguments of the host function.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RawRequest {
+    pub op: u32,
+    pub head: Span,
+    pub tail: Span,
+    out: Span,
+}
+
+/// Why a program stopped, if it did not fail.
+pub enum Stop {
+    Asked(RawRequest),
+    Finished,
+}
+
+#[derive(Debug)]
+struct Host {
+    limits: StoreLimits,
+    request: RawRequest,
+}
+
+#[derive(Debug)]
+pub struct Instance {
+    store: Store<Host>,
+    exports: wasmi::Instance,
+    memory: Memory,
+    suspended: Option<TypedResumableCallHostTrap<()>>,
+}
+
+impl Span {
+    fn range(self) -> std::ops::Range<usize> {
+        self.start as usize..self.start as usize + self.length as usize
+    }
+
+    pub fn of(self, memory: &[u8]) -> Result<&[u8], Revert> {
+        memory.get(self.range()).ok_or_else(outside_memory)
+    }
+}
+
+impl Instance {
+    pub fn new(code: &Code) -> Result<Self, Revert> {
+        let limits = StoreLimitsBuilder::new()
+            .memory_size(limits::MEMORY_MAX)
+            .table_elements(limits::TABLE_MAX)
+            .tables(1)
+            .build();
+        let module = code.module();
+        let mut store =
+            Store::new(module.engine(), Host { limits, request: RawRequest::default() });
+        store.limiter(|host| &mut host.limits);
+        let import = [Func::wrap(&mut store, suspend).into()];
+        let exports = wasmi::Instance::new(&mut store, module, &import[..module.imports().len()])
+            .map_err(|error| trapped(&error))?;
+        let memory = exports.get_memory(&store, "memory").expect("checked when compiled");
+        Ok(Self { store, exports, memory, suspended: None })
+    }
+
+    pub fn start(&mut self, entry: Entry, meter: &mut Meter) -> Result<Stop, Revert> {
+        let name = match entry {
+            Entry::Init => "init",
+            Entry::Call => "call",
+        };
+        // Compiling has checked both types, so this fails only for a missing constructor.
+        let Ok(function) = self.exports.get_typed_func::<(), ()>(&self.store, name) else {
+            return Ok(Stop::Finished);
+        };
+        self.metered(meter, |store| function.call_resumable(store, ()))
+    }
+
+    pub fn resume(&mut self, status: i32, meter: &mut Meter) -> Result<Stop, Revert> {
+        let suspended = self.suspended.take().expect("only a program that asked gets an answer");
+        self.metered(meter, |store| suspended.resume(store, &[Val::I32(status)]))
+    }
+
+    pub fn memory(&self) -> &[u8] {
+        self.memory.data(&self.store)
+    }
+
+    /// Writes a reply where the last request asked for it, and says whether it fitted.
+    pub fn write_reply(&mut self, reply: &[u8]) -> Result<bool, Revert> {
+        let out = self.store.data().request.out;
+        let out = self
+            .memory
+            .data_mut(&mut self.store)
+            .get_mut(out.range())
+            .ok_or_else(outside_memory)?;
+        Ok(out.get_mut(..reply.len()).map(|out| out.copy_from_slice(reply)).is_some())
+    }
+
+    pub fn size(&self) -> usize {
+        const STORE_AND_STACK: usize = 4 << 10;
+        self.memory().len() + STORE_AND_STACK
+    }
+
+    fn metered(
+        &mut self,
+        meter: &mut Meter,
+        run: impl FnOnce(&mut Store<Host>) -> Result<TypedResumableCall<()>, Error>,
+    ) -> Result<Stop, Revert> {
+        let fuel = meter.left().0;
+        self.store.set_fuel(fuel).expect("fuel is on");
+        let result = run(&mut self.store);
+        meter.charge(Gas(fuel - self.store.get_fuel().expect("fuel is on")))?;
+        match result {
+            Ok(TypedResumableCall::Finished(())) => Ok(Stop::Finished),
+            Ok(TypedResumableCall::HostTrap(suspended)) => {
+                self.suspended = Some(suspended);
+                Ok(Stop::Asked(self.store.data().request))
+            }
+            Ok(TypedResumableCall::OutOfFuel(_)) => Err(meter.exhaust()),
+            Err(error) if error.as_trap_code() == Some(TrapCode::OutOfFuel) => Err(meter.exhaust()),
+            Err(error) => Err(trapped(&error)),
+        }
+    }
+}
+
+/// The program's one import. Failing is how a host function suspends its caller.
+#[allow(clippy::too_many_arguments, reason = "WebAssembly passes only numbers")]
+fn suspend(
+    mut caller: Caller<Host>,
+    op: u32,
+    head: u32,
+    head_length: u32,
+    tail: u32,
+    tail_length: u32,
+    out: u32,
+    out_length: u32,
+) -> Result<i32, Error> {
+    caller.data_mut().request = RawRequest {
+        op,
+        head: Span { start: head, length: head_length },
+        tail: Span { start: tail, length: tail_length },
+        out: Span { start: out, length: out_length },
+    };
+    Err(Error::i32_exit(0))
+}
+
+/// Only trap codes are quoted: other errors print handles, which differ between replicas.
+fn trapped(error: &Error) -> Revert {
+    let text = error.as_trap_code().map_or("it cannot be started", |code| code.trap_message());
+    Revert::Trapped(text.into())
+}
+
+fn outside_memory() -> Revert {
+    Revert::Trapped("a host call points outside the program's memory".into())
+}

@@ -1,0 +1,150 @@
+//! Reads a program's request out of its memory, and checks its sizes and rights.
+
+use crate::{Context, HostCall, instance::RawRequest, limits::*};
+use bytes::Bytes;
+use kestrel_abi::{self as abi, flag, kind};
+use kestrel_types::*;
+use zerocopy::{FromBytes, TryFromBytes};
+
+/// What a program asks for. Only `Call` and `Host` reach the driver.
+pub enum Request {
+    Context,
+    Fetch,
+    Return(Vec<u8>),
+    Abort(String),
+    Emit(Bytes),
+    Call { program: AccountId, grant: Grant, input: Vec<u8> },
+    Host { call: HostCall, handles_refusal: bool, positions: bool },
+}
+
+pub fn decode(raw: &RawRequest, memory: &[u8]) -> Result<Request, Revert> {
+    let op = u8::try_from(raw.op & !abi::HANDLE_REFUSAL)
+        .ok()
+        .and_then(|op| abi::Op::try_read_from_bytes(&[op]).ok())
+        .ok_or_else(|| Revert::Trapped(format!("unknown host call {}", raw.op)))?;
+    let handles_refusal = raw.op & abi::HANDLE_REFUSAL != 0;
+    let (head, tail) = (raw.head.of(memory)?, raw.tail.of(memory)?);
+    let key = || bounded("a key", head, KEY_MAX).map(Bytes::from);
+    let money = || read::<abi::Money>(head).map(|m| (AccountId(m.account), Atoms(m.amount)));
+    let mut positions = false;
+    let mut account = || {
+        let query = read::<abi::AccountQuery>(head)?;
+        positions = query.positions != 0;
+        Ok::<_, Revert>(AccountId(query.account))
+    };
+    let call = match op {
+        abi::Op::Context => return Ok(Request::Context),
+        abi::Op::Fetch => return Ok(Request::Fetch),
+        abi::Op::Return => return bounded("the output", tail, INPUT_MAX).map(Request::Return),
+        abi::Op::Abort => return Ok(Request::Abort(message(tail))),
+        abi::Op::Emit => return Ok(Request::Emit(bounded("an event", tail, EVENTS_MAX)?.into())),
+        abi::Op::Call => return program_call(read(head)?, tail),
+        abi::Op::Get => HostCall::Get(key()?),
+        abi::Op::GetAtBoundary => HostCall::GetAtBoundary(key()?),
+        abi::Op::Set => {
+            HostCall::Set { key: key()?, value: Some(bounded("a value", tail, VALUE_MAX)?.into()) }
+        }
+        abi::Op::Delete => HostCall::Set { key: key()?, value: None },
+        abi::Op::Cash => HostCall::Cash,
+        abi::Op::Market => {
+            let abi::MarketQuery { market, depth } = read(head)?;
+            HostCall::Market { market: MarketId(market), depth: DEPTH_MAX.min(depth.into()) }
+        }
+        abi::Op::Account => HostCall::Account(account()?),
+        abi::Op::CurrentAccount => HostCall::CurrentAccount(account()?),
+        abi::Op::Orders => HostCall::Orders {
+            account: AccountId(read(head)?),
+            ops: ops(tail)?,
+            strict: !handles_refusal,
+        },
+        abi::Op::Take => money().map(|(from, amount)| HostCall::Take { from, amount })?,
+        abi::Op::Pay => money().map(|(to, amount)| HostCall::Pay { to, amount })?,
+        abi::Op::RequireMargin => {
+            money().map(|(account, free)| HostCall::RequireMargin { account, free })?
+        }
+        abi::Op::Liquidate => {
+            let abi::Liquidate { account, market, .. } = read(head)?;
+            HostCall::Liquidate { account: AccountId(account), market: MarketId(market) }
+        }
+    };
+    Ok(Request::Host { call, handles_refusal, positions })
+}
+
+/// Checks amounts and rights, and gives what the call would use of the sender's grant.
+pub fn permit(call: &HostCall, context: &Context) -> Result<Atoms, Reject> {
+    let Context { program, sender, grant, .. } = *context;
+    match *call {
+        HostCall::Take { amount, .. }
+        | HostCall::Pay { amount, .. }
+        | HostCall::RequireMargin { free: amount, .. }
+            if !(1..=AMOUNT_MAX).contains(&amount.0) =>
+        {
+            Err(Reject::AmountOutOfRange)
+        }
+        HostCall::Take { from, amount } if from != program => {
+            (from == sender && amount <= grant.spend).then_some(amount).ok_or(Reject::NotPermitted)
+        }
+        HostCall::Orders { account, .. } if account != program => {
+            (account == sender && grant.trade).then_some(Atoms::ZERO).ok_or(Reject::NotPermitted)
+        }
+        _ => Ok(Atoms::ZERO),
+    }
+}
+
+pub fn too_large(what: &str, limit: usize) -> Revert {
+    Revert::Trapped(format!("{what} passed the limit of {limit} bytes"))
+}
+
+fn bounded(what: &str, bytes: &[u8], limit: usize) -> Result<Vec<u8>, Revert> {
+    if bytes.len() > limit {
+        return Err(too_large(what, limit));
+    }
+    Ok(bytes.to_vec())
+}
+
+fn read<T: FromBytes>(bytes: &[u8]) -> Result<T, Revert> {
+    T::read_from_bytes(bytes).map_err(|_| Revert::Trapped("a host call has the wrong size".into()))
+}
+
+fn message(bytes: &[u8]) -> String {
+    String::from_utf8_lossy(&bytes[..bytes.len().min(MESSAGE_MAX)]).into_owned()
+}
+
+fn program_call(call: abi::Call, input: &[u8]) -> Result<Request, Revert> {
+    Ok(Request::Call {
+        program: AccountId(call.program),
+        grant: Grant { spend: Atoms(call.spend), trade: call.trade != 0 },
+        input: bounded("an input", input, INPUT_MAX)?,
+    })
+}
+
+fn ops(bytes: &[u8]) -> Result<Vec<Op>, Revert> {
+    let orders = bytes.chunks(size_of::<abi::Order>());
+    if orders.len() > BATCH_MAX {
+        return Err(Revert::Trapped(format!("a batch has more than {BATCH_MAX} operations")));
+    }
+    let mut ops = Vec::with_capacity(orders.len());
+    for order in orders {
+        ops.push(op(read(order)?)?);
+    }
+    Ok(ops)
+}
+
+fn op(order: abi::Order) -> Result<Op, Revert> {
+    let (client_id, market) = (ClientOrderId(order.client_id), MarketId(order.market));
+    let (price, lots) = (Ticks(order.price), Lots(order.lots));
+    let tif = match order.kind {
+        kind::GOOD_TILL_CANCEL => TimeInForce::GoodTillCancel,
+        kind::IMMEDIATE_OR_CANCEL => TimeInForce::ImmediateOrCancel,
+        kind::POST_ONLY => TimeInForce::PostOnly,
+        kind::FILL_OR_KILL => TimeInForce::FillOrKill,
+        kind::REPLACE => return Ok(Op::Replace { order: OrderRef::Id(client_id), price, lots }),
+        kind::CANCEL => return Ok(Op::cancel(client_id)),
+        kind::CANCEL_MARKET => return Ok(Op::CancelAll { market: Some(market) }),
+        kind::CANCEL_ALL => return Ok(Op::CancelAll { market: None }),
+        other => return Err(Revert::Trapped(format!("unknown kind of order {other}"))),
+    };
+    let side = if order.flags & flag::SELL == 0 { Side::Buy } else { Side::Sell };
+    let reduce_only = order.flags & flag::REDUCE_ONLY != 0;
+    Ok(Op::place(Order { client_id, market, side, price, lots, tif, reduce_only }))
+}
