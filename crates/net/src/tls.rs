@@ -64,7 +64,7 @@ impl NodeName {
 }
 
 fn provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    Arc::new(rustls::crypto::aws_lc_rs::default_provider())
 }
 
 fn client_builder() -> Result<ConfigBuilder<ClientConfig, WantsVerifier>> {
