@@ -1,0 +1,113 @@
+//! A page: a few kilobytes of one block, which can be read and checked alone.
+
+use kestrel_disk::File;
+use kestrel_types::codec::{self, Packed, Packer};
+use kestrel_types::*;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::io;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Reading one account's item costs a page, while compression and the index favour large ones.
+const PAGE_BYTES: usize = 16 << 10;
+const HEADER_BYTES: usize = 12;
+
+#[derive(Serialize, Deserialize)]
+pub struct Page {
+    pub head: BlockHead,
+    /// Has `close` set on the block's last page.
+    pub chunk: Chunk,
+}
+
+/// Cuts a block's pieces into pages, keeping the order of each kind of item.
+pub fn cut(head: BlockHead, block: &[Chunk]) -> Vec<Page> {
+    let empty = || Chunk { block: head.id, ..Chunk::default() };
+    let mut chunks = Vec::new();
+    chunks.extend(runs(block, |c| &c.updates).map(|updates| Chunk { updates, ..empty() }));
+    chunks.extend(runs(block, |c| &c.trades).map(|trades| Chunk { trades, ..empty() }));
+    chunks.extend(runs(block, |c| &c.books).map(|books| Chunk { books, ..empty() }));
+    let not_run = block.iter().flat_map(|chunk| chunk.not_run.iter().copied()).collect();
+    let last = Chunk { not_run, close: Some(head), ..chunks.pop().unwrap_or_else(empty) };
+    chunks.into_iter().chain([last]).map(|chunk| Page { head, chunk }).collect()
+}
+
+fn runs<'a, T: 'a>(
+    block: &'a [Chunk],
+    part: fn(&Chunk) -> &Packed<T>,
+) -> impl Iterator<Item = Packed<T>> {
+    let mut items = block.iter().flat_map(move |chunk| part(chunk).raw());
+    std::iter::from_fn(move || {
+        let mut run = Packer::default();
+        while run.size() < PAGE_BYTES
+            && let Some(item) = items.next()
+        {
+            run.push_raw(item);
+        }
+        (run.size() > 0).then(|| run.take())
+    })
+}
+
+impl Page {
+    /// The stream, number and encoding of each item. Every kind starts with its owner and number.
+    pub fn items(&self) -> impl Iterator<Item = (Stream, u64, &[u8])> {
+        fn placed<T, Owner: DeserializeOwned>(
+            run: &Packed<T>,
+            stream: fn(Owner) -> Stream,
+        ) -> impl Iterator<Item = (Stream, u64, &[u8])> {
+            run.raw().filter_map(move |raw| {
+                let ((owner, number), _) = codec::decode_prefix(raw).ok()?;
+                Some((stream(owner), number, raw))
+            })
+        }
+        placed(&self.chunk.updates, Stream::Account)
+            .chain(placed(&self.chunk.trades, Stream::Trades))
+            .chain(placed(&self.chunk.books, Stream::Book))
+    }
+
+    /// The number and encoding of each item of one stream.
+    pub fn items_of(&self, stream: Stream) -> impl Iterator<Item = (u64, &[u8])> {
+        self.items().filter(move |item| item.0 == stream).map(|(_, number, raw)| (number, raw))
+    }
+}
+
+/// Appends a compressed, checksummed frame. `place` says where it belongs, so that a frame
+/// written to the wrong place fails its check.
+pub fn put_frame<T: Serialize>(value: &T, place: u64, out: &mut Vec<u8>) {
+    let body = lz4_flex::compress_prepend_size(&codec::encode(value));
+    out.extend_from_slice(&(body.len() as u32).to_le_bytes());
+    out.extend_from_slice(&xxh3_64_with_seed(&body, place).to_le_bytes());
+    out.extend_from_slice(&body);
+}
+
+/// Reads the frame at `offset`, which must end by `limit`, and gives the offset after it.
+pub fn read_frame<T: DeserializeOwned>(
+    file: &dyn File,
+    place: u64,
+    offset: u64,
+    limit: u64,
+) -> io::Result<(T, u64)> {
+    let mut header = [0; HEADER_BYTES];
+    file.read_at(offset, &mut header)?;
+    let [a, b, c, d, checksum @ ..] = header;
+    let length = u32::from_le_bytes([a, b, c, d]);
+    let start = offset + HEADER_BYTES as u64;
+    let end = start + u64::from(length);
+    if end > limit {
+        return Err(damaged("a frame runs past the end of its file"));
+    }
+    let mut body = vec![0; length as usize];
+    file.read_at(start, &mut body)?;
+    if xxh3_64_with_seed(&body, place) != u64::from_le_bytes(checksum) {
+        return Err(damaged("a frame fails its checksum"));
+    }
+    let bytes = lz4_flex::decompress_size_prepended(&body).map_err(damaged)?;
+    Ok((codec::decode(&bytes).map_err(damaged)?, end))
+}
+
+pub fn damaged(cause: impl std::fmt::Display) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("damaged archive: {cause}"))
+}
+
+/// Whether an error is about the bytes, and not about the disk.
+pub fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+}

@@ -1,0 +1,153 @@
+//! The archive against a plain list of what was appended.
+
+use kestrel_archive::Archive;
+use kestrel_disk::{Disk, SimDisk};
+use kestrel_types::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::{collections::BTreeMap, sync::Arc};
+
+const ACCOUNTS: [u32; 4] = [1, 2, 257, 900];
+
+/// Blocks in which a few accounts answer two interleaved sessions that skip every third number.
+fn blocks(seed: u64, count: usize) -> Vec<Vec<Chunk>> {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let mut numbers = BTreeMap::<(u32, Option<u64>), u64>::new();
+    let mut next = |name| *numbers.entry(name).and_modify(|n| *n += 1).or_insert(1);
+    let ids = std::iter::successors(Some(BlockId::FIRST), |id| Some(id.next()));
+    let block = |id| {
+        let updates: Vec<_> = (0..random.random_range(0..1_500))
+            .map(|ordinal| {
+                let account = ACCOUNTS[[0, 0, 0, 1, 2, 3][random.random_range(0..6)]];
+                let session = u64::from(random.random_ratio(1, 200));
+                let seq = next((account, Some(session))) * 3 / 2;
+                let id = RequestId { key: KeyId(0), session: SessionId(session), seq };
+                let (seq, answer) =
+                    (UpdateSeq(next((account, None))), Some(Answer { id, ordinal }));
+                let head = UpdateHead { account: AccountId(account), seq, answer };
+                Update {
+                    head,
+                    events: [Event::Queued { call: CallId(random.random()), ahead: 0 }].into(),
+                }
+            })
+            .collect();
+        let close = Some(BlockHead { id, time: Millis(id.number.0), count: 0 });
+        let (early, late) = updates.split_at(updates.len() / 3);
+        vec![
+            Chunk { block: id, updates: early.iter().collect(), ..Chunk::default() },
+            Chunk { block: id, updates: late.iter().collect(), close, ..Chunk::default() },
+        ]
+    };
+    ids.take(count).map(block).collect()
+}
+
+fn updates(blocks: &[Vec<Chunk>]) -> Vec<Update> {
+    blocks.iter().flatten().flat_map(|chunk| chunk.updates.iter()).map(Result::unwrap).collect()
+}
+
+fn filled(disk: &Arc<SimDisk>, retention_bytes: u64, blocks: &[Vec<Chunk>]) -> Archive {
+    let mut archive = Archive::open(disk.clone(), retention_bytes).unwrap();
+    blocks.iter().for_each(|block| archive.append(block).unwrap());
+    archive
+}
+
+/// Pages through an account's history after `after`.
+fn history(
+    archive: &Archive,
+    account: u32,
+    after: u64,
+    end: u64,
+) -> Result<Vec<Update>, QueryError> {
+    let mut found = Vec::new();
+    loop {
+        let stream = Stream::Account(AccountId(account));
+        let page = archive.reader().history(stream, after + found.len() as u64, 3_000, end)?;
+        if page.is_empty() {
+            return Ok(found);
+        }
+        found.extend(page.into_iter().map(|(_, item)| match item {
+            StreamItem::Update(update) => update,
+            other => panic!("{other:?} in an account's stream"),
+        }));
+    }
+}
+
+fn of_account(blocks: &[Vec<Chunk>], account: u32) -> Vec<Update> {
+    updates(blocks).into_iter().filter(|update| update.head.account.0 == account).collect()
+}
+
+#[test]
+fn history_and_blocks_survive_power_losses_and_replay() {
+    for seed in 0..4 {
+        let (disk, blocks) = (Arc::new(SimDisk::new(seed)), blocks(seed, 45));
+        let mut archive = filled(&disk, 2 << 20, &blocks[..20]);
+        archive.sync().unwrap();
+        blocks[20..30].iter().for_each(|block| archive.append(block).unwrap());
+        disk.lose_power();
+        assert!(filled(&disk, 2 << 20, &[]).reader().next() >= Some(blocks[20][0].block), "{seed}");
+
+        let archive = filled(&disk, 2 << 20, &blocks);
+        for account in ACCOUNTS {
+            let all = of_account(&blocks, account);
+            let end = all.len() as u64;
+            for after in [0, end / 2, end - 1, end] {
+                assert_eq!(history(&archive, account, after, end).unwrap(), all[after as usize..]);
+            }
+            assert_eq!(history(&archive, account, end + 1, end), Err(QueryError::BeyondEnd));
+        }
+        for block in blocks.chunks(1) {
+            let read = archive.reader().blocks(block[0][0].block, 0).unwrap();
+            assert_eq!(updates(&read), updates(block), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_first_answer_is_found_exactly_when_the_request_ran() {
+    let blocks = blocks(7, 30);
+    let archive = filled(&Arc::new(SimDisk::new(7)), 2 << 20, &blocks);
+    let all = of_account(&blocks, 1);
+    let (account, first, last) = (AccountId(1), UpdateSeq(1), UpdateSeq(all.len() as u64));
+    for (session, seq) in
+        (0..3).flat_map(|s| (1..100).chain((100..20_000).step_by(331)).map(move |n| (s, n)))
+    {
+        let id = RequestId { key: KeyId(0), session: SessionId(session), seq };
+        let found = archive.reader().first_answer(NotRun { account, id, first, last }).unwrap();
+        let ran = all.iter().find(|update| update.head.answer.unwrap().id == id);
+        assert_eq!(found.map(|(_, update)| update).as_ref(), ran, "{id:?}");
+    }
+}
+
+#[test]
+fn what_retention_dropped_is_too_old_and_never_said_not_to_have_run() {
+    let (disk, blocks) = (Arc::new(SimDisk::new(1)), blocks(1, 60));
+    let archive = filled(&disk, 200_000, &blocks);
+    assert!(disk.used_bytes().unwrap() < 260_000);
+    let all = of_account(&blocks, 2);
+    let end = all.len() as u64;
+    assert_eq!(history(&archive, 2, 0, end), Err(QueryError::TooOld));
+    assert_eq!(history(&archive, 2, end - 50, end).unwrap(), all[all.len() - 50..]);
+    let id = all[0].head.answer.unwrap().id;
+    let request = NotRun { account: AccountId(2), id, first: UpdateSeq(1), last: UpdateSeq(end) };
+    assert_eq!(archive.reader().first_answer(request), Err(QueryError::TooOld));
+}
+
+#[test]
+fn a_flipped_bit_never_gives_a_wrong_history() {
+    let blocks = blocks(3, 24);
+    let all = of_account(&blocks, 1);
+    let mut noticed = 0;
+    for seed in 0..30 {
+        let disk = Arc::new(SimDisk::new(seed));
+        filled(&disk, 1 << 20, &blocks).sync().unwrap();
+        disk.flip_bit("archive");
+        match history(&filled(&disk, 1 << 20, &blocks), 1, 0, all.len() as u64) {
+            Ok(found) => assert_eq!(found, all, "seed {seed}"),
+            Err(error) => {
+                assert_eq!(error, QueryError::Unavailable, "seed {seed}");
+                noticed += 1;
+            }
+        }
+    }
+    assert!(noticed > 0);
+}
