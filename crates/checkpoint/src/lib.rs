@@ -19,7 +19,7 @@ mod transfer;
 
 pub use manifest::{FileName, Manifest, Stamp};
 pub use snapshot::{RecordHash, Snapshot};
-pub use store::{Store, Tuning};
+pub use store::{Adoption, Store, Tuning};
 pub use transfer::{Download, Progress, Reply, Request, Transfer, answer};
 
 /// The folder of the data folder that holds every file of this crate.

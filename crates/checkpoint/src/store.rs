@@ -4,11 +4,12 @@
 
 use crate::{
     Error, FOLDER, FileName, Manifest, Result, Snapshot, Stamp,
+    manifest::MANIFEST,
     snapshot::Shard,
-    table::{Cursor, KeyRange, Table, TableWriter, write_file},
+    table::{Cursor, KeyRange, Step, Table, TableWriter, write_file},
 };
 use kestrel_disk::Disk;
-use kestrel_types::{Boundary, record::Records};
+use kestrel_types::{Boundary, StateHash, record::Records};
 use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
 
 /// Sizes and limits. They affect only cost, so replicas may differ in them.
@@ -41,6 +42,15 @@ impl Default for Tuning {
     }
 }
 
+/// What became of a peer's run.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Adoption {
+    /// It is the new tip, and these are its changes.
+    Taken(Records),
+    /// It starts from this hash, which is not the tip's. One of the two replicas has diverged.
+    Foreign(StateHash),
+}
+
 /// The one writer of a data folder's checkpoint.
 #[derive(Debug)]
 pub struct Store {
@@ -58,6 +68,12 @@ impl Store {
         Ok(store)
     }
 
+    /// Throws a damaged or diverged checkpoint away, and starts from the empty state.
+    pub fn discard(disk: Arc<dyn Disk>, tuning: Tuning) -> Result<Self> {
+        disk.remove(MANIFEST)?;
+        Self::open(disk, tuning)
+    }
+
     /// Makes the checkpoint that a [`crate::Transfer`] fetched this folder's own.
     pub fn install(disk: Arc<dyn Disk>, tuning: Tuning, manifest: &Manifest) -> Result<Self> {
         manifest.write(&*disk)?;
@@ -71,7 +87,12 @@ impl Store {
 
     /// The state after the last run.
     pub fn tip(&self) -> &Stamp {
-        self.fresh.last().and_then(|run| run.stamp()).unwrap_or(&self.committed.stamp)
+        self.fresh.last().and_then(|run| run.step()).map_or(&self.committed.stamp, |step| &step.to)
+    }
+
+    /// Peers can fetch every run after this boundary, up to the tip.
+    pub fn runs_after(&self) -> Boundary {
+        self.committed.manifest().runs_after
     }
 
     /// The size of the runs that are not committed yet.
@@ -82,7 +103,8 @@ impl Store {
     /// Saves what the boundary after the tip changed.
     pub fn add_run(&mut self, stamp: Stamp, changes: &Records) -> Result<()> {
         assert_eq!(stamp.boundary.0, self.tip().boundary.0 + 1, "a gap between runs");
-        let mut writer = TableWriter::new(self.tuning.page_bytes, Some(stamp));
+        let step = Step { from: self.tip().hash, to: stamp };
+        let mut writer = TableWriter::new(self.tuning.page_bytes, Some(step));
         changes.iter().for_each(|(key, value)| writer.push(key, value));
         let (table, bytes) = writer.finish();
         write_file(self.disk(), table.name, &bytes)?;
@@ -91,9 +113,13 @@ impl Store {
     }
 
     /// Takes the run after the tip, which a [`crate::Download`] has put in place, and reads it.
-    pub fn adopt_run(&mut self) -> Result<(Stamp, Records)> {
+    pub fn adopt_run(&mut self) -> Result<Adoption> {
         let name = FileName::Run(Boundary(self.tip().boundary.0 + 1));
         let table = Table::open(self.disk(), name)?;
+        let from = table.step().ok_or_else(|| Error::Damaged(name.path()))?.from;
+        if from != self.tip().hash {
+            return Ok(Adoption::Foreign(from));
+        }
         let mut changes = Records::default();
         let mut cursor = Cursor::first(self.disk(), &table, KeyRange::default())?;
         while let Some(on) = &mut cursor {
@@ -102,9 +128,8 @@ impl Store {
                 break;
             }
         }
-        let stamp = table.stamp().cloned().ok_or_else(|| Error::Damaged(name.path()))?;
         self.fresh.push(table);
-        Ok((stamp, changes))
+        Ok(Adoption::Taken(changes))
     }
 
     /// Makes the tip the state that a restart loads.

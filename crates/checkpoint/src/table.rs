@@ -9,6 +9,7 @@ use crate::{
     page::{PageReader, PageWriter},
 };
 use kestrel_disk::{Disk, File};
+use kestrel_types::StateHash;
 use serde::{Deserialize, Serialize};
 use std::{io, sync::Arc};
 use xxhash_rust::xxh3::xxh3_64;
@@ -24,17 +25,23 @@ struct PageEntry {
     checksum: u64,
 }
 
+/// Which state a run starts from, and which it arrives at.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Step {
+    pub from: StateHash,
+    pub to: Stamp,
+}
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Index {
-    /// Set for a run.
-    stamp: Option<Stamp>,
+    run: Option<Step>,
     pages: Vec<PageEntry>,
 }
 
 impl Index {
     fn name(&self, sealed: &[u8]) -> FileName {
-        match &self.stamp {
-            Some(stamp) => FileName::Run(stamp.boundary),
+        match &self.run {
+            Some(step) => FileName::Run(step.to.boundary),
             None => FileName::Shard(xxh3_64(sealed)),
         }
     }
@@ -75,8 +82,8 @@ impl Table {
         Ok(Self { name, size, index })
     }
 
-    pub fn stamp(&self) -> Option<&Stamp> {
-        self.index.stamp.as_ref()
+    pub fn step(&self) -> Option<&Step> {
+        self.index.run.as_ref()
     }
 
     /// The size of the pages that start within a range.
@@ -185,8 +192,8 @@ pub(crate) struct TableWriter {
 }
 
 impl TableWriter {
-    pub fn new(page_bytes: usize, stamp: Option<Stamp>) -> Self {
-        let index = Index { stamp, pages: Vec::new() };
+    pub fn new(page_bytes: usize, run: Option<Step>) -> Self {
+        let index = Index { run, pages: Vec::new() };
         Self { page_bytes, page: <_>::default(), first_key: Vec::new(), bytes: Vec::new(), index }
     }
 

@@ -185,8 +185,18 @@ fn a_lagging_store_adopts_a_peers_runs() {
         let mut download = Download::new(FileName::Run(Boundary(boundary)));
         let progress = download.receive(&disk, answer(&ahead, download.request())).unwrap();
         assert_eq!(progress, Progress::Done(()));
-        assert_eq!(store.adopt_run().unwrap().0.boundary, Boundary(boundary));
+        assert!(matches!(store.adopt_run().unwrap(), Adoption::Taken(_)));
     }
     store.commit().unwrap();
     history.assert_held_by(store.committed(), 3);
+}
+
+#[test]
+fn a_run_from_another_state_is_not_adopted() {
+    let (ahead, _) = History::new(4, 7).store_at(7, 0);
+    let (disk, mut store) = History::new(5, 6).store_at(6, 0);
+    let mut download = Download::new(FileName::Run(Boundary(7)));
+    download.receive(&disk, answer(&ahead, download.request())).unwrap();
+    assert!(matches!(store.adopt_run().unwrap(), Adoption::Foreign(_)));
+    assert_eq!(store.tip().boundary, Boundary(6));
 }

@@ -85,6 +85,8 @@ pub enum Fault {
     Isolate { for_ms: u64 },
     /// Answers only when this replica is next partway through settling a slow block.
     AwaitMidSettle,
+    /// Leaves out the next piece of requests, so that its state differs from the others'.
+    SkipRequests,
 }
 
 /// The answer to a [`Control`].
@@ -142,6 +144,31 @@ pub struct ReplicaStatus {
     pub recovery: Option<Recovery>,
     /// Its recent slow blocks, oldest first.
     pub slow_blocks: Vec<SlowBlockCost>,
+    /// The boundary that a restart would load.
+    pub checkpoint: Boundary,
+    /// Calls waiting to settle.
+    pub queued_calls: u32,
+    /// How long settling may take. Compare [`SlowBlockCost::settle_us`].
+    pub window_us: u64,
+    /// How long its stages take.
+    pub timings: Vec<Timing>,
+}
+
+/// How long one kind of work takes on one replica.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timing {
+    /// The work, such as `log_sync` or `match_block`.
+    pub stage: String,
+    /// How often it was done since the replica started.
+    pub count: u64,
+    /// The sum of those times.
+    pub total_us: u64,
+    /// The median of recent times.
+    pub p50_us: u64,
+    /// Their 99th percentile.
+    pub p99_us: u64,
+    /// The longest of them.
+    pub max_us: u64,
 }
 
 /// How a replica caught up after its start.
