@@ -8,7 +8,7 @@ use std::process::{Child, Command, Stdio};
 
 /// Set for a child that should exit when its standard input closes, as it does if the parent is
 /// killed without a chance to clean up.
-pub const EXIT_WITH_PARENT: &str = "KESTREL_EXIT_WITH_PARENT";
+const EXIT_WITH_PARENT: &str = "KESTREL_EXIT_WITH_PARENT";
 const OBITUARY_LINES: usize = 12;
 
 /// Makes this process exit when the [`crate::LocalCluster`] that started it is gone.
@@ -21,12 +21,14 @@ pub fn exit_with_parent_if_asked() {
     }
 }
 
+/// A child that is killed when this is dropped.
 pub struct Process {
     child: Child,
     log: PathBuf,
 }
 
 impl Process {
+    /// Starts a command, appending its output to `log`.
     pub fn spawn(mut command: Command, log: &Path) -> Result<Self> {
         std::fs::create_dir_all(log.parent().context("a log needs a folder")?)?;
         let output = std::fs::File::options().create(true).append(true).open(log)?;
@@ -37,11 +39,12 @@ impl Process {
         Ok(Self { child, log: log.into() })
     }
 
+    /// Its process id.
     pub fn id(&self) -> u32 {
         self.child.id()
     }
 
-    pub fn signal(&self, signal: Signal) -> Result<()> {
+    pub(crate) fn signal(&self, signal: Signal) -> Result<()> {
         Ok(kill_process(Pid::from_child(&self.child), signal)?)
     }
 

@@ -39,10 +39,19 @@ impl Linker {
 
     /// Opens a link to a replica, and checks that it is that replica.
     pub async fn connect(&self, to: NodeId, at: &Address) -> io::Result<(LinkReader, LinkWriter)> {
+        self.connect_to(NodeName::Replica(to), at).await
+    }
+
+    /// Opens a link to any holder of a certificate, and checks its name.
+    pub async fn connect_to(
+        &self,
+        to: NodeName,
+        at: &Address,
+    ) -> io::Result<(LinkReader, LinkWriter)> {
         let handshake = async {
             let tcp = TcpStream::connect((at.host.as_str(), at.port)).await?;
             tcp.set_nodelay(true)?;
-            let tls = self.connector.connect(NodeName::Replica(to).server_name(), tcp).await?;
+            let tls = self.connector.connect(to.server_name(), tcp).await?;
             let (reader, mut writer) = split(tls.into());
             writer.send(&(NODE_PROTOCOL_VERSION, self.name)).await?;
             Ok((reader, writer))
