@@ -1,0 +1,133 @@
+//! What the log holds, and the summary of a prefix that lets the prefix be dropped.
+
+use kestrel_types::{BlockNumber, Boundary, Entry, Millis, NodeId, codec::Packed};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// An entry with its place.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEntry {
+    /// Its place, from 1.
+    pub index: u64,
+    /// The term of the leader that made it.
+    pub term: u64,
+    /// What it says.
+    pub body: Body,
+}
+
+/// What an entry says.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    /// Nothing: a leader's first entry.
+    Noop,
+    /// The cluster's members from the moment that this entry commits.
+    Members(Membership),
+    /// Input to the state machine.
+    Venue(Entry),
+}
+
+impl LogEntry {
+    /// Roughly the bytes that it takes, in memory or on disk.
+    pub fn size(&self) -> u64 {
+        const OVERHEAD_BYTES: u64 = 64;
+        match &self.body {
+            Body::Venue(Entry::Requests(run)) => OVERHEAD_BYTES + run.bytes().len() as u64,
+            _ => OVERHEAD_BYTES,
+        }
+    }
+
+    /// Drops its requests. The outline that remains still advances a [`Position`].
+    pub fn reduce_to_outline(&mut self) {
+        if let Body::Venue(Entry::Requests(run)) = &mut self.body {
+            *run = Packed::default();
+        }
+    }
+}
+
+/// Who belongs to the cluster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// The index of the entry that set it.
+    pub index: u64,
+    /// Those whose majority commits and elects.
+    pub voters: BTreeSet<NodeId>,
+    /// Those who only follow.
+    pub observers: BTreeSet<NodeId>,
+    /// Where to reach the members that were added after the cluster's creation.
+    pub addresses: BTreeMap<NodeId, String>,
+}
+
+impl Membership {
+    /// The voters, then the observers.
+    pub fn members(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.voters.iter().chain(&self.observers).copied()
+    }
+
+    /// Whether a replica is a voter or an observer.
+    pub fn contains(&self, id: NodeId) -> bool {
+        self.voters.contains(&id) || self.observers.contains(&id)
+    }
+
+    /// The fewest voters that make a majority.
+    pub fn majority(&self) -> usize {
+        self.voters.len() / 2 + 1
+    }
+}
+
+/// Where a log stands in the rhythm of blocks and boundaries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    /// Whether it has its genesis.
+    pub begun: bool,
+    /// The last block closed.
+    pub block: BlockNumber,
+    /// The venue's time.
+    pub time: Millis,
+    /// The boundary that awaits its seal, with the calls that are logged as settling at it.
+    pub settling: Option<(Boundary, u32)>,
+}
+
+impl Cursor {
+    /// Moves past an entry.
+    pub fn advance(&mut self, entry: &Entry) {
+        match *entry {
+            Entry::Genesis(ref genesis) => (self.begun, self.time) = (true, genesis.time),
+            Entry::Requests(_) => {}
+            Entry::Close { block, time } => {
+                (self.block, self.time) = (block, time);
+                self.settling = block.boundary().map(|boundary| (boundary, 0));
+            }
+            Entry::Settle { boundary, calls } => self.settling = Some((boundary, calls)),
+            Entry::Seal { .. } => self.settling = None,
+        }
+    }
+}
+
+/// All that consensus needs to know of the log up to an index. The default is the empty log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    /// The last entry covered.
+    pub index: u64,
+    /// That entry's term.
+    pub term: u64,
+    /// The members.
+    pub membership: Membership,
+    /// The blocks.
+    pub cursor: Cursor,
+}
+
+impl Position {
+    /// Moves past the next entry.
+    ///
+    /// # Panics
+    /// If it is not the next entry.
+    pub fn advance(&mut self, entry: &LogEntry) {
+        assert_eq!(entry.index, self.index + 1, "a gap in the log");
+        (self.index, self.term) = (entry.index, entry.term);
+        match &entry.body {
+            Body::Noop => {}
+            Body::Members(membership) => self.membership.clone_from(membership),
+            Body::Venue(entry) => self.cursor.advance(entry),
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! The bytes of a segment. Integers are little-endian, and checksums are XXH3-64.
+//!
+//! ```text
+//! segment = magic:8 version:8 node:8 number:8 salt:8 checksum:8 batch*
+//! batch   = salt:8 number:8 length:8 checksum:8 record*
+//! record  = length:4 checksum:8 postcard(Record)
+//! ```
+//!
+//! The salt is random, and seeds every checksum in its segment. So what an earlier use left in a
+//! recycled file is never valid, and no client can write bytes that pass for a batch.
+
+use crate::{HardState, LogEntry, Position};
+use kestrel_types::{NodeId, codec};
+use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// The version of this format, and of the entries in it.
+pub(crate) const VERSION: u64 = 1;
+const MAGIC: u64 = u64::from_le_bytes(*b"KSTRLLOG");
+pub(crate) const SEGMENT_HEAD_BYTES: usize = 48;
+pub(crate) const BATCH_HEAD_BYTES: usize = 32;
+const RECORD_HEAD_BYTES: usize = 12;
+
+/// Words followed by their checksum.
+pub(crate) fn seal_words(words: &[u64], seed: u64) -> Vec<u8> {
+    let mut bytes: Vec<u8> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
+    bytes.extend(xxh3_64_with_seed(&bytes, seed).to_le_bytes());
+    bytes
+}
+
+/// The words that [`seal_words`] put at the start of `bytes`, if they are whole.
+pub(crate) fn open_words<const N: usize>(bytes: &[u8], seed: u64) -> Option<[u64; N]> {
+    let (words, _) = bytes.get(..(N + 1) * 8)?.as_chunks::<8>();
+    (xxh3_64_with_seed(&bytes[..N * 8], seed) == u64::from_le_bytes(words[N]))
+        .then(|| std::array::from_fn(|at| u64::from_le_bytes(words[at])))
+}
+
+pub(crate) struct SegmentHead {
+    pub version: u64,
+    pub node: NodeId,
+    pub number: u64,
+    pub salt: u64,
+}
+
+impl SegmentHead {
+    pub fn encode(&self) -> Vec<u8> {
+        seal_words(&[MAGIC, self.version, self.node.0, self.number, self.salt], 0)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let [magic, version, node, number, salt] = open_words(bytes, 0)?;
+        (magic == MAGIC).then_some(Self { version, node: NodeId(node), number, salt })
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Record<'a> {
+    /// See [`crate::Write::reset`].
+    Reset(Cow<'a, Position>),
+    Entry(Cow<'a, LogEntry>),
+    /// See [`crate::Write::trim`].
+    Trim(Cow<'a, Position>),
+    /// Ends every batch. `last` gives away a segment that has gone missing.
+    State {
+        state: HardState,
+        last: u64,
+    },
+}
+
+impl Record<'_> {
+    pub fn encode_into(&self, salt: u64, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.extend([0; RECORD_HEAD_BYTES]);
+        codec::encode_into(self, out);
+        let (head, body) = out[start..].split_at_mut(RECORD_HEAD_BYTES);
+        let length = u32::try_from(body.len()).expect("an entry is far smaller than 4 GiB");
+        head[..4].copy_from_slice(&length.to_le_bytes());
+        head[4..].copy_from_slice(&xxh3_64_with_seed(body, salt).to_le_bytes());
+    }
+
+    /// The record at the start of `bytes` and its size, if it is whole.
+    pub fn decode(bytes: &[u8], salt: u64) -> Option<(Record<'static>, usize)> {
+        let (length, rest) = bytes.split_first_chunk()?;
+        let (checksum, rest) = rest.split_first_chunk()?;
+        let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
+        if xxh3_64_with_seed(body, salt) != u64::from_le_bytes(*checksum) {
+            return None;
+        }
+        Some((codec::decode(body).ok()?, RECORD_HEAD_BYTES + body.len()))
+    }
+}
+
+/// Fills in the head for which `batch` begins with room.
+pub(crate) fn seal_batch(batch: &mut [u8], salt: u64, number: u64) {
+    let (head, records) = batch.split_at_mut(BATCH_HEAD_BYTES);
+    head.copy_from_slice(&seal_words(&[salt, number, records.len() as u64], salt));
+}
+
+/// A whole batch, as found in a segment.
+pub(crate) struct Batch {
+    pub number: u64,
+    /// Each record with its bytes' place in the segment.
+    pub records: Vec<(Record<'static>, std::ops::Range<usize>)>,
+    pub end: usize,
+}
+
+impl Batch {
+    /// The batch at offset `at`, if all of it is valid.
+    pub fn decode(segment: &[u8], at: usize, salt: u64) -> Option<Self> {
+        let [_, number, length] = open_words(segment.get(at..)?, salt)?;
+        let mut at = at + BATCH_HEAD_BYTES;
+        let end = at.checked_add(usize::try_from(length).ok()?)?;
+        let mut records = Vec::new();
+        while at < end {
+            let (record, size) = Record::decode(segment.get(at..end)?, salt)?;
+            records.push((record, at..at + size));
+            at += size;
+        }
+        Some(Self { number, records, end })
+    }
+}
+
+/// Whether `bytes` hold the head of any batch numbered above `number`.
+pub(crate) fn holds_batch_after(bytes: &[u8], salt: u64, number: u64) -> bool {
+    memchr::memmem::find_iter(bytes, &salt.to_le_bytes())
+        .filter_map(|at| open_words(&bytes[at..], salt))
+        .any(|[_, found, _]| found > number)
+}

@@ -1,0 +1,65 @@
+//! A replica's log on disk.
+//!
+//! The log is a run of segment files, each a run of *batches*. A batch is one write and one sync,
+//! and counts whole or not at all, so entries and the hard state never disagree. Nothing is ever
+//! overwritten: replacing a suffix and trimming a prefix are records too.
+//!
+//! Opening a log also judges it. Raft is only safe if a voter remembers, so unless a [`Witness`]
+//! shows that this disk is the one last written, the hard state carries a [`Doubt`] that
+//! consensus must clear before the replica votes.
+
+mod entry;
+mod format;
+mod reader;
+mod recover;
+mod segments;
+mod witness;
+mod writer;
+
+pub use entry::{Body, Cursor, LogEntry, Membership, Position};
+pub use reader::LogReader;
+pub use recover::{Finding, Recovered};
+pub use witness::Witness;
+pub use writer::{Log, Options};
+
+use serde::{Deserialize, Serialize};
+
+/// What a replica has promised, saved with every batch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HardState {
+    /// The highest term that it has seen.
+    pub term: u64,
+    /// Whom it voted for in that term, or 0.
+    pub vote: u64,
+    /// An index known to be committed.
+    pub commit: u64,
+    /// Whether it may have promised more than this disk shows.
+    pub doubt: Doubt,
+}
+
+/// How far a disk can be trusted to hold all that its replica promised.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Doubt {
+    /// It holds everything.
+    #[default]
+    None,
+    /// It looks whole, but so would an old copy.
+    Unproven,
+    /// It is known to be empty, old or damaged.
+    Lost,
+}
+
+/// One change to the log. Its parts apply in the order of its fields.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Write {
+    /// Rises with each write, so that its issuer can be told how far the disk has got.
+    pub number: u64,
+    /// Drops every entry, and continues after this position.
+    pub reset: Option<Position>,
+    /// Consecutive entries, which replace any from the first one's index on.
+    pub entries: Vec<LogEntry>,
+    /// Drops the entries up to this position.
+    pub trim: Option<Position>,
+    /// The hard state afterwards.
+    pub state: HardState,
+}

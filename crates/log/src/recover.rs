@@ -1,0 +1,195 @@
+//! Reading a log back at start, and judging it. Nothing here changes the disk.
+//!
+//! Batches are numbered without gaps across segments, and one is synced before the next begins.
+//! So an invalid batch with a later one behind it is damage, and the log is kept only up to it.
+//! An invalid last batch may be a torn write that was never acknowledged; the witness knows.
+
+use crate::{
+    Doubt, HardState, LogEntry, Position,
+    format::{self, Batch, Record, SEGMENT_HEAD_BYTES, SegmentHead, VERSION},
+    reader::{Place, Run},
+    segments::{self, Segment},
+    witness::Mark,
+};
+use kestrel_disk::Disk;
+use kestrel_types::NodeId;
+use std::io;
+
+/// What opening a log found out about its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finding {
+    /// The witness confirms that it is the disk last written.
+    Witnessed,
+    /// It is valid, but there is no witness, as after a reboot.
+    Unwitnessed,
+    /// It holds no log.
+    Blank,
+    /// It ends before the last batch that the witness saw.
+    Behind,
+    /// A synced batch is damaged or missing. What came after it is dropped.
+    Damaged,
+}
+
+impl Finding {
+    fn doubt(self) -> Doubt {
+        match self {
+            Self::Witnessed => Doubt::None,
+            Self::Unwitnessed => Doubt::Unproven,
+            Self::Blank | Self::Behind | Self::Damaged => Doubt::Lost,
+        }
+    }
+}
+
+/// A log as it was found.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Recovered {
+    /// The hard state, with any doubt that `finding` adds.
+    pub state: HardState,
+    /// The position before the first entry.
+    pub base: Position,
+    /// The entries, in outline: see [`LogEntry::reduce_to_outline`].
+    pub entries: Vec<LogEntry>,
+    /// The verdict on the disk.
+    pub finding: Finding,
+}
+
+/// Everything that a writer needs in order to go on.
+pub(crate) struct Scan {
+    pub recovered: Recovered,
+    pub places: Run<Place>,
+    pub segments: Vec<Segment>,
+    /// Segments that are no part of the log any more, oldest first.
+    pub discarded: Vec<u64>,
+    pub last_batch: u64,
+}
+
+struct Replay {
+    state: HardState,
+    last: u64,
+    base: Position,
+    entries: Run<(LogEntry, Place)>,
+    last_batch: Option<u64>,
+    /// Whether a batch was seen that comes after one that is missing.
+    hole: bool,
+    marks: Vec<Mark>,
+}
+
+pub(crate) fn scan(disk: &dyn Disk, node: Option<NodeId>, mark: Option<Mark>) -> io::Result<Scan> {
+    let mut replay = Replay {
+        state: HardState::default(),
+        last: 0,
+        base: Position::default(),
+        entries: Run::after(0),
+        last_batch: None,
+        hole: false,
+        marks: Vec::new(),
+    };
+    let (mut segments, mut discarded, mut broken) = (Vec::new(), Vec::new(), false);
+    for number in segments::list(disk)? {
+        let segment = if broken { None } else { replay.segment(disk, number, node)? };
+        // Damage before the first valid batch matters only if live entries are missing for it.
+        broken = segment.is_none() && replay.last_batch.is_some();
+        match segment {
+            Some(segment) => segments.push(segment),
+            None => discarded.push(number),
+        }
+    }
+    let damaged = broken || replay.hole || (replay.last_batch.is_none() && !discarded.is_empty());
+    let last_batch = replay.last_batch.unwrap_or(0);
+    let (recovered, places) = replay.judge(damaged, mark);
+    Ok(Scan { recovered, places, segments, discarded, last_batch })
+}
+
+impl Replay {
+    /// Replays a segment, unless its head is damaged or it does not continue the log.
+    fn segment(
+        &mut self,
+        disk: &dyn Disk,
+        number: u64,
+        node: Option<NodeId>,
+    ) -> io::Result<Option<Segment>> {
+        let name = segments::name(number);
+        let bytes = disk.read(&name)?.unwrap_or_default();
+        let Some(head) = SegmentHead::decode(&bytes).filter(|head| head.number == number) else {
+            return Ok(None);
+        };
+        check_readable(&name, &head, node)?;
+        let mut segment = Segment { number, salt: head.salt, file: disk.open(&name)?, highest: 0 };
+        let mut at = SEGMENT_HEAD_BYTES;
+        while let Some(batch) = Batch::decode(&bytes, at, head.salt) {
+            if self.last_batch.is_some_and(|last| batch.number != last + 1) {
+                return Ok(None);
+            }
+            // A hole in an earlier segment was found at an earlier start, and is mended here.
+            (at, self.last_batch, self.hole) = (batch.end, Some(batch.number), false);
+            for (record, bytes) in batch.records {
+                self.apply(record, Place { file: segment.file.clone(), salt: head.salt, bytes });
+                segment.highest = segment.highest.max(self.entries.last());
+            }
+        }
+        let last = self.last_batch.unwrap_or(0);
+        self.hole |= format::holds_batch_after(&bytes[at..], head.salt, last + 1);
+        if at > SEGMENT_HEAD_BYTES {
+            self.marks.push(Mark { salt: head.salt, batch: last });
+        }
+        Ok(Some(segment))
+    }
+
+    fn apply(&mut self, record: Record, place: Place) {
+        match record {
+            Record::Reset(base) => {
+                self.entries = Run::after(base.index);
+                self.base = base.into_owned();
+            }
+            Record::Entry(entry) => {
+                let mut entry = entry.into_owned();
+                entry.reduce_to_outline();
+                self.entries.put(entry.index, (entry, place));
+            }
+            Record::Trim(base) => {
+                self.entries.trim(base.index);
+                self.base = base.into_owned();
+            }
+            Record::State { state, last } => (self.state, self.last) = (state, last),
+        }
+    }
+
+    fn judge(mut self, damaged: bool, mark: Option<Mark>) -> (Recovered, Run<Place>) {
+        let whole = self.entries.before == self.base.index && self.entries.last() == self.last;
+        if !whole {
+            self.entries = Run::after(self.base.index);
+        }
+        let reached = |mark: Mark| {
+            self.marks.iter().any(|found| found.salt == mark.salt && found.batch >= mark.batch)
+        };
+        let finding = match mark {
+            _ if damaged || !whole => Finding::Damaged,
+            _ if self.last_batch.is_none() => Finding::Blank,
+            Some(mark) if reached(mark) => Finding::Witnessed,
+            Some(_) => Finding::Behind,
+            None => Finding::Unwitnessed,
+        };
+        let state = HardState {
+            commit: self.state.commit.clamp(self.base.index, self.entries.last()),
+            doubt: self.state.doubt.max(finding.doubt()),
+            ..self.state
+        };
+        let (entries, items) = self.entries.items.into_iter().unzip();
+        let places = Run { before: self.base.index, items };
+        (Recovered { state, base: self.base, entries, finding }, places)
+    }
+}
+
+/// A log of another version or replica is a mistake to report, not damage to repair.
+fn check_readable(name: &str, head: &SegmentHead, node: Option<NodeId>) -> io::Result<()> {
+    let problem = match node {
+        _ if head.version != VERSION => {
+            format!("{name} has format version {}, but this build reads {VERSION}", head.version)
+        }
+        Some(node) if node != head.node => {
+            format!("{name} belongs to replica {}, not to replica {}", head.node.0, node.0)
+        }
+        _ => return Ok(()),
+    };
+    Err(io::Error::new(io::ErrorKind::InvalidData, problem))
+}

@@ -1,0 +1,70 @@
+//! Segment files: their names, their birth and their reuse.
+//!
+//! Syncing a write inside a file is cheaper than syncing one that extends it. So a new segment
+//! is, if possible, the *spare*: a trimmed segment, or a file of zeros written in the background.
+
+use crate::format::{SegmentHead, VERSION};
+use kestrel_disk::{Disk, File};
+use kestrel_types::NodeId;
+use std::{io, sync::Arc};
+
+const FOLDER: &str = "log";
+const SPARE: &str = "log/spare";
+const SPARE_DRAFT: &str = "log/spare.tmp";
+const DRAFT: &str = "log/next.tmp";
+
+#[derive(Debug)]
+pub(crate) struct Segment {
+    pub number: u64,
+    pub salt: u64,
+    pub file: Arc<dyn File>,
+    /// No live entry in it has a higher index.
+    pub highest: u64,
+}
+
+pub(crate) fn name(number: u64) -> String {
+    format!("{FOLDER}/{number:012}.seg")
+}
+
+/// The numbers of the segments on a disk, in order.
+pub(crate) fn list(disk: &dyn Disk) -> io::Result<Vec<u64>> {
+    let names = disk.list(FOLDER)?;
+    Ok(names.iter().filter_map(|name| name.strip_suffix(".seg")?.parse().ok()).collect())
+}
+
+/// Starts a segment. It gets its name only once its head is durable, so a bad head is damage.
+pub(crate) fn start(disk: &dyn Disk, node: NodeId, number: u64, salt: u64) -> io::Result<Segment> {
+    let file = match disk.rename(SPARE, DRAFT) {
+        Ok(()) => disk.open(DRAFT)?,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => disk.create(DRAFT)?,
+        Err(error) => return Err(error),
+    };
+    file.write_at(0, &SegmentHead { version: VERSION, node, number, salt }.encode())?;
+    file.sync()?;
+    disk.rename(DRAFT, &name(number))?;
+    Ok(Segment { number, salt, file, highest: 0 })
+}
+
+/// Keeps a trimmed segment as the spare if one of its size is wanted, and otherwise removes it.
+pub(crate) fn retire(disk: &dyn Disk, segment: &Segment, full_bytes: u64) -> io::Result<()> {
+    if disk.open(SPARE).is_err() && segment.file.size()? >= full_bytes {
+        disk.rename(&name(segment.number), SPARE)
+    } else {
+        disk.remove(&name(segment.number))
+    }
+}
+
+/// Writes a spare unless there is one.
+pub(crate) fn prepare_spare(disk: &dyn Disk, bytes: u64) -> io::Result<()> {
+    // Syncing in small steps keeps the log's own syncs from queueing behind one large one.
+    const STEP_BYTES: usize = 512 << 10;
+    if disk.open(SPARE).is_ok() {
+        return Ok(());
+    }
+    let (file, zeros) = (disk.create(SPARE_DRAFT)?, vec![0; STEP_BYTES]);
+    for offset in (0..bytes).step_by(STEP_BYTES) {
+        file.write_at(offset, &zeros)?;
+        file.sync()?;
+    }
+    disk.rename(SPARE_DRAFT, SPARE)
+}

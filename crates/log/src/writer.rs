@@ -1,0 +1,210 @@
+//! Appending batches.
+//!
+//! Each start begins a new segment, so that the remains of a torn batch are never written over
+//! and made to look whole. Each segment's first batch repeats the base, and every batch the hard
+//! state, so that older segments can go once their entries are trimmed.
+
+use crate::{
+    HardState, LogReader, Position, Recovered, Witness, Write,
+    format::{self, BATCH_HEAD_BYTES, Record, SEGMENT_HEAD_BYTES},
+    reader::{Place, Run},
+    recover,
+    segments::{self, Segment},
+    witness::Mark,
+};
+use kestrel_disk::Disk;
+use kestrel_types::NodeId;
+use std::{
+    borrow::Cow,
+    collections::VecDeque,
+    io,
+    ops::Range,
+    sync::{Arc, mpsc},
+};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// How to keep a log.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// Whose it is. Another replica's log is refused.
+    pub node: NodeId,
+    /// The source of segments' salts. It must be random, and new at each start.
+    pub seed: u64,
+    /// A segment ends with the batch that takes it past this size.
+    pub segment_bytes: u64,
+}
+
+impl Options {
+    /// The defaults.
+    pub fn new(node: NodeId, seed: u64) -> Self {
+        Self { node, seed, segment_bytes: 32 << 20 }
+    }
+
+    fn start_segment(&self, disk: &dyn Disk, number: u64) -> io::Result<Segment> {
+        segments::start(
+            disk,
+            self.node,
+            number,
+            xxh3_64_with_seed(&number.to_le_bytes(), self.seed),
+        )
+    }
+}
+
+/// The writing end of a log. After any error it must be dropped.
+#[derive(Debug)]
+pub struct Log {
+    disk: Arc<dyn Disk>,
+    witness: Witness,
+    options: Options,
+    older: VecDeque<Segment>,
+    current: Segment,
+    offset: usize,
+    last_batch: u64,
+    base: Position,
+    reader: LogReader,
+    buffer: Vec<u8>,
+    preparer: Option<mpsc::SyncSender<()>>,
+}
+
+impl Log {
+    /// Opens or starts the log on a disk. Any doubt about the disk is durable on return.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        witness: Witness,
+        options: Options,
+    ) -> io::Result<(Self, Recovered)> {
+        let scan = recover::scan(&*disk, Some(options.node), witness.recall()?)?;
+        // A killed process may have left a whole batch that it never synced.
+        scan.segments.last().map_or(Ok(()), |segment| segment.file.sync())?;
+        for number in scan.discarded.iter().rev() {
+            disk.remove(&segments::name(*number))?;
+        }
+        let number = scan.segments.last().map_or(1, |segment| segment.number + 1);
+        let mut log = Self {
+            current: options.start_segment(&*disk, number)?,
+            disk,
+            witness,
+            options,
+            older: scan.segments.into(),
+            offset: SEGMENT_HEAD_BYTES,
+            last_batch: scan.last_batch,
+            base: scan.recovered.base.clone(),
+            reader: LogReader::new(scan.places),
+            buffer: Vec::new(),
+            preparer: None,
+        };
+        let Recovered { state, base, entries, .. } = &scan.recovered;
+        let reset = entries.is_empty().then(|| base.clone());
+        log.write(&[Write { state: *state, reset, ..Write::default() }])?;
+        Ok((log, scan.recovered))
+    }
+
+    /// Reads a log without changing it or asking a witness.
+    pub fn inspect(disk: Arc<dyn Disk>) -> io::Result<(Recovered, LogReader)> {
+        let scan = recover::scan(&*disk, None, None)?;
+        Ok((scan.recovered, LogReader::new(scan.places)))
+    }
+
+    /// A handle for reading entries on other threads.
+    pub fn reader(&self) -> LogReader {
+        self.reader.clone()
+    }
+
+    /// Starts a thread that writes the next segment's file ahead of need. It ends with the log.
+    pub fn spawn_preparer(&mut self) {
+        let (wake, wakes) = mpsc::sync_channel(1);
+        let (disk, bytes) = (self.disk.clone(), self.options.segment_bytes);
+        self.preparer = Some(wake);
+        std::thread::spawn(move || {
+            while wakes.recv().is_ok() {
+                if let Err(error) = segments::prepare_spare(&*disk, bytes) {
+                    tracing::warn!(%error, "cannot prepare a log segment");
+                }
+            }
+        });
+    }
+
+    /// Makes all of `writes` durable, as one batch with one sync.
+    pub fn write(&mut self, writes: &[Write]) -> io::Result<()> {
+        let Some(Write { state, .. }) = writes.last() else { return Ok(()) };
+        if self.offset as u64 >= self.options.segment_bytes {
+            let next = self.options.start_segment(&*self.disk, self.current.number + 1)?;
+            self.older.push_back(std::mem::replace(&mut self.current, next));
+            self.offset = SEGMENT_HEAD_BYTES;
+        }
+        let spans = self.encode(writes, *state);
+        self.current.file.write_at(self.offset as u64, &self.buffer)?;
+        self.current.file.sync()?;
+        self.last_batch += 1;
+        self.witness.note(Mark { salt: self.current.salt, batch: self.last_batch })?;
+        self.publish(writes, spans);
+
+        let (start, half) = (self.offset as u64, self.options.segment_bytes / 2);
+        self.offset += self.buffer.len();
+        if let Some(preparer) = &self.preparer
+            && (start..self.offset as u64).contains(&half)
+        {
+            // A full channel means that the preparer is about to run anyway.
+            let _ = preparer.try_send(());
+        }
+        // One at a time: removing a file is slow, and the next batch is waiting.
+        match self.older.pop_front_if(|segment| segment.highest <= self.base.index) {
+            Some(old) => segments::retire(&*self.disk, &old, self.options.segment_bytes),
+            None => Ok(()),
+        }
+    }
+
+    /// Puts the batch in the buffer, and returns where each entry will lie in the segment.
+    fn encode(&mut self, writes: &[Write], state: HardState) -> Vec<Range<usize>> {
+        let (salt, offset, buffer) = (self.current.salt, self.offset, &mut self.buffer);
+        buffer.clear();
+        buffer.resize(BATCH_HEAD_BYTES, 0);
+        let mut put = |record: Record| {
+            let start = offset + buffer.len();
+            record.encode_into(salt, buffer);
+            start..offset + buffer.len()
+        };
+        if offset == SEGMENT_HEAD_BYTES {
+            put(Record::Trim(Cow::Borrowed(&self.base)));
+        }
+        let (mut spans, mut last) = (Vec::new(), self.reader.places.read().last());
+        for write in writes {
+            if let Some(base) = &write.reset {
+                put(Record::Reset(Cow::Borrowed(base)));
+                last = base.index;
+            }
+            for entry in &write.entries {
+                assert!(entry.index <= last + 1, "a gap in the log");
+                spans.push(put(Record::Entry(Cow::Borrowed(entry))));
+                last = entry.index;
+            }
+            if let Some(base) = &write.trim {
+                put(Record::Trim(Cow::Borrowed(base)));
+            }
+        }
+        put(Record::State { state, last });
+        format::seal_batch(buffer, salt, self.last_batch + 1);
+        spans
+    }
+
+    /// Shows a durable batch to readers.
+    fn publish(&mut self, writes: &[Write], spans: Vec<Range<usize>>) {
+        let (mut places, mut spans) = (self.reader.places.write(), spans.into_iter());
+        let Segment { file, salt, highest, .. } = &mut self.current;
+        for write in writes {
+            if let Some(base) = &write.reset {
+                *places = Run::after(base.index);
+                self.base.clone_from(base);
+                self.older.iter_mut().for_each(|segment| segment.highest = 0);
+            }
+            for (entry, bytes) in write.entries.iter().zip(&mut spans) {
+                places.put(entry.index, Place { file: file.clone(), salt: *salt, bytes });
+                *highest = entry.index.max(*highest);
+            }
+            if let Some(base) = &write.trim {
+                places.trim(base.index);
+                self.base.clone_from(base);
+            }
+        }
+    }
+}
