@@ -1,3 +1,83 @@
-//! The `kestrel` command.
+//! The `kestrel` command: every node, and every tool for users and operators.
 
-fn main() {}
+mod commands;
+mod markets;
+mod output;
+
+use anyhow::Result;
+use clap::Parser;
+use commands::*;
+use std::{io::IsTerminal, process::ExitCode};
+use tracing_subscriber::EnvFilter;
+
+// Buffers are allocated on one thread and freed on another all day, which this handles well.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A replicated perpetuals venue whose programs trade atomically against its books.
+///
+/// New here? Run `kestrel demo`, then `kestrel up`.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    #[command(flatten)]
+    Trade(trade::TradeCommand),
+    #[command(flatten)]
+    Show(show::ShowCommand),
+    #[command(flatten)]
+    Stream(stream::StreamCommand),
+    /// Make, add, list and revoke keys
+    Key(Connected<key::KeyCommand>),
+    /// Run the venue: accounts, deposits, markets, prices and limits
+    Admin(Connected<admin::AdminCommand>),
+    /// Show every replica's role, lag and state hash
+    Status(Plain),
+    /// Hand over leadership, and add or remove replicas
+    Cluster(Connected<cluster::ClusterCommand>),
+    /// Write the keys and the cluster file for a set of hosts
+    Init(init::InitArgs),
+    /// Check a recorded history against each promise
+    Check(kestrel_check::CheckArgs),
+}
+
+fn main() -> ExitCode {
+    kestrel_local::exit_with_parent_if_asked();
+    start_logging();
+    match run(Command::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) if output::reader_left(&error) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Trade(command) => block_on(trade::run(command)),
+        Command::Show(command) => block_on(show::run(command)),
+        Command::Stream(command) => block_on(stream::run(command)),
+        Command::Key(args) => block_on(key::run(args.command, args.common)),
+        Command::Admin(args) => block_on(admin::run(args.command, args.common)),
+        Command::Status(common) => block_on(cluster::status(common)),
+        Command::Cluster(args) => block_on(cluster::run(args.command, args.common)),
+        Command::Init(args) => init::run(args),
+        Command::Check(args) => kestrel_check::run(args),
+    }
+}
+
+fn block_on(work: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
+}
+
+/// Logs go to standard error: as text to a terminal, else as one JSON object a line.
+fn start_logging() {
+    let filter = EnvFilter::try_from_env("KESTREL_LOG").unwrap_or_else(|_| "info".into());
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    if std::io::stderr().is_terminal() {
+        logger.init();
+    } else {
+        logger.json().flatten_event(true).init();
+    }
+}

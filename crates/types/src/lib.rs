@@ -6,6 +6,7 @@
 pub mod call;
 pub mod client_wire;
 pub mod codec;
+pub mod decimal;
 pub mod entry;
 pub mod event;
 pub mod feed;

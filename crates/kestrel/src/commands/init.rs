@@ -1,0 +1,71 @@
+//! Writes a new cluster's files, with a folder to copy to each host.
+
+use anyhow::{Result, ensure};
+use kestrel_net::*;
+use kestrel_types::NodeId;
+use std::path::PathBuf;
+
+const REPLICA_PORT: u16 = 7100;
+const GATEWAY_PORT: u16 = 7200;
+const HTTP_PORT: u16 = 7300;
+
+#[derive(clap::Args)]
+#[command(after_help = "Example: kestrel init prod --replicas r1,r2,r3,r4,r5 --gateways g1,g2\n\n\
+    To add a node later, add it to prod/cluster.toml and run `kestrel init prod` again.")]
+pub struct InitArgs {
+    /// The folder to write. Keep it safe: it holds the authority's and the operator's keys
+    dir: PathBuf,
+    /// The voters' hosts. Replica N listens on port 7100+N
+    #[arg(long, value_delimiter = ',', value_name = "HOSTS", requires = "gateways")]
+    replicas: Vec<String>,
+    /// The observers' hosts
+    #[arg(long, value_delimiter = ',', value_name = "HOSTS", requires = "replicas")]
+    observers: Vec<String>,
+    /// The gateways' hosts. Gateway N listens on port 7200+N, and serves HTTP on loopback at 7300+N
+    #[arg(long, value_delimiter = ',', value_name = "HOSTS", requires = "replicas")]
+    gateways: Vec<String>,
+}
+
+pub fn run(args: InitArgs) -> Result<()> {
+    let config = if args.replicas.is_empty() {
+        let config = ClusterConfig::load(&args.dir.join(CLUSTER_FILE_NAME))?;
+        issue_missing_certificates(&config)?;
+        config
+    } else {
+        found(&args)?
+    };
+    let replicas = config.replicas.iter().map(|it| (NodeName::Replica(it.id), &it.address));
+    let gateways = config.gateways.iter().map(|it| (NodeName::Gateway(it.id), &it.address));
+    for (node, address) in replicas.chain(gateways) {
+        // A host gets the cluster file and its own nodes' keys, and no other secret.
+        let host =
+            ClusterConfig { dir: config.dir.join("hosts").join(&address.host), ..config.clone() };
+        std::fs::create_dir_all(host.keys_dir())?;
+        host.save()?;
+        std::fs::copy(node.identity_path(&config), node.identity_path(&host))?;
+        println!("{node} at {address}: copy {} to that host", host.dir.display());
+    }
+    println!("Clients need {}, and a key of their own.", config.path().display());
+    Ok(())
+}
+
+fn found(args: &InitArgs) -> Result<ClusterConfig> {
+    let hosts = args.replicas.iter().chain(&args.observers);
+    ensure!(hosts.clone().count().max(args.gateways.len()) < 100, "at most 99 nodes of each kind");
+    for host in hosts.clone().chain(&args.gateways).map(|host| host.trim()) {
+        let is_name = host.starts_with(char::is_alphanumeric) && !host.contains([':', '/', ' ']);
+        ensure!(is_name || host.parse::<std::net::IpAddr>().is_ok(), "`{host}` is not a host");
+    }
+    let address = |host: &String, port| Address { host: host.trim().into(), port };
+    let replicas = (1..).zip(hosts).map(|(n, host): (u16, _)| ReplicaConfig {
+        id: NodeId(n.into()),
+        address: address(host, REPLICA_PORT + n),
+        voter: usize::from(n) <= args.replicas.len(),
+    });
+    let gateways = (1..).zip(&args.gateways).map(|(n, host): (u16, _)| GatewayConfig {
+        id: n.into(),
+        address: address(host, GATEWAY_PORT + n),
+        http: Address::loopback(HTTP_PORT + n),
+    });
+    found_cluster(&args.dir, replicas.collect(), gateways.collect())
+}

@@ -1,0 +1,79 @@
+//! One module for each group of commands.
+
+pub mod admin;
+pub mod cluster;
+pub mod init;
+pub mod key;
+pub mod show;
+pub mod stream;
+pub mod trade;
+
+use crate::markets::Markets;
+use crate::output::{Output, describe};
+use anyhow::{Context, Result, bail};
+use kestrel_client::{Ack, Client, ConnectArgs};
+use kestrel_types::{decimal::Scale, *};
+
+/// The flags of every command that talks to a cluster.
+#[derive(clap::Args)]
+pub struct Plain {
+    #[command(flatten)]
+    pub output: Output,
+    #[command(flatten)]
+    pub connect: ConnectArgs,
+}
+
+/// A group of such commands.
+#[derive(clap::Args)]
+pub struct Connected<C: clap::Subcommand> {
+    #[command(subcommand)]
+    pub command: C,
+    #[command(flatten)]
+    pub common: Plain,
+}
+
+fn parse_money(text: &str) -> Result<Atoms> {
+    Ok(Atoms(Scale::MONEY.parse(text)?))
+}
+
+fn parse_price(market: &MarketInfo, text: &str) -> Result<Ticks> {
+    Ok(Ticks(market.spec.prices().parse(text).context("bad price")?))
+}
+
+/// Parses a lower-case name of one of the venue's enums.
+fn parse_word<T: serde::de::DeserializeOwned>(text: &str) -> Result<T> {
+    Ok(serde_json::from_value(text.trim().to_lowercase().replace('-', "_").into())?)
+}
+
+/// The account that was named, or else the key's own.
+fn account_or_own(account: Option<AccountId>, client: &Client) -> Result<AccountId> {
+    account.or(client.key().map(|key| key.account)).context("name an account or give a key")
+}
+
+/// Prints an acknowledgement, and fails if its operation had no effect.
+fn report(ack: &Ack, markets: &Markets, output: Output) -> Result<()> {
+    #[derive(serde::Serialize)]
+    struct Json<'a> {
+        block: BlockHead,
+        events: &'a [Event],
+    }
+    output.print(&Json { block: ack.head, events: &ack.update.events }, || {
+        let lines = ack.update.events.iter().map(|event| describe(event, markets) + "\n");
+        format!("{}durable in block {}", lines.collect::<String>(), ack.head.id.number)
+    })?;
+    match ack.update.events.first() {
+        Some(event @ (Event::Rejected { .. } | Event::Gone(_))) => bail!(describe(event, markets)),
+        _ => Ok(()),
+    }
+}
+
+/// Asks a query, and takes the reply apart with a pattern.
+macro_rules! ask {
+    ($client:expr, $query:expr, $reply:pat => $value:expr) => {
+        match $client.query($query).await?.1 {
+            $reply => $value,
+            _ => return Err(kestrel_client::ClientError::Unexpected.into()),
+        }
+    };
+}
+pub(crate) use ask;

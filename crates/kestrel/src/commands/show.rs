@@ -1,0 +1,172 @@
+//! Commands that read the venue as of one block.
+
+use super::*;
+use crate::output::{facts, money, or_dash, table, word};
+
+#[derive(clap::Subcommand)]
+pub enum ShowCommand {
+    /// List the markets, with their prices and terms
+    Markets(Plain),
+    /// Show a market's best bids and asks
+    Book {
+        /// A market's name or number
+        market: String,
+        /// Levels on each side
+        #[arg(long, default_value_t = 10)]
+        depth: u32,
+        #[command(flatten)]
+        common: Plain,
+    },
+    /// Show an account's money and positions
+    Account {
+        /// The account [default: the key's]
+        account: Option<AccountId>,
+        #[command(flatten)]
+        common: Plain,
+    },
+    /// List an account's live orders
+    Orders {
+        /// The account [default: the key's]
+        account: Option<AccountId>,
+        /// Only the order with this id
+        #[arg(long)]
+        id: Option<ClientOrderId>,
+        #[command(flatten)]
+        common: Plain,
+    },
+    /// Show the venue's totals and limits
+    Venue(Plain),
+}
+
+pub async fn run(command: ShowCommand) -> Result<()> {
+    match command {
+        ShowCommand::Markets(common) => {
+            let markets = Markets::load(&common.connect.connect_guest().await?).await?;
+            common.output.print(&markets.0, || market_table(&markets))
+        }
+        ShowCommand::Book { market, depth, common } => {
+            let client = common.connect.connect_guest().await?;
+            let markets = Markets::load(&client).await?;
+            let book = client.book(markets.find(&market)?.id, depth).await?;
+            common.output.print(&book, || book_table(&book, &markets))
+        }
+        ShowCommand::Account { account, common } => {
+            let client = common.connect.connect().await?;
+            let account = client.account(account_or_own(account, &client)?).await?;
+            let markets = Markets::load(&client).await?;
+            common.output.print(&account, || account_text(&account, &markets))
+        }
+        ShowCommand::Orders { account, id, common } => {
+            let client = common.connect.connect().await?;
+            let account = account_or_own(account, &client)?;
+            let orders = match id.map(OrderRef::Id) {
+                Some(order) => {
+                    ask!(client, Query::Order { account, order }, Reply::Orders(it) => it)
+                }
+                None => client.orders(account).await?,
+            };
+            let markets = Markets::load(&client).await?;
+            common.output.print(&orders, || order_table(&orders, &markets))
+        }
+        ShowCommand::Venue(common) => {
+            let client = common.connect.connect_guest().await?;
+            let venue = ask!(client, Query::Venue, Reply::Venue(it) => it);
+            common.output.print(&venue, || venue_text(&venue))
+        }
+    }
+}
+
+fn market_table(markets: &Markets) -> String {
+    let header =
+        ["id", "name", "status", "mark", "bid", "ask", "tick", "lot", "leverage", "interest"];
+    let rows = markets.0.iter().map(|market| {
+        let price = |ticks| markets.price(market.id, ticks);
+        [
+            market.id.to_string(),
+            market.spec.name.clone(),
+            word(market.status),
+            price(market.mark),
+            or_dash(market.bid.map(price)),
+            or_dash(market.ask.map(price)),
+            price(Ticks(1)),
+            markets.size(market.id, 1),
+            market.spec.terms.leverage_max.to_string(),
+            markets.size(market.id, market.open_interest.0),
+        ]
+    });
+    table(header, rows)
+}
+
+fn book_table(book: &BookLevels, markets: &Markets) -> String {
+    let asks = book.asks.iter().rev().map(|level| ("ask", level));
+    let rows = asks.chain(book.bids.iter().map(|level| ("bid", level))).map(|(side, level)| {
+        [
+            side.into(),
+            markets.price(book.market, level.price),
+            markets.size(book.market, level.lots.0),
+        ]
+    });
+    table([&markets.name(book.market), "price", "size"], rows)
+}
+
+fn account_text(account: &AccountInfo, markets: &Markets) -> String {
+    let totals = facts([
+        ("account", account.id.to_string()),
+        ("collateral", money(account.collateral)),
+        ("equity", money(account.equity)),
+        ("initial margin", money(account.initial_margin)),
+        ("maintenance margin", money(account.maintenance_margin)),
+        ("withdrawable", money(account.withdrawable)),
+        ("open orders", account.open_orders.to_string()),
+        ("dead-man switch (ms)", or_dash(account.dead_man)),
+    ]);
+    let header = ["market", "position", "cost", "unrealised", "funding", "leverage", "isolated"];
+    let rows = account.positions.iter().map(|position| {
+        [
+            markets.name(position.market),
+            markets.size(position.market, position.lots.0),
+            money(position.cost),
+            money(position.unrealised),
+            money(position.funding),
+            position.leverage.to_string(),
+            or_dash(position.isolated.map(money)),
+        ]
+    });
+    format!("{totals}\n\n{}", table(header, rows))
+}
+
+fn order_table(orders: &[OrderInfo], markets: &Markets) -> String {
+    let rows = orders.iter().map(|OrderInfo { order, extras, .. }| {
+        let price = |ticks| markets.price(order.market, ticks);
+        [
+            order.client_id.to_string(),
+            markets.name(order.market),
+            word(order.side),
+            markets.size(order.market, order.lots.0),
+            price(order.price),
+            word(order.tif) + if order.reduce_only { ", reduce-only" } else { "" },
+            or_dash(extras.trigger.map(|trigger| match trigger {
+                Trigger::Stop(level) => format!("stop {}", price(level)),
+                Trigger::TakeProfit(level) => format!("take profit {}", price(level)),
+            })),
+        ]
+    });
+    table(["id", "market", "side", "open", "price", "kind", "trigger"], rows)
+}
+
+fn venue_text(venue: &VenueInfo) -> String {
+    facts([
+        ("accounts", venue.accounts.to_string()),
+        ("open orders", venue.open_orders.to_string()),
+        ("net deposits", money(venue.net_deposits)),
+        ("insurance fund", money(venue.insurance)),
+        ("fees", money(venue.fees)),
+        ("programs' cash", money(venue.cash)),
+        ("queued calls", venue.queued_calls.to_string()),
+        ("pending liquidations", venue.liquidations_pending.to_string()),
+        ("open orders limit", venue.limits.open_orders_max.to_string()),
+        ("operations per block", venue.limits.ops_per_block_max.to_string()),
+        ("price age limit (ms)", venue.limits.price_age_max.to_string()),
+        ("funding interval (ms)", venue.limits.funding_interval.to_string()),
+    ])
+}

@@ -1,0 +1,264 @@
+//! Commands that change a trader's own account.
+
+use super::*;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+#[derive(clap::Subcommand)]
+pub enum TradeCommand {
+    /// Place an order, and wait until it is durable
+    ///
+    /// For example: kestrel order buy 0.5 BTC 65000.5
+    Order(With<OrderArgs>),
+    /// Give a live order a new size and price. Only a reduction keeps its place in the queue
+    Replace(With<ReplaceArgs>),
+    /// Cancel an order
+    Cancel(With<CancelArgs>),
+    /// Cancel every order, or those in one market
+    CancelAll(With<CancelAllArgs>),
+    /// Arm the switch that cancels every order unless it is armed again in time
+    DeadMan(With<DeadManArgs>),
+    /// Choose the leverage and margin mode for a market
+    Leverage(With<LeverageArgs>),
+    /// Move collateral into an isolated position, or out of it with a negative amount
+    Isolate(With<IsolateArgs>),
+    /// Take money out of the venue
+    Withdraw(With<WithdrawArgs>),
+}
+
+#[derive(clap::Args)]
+pub struct With<A: clap::Args> {
+    #[command(flatten)]
+    args: A,
+    /// Reject the request if it has not run within this many milliseconds
+    #[arg(long, value_name = "MS")]
+    expires_in: Option<u32>,
+    #[command(flatten)]
+    common: Plain,
+}
+
+/// Arguments that stand for one operation.
+trait ToOp: clap::Args {
+    async fn to_op(&self, client: &Client, markets: &Markets) -> Result<Op>;
+}
+
+#[derive(clap::Args)]
+pub struct OrderArgs {
+    /// buy or sell
+    #[arg(value_parser = parse_word::<Side>)]
+    side: Side,
+    /// In units of the asset
+    size: String,
+    /// A market's name or number
+    market: String,
+    /// The limit price. Without one, this is a market order bounded by --slippage
+    price: Option<String>,
+    /// Trade what can trade now, and remove the rest
+    #[arg(long, group = "tif")]
+    ioc: bool,
+    /// Trade in full now, or not at all
+    #[arg(long, group = "tif")]
+    fok: bool,
+    /// Rest, or be rejected if it would trade
+    #[arg(long, group = "tif", requires = "price")]
+    post_only: bool,
+    /// Only shrink the position
+    #[arg(long)]
+    reduce_only: bool,
+    /// Wait until the mark moves against the order's side to this price
+    #[arg(long, value_name = "PRICE", group = "trigger")]
+    stop: Option<String>,
+    /// Wait until the mark moves in the order's favour to this price
+    #[arg(long, value_name = "PRICE", group = "trigger")]
+    take_profit: Option<String>,
+    /// How far past the mark, or the trigger, a market order may trade, in percent
+    #[arg(long, value_name = "PERCENT", default_value = "1", conflicts_with = "price")]
+    slippage: String,
+    /// Your id for the order [default: from the time]
+    #[arg(long)]
+    id: Option<ClientOrderId>,
+}
+
+impl ToOp for OrderArgs {
+    async fn to_op(&self, _: &Client, markets: &Markets) -> Result<Op> {
+        let market = markets.find(&self.market)?;
+        let level = self.stop.as_ref().or(self.take_profit.as_ref());
+        let level = level.map(|text| parse_price(market, text)).transpose()?;
+        let trigger =
+            level.map(if self.stop.is_some() { Trigger::Stop } else { Trigger::TakeProfit });
+        let price = match &self.price {
+            Some(text) => parse_price(market, text)?,
+            None => self.bound(level.unwrap_or(market.mark))?,
+        };
+        let tif = match self {
+            Self { fok: true, .. } => TimeInForce::FillOrKill,
+            Self { post_only: true, .. } => TimeInForce::PostOnly,
+            Self { ioc: true, .. } | Self { price: None, .. } => TimeInForce::ImmediateOrCancel,
+            _ => TimeInForce::GoodTillCancel,
+        };
+        let order = Order {
+            client_id: self
+                .id
+                .unwrap_or(ClientOrderId(now().0 * 1_000 + rand::random_range(0..1_000))),
+            market: market.id,
+            side: self.side,
+            price,
+            lots: parse_size(market, &self.size)?,
+            tif,
+            reduce_only: self.reduce_only,
+        };
+        let extras = trigger.map(|_| Box::new(OrderExtras { tag: None, trigger }));
+        Ok(Op::Place { order, extras })
+    }
+}
+
+impl OrderArgs {
+    fn bound(&self, from: Ticks) -> Result<Ticks> {
+        let ppm: u32 = Scale::places(4).parse(self.slippage.trim_end_matches('%'))?;
+        let room = u32::try_from(u64::from(from.0) * u64::from(ppm) / 1_000_000)?;
+        Ok(Ticks(match self.side {
+            Side::Buy => from.0.saturating_add(room),
+            Side::Sell => from.0.saturating_sub(room).max(1),
+        }))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ReplaceArgs {
+    /// The order's id
+    id: ClientOrderId,
+    /// Its new open size
+    size: String,
+    /// Its new price
+    price: String,
+}
+
+impl ToOp for ReplaceArgs {
+    async fn to_op(&self, client: &Client, markets: &Markets) -> Result<Op> {
+        let (account, order) = (account_or_own(None, client)?, OrderRef::Id(self.id));
+        let live =
+            ask!(client, Query::Order { account, order: order.clone() }, Reply::Orders(it) => it);
+        let live = live.first().with_context(|| format!("order {} is not live", self.id))?;
+        let market = markets.0.get(usize::from(live.order.market.0)).context("unknown market")?;
+        let (price, lots) = (parse_price(market, &self.price)?, parse_size(market, &self.size)?);
+        Ok(Op::Replace { order, price, lots })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct CancelArgs {
+    /// The order's id
+    id: ClientOrderId,
+}
+
+impl ToOp for CancelArgs {
+    async fn to_op(&self, _: &Client, _: &Markets) -> Result<Op> {
+        Ok(Op::cancel(self.id))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct CancelAllArgs {
+    /// Only in this market
+    market: Option<String>,
+}
+
+impl ToOp for CancelAllArgs {
+    async fn to_op(&self, _: &Client, markets: &Markets) -> Result<Op> {
+        Ok(Op::CancelAll { market: markets.find_id(self.market.as_deref())? })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct DeadManArgs {
+    /// Seconds until it fires; 0 disarms it
+    seconds: u32,
+}
+
+impl ToOp for DeadManArgs {
+    async fn to_op(&self, _: &Client, _: &Markets) -> Result<Op> {
+        let at = now() + Millis(u64::from(self.seconds) * 1_000);
+        Ok(Op::SetDeadMan { at: (self.seconds > 0).then_some(at) })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct LeverageArgs {
+    /// A market's name or number
+    market: String,
+    /// From 1 to the market's highest
+    leverage: u16,
+    /// Back the position only with collateral moved by `kestrel isolate`
+    #[arg(long)]
+    isolated: bool,
+}
+
+impl ToOp for LeverageArgs {
+    async fn to_op(&self, _: &Client, markets: &Markets) -> Result<Op> {
+        let mode = if self.isolated { MarginMode::Isolated } else { MarginMode::Cross };
+        Ok(Op::SetLeverage {
+            market: markets.find(&self.market)?.id,
+            leverage: self.leverage,
+            mode,
+        })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct IsolateArgs {
+    /// A market's name or number
+    market: String,
+    /// How much
+    #[arg(value_parser = parse_money, allow_negative_numbers = true)]
+    amount: Atoms,
+}
+
+impl ToOp for IsolateArgs {
+    async fn to_op(&self, _: &Client, markets: &Markets) -> Result<Op> {
+        Ok(Op::AdjustIsolated {
+            market: markets.find(&self.market)?.id,
+            amount: self.amount.into(),
+        })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct WithdrawArgs {
+    /// How much
+    #[arg(value_parser = parse_money)]
+    amount: Atoms,
+}
+
+impl ToOp for WithdrawArgs {
+    async fn to_op(&self, _: &Client, _: &Markets) -> Result<Op> {
+        Ok(Op::Withdraw(self.amount.into()))
+    }
+}
+
+pub async fn run(command: TradeCommand) -> Result<()> {
+    match command {
+        TradeCommand::Order(it) => send(it).await,
+        TradeCommand::Replace(it) => send(it).await,
+        TradeCommand::Cancel(it) => send(it).await,
+        TradeCommand::CancelAll(it) => send(it).await,
+        TradeCommand::DeadMan(it) => send(it).await,
+        TradeCommand::Leverage(it) => send(it).await,
+        TradeCommand::Isolate(it) => send(it).await,
+        TradeCommand::Withdraw(it) => send(it).await,
+    }
+}
+
+async fn send(With { args, expires_in, common }: With<impl ToOp>) -> Result<()> {
+    let client = common.connect.connect().await?;
+    let markets = Markets::load(&client).await?;
+    let op = args.to_op(&client, &markets).await?;
+    let expires = expires_in.map(|ms| now() + Millis(ms.into()));
+    report(&client.submit(vec![op], expires).wait().await?, &markets, common.output)
+}
+
+fn parse_size(market: &MarketInfo, text: &str) -> Result<Lots> {
+    Ok(Lots(market.spec.sizes().parse(text).context("bad size")?))
+}
+
+fn now() -> Millis {
+    Millis(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
+}

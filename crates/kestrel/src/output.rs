@@ -1,0 +1,111 @@
+//! How commands print: text for people in decimals, or JSON in ticks, lots and atoms.
+
+use crate::markets::Markets;
+use anyhow::Result;
+use kestrel_types::{decimal::Scale, *};
+use serde::Serialize;
+use std::io::Write;
+
+/// Chooses between the two forms.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Output {
+    /// Print JSON, with prices in ticks, sizes in lots and money in millionths
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+impl Output {
+    /// Prints `data` on one line, or else its text.
+    pub fn print(self, data: &impl Serialize, text: impl FnOnce() -> String) -> Result<()> {
+        let line = if self.json { serde_json::to_string(data)? } else { text() };
+        Ok(writeln!(std::io::stdout(), "{line}")?)
+    }
+}
+
+/// Whether the error only means that a pipe's reader, such as `head`, has had enough.
+pub fn reader_left(error: &anyhow::Error) -> bool {
+    let kind = error.downcast_ref::<std::io::Error>().map(std::io::Error::kind);
+    error.chain().len() == 1 && kind == Some(std::io::ErrorKind::BrokenPipe)
+}
+
+pub fn table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let mut table = comfy_table::Table::new();
+    table.load_preset(comfy_table::presets::NOTHING).set_header(header).add_rows(rows);
+    table.trim_fmt()
+}
+
+/// Lines of a label and its value.
+pub fn facts<const N: usize>(facts: [(&str, String); N]) -> String {
+    facts.map(|(label, value)| format!("{label:<22}{value}")).join("\n")
+}
+
+pub fn money(amount: Atoms) -> String {
+    Scale::MONEY.format(amount.0)
+}
+
+pub fn or_dash(value: Option<impl ToString>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}
+
+/// A variant's name as JSON spells it.
+pub fn word(value: impl Serialize) -> String {
+    serde_json::to_string(&value).unwrap_or_default().replace('"', "").replace('_', "-")
+}
+
+/// One line for an event.
+pub fn describe(event: &Event, markets: &Markets) -> String {
+    let size =
+        |market, lots: Lots| format!("{} {}", markets.size(market, lots.0), markets.name(market));
+    let terms =
+        |market, lots, price| format!("{} at {}", size(market, lots), markets.price(market, price));
+    match *event {
+        Event::Placed { order: Order { client_id, market, side, price, lots, .. }, .. } => {
+            format!("order {client_id} accepted: {} {}", word(side), terms(market, lots, price))
+        }
+        Event::Cancelled { client_id, market, lots } => {
+            format!("order {client_id} cancelled with {} open", size(market, lots))
+        }
+        Event::Replaced { client_id, market, price, lots, .. } => {
+            format!("order {client_id} is now {}", terms(market, lots, price))
+        }
+        Event::Gone(OrderRef::Id(id)) => format!("order {id} is not live"),
+        Event::Gone(OrderRef::Tag(ref tag)) => format!("the order tagged {tag} is not live"),
+        Event::Rejected { reason, .. } => format!("rejected: {reason}"),
+        Event::Done => "done".into(),
+        Event::Queued { call, ahead } => format!("call {call} queued behind {ahead} others"),
+        Event::KeyAdded(key) => format!("key {key} added"),
+        Event::KeyRevoked(key) => format!("key {key} revoked"),
+        Event::AccountOpened(account) => format!("account {account} opened"),
+        Event::MarketListed(market) => format!("market {market} listed"),
+        Event::Filled(ref fill) => format!(
+            "{} {} (order {}, {}, trade {}), fee {}, position {}",
+            if fill.side == Side::Buy { "bought" } else { "sold" },
+            terms(fill.market, fill.lots, fill.price),
+            or_dash(fill.client_id),
+            word(fill.kind),
+            fill.trade,
+            money(fill.fee),
+            markets.size(fill.market, fill.position.0),
+        ),
+        Event::Removed { client_id, market, lots, reason } => {
+            format!("order {client_id} removed with {} open: {}", size(market, lots), word(reason))
+        }
+        Event::Triggered { client_id, .. } => format!("order {client_id} triggered"),
+        Event::Transfer { ref amount, reason } => {
+            format!("collateral changed by {}: {}", money(**amount), word(reason))
+        }
+        Event::Receipt(ref receipt) => describe_receipt(receipt),
+    }
+}
+
+pub fn describe_receipt(receipt: &Receipt) -> String {
+    let Receipt { call, read, settled, .. } = receipt;
+    let outcome = match &receipt.outcome {
+        Ok(_) => format!("committed with {} fills", receipt.fills.len()),
+        Err(revert) => format!("reverted ({})", revert.to_string().escape_debug()),
+    };
+    format!("call {call} {outcome}; read boundary {read}, settled at {settled}")
+}

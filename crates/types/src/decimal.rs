@@ -1,0 +1,127 @@
+//! Prices, sizes and money as people write them. Conversions are exact, or they are errors.
+
+use crate::{market::MarketSpec, units::*};
+
+/// Text that is not a usable number.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecimalError {
+    /// It is not a plain decimal.
+    #[error("`{0}` is not a number such as 1234.5")]
+    NotANumber(String),
+    /// It lies between two steps.
+    #[error("`{text}` is not a multiple of {step}")]
+    OffStep {
+        /// What was written.
+        text: String,
+        /// The tick, the lot or the atom.
+        step: String,
+    },
+    /// It is too large, or has the wrong sign.
+    #[error("`{0}` is out of range")]
+    OutOfRange(String),
+}
+
+/// A grid of numbers: the multiples of `units × 10^-decimals`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Scale {
+    units: i128,
+    decimals: u32,
+}
+
+impl Scale {
+    /// Money, counted in [`Atoms`].
+    pub const MONEY: Self = Self::places(Atoms::DECIMALS);
+    /// Rates, counted in [`Ppm`].
+    pub const RATE: Self = Self::places(6);
+
+    /// Numbers with so many decimal places.
+    pub const fn places(decimals: u32) -> Self {
+        Self { units: 1, decimals }
+    }
+
+    /// Writes a count of steps, without trailing zeros.
+    pub fn format(self, steps: impl Into<i128>) -> String {
+        let value = steps.into().saturating_mul(self.units);
+        let width = self.decimals as usize + 1;
+        let digits = format!("{:0width$}", value.unsigned_abs());
+        let (whole, fraction) = digits.split_at(digits.len() + 1 - width);
+        let fraction = fraction.trim_end_matches('0');
+        let (sign, point) =
+            (if value < 0 { "-" } else { "" }, if fraction.is_empty() { "" } else { "." });
+        format!("{sign}{whole}{point}{fraction}")
+    }
+
+    /// Reads a count of steps. Underscores may group digits; commas are ambiguous, so they may not.
+    pub fn parse<T: TryFrom<i128>>(self, text: &str) -> Result<T, DecimalError> {
+        let plain = text.trim().replace('_', "");
+        let unsigned = plain.strip_prefix(['-', '+']).unwrap_or(&plain);
+        let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+        let digits = [whole, fraction].concat();
+        if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
+            return Err(DecimalError::NotANumber(text.into()));
+        }
+        let off_step = || DecimalError::OffStep { text: text.into(), step: self.format(1) };
+        let out_of_range = || DecimalError::OutOfRange(text.into());
+        let (fraction, width) = (fraction.trim_end_matches('0'), self.decimals as usize);
+        if fraction.len() > width {
+            return Err(off_step());
+        }
+        let value: i128 =
+            format!("0{whole}{fraction:0<width$}").parse().map_err(|_| out_of_range())?;
+        if value % self.units != 0 {
+            return Err(off_step());
+        }
+        let sign = if plain.starts_with('-') { -1 } else { 1 };
+        T::try_from(sign * value / self.units).map_err(|_| out_of_range())
+    }
+}
+
+impl MarketSpec {
+    /// Prices of one unit of the asset, counted in [`Ticks`].
+    pub fn prices(&self) -> Scale {
+        // `lot_decimals` is at most 18 in a listed market, so this fits.
+        let lots_per_unit = 10_i128.pow(self.lot_decimals.min(18).into());
+        Scale { units: i128::from(self.tick_value.max(1)) * lots_per_unit, ..Scale::MONEY }
+    }
+
+    /// Amounts of the asset, counted in [`Lots`].
+    pub fn sizes(&self) -> Scale {
+        Scale::places(self.lot_decimals.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spellings_of_one_number_agree_and_the_rest_name_their_fault() {
+        let spec = MarketSpec {
+            name: "X".into(),
+            tick_value: 5,
+            lot_decimals: 5,
+            terms: Default::default(),
+        };
+        let prices = spec.prices();
+        for text in ["65000.5", " +65_000.500000000 ", "065000.50"] {
+            assert_eq!(prices.parse(text), Ok(130_001_u32));
+        }
+        assert_eq!(prices.format(130_001), "65000.5");
+        let error = |text: &str| prices.parse::<u32>(text).unwrap_err().to_string();
+        assert_eq!(error("1.2"), "`1.2` is not a multiple of 0.5");
+        assert_eq!(error("-1"), "`-1` is out of range");
+        assert!(error(&"9".repeat(60)).ends_with("out of range"));
+        for text in ["", ".", "1,000", "1e3", "--1", "1.2.3", "NaN"] {
+            assert!(error(text).contains("is not a number"), "{text}");
+        }
+    }
+
+    #[test]
+    fn money_reads_back_as_written() {
+        for atoms in [0, 1, -1, 999_999, -1_000_000, 1_230_000, i128::MAX] {
+            assert_eq!(Scale::MONEY.parse(&Scale::MONEY.format(atoms)), Ok(atoms));
+        }
+        assert_eq!(Scale::MONEY.format(-1_500), "-0.0015");
+        assert_eq!(Scale::places(0).format(120), "120");
+    }
+}
