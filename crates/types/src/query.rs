@@ -197,6 +197,8 @@ pub struct VenueInfo {
     pub insurance: Atoms,
     /// Trading and gas fees earned.
     pub fees: Atoms,
+    /// Funding paid and not yet collected.
+    pub funding: Atoms,
     /// All programs' cash.
     pub cash: Atoms,
     /// Held for the fees of queued calls.

@@ -1,0 +1,162 @@
+//! Who may act for each account, and what each role may do. See `docs/requests.md`.
+//!
+//! Keys are never removed: a revoked one keeps its number and its claim on its public key.
+
+use kestrel_types::{
+    table::{Edits, Row},
+    *,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The most live keys of one account.
+const LIVE_KEYS_MAX: usize = 64;
+/// The most keys that one account can ever have had.
+const KEYS_MAX: usize = 4_096;
+
+/// One key of one account.
+pub(crate) type KeyRef = (AccountId, KeyId);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct KeyRow {
+    pub grant: KeyGrant,
+    pub revoked: bool,
+    /// The highest session id that the key has forgotten.
+    pub floor: SessionId,
+}
+
+impl Row for KeyRow {
+    const TABLE: u8 = 0x02;
+    type Key = KeyRef;
+}
+
+impl KeyRow {
+    /// Its rights, unless it is revoked.
+    pub fn role(&self) -> Option<Role> {
+        (!self.revoked).then_some(self.grant.role)
+    }
+}
+
+/// Whether a key with these rights may send the operation.
+pub(crate) fn permits(role: Option<Role>, op: &Op) -> bool {
+    let trades = matches!(role, Some(Role::Owner | Role::Trader));
+    match op {
+        Op::Place { .. }
+        | Op::Cancel(_)
+        | Op::Replace { .. }
+        | Op::CancelAll { .. }
+        | Op::SetDeadMan { .. }
+        | Op::SetLeverage { .. }
+        | Op::AdjustIsolated { .. } => trades,
+        Op::Call(call) if call.grant.spend == Atoms::ZERO => trades,
+        Op::Call(_) | Op::Withdraw(_) => role == Some(Role::Owner),
+        Op::AddKey(_) | Op::RevokeKey(_) => manages_keys(role),
+        Op::SetPrices(_) => role == Some(Role::Oracle),
+        Op::Admin(_) => role == Some(Role::Operator),
+    }
+}
+
+fn manages_keys(role: Option<Role>) -> bool {
+    matches!(role, Some(Role::Owner | Role::Operator))
+}
+
+/// Every key that any account has had.
+#[derive(Default)]
+pub(crate) struct Keys {
+    rows: BTreeMap<KeyRef, KeyRow>,
+    addresses: BTreeMap<[u8; 20], AccountId>,
+    edits: Edits<KeyRow>,
+}
+
+impl Keys {
+    pub fn get(&self, key: KeyRef) -> Option<KeyRow> {
+        self.rows.get(&key).copied()
+    }
+
+    /// An account's keys, revoked ones included.
+    pub fn of(&self, account: AccountId) -> impl DoubleEndedIterator<Item = (KeyId, &KeyRow)> {
+        let range = (account, KeyId(0))..=(account, KeyId(u32::MAX));
+        self.rows.range(range).map(|((_, id), row)| (*id, row))
+    }
+
+    /// The live key with this public half. An address needs no account.
+    pub fn find(&self, account: Option<AccountId>, key: PublicKey) -> Option<(KeyRef, KeyRow)> {
+        let account = account.or_else(|| self.address_holder(key))?;
+        let (id, row) = self.of(account).find(|(_, row)| !row.revoked && row.grant.key == key)?;
+        Some(((account, id), *row))
+    }
+
+    fn address_holder(&self, key: PublicKey) -> Option<AccountId> {
+        let PublicKey::Address(address) = key else { return None };
+        self.addresses.get(&address).copied()
+    }
+
+    /// Checks the first keys of an account that is about to be opened.
+    pub fn check_owners(&self, owners: &[PublicKey]) -> Result<(), Reject> {
+        if !(1..=LIVE_KEYS_MAX).contains(&owners.len()) {
+            return Err(Reject::SettingOutOfRange);
+        }
+        let taken = |(at, key): (usize, &PublicKey)| {
+            owners[..at].contains(key) || self.address_holder(*key).is_some()
+        };
+        if owners.iter().enumerate().any(taken) { Err(Reject::AlreadyInUse) } else { Ok(()) }
+    }
+
+    pub fn add(&mut self, account: AccountId, grant: KeyGrant) -> Result<KeyId, Reject> {
+        if matches!(grant.role, Role::Oracle | Role::Operator) != (account == AccountId::VENUE) {
+            return Err(Reject::NotPermitted);
+        }
+        if self.address_holder(grant.key).is_some()
+            || self.of(account).any(|(_, row)| row.grant.key == grant.key)
+        {
+            return Err(Reject::AlreadyInUse);
+        }
+        let live = self.of(account).filter(|(_, row)| !row.revoked).count();
+        if live >= LIVE_KEYS_MAX || self.of(account).count() >= KEYS_MAX {
+            return Err(Reject::TableFull);
+        }
+        Ok(self.add_unchecked(account, grant))
+    }
+
+    pub fn add_unchecked(&mut self, account: AccountId, grant: KeyGrant) -> KeyId {
+        let id = self.of(account).next_back().map_or(KeyId(0), |(last, _)| KeyId(last.0 + 1));
+        self.put((account, id), KeyRow { grant, revoked: false, floor: SessionId(0) });
+        id
+    }
+
+    pub fn revoke(&mut self, key: KeyRef) -> Result<(), Reject> {
+        let row = self.get(key).filter(|row| !row.revoked).ok_or(Reject::UnknownKey)?;
+        let managers = self.of(key.0).filter(|(_, row)| manages_keys(row.role())).count();
+        if manages_keys(row.role()) && managers == 1 {
+            return Err(Reject::LastKey);
+        }
+        self.put(key, KeyRow { revoked: true, ..row });
+        Ok(())
+    }
+
+    pub fn put(&mut self, key: KeyRef, row: KeyRow) {
+        let old = self.load(key, row);
+        self.edits.note(key, old, Some(row));
+    }
+
+    /// Sets a row without noting the change, and returns the old one.
+    pub fn load(&mut self, key: KeyRef, row: KeyRow) -> Option<KeyRow> {
+        if let PublicKey::Address(address) = row.grant.key {
+            self.addresses.insert(address, key.0);
+        }
+        self.rows.insert(key, row)
+    }
+
+    pub fn take_edits(&mut self) -> Edits<KeyRow> {
+        std::mem::take(&mut self.edits)
+    }
+
+    pub fn all(&self) -> Edits<KeyRow> {
+        self.rows.iter().map(|(key, row)| (*key, *row)).collect()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.rows.len() * size_of::<(KeyRef, KeyRow)>()
+            + self.addresses.len() * size_of::<([u8; 20], AccountId)>()
+    }
+}

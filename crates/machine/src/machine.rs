@@ -1,0 +1,233 @@
+//! The machine itself, and its path through a log: requests, closes, settling and seals.
+
+use crate::{
+    Plan, Stopwatch,
+    keeper::{BoundaryJob, Keeper},
+    keys::Keys,
+    outbox::{Outbox, Output},
+    records::ClockRow,
+    sessions::Sessions,
+    streams::Streams,
+};
+use kestrel_exchange::Exchange;
+use kestrel_slow_lane::{Allowance, SlowLane};
+use kestrel_types::{node_wire::SlowBlockCost, *};
+use kestrel_vm::gas;
+use std::{sync::Arc, time::Duration};
+
+/// The whole replicated state, and the rules that change it.
+pub struct Machine {
+    pub(crate) exchange: Exchange,
+    pub(crate) slow: SlowLane,
+    pub(crate) keys: Keys,
+    pub(crate) sessions: Sessions,
+    pub(crate) streams: Streams,
+    pub(crate) outbox: Outbox,
+    pub(crate) keeper: Arc<Keeper>,
+    /// The last block that was closed or sealed.
+    pub(crate) head: BlockHead,
+    /// The requests that have run in the open fast block.
+    pub(crate) ordinal: u32,
+    pub(crate) clock_at_boundary: Option<ClockRow>,
+    /// Whether it has had its genesis, or loaded a checkpoint.
+    pub(crate) started: bool,
+    stopwatch: Stopwatch,
+    settling: Duration,
+    last_slow_block: SlowBlockCost,
+}
+
+/// What [`Machine::try_settle`] did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trial {
+    /// One more call settled.
+    Settled,
+    /// No further call can: the slow block has none left, or the next does not fit. Seal.
+    Stopped,
+}
+
+impl Default for Machine {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl Machine {
+    /// An empty venue, waiting for [`Entry::Genesis`] or for records.
+    pub fn new() -> Self {
+        let keeper = Arc::new(Keeper::default());
+        Self {
+            exchange: Exchange::new(Millis(0)),
+            slow: SlowLane::new(keeper.clone()),
+            keys: Keys::default(),
+            sessions: Sessions::default(),
+            streams: Streams::default(),
+            outbox: Outbox::default(),
+            keeper,
+            head: BlockHead::default(),
+            ordinal: 0,
+            clock_at_boundary: None,
+            started: false,
+            stopwatch: || Duration::ZERO,
+            settling: Duration::ZERO,
+            last_slow_block: SlowBlockCost::default(),
+        }
+    }
+
+    /// Fills the times of [`Machine::last_slow_block`], which are otherwise zero.
+    pub fn set_stopwatch(&mut self, stopwatch: Stopwatch) {
+        self.stopwatch = stopwatch;
+        self.slow.set_stopwatch(stopwatch);
+    }
+
+    /// Executes a committed entry. A seal gives the job that hashes its boundary.
+    ///
+    /// # Panics
+    /// If the entry is out of place in the log. No client's input can cause that.
+    pub fn apply(&mut self, entry: &Entry) -> Option<BoundaryJob> {
+        assert_eq!(self.started, !matches!(entry, Entry::Genesis(_)), "genesis comes first, once");
+        let for_boundary = match entry {
+            Entry::Settle { boundary, .. } | Entry::Seal { boundary, .. } => Some(*boundary),
+            _ => None,
+        };
+        assert_eq!(for_boundary, self.open_boundary(), "entry out of place after {:?}", self.head);
+        match entry {
+            Entry::Genesis(genesis) => self.found(genesis),
+            Entry::Requests(requests) => self.run_requests(requests),
+            Entry::Close { block, time } => self.close(*block, *time),
+            Entry::Settle { calls, .. } => self.timed(|machine| {
+                machine.slow.settle_at_least(&mut machine.exchange, *calls as usize);
+            }),
+            Entry::Seal { boundary, calls } => {
+                let job = self.timed(|machine| machine.seal(*boundary, *calls));
+                self.last_slow_block.settle_us =
+                    std::mem::take(&mut self.settling).as_micros() as u64;
+                return Some(job);
+            }
+        }
+        None
+    }
+
+    fn timed<T>(&mut self, settle: impl FnOnce(&mut Self) -> T) -> T {
+        let started = (self.stopwatch)();
+        let result = settle(self);
+        self.settling += (self.stopwatch)().saturating_sub(started);
+        result
+    }
+
+    fn found(&mut self, genesis: &Genesis) {
+        self.started = true;
+        self.exchange = Exchange::new(genesis.time);
+        self.head.time = genesis.time;
+        for grant in &genesis.keys {
+            self.keys.add_unchecked(AccountId::VENUE, *grant);
+        }
+    }
+
+    fn close(&mut self, number: BlockNumber, time: Millis) {
+        let id = self.head.id.next();
+        assert_eq!(number, id.number, "fast block gap");
+        let time = time.max(self.head.time);
+        self.exchange.close_block(time, &mut self.outbox.open.raw);
+        self.head = BlockHead { id, time, count: std::mem::take(&mut self.ordinal) };
+        self.outbox.number_each(&mut self.streams);
+        self.outbox.close(self.head);
+    }
+
+    fn seal(&mut self, boundary: Boundary, calls: u32) -> BoundaryJob {
+        let (mut out, slow_changes, work) = self.slow.seal(&mut self.exchange, calls as usize);
+        self.exchange.publish_books(&mut out);
+        self.head = BlockHead { id: self.head.id.next(), count: calls, ..self.head };
+        // The fast block's close emptied the open piece.
+        self.outbox.open.raw = out;
+        self.outbox.number_each(&mut self.streams);
+        self.outbox.close(self.head);
+
+        let own = self.take_own_changes();
+        let job = self.keeper.sealed(boundary, own, self.exchange.take_changes(), slow_changes);
+        self.slow.open(boundary, self.head.time);
+        let (cpu_us, reruns) = (work.cpu.as_micros() as u64, work.reruns);
+        self.last_slow_block = SlowBlockCost { boundary, calls, cpu_us, settle_us: 0, reruns };
+        job
+    }
+
+    /// Leader only: settles one more call of the open boundary as a trial, if it fits.
+    ///
+    /// Nothing of a trial is put out. The seal confirms it, or undoes what goes beyond its count.
+    /// A call may overrun `time_left` by the late gas limit, and a block's first call by whatever
+    /// planning has left of it, so that no call can block the queue.
+    pub fn try_settle(&mut self, time_left: Duration) -> Trial {
+        if time_left.is_zero() || self.open_boundary().is_none() || !self.slow.has_room() {
+            return Trial::Stopped;
+        }
+        let allowance = if self.slow.settled() == 0 {
+            Allowance::Unlimited
+        } else {
+            // One gas is about a nanosecond.
+            let window = u64::try_from(time_left.as_nanos()).unwrap_or(u64::MAX);
+            Allowance::Trial(Gas(window.saturating_add(gas::LATE_MAX.0)))
+        };
+        let fitted =
+            self.timed(|machine| machine.slow.settle_next(&mut machine.exchange, allowance));
+        if fitted { Trial::Settled } else { Trial::Stopped }
+    }
+
+    /// The calls settled at the open boundary so far, on trial or for good.
+    pub fn settled(&self) -> u32 {
+        self.slow.settled() as u32
+    }
+
+    /// The next piece of output, oldest first. Call it until it gives `None`.
+    pub fn take_output(&mut self) -> Option<Output> {
+        self.outbox.take(self.head.id.next())
+    }
+
+    /// The last block that was closed or sealed.
+    pub fn head(&self) -> BlockHead {
+        self.head
+    }
+
+    /// The boundary that waits for its seal, if any.
+    pub fn open_boundary(&self) -> Option<Boundary> {
+        let next = self.head.id.next();
+        next.number.boundary().filter(|_| next.lane == Lane::Slow)
+    }
+
+    /// The work of running the next slow block ahead. Fetch it again after each seal or load.
+    pub fn plan(&self) -> Plan {
+        self.slow.plan().clone()
+    }
+
+    /// Whether the state is exactly that of [`Machine::head`], so that queries can be answered.
+    pub fn at_rest(&self) -> bool {
+        self.started && self.ordinal == 0 && self.slow.settled() == 0
+    }
+
+    /// Calls that wait to settle.
+    pub fn queued_calls(&self) -> u32 {
+        self.slow.queued_calls()
+    }
+
+    /// What the last sealed slow block cost here.
+    pub fn last_slow_block(&self) -> SlowBlockCost {
+        self.last_slow_block
+    }
+
+    /// The size of the state in memory.
+    pub fn state_bytes(&self) -> u64 {
+        let own = self.keys.bytes() + self.sessions.bytes() + self.streams.bytes();
+        own as u64 + self.exchange.state_bytes() + self.slow.state_bytes()
+    }
+
+    /// Checks that all money equals deposits less withdrawals. Scans every account.
+    pub fn check_conservation(&self) -> Result<(), String> {
+        let (fast, mut slow) = (self.exchange.money(), VenueInfo::default());
+        self.slow.add_totals(&mut slow);
+        let VenueInfo { fees, cash, escrow, .. } = slow;
+        if fast.held() + fees + cash + escrow == fast.net_deposits {
+            return Ok(());
+        }
+        Err(format!(
+            "money is not conserved: {fast:?}, gas fees {fees}, cash {cash}, escrow {escrow}"
+        ))
+    }
+}

@@ -1,0 +1,89 @@
+//! Answers questions about the state, exactly as of the last closed or sealed block.
+
+use crate::{DryRun, Machine};
+use kestrel_types::*;
+
+impl Machine {
+    /// Answers any query but the archive's. Gives `Busy` unless [`Machine::at_rest`].
+    ///
+    /// A dry run computes right here. To keep that off the matching thread, use
+    /// [`Machine::start_dry_run`] instead.
+    pub fn query(&mut self, query: &Query) -> QueryResult {
+        match query {
+            Query::History { .. } | Query::FirstAnswer(_) => Err(QueryError::Unavailable),
+            _ if !self.at_rest() => Err(QueryError::Busy),
+            Query::DryRun { sender, call } => {
+                let mut run = self.start_dry_run(*sender, call.clone())?;
+                run.compute();
+                self.finish_dry_run(run)
+            }
+            _ => Ok((self.head, self.look_up(query).map_err(QueryError::Rejected)?)),
+        }
+    }
+
+    /// Begins a dry run whose heavy part can run on another thread.
+    pub fn start_dry_run(&self, sender: AccountId, call: Call) -> Result<DryRun, QueryError> {
+        let sender = self.known(sender).map_err(QueryError::Rejected)?;
+        self.slow.start_dry_run(sender, call).map_err(QueryError::Rejected)
+    }
+
+    /// Settles a computed dry run, and undoes it. Gives `Busy` unless [`Machine::at_rest`], or if
+    /// a seal since it was computed has left too much to do again.
+    pub fn finish_dry_run(&mut self, run: DryRun) -> QueryResult {
+        if !self.at_rest() {
+            return Err(QueryError::Busy);
+        }
+        let receipt = self.slow.finish_dry_run(run, &mut self.exchange).ok_or(QueryError::Busy)?;
+        Ok((self.head, Reply::DryRun(receipt)))
+    }
+
+    fn known(&self, account: AccountId) -> Result<AccountId, Reject> {
+        (account.0 < self.exchange.account_count()).then_some(account).ok_or(Reject::UnknownAccount)
+    }
+
+    fn look_up(&self, query: &Query) -> Result<Reply, Reject> {
+        let program = |id| self.slow.program(id).ok_or(Reject::UnknownProgram);
+        Ok(match query {
+            Query::Key { account, key } => Reply::Key(self.key_info(*account, *key)?),
+            Query::Keys(account) => {
+                let live = self.keys.of(self.known(*account)?).filter(|(_, row)| !row.revoked);
+                Reply::Keys(live.map(|(id, row)| (id, row.grant)).collect())
+            }
+            Query::Account(account) => Reply::Account(self.exchange.account(*account)?),
+            Query::Orders { account, after, limit } => {
+                Reply::Orders(self.exchange.orders(*account, *after, PAGE_MAX.min(*limit))?)
+            }
+            Query::Order { account, order } => Reply::Orders(
+                self.exchange.order(self.known(*account)?, order).into_iter().collect(),
+            ),
+            Query::Markets => Reply::Markets(self.exchange.markets()),
+            Query::Book { market, depth } => {
+                Reply::Book(self.exchange.book(*market, PAGE_MAX.min(*depth))?)
+            }
+            Query::Venue => {
+                let mut venue = self.exchange.venue();
+                self.slow.add_totals(&mut venue);
+                Reply::Venue(venue)
+            }
+            Query::Program(id) => Reply::Program(program(*id)?),
+            Query::Storage { program: id, key } => {
+                Reply::Storage(self.slow.storage(program(*id)?.id, key))
+            }
+            Query::QueuePlace(call) => Reply::QueuePlace(self.slow.queue_place(*call)),
+            Query::StreamEnd(stream) => Reply::StreamEnd(match *stream {
+                Stream::Account(account) => self.streams.last(self.known(account)?).0,
+                Stream::Trades(market) => self.exchange.market(market)?.last_trade.0,
+                Stream::Book(market) => self.exchange.book(market, 0)?.seq.0,
+            }),
+            Query::DryRun { .. } | Query::History { .. } | Query::FirstAnswer(_) => {
+                unreachable!("`query` deals with these")
+            }
+        })
+    }
+
+    fn key_info(&self, account: Option<AccountId>, key: PublicKey) -> Result<KeyInfo, Reject> {
+        let ((account, id), row) = self.keys.find(account, key).ok_or(Reject::UnknownKey)?;
+        let last_update = self.streams.last(account);
+        Ok(KeyInfo { account, id, role: row.grant.role, session_floor: row.floor, last_update })
+    }
+}

@@ -1,0 +1,156 @@
+//! The machine's state as records: listing them, and loading them.
+//!
+//! The machine's own tables sort first, then the exchange's, then the slow lane's.
+
+use crate::{Machine, keeper::Tally, keys::KeyRow, sessions::SessionRow, streams::StreamRow};
+use kestrel_types::{
+    record::*,
+    table::{Edits, Row},
+    *,
+};
+use serde::{Deserialize, Serialize};
+
+/// The version of the records of the machine and the slow lane.
+const FORMAT_VERSION: u32 = 1;
+
+/// A record that this version cannot load.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("bad state record: {0}")]
+pub struct BadRecord(pub String);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ClockRow {
+    version: u32,
+    head: BlockHead,
+    /// The running hash of all fills and receipts.
+    digest: u128,
+}
+
+impl Row for ClockRow {
+    const TABLE: u8 = 0x00;
+    type Key = ();
+}
+
+/// Changes to the machine's own tables.
+pub(crate) struct OwnChanges {
+    clock: Edits<ClockRow>,
+    streams: Edits<StreamRow>,
+    keys: Edits<KeyRow>,
+    sessions: Edits<SessionRow>,
+}
+
+impl OwnChanges {
+    pub fn net(self, sink: &mut dyn ChangeSink) {
+        self.clock.net(sink);
+        self.streams.net(sink);
+        self.keys.net(sink);
+        self.sessions.net(sink);
+    }
+}
+
+impl Machine {
+    fn clock(&self) -> ClockRow {
+        ClockRow { version: FORMAT_VERSION, head: self.head, digest: self.outbox.digest }
+    }
+
+    pub(crate) fn take_own_changes(&mut self) -> OwnChanges {
+        let (now, mut clock) = (self.clock(), Edits::default());
+        clock.note((), self.clock_at_boundary.replace(now), Some(now));
+        OwnChanges {
+            clock,
+            streams: self.streams.take_edits(),
+            keys: self.keys.take_edits(),
+            sessions: self.sessions.take_edits(),
+        }
+    }
+
+    fn tally_all(&self) -> Tally {
+        let mut tally = Tally::default();
+        let own = OwnChanges {
+            clock: [((), self.clock())].into_iter().collect(),
+            streams: self.streams.all(),
+            keys: self.keys.all(),
+            sessions: self.sessions.all(),
+        };
+        own.net(&mut tally);
+        self.exchange.dump(&mut |key, value| tally.change(key, None, Some(value)));
+        self.slow.all().net(&mut tally);
+        tally
+    }
+
+    /// Every record. Takes time in proportion to the state; for tests and offline checks.
+    pub fn all_records(&self) -> Records {
+        self.tally_all().changes
+    }
+
+    /// The hash of [`Machine::all_records`].
+    pub fn hash_from_scratch(&self) -> StateHash {
+        StateHash(self.tally_all().hash)
+    }
+
+    /// Applies a page of a checkpoint to an empty machine, or of the next boundary's changes to
+    /// one that stands at a seal. Pages come in key order. After an error, discard the machine.
+    pub fn apply_records(&mut self, page: &Records) -> Result<(), BadRecord> {
+        let table = |key: &[u8]| key.first().copied().unwrap_or_default();
+        let mut fast_lane = page
+            .iter()
+            .filter(|(key, _)| kestrel_exchange::TABLES.contains(&table(key)))
+            .peekable();
+        if fast_lane.peek().is_some() {
+            let loaded = if self.started {
+                self.exchange.apply_records(fast_lane)
+            } else {
+                self.exchange.load_records(fast_lane)
+            };
+            loaded.map_err(|error| BadRecord(error.to_string()))?;
+        }
+        for (key, value) in page.iter() {
+            let loaded = match table(key) {
+                table if kestrel_exchange::TABLES.contains(&table) => Some(()),
+                table if kestrel_slow_lane::TABLES.contains(&table) => self.slow.load(key, value),
+                _ => self.load_own(key, value),
+            };
+            loaded.ok_or_else(|| {
+                BadRecord(format!("key {key:02x?} is malformed or of another version"))
+            })?;
+        }
+        Ok(())
+    }
+
+    fn load_own(&mut self, key: &[u8], value: Option<&[u8]>) -> Option<()> {
+        match *key.first()? {
+            ClockRow::TABLE => {
+                let row =
+                    ClockRow::decode(key, value)?.1.filter(|row| row.version == FORMAT_VERSION)?;
+                (self.head, self.outbox.digest) = (row.head, row.digest);
+                self.clock_at_boundary = Some(row);
+            }
+            StreamRow::TABLE => {
+                let (account, row) = StreamRow::decode(key, value)?;
+                self.streams.load(account, row?);
+            }
+            KeyRow::TABLE => {
+                let (key, row) = KeyRow::decode(key, value)?;
+                self.keys.load(key, row?);
+                self.sessions.set_role(key, row?.role());
+            }
+            _ => {
+                let (name, row) = SessionRow::decode(key, value)?;
+                self.sessions.load(name, row, self.keys.get(name.0)?.role());
+            }
+        }
+        Some(())
+    }
+
+    /// Ends a load. The caller vouches that `hash` is that of the state now.
+    pub fn finish_records(&mut self, hash: StateHash) {
+        let boundary = self.head.id.number.boundary().expect("records are those of a boundary");
+        let changes = self.exchange.take_changes();
+        if std::mem::replace(&mut self.started, true) {
+            self.keeper.advanced(boundary, changes, hash);
+        } else {
+            self.keeper.restored(boundary, self.exchange.view(), hash);
+        }
+        self.slow.open(boundary, self.head.time);
+    }
+}

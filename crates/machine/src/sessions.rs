@@ -1,0 +1,202 @@
+//! The resend state: what makes a request run at most once. See `docs/requests.md`.
+//!
+//! Every request passes through here, so each account remembers the slot of the session that it
+//! used last. A hit costs two cache lines and no search. The hints, the slots' numbers and their
+//! copies of the keys' roles are not replicated state, and no result depends on them.
+
+use crate::keys::{KeyRef, KeyRow, Keys};
+use kestrel_types::{
+    table::{Edits, Row},
+    *,
+};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, hint::black_box};
+
+/// The most sessions that one key remembers.
+const SESSIONS_MAX: usize = 128;
+
+type SessionRef = (KeyRef, SessionId);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct SessionRow {
+    /// The highest `seq` that has run.
+    seq: u64,
+    first_answer: UpdateSeq,
+    /// Also orders a key's sessions by their last use.
+    last_answer: UpdateSeq,
+}
+
+impl Row for SessionRow {
+    const TABLE: u8 = 0x03;
+    type Key = SessionRef;
+}
+
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct Session {
+    /// None while the slot is free.
+    name: Option<SessionRef>,
+    row: SessionRow,
+    role: Option<Role>,
+    /// Whether `Sessions::touched` lists it.
+    touched: bool,
+}
+
+/// Where a session is kept.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Slot(u32);
+
+/// What to do with a request.
+pub(crate) enum Admission {
+    Run(Slot),
+    NotRun(NotRun),
+    Skip,
+}
+
+/// The sessions that the keys remember.
+#[derive(Default)]
+pub(crate) struct Sessions {
+    slots: Vec<Session>,
+    free: Vec<Slot>,
+    by_name: BTreeMap<SessionRef, Slot>,
+    /// By account.
+    hints: Vec<Slot>,
+    /// The sessions used since the last boundary, and what they were then.
+    touched: Vec<(Slot, SessionRef, Option<SessionRow>)>,
+    forgotten: Vec<(SessionRef, SessionRow)>,
+}
+
+impl Sessions {
+    /// Starts loading what [`Sessions::admit`] will need.
+    pub fn warm(&self, account: AccountId) {
+        black_box(self.hinted(account).map(|(_, session)| session.touched));
+    }
+
+    fn hinted(&self, account: AccountId) -> Option<(Slot, &Session)> {
+        let slot = *self.hints.get(account.0 as usize)?;
+        Some((slot, self.slots.get(slot.0 as usize)?))
+    }
+
+    /// Decides whether a request runs, and if so notes that update `answer` answers it.
+    pub fn admit(&mut self, request: &Request, answer: UpdateSeq, keys: &mut Keys) -> Admission {
+        let Request { account, id, .. } = *request;
+        let name = ((account, id.key), id.session);
+        let slot = match self.hinted(account) {
+            Some((slot, session)) if session.name == Some(name) => slot,
+            _ => match (self.by_name.get(&name).copied(), keys.get(name.0)) {
+                (Some(slot), _) => self.hint(account, slot),
+                (None, Some(key)) if id.session > key.floor => self.open(name, key, answer, keys),
+                (None, Some(_)) => {
+                    let (first, last) = (UpdateSeq(1), UpdateSeq(answer.0 - 1));
+                    return Admission::NotRun(NotRun { account, id, first, last });
+                }
+                (None, None) => return Admission::Skip,
+            },
+        };
+        let session = &mut self.slots[slot.0 as usize];
+        if id.seq <= session.row.seq {
+            let (first, last) = (session.row.first_answer, session.row.last_answer);
+            return Admission::NotRun(NotRun { account, id, first, last });
+        }
+        if !std::mem::replace(&mut session.touched, true) {
+            self.touched.push((slot, name, Some(session.row)));
+        }
+        (session.row.seq, session.row.last_answer) = (id.seq, answer);
+        Admission::Run(slot)
+    }
+
+    /// The rights of the session's key.
+    pub fn role(&self, slot: Slot) -> Option<Role> {
+        self.slots[slot.0 as usize].role
+    }
+
+    /// Follows a change to a key's rights.
+    pub fn set_role(&mut self, key: KeyRef, role: Option<Role>) {
+        for (_, slot) in self.by_name.range(Self::range(key)) {
+            self.slots[slot.0 as usize].role = role;
+        }
+    }
+
+    fn range(key: KeyRef) -> std::ops::RangeInclusive<SessionRef> {
+        (key, SessionId(0))..=(key, SessionId(u64::MAX))
+    }
+
+    fn hint(&mut self, account: AccountId, slot: Slot) -> Slot {
+        let at = account.0 as usize;
+        if self.hints.len() <= at {
+            self.hints.resize(at + 1, Slot::default());
+        }
+        self.hints[at] = slot;
+        slot
+    }
+
+    #[cold]
+    fn open(&mut self, name: SessionRef, key: KeyRow, answer: UpdateSeq, keys: &mut Keys) -> Slot {
+        let known = self.by_name.range(Self::range(name.0));
+        if known.clone().count() >= SESSIONS_MAX {
+            let last_use = |(_, slot): &(_, &Slot)| self.slots[slot.0 as usize].row.last_answer;
+            let (&oldest, &slot) = known.min_by_key(last_use).expect("the key has sessions");
+            let session = self.slots[slot.0 as usize];
+            if !session.touched {
+                self.forgotten.push((oldest, session.row));
+            }
+            self.remove(oldest);
+            keys.put(name.0, KeyRow { floor: key.floor.max(oldest.1), ..key });
+        }
+        let row = SessionRow { seq: 0, first_answer: answer, last_answer: answer };
+        let slot = self.insert(Session { name: Some(name), row, role: key.role(), touched: true });
+        self.by_name.insert(name, slot);
+        self.touched.push((slot, name, None));
+        self.hint(name.0.0, slot)
+    }
+
+    fn insert(&mut self, session: Session) -> Slot {
+        let slot = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(session);
+            Slot(self.slots.len() as u32 - 1)
+        });
+        self.slots[slot.0 as usize] = session;
+        slot
+    }
+
+    fn remove(&mut self, name: SessionRef) {
+        if let Some(slot) = self.by_name.remove(&name) {
+            self.slots[slot.0 as usize].name = None;
+            self.free.push(slot);
+        }
+    }
+
+    /// Sets or deletes a row without noting the change.
+    pub fn load(&mut self, name: SessionRef, row: Option<SessionRow>, role: Option<Role>) {
+        self.remove(name);
+        if let Some(row) = row {
+            let slot = self.insert(Session { name: Some(name), row, role, touched: false });
+            self.by_name.insert(name, slot);
+            self.hint(name.0.0, slot);
+        }
+    }
+
+    pub fn take_edits(&mut self) -> Edits<SessionRow> {
+        let mut edits = Edits::default();
+        for (slot, name, old) in self.touched.drain(..) {
+            let session = &mut self.slots[slot.0 as usize];
+            session.touched = false;
+            // A forgotten session never returns, so another name in its slot means it is gone.
+            edits.note(name, old, (session.name == Some(name)).then_some(session.row));
+        }
+        for (name, old) in self.forgotten.drain(..) {
+            edits.note(name, Some(old), None);
+        }
+        edits
+    }
+
+    pub fn all(&self) -> Edits<SessionRow> {
+        self.slots.iter().filter_map(|session| Some((session.name?, session.row))).collect()
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.slots[..])
+            + size_of_val(&self.hints[..])
+            + self.by_name.len() * size_of::<(SessionRef, Slot)>()
+    }
+}

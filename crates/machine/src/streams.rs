@@ -1,0 +1,84 @@
+//! The number of each account's last update.
+
+use kestrel_types::{
+    table::{Edits, Row},
+    *,
+};
+use serde::{Deserialize, Serialize};
+
+/// Exists once the account has had an update.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct StreamRow(pub UpdateSeq);
+
+impl Row for StreamRow {
+    const TABLE: u8 = 0x01;
+    type Key = AccountId;
+}
+
+#[derive(Clone, Copy, Default)]
+struct End {
+    now: UpdateSeq,
+    at_boundary: UpdateSeq,
+}
+
+/// Numbers the updates of every account.
+#[derive(Default)]
+pub(crate) struct Streams {
+    /// By account.
+    ends: Vec<End>,
+    /// The accounts with an update since the last boundary.
+    touched: Vec<AccountId>,
+}
+
+fn row(last: UpdateSeq) -> Option<StreamRow> {
+    (last.0 > 0).then_some(StreamRow(last))
+}
+
+impl Streams {
+    pub fn last(&self, account: AccountId) -> UpdateSeq {
+        self.ends.get(account.0 as usize).map_or(UpdateSeq(0), |end| end.now)
+    }
+
+    fn end(&mut self, account: AccountId) -> &mut End {
+        let at = account.0 as usize;
+        if self.ends.len() <= at {
+            self.ends.resize(at + 1, End::default());
+        }
+        &mut self.ends[at]
+    }
+
+    /// Takes the next number of an account that exists.
+    pub fn advance(&mut self, account: AccountId) -> UpdateSeq {
+        let end = self.end(account);
+        let first = end.now == end.at_boundary;
+        end.now.0 += 1;
+        let seq = end.now;
+        if first {
+            self.touched.push(account);
+        }
+        seq
+    }
+
+    /// Sets a row without noting the change.
+    pub fn load(&mut self, account: AccountId, row: StreamRow) {
+        *self.end(account) = End { now: row.0, at_boundary: row.0 };
+    }
+
+    pub fn take_edits(&mut self) -> Edits<StreamRow> {
+        let mut edits = Edits::default();
+        for account in self.touched.drain(..) {
+            let end = &mut self.ends[account.0 as usize];
+            edits.note(account, row(end.at_boundary), row(end.now));
+            end.at_boundary = end.now;
+        }
+        edits
+    }
+
+    pub fn all(&self) -> Edits<StreamRow> {
+        (0..).zip(&self.ends).filter_map(|(id, end)| Some((AccountId(id), row(end.now)?))).collect()
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.ends[..])
+    }
+}

@@ -1,0 +1,307 @@
+//! The slow lane as the state machine drives it: admit, settle, seal.
+
+use crate::{block::*, host::Host, programs::*, queue::*, settle::*, snapshot::*, trace::Trace, *};
+use bytes::Bytes;
+use kestrel_exchange::{Exchange, Output};
+use kestrel_types::{
+    record::ChangeSink,
+    table::{Edits, Row},
+    *,
+};
+use kestrel_vm::{Run, gas};
+use serde::{Deserialize, Serialize};
+use std::{ops::RangeFrom, sync::Arc, time::Duration};
+
+/// The first bytes of the slow lane's record keys.
+pub const TABLES: RangeFrom<u8> = 0x80..;
+/// A trial starts no call once its block has used this much.
+pub(crate) const BLOCK_GAS_MAX: Gas = Gas(4_000_000_000);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct LaneRow {
+    /// Replicas that price gas differently differ in their first hash, before any receipt does.
+    gas_version: u32,
+    last_call: CallId,
+    fees: Atoms,
+}
+
+impl Row for LaneRow {
+    const TABLE: u8 = 0x80;
+    type Key = ();
+}
+
+/// What changed in the slow lane between two boundaries.
+#[derive(Default)]
+pub struct Changes {
+    lane: Edits<LaneRow>,
+    programs: ProgramEdits,
+    queue: Edits<QueueRow>,
+    /// Thousands of finished runs, which take milliseconds to free.
+    _spent: Option<(Plan, Vec<Run>, Vec<Writes>)>,
+}
+
+impl Changes {
+    /// Reports each record's net change, in key order.
+    pub fn net(self, sink: &mut dyn ChangeSink) {
+        self.lane.net(sink);
+        self.programs.net(sink);
+        self.queue.net(sink);
+    }
+}
+
+/// What a slow block took, on this replica.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BlockWork {
+    /// The time to run each of its calls once.
+    pub cpu: Duration,
+    /// The calls whose plan was wrong.
+    pub reruns: u32,
+}
+
+/// The call queue and the programs.
+pub struct SlowLane {
+    row: LaneRow,
+    row_at_boundary: Option<LaneRow>,
+    queue: Queue,
+    snapshot: Snapshot,
+    /// The calls that may settle at the next boundary.
+    plan: Plan,
+    /// Present from a slow block's first call until its seal.
+    block: Option<Block>,
+    spent: Vec<Run>,
+    work: BlockWork,
+    stopwatch: Stopwatch,
+}
+
+impl SlowLane {
+    /// A lane with no programs, at boundary 0.
+    pub fn new(views: Arc<dyn ViewSource>) -> Self {
+        let stopwatch: Stopwatch = || Duration::ZERO;
+        let snapshot =
+            Snapshot { boundary: Boundary(0), time: Millis(0), programs: Arc::default(), views };
+        Self {
+            row: LaneRow { gas_version: gas::VERSION, last_call: CallId(0), fees: Atoms::ZERO },
+            row_at_boundary: None,
+            queue: Queue::default(),
+            plan: Plan::new(snapshot.clone(), Vec::new(), stopwatch),
+            snapshot,
+            block: None,
+            spent: Vec::new(),
+            work: BlockWork::default(),
+            stopwatch,
+        }
+    }
+
+    /// Times later slow blocks with this clock.
+    pub fn set_stopwatch(&mut self, stopwatch: Stopwatch) {
+        self.stopwatch = stopwatch;
+    }
+
+    /// The call as it would be queued next.
+    fn check(&self, sender: AccountId, call: Call) -> Result<Queued, Reject> {
+        check_limits(&call)?;
+        if let Target::Program(program) | Target::DeployCopy(program) = call.target
+            && !self.snapshot.programs.read().exists(program)
+        {
+            return Err(Reject::UnknownProgram);
+        }
+        Ok(Queued { id: CallId(self.row.last_call.0 + 1), sender, price: self.queue.price(), call })
+    }
+
+    /// Queues a call and holds its escrow. A rejection puts out nothing.
+    pub fn admit(
+        &mut self,
+        sender: AccountId,
+        call: Call,
+        exchange: &mut Exchange,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        let queued = self.check(sender, call)?;
+        if !self.queue.has_room_for(&queued) {
+            return Err(Reject::QueueFull);
+        }
+        let result_at = out.events.len();
+        exchange.debit(sender, queued.escrow(), TransferReason::Gas, out)?;
+        let result = Event::Queued { call: queued.id, ahead: self.queued_calls() };
+        out.events.insert(result_at, (sender, result));
+        self.row.last_call = queued.id;
+        self.queue.push(Arc::new(queued));
+        Ok(())
+    }
+
+    /// The work of running the next slow block ahead.
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    /// The calls settled since the last seal.
+    pub fn settled(&self) -> usize {
+        self.block.as_ref().map_or(0, |block| block.calls.len())
+    }
+
+    /// Whether a leader may try another call.
+    pub fn has_room(&self) -> bool {
+        self.settled() < self.plan.calls().len()
+            && self.block.as_ref().is_none_or(|block| block.gas < BLOCK_GAS_MAX)
+    }
+
+    /// Settles the next call, or gives false and changes nothing if the allowance is too small.
+    ///
+    /// # Panics
+    /// If no call is left that was queued at the last boundary.
+    pub fn settle_next(&mut self, exchange: &mut Exchange, allowance: Allowance) -> bool {
+        let started = (self.stopwatch)();
+        let block = self.block.get_or_insert_with(|| Block::new(exchange));
+        let index = block.calls.len();
+        let (trace, planning) = &mut *self.plan.claim(index);
+        let host = Host::new(&self.snapshot, exchange, block, allowance == Allowance::Unlimited);
+        let mut attempt = Attempt::new(host, &self.plan.calls()[index], allowance);
+        let Some(settled) = attempt.settle(&trace.stops, trace.standing.take()) else {
+            return false;
+        };
+        self.spent.extend(attempt.spent);
+        self.work.reruns += u32::from(attempt.reran);
+        self.work.cpu += if attempt.reran { Duration::ZERO } else { std::mem::take(planning) };
+        self.work.cpu += (self.stopwatch)().saturating_sub(started);
+        block.push(settled);
+        true
+    }
+
+    /// Settles calls until there are at least `count`.
+    pub fn settle_at_least(&mut self, exchange: &mut Exchange, count: usize) {
+        assert!(count <= self.plan.calls().len(), "the log settles calls that are not due");
+        while self.settled() < count {
+            assert!(self.settle_next(exchange, Allowance::Unlimited));
+        }
+    }
+
+    /// Makes exactly `count` calls final, and puts out what they did. [`SlowLane::open`] follows.
+    pub fn seal(&mut self, exchange: &mut Exchange, count: usize) -> (Output, Changes, BlockWork) {
+        self.settle_at_least(exchange, count);
+        self.plan.close();
+        let mut block = self.block.take().unwrap_or_else(|| Block::new(exchange));
+        block.truncate(exchange, count);
+        let Block { calls, written, mut out, .. } = block;
+
+        let mut changes = Changes::default();
+        let mut programs = self.snapshot.programs.write();
+        let mut writes = Vec::with_capacity(calls.len());
+        for (call, queued) in calls.into_iter().zip(self.plan.calls()) {
+            if let Some(deployed) = call.deployed {
+                programs.deploy(
+                    deployed,
+                    queued.sender,
+                    &queued.call.target,
+                    &mut changes.programs,
+                );
+            }
+            self.row.fees += call.receipt.fee;
+            let unused = queued.escrow() - call.receipt.fee;
+            let refund = exchange.credit(queued.sender, unused, TransferReason::Gas, &mut out);
+            refund.expect("an account can take back its own escrow");
+            out.events.push((queued.sender, Event::Receipt(call.receipt)));
+            self.queue.pop();
+            writes.push(call.writes);
+        }
+        for (place, written) in written {
+            if let Some(held) = written.held {
+                programs.set(place, held, &mut changes.programs);
+            }
+        }
+        changes.lane.note((), self.row_at_boundary.replace(self.row), Some(self.row));
+        changes.queue = self.queue.take_edits();
+        changes._spent = Some((self.plan.clone(), std::mem::take(&mut self.spent), writes));
+        (out, changes, std::mem::take(&mut self.work))
+    }
+
+    /// Starts the slow block that reads `boundary`, from the calls queued now.
+    pub fn open(&mut self, boundary: Boundary, time: Millis) {
+        self.plan.close();
+        (self.snapshot.boundary, self.snapshot.time) = (boundary, time);
+        let calls = self.queue.calls().iter().cloned().collect();
+        self.plan = Plan::new(self.snapshot.clone(), calls, self.stopwatch);
+    }
+
+    /// Checks a call as admission would, but for the queue's bounds and the escrow.
+    pub fn start_dry_run(&self, sender: AccountId, call: Call) -> Result<DryRun, Reject> {
+        let queued = self.check(sender, call)?;
+        Ok(DryRun { snapshot: self.snapshot.clone(), queued, trace: Trace::default() })
+    }
+
+    /// Settles a dry run and undoes it, or gives `None` if that would hold up matching.
+    pub fn finish_dry_run(&self, mut run: DryRun, exchange: &mut Exchange) -> Option<Receipt> {
+        let mut block = Block::new(exchange);
+        let before = block.mark(exchange);
+        let wait = run.snapshot.boundary == self.snapshot.boundary;
+        let host = Host::new(&run.snapshot, exchange, &mut block, wait);
+        // More than the late limit, so that a call that passes that gets its revert.
+        let allowance = Allowance::Trial(gas::LATE_MAX + gas::LATE_MAX);
+        let mut attempt = Attempt::new(host, &run.queued, allowance);
+        let settled = attempt.settle(&run.trace.stops, run.trace.standing.take());
+        block.rollback(exchange, before);
+        settled.map(|settled| *settled.receipt)
+    }
+
+    /// A deployed program.
+    pub fn program(&self, program: AccountId) -> Option<ProgramInfo> {
+        self.snapshot.programs.read().info(program)
+    }
+
+    /// One value of a program's storage.
+    pub fn storage(&self, program: AccountId, key: &Bytes) -> Option<Bytes> {
+        self.snapshot.programs.read().value(program, key)
+    }
+
+    /// Calls that wait to settle.
+    pub fn queued_calls(&self) -> u32 {
+        self.queue.calls().len() as u32
+    }
+
+    /// How many calls wait ahead of one that is queued.
+    pub fn queue_place(&self, call: CallId) -> Option<u32> {
+        let ahead = call.0.checked_sub(self.queue.calls().front()?.id.0)?;
+        u32::try_from(ahead).ok().filter(|ahead| *ahead < self.queued_calls())
+    }
+
+    /// Adds the slow lane's money and queue to the venue's totals.
+    pub fn add_totals(&self, venue: &mut VenueInfo) {
+        venue.fees += self.row.fees;
+        venue.cash += self.snapshot.programs.read().cash();
+        venue.escrow += self.queue.escrow();
+        venue.queued_calls += self.queued_calls();
+    }
+
+    /// The size of its state in memory.
+    pub fn state_bytes(&self) -> u64 {
+        self.queue.bytes() + self.snapshot.programs.read().bytes() as u64
+    }
+
+    /// The changes that would create its state from nothing.
+    pub fn all(&self) -> Changes {
+        Changes {
+            lane: [((), self.row)].into_iter().collect(),
+            programs: self.snapshot.programs.read().all(),
+            queue: self.queue.all(),
+            _spent: None,
+        }
+    }
+
+    /// Applies one record of its [`TABLES`], or gives `None` if that is malformed.
+    /// [`SlowLane::open`] follows the last.
+    pub fn load(&mut self, key: &[u8], value: Option<&[u8]>) -> Option<()> {
+        match *key.first()? {
+            LaneRow::TABLE => {
+                self.row =
+                    LaneRow::decode(key, value)?.1.filter(|row| row.gas_version == gas::VERSION)?;
+                self.row_at_boundary = Some(self.row);
+            }
+            // In key order, the calls that settled come before those that were queued.
+            QueueRow::TABLE => match QueueRow::decode(key, value)? {
+                (_, Some(row)) => self.queue.push_unnoted(row.0),
+                (id, None) => drop(self.queue.pop_unnoted().filter(|call| call.id == id)?),
+            },
+            _ => self.snapshot.programs.write().load(key, value)?,
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,27 @@
+//! The slow lane: the call queue, programs' state, and the planning and settling of slow blocks.
+//!
+//! `docs/cross-lane.md` has the rules. Settling alone decides every result: it answers each host
+//! call from the real state. A [`Plan`] only saves it the computing between those host calls, and
+//! is used only as far as the answers that it assumed turn out to be the real ones.
+
+mod actions;
+mod block;
+mod dry_run;
+mod host;
+mod lane;
+mod plan;
+mod programs;
+mod queue;
+mod settle;
+mod snapshot;
+mod touched;
+mod trace;
+
+pub use dry_run::DryRun;
+pub use lane::{BlockWork, Changes, SlowLane, TABLES};
+pub use plan::Plan;
+pub use settle::Allowance;
+pub use snapshot::ViewSource;
+
+/// A monotonic clock, used only to report what slow blocks cost.
+pub type Stopwatch = fn() -> std::time::Duration;

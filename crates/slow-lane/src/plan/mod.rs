@@ -1,0 +1,105 @@
+//! Planning: running a slow block's calls ahead, on spare cores, against its boundary.
+//!
+//! Nothing here can change a result, so it is free to guess and to depend on timing. `ahead` runs
+//! one call, `schedule` chooses which call a thread runs next, and `forecast` holds the writes
+//! that earlier calls are expected to make.
+
+mod ahead;
+mod forecast;
+mod schedule;
+
+use crate::{Stopwatch, queue::Queued, snapshot::Snapshot, trace::Trace};
+use ahead::Planned;
+use forecast::Forecast;
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use schedule::Schedule;
+use std::{
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+/// A call's trace, and the time that it took to make.
+type Cell = (Trace, Duration);
+
+/// The calls of one slow block, to be run ahead by any number of threads.
+#[derive(Clone)]
+pub struct Plan(Arc<Shared>);
+
+struct Shared {
+    snapshot: Snapshot,
+    calls: Vec<Arc<Queued>>,
+    /// Settling has reached this many calls, so planning them is of no use any more.
+    claimed: AtomicUsize,
+    /// Made by the first thread that needs it, which as a rule is not the matching thread.
+    work: OnceLock<Work>,
+    stopwatch: Stopwatch,
+}
+
+struct Work {
+    schedule: Mutex<Schedule>,
+    forecast: RwLock<Forecast>,
+    cells: Vec<Mutex<Cell>>,
+}
+
+impl Plan {
+    pub(crate) fn new(snapshot: Snapshot, calls: Vec<Arc<Queued>>, stopwatch: Stopwatch) -> Self {
+        let (claimed, work) = (AtomicUsize::new(0), OnceLock::new());
+        Self(Arc::new(Shared { snapshot, calls, claimed, work, stopwatch }))
+    }
+
+    pub(crate) fn calls(&self) -> &[Arc<Queued>] {
+        &self.0.calls
+    }
+
+    fn work(&self) -> &Work {
+        self.0.work.get_or_init(|| Work {
+            schedule: Mutex::new(Schedule::new(self.calls())),
+            forecast: RwLock::default(),
+            cells: self.calls().iter().map(|_| Mutex::default()).collect(),
+        })
+    }
+
+    /// Whatever has been planned of a call, without waiting for more.
+    pub(crate) fn claim(&self, index: usize) -> MutexGuard<'_, Cell> {
+        self.0.claimed.fetch_max(index + 1, Relaxed);
+        self.work().cells[index].lock()
+    }
+
+    /// Ends planning, because the boundary that it reads is about to change.
+    pub(crate) fn close(&self) {
+        self.0.claimed.store(usize::MAX, Relaxed);
+    }
+
+    /// Plans one call. False if none can start now; any that this leaves are picked up by the
+    /// threads that are still inside a step, so each should go on until it gets false.
+    pub fn step(&self) -> bool {
+        let Shared { snapshot, calls, claimed, stopwatch, .. } = &*self.0;
+        if claimed.load(Relaxed) >= calls.len() {
+            return false;
+        }
+        let work = self.work();
+        let Some(index) = work.schedule.lock().take() else { return false };
+        let started = stopwatch();
+        let mut planned = ahead::run(snapshot, &calls[index], index, &work.forecast);
+        planned.took = stopwatch().saturating_sub(started);
+
+        let mut schedule = work.schedule.lock();
+        schedule.finish(index, planned, |index, planned| {
+            let verdict = work.forecast.write().adopt(snapshot, index, planned);
+            if verdict.is_right() {
+                *work.cells[index].lock() = (std::mem::take(&mut planned.trace), planned.took);
+            }
+            verdict
+        });
+        true
+    }
+}
+
+/// Plans a call as if it were the first of its block.
+pub(crate) fn alone(snapshot: &Snapshot, queued: &Queued) -> Trace {
+    let Planned { trace, .. } = ahead::run(snapshot, queued, 0, &RwLock::default());
+    trace
+}

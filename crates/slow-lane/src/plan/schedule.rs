@@ -1,0 +1,134 @@
+//! Chooses which call to plan next.
+//!
+//! Each program's calls form a *chain*, and chains are independent. A chain's calls run side by
+//! side, but are adopted in order, and one whose reads no longer hold is planned again. A chain
+//! whose calls keep reading what their neighbours wrote runs one call at a time instead.
+
+use super::{ahead::Planned, forecast::Verdict};
+use crate::{lane::BLOCK_GAS_MAX, queue::Queued};
+use foldhash::HashMap;
+use kestrel_types::{Gas, Target};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+/// Planning stops once its traces and parked runs hold this much.
+const PLAN_BYTES_MAX: usize = 1 << 30;
+/// Calls this close in their chain would have been running at the same time.
+const NEIGHBOURS: usize = 4;
+/// From this score on, a chain runs one call at a time.
+const SERIAL_SCORE: u8 = 2;
+const SCORE_MAX: u8 = 8;
+
+#[derive(Default)]
+struct Chain {
+    /// Its calls, of which the first `adopted` are done.
+    calls: Vec<usize>,
+    adopted: usize,
+    /// Those that wait for a thread, in order.
+    unstarted: VecDeque<usize>,
+    /// Those that wait for the ones before them.
+    finished: BTreeMap<usize, Planned>,
+    /// Rises with each call that depends on a neighbour, and falls with each that does not.
+    score: u8,
+}
+
+impl Chain {
+    fn head(&self) -> Option<usize> {
+        self.calls.get(self.adopted).copied()
+    }
+
+    fn startable(&self) -> Option<usize> {
+        let next = *self.unstarted.front()?;
+        (self.score < SERIAL_SCORE || self.head() == Some(next)).then_some(next)
+    }
+
+    fn note(&mut self, verdict: Verdict) {
+        let neighbours_from = self.calls[self.adopted.saturating_sub(NEIGHBOURS)];
+        self.score = match verdict {
+            Verdict::Right { read_from } if read_from < Some(neighbours_from) => {
+                self.score.saturating_sub(1)
+            }
+            _ => SCORE_MAX.min(self.score + 1),
+        };
+    }
+}
+
+pub(super) struct Schedule {
+    chains: Vec<Chain>,
+    /// By call.
+    chain_of: Vec<usize>,
+    /// Each chain's startable call. The earliest goes first, since a seal takes a prefix.
+    ready: BTreeSet<usize>,
+    /// One past the latest call that has started.
+    reached: usize,
+    gas: Gas,
+    bytes: usize,
+}
+
+impl Schedule {
+    pub fn new(calls: &[Arc<Queued>]) -> Self {
+        let mut numbers = HashMap::default();
+        let (mut chains, mut chain_of) = (Vec::<Chain>::new(), Vec::with_capacity(calls.len()));
+        for (index, queued) in calls.iter().enumerate() {
+            let program =
+                if let Target::Program(id) = queued.call.target { Some(id) } else { None };
+            let number = *numbers.entry(program).or_insert_with(|| {
+                chains.push(Chain::default());
+                chains.len() - 1
+            });
+            chains[number].calls.push(index);
+            chains[number].unstarted.push_back(index);
+            chain_of.push(number);
+        }
+        let ready = chains.iter().filter_map(Chain::startable).collect();
+        Self { chains, chain_of, ready, reached: 0, gas: Gas::ZERO, bytes: 0 }
+    }
+
+    /// The call that a free thread should run.
+    pub fn take(&mut self) -> Option<usize> {
+        let index = *self.ready.first()?;
+        // A full plan still fills its gaps, which settling would otherwise have to run.
+        let full = self.bytes >= PLAN_BYTES_MAX || self.gas >= BLOCK_GAS_MAX;
+        if (full && index >= self.reached) || self.gas >= BLOCK_GAS_MAX + BLOCK_GAS_MAX {
+            return None;
+        }
+        self.reached = self.reached.max(index + 1);
+        self.ready.pop_first();
+        let chain = &mut self.chains[self.chain_of[index]];
+        chain.unstarted.pop_front();
+        self.ready.extend(chain.startable());
+        Some(index)
+    }
+
+    /// Takes back a call, and offers to `adopt` each of its chain whose turn has come.
+    pub fn finish(
+        &mut self,
+        index: usize,
+        planned: Planned,
+        mut adopt: impl FnMut(usize, &mut Planned) -> Verdict,
+    ) {
+        let chain = &mut self.chains[self.chain_of[index]];
+        if let Some(offered) = chain.startable() {
+            self.ready.remove(&offered);
+        }
+        self.bytes += planned.bytes;
+        chain.finished.insert(index, planned);
+        while let Some((head, mut planned)) =
+            chain.head().and_then(|at| chain.finished.remove_entry(&at))
+        {
+            let gas = planned.trace.standing.as_ref().map_or(Gas::ZERO, |at| at.meter().used());
+            let verdict = adopt(head, &mut planned);
+            chain.note(verdict);
+            if verdict.is_right() {
+                chain.adopted += 1;
+                self.gas += gas;
+            } else {
+                chain.unstarted.push_front(head);
+                self.bytes -= planned.bytes;
+            }
+        }
+        self.ready.extend(chain.startable());
+    }
+}

@@ -1,0 +1,174 @@
+//! The one call queue, its bounds, and the price of gas.
+
+use foldhash::HashMap;
+use kestrel_types::{
+    table::{Edits, Row},
+    *,
+};
+use kestrel_vm::{gas, limits};
+use serde::{Deserialize, Serialize};
+use std::{collections::VecDeque, sync::Arc};
+
+const SENDER_LOAD_MAX: Load = Load { weight: 10_000_000_000, late: 2_000_000_000 };
+const LOAD_MAX: Load = Load { weight: 250_000_000_000, late: 40_000_000_000 };
+/// Counting bytes as gas lets one bound cover the queue's memory too.
+const WEIGHT_PER_BYTE: u64 = 1_000;
+const BYTES_PER_CALL: u64 = 200;
+/// The queued weight that raises the price by one.
+const WEIGHT_PER_PRICE: u64 = 10_000_000_000;
+/// The gas that one atom buys at price 1.
+const GAS_PER_ATOM: u64 = 100;
+const LATE_PRICE_FACTOR: u64 = 10;
+const SPEND_MAX: i128 = 1 << 96;
+
+/// An admitted call.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Queued {
+    pub id: CallId,
+    pub sender: AccountId,
+    pub price: u64,
+    pub call: Call,
+}
+
+impl Queued {
+    pub fn fee(&self, gas: Gas, late: Gas) -> Atoms {
+        let units = gas.0 + (LATE_PRICE_FACTOR - 1) * late.0;
+        Atoms((self.price * units).div_ceil(GAS_PER_ATOM).into())
+    }
+
+    /// The largest possible fee.
+    pub fn escrow(&self) -> Atoms {
+        self.fee(self.call.gas_limit, self.call.late_gas_limit)
+    }
+
+    fn bytes(&self) -> u64 {
+        BYTES_PER_CALL + (self.call.input.len() + code_bytes(&self.call)) as u64
+    }
+
+    fn load(&self) -> Load {
+        let weight = self.call.gas_limit.0 + WEIGHT_PER_BYTE * self.bytes();
+        Load { weight, late: self.call.late_gas_limit.0 }
+    }
+}
+
+fn code_bytes(call: &Call) -> usize {
+    if let Target::Deploy(code) = &call.target { code.len() } else { 0 }
+}
+
+/// The checks of a call that need no state.
+pub(crate) fn check_limits(call: &Call) -> Result<(), Reject> {
+    if !(Gas(1)..=gas::CALL_MAX).contains(&call.gas_limit)
+        || call.late_gas_limit > gas::LATE_MAX.min(call.gas_limit)
+    {
+        Err(Reject::GasOutOfRange)
+    } else if call.input.len() > limits::INPUT_MAX || code_bytes(call) > limits::CODE_MAX {
+        Err(Reject::TooLarge)
+    } else if !(0..=SPEND_MAX).contains(&call.grant.spend.0) {
+        Err(Reject::AmountOutOfRange)
+    } else {
+        Ok(())
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct QueueRow(pub Arc<Queued>);
+
+impl Row for QueueRow {
+    const TABLE: u8 = 0x85;
+    type Key = CallId;
+}
+
+/// What some queued calls may cost to run.
+#[derive(Clone, Copy, Default)]
+struct Load {
+    weight: u64,
+    late: u64,
+}
+
+impl Load {
+    fn plus(self, other: Self) -> Self {
+        Self { weight: self.weight + other.weight, late: self.late + other.late }
+    }
+
+    fn minus(self, other: Self) -> Self {
+        Self { weight: self.weight - other.weight, late: self.late - other.late }
+    }
+
+    fn within(self, bound: Self) -> bool {
+        self.weight <= bound.weight && self.late <= bound.late
+    }
+}
+
+/// The calls that have not settled, oldest first. Their ids have no gaps.
+#[derive(Default)]
+pub(crate) struct Queue {
+    calls: VecDeque<Arc<Queued>>,
+    // Sums over `calls`.
+    load: Load,
+    by_sender: HashMap<AccountId, Load>,
+    escrow: Atoms,
+    bytes: u64,
+    edits: Edits<QueueRow>,
+}
+
+impl Queue {
+    pub fn calls(&self) -> &VecDeque<Arc<Queued>> {
+        &self.calls
+    }
+
+    pub fn escrow(&self) -> Atoms {
+        self.escrow
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// The price for the next call.
+    pub fn price(&self) -> u64 {
+        1 + self.load.weight / WEIGHT_PER_PRICE
+    }
+
+    pub fn has_room_for(&self, call: &Queued) -> bool {
+        let own = self.by_sender.get(&call.sender).copied().unwrap_or_default();
+        own.plus(call.load()).within(SENDER_LOAD_MAX)
+            && self.load.plus(call.load()).within(LOAD_MAX)
+    }
+
+    pub fn push(&mut self, call: Arc<Queued>) {
+        self.edits.note(call.id, None, Some(QueueRow(call.clone())));
+        self.push_unnoted(call);
+    }
+
+    pub fn push_unnoted(&mut self, call: Arc<Queued>) {
+        let own = self.by_sender.entry(call.sender).or_default();
+        *own = own.plus(call.load());
+        self.load = self.load.plus(call.load());
+        self.escrow += call.escrow();
+        self.bytes += call.bytes();
+        self.calls.push_back(call);
+    }
+
+    pub fn pop(&mut self) {
+        let call = self.pop_unnoted().expect("a settled call was queued");
+        self.edits.note(call.id, Some(QueueRow(call)), None);
+    }
+
+    pub fn pop_unnoted(&mut self) -> Option<Arc<Queued>> {
+        let call = self.calls.pop_front()?;
+        let own = self.by_sender.entry(call.sender).or_default();
+        *own = own.minus(call.load());
+        self.load = self.load.minus(call.load());
+        self.escrow -= call.escrow();
+        self.bytes -= call.bytes();
+        Some(call)
+    }
+
+    pub fn take_edits(&mut self) -> Edits<QueueRow> {
+        std::mem::take(&mut self.edits)
+    }
+
+    pub fn all(&self) -> Edits<QueueRow> {
+        self.calls.iter().map(|call| (call.id, QueueRow(call.clone()))).collect()
+    }
+}

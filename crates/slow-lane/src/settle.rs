@@ -1,0 +1,148 @@
+//! Settles one call: confirms what was planned, runs the rest, and commits or reverts it.
+
+use crate::{block::Settled, host::Host, queue::Queued, trace::*};
+use kestrel_types::*;
+use kestrel_vm::{Code, Meter, Run, Step};
+
+/// How far settling may go for a call that planning has not finished.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Allowance {
+    /// The log says that the call settles, whatever that takes.
+    Unlimited,
+    /// Give up rather than compute more than this, or wait for the boundary's view.
+    Trial(Gas),
+}
+
+/// One attempt to settle a call.
+pub(crate) struct Attempt<'a> {
+    host: Host<'a>,
+    queued: &'a Queued,
+    allowance: Allowance,
+    deployed: Option<(AccountId, Code)>,
+    /// Whether the plan was wrong, so that the call ran again.
+    pub reran: bool,
+    /// The run that it finished, to be freed away from the matching thread.
+    pub spent: Option<Run>,
+}
+
+impl<'a> Attempt<'a> {
+    pub fn new(host: Host<'a>, queued: &'a Queued, allowance: Allowance) -> Self {
+        Self { host, queued, allowance, deployed: None, reran: false, spent: None }
+    }
+
+    /// Settles the call, or leaves no trace of it if the allowance is too small.
+    pub fn settle(&mut self, stops: &[Stop], planned: Option<Standing>) -> Option<Settled> {
+        let Some(Ended { outcome, meter }) = self.run(stops, planned) else {
+            self.host.rollback();
+            return None;
+        };
+        if outcome.is_err() {
+            self.host.rollback();
+            self.deployed = None;
+        }
+        let (outcome, events) = match outcome {
+            Ok(output) => (Ok(output.output), output.events),
+            Err(revert) => (Err(revert), Vec::new()),
+        };
+        let read = self.host.snapshot.boundary;
+        let receipt = Receipt {
+            call: self.queued.id,
+            program: match self.queued.call.target {
+                Target::Program(program) => Some(program),
+                _ => self.deployed.as_ref().map(|(program, _)| *program),
+            },
+            read,
+            settled: Boundary(read.0 + 1),
+            gas: meter.used(),
+            late_gas: meter.late(),
+            fee: self.queued.fee(meter.used(), meter.late()),
+            outcome,
+            fills: std::mem::take(&mut self.host.fills),
+            events,
+        };
+        Some(Settled {
+            before: self.host.before,
+            writes: std::mem::take(&mut self.host.writes),
+            late: meter.is_late(),
+            deployed: self.deployed.take(),
+            receipt: Box::new(receipt),
+        })
+    }
+
+    fn run(&mut self, stops: &[Stop], planned: Option<Standing>) -> Option<Ended> {
+        let Some(standing) = planned else { return self.run_afresh() };
+        if !stops.iter().all(|stop| self.host.confirm(stop)) {
+            self.host.rollback();
+            self.host.writes.clear();
+            self.reran = true;
+            // The planned gas is the best guess at what running it again would take.
+            let fits = standing.meter().used() <= self.cap(Gas::ZERO);
+            return fits.then(|| self.run_afresh())?;
+        }
+        match standing {
+            Standing::Ended(ended) => Some(ended),
+            Standing::Prepared(code, meter) => self.start(code, meter),
+            Standing::Parked(mut run, call) => {
+                let cap = self.cap(run.meter().used());
+                run.lower_limit(cap);
+                let ended = self.drive(run, Step::Host(call))?;
+                self.within(cap, ended)
+            }
+        }
+    }
+
+    /// The gas limit that keeps a call that has already used `used` within the allowance.
+    fn cap(&self, used: Gas) -> Gas {
+        match self.allowance {
+            Allowance::Unlimited => self.queued.call.gas_limit,
+            Allowance::Trial(more) => {
+                self.queued.call.gas_limit.min(Gas(used.0.saturating_add(more.0)))
+            }
+        }
+    }
+
+    /// A program cannot see its limit, so a run that stayed below a lowered one is the real run.
+    fn within(&self, cap: Gas, ended: Ended) -> Option<Ended> {
+        (cap == self.queued.call.gas_limit || ended.meter.used() < cap).then_some(ended)
+    }
+
+    fn run_afresh(&mut self) -> Option<Ended> {
+        let cap = self.cap(Gas::ZERO);
+        let mut meter = Meter::new(cap, self.queued.call.late_gas_limit);
+        let ended = match self.host.snapshot.prepare(&self.queued.call, &mut meter) {
+            Ok(code) => self.start(code, meter)?,
+            Err(revert) => Ended { outcome: Err(revert), meter },
+        };
+        self.within(cap, ended)
+    }
+
+    fn start(&mut self, code: Code, mut meter: Meter) -> Option<Ended> {
+        let program = match self.queued.call.target {
+            Target::Program(program) => program,
+            Target::Deploy(_) | Target::DeployCopy(_) => {
+                meter.mark_late();
+                match self.host.exchange.open_account() {
+                    Ok(program) => self.deployed.insert((program, code.clone())).0,
+                    Err(full) => return Some(Ended { outcome: Err(Revert::Refused(full)), meter }),
+                }
+            }
+        };
+        let (run, step) = self.host.snapshot.start(self.queued, program, &code, meter);
+        self.drive(run, step)
+    }
+
+    fn drive(&mut self, mut run: Run, mut step: Step) -> Option<Ended> {
+        loop {
+            match step {
+                Step::Host(call) => {
+                    let answer = self.host.answer(run.program(), &call, run.work_left())?;
+                    step = answer.give_to(&mut run);
+                }
+                Step::Done(outcome) => {
+                    let meter = *self.spent.insert(run).meter();
+                    return Some(Ended { outcome, meter });
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! The boundary that a slow block reads. Planning and settling share it, so that they agree on
+//! every read that no call can change.
+
+use crate::{programs::*, queue::Queued};
+use kestrel_exchange::{Effect, View};
+use kestrel_types::*;
+use kestrel_vm::{Code, Context, Entry, HostCall, MarketView, Meter, Reply, Run, Step, gas};
+use parking_lot::{RwLock, RwLockReadGuard};
+use std::sync::Arc;
+
+/// Supplies the fast lane's side of a boundary, which is prepared off the matching thread.
+pub trait ViewSource: Send + Sync {
+    /// The view of `boundary`, or of a later one if that has been sealed too. If it is not
+    /// ready, this either waits for it or gives `None`.
+    fn view(&self, boundary: Boundary, wait: bool) -> Option<RwLockReadGuard<'_, View>>;
+}
+
+/// A boundary, valid until the next one is sealed.
+#[derive(Clone)]
+pub(crate) struct Snapshot {
+    pub boundary: Boundary,
+    pub time: Millis,
+    pub programs: Arc<RwLock<Programs>>,
+    pub views: Arc<dyn ViewSource>,
+}
+
+/// Whether the boundary alone answers this host call.
+pub(crate) fn is_fixed(call: &HostCall) -> bool {
+    matches!(call, HostCall::GetAtBoundary(_) | HostCall::Market { .. } | HostCall::Code(_))
+}
+
+impl Snapshot {
+    /// Answers a host call that [`is_fixed`], or gives `None` if that would need a wait.
+    pub fn read(&self, program: AccountId, call: &HostCall, wait: bool) -> Option<Reply> {
+        Some(match call {
+            HostCall::GetAtBoundary(key) => Reply::Value(self.programs.read().value(program, key)),
+            HostCall::Code(callee) => Reply::Code(self.code(*callee)),
+            HostCall::Market { market, depth } => {
+                let view = self.views.view(self.boundary, wait)?;
+                Reply::Market(market_view(&view, *market, *depth as usize))
+            }
+            _ => unreachable!("{call:?} is not a fixed read"),
+        })
+    }
+
+    /// An account with `effects` laid over it, or `None` if that would need a wait.
+    pub fn account<'a>(
+        &self,
+        account: AccountId,
+        effects: impl IntoIterator<Item = &'a Effect>,
+        wait: bool,
+    ) -> Option<Reply> {
+        let view = self.views.view(self.boundary, wait)?;
+        let exists = account.0 < view.account_count();
+        Some(Reply::Account(exists.then(|| view.account(account, effects))))
+    }
+
+    fn code(&self, program: AccountId) -> Option<Code> {
+        // Compiling, if it is due, must not hold the lock that a seal needs.
+        let row = self.programs.read().code(program).cloned();
+        row.map(|row| row.code())
+    }
+
+    /// Charges for a call's code, if it deploys any, and gives the code to run.
+    pub fn prepare(&self, call: &Call, meter: &mut Meter) -> Result<Code, Revert> {
+        let existing = |id| self.code(id).ok_or(Revert::Refused(Reject::UnknownProgram));
+        match &call.target {
+            Target::Program(id) => existing(*id),
+            Target::DeployCopy(id) => meter.charge(gas::deploy(0)).and_then(|()| existing(*id)),
+            Target::Deploy(wasm) => {
+                meter.charge(gas::deploy(wasm.len()))?;
+                Code::compile(wasm.clone()).map_err(Revert::BadProgram)
+            }
+        }
+    }
+
+    /// Runs a call's program, or the constructor of the program that it deploys, to its first stop.
+    pub fn start(
+        &self,
+        queued: &Queued,
+        program: AccountId,
+        code: &Code,
+        meter: Meter,
+    ) -> (Run, Step) {
+        let Queued { sender, call: Call { target, input, grant, .. }, .. } = queued;
+        let entry = if matches!(target, Target::Program(_)) { Entry::Call } else { Entry::Init };
+        let (boundary, time) = (self.boundary, self.time);
+        let context = Context { program, sender: *sender, grant: *grant, boundary, time };
+        Run::start(code, entry, context, input, meter)
+    }
+}
+
+fn market_view(view: &View, market: MarketId, depth: usize) -> Option<MarketView> {
+    let (info, book) = (view.market(market)?, view.book(market)?);
+    let best = |side: &[Level]| side.iter().take(depth).map(|at| (at.price, at.lots)).collect();
+    Some(MarketView {
+        status: info.status,
+        tick_value: info.spec.tick_value,
+        mark: info.mark,
+        mark_time: info.mark_time,
+        funding_rate: info.funding_rate,
+        bids: best(&book.bids),
+        asks: best(&book.asks),
+    })
+}
