@@ -1,0 +1,24 @@
+//! A liquidation bot. Its deployer owns it, and the fees that it earns. Its constructor takes no input.
+
+messages! {
+    /// What a call asks for. Every command returns an [`Outcome`].
+    pub enum Command {
+        /// Closes a holder's largest position into the book. Reverts if it is healthy or closed.
+        Liquidate { holder: u32 },
+        /// Owner: borrows margin, quotes for the holder's largest position at `price`, liquidates
+        /// it, closes what the quote took on at `exit_price` or better, and repays. Reverts unless
+        /// the bot ends with its old position and at least `min_profit` more equity.
+        Backstop { holder: u32, lender: u32, loan: i128, price: u32, exit_price: u32, min_profit: i128 },
+        /// Owner: moves the bot's margin to the owner's.
+        Collect { amount: i128 },
+    }
+
+    /// What a command did.
+    #[derive(Copy, Default)]
+    pub struct Outcome {
+        /// The market of the position.
+        pub market: u16,
+        /// What `Backstop` earned.
+        pub profit: i128,
+    }
+}

@@ -1,0 +1,40 @@
+//! Measures how fast this machine interprets a load test's computing.
+
+use crate::{Load, compute};
+use bytes::Bytes;
+use kestrel_types::{AccountId, Boundary, Grant, Millis};
+use kestrel_vm::{Code, Context, Entry, HostCall, Meter, Reply, Run, Step};
+use std::time::Instant;
+
+/// Rounds of [`Load::spin`] in a microsecond of one core. Takes about 100 ms.
+///
+/// It takes the fastest of many short runs, so that a busy machine does not lighten the load.
+pub fn spins_per_microsecond() -> f64 {
+    const SPINS: u32 = 200_000;
+    let code = Code::compile(Bytes::from_static(compute::WASM)).expect("the example is valid");
+    let program = AccountId(1);
+    let call = compute::call(program, Load { spin: SPINS, abort: false });
+    let context = Context {
+        program,
+        sender: program,
+        grant: Grant::default(),
+        boundary: Boundary(0),
+        time: Millis(0),
+    };
+    let time_one = |_| {
+        let start = Instant::now();
+        let meter = Meter::new(call.gas_limit, call.late_gas_limit);
+        let (mut run, mut step) = Run::start(&code, Entry::Call, context, &call.input, meter);
+        while let Step::Host(asked) = step {
+            step = run.resume(if let HostCall::Get(_) = asked {
+                Reply::Value(None)
+            } else {
+                Reply::Stored
+            });
+        }
+        assert!(matches!(step, Step::Done(Ok(_))), "the computing program failed: {step:?}");
+        start.elapsed()
+    };
+    let fastest = (0..100).map(time_one).min().expect("there are runs");
+    f64::from(SPINS) / (fastest.as_secs_f64() * 1e6)
+}

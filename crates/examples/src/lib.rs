@@ -1,0 +1,175 @@
+//! The example programs as WebAssembly, and calls to them with their gas limits and grants set.
+//!
+//! Their source is in `programs/`, and `programs/build.sh` rebuilds them. Each module has a
+//! `deploy` call and a `call` for any command.
+
+mod calibrate;
+pub mod probe;
+
+pub use calibrate::spins_per_microsecond;
+pub use kestrel_example_messages::{Input, Load};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use kestrel_types::{AccountId, Atoms, Call, Gas, Grant, Receipt, Target};
+use kestrel_vm::gas;
+
+/// An upper bound on the gas of one round of [`Load::spin`].
+const SPIN_GAS: u64 = 12;
+/// Enough for any command that sends no orders and calls no other program.
+const PLAIN_GAS: u64 = 150_000;
+/// Enough for a command that calls other programs, or makes a few hundred fills.
+const TRADING_GAS: u64 = 1_000_000;
+
+/// Encodes a program's input.
+pub fn encode(value: &impl BorshSerialize) -> Bytes {
+    borsh::to_vec(value).expect("a vector accepts every write").into()
+}
+
+/// Decodes the output of a call that committed.
+pub fn output<T: BorshDeserialize>(receipt: &Receipt) -> Option<T> {
+    borsh::from_slice(receipt.outcome.as_ref().ok()?).ok()
+}
+
+/// Turns a deployment into one that copies the code of a deployed program.
+pub fn copy_of(program: AccountId, deployment: Call) -> Call {
+    let gas_limit = gas::deploy(0) + deployment.late_gas_limit;
+    Call { target: Target::DeployCopy(program), gas_limit, ..deployment }
+}
+
+fn deployment(wasm: &'static [u8], input: &impl BorshSerialize) -> Call {
+    Call {
+        target: Target::Deploy(Bytes::from_static(wasm)),
+        input: encode(input),
+        gas_limit: gas::deploy(wasm.len()) + Gas(PLAIN_GAS),
+        late_gas_limit: Gas(PLAIN_GAS),
+        grant: Grant::default(),
+    }
+}
+
+/// `gas` is for all but the load, and may be late.
+fn command(
+    program: AccountId,
+    command: impl BorshSerialize,
+    load: Load,
+    gas: u64,
+    spend: i128,
+) -> Call {
+    let gas_limit = Gas(gas + SPIN_GAS * u64::from(load.spin)).min(gas::CALL_MAX);
+    Call {
+        target: Target::Program(program),
+        input: encode(&Input { command, load }),
+        gas_limit,
+        late_gas_limit: Gas(gas).min(gas::LATE_MAX),
+        grant: Grant { spend: Atoms(spend.max(0)), trade: false },
+    }
+}
+
+/// A vault with shares, and a manager who can trade but not withdraw.
+pub mod vault {
+    use super::*;
+    pub use kestrel_example_messages::vault::*;
+
+    /// The program.
+    pub const WASM: &[u8] = include_bytes!("../wasm/vault.wasm");
+
+    /// Terms with a band of 5%, under which only the manager trades.
+    pub fn terms(manager: AccountId) -> Terms {
+        Terms { manager: manager.0, band_ppm: 50_000, anyone_may_trade: false }
+    }
+
+    /// Deploys a vault. Fund it with a `Deposit` command, or a deposit to its account.
+    pub fn deploy(terms: &Terms) -> Call {
+        deployment(WASM, terms)
+    }
+
+    /// Runs a command, and grants what it deposits. The output is an [`Outcome`].
+    pub fn call(vault: AccountId, what: Command, load: Load) -> Call {
+        // Each order may fill, and a rebalance cancels as many as an earlier one placed.
+        let orders = |count: usize| TRADING_GAS + count as u64 * (gas::ORDER + 2 * gas::WORK);
+        let (gas, spend) = match &what {
+            Command::Deposit { amount, .. } | Command::DepositAndQueue { amount } => {
+                (PLAIN_GAS, *amount)
+            }
+            Command::Serve { otherwise_deposit, .. } => (TRADING_GAS, *otherwise_deposit),
+            Command::Rebalance(plan) => (orders(plan.orders.into()), 0),
+            Command::Trade(list) => (orders(list.len()), 0),
+            Command::Cancel { .. } => (gas::LATE_MAX.0, 0),
+            _ => (PLAIN_GAS, 0),
+        };
+        command(vault, what, load, gas, spend)
+    }
+}
+
+/// A lending pool with interest, collateral and credit lines.
+pub mod lender {
+    use super::*;
+    pub use kestrel_example_messages::lender::*;
+
+    /// The program.
+    pub const WASM: &[u8] = include_bytes!("../wasm/lender.wasm");
+
+    /// Terms at 2% to 20% a year, with credit for every account and no collateral. For load tests.
+    pub fn open_terms(credit_limit: Atoms) -> Terms {
+        let (credit, credit_limit) = (Credit::Everyone, credit_limit.0);
+        Terms { base_rate_ppm: 20_000, slope_ppm: 180_000, collateral: None, credit, credit_limit }
+    }
+
+    /// Deploys a pool. Fund it with a `Supply` command.
+    pub fn deploy(terms: &Terms) -> Call {
+        deployment(WASM, terms)
+    }
+
+    /// Runs a command. A repayment is granted all that it needs. The output is an [`Outcome`].
+    pub fn call(pool: AccountId, what: Command, load: Load) -> Call {
+        let (gas, spend) = match what {
+            Command::Supply { amount } => (PLAIN_GAS, amount),
+            // An earlier loan may have been larger, and has grown by its interest.
+            Command::BorrowOrRepay { amount } => (PLAIN_GAS, amount.saturating_mul(10)),
+            Command::Repay => (PLAIN_GAS, kestrel_vm::limits::AMOUNT_MAX),
+            Command::Borrow { .. } | Command::Release | Command::Enforce { .. } => (TRADING_GAS, 0),
+            Command::Withdraw { .. } | Command::Balance { .. } => (PLAIN_GAS, 0),
+        };
+        command(pool, what, load, gas, spend)
+    }
+}
+
+/// A liquidation bot.
+pub mod liquidator {
+    use super::*;
+    pub use kestrel_example_messages::liquidator::*;
+
+    /// The program.
+    pub const WASM: &[u8] = include_bytes!("../wasm/liquidator.wasm");
+
+    /// Deploys a bot, which the sender owns. It needs no funds.
+    pub fn deploy() -> Call {
+        deployment(WASM, &())
+    }
+
+    /// Runs a command. The output is an [`Outcome`].
+    pub fn call(bot: AccountId, what: Command, load: Load) -> Call {
+        let gas = if matches!(what, Command::Backstop { .. }) { TRADING_GAS } else { PLAIN_GAS };
+        let call = command(bot, what, load, gas, 0);
+        // If an earlier call has just liquidated this holder, reading it makes the computing late.
+        Call { late_gas_limit: call.gas_limit.min(gas::LATE_MAX), ..call }
+    }
+}
+
+/// A program that only computes.
+pub mod compute {
+    use super::*;
+
+    /// The program.
+    pub const WASM: &[u8] = include_bytes!("../wasm/compute.wasm");
+
+    /// Deploys it.
+    pub fn deploy() -> Call {
+        deployment(WASM, &())
+    }
+
+    /// Computes from its counter. The output is a `(u64, u64)`: the calls so far, and a digest.
+    pub fn call(program: AccountId, load: Load) -> Call {
+        command(program, (), load, 20_000, 0)
+    }
+}

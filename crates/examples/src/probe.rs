@@ -1,0 +1,230 @@
+//! A program for tests, whose input is a script of host calls and whose output is their replies.
+//!
+//! ```
+//! use kestrel_examples::probe::*;
+//! use kestrel_types::{AccountId, Atoms, Grant};
+//!
+//! let script = [get(b"k"), take(AccountId(7), Atoms(5)).handled(), store_digest(b"k")];
+//! let call = call(AccountId(7), &script, Grant::default());
+//! ```
+
+pub use kestrel_abi as abi;
+pub use kestrel_example_messages::probe::Seen;
+
+use crate::encode;
+use abi::Op as HostOp;
+use borsh::BorshSerialize;
+use kestrel_example_messages::probe::Step as Raw;
+use kestrel_types::*;
+use kestrel_vm::gas;
+use zerocopy::{FromBytes, IntoBytes};
+
+/// The program.
+pub const WASM: &[u8] = include_bytes!("../wasm/probe.wasm");
+
+/// One step of a script. Every step that is a host call adds one [`Seen`] to the output.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Step(Raw);
+
+impl BorshSerialize for Step {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        self.0.serialize(writer)
+    }
+}
+
+impl Step {
+    /// The same action, with a refusal handed back in place of a revert.
+    pub fn handled(mut self) -> Self {
+        if let Raw::Host { op, .. } = &mut self.0 {
+            *op |= abi::HANDLE_REFUSAL;
+        }
+        self
+    }
+}
+
+/// Deploys a probe whose constructor runs this script.
+pub fn deploy(script: &[Step]) -> Call {
+    let call = call(AccountId::VENUE, script, Grant::default());
+    Call { target: Target::Deploy(WASM.into()), ..call }
+}
+
+/// Runs a script, with 20 million gas and the most late gas. The output is a `Vec<Seen>`.
+pub fn call(probe: AccountId, script: &[Step], grant: Grant) -> Call {
+    let (gas_limit, late_gas_limit) = (Gas(20_000_000), gas::LATE_MAX);
+    Call {
+        target: Target::Program(probe),
+        input: encode(&script),
+        gas_limit,
+        late_gas_limit,
+        grant,
+    }
+}
+
+/// Reads a reply as one of [`abi`]'s messages, or an integer, and gives the bytes after it.
+pub fn read<T: FromBytes>(seen: &Seen) -> Option<(T, &[u8])> {
+    T::read_from_prefix(&seen.reply).ok()
+}
+
+/// Reads bytes as a list of one of [`abi`]'s messages.
+pub fn read_all<T: FromBytes>(bytes: &[u8]) -> Vec<T> {
+    bytes.chunks(size_of::<T>()).filter_map(|item| T::read_from_bytes(item).ok()).collect()
+}
+
+/// Any host call, well formed or not.
+pub fn host(op: HostOp, head: &[u8], tail: &[u8]) -> Step {
+    Step(Raw::Host { op: op as u32, head: head.to_vec(), tail: tail.to_vec() })
+}
+
+/// Reads the context.
+pub fn context() -> Step {
+    host(HostOp::Context, &[], &[])
+}
+
+/// Reads a value.
+pub fn get(key: &[u8]) -> Step {
+    host(HostOp::Get, key, &[])
+}
+
+/// Reads a value at the boundary.
+pub fn get_at_boundary(key: &[u8]) -> Step {
+    host(HostOp::GetAtBoundary, key, &[])
+}
+
+/// Writes a value.
+pub fn set(key: &[u8], value: &[u8]) -> Step {
+    host(HostOp::Set, key, value)
+}
+
+/// Deletes a value.
+pub fn delete(key: &[u8]) -> Step {
+    host(HostOp::Delete, key, &[])
+}
+
+/// Reads the probe's cash.
+pub fn cash() -> Step {
+    host(HostOp::Cash, &[], &[])
+}
+
+/// Reads a market.
+pub fn market(market: MarketId, depth: u16) -> Step {
+    host(HostOp::Market, abi::MarketQuery { market: market.0, depth }.as_bytes(), &[])
+}
+
+/// Reads an account, with its positions.
+pub fn account(account: AccountId) -> Step {
+    host(HostOp::Account, abi::AccountQuery { account: account.0, positions: 1 }.as_bytes(), &[])
+}
+
+/// Asks for the real account, with its positions.
+pub fn current_account(account: AccountId) -> Step {
+    host(
+        HostOp::CurrentAccount,
+        abi::AccountQuery { account: account.0, positions: 1 }.as_bytes(),
+        &[],
+    )
+}
+
+/// Sends orders.
+///
+/// # Panics
+/// On an operation that programs cannot send.
+pub fn orders(account: AccountId, ops: &[Op]) -> Step {
+    let orders: Vec<_> = ops.iter().map(order).collect();
+    host(HostOp::Orders, account.0.as_bytes(), orders.as_bytes())
+}
+
+/// Moves margin to the probe's cash.
+pub fn take(from: AccountId, amount: Atoms) -> Step {
+    money(HostOp::Take, from, amount)
+}
+
+/// Moves the probe's cash to margin.
+pub fn pay(to: AccountId, amount: Atoms) -> Step {
+    money(HostOp::Pay, to, amount)
+}
+
+/// Requires free margin.
+pub fn require_margin(account: AccountId, free: Atoms) -> Step {
+    money(HostOp::RequireMargin, account, free)
+}
+
+/// Liquidates a position.
+pub fn liquidate(account: AccountId, market: MarketId) -> Step {
+    let head = abi::Liquidate { account: account.0, market: market.0, reserved: 0 };
+    host(HostOp::Liquidate, head.as_bytes(), &[])
+}
+
+/// Emits an event.
+pub fn emit(event: &[u8]) -> Step {
+    host(HostOp::Emit, &[], event)
+}
+
+/// Has another probe run a script.
+pub fn call_probe(probe: AccountId, script: &[Step], grant: Grant) -> Step {
+    let head = abi::Call {
+        spend: grant.spend.0,
+        program: probe.0,
+        trade: grant.trade.into(),
+        reserved: 0,
+    };
+    host(HostOp::Call, head.as_bytes(), &encode(&script))
+}
+
+/// Aborts.
+pub fn abort(message: &str) -> Step {
+    host(HostOp::Abort, &[], message.as_bytes())
+}
+
+/// Traps.
+pub fn trap() -> Step {
+    Step(Raw::Trap)
+}
+
+/// Computes, at under 12 gas a round.
+pub fn spin(rounds: u32) -> Step {
+    Step(Raw::Spin(rounds))
+}
+
+/// Writes a hash of all replies so far.
+pub fn store_digest(key: &[u8]) -> Step {
+    Step(Raw::StoreDigest(key.to_vec()))
+}
+
+/// Skips steps if the hash of all replies so far is odd.
+pub fn skip_if_odd(steps: u8) -> Step {
+    Step(Raw::SkipIfOdd(steps))
+}
+
+fn money(op: HostOp, account: AccountId, amount: Atoms) -> Step {
+    host(op, abi::Money { amount: amount.0, account: account.0, reserved: [0; 3] }.as_bytes(), &[])
+}
+
+fn order(op: &Op) -> abi::Order {
+    use abi::{flag, kind};
+    let of = |kind| abi::Order { kind, ..Default::default() };
+    match *op {
+        Op::Place { order, extras: None } => abi::Order {
+            client_id: order.client_id.0,
+            lots: order.lots.0,
+            price: order.price.0,
+            market: order.market.0,
+            kind: match order.tif {
+                TimeInForce::GoodTillCancel => kind::GOOD_TILL_CANCEL,
+                TimeInForce::ImmediateOrCancel => kind::IMMEDIATE_OR_CANCEL,
+                TimeInForce::PostOnly => kind::POST_ONLY,
+                TimeInForce::FillOrKill => kind::FILL_OR_KILL,
+            },
+            flags: u8::from(order.side == Side::Sell) * flag::SELL
+                + u8::from(order.reduce_only) * flag::REDUCE_ONLY,
+        },
+        Op::Replace { order: OrderRef::Id(id), price, lots } => {
+            abi::Order { client_id: id.0, price: price.0, lots: lots.0, ..of(kind::REPLACE) }
+        }
+        Op::Cancel(OrderRef::Id(id)) => abi::Order { client_id: id.0, ..of(kind::CANCEL) },
+        Op::CancelAll { market: Some(market) } => {
+            abi::Order { market: market.0, ..of(kind::CANCEL_MARKET) }
+        }
+        Op::CancelAll { market: None } => of(kind::CANCEL_ALL),
+        _ => panic!("a program cannot send {op:?}"),
+    }
+}

@@ -1,0 +1,107 @@
+//! Actions: they apply to the real books when the call settles, and give real replies.
+//!
+//! A refusal reverts the call. Each `try_` function hands it back instead, and then that action
+//! has had no effect. Gas is late from a call's first action on.
+
+use crate::{Account, AccountId, Atoms, Fill, MarketId, Order, OrderStatus, Position, Refusal};
+use crate::{abort, host, read};
+use alloc::vec::Vec;
+use kestrel_abi::{AccountQuery, HANDLE_REFUSAL, Liquidate, Money, Op};
+use zerocopy::IntoBytes;
+
+/// What a batch of orders did.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Traded {
+    /// The account's fills, in order.
+    pub fills: Vec<Fill>,
+    /// One result for each operation.
+    pub statuses: Vec<OrderStatus>,
+}
+
+/// Runs orders for this program, or for a sender who granted trading.
+pub fn orders(account: AccountId, orders: &[Order]) -> Traded {
+    trade(Op::Orders as u32, account.as_bytes(), orders).unwrap_or_default()
+}
+
+/// The same, but an order that is refused shows in its status and the batch goes on.
+pub fn try_orders(account: AccountId, orders: &[Order]) -> Result<Traded, Refusal> {
+    trade(Op::Orders as u32 | HANDLE_REFUSAL, account.as_bytes(), orders)
+}
+
+/// Moves margin into this program's cash: its own, or the sender's within the grant.
+pub fn take(from: AccountId, amount: Atoms) {
+    _ = money(Op::Take as u32, from, amount);
+}
+
+/// See [`take`].
+pub fn try_take(from: AccountId, amount: Atoms) -> Result<(), Refusal> {
+    money(Op::Take as u32 | HANDLE_REFUSAL, from, amount)
+}
+
+/// Moves this program's cash into any account's margin, its own included.
+pub fn pay(to: AccountId, amount: Atoms) {
+    _ = money(Op::Pay as u32, to, amount);
+}
+
+/// See [`pay`].
+pub fn try_pay(to: AccountId, amount: Atoms) -> Result<(), Refusal> {
+    money(Op::Pay as u32 | HANDLE_REFUSAL, to, amount)
+}
+
+/// Requires that `free` could leave the account now. The cheapest way to check collateral: the
+/// venue can foresee its reply, and so plan the rest of the call ahead.
+pub fn require_margin(account: AccountId, free: Atoms) {
+    _ = money(Op::RequireMargin as u32, account, free);
+}
+
+/// See [`require_margin`].
+pub fn try_require_margin(account: AccountId, free: Atoms) -> Result<(), Refusal> {
+    money(Op::RequireMargin as u32 | HANDLE_REFUSAL, account, free)
+}
+
+/// Any account as it is now. Aborts if there is no such account.
+pub fn current_account(account: AccountId) -> Account {
+    let query = AccountQuery { account, positions: 0 };
+    host::ask_for(Op::CurrentAccount, query.as_bytes()).unwrap_or_else(|| abort("unknown account"))
+}
+
+/// The same, with its positions in market order.
+pub fn current_positions(account: AccountId) -> (Account, Vec<Position>) {
+    read::with_positions(Op::CurrentAccount, account).unwrap_or_else(|| abort("unknown account"))
+}
+
+/// Closes a position that is below maintenance margin into the book. The fee goes to this
+/// program's margin. Gives the fills of this program's own resting orders.
+pub fn liquidate(account: AccountId, market: MarketId) -> Vec<Fill> {
+    let head = Liquidate { account, market, reserved: 0 };
+    trade(Op::Liquidate as u32, head.as_bytes(), &[]).unwrap_or_default().fills
+}
+
+/// See [`liquidate`].
+pub fn try_liquidate(account: AccountId, market: MarketId) -> Result<Vec<Fill>, Refusal> {
+    let head = Liquidate { account, market, reserved: 0 };
+    let traded = trade(Op::Liquidate as u32 | HANDLE_REFUSAL, head.as_bytes(), &[])?;
+    traded.statuses.iter().find_map(|status| status.rejection()).map_or(Ok(traded.fills), Err)
+}
+
+fn money(op: u32, account: AccountId, amount: Atoms) -> Result<(), Refusal> {
+    if amount == 0 {
+        return Ok(());
+    }
+    match host::call(op, Money { amount, account, reserved: [0; 3] }.as_bytes(), &[], &mut []) {
+        0.. => Ok(()),
+        status => Err(refusal(status)),
+    }
+}
+
+fn trade(op: u32, head: &[u8], orders: &[Order]) -> Result<Traded, Refusal> {
+    let reply = host::ask(op, head, orders.as_bytes()).map_err(refusal)?;
+    let mut reply = &reply[..];
+    let head: kestrel_abi::Traded = host::next(&mut reply);
+    let fills = host::many(&mut reply, head.fills as usize);
+    Ok(Traded { fills, statuses: host::rest(reply) })
+}
+
+fn refusal(status: i32) -> Refusal {
+    Refusal::from_code(status.unsigned_abs() as u8)
+}

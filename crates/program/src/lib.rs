@@ -1,0 +1,143 @@
+//! Write Kestrel programs in Rust.
+//!
+//! A call commits whole, in both lanes, or not at all. [`abort`], a panic and a refused action all
+//! revert it, so a program needs no clean-up code.
+//!
+//! **Reads inform, actions decide.** What [`read`] shows is about a second old when the call
+//! settles. Whatever money depends on comes from [`act`] or [`shares`], which see the real books.
+//! Gas is dearer and scarcer from the first action on, so compute first and act last.
+//!
+//! ```
+//! use kestrel_program::{Atoms, Context, act, storage::Map};
+//!
+//! const TIPS: Map<u32, Atoms> = Map::new(b't');
+//!
+//! fn init(_: &Context, (): ()) {}
+//!
+//! fn call(context: &Context, tip: Atoms) -> Atoms {
+//!     act::take(context.sender, tip);
+//!     TIPS.update(&context.sender, |total| *total += tip)
+//! }
+//!
+//! kestrel_program::program!(init, call);
+//! ```
+//!
+//! Inputs, outputs, events and stored values are encoded with [`borsh`].
+
+#![no_std]
+
+extern crate alloc;
+
+pub mod act;
+#[cfg(target_arch = "wasm32")]
+#[doc(hidden)]
+pub mod heap;
+pub mod host;
+pub mod math;
+pub mod order;
+pub mod read;
+pub mod shares;
+pub mod storage;
+
+pub use borsh;
+pub use kestrel_abi::{
+    Account, AccountId, Atoms, Context, Fill, Level, Lots, Market, MarketId, Order, OrderStatus,
+    Position, Refusal, Ticks,
+};
+
+use alloc::vec::Vec;
+use borsh::{BorshDeserialize, BorshSerialize};
+use kestrel_abi::Op;
+use zerocopy::IntoBytes;
+
+/// Makes the crate a program, with this constructor and this handler of calls.
+///
+/// Each takes `(&Context, input)` and returns its output.
+#[macro_export]
+macro_rules! program {
+    ($init:path, $call:path) => {
+        #[unsafe(export_name = "init")]
+        extern "C" fn __kestrel_init() {
+            $crate::serve($init)
+        }
+
+        #[unsafe(export_name = "call")]
+        extern "C" fn __kestrel_call() {
+            $crate::serve($call)
+        }
+
+        #[cfg(target_arch = "wasm32")]
+        #[global_allocator]
+        static __KESTREL_HEAP: $crate::heap::Heap = $crate::heap::Heap::new();
+
+        #[cfg(target_arch = "wasm32")]
+        #[panic_handler]
+        fn __kestrel_panic(panic: &core::panic::PanicInfo) -> ! {
+            $crate::abort(panic.message().as_str().unwrap_or("the program panicked"))
+        }
+    };
+}
+
+#[doc(hidden)]
+pub fn serve<I: BorshDeserialize, O: BorshSerialize>(handler: impl FnOnce(&Context, I) -> O) {
+    let mut context = Context::default();
+    host::call(Op::Context as u32, &[], &[], context.as_mut_bytes());
+    let input = decode(&host::fetch(context.input_len as usize), "the input is malformed");
+    let output = encode(&handler(&context, input));
+    if !output.is_empty() {
+        host::call(Op::Return as u32, &[], &output, &mut []);
+    }
+}
+
+/// Reverts the call. The receipt shows the message.
+pub fn abort(message: &str) -> ! {
+    host::call(Op::Abort as u32, &[], message.as_bytes(), &mut []);
+    unreachable!()
+}
+
+/// Reverts the call with this message, unless the condition holds.
+#[inline]
+pub fn require(condition: bool, message: &str) {
+    if !condition {
+        abort(message);
+    }
+}
+
+/// Adds an event to the receipt, if the call commits.
+pub fn emit(event: &impl BorshSerialize) {
+    host::call(Op::Emit as u32, &[], &encode(event), &mut []);
+}
+
+/// What a called program may do to the calling program's account.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Grant {
+    /// The most that it may take from the caller's margin.
+    pub spend: Atoms,
+    /// Whether it may place, replace and cancel the caller's orders.
+    pub trade: bool,
+}
+
+/// Calls another program, as its sender. If that reverts, so does the whole call.
+pub fn call<O: BorshDeserialize>(
+    program: AccountId,
+    input: &impl BorshSerialize,
+    grant: Grant,
+) -> O {
+    let head =
+        kestrel_abi::Call { spend: grant.spend, program, trade: grant.trade.into(), reserved: 0 };
+    let output = host::ask(Op::Call as u32, head.as_bytes(), &encode(input)).unwrap_or_default();
+    decode(&output, "the called program's output is malformed")
+}
+
+fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(96);
+    require(value.serialize(&mut bytes).is_ok(), "a value cannot be encoded");
+    bytes
+}
+
+fn decode<T: BorshDeserialize>(mut bytes: &[u8], complaint: &str) -> T {
+    match T::deserialize(&mut bytes) {
+        Ok(value) if bytes.is_empty() => value,
+        _ => abort(complaint),
+    }
+}

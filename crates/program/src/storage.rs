@@ -1,0 +1,127 @@
+//! A program's own typed storage.
+//!
+//! Give each cell and map its own tag byte. `get` shows all earlier calls, and makes gas late if
+//! one that acted wrote the value in this slow block. `get_at_boundary` never does, so feed heavy
+//! computing from that.
+
+use crate::{decode, encode, host};
+use alloc::vec::Vec;
+use borsh::{BorshDeserialize, BorshSerialize};
+use core::marker::PhantomData;
+use kestrel_abi::Op;
+
+/// One value.
+pub struct Cell<T>(u8, PhantomData<T>);
+
+/// One value that only the constructor sets. Reading it never depends on other calls.
+pub struct Constant<T>(Cell<T>);
+
+/// Values by key. An encoded key has at most 63 bytes.
+pub struct Map<K, V>(u8, PhantomData<(K, V)>);
+
+impl<T: BorshSerialize + BorshDeserialize> Cell<T> {
+    /// The cell with this tag.
+    pub const fn new(tag: u8) -> Self {
+        Self(tag, PhantomData)
+    }
+
+    /// The value, if it has been set.
+    pub fn get(&self) -> Option<T> {
+        load(Op::Get, &[self.0])
+    }
+
+    /// The value at the call's boundary.
+    pub fn get_at_boundary(&self) -> Option<T> {
+        load(Op::GetAtBoundary, &[self.0])
+    }
+
+    /// Stores a value.
+    pub fn set(&self, value: &T) {
+        store(&[self.0], value);
+    }
+
+    /// Changes the value, starting from the default if there is none, and gives the new one.
+    pub fn update(&self, change: impl FnOnce(&mut T)) -> T
+    where
+        T: Default,
+    {
+        update(&[self.0], change)
+    }
+}
+
+impl<T: BorshSerialize + BorshDeserialize> Constant<T> {
+    /// The constant with this tag.
+    pub const fn new(tag: u8) -> Self {
+        Self(Cell::new(tag))
+    }
+
+    /// Sets the value. Call it from the constructor only.
+    pub fn init(&self, value: &T) {
+        self.0.set(value);
+    }
+
+    /// The value. Aborts if the constructor did not set it.
+    pub fn get(&self) -> T {
+        // A program deployed in this slow block has nothing at the boundary.
+        let value = self.0.get_at_boundary().or_else(|| self.0.get());
+        value.unwrap_or_else(|| crate::abort("a constant was never set"))
+    }
+}
+
+impl<K: BorshSerialize, V: BorshSerialize + BorshDeserialize> Map<K, V> {
+    /// The map with this tag.
+    pub const fn new(tag: u8) -> Self {
+        Self(tag, PhantomData)
+    }
+
+    /// A key's value, if it has one.
+    pub fn get(&self, key: &K) -> Option<V> {
+        load(Op::Get, &self.key(key))
+    }
+
+    /// A key's value at the call's boundary.
+    pub fn get_at_boundary(&self, key: &K) -> Option<V> {
+        load(Op::GetAtBoundary, &self.key(key))
+    }
+
+    /// Stores a key's value.
+    pub fn set(&self, key: &K, value: &V) {
+        store(&self.key(key), value);
+    }
+
+    /// Deletes a key's value.
+    pub fn remove(&self, key: &K) {
+        host::call(Op::Delete as u32, &self.key(key), &[], &mut []);
+    }
+
+    /// Changes a key's value, starting from the default if there is none, and gives the new one.
+    pub fn update(&self, key: &K, change: impl FnOnce(&mut V)) -> V
+    where
+        V: Default,
+    {
+        update(&self.key(key), change)
+    }
+
+    fn key(&self, key: &K) -> Vec<u8> {
+        encode(&(self.0, key))
+    }
+}
+
+fn load<T: BorshDeserialize>(op: Op, key: &[u8]) -> Option<T> {
+    let bytes = host::ask(op as u32, key, &[]).ok()?;
+    Some(decode(&bytes, "a stored value has another type"))
+}
+
+fn store(key: &[u8], value: &impl BorshSerialize) {
+    host::call(Op::Set as u32, key, &encode(value), &mut []);
+}
+
+fn update<T: BorshSerialize + BorshDeserialize + Default>(
+    key: &[u8],
+    change: impl FnOnce(&mut T),
+) -> T {
+    let mut value = load(Op::Get, key).unwrap_or_default();
+    change(&mut value);
+    store(key, &value);
+    value
+}

@@ -1,0 +1,156 @@
+//! The pool's books: its totals, suppliers' shares, debts and interest.
+//!
+//! A debt is stored in *units*, each worth `index / INDEX_ONE` atoms, so interest accrues to every
+//! loan by changing one number. Rounding favours the pool.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kestrel_example_messages::lender::{Outcome, Terms};
+use kestrel_program::math::{MILLION, Round, mul_div};
+use kestrel_program::storage::{Cell, Map};
+use kestrel_program::{AccountId, Atoms, Context, act, require, shares::SharePrice};
+
+const TOTALS: Cell<Totals> = Cell::new(b'p');
+const SHARES: Map<AccountId, i128> = Map::new(b's');
+const DEBT_UNITS: Map<AccountId, i128> = Map::new(b'd');
+
+/// Fine enough that a second at 0.01% a year still counts.
+const INDEX_ONE: i128 = 1 << 60;
+const YEAR_MS: i128 = 365 * 24 * 3_600_000;
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Totals {
+    /// Cash that is not lent out.
+    idle: Atoms,
+    debt_units: i128,
+    shares: i128,
+    index: i128,
+    /// When `index` was that.
+    time: u64,
+}
+
+/// The pool during one slow block.
+#[derive(Clone, Copy)]
+pub struct Pool {
+    index: i128,
+    time: u64,
+}
+
+/// One account's debt.
+#[derive(Clone, Copy)]
+pub struct Debt {
+    account: AccountId,
+    units: i128,
+    pub owed: Atoms,
+}
+
+impl Pool {
+    pub fn open(context: &Context) {
+        TOTALS.set(&Totals { index: INDEX_ONE, time: context.time, ..Totals::default() });
+    }
+
+    /// Adds the interest since the last slow block that changed the pool.
+    pub fn accrue(context: &Context, terms: &Terms) -> Self {
+        let Some(then) = TOTALS.get_at_boundary() else {
+            return Self { index: INDEX_ONE, time: context.time };
+        };
+        let lent = mul_div(then.debt_units, then.index, INDEX_ONE, Round::Down);
+        let slope = mul_div(terms.slope_ppm.into(), lent, (lent + then.idle).max(1), Round::Up);
+        let rate = i128::from(terms.base_rate_ppm) + slope;
+        let elapsed = i128::from(context.time.saturating_sub(then.time));
+        let interest = mul_div(then.index, rate * elapsed, MILLION * YEAR_MS, Round::Down);
+        Self { index: then.index + interest, time: context.time }
+    }
+
+    pub fn index(self) -> i128 {
+        self.index
+    }
+
+    pub fn debt(self, account: AccountId) -> Debt {
+        let units = DEBT_UNITS.get(&account).unwrap_or(0);
+        Debt { account, units, owed: self.atoms(units, Round::Up) }
+    }
+
+    pub fn balance(self, account: AccountId) -> Outcome {
+        let shares = SHARES.get(&account).unwrap_or(0);
+        let amount = self.price(&TOTALS.get().unwrap_or_default()).value(shares);
+        Outcome { shares, amount, debt: self.debt(account).owed }
+    }
+
+    pub fn supply(self, supplier: AccountId, amount: Atoms) -> Outcome {
+        let mut shares = 0;
+        self.change(|totals| {
+            shares = self.price(totals).issue(amount);
+            totals.shares += shares;
+            totals.idle += amount;
+        });
+        SHARES.update(&supplier, |held| *held += shares);
+        act::take(supplier, amount);
+        Outcome { shares, amount, debt: 0 }
+    }
+
+    pub fn withdraw(self, supplier: AccountId, shares: i128) -> Outcome {
+        SHARES.update(&supplier, |held| {
+            require((1..=*held).contains(&shares), "not enough shares");
+            *held -= shares;
+        });
+        let mut amount = 0;
+        self.change(|totals| {
+            amount = self.price(totals).value(shares);
+            totals.shares -= shares;
+            totals.idle -= amount;
+        });
+        act::pay(supplier, amount);
+        Outcome { shares, amount, debt: 0 }
+    }
+
+    /// Pays out a loan whose collateral the caller has checked.
+    pub fn lend(self, debt: Debt, amount: Atoms) -> Outcome {
+        let units = debt.units + self.units(amount, Round::Up);
+        let owed = self.atoms(units, Round::Up);
+        act::pay(debt.account, amount);
+        self.book(debt, units, -amount);
+        Outcome { shares: 0, amount, debt: owed }
+    }
+
+    /// Books an amount that has reached the pool's cash, and a loss, against a debt.
+    pub fn recover(self, debt: Debt, amount: Atoms, written_off: Atoms) -> Outcome {
+        let units = self.units(debt.owed - amount - written_off, Round::Up).min(debt.units);
+        self.book(debt, units, amount);
+        Outcome { shares: 0, amount, debt: self.atoms(units, Round::Up) }
+    }
+
+    /// Every loan writes the totals, so they are read last, with the least work left to redo.
+    fn book(self, debt: Debt, units: i128, cash_in: Atoms) {
+        match units {
+            0 => DEBT_UNITS.remove(&debt.account),
+            _ => DEBT_UNITS.set(&debt.account, &units),
+        }
+        self.change(|totals| {
+            totals.debt_units += units - debt.units;
+            totals.idle += cash_in;
+        });
+    }
+
+    fn change(self, change: impl FnOnce(&mut Totals)) {
+        TOTALS.update(|totals| {
+            (totals.index, totals.time) = (self.index, self.time);
+            change(totals);
+            require(totals.idle >= 0, "too much of the pool is lent out");
+        });
+    }
+
+    fn price(self, totals: &Totals) -> SharePrice {
+        SharePrice::of_ledger(
+            totals.idle + self.atoms(totals.debt_units, Round::Down),
+            totals.shares,
+        )
+    }
+
+    fn atoms(self, units: i128, round: Round) -> Atoms {
+        if units == 0 { 0 } else { mul_div(units, self.index, INDEX_ONE, round) }
+    }
+
+    fn units(self, atoms: Atoms, round: Round) -> i128 {
+        if atoms == 0 { 0 } else { mul_div(atoms, INDEX_ONE, self.index, round) }
+    }
+}
