@@ -55,11 +55,11 @@ pub struct Write {
     /// Rises with each write, so that its issuer can be told how far the disk has got.
     pub number: u64,
     /// Drops every entry, and continues after this position.
-    pub reset: Option<Position>,
+    pub reset: Option<Box<Position>>,
     /// Consecutive entries, which replace any from the first one's index on.
     pub entries: Vec<LogEntry>,
     /// Drops the entries up to this position.
-    pub trim: Option<Position>,
+    pub trim: Option<Box<Position>>,
     /// The hard state afterwards.
     pub state: HardState,
 }

@@ -94,7 +94,7 @@ impl Log {
             preparer: None,
         };
         let Recovered { state, base, entries, .. } = &scan.recovered;
-        let reset = entries.is_empty().then(|| base.clone());
+        let reset = entries.is_empty().then(|| base.clone().into());
         log.write(&[Write { state: *state, reset, ..Write::default() }])?;
         Ok((log, scan.recovered))
     }

@@ -1,0 +1,108 @@
+//! Settings. The defaults suit round trips of up to about 100 ms.
+
+use kestrel_types::{Genesis, NodeId};
+use std::time::Duration;
+
+/// What a replica needs to be told.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Who it is.
+    pub id: NodeId,
+    /// The source of its timeouts and nonces. It must be random, and new at each start.
+    pub seed: u64,
+    /// The voters of a new cluster, and otherwise whom to ask about the cluster.
+    pub peers: Vec<NodeId>,
+    /// What it logs first, if it leads a cluster that has not begun.
+    pub genesis: Genesis,
+    /// What to make of its disk.
+    pub start: Start,
+    /// Its timers.
+    pub timing: Timing,
+    /// Its bounds.
+    pub limits: Limits,
+}
+
+impl Config {
+    /// The defaults.
+    pub fn new(id: NodeId, seed: u64, peers: Vec<NodeId>, genesis: Genesis) -> Self {
+        let (start, timing, limits) = Default::default();
+        Self { id, seed, peers, genesis, start, timing, limits }
+    }
+}
+
+/// The operator's word on a disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Start {
+    /// Goes by the evidence. An empty disk rejoins an existing cluster.
+    #[default]
+    Resume,
+    /// As `Resume`, but an empty disk may also found a cluster, once every peer has answered.
+    Create,
+    /// Votes on this disk without proof. If the disk is old, acknowledged orders can be lost.
+    TrustDisk,
+}
+
+/// Timers.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// Between a leader's heartbeats, and between a rejoining replica's questions.
+    pub heartbeat: Duration,
+    /// The leader's silence after which the first follower stands. A leader steps down after
+    /// twice this without a majority.
+    pub election: Duration,
+    /// Between the turns of successive followers to stand.
+    pub stagger: Duration,
+    /// The longest that a forward waits for others to share its entry.
+    pub piece: Duration,
+    /// From a tenth block's close to the end of the leader's trial.
+    pub settle_window: Duration,
+    /// From the end of the trial to the seal, if the executor does not report.
+    pub seal_grace: Duration,
+    /// The lag in execution up to which a replica counts as level.
+    pub level: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        let ms = Duration::from_millis;
+        Self {
+            heartbeat: ms(20),
+            election: ms(300),
+            stagger: ms(15),
+            piece: ms(5),
+            settle_window: ms(60),
+            seal_grace: ms(10),
+            level: ms(300),
+        }
+    }
+}
+
+/// Bounds on memory and disk.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// An entry, and an append message, end with the item that takes them past this.
+    pub piece_bytes: u64,
+    /// Appends in flight to one follower.
+    pub appends_in_flight: usize,
+    /// Each of: forwards waiting, entries not committed, and entries not synced.
+    pub backlog_bytes: u64,
+    /// Synced entries kept in memory.
+    pub cache_bytes: u64,
+    /// The most log kept behind a checkpoint, for peers that lag.
+    pub retain_bytes: u64,
+    /// The same, in entries.
+    pub retain_entries: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            piece_bytes: 256 << 10,
+            appends_in_flight: 64,
+            backlog_bytes: 32 << 20,
+            cache_bytes: 64 << 20,
+            retain_bytes: 256 << 20,
+            retain_entries: 20_000,
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! When a follower stands for election.
+//!
+//! Followers take turns, starting after the last leader, so that votes are rarely split. One
+//! whose executor is behind lets the level ones go first. Standing too early is harmless: it
+//! begins with a pre-vote, which a majority that still hears the leader ignores.
+//!
+//! All times here are on the [`AwakeClock`].
+
+use crate::Timing;
+use kestrel_log::Membership;
+use kestrel_types::NodeId;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::time::Duration;
+
+/// Counts only the time in which this process ran. A replica that was itself starved or paused
+/// has learnt nothing about its peers from their silence.
+pub(crate) struct AwakeClock {
+    pub now: Duration,
+    pub elapsed: Duration,
+    longest_step: Duration,
+}
+
+impl AwakeClock {
+    pub fn new(elapsed: Duration, timing: &Timing) -> Self {
+        Self { now: Duration::ZERO, elapsed, longest_step: timing.heartbeat * 3 }
+    }
+
+    pub fn advance(&mut self, elapsed: Duration) {
+        self.now += elapsed.saturating_sub(self.elapsed).min(self.longest_step);
+        self.elapsed = self.elapsed.max(elapsed);
+    }
+
+    /// The monotonic time at which this clock will read `at`.
+    pub fn when(&self, at: Duration) -> Duration {
+        self.elapsed + at.saturating_sub(self.now)
+    }
+}
+
+pub(crate) struct Election {
+    id: NodeId,
+    timing: Timing,
+    random: ChaCha8Rng,
+    last_leader: NodeId,
+    loyal_until: Duration,
+    first_turn_at: Duration,
+    /// Since a leader was last heard.
+    pre_votes: u32,
+    terms: u32,
+}
+
+impl Election {
+    pub fn new(id: NodeId, seed: u64, timing: Timing) -> Self {
+        Self {
+            id,
+            timing,
+            random: ChaCha8Rng::seed_from_u64(seed),
+            last_leader: NodeId(0),
+            loyal_until: Duration::ZERO,
+            first_turn_at: timing.heartbeat * 5,
+            pre_votes: 0,
+            terms: 0,
+        }
+    }
+
+    /// Whether the leader was heard so lately that no other deserves a vote. This ends well
+    /// before anyone's turn, so that the first to stand is not refused.
+    pub fn is_loyal(&self, now: Duration) -> bool {
+        now < self.loyal_until
+    }
+
+    pub fn heard_leader(&mut self, now: Duration, leader: NodeId) {
+        self.last_leader = leader;
+        self.loyal_until = now + self.timing.election * 2 / 3;
+        self.first_turn_at = now + self.timing.election;
+        (self.pre_votes, self.terms) = (0, 0);
+    }
+
+    /// The leader's connection closed, which most often means that its process died.
+    pub fn lost_leader(&mut self, now: Duration) {
+        self.loyal_until = now;
+        // A moment for the others to notice too.
+        self.first_turn_at = now + self.timing.stagger / 3;
+    }
+
+    /// This replica began a pre-vote.
+    pub fn stood(&mut self, now: Duration) {
+        let wait = doubled(self.timing.heartbeat * 2, self.pre_votes).min(self.timing.election);
+        self.pre_votes += 1;
+        self.wait(now, wait);
+    }
+
+    /// Another replica stands and could win.
+    pub fn yield_turn(&mut self, now: Duration) {
+        self.wait(now, self.timing.heartbeat * 2);
+    }
+
+    /// A term began whose leader is not known.
+    pub fn entered_term(&mut self, now: Duration) {
+        self.terms += 1;
+        self.await_votes(now);
+    }
+
+    /// Leaves time for votes to be synced. Each failed term doubles it, for slow disks and links.
+    pub fn await_votes(&mut self, now: Duration) {
+        self.wait(now, doubled(self.timing.election / 3, self.terms.saturating_sub(1)));
+    }
+
+    fn wait(&mut self, now: Duration, least: Duration) {
+        let jitter = self.random.random_range(Duration::ZERO..=least / 2);
+        self.first_turn_at = self.first_turn_at.max(now + least + jitter);
+    }
+
+    /// When this replica should stand. One without a usable state stands last, but does stand:
+    /// its log may be the only one that can win.
+    pub fn turn(&self, members: &Membership, lag: Option<Duration>) -> Duration {
+        let place = |id: NodeId| (id <= self.last_leader, id);
+        let ahead = members.voters.iter().filter(|id| place(**id) < place(self.id)).count();
+        let handicap = match lag {
+            Some(lag) if lag <= self.timing.level => Duration::ZERO,
+            Some(_) => self.timing.stagger * members.voters.len() as u32,
+            None => self.timing.election * 2,
+        };
+        self.first_turn_at + self.timing.stagger * ahead as u32 + handicap
+    }
+}
+
+fn doubled(time: Duration, times: u32) -> Duration {
+    time * (1 << times.min(4))
+}

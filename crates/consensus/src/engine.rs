@@ -1,0 +1,331 @@
+//! The `raft` crate, joined to the store and the outbox. No other module calls into it.
+//!
+//! Its timers are never ticked, because it draws their lengths from an unseeded source. After
+//! every call, [`Engine::absorb`] takes what the call produced, so between calls the crate holds
+//! no entry or message of its own, and the members in force are those of the commit index.
+
+mod translate;
+
+use crate::{
+    Limits,
+    message::{EntryId, Health, Message, Says},
+    outbox::Outbox,
+    store::{Store, stub},
+};
+use kestrel_log::{Body, Doubt, HardState, LogEntry, Membership, Position, Recovered};
+use kestrel_types::NodeId;
+use raft::{
+    ProgressState, Raft, StateRole, Storage,
+    eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, MessageType},
+};
+
+pub(crate) struct Engine {
+    raft: Raft<Store>,
+    pub outbox: Outbox,
+    committed: Position,
+    doubt: Doubt,
+    /// This replica's, for its answers to heartbeats.
+    pub health: Health,
+    /// An index that a majority's checkpoints have reached.
+    pub covered: u64,
+    pub limits: Limits,
+}
+
+/// The bodies behind the stubs that the crate was given.
+enum Bodies {
+    None,
+    Entries(Vec<LogEntry>),
+    Position(Position),
+}
+
+impl Engine {
+    pub fn new(id: NodeId, limits: Limits, log: Recovered, checkpoint: &Position) -> Self {
+        let (mut outbox, mut state) = (Outbox::new(log.state), log.state);
+        let mut store = Store::new(log.base, log.entries, limits.piece_bytes);
+        // A checkpoint is of committed entries, so it outranks a log that lacks its last one.
+        if checkpoint.index > store.base().index
+            && store.term(checkpoint.index) != Ok(checkpoint.term)
+        {
+            store.reset(checkpoint.clone());
+            outbox.reset(checkpoint.clone());
+        }
+        state.commit = state.commit.max(checkpoint.index);
+        if state.term < store.last().term {
+            (state.term, state.vote) = (store.last().term, 0);
+        }
+        let config = raft::Config {
+            id: id.0,
+            pre_vote: true,
+            check_quorum: true,
+            max_inflight_msgs: limits.appends_in_flight,
+            max_size_per_msg: raft::NO_LIMIT,
+            ..Default::default()
+        };
+        let committed = store.position(state.commit);
+        let silent = slog::Logger::root(slog::Discard, slog::o!());
+        let mut raft = Raft::new(&config, store, &silent).expect("ids start at 1");
+        let HardState { term, vote, commit, doubt } = state;
+        raft.load_state(&eraftpb::HardState { term, vote, commit, ..Default::default() });
+        let health = Health { lag: None, checkpoint: checkpoint.index };
+        let mut engine = Self { raft, outbox, committed, doubt, health, covered: 0, limits };
+        engine.enforce_members();
+        engine.absorb(Bodies::None);
+        engine
+    }
+
+    pub fn id(&self) -> NodeId {
+        NodeId(self.raft.id)
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.term
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        (self.raft.leader_id != raft::INVALID_ID).then_some(NodeId(self.raft.leader_id))
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.raft.state == StateRole::Leader
+    }
+
+    pub fn store(&self) -> &Store {
+        self.raft.store()
+    }
+
+    pub fn committed(&self) -> &Position {
+        &self.committed
+    }
+
+    pub fn members(&self) -> &Membership {
+        &self.committed.membership
+    }
+
+    pub fn doubt(&self) -> Doubt {
+        self.doubt
+    }
+
+    pub fn set_doubt(&mut self, doubt: Doubt) {
+        self.doubt = doubt;
+        self.absorb(Bodies::None);
+    }
+
+    /// Whether the disk is so far behind that no more entries should be taken.
+    pub fn disk_is_behind(&self) -> bool {
+        self.store().bytes_after(self.raft.raft_log.persisted) > self.limits.backlog_bytes
+    }
+
+    /// Gives an empty log the first entry that every founder writes alike.
+    pub fn found(&mut self, voters: &[NodeId]) {
+        let voters = voters.iter().copied().collect();
+        let body = Body::Members(Membership { index: 1, voters, ..Membership::default() });
+        let entry = LogEntry { index: 1, term: 1, body };
+        self.raft.become_follower(self.term().max(1), raft::INVALID_ID);
+        self.raft.raft_log.append(&[stub(&entry)]);
+        self.raft.raft_log.commit_to(1);
+        self.absorb(Bodies::Entries(vec![entry]));
+    }
+
+    /// Enters at least `term` as one who has voted in it, since it may have and forgotten.
+    pub fn abstain_through(&mut self, term: u64) {
+        self.raft.become_follower(self.term().max(term), raft::INVALID_ID);
+        if self.raft.vote == raft::INVALID_ID {
+            self.raft.vote = self.raft.id;
+        }
+        self.absorb(Bodies::None);
+    }
+
+    /// Takes a peer's message. While `loyal` to a leader, it refuses to vote for another.
+    pub fn receive(&mut self, from: NodeId, term: u64, says: Says, loyal: bool) {
+        self.raft.election_elapsed = if loyal { 0 } else { self.raft.election_timeout() };
+        if let Says::Mismatch { after, hint } = says
+            && term == self.term()
+        {
+            self.allow_for_loss(from, after, hint);
+        }
+        let (message, bodies) = translate::inward(from, self.id(), term, says);
+        self.step(message, bodies);
+    }
+
+    /// The crate believes that a follower keeps what it acknowledged, and would ignore one that
+    /// has lost its disk for ever. Lowering a follower's mark is always safe.
+    fn allow_for_loss(&mut self, follower: NodeId, after: u64, hint: EntryId) {
+        if let Some(progress) = self.raft.mut_prs().get_mut(follower.0)
+            && hint.index < progress.matched
+        {
+            progress.matched = 0;
+            progress.become_probe();
+            progress.next_idx = after + 1;
+        }
+    }
+
+    fn step(&mut self, message: eraftpb::Message, bodies: Bodies) {
+        // The crate fails only proposals, which do not come this way.
+        let _ = self.raft.step(message);
+        self.absorb(bodies);
+    }
+
+    fn command(&mut self, msg_type: MessageType, about: NodeId) {
+        self.step(eraftpb::Message { msg_type, from: about.0, ..Default::default() }, Bodies::None);
+    }
+
+    /// Stands for election, starting with a pre-vote.
+    pub fn stand(&mut self) {
+        self.command(MessageType::MsgHup, self.id());
+    }
+
+    pub fn heartbeat(&mut self) {
+        self.command(MessageType::MsgBeat, self.id());
+    }
+
+    /// Tells a follower to stand as soon as it has every entry, or with `None` calls that off.
+    pub fn hand_over(&mut self, to: Option<NodeId>) {
+        match to {
+            Some(to) => self.command(MessageType::MsgTransferLeader, to),
+            None => self.raft.abort_leader_transfer(),
+        }
+    }
+
+    pub fn step_down(&mut self) {
+        self.raft.become_follower(self.term(), raft::INVALID_ID);
+    }
+
+    /// As leader, adds an entry. It is sent by the next [`Engine::broadcast`].
+    pub fn append(&mut self, body: Body) {
+        let entry = LogEntry { index: self.store().last().index + 1, term: self.term(), body };
+        assert!(self.raft.append_entry(&mut [stub(&entry)]), "the crate was given no size limit");
+        self.absorb(Bodies::Entries(vec![entry]));
+    }
+
+    /// Sends each follower what it lacks, as far as its window and the entries in memory go.
+    pub fn broadcast(&mut self) {
+        let members: Vec<_> = self.members().members().collect();
+        members.into_iter().for_each(|peer| self.feed(peer));
+    }
+
+    fn feed(&mut self, peer: NodeId) {
+        while self.next_for(peer).is_some_and(|next| self.store().whole(next).is_some()) {
+            self.raft.send_append(peer.0);
+        }
+        self.absorb(Bodies::None);
+    }
+
+    /// The next entry for a follower, if this replica leads and may send to it now.
+    pub fn next_for(&self, peer: NodeId) -> Option<u64> {
+        let progress = self.raft.prs().get(peer.0)?;
+        (self.is_leader() && peer != self.id() && !progress.is_paused())
+            .then_some(progress.next_idx)
+    }
+
+    /// The last entry that a follower has acknowledged to this leader.
+    pub fn matched(&self, peer: NodeId) -> u64 {
+        self.raft.prs().get(peer.0).map_or(0, |progress| progress.matched)
+    }
+
+    /// Sends a follower entries that were read from disk.
+    pub fn lend(&mut self, peer: NodeId, entries: Vec<LogEntry>) {
+        self.raft.mut_store().on_loan = entries;
+        self.feed(peer);
+        self.raft.mut_store().on_loan = Vec::new();
+    }
+
+    pub fn written(&mut self, number: u64) {
+        for flight in self.outbox.written(number) {
+            if let Some(index) = flight.reset {
+                self.raft.on_persist_snap(index);
+            }
+            if let Some(last) = flight.last {
+                self.raft.on_persist_entries(last.index, last.term);
+            }
+        }
+        self.absorb(Bodies::None);
+        let durable = self.raft.raft_log.persisted;
+        self.raft.mut_store().evict(durable, self.limits.cache_bytes);
+    }
+
+    /// Drops the log behind this replica's checkpoint, but never past a majority's: a follower
+    /// that skips ahead holds no state, so what it skips must be safe elsewhere.
+    pub fn trim(&mut self) {
+        let covered = self.covered.min(self.committed.index);
+        let safe = covered.min(self.health.checkpoint).min(self.raft.raft_log.persisted);
+        let store = self.raft.mut_store();
+        store.skip_to = covered;
+        let by_count = safe.saturating_sub(self.limits.retain_entries);
+        let through = store.within(self.limits.retain_bytes, safe).max(by_count);
+        if through > store.base().index {
+            store.trim(through);
+            self.outbox.trim(store.base().clone());
+        }
+    }
+
+    /// Moves the crate's new entries, commit index and messages to where they belong.
+    fn absorb(&mut self, bodies: Bodies) {
+        self.absorb_log(bodies);
+        while self.committed.index < self.raft.raft_log.committed {
+            let members = self.members().index;
+            let indexes = self.committed.index + 1..=self.raft.raft_log.committed;
+            self.raft.store().range(indexes).for_each(|entry| self.committed.advance(entry));
+            if self.members().index != members {
+                self.enforce_members();
+            }
+        }
+        self.raft.raft_log.applied = self.committed.index;
+        let (term, vote, commit) = (self.term(), self.raft.vote, self.committed.index);
+        self.outbox.set_state(HardState { term, vote, commit, doubt: self.doubt });
+        for message in std::mem::take(&mut self.raft.msgs) {
+            let says = translate::outward(&message, self);
+            self.outbox.send(NodeId(message.to), Message::Raft { term: message.term, says });
+            // The crate would now wait for word that a snapshot arrived. Probing finds out.
+            if let Some(progress) = self.raft.mut_prs().get_mut(message.to)
+                && progress.state == ProgressState::Snapshot
+            {
+                progress.become_probe();
+                progress.pause();
+            }
+        }
+    }
+
+    fn absorb_log(&mut self, bodies: Bodies) {
+        let log = &mut self.raft.raft_log;
+        let mut offered = match bodies {
+            Bodies::Entries(entries) => entries.into_iter(),
+            Bodies::Position(base) if log.unstable.snapshot.is_some() => {
+                log.stable_snap(base.index);
+                log.store.reset(base.clone());
+                self.outbox.reset(base.clone());
+                self.committed = base;
+                return self.enforce_members();
+            }
+            Bodies::Position(_) | Bodies::None => Vec::new().into_iter(),
+        };
+        for &eraftpb::Entry { index, term, .. } in &log.unstable.entries {
+            // The only entry that the crate makes itself is a new leader's empty one.
+            let entry = offered.find(|entry| entry.index == index);
+            let entry = entry.unwrap_or(LogEntry { index, term, body: Body::Noop });
+            self.outbox.put(entry.clone());
+            log.store.put(entry);
+        }
+        if let Some(&eraftpb::Entry { index, term, .. }) = log.unstable.entries.last() {
+            log.stable_entries(index, term);
+        }
+    }
+
+    /// Brings the crate's members to those of the commit index, one change at a time.
+    fn enforce_members(&mut self) {
+        let Membership { voters, observers, .. } = self.members();
+        let tracked = self.raft.prs().iter().map(|(id, _)| NodeId(*id));
+        let gone = tracked.filter(|id| !self.members().contains(*id));
+        let changes: Vec<_> = (voters.iter().map(|id| (ConfChangeType::AddNode, *id)))
+            .chain(observers.iter().map(|id| (ConfChangeType::AddLearnerNode, *id)))
+            .chain(gone.map(|id| (ConfChangeType::RemoveNode, id)))
+            .collect();
+        for (change_type, NodeId(node_id)) in changes {
+            let single = ConfChangeSingle { change_type, node_id, ..Default::default() };
+            let change = ConfChangeV2 { changes: vec![single].into(), ..Default::default() };
+            self.raft.apply_conf_change(&change).expect("voters are added before any is removed");
+        }
+        if self.is_leader() && !self.members().voters.contains(&self.id()) {
+            self.step_down();
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! What a replica does and knows only while it leads. It is dropped with the term.
+
+use crate::{
+    Change, ChangeError, Config, Effect, Now, Timing, election::AwakeClock, engine::Engine,
+    message::Health, sequencer::Sequencer,
+};
+use kestrel_log::Body;
+use kestrel_types::{Entry, NodeId};
+use std::{collections::BTreeMap, time::Duration};
+
+/// How many times [`Timing::level`] a leader may lag before it makes way for a level follower.
+const LAG_TOLERANCE: u32 = 3;
+/// The least time from taking over, or a failed handover, to making way.
+const TENURE: Duration = Duration::from_secs(1);
+/// The appends' worth of old entries in one read from disk.
+const READ_PIECES: u64 = 4;
+
+#[derive(Default)]
+struct Follower {
+    heard_at: Option<Duration>,
+    health: Health,
+    reading: bool,
+}
+
+/// Its times are on the [`AwakeClock`].
+pub(crate) struct Leading {
+    pub term: u64,
+    pub sequencer: Sequencer,
+    timing: Timing,
+    followers: BTreeMap<NodeId, Follower>,
+    elected_at: Duration,
+    heartbeat_at: Duration,
+    /// While this is set nothing is logged, so that the successor can get level.
+    handover_until: Option<Duration>,
+    tenure_until: Duration,
+    /// The members may change once this is committed: the last change, or this term's first entry.
+    settled_index: u64,
+}
+
+impl Leading {
+    pub fn new(config: &Config, engine: &Engine, clock: &AwakeClock) -> Self {
+        let last = engine.store().last().index;
+        let mut tail = engine.committed().clone();
+        engine.store().range(tail.index + 1..=last).for_each(|entry| tail.advance(entry));
+        Self {
+            term: engine.term(),
+            sequencer: Sequencer::new(config, tail.cursor, clock.elapsed),
+            timing: config.timing,
+            followers: BTreeMap::new(),
+            elected_at: clock.now,
+            heartbeat_at: clock.now,
+            handover_until: None,
+            tenure_until: clock.now + TENURE,
+            settled_index: last,
+        }
+    }
+
+    pub fn heard(&mut self, now: Duration, from: NodeId, health: Option<Health>) {
+        let follower = self.followers.entry(from).or_default();
+        follower.heard_at = Some(now);
+        follower.health = health.unwrap_or(follower.health);
+    }
+
+    pub fn fetched(&mut self, peer: NodeId) {
+        self.followers.entry(peer).or_default().reading = false;
+    }
+
+    /// The highest value that a majority of voters reach.
+    fn majority_reach<T: Ord>(&self, engine: &Engine, own: T, of: impl Fn(&Follower) -> T) -> T {
+        let (members, unknown) = (engine.members(), Follower::default());
+        let others = members.voters.iter().filter(|id| **id != engine.id());
+        let values = others.map(|id| of(self.followers.get(id).unwrap_or(&unknown)));
+        let mut values: Vec<_> = values.chain([own]).collect();
+        values.sort_unstable();
+        values.swap_remove(values.len() - members.majority())
+    }
+
+    /// The time since a majority was last heard.
+    pub fn silence(&self, engine: &Engine, now: Duration) -> Duration {
+        let heard_at = self.majority_reach(engine, Some(now), |follower| follower.heard_at);
+        now - heard_at.unwrap_or(self.elected_at)
+    }
+
+    /// The lag of the most level follower that could take over.
+    pub fn successor_lag(&self, engine: &Engine, now: Duration) -> Option<Duration> {
+        self.followers[&self.successor(engine, now)?].health.lag
+    }
+
+    fn is_reachable(&self, id: NodeId, now: Duration) -> bool {
+        let heard_at = self.followers.get(&id).and_then(|follower| follower.heard_at);
+        heard_at.is_some_and(|at| now - at < self.timing.election / 2)
+    }
+
+    /// A member's lag, if it is reachable, has a state and holds nearly the whole log.
+    fn lag(&self, engine: &Engine, id: NodeId, now: Duration) -> Option<Duration> {
+        let store = engine.store();
+        let lacks = store.bytes_after(engine.matched(id));
+        let lacks = lacks.saturating_sub(store.bytes_after(engine.committed().index));
+        let near = engine.matched(id) >= self.settled_index.max(store.base().index)
+            && lacks <= engine.limits.piece_bytes * READ_PIECES;
+        self.followers.get(&id)?.health.lag.filter(|_| near && self.is_reachable(id, now))
+    }
+
+    fn successor(&self, engine: &Engine, now: Duration) -> Option<NodeId> {
+        let voters = engine.members().voters.iter();
+        let lags = voters.filter_map(|id| Some((self.lag(engine, *id, now)?, *id)));
+        lags.min().map(|(_, id)| id)
+    }
+
+    pub fn hand_over(
+        &mut self,
+        engine: &mut Engine,
+        now: Duration,
+        to: Option<NodeId>,
+    ) -> Result<(), ChangeError> {
+        let to = match to {
+            _ if self.handover_until.is_some() => return Err(ChangeError::Busy),
+            Some(id) if id == engine.id() => return Ok(()),
+            Some(id) if !engine.members().voters.contains(&id) => Err(ChangeError::NotVoter(id)),
+            Some(id) => self.lag(engine, id, now).map(|_| id).ok_or(ChangeError::NotLevel(id)),
+            None => self.successor(engine, now).ok_or(ChangeError::NoSuccessor),
+        }?;
+        tracing::info!(%to, "handing over");
+        self.handover_until = Some(now + self.timing.election / 2);
+        self.tenure_until = now + TENURE;
+        engine.hand_over(Some(to));
+        Ok(())
+    }
+
+    pub fn change(
+        &mut self,
+        engine: &mut Engine,
+        now: Duration,
+        change: Change,
+    ) -> Result<u64, ChangeError> {
+        if engine.committed().index < self.settled_index || self.handover_until.is_some() {
+            return Err(ChangeError::Busy);
+        }
+        let index = engine.store().last().index + 1;
+        let members = change.clone().apply(engine.members(), index)?;
+        let is_level = |id| self.lag(engine, id, now).is_some_and(|lag| lag <= self.timing.level);
+        let is_up = |id: &&NodeId| **id == engine.id() || self.is_reachable(**id, now);
+        match change {
+            Change::Promote(id) if !is_level(id) => return Err(ChangeError::NotLevel(id)),
+            Change::Remove(id) if id == engine.id() => return Err(ChangeError::Leads(id)),
+            _ if members.voters.iter().filter(is_up).count() < members.majority() => {
+                return Err(ChangeError::NoMajority);
+            }
+            _ => {}
+        }
+        engine.append(Body::Members(members));
+        self.settled_index = index;
+        Ok(index)
+    }
+
+    pub fn tick(&mut self, engine: &mut Engine, clock: &AwakeClock, now: Now) {
+        if self.handover_until.take_if(|until| clock.now >= *until).is_some() {
+            engine.hand_over(None);
+        }
+        while self.handover_until.is_none()
+            && let Some(entry) = self.sequencer.next(now, takes_requests(engine))
+        {
+            if let Entry::Close { block, .. } = entry
+                && let Some(boundary) = block.boundary()
+            {
+                let deadline = now.elapsed + self.timing.settle_window;
+                let trial = Effect::Trial { term: self.term, boundary, deadline };
+                engine.outbox.effects.push_back(trial);
+            }
+            engine.append(Body::Venue(entry));
+        }
+        engine.broadcast();
+        self.read_for_laggards(engine);
+        if clock.now >= self.heartbeat_at {
+            self.heartbeat_at = clock.now + self.timing.heartbeat;
+            let own = engine.health.checkpoint;
+            let covered = self.majority_reach(engine, own, |follower| follower.health.checkpoint);
+            engine.covered = engine.covered.max(covered);
+            engine.heartbeat();
+            self.make_way_if_unfit(engine, clock.now);
+        }
+    }
+
+    pub fn deadline(&self, engine: &Engine, clock: &AwakeClock) -> Duration {
+        let next = match self.handover_until {
+            Some(until) => clock.when(until),
+            None => self.sequencer.deadline(takes_requests(engine)),
+        };
+        next.min(clock.when(self.heartbeat_at))
+    }
+
+    fn read_for_laggards(&mut self, engine: &mut Engine) {
+        let on_disk = engine.store().base().index + 1..engine.store().whole_from();
+        let members: Vec<_> = engine.members().members().collect();
+        for peer in members {
+            let follower = self.followers.entry(peer).or_default();
+            if let Some(from) = engine.next_for(peer).filter(|next| on_disk.contains(next))
+                && !follower.reading
+            {
+                follower.reading = true;
+                let (through, max_bytes) =
+                    (on_disk.end - 1, engine.limits.piece_bytes * READ_PIECES);
+                engine.outbox.effects.push_back(Effect::Read { peer, from, through, max_bytes });
+            }
+        }
+    }
+
+    /// A leader that cannot execute settles no calls, and one that cannot sync takes no orders.
+    fn make_way_if_unfit(&mut self, engine: &mut Engine, now: Duration) {
+        let level = self.timing.level;
+        let lags = engine.health.lag.is_none_or(|lag| lag > level * LAG_TOLERANCE);
+        if (lags || engine.disk_is_behind())
+            && now >= self.tenure_until
+            && self.successor_lag(engine, now).is_some_and(|lag| lag <= level)
+        {
+            // It is refused only while a handover is already under way.
+            let _ = self.hand_over(engine, now, None);
+        }
+    }
+}
+
+fn takes_requests(engine: &Engine) -> bool {
+    let uncommitted = engine.store().bytes_after(engine.committed().index);
+    uncommitted <= engine.limits.backlog_bytes && !engine.disk_is_behind()
+}

@@ -1,0 +1,86 @@
+//! Changes of membership. Each adds or removes at most one voter, so old and new majorities meet.
+
+use kestrel_log::Membership;
+use kestrel_types::NodeId;
+
+/// The most voters and observers together.
+const MEMBERS_MAX: usize = 32;
+const ADDRESS_BYTES_MAX: usize = 255;
+
+/// An operator's change to the members.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant's text covers its fields")]
+pub enum Change {
+    /// Adds a replica without a vote.
+    AddObserver { id: NodeId, address: String },
+    /// Gives a level observer a vote.
+    Promote(NodeId),
+    /// Removes a voter or an observer.
+    Remove(NodeId),
+}
+
+/// Why a change or a handover was refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message says what it means")]
+pub enum ChangeError {
+    #[error("this replica is not the leader")]
+    NotLeader,
+    #[error("an election, a handover or another change has not finished; try again")]
+    Busy,
+    #[error("replica ids start at 1")]
+    ZeroId,
+    #[error("an address has at most {ADDRESS_BYTES_MAX} bytes")]
+    AddressTooLong,
+    #[error("a cluster has at most {MEMBERS_MAX} members")]
+    TooMany,
+    #[error("replica {0} is already a member")]
+    AlreadyMember(NodeId),
+    #[error("replica {0} is not a member")]
+    NotMember(NodeId),
+    #[error("replica {0} is not an observer")]
+    NotObserver(NodeId),
+    #[error("replica {0} is not a voter")]
+    NotVoter(NodeId),
+    #[error("replica {0} is unreachable or has not caught up")]
+    NotLevel(NodeId),
+    #[error("no other voter is reachable and caught up")]
+    NoSuccessor,
+    #[error("replica {0} leads; hand over first")]
+    Leads(NodeId),
+    #[error("the voters that would remain have no reachable majority")]
+    NoMajority,
+}
+
+impl Change {
+    /// The members after this change, logged at `index`.
+    pub(crate) fn apply(self, old: &Membership, index: u64) -> Result<Membership, ChangeError> {
+        let mut new = Membership { index, ..old.clone() };
+        match self {
+            Self::AddObserver { id: NodeId(0), .. } => return Err(ChangeError::ZeroId),
+            Self::AddObserver { id, .. } if old.contains(id) => {
+                return Err(ChangeError::AlreadyMember(id));
+            }
+            Self::AddObserver { address, .. } if address.len() > ADDRESS_BYTES_MAX => {
+                return Err(ChangeError::AddressTooLong);
+            }
+            Self::AddObserver { .. } if old.members().count() >= MEMBERS_MAX => {
+                return Err(ChangeError::TooMany);
+            }
+            Self::AddObserver { id, address } => {
+                new.observers.insert(id);
+                new.addresses.insert(id, address);
+            }
+            Self::Promote(id) => {
+                new.voters.insert(new.observers.take(&id).ok_or(ChangeError::NotObserver(id))?);
+            }
+            Self::Remove(id) => {
+                new.voters
+                    .take(&id)
+                    .or(new.observers.take(&id))
+                    .ok_or(ChangeError::NotMember(id))?;
+                new.addresses.remove(&id);
+            }
+        }
+        Ok(new)
+    }
+}

@@ -1,0 +1,95 @@
+//! What replicas say to each other.
+//!
+//! These replace the `raft` crate's protobuf messages, whose parser is then never run.
+
+use crate::rejoin::{Nonce, Report};
+use kestrel_log::{LogEntry, Position};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// A message between two replicas' [`crate::Consensus`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerMessage(pub(crate) Message);
+
+impl PeerMessage {
+    /// Roughly its encoded size, for bounding queues.
+    pub fn size(&self) -> u64 {
+        match &self.0 {
+            Message::Raft { says: Says::Append { entries, .. }, .. } => {
+                entries.iter().map(LogEntry::size).sum::<u64>() + 32
+            }
+            _ => 32,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Raft {
+        term: u64,
+        says: Says,
+    },
+    /// From a replica whose disk is in doubt.
+    Ask(Nonce),
+    Report(Box<Report>),
+}
+
+/// Names an entry. The order is Raft's "at least as up to date".
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct EntryId {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// What a follower tells the leader about its executor.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Health {
+    /// `None` if it has no usable state.
+    pub lag: Option<Duration>,
+    /// The index of its newest durable checkpoint.
+    pub checkpoint: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Says {
+    Append {
+        after: EntryId,
+        commit: u64,
+        entries: Vec<LogEntry>,
+    },
+    /// Raft's snapshot, without the state: the follower fetches that from any peer.
+    SkipTo(Box<Position>),
+    /// The leader's entries up to this index are durable here.
+    Appended(u64),
+    /// The append after this index does not fit a log that agrees at most up to `hint`.
+    Mismatch {
+        after: u64,
+        hint: EntryId,
+    },
+    /// `covered` is an index that a majority's checkpoints reach. Raft's heartbeat would also
+    /// carry a commit index, which is wrong for a follower whose log has gone backwards.
+    Heartbeat {
+        covered: u64,
+    },
+    Alive(Health),
+    AskVote {
+        ballot: Ballot,
+        last: EntryId,
+        commit: EntryId,
+    },
+    Vote {
+        pre: bool,
+        granted: bool,
+        commit: EntryId,
+    },
+    /// The leader hands over: stand now.
+    TakeOver,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Ballot {
+    Pre,
+    Real,
+    /// A real vote that the old leader asked for, so loyalty to it is no reason to refuse.
+    Handover,
+}

@@ -1,0 +1,334 @@
+//! One replica's consensus: routes each input to the part that it concerns.
+
+use crate::{
+    Change, ChangeError, Committed, Config, Effect, Now, Overflow, PeerMessage, Start, Status,
+    election::{AwakeClock, Election},
+    engine::Engine,
+    leading::Leading,
+    message::{Message, Says},
+    rejoin::{Cover, Nonce, Rejoin, Report},
+};
+use kestrel_log::{Doubt, LogEntry, Position, Recovered};
+use kestrel_types::{Boundary, NodeId, Request, codec::Packed, node_wire::ReplicaRole};
+use std::time::Duration;
+
+/// One replica's part in ordering the log.
+pub struct Consensus {
+    config: Config,
+    engine: Engine,
+    clock: AwakeClock,
+    election: Election,
+    leading: Option<Leading>,
+    /// Present while the disk is in doubt.
+    rejoin: Option<Rejoin>,
+    ask_at: Duration,
+    /// The term and the leader as of the last [`Consensus::react`].
+    seen: (u64, Option<NodeId>),
+}
+
+impl Consensus {
+    /// Starts from an opened log, and the position of the newest checkpoint on the same disk.
+    pub fn new(config: Config, log: Recovered, checkpoint: &Position, now: Now) -> Self {
+        tracing::info!(finding = ?log.finding, doubt = ?log.state.doubt, "opened the log");
+        let mut engine = Engine::new(config.id, config.limits, log, checkpoint);
+        let empty = engine.store().last().index == 0;
+        match config.start {
+            // Still in doubt: the flag may have been left on a replica that was then wiped.
+            Start::Create if empty && engine.term() == 0 => {
+                engine.found(&config.peers);
+                engine.set_doubt(Doubt::Unproven);
+            }
+            Start::TrustDisk => engine.set_doubt(Doubt::None),
+            Start::Create | Start::Resume => {}
+        }
+        let rejoin = (engine.doubt() != Doubt::None).then(|| {
+            let (lost, members) = (engine.doubt() == Doubt::Lost, engine.members().clone());
+            Rejoin::new(config.id, config.seed, lost, config.peers.clone(), members)
+        });
+        Self {
+            clock: AwakeClock::new(now.elapsed, &config.timing),
+            election: Election::new(config.id, config.seed, config.timing),
+            leading: None,
+            rejoin,
+            ask_at: Duration::ZERO,
+            seen: (engine.term(), None),
+            engine,
+            config,
+        }
+    }
+
+    /// Takes a message from an authenticated peer.
+    pub fn receive(&mut self, now: Now, from: NodeId, message: PeerMessage) {
+        self.clock.advance(now.elapsed);
+        match message.0 {
+            Message::Raft { term, says } => self.receive_raft(from, term, says),
+            Message::Ask(nonce) => self.report(from, nonce),
+            Message::Report(report) => self.update_rejoin(|rejoin| rejoin.hear(from, *report)),
+        }
+        self.react();
+    }
+
+    fn receive_raft(&mut self, from: NodeId, term: u64, says: Says) {
+        let floor = match self.rejoin.as_ref().map(Rejoin::cover) {
+            Some(None) => return,
+            Some(Some(cover)) => Some(cover.last),
+            None => None,
+        };
+        let (now, engine) = (self.clock.now, &mut self.engine);
+        let (mut from_leader, mut health) = (false, None);
+        match says {
+            Says::AskVote { last, .. } if Some(last) < floor => return,
+            Says::AskVote { last, .. } if last >= engine.store().last() => {
+                self.election.yield_turn(now);
+            }
+            Says::TakeOver if floor.is_some() => return,
+            Says::Append { .. } if engine.disk_is_behind() => return,
+            Says::Append { .. } | Says::SkipTo(_) => from_leader = true,
+            Says::Heartbeat { covered } => {
+                from_leader = true;
+                engine.covered = engine.covered.max(covered);
+            }
+            Says::Alive(reported) => health = Some(reported),
+            _ => {}
+        }
+        let follows = matches!(says, Says::Appended(_) | Says::Mismatch { .. } | Says::Alive(_));
+        engine.receive(from, term, says, engine.is_leader() || self.election.is_loyal(now));
+        if term == engine.term() {
+            if from_leader {
+                self.election.heard_leader(now, from);
+            } else if let Some(leading) = self.leading.as_mut().filter(|_| follows) {
+                leading.heard(now, from, health);
+            }
+        }
+    }
+
+    fn report(&mut self, to: NodeId, nonce: Nonce) {
+        let engine = &mut self.engine;
+        let report = Report {
+            nonce,
+            holds: Cover { term: engine.term(), last: engine.store().last() },
+            leads: engine.is_leader().then(|| engine.committed().index),
+            lost: engine.doubt() == Doubt::Lost,
+            members: engine.members().clone(),
+        };
+        engine.outbox.send(to, Message::Report(report.into()));
+    }
+
+    fn update_rejoin(&mut self, update: impl FnOnce(&mut Rejoin)) {
+        let Some(rejoin) = &mut self.rejoin else { return };
+        let had_cover = rejoin.cover().is_some();
+        update(rejoin);
+        if let (false, Some(cover)) = (had_cover, rejoin.cover()) {
+            self.engine.abstain_through(cover.term);
+        }
+    }
+
+    /// Follows up on whatever an input changed.
+    fn react(&mut self) {
+        let engine = &mut self.engine;
+        let last = engine.store().last();
+        if self.rejoin.take_if(|rejoin| rejoin.cover().is_some_and(|c| last >= c.last)).is_some() {
+            tracing::info!(index = last.index, "rejoined");
+            engine.set_doubt(Doubt::None);
+        }
+        let (term, leader) = (engine.term(), engine.leader());
+        if (term, leader) == self.seen {
+            return;
+        }
+        tracing::info!(term, leader = leader.map(|id| id.0), "leadership changed");
+        if self.leading.is_some() && leader.is_none() {
+            self.election.heard_leader(self.clock.now, engine.id());
+        } else if term != self.seen.0 && leader.is_none() {
+            self.election.entered_term(self.clock.now);
+        }
+        self.leading = engine.is_leader().then(|| Leading::new(&self.config, engine, &self.clock));
+        self.seen = (term, leader);
+    }
+
+    /// Notes that a peer's connection closed, after its last message. If it led, the election
+    /// starts at once.
+    pub fn peer_closed(&mut self, now: Now, peer: NodeId) {
+        self.clock.advance(now.elapsed);
+        if self.engine.leader() == Some(peer) {
+            self.election.lost_leader(self.clock.now);
+        }
+    }
+
+    /// Notes that every [`Effect::Write`] up to `number` is durable.
+    pub fn written(&mut self, now: Now, number: u64) {
+        self.clock.advance(now.elapsed);
+        if !self.engine.outbox.promise_is_synced() && self.engine.leader().is_none() {
+            // Its vote, or its request for votes, leaves only now.
+            self.election.await_votes(self.clock.now);
+        }
+        self.engine.written(number);
+        self.react();
+    }
+
+    /// Answers an [`Effect::Read`].
+    pub fn fetched(&mut self, now: Now, peer: NodeId, entries: Vec<LogEntry>) {
+        self.clock.advance(now.elapsed);
+        if let Some(leading) = &mut self.leading {
+            leading.fetched(peer);
+            self.engine.lend(peer, entries);
+        }
+    }
+
+    /// Takes requests to be logged. Unless this replica leads `term` they are dropped, and the
+    /// gateway resends them to the next leader.
+    pub fn forward(
+        &mut self,
+        now: Now,
+        term: u64,
+        requests: Packed<Request>,
+    ) -> Result<(), Overflow> {
+        self.clock.advance(now.elapsed);
+        let leading = self.leading.as_mut().filter(|leading| leading.term == term);
+        leading.map_or(Ok(()), |leading| leading.sequencer.forward(requests))
+    }
+
+    /// Whether to go on reading forwards. It turns false well before any would overflow.
+    pub fn has_room(&self) -> bool {
+        self.leading.as_ref().is_none_or(|leading| leading.sequencer.has_room())
+    }
+
+    /// Reports that an [`Effect::Trial`] has settled `calls` in all, and whether it is `done`.
+    pub fn settled(&mut self, now: Now, term: u64, boundary: Boundary, calls: u32, done: bool) {
+        if let Some(leading) = self.leading.as_mut().filter(|leading| leading.term == term) {
+            leading.sequencer.settled(now.elapsed, boundary, calls, done);
+        }
+    }
+
+    /// Reports how far execution is behind the log, or `None` while there is no usable state.
+    pub fn set_lag(&mut self, lag: Option<Duration>) {
+        self.engine.health.lag = lag;
+    }
+
+    /// Reports the index of the newest durable checkpoint, behind which the log may be trimmed.
+    pub fn set_checkpoint(&mut self, index: u64) {
+        self.engine.health.checkpoint = index;
+    }
+
+    /// Starts handing leadership to a voter, or to the most level one.
+    pub fn hand_over(&mut self, now: Now, to: Option<NodeId>) -> Result<(), ChangeError> {
+        self.clock.advance(now.elapsed);
+        let leading = self.leading.as_mut().ok_or(ChangeError::NotLeader)?;
+        leading.hand_over(&mut self.engine, self.clock.now, to)
+    }
+
+    /// Logs a change of members and returns its index. It is in force once the membership of
+    /// [`Consensus::committed_position`] has that index.
+    pub fn change(&mut self, now: Now, change: Change) -> Result<u64, ChangeError> {
+        self.clock.advance(now.elapsed);
+        let leading = self.leading.as_mut().ok_or(ChangeError::NotLeader)?;
+        leading.change(&mut self.engine, self.clock.now, change)
+    }
+
+    /// Does what is due. Call it after each batch of inputs, and at the deadline.
+    pub fn tick(&mut self, now: Now) {
+        self.clock.advance(now.elapsed);
+        let awake = self.clock.now;
+        if self.rejoin.is_some() && awake >= self.ask_at {
+            self.ask();
+        }
+        if self.turn().is_some_and(|turn| awake >= turn) {
+            self.election.stood(awake);
+            self.engine.stand();
+        }
+        let patience = self.config.timing.election * 2;
+        if self.leading.as_ref().is_some_and(|l| l.silence(&self.engine, awake) >= patience) {
+            self.engine.step_down();
+        }
+        self.react();
+        if let Some(leading) = &mut self.leading {
+            leading.tick(&mut self.engine, &self.clock, now);
+        }
+        self.engine.trim();
+        self.engine.outbox.flush();
+    }
+
+    fn ask(&mut self) {
+        self.ask_at = self.clock.now + self.config.timing.heartbeat;
+        // While a leader feeds it, it has nothing more to learn.
+        if !self.election.is_loyal(self.clock.now) {
+            let mut question = None;
+            self.update_rejoin(|rejoin| question = Some(rejoin.ask()));
+            if let Some((nonce, peers)) = question {
+                peers.into_iter().for_each(|to| self.engine.outbox.send(to, Message::Ask(nonce)));
+            }
+        }
+    }
+
+    /// When this replica will stand, if it may.
+    fn turn(&self) -> Option<Duration> {
+        let engine = &self.engine;
+        let may = self.leading.is_none()
+            && self.rejoin.is_none()
+            && engine.members().voters.contains(&engine.id())
+            && engine.outbox.is_synced();
+        may.then(|| self.election.turn(engine.members(), engine.health.lag))
+    }
+
+    /// The next thing to do.
+    pub fn poll(&mut self) -> Option<Effect> {
+        self.engine.outbox.effects.pop_front()
+    }
+
+    /// When to tick next, as [`Now::elapsed`]. It is at most a heartbeat away.
+    pub fn deadline(&self) -> Duration {
+        if let Some(leading) = &self.leading {
+            return leading.deadline(&self.engine, &self.clock);
+        }
+        let idle = self.clock.now + self.config.timing.heartbeat;
+        let due = self.turn().or(self.rejoin.as_ref().map(|_| self.ask_at));
+        self.clock.when(due.map_or(idle, |due| due.min(idle)))
+    }
+
+    /// The last entry known to be committed.
+    pub fn commit_index(&self) -> u64 {
+        self.engine.committed().index
+    }
+
+    /// The members and the blocks as of that entry.
+    pub fn committed_position(&self) -> &Position {
+        self.engine.committed()
+    }
+
+    /// Committed entries from index `from`, until they reach `max_bytes`.
+    pub fn committed(&self, from: u64, max_bytes: u64) -> Committed {
+        let (store, commit) = (self.engine.store(), self.commit_index());
+        if from <= store.base().index {
+            Committed::Trimmed { base: store.base().index }
+        } else if from <= commit && from < store.whole_from() {
+            Committed::OnDisk { through: commit.min(store.whole_from() - 1) }
+        } else {
+            Committed::Entries(store.take(from..=commit, max_bytes).cloned().collect())
+        }
+    }
+
+    /// On the leader, the lag of the follower that is readiest to take over, if any is.
+    pub fn failover_lag(&self) -> Option<Duration> {
+        self.leading.as_ref()?.successor_lag(&self.engine, self.clock.now)
+    }
+
+    /// How this replica stands.
+    pub fn status(&self, now: Now) -> Status {
+        let engine = &self.engine;
+        let awake = self.clock.now + now.elapsed.saturating_sub(self.clock.elapsed);
+        let silence = self.leading.as_ref().map(|leading| leading.silence(engine, awake));
+        let leads = silence.is_some_and(|silence| silence < self.config.timing.election);
+        let role = match () {
+            () if self.rejoin.is_some() => ReplicaRole::Rejoining,
+            () if engine.is_leader() => ReplicaRole::Leader,
+            () if engine.members().voters.contains(&engine.id()) => ReplicaRole::Follower,
+            () => ReplicaRole::Observer,
+        };
+        let waiting_for = match &self.rejoin {
+            Some(rejoin) => Some(rejoin.waiting_for()),
+            None if leads || (!engine.is_leader() && self.election.is_loyal(awake)) => None,
+            None if role == ReplicaRole::Observer => Some("word from a leader".to_owned()),
+            None => Some("a reachable majority of the voters".to_owned()),
+        };
+        Status { term: engine.term(), leader: engine.leader(), leads, role, waiting_for }
+    }
+}

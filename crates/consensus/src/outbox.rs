@@ -1,0 +1,123 @@
+//! Orders what leaves a replica behind what it must first make durable.
+//!
+//! Two rules. Nothing of Raft's is said before the term and vote are durable. And no entry is
+//! acknowledged before it is durable. All else goes at once: a leader sends while it syncs, and a
+//! follower answers heartbeats however slow its disk is.
+
+use crate::{
+    Effect,
+    message::{EntryId, Message, PeerMessage, Says},
+};
+use kestrel_log::{HardState, LogEntry, Position, Write};
+use kestrel_types::NodeId;
+use std::collections::VecDeque;
+
+/// Messages that may wait for a stuck disk. More are dropped.
+const HELD_MAX: usize = 4_096;
+
+/// What a write makes durable.
+pub(crate) struct Flight {
+    number: u64,
+    pub reset: Option<u64>,
+    pub last: Option<EntryId>,
+}
+
+pub(crate) struct Outbox {
+    pub effects: VecDeque<Effect>,
+    /// The write being gathered.
+    next: Write,
+    /// The last write, issued or being gathered, that has anything in it.
+    latest: u64,
+    /// The last write that changes more of the hard state than the commit index.
+    latest_promise: u64,
+    durable: u64,
+    flights: VecDeque<Flight>,
+    /// Each with the write that it waits for.
+    held: Vec<(u64, Effect)>,
+}
+
+impl Outbox {
+    pub fn new(on_disk: HardState) -> Self {
+        Self {
+            effects: VecDeque::new(),
+            next: Write { number: 1, state: on_disk, ..Write::default() },
+            latest: 0,
+            latest_promise: 0,
+            durable: 0,
+            flights: VecDeque::new(),
+            held: Vec::new(),
+        }
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.durable == self.latest
+    }
+
+    pub fn promise_is_synced(&self) -> bool {
+        self.durable >= self.latest_promise
+    }
+
+    fn edit(&mut self) -> &mut Write {
+        self.latest = self.next.number;
+        &mut self.next
+    }
+
+    /// A new commit index alone is not worth a sync. It goes with the next write.
+    pub fn set_state(&mut self, state: HardState) {
+        if state != (HardState { commit: state.commit, ..self.next.state }) {
+            self.latest_promise = self.edit().number;
+        }
+        self.next.state = state;
+    }
+
+    pub fn put(&mut self, entry: LogEntry) {
+        let entries = &mut self.edit().entries;
+        entries.truncate(entries.partition_point(|earlier| earlier.index < entry.index));
+        entries.push(entry);
+    }
+
+    pub fn reset(&mut self, base: Position) {
+        let write = self.edit();
+        (write.reset, write.entries, write.trim) = (Some(base.into()), Vec::new(), None);
+    }
+
+    pub fn trim(&mut self, base: Position) {
+        self.edit().trim = Some(base.into());
+    }
+
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        let needs = match message {
+            Message::Raft { says: Says::Appended(_), .. } => self.latest,
+            Message::Raft { .. } => self.latest_promise,
+            Message::Ask(_) | Message::Report(_) => 0,
+        };
+        let effect = Effect::Send { to, message: PeerMessage(message) };
+        if needs <= self.durable {
+            self.effects.push_back(effect);
+        } else if self.held.len() < HELD_MAX {
+            self.held.push((needs, effect));
+        }
+    }
+
+    /// Issues the write that has been gathered, if any.
+    pub fn flush(&mut self) {
+        let Write { number, state, .. } = self.next;
+        if self.latest == number {
+            let following = Write { number: number + 1, state, ..Write::default() };
+            let write = std::mem::replace(&mut self.next, following);
+            let last = write.entries.last().map(|e| EntryId { term: e.term, index: e.index });
+            let reset = write.reset.as_ref().map(|base| base.index);
+            self.flights.push_back(Flight { number, reset, last });
+            self.effects.push_back(Effect::Write(write));
+        }
+    }
+
+    /// Releases what waited for the writes up to `number`, and returns those writes.
+    pub fn written(&mut self, number: u64) -> Vec<Flight> {
+        self.durable = self.durable.max(number);
+        let released = self.held.extract_if(.., |(needs, _)| *needs <= number);
+        self.effects.extend(released.map(|(_, effect)| effect));
+        let landed = self.flights.partition_point(|flight| flight.number <= number);
+        self.flights.drain(..landed).collect()
+    }
+}

@@ -1,0 +1,136 @@
+//! Decides what a leader logs next: it cuts forwards into blocks and seals boundaries.
+//!
+//! Forwards are logged whole, in their order of arrival, and only ever dropped all together when
+//! leadership ends. Blocks close on a fixed grid whatever the executor does.
+
+use crate::{Config, Limits, Now, Overflow, Timing};
+use kestrel_log::Cursor;
+use kestrel_types::{
+    BLOCK_MS, BlockNumber, Boundary, Entry, Genesis, Request,
+    codec::{Packed, Packer},
+};
+use std::{collections::VecDeque, time::Duration};
+
+const BLOCK: Duration = Duration::from_millis(BLOCK_MS);
+
+pub(crate) struct Sequencer {
+    timing: Timing,
+    limits: Limits,
+    genesis: Genesis,
+    /// As of the last entry in the log, committed or not.
+    cursor: Cursor,
+    waiting: VecDeque<Packed<Request>>,
+    waiting_bytes: u64,
+    /// The earliest time for another `Requests` or `Settle` that is not full.
+    piece_at: Duration,
+    close_at: Duration,
+    seal_at: Duration,
+    /// The calls that the executor has settled in its trial of the open boundary.
+    tried: u32,
+}
+
+impl Sequencer {
+    /// Takes over a log. An open boundary is sealed at once at the count that the log gives,
+    /// since this replica has tried no more, and the open block is closed.
+    pub fn new(config: &Config, cursor: Cursor, now: Duration) -> Self {
+        Self {
+            timing: config.timing,
+            limits: config.limits,
+            genesis: config.genesis.clone(),
+            cursor,
+            waiting: VecDeque::new(),
+            waiting_bytes: 0,
+            piece_at: now,
+            close_at: now,
+            seal_at: now,
+            tried: 0,
+        }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.waiting_bytes < self.limits.backlog_bytes / 2
+    }
+
+    pub fn forward(&mut self, requests: Packed<Request>) -> Result<(), Overflow> {
+        if self.waiting_bytes >= self.limits.backlog_bytes {
+            return Err(Overflow);
+        }
+        // A run whose last length is damaged would swallow the start of the next one in its
+        // piece. Gateways make no such run, and are authenticated.
+        if !requests.is_empty() {
+            self.waiting_bytes += requests.bytes().len() as u64;
+            self.waiting.push_back(requests);
+        }
+        Ok(())
+    }
+
+    pub fn settled(&mut self, now: Duration, boundary: Boundary, calls: u32, done: bool) {
+        if self.cursor.settling.is_some_and(|(open, _)| open == boundary) {
+            self.tried = self.tried.max(calls);
+            if done {
+                self.seal_at = now;
+            }
+        }
+    }
+
+    /// When [`Sequencer::next`] will have an entry, if no input comes.
+    pub fn deadline(&self, takes_requests: bool) -> Duration {
+        match self.cursor.settling {
+            Some((_, logged)) if self.tried > logged => self.seal_at.min(self.piece_at),
+            Some(_) => self.seal_at,
+            None if takes_requests && !self.waiting.is_empty() => self.close_at.min(self.piece_at),
+            None => self.close_at,
+        }
+    }
+
+    /// The next entry that is due. Unless the log `takes_requests`, blocks close without them.
+    pub fn next(&mut self, now: Now, takes_requests: bool) -> Option<Entry> {
+        let due = |at: Duration| now.elapsed >= at;
+        let entry = if !self.cursor.begun {
+            Entry::Genesis(self.genesis.clone())
+        } else if let Some((boundary, logged)) = self.cursor.settling {
+            let calls = self.tried.max(logged);
+            if due(self.seal_at) {
+                Entry::Seal { boundary, calls }
+            } else if calls > logged && due(self.piece_at) {
+                self.piece_at = now.elapsed + self.timing.piece;
+                Entry::Settle { boundary, calls }
+            } else {
+                return None;
+            }
+        } else if takes_requests
+            && !self.waiting.is_empty()
+            && (due(self.deadline(true)) || self.waiting_bytes >= self.limits.piece_bytes)
+        {
+            self.piece(now.elapsed)
+        } else if due(self.close_at) {
+            self.close(now)
+        } else {
+            return None;
+        };
+        self.cursor.advance(&entry);
+        Some(entry)
+    }
+
+    fn piece(&mut self, now: Duration) -> Entry {
+        let mut piece = Packer::default();
+        while (piece.size() as u64) < self.limits.piece_bytes
+            && let Some(forward) = self.waiting.pop_front()
+        {
+            piece.append(&forward);
+        }
+        self.waiting_bytes -= piece.size() as u64;
+        self.piece_at = now + self.timing.piece;
+        Entry::Requests(piece.take())
+    }
+
+    fn close(&mut self, now: Now) -> Entry {
+        // After a pause, skip the grid's missed points instead of closing a burst of blocks.
+        let missed = (now.elapsed - self.close_at).as_millis() / BLOCK.as_millis();
+        self.close_at += BLOCK * (missed as u32 + 1);
+        self.seal_at = now.elapsed + self.timing.settle_window + self.timing.seal_grace;
+        self.tried = 0;
+        let block = BlockNumber(self.cursor.block.0 + 1);
+        Entry::Close { block, time: self.cursor.time.max(now.wall) }
+    }
+}
