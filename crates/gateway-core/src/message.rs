@@ -1,0 +1,58 @@
+//! What the uplink and the shards tell each other.
+
+use kestrel_types::{client_wire::ClusterStatus, codec::Packed, node_wire::*, *};
+
+/// Whether requests can be passed on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Leadership {
+    /// A leader takes them.
+    Led,
+    /// There has been no leader for a moment. They are held.
+    #[default]
+    Electing,
+    /// There has been none for too long. New ones are refused.
+    NoMajority,
+}
+
+/// The way to the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Route {
+    /// Rises whenever the leader's link or term changes. Forwards of earlier epochs may be lost.
+    pub epoch: u64,
+    /// Whether there is a leader.
+    pub leadership: Leadership,
+    /// How far the leader's execution is behind its log, rounded down to a tenth of a second.
+    pub lag_ms: u32,
+}
+
+/// From the uplink to a shard.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "each variant's text covers its fields")]
+pub enum ToShard {
+    /// The route has changed.
+    Route(Route),
+    /// The feed starts at this block. If it had started before, blocks were missed.
+    FeedStart(BlockId),
+    /// The feed's next piece.
+    Chunk(Chunk),
+    /// Answers a query.
+    Reply { token: u64, result: Box<QueryResult> },
+    /// Answers a control.
+    Controlled { token: u64, result: Result<ControlReply, String> },
+    /// The cluster's status.
+    Status { token: u64, status: ClusterStatus },
+}
+
+/// From a shard to the uplink. Each token gets exactly one answer.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "each variant's text covers its fields")]
+pub enum ToUplink {
+    /// Requests for the leader of a route's epoch.
+    Forward { epoch: u64, requests: Packed<Request> },
+    /// A query for any level replica.
+    Query { token: u64, at_least: BlockId, query: Box<Query> },
+    /// A control for one replica, or for the leader.
+    Control { token: u64, node: Option<NodeId>, control: Control },
+    /// Asks for the cluster's status.
+    Status { token: u64 },
+}

@@ -1,0 +1,39 @@
+//! A gateway's limits. Those on sizes apply to each shard.
+
+use std::time::Duration;
+
+/// A gateway's limits.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// How many replicas' feeds to take at once. Each piece is used from whichever is first.
+    pub feeds: usize,
+    /// How long requests are held without a leader before new ones are refused.
+    pub hold: Duration,
+    /// Below this age of the oldest unanswered request, the venue is not overloaded.
+    pub healthy_age: Duration,
+    /// Operations that may be in flight whatever the recent throughput.
+    pub window_ops_min: u64,
+    /// The most memory for requests in flight.
+    pub in_flight_bytes_max: usize,
+    /// The most output that one connection may leave unread.
+    pub backlog_bytes_max: usize,
+    /// The most output that all connections may leave unread. The worst are dropped first.
+    pub all_backlog_bytes_max: usize,
+    /// The most items in one page of history.
+    pub history_page: u32,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            feeds: 2,
+            hold: Duration::from_millis(700),
+            healthy_age: Duration::from_millis(250),
+            window_ops_min: 20_000,
+            in_flight_bytes_max: 128 << 20,
+            backlog_bytes_max: 32 << 20,
+            all_backlog_bytes_max: 256 << 20,
+            history_page: 2_000,
+        }
+    }
+}

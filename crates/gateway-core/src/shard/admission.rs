@@ -1,0 +1,55 @@
+//! Decides when the venue is overloaded.
+//!
+//! While answers come promptly, everything is admitted. Once they are late, the operations in
+//! flight are held to what the venue has lately finished in a second. It then admits as fast as it
+//! answers, so the queue neither drains nor grows, and the excess is refused on arrival. Cancels
+//! get a wider window, so they take the room of other operations.
+
+use crate::Settings;
+use std::time::Duration;
+
+const PERIOD: Duration = Duration::from_secs(1);
+/// A new leader may have a backlog to work off. For this long, lateness is not overload.
+const GRACE: Duration = Duration::from_secs(5);
+const CANCEL_WINDOWS: u64 = 2;
+
+/// What is waiting.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Load {
+    /// The age of the oldest request in flight, or the leader's lag if that is more.
+    pub age: Duration,
+    pub ops: u64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Admission {
+    /// Operations finished in this period and the two before it.
+    finished: [u64; 3],
+    period_end: Duration,
+    grace_end: Duration,
+}
+
+impl Admission {
+    pub fn finished(&mut self, ops: u32) {
+        self.finished[0] += u64::from(ops);
+    }
+
+    pub fn leader_changed(&mut self, now: Duration) {
+        self.grace_end = now + GRACE;
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        if now >= self.period_end {
+            self.finished = [0, self.finished[0], self.finished[1]];
+            self.period_end = now + PERIOD;
+        }
+    }
+
+    pub fn admits(&self, settings: &Settings, now: Duration, load: Load, cancels: bool) -> bool {
+        if load.age < settings.healthy_age || now < self.grace_end {
+            return true;
+        }
+        let window = self.finished.into_iter().fold(settings.window_ops_min, u64::max);
+        load.ops < window * if cancels { CANCEL_WINDOWS } else { 1 }
+    }
+}

@@ -1,0 +1,163 @@
+//! One client's state, and the bytes that wait to be written to it.
+
+use super::in_flight::Ticket;
+use kestrel_types::{client_wire::*, *};
+use slotmap::SlotMap;
+use smallvec::SmallVec;
+use std::collections::VecDeque;
+
+/// The output capacity that a connection keeps once it has been written.
+const OUTPUT_BYTES_KEPT: usize = 512;
+
+slotmap::new_key_type! {
+    /// Names a connection within its shard. Never valid again once that has ended.
+    pub struct ConnId;
+}
+
+/// The key and session that a connection's requests run under.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Caller {
+    pub account: AccountId,
+    pub key: KeyId,
+    pub role: Role,
+    pub session: SessionId,
+}
+
+#[derive(Debug)]
+pub(super) enum Phase {
+    /// It has been sent this challenge.
+    Greeted(Box<[u8; 32]>),
+    /// Its signature is good, and its key is being looked up.
+    Proving(Box<Proving>),
+    Guest,
+    Keyed(Caller),
+    /// It has been sent a goodbye.
+    Closing,
+}
+
+#[derive(Debug)]
+pub(super) struct Proving {
+    pub credentials: Credentials,
+    /// The account's keys revoked since the look-up began, which its answer may not show.
+    pub revoked: Vec<KeyId>,
+}
+
+#[derive(Debug)]
+pub(super) struct Connection {
+    pub phase: Phase,
+    /// Set for the gateway's own process, which checks its users' rights to read by itself.
+    pub trusted: bool,
+    pub input: PartialFrame,
+    pub last_seq: u64,
+    /// Its unanswered requests, by rising number.
+    pub pending: VecDeque<(u64, Ticket)>,
+    /// Where the answers to pending requests lie, if its stream has not come that far yet.
+    pub deferred: Vec<NotRun>,
+    pub streams: SmallVec<[Stream; 1]>,
+    pub questions: usize,
+    output: Vec<u8>,
+    written: usize,
+    marker: Option<BlockId>,
+    is_dirty: bool,
+}
+
+impl Connection {
+    pub fn new(phase: Phase) -> Self {
+        Self {
+            phase,
+            trusted: false,
+            input: PartialFrame::default(),
+            last_seq: 0,
+            pending: VecDeque::new(),
+            deferred: Vec::new(),
+            streams: SmallVec::new(),
+            questions: 0,
+            output: Vec::new(),
+            written: 0,
+            marker: None,
+            is_dirty: false,
+        }
+    }
+
+    pub fn caller(&self) -> Option<Caller> {
+        match self.phase {
+            Phase::Keyed(caller) => Some(caller),
+            _ => None,
+        }
+    }
+
+    /// Where an account's request stands among this connection's unanswered ones.
+    pub fn find(&self, account: AccountId, id: RequestId) -> Option<usize> {
+        let caller = self.caller()?;
+        if (caller.account, caller.key, caller.session) != (account, id.key, id.session) {
+            return None;
+        }
+        match self.pending.front()? {
+            (oldest, _) if *oldest == id.seq => Some(0),
+            _ => self.pending.binary_search_by_key(&id.seq, |(seq, _)| *seq).ok(),
+        }
+    }
+
+    /// Stops waiting for a request, if it was.
+    pub fn settle(&mut self, account: AccountId, id: RequestId) -> Option<Ticket> {
+        self.pending.remove(self.find(account, id)?).map(|(_, ticket)| ticket)
+    }
+
+    pub fn unwritten(&self) -> &[u8] {
+        &self.output[self.written..]
+    }
+
+    pub fn wrote(&mut self, count: usize) {
+        self.written += count;
+        if self.written >= self.output.len() / 2 {
+            self.output.drain(..self.written);
+            self.written = 0;
+        }
+        if self.output.is_empty() {
+            self.output.shrink_to(OUTPUT_BYTES_KEPT);
+        }
+    }
+}
+
+/// A shard's connections, and the order in which they got something to write.
+#[derive(Debug, Default)]
+pub(super) struct Connections {
+    pub all: SlotMap<ConnId, Connection>,
+    dirty: VecDeque<ConnId>,
+}
+
+impl Connections {
+    fn writable(&mut self, conn: ConnId) -> Option<&mut Connection> {
+        let connection = self.all.get_mut(conn).filter(|it| !matches!(it.phase, Phase::Closing))?;
+        if !std::mem::replace(&mut connection.is_dirty, true) {
+            self.dirty.push_back(conn);
+        }
+        Some(connection)
+    }
+
+    pub fn send(&mut self, conn: ConnId, message: &FromGateway) {
+        if let Some(connection) = self.writable(conn) {
+            frame::put(message, &mut connection.output);
+        }
+    }
+
+    /// Lets `write` add frames that belong to a block, after its marker.
+    pub fn send_in(&mut self, conn: ConnId, head: BlockHead, write: impl FnOnce(&mut Vec<u8>)) {
+        if let Some(connection) = self.writable(conn) {
+            if connection.marker.replace(head.id) != Some(head.id) {
+                frame::put(&FromGateway::Block(head), &mut connection.output);
+            }
+            write(&mut connection.output);
+        }
+    }
+
+    pub fn next_dirty(&mut self) -> Option<ConnId> {
+        loop {
+            let conn = self.dirty.pop_front()?;
+            if let Some(connection) = self.all.get_mut(conn) {
+                connection.is_dirty = false;
+                return Some(conn);
+            }
+        }
+    }
+}

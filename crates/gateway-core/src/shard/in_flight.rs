@@ -1,0 +1,102 @@
+//! A shard's admitted requests whose fate the log has not shown yet, in order of admission.
+//!
+//! They are forwarded in that order, the first time and after every change of leader, which keeps
+//! each session's requests in order.
+
+use super::ConnId;
+use kestrel_types::{Request, codec::*};
+use smallvec::SmallVec;
+use std::{collections::VecDeque, time::Duration};
+
+/// A forward ends with the request that takes it past this size.
+const FORWARD_BYTES: usize = 256 << 10;
+
+/// Names a request for as long as the shard lives.
+pub(super) type Ticket = u64;
+
+#[derive(Debug)]
+pub(super) struct Flight {
+    pub conn: ConnId,
+    pub seq: u64,
+    pub admitted: Duration,
+    pub ops: u32,
+    /// Whether it may have reached a leader, through this gateway or another.
+    pub exposed: bool,
+    /// The encoded [`Request`].
+    pub bytes: SmallVec<[u8; 48]>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct InFlight {
+    /// The first is never `None`.
+    flights: VecDeque<Option<Flight>>,
+    first: Ticket,
+    /// The first that has not been forwarded in this epoch.
+    unsent: Ticket,
+    ops: u64,
+    bytes: usize,
+}
+
+impl InFlight {
+    pub fn ops(&self) -> u64 {
+        self.ops
+    }
+
+    /// The memory that it holds.
+    pub fn bytes(&self) -> usize {
+        self.bytes + self.flights.len() * size_of::<Flight>()
+    }
+
+    pub fn oldest(&self) -> Option<&Flight> {
+        self.flights.front()?.as_ref()
+    }
+
+    pub fn get(&self, ticket: Ticket) -> Option<&Flight> {
+        self.flights.get(ticket.checked_sub(self.first)? as usize)?.as_ref()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Ticket, &Flight)> {
+        (self.first..).zip(&self.flights).filter_map(|(ticket, it)| Some((ticket, it.as_ref()?)))
+    }
+
+    pub fn admit(&mut self, flight: Flight) -> Ticket {
+        self.ops += u64::from(flight.ops);
+        self.bytes += flight.bytes.len();
+        self.flights.push_back(Some(flight));
+        self.first + self.flights.len() as u64 - 1
+    }
+
+    /// Removes a request, unless it is gone already.
+    pub fn release(&mut self, ticket: Ticket) -> Option<Flight> {
+        let flight = self.flights.get_mut(ticket.checked_sub(self.first)? as usize)?.take()?;
+        self.ops -= u64::from(flight.ops);
+        self.bytes -= flight.bytes.len();
+        while self.flights.pop_front_if(|flight| flight.is_none()).is_some() {
+            self.first += 1;
+        }
+        self.unsent = self.unsent.max(self.first);
+        Some(flight)
+    }
+
+    /// Has everything forwarded again, and returns how many requests that repeats.
+    pub fn rewind(&mut self) -> u64 {
+        let sent = std::mem::replace(&mut self.unsent, self.first) - self.first;
+        self.flights.range(..sent as usize).flatten().count() as u64
+    }
+
+    /// The next requests to forward. From now on they cannot be refused.
+    pub fn next_forward(&mut self) -> Option<Packed<Request>> {
+        let mut packer = Packer::default();
+        for flight in self.flights.range_mut((self.unsent - self.first) as usize..) {
+            self.unsent += 1;
+            if let Some(flight) = flight {
+                flight.exposed = true;
+                packer.push_raw(&flight.bytes);
+            }
+            if packer.size() >= FORWARD_BYTES {
+                break;
+            }
+        }
+        (packer.size() > 0).then(|| packer.take())
+    }
+}

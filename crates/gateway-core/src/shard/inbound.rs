@@ -1,0 +1,92 @@
+//! Turns a client's bytes into messages, and sends each where it belongs.
+
+use super::{ConnId, Shard, connection::Phase, requests::Incoming};
+use crate::{Leadership, ToUplink};
+use kestrel_types::{client_wire::*, codec::*, *};
+
+impl Shard {
+    /// Handles the whole frames at the start of `bytes`.
+    pub(super) fn consume(&mut self, conn: ConnId, bytes: &mut &[u8]) -> Result<(), Goodbye> {
+        loop {
+            let is_known = self.connections.all[conn].is_known();
+            let bytes_max = if is_known { CLIENT_FRAME_BYTES_MAX } else { GUEST_FRAME_BYTES_MAX };
+            let Some(body) = take_frame(bytes, bytes_max).map_err(malformed)? else {
+                return Ok(());
+            };
+            match &self.connections.all[conn].phase {
+                Phase::Greeted(challenge) => self.first_message(conn, **challenge, body)?,
+                Phase::Guest | Phase::Keyed(_) => self.message(conn, body)?,
+                Phase::Proving(_) | Phase::Closing => return Err(Goodbye::OutOfTurn),
+            }
+        }
+    }
+
+    fn first_message(
+        &mut self,
+        conn: ConnId,
+        challenge: [u8; 32],
+        body: &[u8],
+    ) -> Result<(), Goodbye> {
+        // Another version's logon may go on in any way after its version.
+        if let Ok(((0, version), _)) = decode_prefix::<(u8, u16)>(body)
+            && version != CLIENT_PROTOCOL
+        {
+            return Err(Goodbye::Version(CLIENT_PROTOCOL));
+        }
+        match decode(body).map_err(malformed)? {
+            ToGateway::Logon { credentials, .. } => {
+                self.log_on(conn, &challenge, credentials.map(|it| *it))
+            }
+            _ => Err(Goodbye::OutOfTurn),
+        }
+    }
+
+    fn message(&mut self, conn: ConnId, body: &[u8]) -> Result<(), Goodbye> {
+        match decode(body).map_err(malformed)? {
+            ToGateway::Logon { .. } => return Err(Goodbye::OutOfTurn),
+            ToGateway::Request { seq, resend, ops, .. } => {
+                let (_, body) = decode_prefix::<(u32, u64, bool)>(body).map_err(malformed)?;
+                return self.request(conn, Incoming { seq, resend, ops: &ops, body });
+            }
+            ToGateway::Query { id, at_least, query } => {
+                let why = if !self.connections.all[conn].may_ask(&query) {
+                    ReadError::NotPermitted
+                } else if self.ask(conn, id, |token| ToUplink::Query { token, at_least, query }) {
+                    return Ok(());
+                } else {
+                    QueryError::Busy.into()
+                };
+                self.connections.send(conn, &FromGateway::Reply { id, result: Box::new(Err(why)) });
+            }
+            ToGateway::Subscribe { stream, after } => self.subscribe(conn, stream, after),
+            ToGateway::Unsubscribe(stream) => self.unsubscribe(conn, stream),
+            ToGateway::WatchBlocks(true) => _ = self.block_watchers.insert(conn),
+            ToGateway::WatchBlocks(false) => _ = self.block_watchers.remove(&conn),
+            ToGateway::Control { id, node, control } => {
+                let why = if !self.connections.all[conn].is_operator() {
+                    "that needs the operator's key"
+                } else if self.ask(conn, id, |token| ToUplink::Control { token, node, control }) {
+                    return Ok(());
+                } else {
+                    "too many questions are waiting; try again"
+                };
+                self.connections
+                    .send(conn, &FromGateway::Controlled { id, result: Err(why.into()) });
+            }
+            ToGateway::Status { id } => {
+                if !self.ask(conn, id, |token| ToUplink::Status { token }) {
+                    return Err(Goodbye::Overloaded);
+                }
+            }
+            ToGateway::Ping => {
+                let serving = self.route.leadership != Leadership::NoMajority;
+                self.connections.send(conn, &FromGateway::Pong { serving });
+            }
+        }
+        Ok(())
+    }
+}
+
+fn malformed(error: impl ToString) -> Goodbye {
+    Goodbye::Malformed(error.to_string())
+}

@@ -1,0 +1,205 @@
+//! The half of a gateway that faces clients. Shards share nothing, so each can have a thread.
+
+mod admission;
+mod connection;
+mod in_flight;
+mod inbound;
+mod logon;
+mod publish;
+mod reads;
+mod requests;
+mod streams;
+
+pub use connection::ConnId;
+
+use crate::{Route, Settings, Stats, ToShard, ToUplink};
+use connection::{Caller, Connection, Connections, Phase};
+use kestrel_types::{client_wire::*, *};
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+/// How often timeouts and backlogs are checked, and failed reads are tried again.
+const SWEEP_EVERY: Duration = Duration::from_millis(50);
+
+/// Some of a gateway's connections, with their requests and subscriptions.
+///
+/// After giving it inputs, call [`Shard::poll`], then write [`Shard::output`] to each connection
+/// that [`Shard::next_dirty`] names.
+#[derive(Debug, Default)]
+pub struct Shard {
+    /// What has happened since the owner last took it.
+    pub stats: Stats,
+    settings: Settings,
+    now: Duration,
+    next_sweep: Duration,
+    connections: Connections,
+    /// Connections by the time of their greeting, until their logon is due.
+    greeted: VecDeque<(Duration, ConnId)>,
+    /// Connections that did not take all their output.
+    backlogged: BTreeSet<ConnId>,
+    block_watchers: BTreeSet<ConnId>,
+    route: Route,
+    route_since: Duration,
+    in_flight: in_flight::InFlight,
+    admission: admission::Admission,
+    /// The block whose pieces are arriving, once there is a feed.
+    open: Option<BlockId>,
+    /// The block that history must reach to meet the feed.
+    closed: BlockId,
+    streams: streams::Streams,
+    staged: publish::Staged,
+    reads: reads::Reads,
+    to_uplink: Vec<ToUplink>,
+    scratch: Vec<u8>,
+}
+
+impl Shard {
+    /// A shard without connections.
+    pub fn new(settings: Settings) -> Self {
+        Self { settings, ..Self::default() }
+    }
+
+    /// Takes a new connection. `challenge` must be unpredictable.
+    pub fn connect(&mut self, now: Duration, challenge: [u8; 32]) -> ConnId {
+        let conn = self.open_connection(Phase::Greeted(Box::new(challenge)));
+        self.greeted.push_back((now, conn));
+        self.connections.send(conn, &FromGateway::Hello { version: CLIENT_PROTOCOL, challenge });
+        conn
+    }
+
+    /// Takes a connection from within the process, which skips the logon and may read everything.
+    /// With a key that the caller has authenticated, it may send requests, and gets their answers.
+    pub fn connect_trusted(&mut self, session: Option<(KeyInfo, SessionId)>) -> ConnId {
+        let conn = self.open_connection(Phase::Guest);
+        self.connections.all[conn].trusted = true;
+        if let Some((KeyInfo { account, id: key, role, .. }, session)) = session {
+            self.connections.all[conn].phase = Phase::Keyed(Caller { account, key, role, session });
+            self.join(conn, Stream::Account(account), streams::Position::Aside);
+        }
+        conn
+    }
+
+    fn open_connection(&mut self, phase: Phase) -> ConnId {
+        self.stats.counters.connections_opened += 1;
+        self.connections.all.insert(Connection::new(phase))
+    }
+
+    /// Takes bytes from a connection.
+    pub fn receive(&mut self, now: Duration, conn: ConnId, bytes: &[u8]) {
+        self.now = now;
+        if self.is_closing(conn) {
+            return;
+        }
+        let mut input = std::mem::take(&mut self.connections.all[conn].input);
+        match input.feed(bytes, |bytes| self.consume(conn, bytes)) {
+            Ok(()) => self.connections.all[conn].input = input,
+            Err(why) => self.shut(conn, why),
+        }
+    }
+
+    /// Forgets a connection. Its requests are no longer forwarded: its client must resend them.
+    pub fn disconnect(&mut self, conn: ConnId) {
+        self.detach(conn);
+        if self.connections.all.remove(conn).is_some() {
+            self.stats.counters.connections_closed += 1;
+        }
+    }
+
+    /// Takes the uplink's next message.
+    pub fn handle(&mut self, now: Duration, message: ToShard) {
+        self.now = now;
+        match message {
+            ToShard::Route(route) => self.set_route(route),
+            ToShard::FeedStart(block) => self.start_feed(block),
+            ToShard::Chunk(chunk) => self.stage(chunk),
+            ToShard::Reply { token, result } => self.replied(token, *result),
+            ToShard::Controlled { token, result } => {
+                self.tell(token, |id| FromGateway::Controlled { id, result });
+            }
+            ToShard::Status { token, status } => {
+                self.tell(token, |id| FromGateway::Status { id, status });
+            }
+        }
+    }
+
+    /// Lets time pass, and returns the messages for the uplink. Call it at least every 50 ms.
+    pub fn poll(&mut self, now: Duration) -> Vec<ToUplink> {
+        self.now = now;
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_EVERY;
+            self.admission.tick(now);
+            self.reads.wake();
+            self.expire_logons();
+            self.trim_backlogs();
+        }
+        // Without a feed, a request's answer could pass unseen.
+        if self.open.is_some() {
+            self.forward();
+        }
+        self.send_reads();
+        std::mem::take(&mut self.to_uplink)
+    }
+
+    /// The next connection that has new output, longest waiting first.
+    pub fn next_dirty(&mut self) -> Option<ConnId> {
+        self.connections.next_dirty()
+    }
+
+    /// The bytes to write to a connection.
+    pub fn output(&self, conn: ConnId) -> &[u8] {
+        self.connections.all.get(conn).map_or(&[], Connection::unwritten)
+    }
+
+    /// Reports an attempt to write, also if it wrote nothing.
+    pub fn wrote(&mut self, conn: ConnId, count: usize) {
+        let Some(connection) = self.connections.all.get_mut(conn) else { return };
+        connection.wrote(count);
+        match connection.unwritten().len() {
+            0 => {}
+            size if size > self.settings.backlog_bytes_max => self.shut(conn, Goodbye::SlowReader),
+            _ => _ = self.backlogged.insert(conn),
+        }
+    }
+
+    /// Whether to drop a connection, after one more attempt to write its output.
+    pub fn is_closing(&self, conn: ConnId) -> bool {
+        self.connections.all.get(conn).is_none_or(|it| matches!(it.phase, Phase::Closing))
+    }
+
+    /// Drops the worst readers until the others' unread output is within the shard's limit.
+    fn trim_backlogs(&mut self) {
+        let connections = &self.connections.all;
+        let size = |conn: &ConnId| connections.get(*conn).map_or(0, |it| it.unwritten().len());
+        self.backlogged.retain(|conn| size(conn) > 0);
+        let mut sizes: Vec<_> = self.backlogged.iter().map(|conn| (size(conn), *conn)).collect();
+        let mut total: usize = sizes.iter().map(|(size, _)| size).sum();
+        if total > self.settings.all_backlog_bytes_max {
+            sizes.sort_unstable();
+        }
+        while total > self.settings.all_backlog_bytes_max
+            && let Some((size, conn)) = sizes.pop()
+        {
+            total -= size;
+            self.shut(conn, Goodbye::SlowReader);
+        }
+    }
+
+    fn shut(&mut self, conn: ConnId, why: Goodbye) {
+        if self.is_closing(conn) {
+            return;
+        }
+        self.stats.counters.slow_readers += u64::from(why == Goodbye::SlowReader);
+        self.stats.counters.bad_clients += u64::from(!why.is_transient());
+        self.connections.send(conn, &FromGateway::Bye(why));
+        self.detach(conn);
+    }
+
+    fn detach(&mut self, conn: ConnId) {
+        let Some(connection) = self.connections.all.get_mut(conn) else { return };
+        connection.phase = Phase::Closing;
+        connection.pending.drain(..).for_each(|(_, ticket)| _ = self.in_flight.release(ticket));
+        connection.streams.drain(..).for_each(|stream| self.streams.leave(stream, conn));
+        self.block_watchers.remove(&conn);
+        self.backlogged.remove(&conn);
+    }
+}

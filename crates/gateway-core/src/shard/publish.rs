@@ -1,0 +1,248 @@
+//! Sorts the open block's items by stream as they arrive, and hands them out when it closes.
+//!
+//! Streams are published in the order of their first item in the block. So the connections that
+//! have waited longest are written first, and a long fan-out delays those with time to spare.
+
+use super::{ConnId, Shard, connection::Phase, reads::Purpose, streams::*};
+use kestrel_types::{client_wire::*, codec::*, *};
+use std::ops::Range;
+
+/// The positions of [`FromGateway::Item`] and [`FromGateway::Answered`] in their enum.
+const ITEM_TAG: u8 = 4;
+const ANSWERED_TAG: u8 = 5;
+/// What precedes an item's own encoding in its frame: the length and two tags.
+const ITEM_HEADER_BYTES: usize = frame::HEADER_BYTES + 2;
+/// The capacity that a batch keeps for a later block.
+const BATCH_BYTES_KEPT: usize = 4 << 10;
+
+/// One stream's items of the open block, framed and ready to copy.
+#[derive(Debug, Default)]
+struct Batch {
+    /// The number of the first.
+    first: u64,
+    frames: Vec<u8>,
+    /// Where each frame ends.
+    ends: Vec<usize>,
+    /// The numbers of the updates that answer requests.
+    answers: Vec<(u64, RequestId)>,
+    /// The numbers of the updates that revoke keys.
+    revocations: Vec<(u64, KeyId)>,
+}
+
+impl Batch {
+    fn last(&self) -> u64 {
+        self.first + self.ends.len() as u64 - 1
+    }
+
+    fn span(&self, from: u64, to: u64) -> Range<usize> {
+        let end_of = |seq: u64| seq.checked_sub(self.first).map_or(0, |at| self.ends[at as usize]);
+        end_of(from - 1)..end_of(to)
+    }
+
+    fn clear(&mut self) {
+        self.frames.clear();
+        self.frames.shrink_to(BATCH_BYTES_KEPT);
+        self.ends.clear();
+        self.ends.shrink_to(BATCH_BYTES_KEPT / size_of::<usize>());
+        self.answers.clear();
+        self.answers.shrink_to(BATCH_BYTES_KEPT / size_of::<RequestId>());
+        self.revocations.clear();
+    }
+}
+
+/// What the open block holds for this shard.
+#[derive(Debug, Default)]
+pub(super) struct Staged {
+    /// The stream of each batch in use.
+    streams: Vec<Stream>,
+    batches: Vec<Batch>,
+    not_run: Vec<NotRun>,
+}
+
+impl Staged {
+    /// Adds an item of a followed stream. `kind` is its position in [`StreamItem`].
+    fn add(
+        &mut self,
+        channel: &mut Channel,
+        place: (Stream, u64),
+        kind: u8,
+        item: &[u8],
+    ) -> &mut Batch {
+        let at = *channel.batch.get_or_insert_with(|| {
+            self.streams.push(place.0);
+            self.streams.len() - 1
+        });
+        if at == self.batches.len() {
+            self.batches.push(Batch::default());
+        }
+        let batch = &mut self.batches[at];
+        if batch.ends.is_empty() {
+            batch.first = place.1;
+        }
+        frame::put_with(&mut batch.frames, |out| {
+            out.extend_from_slice(&[ITEM_TAG, kind]);
+            out.extend_from_slice(item);
+        });
+        batch.ends.push(batch.frames.len());
+        assert_eq!(batch.last(), place.1, "the feed skipped an item of {:?}", place.0);
+        batch
+    }
+}
+
+impl Shard {
+    pub(super) fn start_feed(&mut self, block: BlockId) {
+        if self.open.replace(block).is_some() {
+            self.staged = Staged::default();
+            self.streams.channels.clear();
+            for conn in self.connections.all.keys().collect::<Vec<_>>() {
+                self.shut(conn, Goodbye::FeedLost);
+            }
+            self.closed = BlockId::default();
+        }
+        // Whoever joined before the feed began has to read history up to its start.
+        self.closed = self.closed.max(block);
+    }
+
+    pub(super) fn stage(&mut self, chunk: Chunk) {
+        const FEED: &str = "a replica's feed is well formed";
+        let mut sample = None;
+        for item in chunk.updates.raw() {
+            let stream = Stream::Account(decode_prefix(item).expect(FEED).0);
+            let Some(channel) = self.streams.channels.get_mut(&stream) else { continue };
+            let Update { head, events } = decode(item).expect(FEED);
+            let batch = self.staged.add(channel, (stream, head.seq.0), 0, item);
+            if let Some(answer) = head.answer {
+                batch.answers.push((head.seq.0, answer.id));
+                sample = sample
+                    .or(channel.followers.first().map(|it| (it.conn, head.account, answer.id)));
+            }
+            for event in &events {
+                if let Event::KeyRevoked(key) = event {
+                    batch.revocations.push((head.seq.0, *key));
+                }
+            }
+        }
+        let trades = chunk.trades.raw().map(|item| (1, Stream::Trades as fn(_) -> _, item));
+        let books = chunk.books.raw().map(|item| (2, Stream::Book as fn(_) -> _, item));
+        for (kind, stream_of, item) in trades.chain(books) {
+            let ((market, seq), _) = decode_prefix::<(MarketId, u64)>(item).expect(FEED);
+            if let Some(channel) = self.streams.channels.get_mut(&stream_of(market)) {
+                self.staged.add(channel, (stream_of(market), seq), kind, item);
+            }
+        }
+        let is_followed =
+            |it: &NotRun| self.streams.channels.contains_key(&Stream::Account(it.account));
+        self.staged.not_run.extend(chunk.not_run.into_iter().filter(is_followed));
+        sample.and_then(|(conn, account, id)| self.time_execution(conn, account, id));
+        if let Some(head) = chunk.close {
+            self.publish(head);
+        }
+    }
+
+    fn time_execution(&mut self, conn: ConnId, account: AccountId, id: RequestId) -> Option<()> {
+        let connection = &self.connections.all[conn];
+        let flight = self.in_flight.get(connection.pending[connection.find(account, id)?].1)?;
+        self.stats.execute.record(self.now.saturating_sub(flight.admitted));
+        Some(())
+    }
+
+    fn publish(&mut self, head: BlockHead) {
+        (self.closed, self.open) = (head.id, Some(head.id.next()));
+        let mut staged = std::mem::take(&mut self.staged);
+        let mut revoked = Vec::new();
+        for (stream, batch) in staged.streams.drain(..).zip(&mut staged.batches) {
+            let channel = self.streams.channels.get_mut(&stream).expect("a staged channel stays");
+            (channel.last, channel.batch) = (batch.last(), None);
+            let mut followers = std::mem::take(&mut channel.followers);
+            for follower in &mut followers {
+                let revoked_at = self.revocation(follower.conn, stream, batch);
+                self.deliver(head, stream, batch, revoked_at.unwrap_or(batch.last()), follower);
+                revoked.extend(revoked_at.map(|_| follower.conn));
+            }
+            if followers.is_empty() {
+                self.streams.channels.remove(&stream);
+            } else if let Some(channel) = self.streams.channels.get_mut(&stream) {
+                channel.followers = followers;
+            }
+            batch.clear();
+        }
+        revoked.into_iter().for_each(|conn| self.shut(conn, Goodbye::Revoked));
+        staged.not_run.drain(..).for_each(|lead| self.not_run(lead));
+        self.staged = staged;
+        for conn in &self.block_watchers {
+            self.connections.send(*conn, &FromGateway::Closed(head));
+        }
+    }
+
+    /// The update of a batch that revokes a connection's key.
+    fn revocation(&mut self, conn: ConnId, stream: Stream, batch: &Batch) -> Option<u64> {
+        batch.revocations.first()?;
+        match &mut self.connections.all[conn].phase {
+            Phase::Proving(proving) => {
+                proving.revoked.extend(batch.revocations.iter().map(|(_, key)| key));
+                None
+            }
+            Phase::Keyed(caller) if stream == Stream::Account(caller.account) => {
+                batch.revocations.iter().find(|(_, key)| *key == caller.key).map(|(seq, _)| *seq)
+            }
+            _ => None,
+        }
+    }
+
+    /// Gives a follower what it can take of a batch, up to item `last`, and settles its requests.
+    fn deliver(
+        &mut self,
+        head: BlockHead,
+        stream: Stream,
+        batch: &Batch,
+        last: u64,
+        to: &mut Follower,
+    ) {
+        let conn = to.conn;
+        let (mut sent_from, mut is_behind) = (u64::MAX, false);
+        if let Position::At { cursor, catching_up } = &mut to.position {
+            if *cursor < batch.first - 1 {
+                is_behind = true;
+                if !std::mem::replace(catching_up, true) {
+                    self.read(conn, Purpose::History { stream, round: to.round });
+                }
+            } else if *cursor < last {
+                sent_from = std::mem::replace(cursor, last) + 1;
+                let frames = &batch.frames[batch.span(sent_from, last)];
+                self.connections.send_in(conn, head, |out| out.extend_from_slice(frames));
+            }
+        }
+        let Stream::Account(account) = stream else { return };
+        for &(seq, id) in batch.answers.iter().take_while(|(seq, _)| *seq <= last) {
+            let connection = &mut self.connections.all[conn];
+            let Some(at) = connection.find(account, id) else { continue };
+            if is_behind {
+                let (ticket, seq) = (connection.pending[at].1, UpdateSeq(seq));
+                connection.deferred.push(NotRun { account, id, first: seq, last: seq });
+                self.land(ticket);
+                continue;
+            }
+            if seq < sent_from {
+                let update = &batch.frames[batch.span(seq, seq)][ITEM_HEADER_BYTES..];
+                self.connections.send_in(conn, head, |out| {
+                    frame::put_with(out, |out| out.extend([ANSWERED_TAG].iter().chain(update)));
+                });
+            }
+            self.acknowledged(conn, account, id);
+        }
+    }
+
+    fn not_run(&mut self, lead: NotRun) {
+        let Some(channel) = self.streams.channels.get(&Stream::Account(lead.account)) else {
+            return;
+        };
+        for Follower { conn, .. } in channel.followers.clone() {
+            let connection = &self.connections.all[conn];
+            if let Some(at) = connection.find(lead.account, lead.id)
+                && self.land(connection.pending[at].1)
+            {
+                self.seek_answer(conn, lead);
+            }
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! A request's way from a client to the leader, and every answer other than an update.
+
+use super::{ConnId, Shard, admission::Load, in_flight::*, reads::Purpose};
+use crate::{Leadership, Route, ToUplink};
+use kestrel_types::{client_wire::*, *};
+use smallvec::SmallVec;
+use std::time::Duration;
+
+/// A request that a live leader leaves unanswered for this long costs its client the connection,
+/// so that it is sent again.
+const STUCK_AFTER: Duration = Duration::from_secs(30);
+
+/// A decoded [`ToGateway::Request`].
+pub(super) struct Incoming<'a> {
+    pub seq: u64,
+    pub resend: bool,
+    pub ops: &'a [Op],
+    /// The encoded expiry and operations, which end a [`Request`] too.
+    pub body: &'a [u8],
+}
+
+impl Shard {
+    pub(super) fn request(&mut self, conn: ConnId, request: Incoming) -> Result<(), Goodbye> {
+        let Incoming { seq, resend, ops, body } = request;
+        let connection = &mut self.connections.all[conn];
+        if seq <= std::mem::replace(&mut connection.last_seq, seq) {
+            return Err(Goodbye::SeqNotRising);
+        }
+        let is_full =
+            self.in_flight.bytes() > self.settings.in_flight_bytes_max || self.reads.is_full();
+        let admitted = match connection.caller() {
+            // No gateway takes such a request, so even its resend cannot have run.
+            _ if !(1..=REQUEST_OPS_MAX).contains(&ops.len()) => Err(Refusal::OpCount),
+            None => Err(Refusal::NoKey),
+            Some(_) if resend && is_full => return Err(Goodbye::Overloaded),
+            Some(caller) if resend => Ok(caller),
+            _ if self.route.leadership == Leadership::NoMajority => Err(Refusal::NoMajority),
+            _ if is_full || !self.has_room_for(ops) => Err(Refusal::Overloaded),
+            Some(caller) => Ok(caller),
+        };
+        let caller = match admitted {
+            Ok(caller) => caller,
+            Err(why) => {
+                self.refuse(conn, seq, why);
+                return Ok(());
+            }
+        };
+        self.scratch.clear();
+        let id = RequestId { key: caller.key, session: caller.session, seq };
+        codec::encode_into(&(caller.account, id), &mut self.scratch);
+        self.scratch.extend_from_slice(body);
+        let (ops, bytes) = (ops.len() as u32, SmallVec::from_slice(&self.scratch));
+        let flight = Flight { conn, seq, admitted: self.now, ops, exposed: resend, bytes };
+        self.connections.all[conn].pending.push_back((seq, self.in_flight.admit(flight)));
+        self.stats.counters.requests += 1;
+        self.stats.counters.ops += u64::from(ops);
+        if self.route.leadership == Leadership::NoMajority {
+            self.doubt(conn, seq, Doubt::NoMajority);
+        }
+        Ok(())
+    }
+
+    fn has_room_for(&self, ops: &[Op]) -> bool {
+        let oldest = self.in_flight.oldest().map_or(self.now, |flight| flight.admitted);
+        let lag = Duration::from_millis(self.route.lag_ms.into());
+        let load =
+            Load { age: self.now.saturating_sub(oldest).max(lag), ops: self.in_flight.ops() };
+        // Prices and the operator's actions are what keeps an overloaded venue safe.
+        let goes_first = |op: &Op| op.is_cancel() || matches!(op, Op::SetPrices(_) | Op::Admin(_));
+        self.route.leadership == Leadership::Electing
+            || self.admission.admits(&self.settings, self.now, load, ops.iter().all(goes_first))
+    }
+
+    fn refuse(&mut self, conn: ConnId, seq: u64, why: Refusal) {
+        *match why {
+            Refusal::Overloaded => &mut self.stats.counters.refused_overloaded,
+            Refusal::NoMajority => &mut self.stats.counters.refused_no_majority,
+            _ => &mut self.stats.counters.refused_other,
+        } += 1;
+        self.connections.send(conn, &FromGateway::Refused { seq, why });
+    }
+
+    fn doubt(&mut self, conn: ConnId, seq: u64, why: Doubt) {
+        self.stats.counters.in_doubt += 1;
+        self.connections.send(conn, &FromGateway::InDoubt { seq, why });
+    }
+
+    pub(super) fn set_route(&mut self, route: Route) {
+        let old = std::mem::replace(&mut self.route, route);
+        if route.epoch != old.epoch {
+            self.stats.counters.resent += self.in_flight.rewind();
+            if old.epoch > 0 {
+                self.admission.leader_changed(self.now);
+            }
+        }
+        if (route.epoch, route.leadership) != (old.epoch, old.leadership) {
+            self.route_since = self.now;
+            if route.leadership == Leadership::NoMajority {
+                self.give_up_holding();
+            }
+        }
+    }
+
+    /// Refuses what no leader can have seen, and says that the rest is in doubt.
+    fn give_up_holding(&mut self) {
+        let flights =
+            self.in_flight.iter().map(|(ticket, it)| (ticket, it.conn, it.seq, it.exposed));
+        for (ticket, conn, seq, exposed) in flights.collect::<Vec<_>>() {
+            if exposed {
+                self.doubt(conn, seq, Doubt::NoMajority);
+                continue;
+            }
+            self.in_flight.release(ticket);
+            let pending = &mut self.connections.all[conn].pending;
+            if let Ok(at) = pending.binary_search(&(seq, ticket)) {
+                pending.remove(at);
+            }
+            self.refuse(conn, seq, Refusal::NoMajority);
+        }
+    }
+
+    pub(super) fn forward(&mut self) {
+        if self.route.leadership != Leadership::Led {
+            return;
+        }
+        if let Some(oldest) = self.in_flight.oldest()
+            && self.now > oldest.admitted.max(self.route_since) + STUCK_AFTER
+        {
+            self.shut(oldest.conn, Goodbye::Overloaded);
+        }
+        while let Some(requests) = self.in_flight.next_forward() {
+            self.to_uplink.push(ToUplink::Forward { epoch: self.route.epoch, requests });
+        }
+    }
+
+    /// The log has shown a request's fate, so it needs no more forwarding. False if that is old news.
+    pub(super) fn land(&mut self, ticket: Ticket) -> bool {
+        let Some(flight) = self.in_flight.release(ticket) else { return false };
+        self.admission.finished(flight.ops);
+        self.stats.acknowledge.record(self.now.saturating_sub(flight.admitted));
+        true
+    }
+
+    /// Notes that a connection has been sent an update that answers `id`.
+    pub(super) fn acknowledged(&mut self, conn: ConnId, account: AccountId, id: RequestId) {
+        if let Some(ticket) = self.connections.all[conn].settle(account, id) {
+            self.land(ticket);
+            self.stats.counters.acknowledged += 1;
+        }
+    }
+
+    /// A request's answer, if it has one, is among some of the account's earlier updates.
+    ///
+    /// A connection that is still reading history may yet come to it, and so gets it in order.
+    pub(super) fn seek_answer(&mut self, conn: ConnId, lead: NotRun) {
+        let is_behind = self.streams.is_catching_up(Stream::Account(lead.account), conn);
+        let connection = &mut self.connections.all[conn];
+        if connection.find(lead.account, lead.id).is_none() {
+        } else if is_behind {
+            connection.deferred.push(lead);
+        } else {
+            self.read(conn, Purpose::FirstAnswer(lead));
+        }
+    }
+
+    pub(super) fn first_answer(&mut self, conn: ConnId, lead: NotRun, result: QueryResult) {
+        if self.connections.all[conn].settle(lead.account, lead.id).is_none() {
+            return;
+        }
+        match result {
+            Ok((_, Reply::FirstAnswer(Some((head, update))))) => {
+                self.stats.counters.acknowledged += 1;
+                let answer = FromGateway::Answered(update);
+                self.connections.send_in(conn, head, |out| frame::put(&answer, out));
+            }
+            Ok((_, Reply::FirstAnswer(None))) => {
+                self.refuse(conn, lead.id.seq, Refusal::Superseded)
+            }
+            _ => self.doubt(conn, lead.id.seq, Doubt::TooOld),
+        }
+    }
+}

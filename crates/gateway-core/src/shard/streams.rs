@@ -1,0 +1,244 @@
+//! Who follows which stream from where, and catching up from history.
+//!
+//! A follower is sent an item only if it is the one after its cursor, be it from history or from
+//! the feed. So the two can overlap freely, and any gap just leads back to history.
+
+use super::{ConnId, Shard, reads::Purpose};
+use kestrel_types::{client_wire::*, *};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+/// A connection with this much unwritten gets no more history yet.
+const PACE_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Position {
+    /// It watches its own account only for answers and revocations.
+    Aside,
+    /// It waits to hear where the stream stands.
+    Starting,
+    /// It has had everything up to `cursor`. If `catching_up`, one read of history is under way.
+    At { cursor: u64, catching_up: bool },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Follower {
+    pub conn: ConnId,
+    pub position: Position,
+    /// Tells this subscription's reads from those of an earlier one.
+    pub round: u64,
+    /// The block that was open when it joined, whose first items it may have missed.
+    joined: BlockId,
+}
+
+/// A stream that somebody follows.
+#[derive(Debug, Default)]
+pub(super) struct Channel {
+    pub followers: SmallVec<[Follower; 1]>,
+    /// The last item of a closed block, or zero if none has come since the channel was opened.
+    pub last: u64,
+    /// Where its items of the open block are staged.
+    pub batch: Option<usize>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Streams {
+    /// Never iterated, so its order does not matter.
+    pub channels: FxHashMap<Stream, Channel>,
+    rounds: u64,
+}
+
+impl Streams {
+    fn follower(&mut self, stream: Stream, conn: ConnId) -> Option<&mut Follower> {
+        self.channels.get_mut(&stream)?.followers.iter_mut().find(|it| it.conn == conn)
+    }
+
+    fn in_round(&mut self, stream: Stream, conn: ConnId, round: u64) -> Option<&mut Follower> {
+        self.follower(stream, conn).filter(|follower| follower.round == round)
+    }
+
+    pub fn is_catching_up(&mut self, stream: Stream, conn: ConnId) -> bool {
+        let position = self.follower(stream, conn).map(|follower| follower.position);
+        matches!(position, Some(Position::At { catching_up: true, .. }))
+    }
+
+    pub fn leave(&mut self, stream: Stream, conn: ConnId) {
+        let Some(channel) = self.channels.get_mut(&stream) else { return };
+        channel.followers.retain(|follower| follower.conn != conn);
+        // A channel with staged items is removed when they are published.
+        if channel.followers.is_empty() && channel.batch.is_none() {
+            self.channels.remove(&stream);
+        }
+    }
+}
+
+impl Shard {
+    /// Starts a new round for a connection on a stream, and returns its number.
+    pub(super) fn join(&mut self, conn: ConnId, stream: Stream, position: Position) -> u64 {
+        self.streams.rounds += 1;
+        let (round, joined) = (self.streams.rounds, self.open.unwrap_or_default());
+        let follower = Follower { conn, position, round, joined };
+        if let Some(old) = self.streams.follower(stream, conn) {
+            *old = follower;
+        } else {
+            self.streams.channels.entry(stream).or_default().followers.push(follower);
+            self.connections.all[conn].streams.push(stream);
+        }
+        round
+    }
+
+    pub(super) fn subscribe(&mut self, conn: ConnId, stream: Stream, after: Option<u64>) {
+        let connection = &self.connections.all[conn];
+        let why = if !connection.may_follow(stream) {
+            ReadError::NotPermitted
+        } else if connection.streams.len() >= SUBSCRIPTIONS_MAX {
+            ReadError::TooManyStreams
+        } else if self
+            .streams
+            .follower(stream, conn)
+            .is_some_and(|it| it.position != Position::Aside)
+        {
+            ReadError::AlreadyFollowed
+        } else {
+            let round = self.join(conn, stream, Position::Starting);
+            let Some(after) = after else {
+                return self.read(conn, Purpose::Start { stream, round });
+            };
+            self.connections.send(conn, &FromGateway::Subscribed { stream, after });
+            return self.start_at(conn, stream, after, true);
+        };
+        self.connections.send(conn, &FromGateway::Ended { stream, why });
+    }
+
+    pub(super) fn unsubscribe(&mut self, conn: ConnId, stream: Stream) {
+        let connection = &mut self.connections.all[conn];
+        if connection.caller().is_some_and(|caller| stream == Stream::Account(caller.account)) {
+            self.join(conn, stream, Position::Aside);
+            self.seek_deferred_answers(conn);
+        } else {
+            connection.streams.retain(|followed| *followed != stream);
+            self.streams.leave(stream, conn);
+        }
+    }
+
+    /// Sets a follower's cursor. It reads history if there `may_be_more`, or the feed has shown more.
+    pub(super) fn start_at(
+        &mut self,
+        conn: ConnId,
+        stream: Stream,
+        cursor: u64,
+        may_be_more: bool,
+    ) {
+        let last = self.streams.channels.get(&stream).map_or(0, |channel| channel.last);
+        let Some(follower) = self.streams.follower(stream, conn) else { return };
+        let (catching_up, round) = (may_be_more || cursor < last, follower.round);
+        follower.position = Position::At { cursor, catching_up };
+        if catching_up {
+            self.read(conn, Purpose::History { stream, round });
+        } else {
+            self.seek_deferred_answers(conn);
+        }
+    }
+
+    fn seek_deferred_answers(&mut self, conn: ConnId) {
+        for lead in std::mem::take(&mut self.connections.all[conn].deferred) {
+            self.seek_answer(conn, lead);
+        }
+    }
+
+    pub(super) fn stream_found(
+        &mut self,
+        conn: ConnId,
+        stream: Stream,
+        round: u64,
+        result: QueryResult,
+    ) {
+        if self.streams.in_round(stream, conn, round).is_none() {
+            return;
+        }
+        let after = match result {
+            Ok((_, Reply::StreamEnd(end))) => end,
+            Ok((head, Reply::Book(book))) => {
+                let after = book.seq.0;
+                let snapshot = FromGateway::Snapshot(book);
+                self.connections.send_in(conn, head, |out| frame::put(&snapshot, out));
+                after
+            }
+            other => return self.end_stream(conn, stream, other),
+        };
+        self.connections.send(conn, &FromGateway::Subscribed { stream, after });
+        self.start_at(conn, stream, after, false);
+    }
+
+    pub(super) fn next_page(
+        &mut self,
+        conn: ConnId,
+        stream: Stream,
+        round: u64,
+    ) -> Option<(BlockId, Query)> {
+        let follower = *self.streams.in_round(stream, conn, round)?;
+        let Position::At { cursor, .. } = follower.position else { return None };
+        if self.connections.all[conn].unwritten().len() > PACE_BYTES {
+            self.reads.rest(conn, Purpose::History { stream, round });
+            return None;
+        }
+        let query = Query::History { stream, after: cursor, limit: self.settings.history_page };
+        Some((follower.joined.max(self.closed), query))
+    }
+
+    pub(super) fn page_found(
+        &mut self,
+        conn: ConnId,
+        stream: Stream,
+        round: u64,
+        result: QueryResult,
+    ) {
+        let position = self.streams.in_round(stream, conn, round).map(|follower| follower.position);
+        let Some(Position::At { mut cursor, .. }) = position else { return };
+        let Ok((_, Reply::History(page))) = result else {
+            return self.end_stream(conn, stream, result);
+        };
+        let (was_end, mut last) = (page.is_empty(), 0);
+        for (head, item) in page {
+            last = item.place().1;
+            if last != cursor + 1 {
+                continue;
+            }
+            cursor = last;
+            let (mut answer, mut revoked) = (None, false);
+            if let (StreamItem::Update(update), Some(caller)) =
+                (&item, self.connections.all[conn].caller())
+            {
+                answer = update.head.answer.map(|answer| (update.head.account, answer.id));
+                revoked = update.head.account == caller.account
+                    && update.events.contains(&Event::KeyRevoked(caller.key));
+            }
+            let item = FromGateway::Item(item);
+            self.connections.send_in(conn, head, |out| frame::put(&item, out));
+            if let Some((account, id)) = answer {
+                self.acknowledged(conn, account, id);
+            }
+            if revoked {
+                return self.shut(conn, Goodbye::Revoked);
+            }
+        }
+        if last > cursor {
+            return self.end_stream(conn, stream, Err(QueryError::TooOld));
+        }
+        // Once the feed has shown one of a stream's items, it shows all later ones.
+        let end_is_known = was_end || self.streams.channels[&stream].last > 0;
+        self.start_at(conn, stream, cursor, !end_is_known);
+    }
+
+    fn end_stream(&mut self, conn: ConnId, stream: Stream, result: QueryResult) {
+        let why = result.err().unwrap_or(QueryError::Unavailable);
+        if self.connections.all[conn]
+            .caller()
+            .is_some_and(|it| stream == Stream::Account(it.account))
+        {
+            return self.shut(conn, Goodbye::CannotResume(why));
+        }
+        self.unsubscribe(conn, stream);
+        self.connections.send(conn, &FromGateway::Ended { stream, why: why.into() });
+    }
+}

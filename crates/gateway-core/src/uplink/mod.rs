@@ -1,0 +1,199 @@
+//! The half of a gateway that faces the replicas.
+
+mod asks;
+mod feeds;
+mod merge;
+
+use crate::{Leadership, Route, Settings, ToShard, ToUplink};
+use kestrel_types::{client_wire::ClusterStatus, node_wire::*, *};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// A replica that has been silent for this long is not relied on.
+const SILENCE_MAX: Duration = Duration::from_millis(300);
+
+/// What the uplink wants done.
+#[derive(Debug)]
+pub enum UplinkEffect {
+    /// Send this on a link that is up. If it cannot be sent, the link must go down.
+    Send(NodeId, ToReplica),
+    /// Give this to one shard.
+    Shard(usize, ToShard),
+    /// Give this to every shard.
+    Broadcast(ToShard),
+}
+
+/// A link that is up.
+#[derive(Debug, Default)]
+struct Link {
+    pulse: Pulse,
+    heard: Duration,
+    source: feeds::Source,
+    status: Option<ReplicaStatus>,
+    status_due: Duration,
+    awaits_status: bool,
+}
+
+impl Link {
+    fn is_alive(&self, now: Duration) -> bool {
+        now < self.heard + SILENCE_MAX
+    }
+
+    fn serves(&self, now: Duration) -> bool {
+        self.pulse.serves && self.is_alive(now)
+    }
+}
+
+/// Finds the leader, makes one feed out of the replicas' feeds, and routes queries.
+#[derive(Debug)]
+pub struct Uplink {
+    id: u32,
+    settings: Settings,
+    replicas: Vec<NodeId>,
+    links: BTreeMap<NodeId, Link>,
+    route: Route,
+    /// The leader and term of the route's epoch, while that link stays up.
+    target: Option<(NodeId, u64)>,
+    /// When a leader was last heard.
+    led_at: Duration,
+    merged: Option<merge::Place>,
+    head: Option<BlockHead>,
+    asks: BTreeMap<u64, asks::Ask>,
+    last_ask: u64,
+    effects: VecDeque<UplinkEffect>,
+}
+
+impl Uplink {
+    /// The uplink of gateway number `id`, with no link up yet.
+    pub fn new(now: Duration, id: u32, replicas: &[NodeId], settings: Settings) -> Self {
+        Self {
+            id,
+            settings,
+            replicas: replicas.into(),
+            links: BTreeMap::new(),
+            route: Route::default(),
+            target: None,
+            led_at: now,
+            merged: None,
+            head: None,
+            asks: BTreeMap::new(),
+            last_ask: 0,
+            effects: VecDeque::new(),
+        }
+    }
+
+    /// Changes the replicas that the status lists.
+    pub fn set_replicas(&mut self, replicas: &[NodeId]) {
+        self.replicas = replicas.into();
+    }
+
+    /// A new link to a replica is up. It replaces any earlier one.
+    pub fn link_up(&mut self, now: Duration, node: NodeId) {
+        self.link_down(now, node);
+        self.links.insert(node, Link::default());
+    }
+
+    /// A link is gone, with whatever was under way on it.
+    pub fn link_down(&mut self, now: Duration, node: NodeId) {
+        if self.links.remove(&node).is_some() {
+            self.target.take_if(|(leader, _)| *leader == node);
+            self.effects
+                .retain(|effect| !matches!(effect, UplinkEffect::Send(to, _) if *to == node));
+            self.tick(now);
+        }
+    }
+
+    /// Takes a replica's message.
+    pub fn receive(&mut self, now: Duration, node: NodeId, message: FromReplica) {
+        let Some(link) = self.links.get_mut(&node) else { return };
+        link.heard = now;
+        match message {
+            FromReplica::Pulse(pulse) => {
+                link.pulse = pulse;
+                self.tend_route(now);
+            }
+            FromReplica::Feed(start) => self.feed_started(now, node, start),
+            FromReplica::Chunk(chunk) => self.chunk(now, node, chunk),
+            FromReplica::Reply { id, result } => self.replied(id, result),
+            FromReplica::Controlled { id, result } => self.controlled(node, id, result),
+        }
+    }
+
+    /// Takes a shard's message.
+    pub fn handle(&mut self, now: Duration, shard: usize, message: ToUplink) {
+        match message {
+            ToUplink::Forward { epoch, requests } => {
+                // If the epoch is over, the shard is about to hear so, and sends everything again.
+                if let Some((node, term)) = self.target.filter(|_| epoch == self.route.epoch) {
+                    self.send(node, ToReplica::Forward { term, requests });
+                }
+            }
+            ToUplink::Query { token, at_least, query } => {
+                self.query(now, (shard, token), at_least, *query);
+            }
+            ToUplink::Control { token, node, control } => {
+                self.control(now, (shard, token), node, control);
+            }
+            ToUplink::Status { token } => {
+                let status = self.status(now);
+                self.effects
+                    .push_back(UplinkEffect::Shard(shard, ToShard::Status { token, status }));
+            }
+        }
+    }
+
+    /// Lets time pass. Call it at least every 20 ms.
+    pub fn tick(&mut self, now: Duration) {
+        self.tend_route(now);
+        self.tend_feeds(now);
+        self.tend_asks(now);
+    }
+
+    /// The next thing to do.
+    pub fn next_effect(&mut self) -> Option<UplinkEffect> {
+        self.effects.pop_front()
+    }
+
+    /// The cluster as it looks from here.
+    pub fn status(&self, now: Duration) -> ClusterStatus {
+        let status_of = |node| {
+            let link = self.links.get(node).filter(|link| link.is_alive(now))?;
+            Some(ReplicaStatus { pulse: link.pulse, ..link.status.clone()? })
+        };
+        ClusterStatus {
+            leader: self.leader(now),
+            head: self.head,
+            feeds: self.sources().collect(),
+            replicas: self.replicas.iter().map(|node| (*node, status_of(node))).collect(),
+        }
+    }
+
+    fn leader(&self, now: Duration) -> Option<NodeId> {
+        let leaders = self.links.iter().filter(|(_, link)| link.pulse.leads && link.is_alive(now));
+        leaders.max_by_key(|(_, link)| link.pulse.term).map(|(node, _)| *node)
+    }
+
+    fn tend_route(&mut self, now: Duration) {
+        let mut route = self.route;
+        if let Some(node) = self.leader(now) {
+            let Link { pulse, heard, .. } = self.links[&node];
+            if self.target.replace((node, pulse.term)) != Some((node, pulse.term)) {
+                route.epoch += 1;
+            }
+            self.led_at = heard;
+            (route.leadership, route.lag_ms) = (Leadership::Led, pulse.lag_ms / 100 * 100);
+        } else if now < self.led_at + self.settings.hold {
+            route.leadership = Leadership::Electing;
+        } else {
+            route.leadership = Leadership::NoMajority;
+        }
+        if route != self.route {
+            self.route = route;
+            self.effects.push_back(UplinkEffect::Broadcast(ToShard::Route(route)));
+        }
+    }
+
+    fn send(&mut self, node: NodeId, message: ToReplica) {
+        self.effects.push_back(UplinkEffect::Send(node, message));
+    }
+}
