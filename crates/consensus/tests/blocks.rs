@@ -1,0 +1,99 @@
+//! The shape of the log: pieces, closes, settles and seals.
+
+mod cluster;
+
+use cluster::Cluster;
+use kestrel_consensus::{Effect, Overflow};
+use kestrel_types::{Boundary, Entry, codec::Packer};
+
+/// Runs until the leader asks for a trial, and returns the leader and its term.
+fn until_trial(cluster: &mut Cluster) -> (u64, u64) {
+    let leader = cluster.leader().unwrap();
+    cluster.run_until(|cluster| !cluster.process(leader).trials.is_empty());
+    let Some(Effect::Trial { term, .. }) = cluster.process(leader).trials.pop() else { panic!() };
+    (leader, term)
+}
+
+fn report(cluster: &mut Cluster, (leader, term): (u64, u64), calls: u32, done: bool) {
+    let now = cluster.now();
+    cluster.process(leader).consensus.settled(now, term, Boundary(1), calls, done);
+    cluster.run(10);
+}
+
+/// What follows the tenth close, in short.
+fn after_tenth_close(cluster: &Cluster) -> Vec<String> {
+    let names = cluster.entries().map(|(_, entry)| match entry {
+        Entry::Genesis(_) => "genesis".to_owned(),
+        Entry::Requests(_) => "requests".to_owned(),
+        Entry::Close { block, .. } => format!("close {block}"),
+        Entry::Settle { calls, .. } => format!("settle {calls}"),
+        Entry::Seal { calls, .. } => format!("seal {calls}"),
+    });
+    names.skip_while(|name| name != "close 10").skip(1).collect()
+}
+
+#[test]
+fn idle_blocks_close_on_the_grid_although_the_executor_is_silent() {
+    let mut cluster = Cluster::new(1);
+    cluster.run(3_000);
+    let times = cluster.entries().filter_map(|(_, entry)| match entry {
+        Entry::Close { time, .. } => Some(time.0),
+        _ => None,
+    });
+    let times: Vec<_> = times.collect();
+    assert!(times.len() > 30 && times.windows(2).all(|pair| pair[1] - pair[0] == 100), "{times:?}");
+    assert!(matches!(cluster.entries().next(), Some((_, Entry::Genesis(_)))));
+    assert_eq!(after_tenth_close(&cluster)[..2], ["seal 0", "close 11"]);
+}
+
+#[test]
+fn forwards_wait_through_a_boundary_and_keep_their_order() {
+    let mut cluster = Cluster::new(2);
+    let trial = until_trial(&mut cluster);
+    cluster.forward(trial.0, b"first");
+    report(&mut cluster, trial, 3, false);
+    cluster.forward(trial.0, b"second");
+    report(&mut cluster, trial, 7, true);
+    cluster.run(100);
+    assert_eq!(after_tenth_close(&cluster), ["settle 3", "seal 7", "requests", "close 11"]);
+    assert_eq!(cluster.committed_items(), [&b"first"[..], b"second"]);
+}
+
+#[test]
+fn a_new_leader_seals_at_the_logged_count_and_ignores_the_old_term() {
+    let mut cluster = Cluster::new(3);
+    let trial = until_trial(&mut cluster);
+    report(&mut cluster, trial, 4, false);
+    cluster.isolate(&[trial.0]);
+    report(&mut cluster, trial, 9, true);
+    cluster.run_until(|cluster| cluster.leader().is_some_and(|leader| leader != trial.0));
+    let (leader, now, mut run) = (cluster.leader().unwrap(), cluster.now(), Packer::default());
+    run.push_raw(b"stale");
+    cluster.process(leader).consensus.forward(now, trial.1, run.take()).unwrap();
+    cluster.heal();
+    cluster.run(150);
+    assert_eq!(after_tenth_close(&cluster), ["settle 4", "seal 4", "close 11", "close 12"]);
+    cluster.assert_level(1..=5);
+}
+
+#[test]
+fn a_leader_that_cannot_commit_pushes_back_before_it_overflows() {
+    let mut cluster = Cluster::new(4);
+    let leader = cluster.leader().unwrap();
+    cluster.isolate(&[leader]);
+    let (term, mut run) = (cluster.status(leader).term, Packer::default());
+    run.push_raw(&vec![0; 1 << 20]);
+    let (run, mut taken, mut warned_at) = (run.take(), 0, None);
+    loop {
+        let now = cluster.now();
+        let consensus = &mut cluster.process(leader).consensus;
+        if consensus.forward(now, term, run.clone()) == Err(Overflow) {
+            break;
+        }
+        taken += 1;
+        warned_at = warned_at.or((!consensus.has_room()).then_some(taken));
+        cluster.run(1);
+        assert!(taken <= 66, "two backlogs of 32 MiB are the limit");
+    }
+    assert!(warned_at.unwrap() + 15 <= taken);
+}

@@ -1,0 +1,169 @@
+//! Who leads, and how long blocks stop when that changes. Times are simulated.
+
+mod cluster;
+
+use cluster::Cluster;
+use kestrel_consensus::{Change, ChangeError, Start};
+use kestrel_types::{NodeId, node_wire::ReplicaRole};
+use std::time::Duration;
+
+/// The longest gap between blocks when `fault` strikes the leader, over all phases of a second.
+fn worst_gap(fault: impl Fn(&mut Cluster, u64)) -> u64 {
+    let gaps = (0..50).map(|seed| {
+        let mut cluster = Cluster::new(seed);
+        cluster.run(seed * 21);
+        let (leader, since) = (cluster.leader().unwrap(), cluster.ms);
+        fault(&mut cluster, leader);
+        cluster.run(1_000);
+        cluster.longest_gap(since)
+    });
+    let worst = gaps.max().unwrap();
+    println!("worst gap: {worst} ms");
+    worst
+}
+
+#[test]
+fn a_killed_leader_is_replaced_at_once() {
+    assert!(worst_gap(Cluster::kill) <= 150);
+}
+
+#[test]
+fn a_frozen_or_isolated_leader_is_replaced_within_the_timeout() {
+    assert!(worst_gap(|cluster, leader| cluster.node(leader).frozen = true) <= 450);
+    assert!(worst_gap(|cluster, leader| cluster.isolate(&[leader])) <= 450);
+}
+
+#[test]
+fn a_handover_costs_a_few_round_trips() {
+    let hand_over = |cluster: &mut Cluster, leader| {
+        let now = cluster.now();
+        cluster.process(leader).consensus.hand_over(now, None).unwrap();
+        cluster.run(30);
+        assert!(cluster.leader().is_some_and(|successor| successor != leader));
+    };
+    assert!(worst_gap(hand_over) <= 120);
+}
+
+#[test]
+fn a_returning_leader_or_follower_causes_no_election() {
+    let mut cluster = Cluster::new(1);
+    let [old, _, _, _, follower] = cluster.roles();
+    cluster.node(old).frozen = true;
+    cluster.isolate(&[follower]);
+    cluster.run(3_000);
+    let (leader, since) = (cluster.leader().unwrap(), cluster.ms);
+    let term = cluster.status(leader).term;
+    cluster.node(old).frozen = false;
+    cluster.heal();
+    cluster.run(2_000);
+    assert_eq!((cluster.status(old).term, cluster.longest_gap(since) < 110), (term, true));
+    cluster.assert_level(1..=5);
+}
+
+/// Databend 10873: slow storage must not look like a dead leader.
+#[test]
+fn slow_disks_a_broken_link_and_a_stalled_machine_cause_no_election() {
+    let mut cluster = Cluster::new(2);
+    let [leader, follower, ..] = cluster.roles();
+    let (term, now) = (cluster.status(leader).term, cluster.now());
+    cluster.process(follower).consensus.peer_closed(now, NodeId(leader));
+    cluster.run(100);
+    cluster.ms += 2_000;
+    cluster.nodes.values_mut().for_each(|node| node.sync_ms = 1_500);
+    cluster.run(5_000);
+    cluster.nodes.values_mut().for_each(|node| node.sync_ms = 2);
+    cluster.run(2_000);
+    assert_eq!((cluster.leader(), cluster.status(leader).term), (Some(leader), term));
+    cluster.assert_level(1..=5);
+}
+
+#[test]
+fn an_election_ends_although_every_sync_is_slow() {
+    let mut cluster = Cluster::new(3);
+    let leader = cluster.leader().unwrap();
+    cluster.nodes.values_mut().for_each(|node| node.sync_ms = 500);
+    cluster.kill(leader);
+    cluster.run_until(|cluster| cluster.leader().is_some());
+}
+
+#[test]
+fn a_level_replica_is_preferred_and_a_lagging_leader_makes_way() {
+    let mut cluster = Cluster::new(4);
+    let [leader, second, third, fourth, level] = cluster.roles();
+    cluster.node(second).lag = None;
+    cluster.node(third).lag = Some(Duration::from_secs(3));
+    cluster.node(fourth).lag = Some(Duration::from_secs(3));
+    cluster.kill(leader);
+    cluster.run(300);
+    assert_eq!(cluster.leader(), Some(level));
+    cluster.node(level).lag = Some(Duration::from_secs(3));
+    cluster.node(third).lag = Some(Duration::ZERO);
+    cluster.run(1_200);
+    assert_eq!(cluster.leader(), Some(third));
+}
+
+#[test]
+fn without_a_majority_the_leader_says_so_and_commits_nothing() {
+    let mut cluster = Cluster::new(5);
+    let [leader, _, c, d, e] = cluster.roles();
+    cluster.isolate(&[c, d, e]);
+    cluster.forward(leader, b"order");
+    cluster.run(320);
+    assert_eq!(cluster.leader(), None);
+    assert!(cluster.status(leader).waiting_for.unwrap().contains("majority"));
+    cluster.run(2_000);
+    assert_eq!(cluster.committed_items(), [b""; 0]);
+}
+
+fn change(cluster: &mut Cluster, change: Change) -> Result<u64, ChangeError> {
+    let (leader, now) = (cluster.leader().unwrap(), cluster.now());
+    let result = cluster.process(leader).consensus.change(now, change);
+    cluster.run(50);
+    result
+}
+
+#[test]
+fn a_voter_is_replaced_after_the_log_was_trimmed() {
+    let mut cluster = Cluster::new(6);
+    let [leader, old, c, d, e] = cluster.roles();
+    cluster.run(2_000);
+    cluster.checkpoint();
+    cluster.kill(old);
+    change(&mut cluster, Change::AddObserver { id: NodeId(6), address: "six".into() }).unwrap();
+    let promote = Change::Promote(NodeId(6));
+    assert_eq!(change(&mut cluster, promote.clone()), Err(ChangeError::NotLevel(NodeId(6))));
+    cluster.start(6, Start::Resume);
+    cluster.run(500);
+    assert_eq!(cluster.status(6).role, ReplicaRole::Observer);
+    change(&mut cluster, promote).unwrap();
+    let remove = |id| Change::Remove(NodeId(id));
+    assert_eq!(change(&mut cluster, remove(leader)), Err(ChangeError::Leads(NodeId(leader))));
+    change(&mut cluster, remove(old)).unwrap();
+    cluster.kill(leader);
+    cluster.kill(c);
+    cluster.run(1_000);
+    cluster.assert_level([d, e, 6]);
+}
+
+/// openraft 1808: a discarded change of members must not outlive the skip to a checkpoint.
+#[test]
+fn nothing_remains_of_a_change_that_an_isolated_leader_proposed() {
+    let mut cluster = Cluster::new(7);
+    let [old, other, ..] = cluster.roles();
+    cluster.isolate(&[old]);
+    change(&mut cluster, Change::Remove(NodeId(other))).unwrap();
+    cluster.run(3_000);
+    cluster.checkpoint();
+    cluster.run(200);
+    cluster.heal();
+    cluster.run(500);
+    for _ in 0..2 {
+        cluster.assert_level(1..=5);
+        let consensus = &cluster.process(old).consensus;
+        assert!(matches!(consensus.committed(2, 1), kestrel_consensus::Committed::Trimmed { .. }));
+        assert_eq!(consensus.committed_position().membership.voters.len(), 5);
+        cluster.kill(old);
+        cluster.start(old, Start::Resume);
+        cluster.run(500);
+    }
+}

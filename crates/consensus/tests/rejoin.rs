@@ -1,0 +1,149 @@
+//! Replicas that return with empty, old, damaged or merely unproven disks.
+
+mod cluster;
+
+use cluster::Cluster;
+use kestrel_consensus::Start;
+use kestrel_disk::{Disk, SimDisk};
+use kestrel_types::node_wire::ReplicaRole;
+
+/// Commits an order on A, B and C only, cuts off A and B, and restarts C after `harm`, which gets
+/// a copy of C's disk from before the order. C, D and E must not go on without that order.
+fn survives_amnesia(start: Start, harm: impl Fn(&mut Cluster, u64, SimDisk)) {
+    let mut cluster = Cluster::new(1);
+    let [a, b, c, d, e] = cluster.roles();
+    cluster.isolate(&[d, e]);
+    let old_copy = cluster.node(c).disk.copy();
+    cluster.forward(a, b"order");
+    cluster.run_until(|cluster| cluster.committed_items() == [b"order"]);
+    cluster.heal();
+    cluster.isolate(&[a, b]);
+    cluster.node(c).process = None;
+    harm(&mut cluster, c, old_copy);
+    cluster.start(c, start);
+    cluster.run(5_000);
+    assert_eq!(cluster.leader(), None);
+    let status = cluster.status(c);
+    assert_eq!(status.role, ReplicaRole::Rejoining);
+    let absent = format!("replicas {}, {}", a.min(b), a.max(b));
+    assert!(status.waiting_for.as_ref().unwrap().contains(&absent), "{status:?}");
+    cluster.heal();
+    cluster.run(2_000);
+    cluster.assert_level(1..=5);
+}
+
+/// TigerBeetle 2767.
+#[test]
+fn a_wiped_replica_does_not_vote_even_if_told_to_create() {
+    for start in [Start::Resume, Start::Create] {
+        survives_amnesia(start, |cluster, c, _| cluster.node(c).disk = SimDisk::new(0));
+    }
+}
+
+#[test]
+fn a_rolled_back_replica_does_not_vote_with_or_without_a_reboot() {
+    survives_amnesia(Start::Resume, |cluster, c, old| cluster.node(c).disk = old);
+    survives_amnesia(Start::Resume, |cluster, c, old| {
+        cluster.node(c).disk = old;
+        cluster.lose_power(c);
+    });
+}
+
+#[test]
+fn a_restart_does_not_launder_an_old_disk() {
+    survives_amnesia(Start::Resume, |cluster, c, old| {
+        cluster.node(c).disk = old;
+        cluster.start(c, Start::Resume);
+        cluster.run(100);
+    });
+}
+
+#[test]
+fn a_damaged_entry_does_not_count_as_one_never_received() {
+    survives_amnesia(Start::Resume, |cluster, c, _| {
+        let disk = &cluster.node(c).disk;
+        for name in disk.list("log").unwrap().iter().map(|name| format!("log/{name}")) {
+            let bytes = disk.read(&name).unwrap().unwrap();
+            if let Some(at) = bytes.windows(5).position(|window| window == b"order") {
+                disk.open(&name).unwrap().write_at(at as u64, b"O").unwrap();
+            }
+        }
+    });
+}
+
+/// Shows that the tests above can fail: the override is exactly the bug that they look for.
+#[test]
+#[should_panic(expected = "two entries committed at one index")]
+fn trusting_an_old_disk_loses_the_order() {
+    survives_amnesia(Start::TrustDisk, |cluster, c, old| cluster.node(c).disk = old);
+}
+
+#[test]
+fn after_three_are_killed_one_restart_resumes_service() {
+    let mut cluster = Cluster::new(2);
+    let [a, b, c, d, e] = cluster.roles();
+    [a, b, c].into_iter().for_each(|id| cluster.kill(id));
+    cluster.run(2_000);
+    assert_eq!(cluster.leader(), None);
+    cluster.start(c, Start::Resume);
+    cluster.run(1_000);
+    cluster.assert_level([c, d, e]);
+}
+
+#[test]
+fn all_five_return_from_a_power_loss_by_themselves_even_with_two_disks_gone() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed);
+        cluster.run(seed * 7);
+        (1..=5).for_each(|id| cluster.lose_power(id));
+        (1..=seed % 3).for_each(|id| cluster.node(id).disk = SimDisk::new(0));
+        (1..=4).for_each(|id| cluster.start(id, Start::Resume));
+        cluster.run(1_000);
+        assert!(cluster.status(3).waiting_for.unwrap().contains("replicas 5"));
+        cluster.start(5, Start::Resume);
+        cluster.run(1_000);
+        cluster.assert_level(1..=5);
+    }
+}
+
+#[test]
+fn with_three_disks_gone_the_cluster_waits_for_an_operator() {
+    let mut cluster = Cluster::new(3);
+    for id in 1..=3 {
+        cluster.kill(id);
+        cluster.node(id).disk = SimDisk::new(0);
+    }
+    (1..=3).for_each(|id| cluster.start(id, Start::Resume));
+    cluster.run(2_000);
+    assert!(cluster.status(1).waiting_for.unwrap().contains("an operator"));
+    cluster.start(1, Start::TrustDisk);
+    cluster.run(2_000);
+    cluster.assert_level(1..=5);
+}
+
+#[test]
+fn a_follower_whose_log_went_backwards_rejoins_under_the_same_leader() {
+    for trimmed in [false, true] {
+        let mut cluster = Cluster::new(4);
+        let [leader, follower, absent, ..] = cluster.roles();
+        let (term, old_copy) = (cluster.status(leader).term, cluster.node(follower).disk.copy());
+        cluster.run(2_000);
+        if trimmed {
+            cluster.checkpoint();
+        }
+        cluster.kill(absent);
+        cluster.node(follower).disk = old_copy;
+        cluster.start(follower, Start::Resume);
+        cluster.run(500);
+        cluster.assert_level([follower]);
+        assert_eq!(cluster.status(follower).term, term);
+    }
+}
+
+#[test]
+fn empty_disks_found_no_cluster_unless_told_to() {
+    let mut cluster = Cluster::stopped(5);
+    (1..=5).for_each(|id| cluster.start(id, Start::Resume));
+    cluster.run(2_000);
+    assert!(cluster.status(1).waiting_for.unwrap().contains("--create"));
+}

@@ -1,0 +1,177 @@
+//! What a log gives back after crashes, damage and rollbacks.
+
+use kestrel_disk::{Disk, SimDisk};
+use kestrel_log::*;
+use kestrel_types::{Entry, NodeId, codec::Packed};
+use std::{io, sync::Arc};
+
+#[derive(Clone)]
+struct Machine {
+    disk: SimDisk,
+    memory: SimDisk,
+}
+
+impl Machine {
+    fn new(seed: u64) -> Self {
+        Self { disk: SimDisk::new(seed), memory: SimDisk::new(0) }
+    }
+
+    fn open(&self, seed: u64) -> io::Result<(Log, Recovered)> {
+        let options = Options { segment_bytes: 400, ..Options::new(NodeId(1), seed) };
+        Log::open(Arc::new(self.disk.clone()), Witness::on(Arc::new(self.memory.clone())), options)
+    }
+
+    /// A machine that has run the first `steps` of the script.
+    fn after(steps: usize) -> Self {
+        let machine = Self::new(0);
+        let (mut log, _) = machine.open(0).unwrap();
+        script().chunks(1).take(steps).for_each(|write| log.write(write).unwrap());
+        machine
+    }
+
+    fn copy(&self) -> Self {
+        Self { disk: self.disk.copy(), memory: self.memory.copy() }
+    }
+
+    fn contents(&self, seed: u64) -> (Contents, Finding) {
+        let (log, found) = self.open(seed).unwrap();
+        let entries = log.reader().read(found.base.index + 1, u64::MAX, u64::MAX).unwrap();
+        assert_eq!(entries.len(), found.entries.len());
+        (Contents { term: found.state.term, base: found.base.index, entries }, found.finding)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Contents {
+    term: u64,
+    base: u64,
+    entries: Vec<LogEntry>,
+}
+
+/// Appends, overwrites, trims and resets. Each write has a term of its own.
+fn script() -> Vec<Write> {
+    let at = |index| Some(Box::new(Position { index, ..Position::default() }));
+    let mut last = 0;
+    let writes = (1..=30).map(|term| {
+        let reset = at(100).filter(|_| term == 18);
+        let from = if reset.is_some() { 101 } else { last + 1 - u64::from(term % 4 == 0) };
+        last = from + 1;
+        let entries = (from..=last).map(|index| {
+            let run = Packed::from_bytes(vec![term as u8; 20].into());
+            LogEntry { index, term, body: Body::Venue(Entry::Requests(run)) }
+        });
+        let trim = at(last.saturating_sub(7)).filter(|_| term % 5 == 2 && term > 5);
+        let state = HardState { term, ..HardState::default() };
+        Write { number: term, reset, entries: entries.collect(), trim, state }
+    });
+    writes.collect()
+}
+
+/// The obvious meaning of the script's first `steps`.
+fn expected(steps: usize) -> Contents {
+    let mut log = Contents::default();
+    for write in script().into_iter().take(steps) {
+        log.entries.retain(|entry| entry.index < write.entries[0].index);
+        log.entries.extend(write.entries);
+        log.base = write.trim.or(write.reset).map_or(log.base, |base| base.index);
+        log.entries.retain(|entry| entry.index > log.base);
+        log.term = write.state.term;
+    }
+    log
+}
+
+#[test]
+fn a_crash_at_any_step_keeps_each_finished_write_and_is_never_taken_for_damage() {
+    for (changes, power) in (0..130).flat_map(|changes| [(changes, false), (changes, true)]) {
+        let mut machine = Machine::new(changes);
+        let (mut log, _) = machine.open(0).unwrap();
+        machine.disk.fail_after(Some(changes));
+        let done = script().chunks(1).take_while(|write| log.write(write).is_ok()).count();
+        machine.disk.fail_after(None);
+        if power {
+            machine.disk.lose_power();
+            machine.memory = SimDisk::new(0);
+        }
+        let (contents, finding) = machine.contents(1);
+        assert!([expected(done), expected(done + 1)].contains(&contents), "seed {changes}");
+        assert_eq!(finding, if power { Finding::Unwitnessed } else { Finding::Witnessed });
+        machine.disk.lose_power();
+        assert_eq!(machine.contents(2), (contents, Finding::Witnessed), "seed {changes}");
+    }
+}
+
+#[test]
+fn no_flipped_bit_or_missing_segment_loses_anything_unnoticed() {
+    let whole = Machine::after(30);
+    let judge = |machine: Machine| {
+        let (contents, finding) = machine.contents(1);
+        assert_eq!(machine.contents(2), (contents.clone(), Finding::Witnessed));
+        let doubt = machine.open(3).unwrap().1.state.doubt;
+        assert!(doubt == Doubt::Lost || contents == expected(30), "{finding:?}");
+        let written: Vec<_> = script().into_iter().flat_map(|write| write.entries).collect();
+        assert!(contents.entries.iter().all(|entry| written.contains(entry)));
+        finding
+    };
+    let mut findings = Vec::new();
+    for name in whole.disk.list("log").unwrap().iter().map(|name| format!("log/{name}")) {
+        for (at, byte) in whole.disk.read(&name).unwrap().unwrap().into_iter().enumerate() {
+            let machine = whole.copy();
+            machine.disk.open(&name).unwrap().write_at(at as u64, &[byte ^ 1 << (at % 8)]).unwrap();
+            findings.push(judge(machine));
+        }
+        let machine = whole.copy();
+        machine.disk.remove(&name).unwrap();
+        judge(machine);
+    }
+    assert!(findings.contains(&Finding::Damaged) && findings.contains(&Finding::Behind));
+}
+
+#[test]
+fn damage_before_the_last_batch_is_recognised_without_a_witness() {
+    let mut machine = Machine::after(2);
+    machine.disk.open("log/000000000001.seg").unwrap().write_at(200, &[0xff]).unwrap();
+    machine.memory = SimDisk::new(0);
+    assert_eq!(machine.contents(1).1, Finding::Damaged);
+}
+
+#[test]
+fn a_copy_from_an_abandoned_history_is_not_vouched_for_although_it_is_longer() {
+    let mut machine = Machine::after(5);
+    assert_eq!(machine.contents(1).1, Finding::Witnessed);
+    machine.disk = Machine::after(30).disk;
+    assert_eq!(machine.contents(2).1, Finding::Behind);
+}
+
+#[test]
+fn trimming_bounds_the_disk_and_reads_notice_damage() {
+    let machine = Machine::after(30);
+    assert!(machine.disk.used_bytes().unwrap() < 3_500);
+    let reader = machine.open(1).unwrap().0.reader();
+    assert_eq!(reader.read(101, 200, u64::MAX).unwrap(), []);
+    (0..200).for_each(|_| drop(machine.disk.flip_bit("log/")));
+    let error = reader.read(expected(30).base + 1, 200, u64::MAX).unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::InvalidData);
+}
+
+#[test]
+fn another_replicas_folder_is_refused() {
+    let Machine { disk, memory } = Machine::after(1);
+    let opened =
+        Log::open(Arc::new(disk), Witness::on(Arc::new(memory)), Options::new(NodeId(2), 0));
+    assert!(opened.unwrap_err().to_string().contains("belongs to replica 1"));
+}
+
+#[test]
+fn a_real_folder_is_vouched_for_until_its_witness_is_forgotten() {
+    let folder = tempfile::tempdir().unwrap();
+    let witness = || Witness::for_folder(folder.path()).unwrap();
+    let open = |seed| {
+        let disk = Arc::new(kestrel_disk::RealDisk::new(folder.path()).unwrap());
+        let (_, found) = Log::open(disk, witness(), Options::new(NodeId(1), seed)).unwrap();
+        found.finding
+    };
+    assert_eq!([open(0), open(1)], [Finding::Blank, Finding::Witnessed]);
+    witness().forget().unwrap();
+    assert_eq!(open(2), Finding::Unwitnessed);
+    witness().forget().unwrap();
+}
