@@ -1,0 +1,190 @@
+//! The gateway as other parts of its process use it.
+
+use crate::{local_shard::LocalInput, shared::Shared};
+use kestrel_client::{Ack, ClientError};
+use kestrel_gateway_core::Stats;
+use kestrel_net::ClusterConfig;
+use kestrel_types::{client_wire::*, *};
+use std::{sync::Arc, time::Duration};
+use tokio::sync::{broadcast, mpsc};
+use tokio::time::timeout;
+
+/// How long a request or a subscription's start is waited for.
+const TIMEOUT: Duration = Duration::from_secs(10);
+/// Writes that a connection's reader may fall behind by before they count as its backlog.
+const WRITES_QUEUED: usize = 2;
+
+type Result<T> = std::result::Result<T, ClientError>;
+
+/// Submits and reads through the same logic as native clients.
+///
+/// It may read everything: whoever holds it decides what its own users may see.
+#[derive(Clone)]
+pub struct Handle {
+    shared: Arc<Shared>,
+    shard: mpsc::UnboundedSender<LocalInput>,
+}
+
+impl Handle {
+    pub(crate) fn new(shared: Arc<Shared>, shard: mpsc::UnboundedSender<LocalInput>) -> Self {
+        Self { shared, shard }
+    }
+
+    /// This gateway's number.
+    pub fn id(&self) -> u32 {
+        self.shared.id
+    }
+
+    /// The cluster file, as it was at the start.
+    pub fn config(&self) -> &ClusterConfig {
+        &self.shared.config
+    }
+
+    /// The cluster as this gateway sees it.
+    pub fn status(&self) -> ClusterStatus {
+        self.shared.status.lock().clone()
+    }
+
+    /// Counters and latencies since the start, up to a quarter of a second old.
+    pub fn stats(&self) -> Stats {
+        self.shared.stats.lock().0.clone()
+    }
+
+    /// The venue's last 32 receipts at most, of every account, oldest first.
+    pub fn recent_receipts(&self) -> Vec<Receipt> {
+        let recent = self.shared.receipts.lock().clone();
+        recent.decode()
+    }
+
+    /// The heads of blocks as they close.
+    pub fn blocks(&self) -> broadcast::Receiver<BlockHead> {
+        self.shared.blocks.subscribe()
+    }
+
+    /// Runs a request for a key that the caller has authenticated. One with the same identity as
+    /// an earlier one gets that one's answer.
+    ///
+    /// A refusal for overload or for want of a majority speaks only of this attempt.
+    pub async fn submit(
+        &self,
+        key: KeyInfo,
+        session: SessionId,
+        seq: u64,
+        expires: Option<Millis>,
+        ops: Vec<Op>,
+    ) -> Result<Ack> {
+        let request = ToGateway::Request { seq, resend: false, expires, ops: ops.into() };
+        if codec::encode(&request).len() > CLIENT_FRAME_BYTES_MAX {
+            return Err(ClientError::Refused(Refusal::TooLarge));
+        }
+        let mut pipe = self.open(Some((key, session)), &request);
+        match timeout(TIMEOUT, pipe.next()).await {
+            Ok(Ok(FromGateway::Answered(update))) => Ok(Ack { head: pipe.marker, update }),
+            Ok(Ok(FromGateway::Refused { why, .. })) => Err(ClientError::Refused(why)),
+            Ok(Ok(FromGateway::InDoubt { why, .. })) => Err(ClientError::InDoubt(why)),
+            _ => Err(ClientError::InDoubt(Doubt::TimedOut)),
+        }
+    }
+
+    /// Asks a question, to be answered as of block `at_least` or later.
+    pub async fn query(&self, at_least: BlockId, query: Query) -> QueryResult {
+        let message = ToGateway::Query { id: 0, at_least, query: Box::new(query) };
+        match self.open(None, &message).next().await {
+            Ok(FromGateway::Reply { result, .. }) => result.map_err(|error| match error {
+                ReadError::Query(error) => error,
+                _ => QueryError::Rejected(Reject::NotPermitted),
+            }),
+            Err(Goodbye::Malformed(_)) => Err(QueryError::Rejected(Reject::TooLarge)),
+            _ => Err(QueryError::Unavailable),
+        }
+    }
+
+    /// Follows a stream's items numbered above `after`, or those from now on.
+    pub async fn subscribe(&self, stream: Stream, after: Option<u64>) -> Result<Subscription> {
+        let pipe = self.open(None, &ToGateway::Subscribe { stream, after });
+        let late = |_| ClientError::Read(QueryError::Unavailable.into());
+        timeout(TIMEOUT, Subscription::start(pipe)).await.map_err(late)?
+    }
+
+    fn open(&self, session: Option<(KeyInfo, SessionId)>, message: &ToGateway) -> Pipe {
+        let (output, writes) = mpsc::channel(WRITES_QUEUED);
+        let mut frames = Vec::new();
+        frame::put(message, &mut frames);
+        _ = self.shard.send(LocalInput::Open { session, frames, output });
+        Pipe { writes, bytes: Vec::new(), read: 0, marker: BlockHead::default() }
+    }
+}
+
+/// The reading end of a connection to the local shard. Each write is whole frames.
+struct Pipe {
+    writes: mpsc::Receiver<Vec<u8>>,
+    bytes: Vec<u8>,
+    read: usize,
+    marker: BlockHead,
+}
+
+impl Pipe {
+    async fn next(&mut self) -> std::result::Result<FromGateway, Goodbye> {
+        loop {
+            let Ok(Some(body)) = frame::first(&self.bytes[self.read..], usize::MAX) else {
+                // Only a full channel keeps a goodbye from arriving.
+                (self.bytes, self.read) = (self.writes.recv().await.ok_or(Goodbye::SlowReader)?, 0);
+                continue;
+            };
+            self.read += frame::HEADER_BYTES + body.len();
+            match codec::decode(body).expect("a shard writes valid messages") {
+                FromGateway::Block(head) => self.marker = head,
+                FromGateway::Bye(why) => return Err(why),
+                message => return Ok(message),
+            }
+        }
+    }
+
+    async fn next_of_stream(&mut self) -> Result<FromGateway> {
+        match self.next().await.map_err(|why| ClientError::Ended(why.into()))? {
+            FromGateway::Ended { why, .. } => Err(why.into()),
+            message => Ok(message),
+        }
+    }
+}
+
+/// One stream's items, in order, with no gap or repeat.
+pub struct Subscription {
+    pipe: Pipe,
+    after: u64,
+    snapshot: Option<(BlockHead, StreamItem)>,
+}
+
+impl Subscription {
+    async fn start(mut pipe: Pipe) -> Result<Self> {
+        let mut snapshot = None;
+        loop {
+            match pipe.next_of_stream().await? {
+                FromGateway::Snapshot(book) => {
+                    snapshot = Some((pipe.marker, StreamItem::Book(book)))
+                }
+                FromGateway::Subscribed { after, .. } => return Ok(Self { pipe, after, snapshot }),
+                _ => return Err(ClientError::Unexpected),
+            }
+        }
+    }
+
+    /// The number of the last item returned, from which a later subscription can resume.
+    pub fn cursor(&self) -> u64 {
+        self.after
+    }
+
+    /// The next item and its block. A book followed from now on gives its snapshot first.
+    ///
+    /// It may be cancelled. An error, such as for reading too slowly, is final.
+    pub async fn next(&mut self) -> Result<(BlockHead, StreamItem)> {
+        if let Some(snapshot) = self.snapshot.take() {
+            return Ok(snapshot);
+        }
+        let FromGateway::Item(item) = self.pipe.next_of_stream().await? else {
+            return Err(ClientError::Unexpected);
+        };
+        self.after = item.place().1;
+        Ok((self.pipe.marker, item))
+    }
+}

@@ -1,0 +1,102 @@
+//! The `kestrel gateway` command: threads and sockets around [`kestrel_gateway_core`].
+//!
+//! - One thread runs the uplink and the links to the replicas.
+//! - One accepts native clients, and deals them to the shards.
+//! - Each shard has a thread with its own poll loop.
+//! - HTTP has its own runtime and its own shard, reached through a [`Handle`], so that it takes
+//!   no time from the native clients' threads.
+
+mod handle;
+mod http;
+mod links;
+mod listener;
+mod local_shard;
+mod receipts;
+mod shard_thread;
+mod shared;
+mod socket;
+mod uplink_task;
+
+pub use handle::{Handle, Subscription};
+pub use kestrel_client::{Ack, ClientError};
+pub use kestrel_gateway_core::{Counters, Latencies, Stats};
+
+use anyhow::{Context, Result};
+use kestrel_gateway_core::Settings;
+use kestrel_net::{ClusterConfig, DEFAULT_CLUSTER_FILE, Linker, NodeName, gateway_tls};
+use shard_thread::ShardThread;
+use shared::Shared;
+use std::{path::PathBuf, sync::Arc, time::Duration};
+use tokio::{runtime, sync::mpsc};
+
+/// Threads that serve HTTP.
+const HTTP_THREADS: usize = 2;
+
+/// Runs a gateway, which serves clients and keeps nothing that matters
+#[derive(Clone, Debug, clap::Args)]
+pub struct GatewayArgs {
+    /// The cluster file
+    #[arg(long, default_value = DEFAULT_CLUSTER_FILE)]
+    pub cluster: PathBuf,
+    /// Which of its gateways to run
+    #[arg(long)]
+    pub id: u32,
+    /// Threads for native clients [default: a quarter of the cores, from 1 to 4]
+    #[arg(long, env = "KESTREL_GATEWAY_THREADS", value_parser = clap::value_parser!(u8).range(1..))]
+    pub threads: Option<u8>,
+    /// Replicas to take the feed from at once. One halves the traffic; two hide a slow replica
+    #[arg(long, env = "KESTREL_GATEWAY_FEEDS", default_value_t = 2,
+        value_parser = clap::value_parser!(u8).range(1..=5))]
+    pub feeds: u8,
+    /// How long a busy thread lets requests gather before it reads them
+    #[arg(long, env = "KESTREL_GATEWAY_GATHER_US", value_name = "MICROSECONDS",
+        default_value_t = 1_000, value_parser = clap::value_parser!(u64).range(..=20_000))]
+    pub gather_us: u64,
+    /// Output that one client may leave unread before it is dropped
+    #[arg(long, env = "KESTREL_GATEWAY_BACKLOG_KIB", value_name = "KIB", default_value_t = 32 << 10)]
+    pub backlog_kib: u32,
+}
+
+/// Runs a gateway until the process is ended. `routes` builds what it serves over HTTP, and is
+/// called within that runtime.
+pub fn run(args: GatewayArgs, routes: impl FnOnce(Handle) -> axum::Router) -> Result<()> {
+    let config = ClusterConfig::load(&args.cluster)?;
+    let own = config.gateway(args.id)?.clone();
+    let linker = Linker::new(&config, NodeName::Gateway(args.id))?;
+    let tls = gateway_tls(&config, args.id)?;
+    let (native, web) = (listener::bind(&own.address)?, listener::bind(&own.http)?);
+    let settings = Settings {
+        feeds: args.feeds.into(),
+        backlog_bytes_max: args.backlog_kib as usize * 1024,
+        ..Settings::default()
+    };
+    let (to_uplink, uplink_inbox) = mpsc::unbounded_channel();
+    let shared = Arc::new(Shared::new(args.id, config, settings, to_uplink));
+
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = args.threads.map_or((cores / 4).clamp(1, 4), usize::from);
+    let gather = Duration::from_micros(args.gather_us);
+    let native_tls = (!own.address.is_loopback()).then(|| tls.clone());
+    let shards = (0..threads)
+        .map(|index| ShardThread::spawn(index, shared.clone(), native_tls.clone(), gather))
+        .collect::<Result<Vec<_>, _>>()
+        .context("cannot start the threads for clients")?;
+    listener::spawn(native, shards.clone())?;
+
+    let http_runtime = runtime::Builder::new_multi_thread()
+        .worker_threads(HTTP_THREADS)
+        .thread_name("http")
+        .enable_all()
+        .build()?;
+    let (to_local, local_inbox) = mpsc::unbounded_channel();
+    http_runtime.spawn(local_shard::run(threads, shared.clone(), local_inbox));
+    http_runtime.block_on(async {
+        let router = routes(Handle::new(shared.clone(), to_local.clone()));
+        http::spawn(web, (!own.http.is_loopback()).then_some(tls), router)
+    })?;
+
+    tracing::info!(id = args.id, address = %own.address, http = %own.http, threads, "gateway started");
+    let uplink = uplink_task::run(shared, linker, uplink_inbox, shards, to_local);
+    runtime::Builder::new_current_thread().enable_all().build()?.block_on(uplink);
+    Ok(())
+}

@@ -1,0 +1,66 @@
+//! Keeps a link to one replica up.
+
+use crate::uplink_task::UplinkInput;
+use kestrel_net::{LinkReader, LinkWriter, Linker, ReplicaConfig};
+use kestrel_types::{NodeId, node_wire::ToReplica};
+use std::{io, time::Duration};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+const REDIAL_AFTER: Duration = Duration::from_millis(50);
+/// Replicas pulse far more often. A link this quiet may be half open.
+const SILENCE_MAX: Duration = Duration::from_secs(5);
+/// Messages that may wait to be written. Past this, the link is dropped.
+const QUEUE_MAX: usize = 1 << 17;
+const WRITE_BYTES: usize = 256 << 10;
+
+/// Runs until it is aborted.
+pub(crate) async fn keep_up(
+    linker: Linker,
+    replica: ReplicaConfig,
+    uplink: mpsc::UnboundedSender<UplinkInput>,
+) {
+    let node = replica.id;
+    loop {
+        match linker.connect(node, &replica.address).await {
+            Ok((reader, writer)) => {
+                tracing::info!(replica = node.0, "link up");
+                let (sender, queue) = mpsc::channel(QUEUE_MAX);
+                _ = uplink.send(UplinkInput::Up(node, sender));
+                let Err(error) =
+                    tokio::try_join!(read(node, reader, &uplink), write(writer, queue));
+                _ = uplink.send(UplinkInput::Down(node));
+                tracing::warn!(replica = node.0, %error, "link down");
+            }
+            Err(error) => tracing::trace!(replica = node.0, %error, "no link"),
+        }
+        sleep(REDIAL_AFTER).await;
+    }
+}
+
+async fn read(
+    node: NodeId,
+    mut reader: LinkReader,
+    uplink: &mpsc::UnboundedSender<UplinkInput>,
+) -> io::Result<std::convert::Infallible> {
+    loop {
+        let message = timeout(SILENCE_MAX, reader.receive()).await??;
+        _ = uplink.send(UplinkInput::Replica(node, message));
+    }
+}
+
+async fn write(
+    mut writer: LinkWriter,
+    mut queue: mpsc::Receiver<ToReplica>,
+) -> io::Result<std::convert::Infallible> {
+    while let Some(message) = queue.recv().await {
+        writer.queue(&message);
+        while writer.queued_bytes() < WRITE_BYTES
+            && let Ok(message) = queue.try_recv()
+        {
+            writer.queue(&message);
+        }
+        timeout(SILENCE_MAX, writer.flush()).await??;
+    }
+    Err(io::Error::other("the replica does not keep up with what is sent to it"))
+}

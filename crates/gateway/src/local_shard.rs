@@ -1,0 +1,79 @@
+//! The shard behind [`crate::Handle`]. Its connections are channels that carry the native protocol.
+
+use crate::shared::Shared;
+use kestrel_gateway_core::{ConnId, Shard, ToShard};
+use kestrel_types::{KeyInfo, SessionId};
+use slotmap::SecondaryMap;
+use std::{sync::Arc, time::Duration};
+use tokio::sync::mpsc;
+use tokio::time::{MissedTickBehavior, interval};
+
+const TICK: Duration = Duration::from_millis(20);
+const INPUTS_PER_ROUND: usize = 256;
+
+pub(crate) enum LocalInput {
+    Uplink(ToShard),
+    /// A connection that sends `frames`, and lasts until its output's receiver is dropped.
+    Open {
+        session: Option<(KeyInfo, SessionId)>,
+        frames: Vec<u8>,
+        output: mpsc::Sender<Vec<u8>>,
+    },
+}
+
+struct LocalShard {
+    shard: Shard,
+    outputs: SecondaryMap<ConnId, mpsc::Sender<Vec<u8>>>,
+}
+
+pub(crate) async fn run(
+    index: usize,
+    shared: Arc<Shared>,
+    mut inbox: mpsc::UnboundedReceiver<LocalInput>,
+) {
+    let mut this = LocalShard { shard: Shard::new(shared.settings), outputs: SecondaryMap::new() };
+    let (mut inputs, mut report_due) = (Vec::new(), Duration::ZERO);
+    let mut ticks = interval(TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            1.. = inbox.recv_many(&mut inputs, INPUTS_PER_ROUND) => {
+                inputs.drain(..).for_each(|input| this.take(shared.now(), input));
+            }
+            _ = ticks.tick() => {
+                this.outputs.keys().collect::<Vec<_>>().into_iter().for_each(|conn| this.write(conn));
+            }
+        }
+        shared.poll(index, &mut this.shard, &mut report_due);
+        while let Some(conn) = this.shard.next_dirty() {
+            this.write(conn);
+        }
+    }
+}
+
+impl LocalShard {
+    fn take(&mut self, now: Duration, input: LocalInput) {
+        match input {
+            LocalInput::Uplink(message) => self.shard.handle(now, message),
+            LocalInput::Open { session, frames, output } => {
+                let conn = self.shard.connect_trusted(session);
+                self.outputs.insert(conn, output);
+                self.shard.receive(now, conn, &frames);
+            }
+        }
+    }
+
+    fn write(&mut self, conn: ConnId) {
+        let Some(output) = self.outputs.get(conn) else { return };
+        let bytes = self.shard.output(conn);
+        let is_ending = self.shard.is_closing(conn);
+        if !bytes.is_empty() {
+            let sent = output.try_reserve().map(|slot| slot.send(bytes.to_vec()));
+            self.shard.wrote(conn, if sent.is_ok() { bytes.len() } else { 0 });
+        }
+        if is_ending || output.is_closed() {
+            self.outputs.remove(conn);
+            self.shard.disconnect(conn);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! What a gateway's threads have in common.
+
+use crate::{receipts::RecentReceipts, uplink_task::UplinkInput};
+use kestrel_gateway_core::{Settings, Shard, Stats};
+use kestrel_net::ClusterConfig;
+use kestrel_types::{BlockHead, client_wire::ClusterStatus};
+use parking_lot::Mutex;
+use std::time::{Duration, Instant};
+use tokio::sync::{broadcast, mpsc};
+
+/// Block heads that a listener may fall behind by before it misses some.
+const BLOCKS_KEPT: usize = 256;
+const REPORT_EVERY: Duration = Duration::from_millis(250);
+
+pub(crate) struct Shared {
+    pub id: u32,
+    pub config: ClusterConfig,
+    pub settings: Settings,
+    /// Bounded by the shards' limits on requests and queries in flight.
+    pub to_uplink: mpsc::UnboundedSender<UplinkInput>,
+    pub status: Mutex<ClusterStatus>,
+    pub blocks: broadcast::Sender<BlockHead>,
+    pub receipts: Mutex<RecentReceipts>,
+    /// Since the start, and since the last log line.
+    pub stats: Mutex<(Stats, Stats)>,
+    started: Instant,
+}
+
+impl Shared {
+    pub fn new(
+        id: u32,
+        config: ClusterConfig,
+        settings: Settings,
+        to_uplink: mpsc::UnboundedSender<UplinkInput>,
+    ) -> Self {
+        let (status, receipts, stats) = Default::default();
+        let (blocks, started) = (broadcast::Sender::new(BLOCKS_KEPT), Instant::now());
+        Self { id, config, settings, to_uplink, status, blocks, receipts, stats, started }
+    }
+
+    pub fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    /// Polls a shard, passes its messages to the uplink, and collects its figures when due.
+    pub fn poll(&self, index: usize, shard: &mut Shard, report_due: &mut Duration) {
+        let now = self.now();
+        let messages = shard.poll(now);
+        if !messages.is_empty() {
+            _ = self.to_uplink.send(UplinkInput::Shard(index, messages));
+        }
+        if now >= *report_due {
+            *report_due = now + REPORT_EVERY;
+            let stats = std::mem::take(&mut shard.stats);
+            let (total, recent) = &mut *self.stats.lock();
+            total.add(&stats);
+            recent.add(&stats);
+        }
+    }
+}

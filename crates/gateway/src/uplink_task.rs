@@ -1,0 +1,165 @@
+//! Runs the uplink between the links and the shards.
+
+use crate::{links, local_shard::LocalInput, shard_thread::Mailbox, shared::Shared};
+use kestrel_gateway_core::{ToShard, ToUplink, Uplink, UplinkEffect};
+use kestrel_net::{ClusterConfig, Linker, ReplicaConfig};
+use kestrel_types::{Chunk, Lane, NodeId, node_wire::*};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::{sync::mpsc, task::JoinHandle};
+
+const TICK: Duration = Duration::from_millis(10);
+const REREAD_EVERY: Duration = Duration::from_secs(1);
+const LOG_EVERY: Duration = Duration::from_secs(5);
+
+pub(crate) enum UplinkInput {
+    Up(NodeId, mpsc::Sender<ToReplica>),
+    Down(NodeId),
+    Replica(NodeId, FromReplica),
+    Shard(usize, Vec<ToUplink>),
+    /// The cluster file lists these replicas now.
+    Replicas(Vec<ReplicaConfig>),
+}
+
+struct Task {
+    shared: Arc<Shared>,
+    linker: Linker,
+    uplink: Uplink,
+    diallers: BTreeMap<NodeId, (ReplicaConfig, JoinHandle<()>)>,
+    links: BTreeMap<NodeId, mpsc::Sender<ToReplica>>,
+    shards: Vec<Mailbox>,
+    local: mpsc::UnboundedSender<LocalInput>,
+}
+
+pub(crate) async fn run(
+    shared: Arc<Shared>,
+    linker: Linker,
+    mut inbox: mpsc::UnboundedReceiver<UplinkInput>,
+    shards: Vec<Mailbox>,
+    local: mpsc::UnboundedSender<LocalInput>,
+) {
+    tokio::spawn(log_stages(shared.clone()));
+    tokio::spawn(watch_cluster_file(shared.clone()));
+    let uplink = Uplink::new(shared.now(), shared.id, &[], shared.settings);
+    let (diallers, links) = (BTreeMap::new(), BTreeMap::new());
+    let mut task = Task { shared, linker, uplink, diallers, links, shards, local };
+    task.set_replicas(task.shared.config.replicas.clone());
+    let mut ticks = interval(TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            Some(input) = inbox.recv() => task.take(input),
+            _ = ticks.tick() => {
+                let now = task.shared.now();
+                task.uplink.tick(now);
+                if let Some(mut status) = task.shared.status.try_lock() {
+                    *status = task.uplink.status(now);
+                }
+            }
+        }
+        while let Some(effect) = task.uplink.next_effect() {
+            task.perform(effect);
+        }
+    }
+}
+
+impl Task {
+    fn take(&mut self, input: UplinkInput) {
+        let now = self.shared.now();
+        match input {
+            UplinkInput::Up(node, sender) if !sender.is_closed() => {
+                self.links.insert(node, sender);
+                self.uplink.link_up(now, node);
+            }
+            UplinkInput::Up(node, _) | UplinkInput::Down(node) => self.drop_link(node),
+            UplinkInput::Replica(node, message) => self.uplink.receive(now, node, message),
+            UplinkInput::Shard(shard, messages) => {
+                messages.into_iter().for_each(|message| self.uplink.handle(now, shard, message));
+            }
+            UplinkInput::Replicas(replicas) => self.set_replicas(replicas),
+        }
+    }
+
+    fn drop_link(&mut self, node: NodeId) {
+        self.links.remove(&node);
+        self.uplink.link_down(self.shared.now(), node);
+    }
+
+    fn set_replicas(&mut self, replicas: Vec<ReplicaConfig>) {
+        let gone = self.diallers.extract_if(.., |_, (old, _)| !replicas.contains(old));
+        for (node, (_, dialler)) in gone.collect::<Vec<_>>() {
+            dialler.abort();
+            self.drop_link(node);
+        }
+        self.uplink.set_replicas(&replicas.iter().map(|replica| replica.id).collect::<Vec<_>>());
+        for replica in replicas {
+            self.diallers.entry(replica.id).or_insert_with(|| {
+                let (linker, inbox) = (self.linker.clone(), self.shared.to_uplink.clone());
+                (replica.clone(), tokio::spawn(links::keep_up(linker, replica, inbox)))
+            });
+        }
+    }
+
+    fn perform(&mut self, effect: UplinkEffect) {
+        match effect {
+            UplinkEffect::Send(node, message) => {
+                if self.links.get(&node).is_none_or(|link| link.try_send(message).is_err()) {
+                    self.drop_link(node);
+                }
+            }
+            UplinkEffect::Shard(index, message) => match self.shards.get(index) {
+                Some(shard) => shard.post(message),
+                None => _ = self.local.send(LocalInput::Uplink(message)),
+            },
+            UplinkEffect::Broadcast(message) => {
+                self.shards.iter().for_each(|shard| shard.post(message.clone()));
+                if let ToShard::Chunk(chunk) = &message
+                    && chunk.block.lane == Lane::Slow
+                {
+                    self.shared.receipts.lock().add(chunk);
+                }
+                match &message {
+                    ToShard::Chunk(Chunk { close: Some(head), .. }) => {
+                        _ = self.shared.blocks.send(*head)
+                    }
+                    ToShard::Route(route) => tracing::debug!(?route, "route changed"),
+                    ToShard::FeedStart(block) => tracing::info!(?block, "feed started"),
+                    _ => {}
+                }
+                _ = self.local.send(LocalInput::Uplink(message));
+            }
+        }
+    }
+}
+
+/// Lets a running gateway reach replicas that are added to the cluster file, or moved.
+async fn watch_cluster_file(shared: Arc<Shared>) {
+    loop {
+        sleep(REREAD_EVERY).await;
+        let path = shared.config.path();
+        // A file that is being rewritten may be unreadable, or cut short, for a moment.
+        if let Ok(Ok(config)) =
+            tokio::task::spawn_blocking(move || ClusterConfig::load(&path)).await
+            && config.id == shared.config.id
+        {
+            _ = shared.to_uplink.send(UplinkInput::Replicas(config.replicas));
+        }
+    }
+}
+
+async fn log_stages(shared: Arc<Shared>) {
+    loop {
+        sleep(LOG_EVERY).await;
+        let stats = std::mem::take(&mut shared.stats.lock().1);
+        let stages = stats.stages().map(|(name, times)| {
+            format!(
+                "{name} {:.1}/{:.1}/{:.1}",
+                times.ms_at(0.5),
+                times.ms_at(0.99),
+                times.ms_at(1.0)
+            )
+        });
+        let (requests, refused) = (stats.counters.requests, stats.counters.refused_overloaded);
+        tracing::debug!(requests, refused, "p50/p99/max ms: {}", stages.join(", "));
+    }
+}
