@@ -36,6 +36,8 @@ enum Command {
     Cluster(Connected<cluster::ClusterCommand>),
     /// Write the keys and the cluster file for a set of hosts
     Init(init::InitArgs),
+    /// Run a gateway, which serves clients and keeps nothing that matters
+    Gateway(kestrel_gateway::GatewayArgs),
     /// Check a recorded history against each promise
     Check(kestrel_check::CheckArgs),
 }
@@ -63,6 +65,7 @@ fn run(command: Command) -> Result<()> {
         Command::Status(common) => block_on(cluster::status(common)),
         Command::Cluster(args) => block_on(cluster::run(args.command, args.common)),
         Command::Init(args) => init::run(args),
+        Command::Gateway(args) => kestrel_gateway::run(args, |_| Default::default()),
         Command::Check(args) => kestrel_check::run(args),
     }
 }
