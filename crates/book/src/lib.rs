@@ -1,0 +1,18 @@
+//! Price-time order books for all markets, and the containers that they are built from.
+//!
+//! The books store and order; they know nothing of money or of who may trade. Every operation
+//! takes constant time however many orders rest, growth included, and has a prefetch to match.
+//! Slot numbers and hash seeds differ between replicas, so no result may depend on them.
+
+mod arena;
+mod books;
+mod index;
+mod ladder;
+mod levels;
+mod order;
+mod table;
+
+pub use arena::Arena;
+pub use books::{Books, ORDERS_MAX};
+pub use index::Index;
+pub use order::{Chain, Flags, Place, Resting, Slot};

@@ -1,0 +1,138 @@
+//! A live order as it is stored, and the handles that name it.
+
+use bytemuck::Zeroable;
+use kestrel_types::*;
+
+/// Where a live order is stored. It is reused once the order is gone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Zeroable)]
+pub struct Slot(pub(crate) u32);
+
+impl Slot {
+    /// Ends a list. It is a real, unused slot, so that links to it can be written blindly.
+    pub(crate) const NONE: Self = Self(0);
+
+    #[inline]
+    pub(crate) fn some(self) -> Option<Self> {
+        (self != Self::NONE).then_some(self)
+    }
+}
+
+/// The ends of a list of orders, oldest first.
+#[derive(Clone, Copy, Debug, Default, Zeroable)]
+pub struct Chain {
+    pub(crate) head: Slot,
+    pub(crate) tail: Slot,
+}
+
+impl Chain {
+    /// The oldest order.
+    #[inline]
+    pub fn first(&self) -> Option<Slot> {
+        self.head.some()
+    }
+
+    /// The newest order.
+    #[inline]
+    pub fn last(&self) -> Option<Slot> {
+        self.tail.some()
+    }
+}
+
+/// The orders that a removed order stood behind: enough to put it back.
+#[derive(Clone, Copy, Debug)]
+pub struct Place {
+    pub(crate) in_queue: Slot,
+    pub(crate) in_group: Slot,
+}
+
+/// An order's kind, in one byte. The bits are part of the stored format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Flags(pub u8);
+
+impl Flags {
+    const TIFS: [TimeInForce; 4] = [
+        TimeInForce::GoodTillCancel,
+        TimeInForce::ImmediateOrCancel,
+        TimeInForce::PostOnly,
+        TimeInForce::FillOrKill,
+    ];
+    const REDUCE_ONLY: u8 = 4;
+    const TAGGED: u8 = 8;
+    const WAITING: u8 = 16;
+
+    /// The flags of an order.
+    #[inline]
+    pub fn new(order: &Order, extras: &OrderExtras) -> Self {
+        let bit = |set: bool, bit: u8| if set { bit } else { 0 };
+        Self(
+            order.tif as u8
+                | bit(order.reduce_only, Self::REDUCE_ONLY)
+                | bit(extras.tag.is_some(), Self::TAGGED)
+                | bit(extras.trigger.is_some(), Self::WAITING),
+        )
+    }
+
+    /// How long the order lives.
+    #[inline]
+    pub fn tif(self) -> TimeInForce {
+        Self::TIFS[usize::from(self.0 & 3)]
+    }
+
+    /// Whether it may only shrink a position.
+    #[inline]
+    pub fn reduce_only(self) -> bool {
+        self.0 & Self::REDUCE_ONLY != 0
+    }
+
+    /// Whether it waits for a trigger, and so is in no price level.
+    #[inline]
+    pub fn waiting(self) -> bool {
+        self.0 & Self::WAITING != 0
+    }
+
+    /// Whether it has a tag or a trigger, which its owner stores.
+    #[inline]
+    pub fn has_extras(self) -> bool {
+        self.0 & (Self::TAGGED | Self::WAITING) != 0
+    }
+}
+
+/// A live order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Resting {
+    /// Its place in time.
+    pub id: OrderId,
+    /// Its account's name for it.
+    pub client_id: ClientOrderId,
+    /// Its open size, below 2³⁶ so that no level's size overflows.
+    pub lots: Lots,
+    /// Its limit price.
+    pub price: Ticks,
+    /// Whose it is.
+    pub account: AccountId,
+    /// The caller's number for the [`Chain`] that lists it.
+    pub group: u32,
+    /// Where.
+    pub market: MarketId,
+    /// Which way.
+    pub side: Side,
+    /// Its kind.
+    pub flags: Flags,
+}
+
+impl Resting {
+    /// Stores a client's order.
+    #[inline]
+    pub fn new(id: OrderId, account: AccountId, group: u32, order: &Order, flags: Flags) -> Self {
+        let Order { client_id, market, side, price, lots, .. } = *order;
+        Self { id, client_id, lots, price, account, group, market, side, flags }
+    }
+
+    /// The order as clients know it.
+    #[inline]
+    pub fn order(&self) -> Order {
+        let Self { client_id, market, side, price, lots, flags, .. } = *self;
+        let (tif, reduce_only) = (flags.tif(), flags.reduce_only());
+        Order { client_id, market, side, price, lots, tif, reduce_only }
+    }
+}

@@ -1,0 +1,118 @@
+//! What happened between two boundaries: handed over in one move, and netted on another thread.
+
+use super::records::{Key, Value, stored};
+use super::view::Quote;
+use crate::Exchange;
+use crate::state::{Journal, SmallTables};
+use kestrel_book::Resting;
+use kestrel_types::record::ChangeSink;
+use kestrel_types::*;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// What happened between two boundaries. Share it between the hash and the [`crate::View`].
+pub struct Changes {
+    pub(super) journal: Journal,
+    before: Arc<SmallTables>,
+    pub(super) after: Arc<SmallTables>,
+    pub(super) quotes: Vec<Quote>,
+}
+
+impl Exchange {
+    /// Hands over the journal at a sealed boundary, in time that depends only on the markets.
+    pub fn take_changes(&mut self) -> Changes {
+        let after = self.small_tables();
+        let before = std::mem::replace(&mut self.sealed, after.clone());
+        let journal = std::mem::replace(&mut self.journal, Journal::new());
+        let moved = |id: &MarketId| {
+            let was = before.markets.get(usize::from(id.0));
+            was.is_none_or(|was| was.book_seq != self.market_row(*id).book_seq)
+        };
+        let quotes = self.market_ids().filter(moved).map(|id| self.quote(id)).collect();
+        Changes { journal, before, after, quotes }
+    }
+
+    pub(super) fn small_tables(&self) -> Arc<SmallTables> {
+        Arc::new(SmallTables { venue: Some(self.venue), markets: self.markets.clone() })
+    }
+}
+
+impl Changes {
+    /// Gives each record's net change, in key order.
+    pub fn net(&self, sink: &mut dyn ChangeSink) {
+        let mut writer = Writer { sink, buffers: Default::default() };
+        writer.put(Key::Venue, self.before.venue.as_ref(), self.after.venue.as_ref());
+        for (at, market) in self.after.markets.iter().enumerate() {
+            writer.put(Key::Market(MarketId(at as u16)), self.before.markets.get(at), Some(market));
+        }
+        let Journal { accounts, positions, dooms, orders, extras, .. } = &self.journal;
+        let stake = |(account, market): (AccountId, MarketId)| {
+            u64::from(account.0) << 16 | u64::from(market.0)
+        };
+        by_key(
+            accounts,
+            |change| change.0.0.into(),
+            |first, last| {
+                writer.put(Key::Account(first.0), first.1.as_ref(), Some(&last.2));
+            },
+        );
+        by_key(
+            positions,
+            |change| stake(change.0),
+            |first, last| {
+                writer.put(Key::Position(first.0), stored(&first.1), stored(&last.2));
+            },
+        );
+        by_key(
+            dooms,
+            |change| stake(change.0),
+            |first, last| {
+                writer.put(Key::Doom(first.0), first.1.as_ref(), last.2.as_ref());
+            },
+        );
+        let extras: BTreeMap<OrderId, OrderExtras> = extras.iter().copied().collect();
+        let whole = |order: Resting| match order.flags.has_extras() {
+            true => (order, extras[&order.id]),
+            false => (order, OrderExtras::default()),
+        };
+        by_key(
+            orders,
+            |change| change.order.id.0,
+            |first, last| {
+                let (old, new) = (first.before().map(whole), last.after().map(whole));
+                writer.put(Key::of_order(&first.order), old.as_ref(), new.as_ref());
+            },
+        );
+    }
+}
+
+/// Gives the first and the last entry of each key, in key order.
+fn by_key<T>(log: &[T], key: impl Fn(&T) -> u64, mut each: impl FnMut(&T, &T)) {
+    let mut sorted: Vec<(u64, usize)> = log.iter().map(key).zip(0..).collect();
+    sorted.sort_by_key(|&(key, _)| key);
+    for run in sorted.chunk_by(|a, b| a.0 == b.0) {
+        each(&log[run[0].1], &log[run[run.len() - 1].1]);
+    }
+}
+
+struct Writer<'a> {
+    sink: &'a mut dyn ChangeSink,
+    buffers: [Vec<u8>; 3],
+}
+
+impl Writer<'_> {
+    fn put<V: Value>(&mut self, key: Key, old: Option<&V>, new: Option<&V>) {
+        fn write<'a>(value: Option<&impl Value>, out: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+            out.clear();
+            value?.write(out);
+            Some(out)
+        }
+        let [key_bytes, old_bytes, new_bytes] = &mut self.buffers;
+        let (old, new) = (write(old, old_bytes), write(new, new_bytes));
+        if old != new {
+            key_bytes.clear();
+            key.write(key_bytes);
+            self.sink.change(key_bytes, old, new);
+        }
+    }
+}

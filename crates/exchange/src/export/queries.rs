@@ -1,0 +1,174 @@
+//! Answers to questions about the present state.
+
+use crate::Exchange;
+use crate::state::{AccountRow, Market, Stake, Standing, Venue};
+use kestrel_book::Slot;
+use kestrel_types::*;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+/// The exchange's money. With the slow lane's cash and escrow, what it holds is the net deposits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Money {
+    /// All deposits, less all withdrawals.
+    pub net_deposits: Atoms,
+    /// All collateral, less the cost of all positions.
+    pub accounts: Atoms,
+    /// The insurance fund.
+    pub insurance: Atoms,
+    /// Trading fees.
+    pub fees: Atoms,
+    /// Funding paid and not yet collected.
+    pub funding: Atoms,
+}
+
+impl Money {
+    /// Everything that the fast lane holds.
+    pub fn held(&self) -> Atoms {
+        self.accounts + self.insurance + self.fees + self.funding
+    }
+}
+
+/// Describes an account from its stakes, which come in market order.
+pub(super) fn account_info<'a>(
+    id: AccountId,
+    row: &AccountRow,
+    open_orders: u32,
+    stakes: impl Iterator<Item = (MarketId, &'a Stake)>,
+    markets: &[Market],
+) -> AccountInfo {
+    let mut cross = Standing::of_collateral(row.collateral);
+    let mut positions = Vec::with_capacity(stakes.size_hint().0);
+    for (id, stake) in stakes.filter(|(_, stake)| **stake != Stake::default()) {
+        let (market, position) = (&markets[usize::from(id.0)], &stake.position);
+        if !position.isolated {
+            cross = cross + stake.standing(market);
+        }
+        positions.push(PositionInfo {
+            market: id,
+            lots: NetLots(position.lots),
+            cost: position.cost,
+            unrealised: position.unrealised(market),
+            funding: position.funding(market),
+            bid_lots: Lots(stake.open[0] as u64),
+            ask_lots: Lots(stake.open[1] as u64),
+            leverage: stake.leverage(market),
+            isolated: position.isolated.then_some(position.collateral),
+        });
+    }
+    AccountInfo {
+        id,
+        collateral: row.collateral,
+        equity: cross.equity,
+        initial_margin: cross.initial,
+        maintenance_margin: cross.maintenance,
+        withdrawable: cross.free().min(row.collateral).max(Atoms::ZERO),
+        open_orders,
+        dead_man: row.dead_man,
+        positions,
+    }
+}
+
+pub(super) fn market_info(id: MarketId, market: &Market, best: [Option<Ticks>; 2]) -> MarketInfo {
+    let Market { status, mark, mark_time, funding_rate, open_interest, last_trade, .. } = *market;
+    let (spec, [bid, ask]) = (market.spec.clone(), best);
+    MarketInfo {
+        id,
+        spec,
+        status,
+        mark,
+        mark_time,
+        bid,
+        ask,
+        funding_rate,
+        open_interest,
+        last_trade,
+    }
+}
+
+impl Exchange {
+    /// An account's money and positions.
+    pub fn account(&self, id: AccountId) -> Result<AccountInfo, Reject> {
+        self.check_account(id)?;
+        let account = &self.accounts[id.0 as usize];
+        self.stake_ids(id).for_each(|stake| self.stakes.prefetch_whole(stake.index()));
+        let stakes = self.stake_ids(id).map(|id| (self.slot(id).market, &self.slot(id).stake));
+        Ok(account_info(id, &account.row, account.open_orders, stakes, &self.markets))
+    }
+
+    /// An account's live orders with ids above `after`, oldest first; a page at most.
+    pub fn orders(
+        &self,
+        id: AccountId,
+        after: OrderId,
+        limit: u32,
+    ) -> Result<Vec<OrderInfo>, Reject> {
+        self.check_account(id)?;
+        let entry = |slot: Slot| Reverse((self.books[slot].id, slot));
+        let starts = self
+            .stake_ids(id)
+            .filter_map(|id| self.books.first_after(&self.slot(id).orders, after));
+        let mut next: BinaryHeap<_> = starts.map(entry).collect();
+        let merged = std::iter::from_fn(|| {
+            let Reverse((_, slot)) = next.pop()?;
+            next.extend(self.books.next_in_group(slot).map(entry));
+            Some(self.order_info(slot))
+        });
+        Ok(merged.take(limit.min(PAGE_MAX) as usize).collect())
+    }
+
+    /// One live order.
+    pub fn order(&self, account: AccountId, order: &OrderRef) -> Option<OrderInfo> {
+        self.find_order(account, order).map(|slot| self.order_info(slot))
+    }
+
+    fn order_info(&self, slot: Slot) -> OrderInfo {
+        let order = &self.books[slot];
+        OrderInfo { order: order.order(), order_id: order.id, extras: self.extras_of(slot) }
+    }
+
+    /// One market.
+    pub fn market(&self, id: MarketId) -> Result<MarketInfo, Reject> {
+        let market = self.known_market(id)?;
+        Ok(market_info(id, market, [Side::Buy, Side::Sell].map(|side| self.books.best(id, side))))
+    }
+
+    /// All markets.
+    pub fn markets(&self) -> Vec<MarketInfo> {
+        self.market_ids().flat_map(|id| self.market(id)).collect()
+    }
+
+    /// The best levels of each side; a page at most.
+    pub fn book(&self, market: MarketId, depth: u32) -> Result<BookLevels, Reject> {
+        let seq = self.known_market(market)?.book_seq;
+        let side = |side| self.books.levels(market, side, depth.min(PAGE_MAX) as usize);
+        Ok(BookLevels { market, seq, bids: side(Side::Buy), asks: side(Side::Sell) })
+    }
+
+    /// The venue's totals, with the slow lane's left at zero and only trading fees in `fees`.
+    pub fn venue(&self) -> VenueInfo {
+        let open = self.markets.iter().filter(|market| market.status == MarketStatus::Open);
+        VenueInfo {
+            accounts: self.account_count(),
+            open_orders: self.books.order_count() as u64,
+            net_deposits: self.venue.net_deposits,
+            insurance: self.venue.insurance,
+            fees: self.venue.fees,
+            funding: self.venue.funding,
+            liquidations_pending: self.watch.suspect_count(),
+            oldest_mark: open.map(|market| market.mark_time).min(),
+            limits: self.venue.limits,
+            ..VenueInfo::default()
+        }
+    }
+
+    /// Adds up every account, so it is for tests and audits.
+    pub fn money(&self) -> Money {
+        let cross = self.accounts.iter().map(|account| account.row.collateral);
+        let positions = self.stakes.iter().map(|slot| &slot.stake.position);
+        let accounts =
+            cross.chain(positions.map(|position| position.collateral - position.cost)).sum();
+        let Venue { net_deposits, insurance, fees, funding, .. } = self.venue;
+        Money { net_deposits, accounts, insurance, fees, funding }
+    }
+}

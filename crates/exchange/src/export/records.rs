@@ -1,0 +1,168 @@
+//! The stored format of the exchange's state.
+//!
+//! | Table | Key after the table byte | Value (`postcard`) |
+//! |---|---|---|
+//! | `0x10` | | version, [`Venue`] |
+//! | `0x11` | market | [`Market`] |
+//! | `0x12` | account | [`AccountRow`] |
+//! | `0x13` | account, market | [`Position`], unless it is the default |
+//! | `0x14` | account, market | [`Doom`] |
+//! | `0x15` | order id; then account and client id as varints | [`OrderValue`]; extras if flagged |
+//!
+//! Other key parts are big-endian. So orders sort last and in queue order, and an order's key alone
+//! finds it in a live exchange.
+
+use crate::Exchange;
+use crate::state::{AccountRow, Doom, Market, Position, Venue};
+use kestrel_book::{Flags, Resting};
+use kestrel_types::codec::{decode, decode_prefix, encode_into};
+use kestrel_types::*;
+use serde::Serialize;
+
+/// The first bytes of the exchange's record keys.
+pub const TABLES: std::ops::Range<u8> = 0x10..0x80;
+
+const VERSION: u8 = 1;
+const VENUE: u8 = 0x10;
+const MARKET: u8 = 0x11;
+const ACCOUNT: u8 = 0x12;
+const POSITION: u8 = 0x13;
+const DOOM: u8 = 0x14;
+const ORDER: u8 = 0x15;
+
+type OrderValue = (MarketId, Side, u8, Ticks, Lots);
+
+#[derive(Clone, Copy, Debug)]
+pub enum Key {
+    Venue,
+    Market(MarketId),
+    Account(AccountId),
+    Position((AccountId, MarketId)),
+    Doom((AccountId, MarketId)),
+    Order(OrderId, AccountId, ClientOrderId),
+}
+
+impl Key {
+    pub fn of_order(order: &Resting) -> Self {
+        Self::Order(order.id, order.account, order.client_id)
+    }
+
+    pub fn write(self, out: &mut Vec<u8>) {
+        let pair = |(account, market): (AccountId, MarketId)| {
+            (account.0.to_be_bytes(), market.0.to_be_bytes())
+        };
+        match self {
+            Self::Venue => out.push(VENUE),
+            Self::Market(market) => encode_into(&(MARKET, market.0.to_be_bytes()), out),
+            Self::Account(account) => encode_into(&(ACCOUNT, account.0.to_be_bytes()), out),
+            Self::Position(stake) => encode_into(&(POSITION, pair(stake)), out),
+            Self::Doom(stake) => encode_into(&(DOOM, pair(stake)), out),
+            Self::Order(id, account, client_id) => {
+                out.push(ORDER);
+                out.extend_from_slice(&id.0.to_be_bytes());
+                encode_into(&(account, client_id), out);
+            }
+        }
+    }
+
+    pub fn read(key: &[u8]) -> Option<Self> {
+        let (&table, rest) = key.split_first()?;
+        let account = |bytes: &[u8]| Some(AccountId(u32::from_be_bytes(bytes.try_into().ok()?)));
+        let market = |bytes: &[u8]| Some(MarketId(u16::from_be_bytes(bytes.try_into().ok()?)));
+        let pair = || Some((account(rest.get(..4)?)?, market(&rest[4..])?));
+        match table {
+            VENUE if rest.is_empty() => Some(Self::Venue),
+            MARKET => market(rest).map(Self::Market),
+            ACCOUNT => account(rest).map(Self::Account),
+            POSITION => pair().map(Self::Position),
+            DOOM => pair().map(Self::Doom),
+            ORDER => {
+                let (id, names) = rest.split_first_chunk()?;
+                let (account, client_id) = decode(names).ok()?;
+                Some(Self::Order(OrderId(u64::from_be_bytes(*id)), account, client_id))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// A record's value.
+pub trait Value {
+    fn write(&self, out: &mut Vec<u8>);
+}
+
+/// A value that is stored as it is declared.
+trait Plain: Serialize {}
+impl Plain for Market {}
+impl Plain for AccountRow {}
+impl Plain for Position {}
+impl Plain for Doom {}
+
+impl<T: Plain> Value for T {
+    fn write(&self, out: &mut Vec<u8>) {
+        encode_into(self, out);
+    }
+}
+
+impl Value for Venue {
+    fn write(&self, out: &mut Vec<u8>) {
+        encode_into(&(VERSION, self), out);
+    }
+}
+
+pub fn read_venue(value: &[u8]) -> Option<Venue> {
+    decode(value.strip_prefix(&[VERSION])?).ok()
+}
+
+impl Value for (Resting, OrderExtras) {
+    fn write(&self, out: &mut Vec<u8>) {
+        let (Resting { market, side, flags, price, lots, .. }, extras) = *self;
+        encode_into::<OrderValue>(&(market, side, flags.0, price, lots), out);
+        if flags.has_extras() {
+            encode_into(&extras, out);
+        }
+    }
+}
+
+pub fn read_order(client_id: ClientOrderId, value: &[u8]) -> Option<(Order, OrderExtras)> {
+    let ((market, side, flags, price, lots), rest) = decode_prefix::<OrderValue>(value).ok()?;
+    let (tif, reduce_only) = (Flags(flags).tif(), Flags(flags).reduce_only());
+    let order = Order { client_id, market, side, price, lots, tif, reduce_only };
+    let extras = if rest.is_empty() { OrderExtras::default() } else { decode(rest).ok()? };
+    (Flags::new(&order, &extras) == Flags(flags)).then_some((order, extras))
+}
+
+/// A position, if it has a record.
+pub fn stored(position: &Position) -> Option<&Position> {
+    (*position != Position::default()).then_some(position)
+}
+
+impl Exchange {
+    /// Gives every record in key order. It sorts all orders, so it is for tests and audits.
+    pub fn dump(&self, each: &mut dyn FnMut(&[u8], &[u8])) {
+        let (mut key_bytes, mut value_bytes) = (Vec::new(), Vec::new());
+        let mut put = |key: Key, value: &dyn Value| {
+            key_bytes.clear();
+            value_bytes.clear();
+            key.write(&mut key_bytes);
+            value.write(&mut value_bytes);
+            each(&key_bytes, &value_bytes);
+        };
+        let accounts = || (0..self.account_count()).map(AccountId);
+        put(Key::Venue, &self.venue);
+        self.market_ids().for_each(|id| put(Key::Market(id), self.market_row(id)));
+        accounts().for_each(|id| put(Key::Account(id), self.account_row(id)));
+        for slot in accounts().flat_map(|id| self.stake_ids(id)).map(|id| self.slot(id)) {
+            if let Some(position) = stored(&slot.stake.position) {
+                put(Key::Position((slot.account, slot.market)), position);
+            }
+        }
+        self.dooms.iter().for_each(|(&stake, doom)| put(Key::Doom(stake), doom));
+        let mut orders: Vec<_> =
+            self.books.slots().map(|slot| (self.books[slot].id, slot)).collect();
+        orders.sort_unstable();
+        for (_, slot) in orders {
+            put(Key::of_order(&self.books[slot]), &(self.books[slot], self.extras_of(slot)));
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! The protocol's ranges and its bounds on work. Changing one changes results.
+//!
+//! The ranges keep arithmetic far inside 128 bits: a lot is worth under 2⁴⁷ atoms and an exposure
+//! is under 2⁴² lots, so a value times a rate is under 2¹⁰⁹, and so is a sum over all markets.
+
+use kestrel_types::*;
+
+/// The most markets.
+pub const MARKETS_MAX: usize = 4_096;
+/// The most accounts, programs included.
+pub const ACCOUNTS_MAX: usize = 1 << 24;
+/// The largest order.
+pub const ORDER_LOTS_MAX: Lots = Lots((1 << 36) - 1);
+/// The most atoms that one lot may be worth.
+pub const LOT_VALUE_MAX: u64 = 10u64.pow(14);
+/// The largest single movement of money.
+pub const AMOUNT_MAX: Atoms = Atoms(10i128.pow(24));
+
+pub const POSITION_LOTS_MAX: Lots = Lots(1 << 40);
+pub const MARKET_NAME_BYTES_MAX: usize = 32;
+pub const LOT_DECIMALS_MAX: u8 = 18;
+pub const FEE_MAX: Ppm = Ppm(100_000);
+pub const FUNDING_INTERVAL_MIN: Millis = Millis(1_000);
+pub const PREMIUM_MAX: Ppm = Ppm(40_000);
+/// A funding payment is this fraction of the mean premium.
+pub const PREMIUM_PER_RATE: i64 = 8;
+/// How far through the mark a liquidation may trade.
+pub const LIQUIDATION_BAND: Ppm = Ppm(50_000);
+
+/// Resting orders that one incoming order may meet.
+pub const ORDER_STEPS: u32 = 1_000;
+/// The same, once the block has used [`BLOCK_STEPS`].
+pub const ORDER_STEPS_WHEN_BUSY: u32 = 16;
+pub const BLOCK_STEPS: u64 = 100_000;
+/// Orders that cancel-alls remove at once in one block. The rest are doomed.
+pub const BLOCK_REMOVALS: u32 = 50_000;
+pub const CLOSE_DEAD_MEN: usize = 1_000;
+pub const CLOSE_DOOMED: u32 = 20_000;
+pub const CLOSE_WIND_DOWN: u32 = 5_000;
+pub const CLOSE_LIQUIDATION_WORK: u64 = 10_000;
+pub const CLOSE_TRIGGER_WORK: u64 = 5_000;
+/// Counterparties of one position's deleveraging in one close.
+pub const DELEVERAGE_TRADES: u64 = 1_000;
+
+pub fn check(holds: bool, otherwise: Reject) -> Result<(), Reject> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}
+
+pub fn check_size(lots: Lots) -> Result<(), Reject> {
+    check((Lots(1)..=ORDER_LOTS_MAX).contains(&lots), Reject::SizeOutOfRange)
+}
+
+pub fn check_amount(amount: Atoms) -> Result<(), Reject> {
+    check((Atoms(1)..=AMOUNT_MAX).contains(&amount), Reject::AmountOutOfRange)
+}
+
+pub fn check_amount_or_zero(amount: Atoms) -> Result<(), Reject> {
+    check((Atoms::ZERO..=AMOUNT_MAX).contains(&amount), Reject::AmountOutOfRange)
+}
+
+pub fn check_terms(terms: &MarketTerms) -> Result<(), Reject> {
+    let fees = Ppm(0)..=FEE_MAX;
+    // Initial margin then always covers maintenance, which the search for failing pools relies on.
+    let covered = i64::from(terms.maintenance.0) * i64::from(terms.leverage_max) <= 1_000_000;
+    let valid = terms.leverage_max >= 1
+        && (Ppm(1)..=terms.maintenance).contains(&terms.backstop)
+        && covered
+        && fees.contains(&terms.liquidation_fee)
+        && fees.contains(&terms.taker_fee)
+        && (Ppm(-terms.taker_fee.0)..=FEE_MAX).contains(&terms.maker_fee)
+        && (Lots(1)..=POSITION_LOTS_MAX).contains(&terms.position_max);
+    check(valid, Reject::SettingOutOfRange)
+}
+
+pub fn check_spec(spec: &MarketSpec) -> Result<(), Reject> {
+    let valid = (1..=MARKET_NAME_BYTES_MAX).contains(&spec.name.len())
+        && spec.name.bytes().all(|byte| byte.is_ascii_graphic())
+        && spec.tick_value >= 1
+        && spec.lot_decimals <= LOT_DECIMALS_MAX;
+    check(valid, Reject::SettingOutOfRange)?;
+    check_terms(&spec.terms)
+}
+
+pub fn check_limits(limits: &Limits) -> Result<(), Reject> {
+    let valid = limits.open_orders_max >= 1
+        && limits.ops_per_block_max >= 1
+        && limits.price_age_max >= Millis(1)
+        && limits.funding_interval >= FUNDING_INTERVAL_MIN;
+    check(valid, Reject::SettingOutOfRange)
+}

@@ -1,0 +1,153 @@
+//! What programs do to the exchange while a slow block settles. All of it can be rolled back.
+
+use crate::limits::*;
+use crate::state::{Action, Effect, Pool};
+use crate::{Exchange, Output};
+use kestrel_types::*;
+
+/// An action needed more work than it was allowed. It had no effect and put out nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OutOfWork;
+
+/// What a program's liquidation achieved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Liquidated {
+    /// How much of the position the book took.
+    pub lots: Lots,
+    /// Paid into the liquidator's margin.
+    pub reward: Atoms,
+}
+
+impl Exchange {
+    /// A program's place, replace, cancel or cancel-all, with its result first. Returns its work:
+    /// 1, plus 1 for each resting order that it meets or sweeps. It never does over `work_max`.
+    pub fn act(
+        &mut self,
+        account: AccountId,
+        op: &Op,
+        work_max: u64,
+        out: &mut Output,
+    ) -> Result<u64, OutOfWork> {
+        let metered = self.metered(work_max, out, |this, out| match op {
+            Op::Place { .. } | Op::Replace { .. } | Op::Cancel(_) | Op::CancelAll { .. } => {
+                this.apply(account, op, out);
+            }
+            _ => this.reject(account, op, Reject::NotPermitted, out),
+        });
+        metered.map(|((), work)| work)
+    }
+
+    /// Closes `target`'s position against the book, and pays the fee to `liquidator`. It emits
+    /// consequences only, and returns its work as [`Self::act`] does.
+    pub fn liquidate(
+        &mut self,
+        liquidator: AccountId,
+        target: AccountId,
+        market: MarketId,
+        work_max: u64,
+        out: &mut Output,
+    ) -> Result<(Result<Liquidated, Reject>, u64), OutOfWork> {
+        self.metered(work_max, out, |this, out| {
+            this.check_account(liquidator)?;
+            this.check_account(target)?;
+            this.known_market(market)?;
+            let stake = this.find_stake(target, market).filter(|&id| this.position(id).lots != 0);
+            let stake = stake.ok_or(Reject::NotLiquidatable)?;
+            let (pool, size) = (this.pool_of(stake), this.position(stake).size());
+            // Initial margin covers maintenance, so most targets need no look at their stakes.
+            check(!this.has_free(pool, Atoms::ZERO), Reject::NotLiquidatable)?;
+            let standing = this.standing(pool);
+            check(standing.above_maintenance() < Atoms::ZERO, Reject::NotLiquidatable)?;
+            check(this.is_priced(&this.stakes_in(pool)), Reject::StalePrice)?;
+
+            let (matched, reward) =
+                this.close_into_book(&this.closing(stake, standing), Atoms::ZERO, out);
+            if reward > Atoms::ZERO {
+                this.journal.effects.push((target, Effect::Charge { market, amount: reward }));
+                this.add_collateral(Pool::Cross(liquidator), reward);
+                this.report_cash(liquidator, reward, TransferReason::Program(target), out);
+            }
+            Ok(Liquidated { lots: size - matched.left, reward })
+        })
+    }
+
+    /// Opens the next account, with nothing in it.
+    pub fn open_account(&mut self) -> Result<AccountId, Reject> {
+        check(self.accounts.len() < ACCOUNTS_MAX, Reject::TableFull)?;
+        Ok(self.add_account())
+    }
+
+    /// Adds to cross collateral, and emits a `Transfer` unless `amount` is zero.
+    pub fn credit(
+        &mut self,
+        account: AccountId,
+        amount: Atoms,
+        reason: TransferReason,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        self.check_account(account)?;
+        check_amount_or_zero(amount)?;
+        if amount > Atoms::ZERO {
+            self.add_collateral(Pool::Cross(account), amount);
+            self.report_cash(account, amount, reason, out);
+        }
+        Ok(())
+    }
+
+    /// Takes at most what is withdrawable, and emits a `Transfer` unless `amount` is zero.
+    pub fn debit(
+        &mut self,
+        account: AccountId,
+        amount: Atoms,
+        reason: TransferReason,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        self.check_account(account)?;
+        check_amount_or_zero(amount)?;
+        if amount > Atoms::ZERO {
+            self.draw(Pool::Cross(account), amount)?;
+            self.report_cash(account, -amount, reason, out);
+        }
+        Ok(())
+    }
+
+    /// Succeeds if cross equity less initial margin is at least `amount`.
+    pub fn require_free_margin(&mut self, account: AccountId, amount: Atoms) -> Result<(), Reject> {
+        self.check_account(account)?;
+        check(self.has_free(Pool::Cross(account), amount), Reject::MarginShort)
+    }
+
+    fn report_cash(
+        &mut self,
+        account: AccountId,
+        amount: Atoms,
+        why: TransferReason,
+        out: &mut Output,
+    ) {
+        self.journal.effects.push((account, Effect::Cash(amount)));
+        out.transfer(account, amount, why);
+    }
+
+    fn metered<T>(
+        &mut self,
+        work_max: u64,
+        out: &mut Output,
+        run: impl FnOnce(&mut Self, &mut Output) -> T,
+    ) -> Result<(T, u64), OutOfWork> {
+        self.all_or_nothing(out, |this, out| {
+            this.action = Some(Action { work: 0, work_max });
+            let result = this.spend_work().then(|| run(this, out));
+            let work = this.action.take().map_or(0, |action| action.work);
+            result.filter(|_| work <= work_max).map(|result| (result, work)).ok_or(OutOfWork)
+        })
+    }
+
+    /// Charges the running action, if any, for one more unit. False if that is too much.
+    #[inline]
+    pub(super) fn spend_work(&mut self) -> bool {
+        self.action.as_mut().is_none_or(|action| {
+            action.work += 1;
+            action.work <= action.work_max
+        })
+    }
+}

@@ -1,0 +1,149 @@
+//! The close of a block: time passes, and everything that waits for it gets its bounded turn.
+
+use super::orders::Incoming;
+use crate::limits::*;
+use crate::math::MILLION;
+use crate::state::{BlockUse, StakeId};
+use crate::{Exchange, Output};
+use kestrel_book::{Resting, Slot};
+use kestrel_types::*;
+
+impl Exchange {
+    /// Advances time, does the block's bounded work, and ends with [`Self::publish_books`].
+    pub fn close_block(&mut self, time: Millis, out: &mut Output) {
+        let before = self.venue.time;
+        self.venue.time = time.max(before);
+        self.fire_dead_men(out);
+        self.remove_doomed(out);
+        self.wind_down_settled(out);
+        self.sample_premiums();
+        let interval = self.venue.limits.funding_interval.0;
+        if self.venue.time.0 / interval > before.0 / interval {
+            self.pay_funding();
+        }
+        self.liquidate_failing(out);
+        self.fire_triggers(out);
+        self.publish_books(out);
+        self.block = BlockUse { stamp: self.block.stamp + 1, ..BlockUse::default() };
+    }
+
+    /// Emits book deltas. Call it when a slow block's seal commits, before taking the changes.
+    pub fn publish_books(&mut self, out: &mut Output) {
+        let mut current = None;
+        self.books.drain_changes(|market, side, level| {
+            if current.replace(market) != Some(market) {
+                let seq = &mut self.markets[usize::from(market.0)].book_seq;
+                seq.0 += 1;
+                out.books.push(BookLevels {
+                    market,
+                    seq: *seq,
+                    bids: Vec::new(),
+                    asks: Vec::new(),
+                });
+            }
+            let delta = out.books.last_mut().expect("a market's first level starts its delta");
+            if side == Side::Buy { &mut delta.bids } else { &mut delta.asks }.push(level);
+        });
+    }
+
+    fn wind_down_settled(&mut self, out: &mut Output) {
+        let mut left = CLOSE_WIND_DOWN;
+        for market in self.market_ids() {
+            if self.market_row(market).status == MarketStatus::Settled {
+                while left > 0 && self.wind_down_one(market, out) {
+                    left -= 1;
+                }
+            }
+        }
+    }
+
+    /// Removes one order or makes one trade, unless nothing is left.
+    fn wind_down_one(&mut self, market: MarketId, out: &mut Output) -> bool {
+        let order = (self.books.facing(market, Side::Sell, Ticks(0)))
+            .or_else(|| self.books.facing(market, Side::Buy, Ticks(u32::MAX)))
+            .or_else(|| self.first_waiting(market, None));
+        if let Some(slot) = order {
+            self.evict(slot, RemoveReason::MarketSettled, out);
+        } else if self.market_row(market).open_interest > Lots::ZERO {
+            let pair = [Side::Buy, Side::Sell].map(|side| {
+                (self.first_ranked(market, side).expect("positions sum to zero"), FillKind::Settled)
+            });
+            self.offset(pair, self.market_row(market).mark, out);
+            // The short is the second party, but the rules name the selling long as the taker.
+            out.trades.last_mut().expect("it has just traded").taker_side = Side::Sell;
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// The mark of a market that is open, if it is fresh.
+    fn live_mark(&self, market: MarketId) -> Option<Ticks> {
+        let market = self.market_row(market);
+        (market.status == MarketStatus::Open && self.is_fresh(market)).then_some(market.mark)
+    }
+
+    fn sample_premiums(&mut self) {
+        for id in self.market_ids() {
+            let Some(mark) = self.live_mark(id) else { continue };
+            let above =
+                self.books.best(id, Side::Buy).map_or(0, |bid| bid.0.saturating_sub(mark.0));
+            let below =
+                self.books.best(id, Side::Sell).map_or(0, |ask| mark.0.saturating_sub(ask.0));
+            let premium = (i64::from(above) - i64::from(below)) * MILLION / i64::from(mark.0);
+            let market = self.market_mut(id);
+            market.premium_sum += premium.clamp((-PREMIUM_MAX.0).into(), PREMIUM_MAX.0.into());
+            market.premium_samples += 1;
+        }
+    }
+
+    /// Moves each market's index, which pays every position without touching one.
+    fn pay_funding(&mut self) {
+        let ids = self.market_ids();
+        self.revalue(|markets| {
+            for id in ids {
+                let market = markets.market(id);
+                let rate =
+                    market.premium_sum.checked_div(PREMIUM_PER_RATE * market.premium_samples);
+                let rate = rate.filter(|_| market.status != MarketStatus::Settled).unwrap_or(0);
+                market.funding_rate = Ppm(rate as i32);
+                market.funding_index += market.value(rate, market.mark).0;
+                (market.premium_sum, market.premium_samples) = (0, 0);
+            }
+        });
+    }
+
+    fn fire_triggers(&mut self, out: &mut Output) {
+        let (steps_before, mut fired) = (self.block.steps, 0);
+        for market in self.market_ids() {
+            let Some(mark) = self.live_mark(market) else { continue };
+            while let Some(slot) = self.first_waiting(market, Some(mark)) {
+                if fired + self.block.steps - steps_before >= CLOSE_TRIGGER_WORK {
+                    return;
+                }
+                fired += 1;
+                if let Err(reason) = self.fire(slot, out) {
+                    self.evict(slot, reason, out);
+                }
+            }
+        }
+    }
+
+    fn fire(&mut self, slot: Slot, out: &mut Output) -> Result<(), RemoveReason> {
+        let waiting @ Resting { account, client_id, market, .. } = self.books[slot];
+        self.doom_of(&waiting).map_or(Ok(()), Err)?;
+        let incoming = Incoming {
+            account,
+            stake: StakeId(waiting.group),
+            order: &waiting.order(),
+            extras: &OrderExtras { trigger: None, ..self.extras_of(slot) },
+            replaces: Some(slot),
+        };
+        let triggered = |order_id| Event::Triggered { client_id, market, order_id };
+        self.enter(&incoming, triggered, out).map_err(|reject| match reject {
+            Reject::WouldIncrease => RemoveReason::ReduceOnly,
+            Reject::MarginShort | Reject::PositionLimit => RemoveReason::MarginShort,
+            _ => RemoveReason::Unfilled,
+        })
+    }
+}

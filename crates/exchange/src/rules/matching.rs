@@ -1,0 +1,129 @@
+//! Matching one incoming order against the book, within a bound on its steps.
+
+use super::trade::{Deal, Party};
+use crate::limits::{BLOCK_STEPS, ORDER_STEPS, ORDER_STEPS_WHEN_BUSY};
+use crate::state::StakeId;
+use crate::{Exchange, Output};
+use kestrel_book::{Resting, Slot};
+use kestrel_types::*;
+
+/// The incoming side of a match.
+pub(super) struct Taker {
+    pub stake: StakeId,
+    pub market: MarketId,
+    pub side: Side,
+    pub limit: Ticks,
+    pub lots: Lots,
+    /// None for a liquidation, which pays no taker fee and need not afford its fills.
+    pub client_id: Option<ClientOrderId>,
+    pub reduce_only: bool,
+}
+
+impl Taker {
+    pub fn of_order(stake: StakeId, order: &Order) -> Self {
+        let Order { market, side, price, lots, client_id, reduce_only, .. } = *order;
+        Self { stake, market, side, limit: price, lots, client_id: Some(client_id), reduce_only }
+    }
+}
+
+pub(super) struct Matched {
+    pub left: Lots,
+    /// Why it stopped although the book may have had more.
+    pub stop: Option<RemoveReason>,
+    pub value: Atoms,
+    pub steps: u32,
+}
+
+impl Exchange {
+    pub(super) fn take(&mut self, taker: &Taker, out: &mut Output) -> Matched {
+        let busy = self.action.is_none() && self.block.steps >= BLOCK_STEPS;
+        let steps_max = if busy { ORDER_STEPS_WHEN_BUSY } else { ORDER_STEPS };
+        let mut matched = Matched { left: taker.lots, stop: None, value: Atoms::ZERO, steps: 0 };
+        while matched.left > Lots::ZERO && matched.stop.is_none() {
+            if self.tradable(taker.stake, taker.side, taker.reduce_only, matched.left) == Lots::ZERO
+            {
+                matched.stop = Some(RemoveReason::ReduceOnly);
+                break;
+            }
+            let Some(slot) = self.books.facing(taker.market, taker.side, taker.limit) else {
+                break;
+            };
+            if matched.steps == steps_max || !self.spend_work() {
+                matched.stop = Some(RemoveReason::WorkLimit);
+                break;
+            }
+            matched.steps += 1;
+            self.meet(taker, slot, &mut matched, out);
+        }
+        if self.action.is_none() {
+            self.block.steps += u64::from(matched.steps);
+        }
+        matched
+    }
+
+    /// How much of an order its position lets it trade.
+    #[inline]
+    fn tradable(&self, stake: StakeId, side: Side, reduce_only: bool, lots: Lots) -> Lots {
+        if reduce_only { self.position(stake).closable(side).min(lots) } else { lots }
+    }
+
+    fn maker_tradable(&self, maker: &Resting) -> Lots {
+        self.tradable(StakeId(maker.group), maker.side, maker.flags.reduce_only(), maker.lots)
+    }
+
+    /// One step: trades with a resting order, removes it, or stops the taker.
+    fn meet(&mut self, taker: &Taker, slot: Slot, matched: &mut Matched, out: &mut Output) {
+        let resting = self.books[slot];
+        let offered = self.maker_tradable(&resting);
+        let unfit = self
+            .doom_of(&resting)
+            .or((resting.group == taker.stake.0).then_some(RemoveReason::SelfTrade))
+            .or((offered == Lots::ZERO).then_some(RemoveReason::ReduceOnly));
+        if let Some(reason) = unfit {
+            return self.evict(slot, reason, out);
+        }
+        let lots =
+            self.tradable(taker.stake, taker.side, taker.reduce_only, matched.left).min(offered);
+        let deal = Deal { market: taker.market, price: resting.price, lots };
+        let terms = *self.market_row(taker.market).terms();
+        let maker = Party {
+            stake: StakeId(resting.group),
+            side: resting.side,
+            kind: FillKind::Maker,
+            fee: terms.maker_fee,
+            client_id: Some(resting.client_id),
+            lots_left: resting.lots - lots,
+        };
+        let (kind, fee) = match taker.client_id {
+            Some(_) => (FillKind::Taker, terms.taker_fee),
+            None => (FillKind::Liquidated, Ppm(0)),
+        };
+        let Taker { stake, side, client_id, .. } = *taker;
+        let incoming = Party { stake, side, kind, fee, client_id, lots_left: matched.left - lots };
+
+        let counted = |lots: Lots, reduce_only: bool| if reduce_only { 0 } else { lots.0 as i64 };
+        if !self.affords(&maker, &deal, -counted(lots, resting.flags.reduce_only())) {
+            return self.evict(slot, RemoveReason::MarginShort, out);
+        }
+        let still_open = counted(incoming.lots_left, taker.reduce_only);
+        if kind == FillKind::Taker && !self.affords(&incoming, &deal, still_open) {
+            matched.stop = Some(RemoveReason::MarginShort);
+            return;
+        }
+        match maker.lots_left {
+            Lots::ZERO => _ = self.remove_order(slot),
+            left => self.resize_order(slot, left),
+        }
+        matched.value += self.trade(&deal, &maker, &incoming, out);
+        matched.left = incoming.lots_left;
+        if maker.lots_left > Lots::ZERO && self.maker_tradable(&resting) == Lots::ZERO {
+            self.evict(slot, RemoveReason::ReduceOnly, out);
+        }
+    }
+
+    /// Removes an order that no cancel named, and tells its owner why.
+    pub(super) fn evict(&mut self, slot: Slot, reason: RemoveReason, out: &mut Output) {
+        let order = self.remove_order(slot);
+        out.removed(order.account, &order.order(), reason);
+    }
+}

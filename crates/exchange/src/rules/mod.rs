@@ -1,0 +1,125 @@
+//! What each operation and each block's close does. `docs/trading.md` states the same in words.
+//!
+//! Every check comes before the first change, so a rejected operation leaves no trace.
+
+mod actions;
+mod admin;
+mod close;
+mod funds;
+mod liquidation;
+mod matching;
+mod orders;
+mod prefetch;
+mod sweep;
+mod trade;
+
+pub use actions::{Liquidated, OutOfWork};
+pub(crate) use prefetch::BATCH as PREFETCH_BATCH;
+
+use crate::limits::check;
+use crate::{Exchange, Output};
+use kestrel_types::*;
+
+impl Exchange {
+    /// Runs one operation whose rights the caller has checked, and emits exactly one result
+    /// first. Opening an account ignores its owners; keys and calls are `NotPermitted` here.
+    #[inline]
+    pub fn apply(&mut self, account: AccountId, op: &Op, out: &mut Output) {
+        if let Err(reason) = self.run(account, op, out) {
+            self.reject(account, op, reason, out);
+        }
+    }
+
+    #[inline]
+    fn run(&mut self, account: AccountId, op: &Op, out: &mut Output) -> Result<(), Reject> {
+        self.check_account(account)?;
+        match op {
+            Op::Place { order, extras } => {
+                self.count_op(account)?;
+                self.place(account, order, extras, out)
+            }
+            Op::Cancel(order) => {
+                self.cancel(account, order, out);
+                Ok(())
+            }
+            Op::Replace { order, price, lots } => {
+                self.count_op(account)?;
+                self.replace(account, order, *price, *lots, out)
+            }
+            Op::CancelAll { market } => self.cancel_all(account, *market, out),
+            Op::SetDeadMan { at } => self.set_dead_man(account, *at, out),
+            Op::SetLeverage { market, leverage, mode } => {
+                self.count_op(account)?;
+                self.set_leverage(account, *market, *leverage, *mode, out)
+            }
+            Op::AdjustIsolated { market, amount } => {
+                self.count_op(account)?;
+                self.adjust_isolated(account, *market, **amount, out)
+            }
+            Op::Withdraw(amount) => {
+                self.count_op(account)?;
+                self.withdraw(account, **amount, out)
+            }
+            Op::SetPrices(prices) => self.set_prices(account, prices, out),
+            Op::Admin(admin) => self.administer(account, admin, out),
+            Op::AddKey(_) | Op::RevokeKey(_) | Op::Call(_) => Err(Reject::NotPermitted),
+        }
+    }
+
+    #[cold]
+    fn reject(&self, account: AccountId, op: &Op, reason: Reject, out: &mut Output) {
+        let client_id = match op {
+            Op::Place { order, .. } => Some(order.client_id),
+            Op::Replace { order, .. } => {
+                self.find_order(account, order).map(|slot| self.books[slot].client_id)
+            }
+            _ => None,
+        };
+        out.events.push((account, Event::Rejected { client_id, reason }));
+    }
+
+    /// Counts an operation towards the account's rate limit. Programs pay gas instead.
+    #[inline]
+    fn count_op(&mut self, account: AccountId) -> Result<(), Reject> {
+        if self.action.is_some() {
+            return Ok(());
+        }
+        let account = &mut self.accounts[account.0 as usize];
+        let before = if account.ops_stamp == self.block.stamp { account.ops } else { 0 };
+        (account.ops, account.ops_stamp) = (before.saturating_add(1), self.block.stamp);
+        check(before < self.venue.limits.ops_per_block_max, Reject::RateLimit)
+    }
+}
+
+impl Output {
+    fn done(&mut self, account: AccountId) {
+        self.events.push((account, Event::Done));
+    }
+
+    fn transfer(&mut self, account: AccountId, amount: Atoms, reason: TransferReason) {
+        if amount != Atoms::ZERO {
+            self.events.push((account, Event::Transfer { amount: Box::new(amount), reason }));
+        }
+    }
+
+    fn removed(&mut self, account: AccountId, order: &Order, reason: RemoveReason) {
+        let Order { client_id, market, lots, .. } = *order;
+        self.events.push((account, Event::Removed { client_id, market, lots, reason }));
+    }
+}
+
+impl Exchange {
+    /// Runs `attempt`, and undoes it and its output if it fails.
+    fn all_or_nothing<T, E>(
+        &mut self,
+        out: &mut Output,
+        attempt: impl FnOnce(&mut Self, &mut Output) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let (savepoint, events, trades) = (self.savepoint(), out.events.len(), out.trades.len());
+        attempt(self, out).inspect_err(|_| {
+            self.rollback(savepoint);
+            out.events.truncate(events);
+            out.trades.truncate(trades);
+        })
+    }
+}

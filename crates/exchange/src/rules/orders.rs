@@ -1,0 +1,184 @@
+//! Placing, replacing and cancelling one order.
+
+use super::matching::Taker;
+use crate::limits::{check, check_size};
+use crate::state::{StakeId, counted_lots};
+use crate::{Exchange, Output};
+use kestrel_book::{Flags, ORDERS_MAX, Resting, Slot};
+use kestrel_types::*;
+
+/// An order on its way into the book.
+pub(super) struct Incoming<'a> {
+    pub account: AccountId,
+    pub stake: StakeId,
+    pub order: &'a Order,
+    pub extras: &'a OrderExtras,
+    /// The live order whose place it takes, if it is accepted.
+    pub replaces: Option<Slot>,
+}
+
+fn is_immediate(order: &Order) -> bool {
+    matches!(order.tif, TimeInForce::ImmediateOrCancel | TimeInForce::FillOrKill)
+}
+
+impl Exchange {
+    #[inline]
+    pub(super) fn place(
+        &mut self,
+        account: AccountId,
+        order: &Order,
+        sent_extras: &Option<Box<OrderExtras>>,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        const PLAIN: OrderExtras = OrderExtras { tag: None, trigger: None };
+        let extras = sent_extras.as_deref().unwrap_or(&PLAIN);
+        let market = self.known_market(order.market)?;
+        market.check_open()?;
+        market.check_price(order.price)?;
+        if let Some(Trigger::Stop(level) | Trigger::TakeProfit(level)) = extras.trigger {
+            market.check_price(level)?;
+        }
+        check_size(order.lots)?;
+        let taken = self.books.find(account, order.client_id).is_some()
+            || extras.tag.is_some_and(|tag| self.tags.contains_key(&(account, tag)));
+        check(!taken, Reject::DuplicateClientId)?;
+        if !is_immediate(order) || extras.trigger.is_some() {
+            let open = self.accounts[account.0 as usize].open_orders;
+            check(open < self.venue.limits.open_orders_max, Reject::OpenOrderLimit)?;
+            check(self.books.order_count() < ORDERS_MAX, Reject::TableFull)?;
+        }
+        let stake = self.stake_id(account, order.market);
+        let placed =
+            |order_id| Event::Placed { order: *order, order_id, extras: sent_extras.clone() };
+        self.enter(&Incoming { account, stake, order, extras, replaces: None }, placed, out)
+    }
+
+    #[inline]
+    pub(super) fn cancel(&mut self, account: AccountId, order: &OrderRef, out: &mut Output) {
+        let event = match self.find_order(account, order) {
+            Some(slot) => {
+                let Resting { client_id, market, lots, .. } = self.remove_order(slot);
+                Event::Cancelled { client_id, market, lots }
+            }
+            None => Event::Gone(order.clone()),
+        };
+        out.events.push((account, event));
+    }
+
+    pub(super) fn replace(
+        &mut self,
+        account: AccountId,
+        order: &OrderRef,
+        price: Ticks,
+        lots: Lots,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        let Some(slot) = self.find_order(account, order) else {
+            out.events.push((account, Event::Gone(order.clone())));
+            return Ok(());
+        };
+        let old @ Resting { client_id, market, .. } = self.books[slot];
+        self.market_row(market).check_open()?;
+        self.market_row(market).check_price(price)?;
+        check_size(lots)?;
+        let replaced = |order_id| Event::Replaced { client_id, market, order_id, price, lots };
+        if price == old.price && lots <= old.lots {
+            self.resize_order(slot, lots);
+            out.events.push((account, replaced(old.id)));
+            return Ok(());
+        }
+        let (order, extras) = (&Order { price, lots, ..old.order() }, &self.extras_of(slot));
+        let stake = StakeId(old.group);
+        self.enter(&Incoming { account, stake, order, extras, replaces: Some(slot) }, replaced, out)
+    }
+
+    /// Checks an order against the book and its account, and if it passes, emits `result` for its
+    /// new id, matches it and rests what is left.
+    #[inline]
+    pub(super) fn enter(
+        &mut self,
+        incoming: &Incoming,
+        result: impl FnOnce(OrderId) -> Event,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        let order = incoming.order;
+        let mut trades = false;
+        if incoming.extras.trigger.is_none() {
+            let crosses = self.books.facing(order.market, order.side, order.price).is_some();
+            self.check_entry(incoming, crosses)?;
+            trades = crosses || is_immediate(order);
+        }
+        let result = result(OrderId(self.venue.last_order.0 + 1));
+        if trades {
+            return self.accept_and_match(incoming, result, out);
+        }
+        self.accept(incoming, result, out);
+        self.rest(incoming, order.lots);
+        Ok(())
+    }
+
+    #[inline]
+    fn check_entry(&mut self, incoming: &Incoming, crosses: bool) -> Result<(), Reject> {
+        let Incoming { stake: id, order, replaces, .. } = *incoming;
+        let (stake, market) = (&self.slot(id).stake, self.market_row(order.market));
+        if order.reduce_only {
+            check(stake.position.closable(order.side) > Lots::ZERO, Reject::WouldIncrease)?;
+        }
+        check(!(crosses && order.tif == TimeInForce::PostOnly), Reject::WouldCross)?;
+        if order.reduce_only {
+            return Ok(());
+        }
+        let freed = replaces.map_or(0, |slot| counted_lots(&self.books[slot]));
+        let before = stake.exposure();
+        let after = stake.exposure_with(order.side, order.lots.0 as i64 - freed);
+        // Whether exposure rises is a coin toss for a maker, so that is tested last.
+        if after as u64 > market.terms().position_max.0 && after > before {
+            return Err(Reject::PositionLimit);
+        }
+        let needed = stake.initial(market, after) - stake.initial(market, before);
+        check(self.has_free(self.pool_of(id), needed) || after <= before, Reject::MarginShort)
+    }
+
+    #[inline]
+    fn accept(&mut self, incoming: &Incoming, result: Event, out: &mut Output) {
+        self.venue.last_order.0 += 1;
+        out.events.push((incoming.account, result));
+        if let Some(slot) = incoming.replaces {
+            self.remove_order(slot);
+        }
+    }
+
+    #[inline]
+    fn rest(&mut self, incoming: &Incoming, lots: Lots) {
+        let Incoming { account, stake, order, extras, .. } = *incoming;
+        let flags = Flags::new(order, extras);
+        let resting = Resting::new(self.venue.last_order, account, stake.0, order, flags);
+        self.add_order(Resting { lots, ..resting }, extras);
+    }
+
+    #[inline(never)]
+    fn accept_and_match(
+        &mut self,
+        incoming: &Incoming,
+        result: Event,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        let order = incoming.order;
+        // Only matching knows which makers can afford to trade, so fill-or-kill tries and undoes.
+        self.all_or_nothing(out, |this, out| {
+            this.accept(incoming, result, out);
+            let matched = this.take(&Taker::of_order(incoming.stake, order), out);
+            if matched.left == Lots::ZERO {
+                return Ok(());
+            }
+            check(order.tif != TimeInForce::FillOrKill, Reject::CannotFill)?;
+            match matched.stop.or(is_immediate(order).then_some(RemoveReason::Unfilled)) {
+                Some(why) => {
+                    out.removed(incoming.account, &Order { lots: matched.left, ..*order }, why)
+                }
+                None => this.rest(incoming, matched.left),
+            }
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,89 @@
+//! Removing many orders at once: cancel-all, the dead-man switch, and what they carry over.
+
+use crate::limits::*;
+use crate::state::{AccountRow, Doom, StakeId};
+use crate::{Exchange, Output};
+use kestrel_types::*;
+
+impl Exchange {
+    pub(super) fn cancel_all(
+        &mut self,
+        account: AccountId,
+        market: Option<MarketId>,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        market.map(|market| self.known_market(market)).transpose()?;
+        out.done(account);
+        match market.map(|market| self.find_stake(account, market)) {
+            None => self.sweep_account(account, RemoveReason::CancelAll, out),
+            Some(Some(stake)) => self.sweep_stake(stake, RemoveReason::CancelAll, out),
+            Some(None) => {}
+        }
+        Ok(())
+    }
+
+    fn sweep_account(&mut self, account: AccountId, reason: RemoveReason, out: &mut Output) {
+        for at in 0..self.stakes_of[account.0 as usize].len() {
+            if self.accounts[account.0 as usize].open_orders == 0 {
+                break;
+            }
+            self.sweep_stake(self.stakes_of[account.0 as usize][at].1, reason, out);
+        }
+    }
+
+    /// Removes a stake's orders while the block has removals left, and dooms the rest.
+    pub(super) fn sweep_stake(&mut self, stake: StakeId, reason: RemoveReason, out: &mut Output) {
+        while let Some(slot) = self.slot(stake).orders.first() {
+            if !self.spend_work() {
+                return;
+            }
+            if self.action.is_none() {
+                if self.block.removals == BLOCK_REMOVALS {
+                    let key = (self.slot(stake).account, self.slot(stake).market);
+                    return self
+                        .set_doom(key, Some(Doom { through: self.venue.last_order, reason }));
+                }
+                self.block.removals += 1;
+            }
+            self.evict(slot, reason, out);
+        }
+    }
+
+    pub(super) fn remove_doomed(&mut self, out: &mut Output) {
+        let mut left = CLOSE_DOOMED;
+        while let Some((&(account, market), &doom)) = self.dooms.first_key_value() {
+            let stake = self.stake_id(account, market);
+            while let Some(slot) = self.slot(stake).orders.first()
+                && self.books[slot].id <= doom.through
+            {
+                if left == 0 {
+                    return;
+                }
+                left -= 1;
+                self.evict(slot, doom.reason, out);
+            }
+            self.set_doom((account, market), None);
+        }
+    }
+
+    pub(super) fn set_dead_man(
+        &mut self,
+        account: AccountId,
+        at: Option<Millis>,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        check(at.is_none_or(|at| at > self.venue.time), Reject::TimeOutOfRange)?;
+        self.set_account(account, AccountRow { dead_man: at, ..*self.account_row(account) });
+        out.done(account);
+        Ok(())
+    }
+
+    pub(super) fn fire_dead_men(&mut self, out: &mut Output) {
+        for _ in 0..CLOSE_DEAD_MEN {
+            let due = self.dead_men.first().filter(|(at, _)| *at <= self.venue.time);
+            let Some(&(_, account)) = due else { return };
+            self.set_account(account, AccountRow { dead_man: None, ..*self.account_row(account) });
+            self.sweep_account(account, RemoveReason::DeadMan, out);
+        }
+    }
+}

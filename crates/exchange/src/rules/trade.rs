@@ -1,0 +1,126 @@
+//! One trade between two accounts: whether a party can afford it, and what it does to both.
+
+use crate::math;
+use crate::state::{Effect, StakeId, Standing};
+use crate::{Exchange, Output};
+use kestrel_types::*;
+
+pub(super) struct Deal {
+    pub market: MarketId,
+    pub price: Ticks,
+    pub lots: Lots,
+}
+
+/// One side of a deal.
+pub(super) struct Party {
+    pub stake: StakeId,
+    pub side: Side,
+    pub kind: FillKind,
+    pub fee: Ppm,
+    pub client_id: Option<ClientOrderId>,
+    pub lots_left: Lots,
+}
+
+impl Exchange {
+    /// Whether a party can afford a deal, after which its open size differs by `open`.
+    pub(super) fn affords(&mut self, party: &Party, deal: &Deal, open: i64) -> bool {
+        let (before, market) = (self.slot(party.stake).stake, self.market_row(deal.market));
+        let mut after = before;
+        let proceeds = after.position.fill(market, party.side, deal.price, deal.lots);
+        after.open[party.side as usize] += open;
+        let fee = math::share(market.value(deal.lots.0 as i64, deal.price), party.fee);
+        let cash = proceeds.funding + proceeds.realised - fee;
+        let shrinks = deal.lots <= before.position.closable(party.side);
+        if !shrinks && after.position.size() > market.terms().position_max {
+            return false;
+        }
+        let (pool, needed) =
+            (self.pool_of(party.stake), before.free(market) - after.free(market) - cash);
+        if self.has_free(pool, needed) {
+            return true;
+        }
+        shrinks && {
+            let (was, market) = (self.standing(pool), self.market_row(deal.market));
+            let is = was - before.standing(market)
+                + after.standing(market)
+                + Standing::of_collateral(cash);
+            is.equity >= Atoms::ZERO
+                && is.above_maintenance() >= was.above_maintenance().min(Atoms::ZERO)
+        }
+    }
+
+    /// Settles a deal, and returns its value.
+    pub(super) fn trade(
+        &mut self,
+        deal: &Deal,
+        maker: &Party,
+        taker: &Party,
+        out: &mut Output,
+    ) -> Atoms {
+        let Deal { market, price, lots } = *deal;
+        self.journal.trades.push(market);
+        let row = self.market_mut(market);
+        row.last_trade.0 += 1;
+        out.trades.push(Trade { market, seq: row.last_trade, price, lots, taker_side: taker.side });
+        let value = row.value(lots.0 as i64, price);
+        self.fill(deal, maker, math::share(value, maker.fee), out);
+        self.fill(deal, taker, math::share(value, taker.fee), out);
+        value
+    }
+
+    fn fill(&mut self, deal: &Deal, party: &Party, fee: Atoms, out: &mut Output) {
+        let Deal { market, price, lots } = *deal;
+        let Party { stake, side, kind, client_id, lots_left, .. } = *party;
+        let (account, mut position) = (self.slot(stake).account, *self.position(stake));
+        let proceeds = position.fill(self.market_row(market), side, price, lots);
+        self.set_position(stake, position);
+        let pool = self.pool_of(stake);
+        self.add_collateral(pool, proceeds.funding + proceeds.realised - fee);
+        self.venue.funding -= proceeds.funding;
+        self.venue.fees += fee;
+        if self.action.is_some() {
+            self.journal.effects.push((account, Effect::Fill { market, side, price, lots, fee }));
+        }
+        out.transfer(account, proceeds.funding, TransferReason::Funding(market));
+        let fill = Fill {
+            client_id,
+            market,
+            trade: self.market_row(market).last_trade,
+            side,
+            price,
+            lots,
+            lots_left,
+            kind,
+            fee,
+            realised: proceeds.realised,
+            position: NetLots(position.lots),
+        };
+        out.events.push((account, Event::Filled(Box::new(fill))));
+    }
+
+    /// Closes two opposite positions against each other as far as both go, without fees.
+    pub(super) fn offset(
+        &mut self,
+        [first, second]: [(StakeId, FillKind); 2],
+        price: Ticks,
+        out: &mut Output,
+    ) {
+        let lots = self.position(first.0).size().min(self.position(second.0).size());
+        let party = |(stake, kind): (StakeId, FillKind)| {
+            let position = self.position(stake);
+            let lots_left =
+                if kind == FillKind::Liquidated { position.size() - lots } else { Lots::ZERO };
+            Party {
+                stake,
+                side: position.closing_side(),
+                kind,
+                fee: Ppm(0),
+                client_id: None,
+                lots_left,
+            }
+        };
+        let deal = Deal { market: self.slot(first.0).market, price, lots };
+        let (first, second) = (party(first), party(second));
+        self.trade(&deal, &first, &second, out);
+    }
+}

@@ -1,0 +1,265 @@
+//! Accounts and their stakes, and the primitives that change their money and positions.
+//!
+//! Each `set_` primitive journals and then calls its `put_`, which undoing calls directly.
+
+use super::headroom::Headroom;
+use super::{Exchange, Market, Position, Stake, Standing};
+use crate::limits::check;
+use kestrel_book::Chain;
+use kestrel_types::*;
+use serde::{Deserialize, Serialize};
+
+/// The replicated part of an account.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountRow {
+    pub collateral: Atoms,
+    pub dead_man: Option<Millis>,
+}
+
+/// What every order needs is in the first cache line.
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(64))]
+pub struct Account {
+    pub headroom: Headroom,
+    pub open_orders: u32,
+    /// Operations counted in the block with this stamp.
+    pub ops: u32,
+    pub ops_stamp: u64,
+    pub row: AccountRow,
+    pub isolated_stakes: u32,
+}
+
+/// Where a stake is stored. It differs between replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StakeId(pub u32);
+
+impl StakeId {
+    #[inline]
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct StakeSlot {
+    pub account: AccountId,
+    pub market: MarketId,
+    /// Whether it is in the ranking's backlog.
+    pub unranked: bool,
+    /// Its live orders, by order id.
+    pub orders: Chain,
+    pub stake: Stake,
+}
+
+/// Collateral, and the stakes that it backs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pool {
+    Cross(AccountId),
+    Isolated(StakeId),
+}
+
+#[inline]
+fn stake_key(account: AccountId, market: MarketId) -> (u64, u64) {
+    (account.0.into(), market.0.into())
+}
+
+impl Exchange {
+    #[inline]
+    pub(crate) fn check_account(&self, account: AccountId) -> Result<(), Reject> {
+        check(account.0 < self.account_count(), Reject::UnknownAccount)
+    }
+
+    #[inline]
+    pub(crate) fn account_row(&self, account: AccountId) -> &AccountRow {
+        &self.accounts[account.0 as usize].row
+    }
+
+    #[inline]
+    pub(crate) fn slot(&self, id: StakeId) -> &StakeSlot {
+        &self.stakes[id.index()]
+    }
+
+    #[inline]
+    pub(crate) fn position(&self, id: StakeId) -> &Position {
+        &self.slot(id).stake.position
+    }
+
+    #[inline]
+    pub(crate) fn find_stake(&self, account: AccountId, market: MarketId) -> Option<StakeId> {
+        let is_it = |id| {
+            let slot = self.slot(StakeId(id));
+            slot.account == account && slot.market == market
+        };
+        self.stake_index.get(stake_key(account, market), is_it).map(StakeId)
+    }
+
+    /// The stake of a known account in a known market.
+    #[inline]
+    pub(crate) fn stake_id(&mut self, account: AccountId, market: MarketId) -> StakeId {
+        self.find_stake(account, market).unwrap_or_else(|| self.add_stake(account, market))
+    }
+
+    #[cold]
+    fn add_stake(&mut self, account: AccountId, market: MarketId) -> StakeId {
+        let id = StakeId(self.stakes.len() as u32);
+        let (orders, stake) = Default::default();
+        self.stakes.push(StakeSlot { account, market, unranked: false, orders, stake });
+        self.stake_index.insert(stake_key(account, market), id.0);
+        // The list outlives an account whose opening is undone, as its empty stakes do.
+        let list = &mut self.stakes_of[account.0 as usize];
+        list.insert(list.partition_point(|&(other, _)| other < market), (market, id));
+        id
+    }
+
+    /// Starts to load an account, and the index entry of its stake.
+    #[inline]
+    pub(crate) fn prefetch_stake(&self, account: AccountId, market: MarketId) {
+        self.accounts.prefetch(account.0 as usize);
+        self.stake_index.prefetch(stake_key(account, market));
+    }
+
+    /// Starts to load the stake that this entry probably names.
+    #[inline]
+    pub(crate) fn prefetch_stake_deeper(
+        &self,
+        account: AccountId,
+        market: MarketId,
+    ) -> Option<StakeId> {
+        let id = StakeId(self.stake_index.get(stake_key(account, market), |_| true)?);
+        self.stakes.prefetch_whole(id.index());
+        Some(id)
+    }
+
+    /// An account's stakes, in market order.
+    pub(crate) fn stake_ids(&self, account: AccountId) -> impl Iterator<Item = StakeId> {
+        self.stakes_of[account.0 as usize].iter().map(|&(_, id)| id)
+    }
+
+    pub(super) fn cross_stakes(
+        &self,
+        account: AccountId,
+    ) -> impl Iterator<Item = (&Stake, &Market)> {
+        self.stake_ids(account).for_each(|id| self.stakes.prefetch_whole(id.index()));
+        let slots = self.stake_ids(account).map(|id| self.slot(id));
+        let cross = slots.filter(|slot| !slot.stake.position.isolated);
+        cross.map(|slot| (&slot.stake, self.market_row(slot.market)))
+    }
+
+    /// An account's isolated pools, in market order.
+    pub(crate) fn isolated_pools(&self, account: AccountId) -> impl Iterator<Item = Pool> {
+        let count = self.accounts[account.0 as usize].isolated_stakes as usize;
+        let isolated = self.stake_ids(account).filter(|&id| self.position(id).isolated);
+        isolated.take(count).map(Pool::Isolated)
+    }
+
+    #[inline]
+    pub(crate) fn pool_of(&self, id: StakeId) -> Pool {
+        let slot = self.slot(id);
+        if slot.stake.position.isolated { Pool::Isolated(id) } else { Pool::Cross(slot.account) }
+    }
+
+    pub(crate) fn collateral(&self, pool: Pool) -> Atoms {
+        match pool {
+            Pool::Cross(account) => self.account_row(account).collateral,
+            Pool::Isolated(id) => self.position(id).collateral,
+        }
+    }
+
+    /// A pool's exact totals, from all its stakes.
+    pub(crate) fn standing(&self, pool: Pool) -> Standing {
+        match pool {
+            Pool::Isolated(id) => {
+                self.slot(id).stake.standing(self.market_row(self.slot(id).market))
+            }
+            Pool::Cross(account) => self
+                .cross_stakes(account)
+                .fold(Standing::of_collateral(self.collateral(pool)), |sum, (stake, market)| {
+                    sum + stake.standing(market)
+                }),
+        }
+    }
+
+    pub(crate) fn add_account(&mut self) -> AccountId {
+        let id = AccountId(self.account_count());
+        self.accounts.push(Account::default());
+        if self.stakes_of.len() < self.accounts.len() {
+            self.stakes_of.push(Vec::new());
+            self.watch.cover(self.accounts.len());
+        }
+        self.journal.accounts.push((id, None, AccountRow::default()));
+        id
+    }
+
+    pub(super) fn drop_last_account(&mut self) {
+        self.accounts.pop_above(0);
+        self.watch.acquit(AccountId(self.account_count()));
+    }
+
+    #[inline]
+    pub(crate) fn set_account(&mut self, account: AccountId, new: AccountRow) {
+        self.journal.accounts.push((account, Some(*self.account_row(account)), new));
+        self.put_account(account, new);
+    }
+
+    #[inline]
+    pub(super) fn put_account(&mut self, account: AccountId, new: AccountRow) {
+        let old = *self.account_row(account);
+        self.headroom(account).free_at_least += new.collateral - old.collateral;
+        self.accounts[account.0 as usize].row = new;
+        if new.collateral < old.collateral {
+            self.watch.suspect(account);
+        }
+        if old.dead_man != new.dead_man {
+            if let Some(time) = old.dead_man {
+                self.dead_men.remove(&(time, account));
+            }
+            self.dead_men.extend(new.dead_man.map(|time| (time, account)));
+        }
+    }
+
+    #[inline]
+    pub(crate) fn set_position(&mut self, id: StakeId, new: Position) {
+        let slot = self.slot(id);
+        let change = ((slot.account, slot.market), slot.stake.position, new);
+        self.journal.positions.push(change);
+        self.put_position(id, new);
+    }
+
+    pub(super) fn put_position(&mut self, id: StakeId, new: Position) {
+        let StakeSlot { account, market: market_id, stake: before, .. } = *self.slot(id);
+        let market = self.market_row(market_id);
+        let in_cross = |stake: Stake| match stake.position.isolated {
+            true => (Atoms::ZERO, Atoms::ZERO),
+            false => (stake.free(market), market.value(stake.exposure(), market.mark)),
+        };
+        let (was, is) = (in_cross(before), in_cross(Stake { position: new, ..before }));
+        let headroom = self.headroom(account);
+        headroom.free_at_least += is.0 - was.0;
+        headroom.exposed_at_most += is.1 - was.1;
+        self.stakes[id.index()].stake.position = new;
+
+        let old = before.position;
+        let long = |position: Position| position.closable(Side::Sell);
+        let interest = &mut self.market_mut(market_id).open_interest;
+        *interest = *interest + long(new) - long(old);
+        let isolated = &mut self.accounts[account.0 as usize].isolated_stakes;
+        *isolated = *isolated + u32::from(new.isolated) - u32::from(old.isolated);
+        self.watch.suspect(account);
+        self.rank_later(id, &old);
+    }
+
+    #[inline]
+    pub(crate) fn add_collateral(&mut self, pool: Pool, amount: Atoms) {
+        let collateral = self.collateral(pool) + amount;
+        match pool {
+            _ if amount == Atoms::ZERO => {}
+            Pool::Cross(account) => {
+                self.set_account(account, AccountRow { collateral, ..*self.account_row(account) });
+            }
+            Pool::Isolated(id) => {
+                self.set_position(id, Position { collateral, ..*self.position(id) })
+            }
+        }
+    }
+}

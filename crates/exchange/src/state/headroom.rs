@@ -1,0 +1,137 @@
+//! Margin checks in constant time, although every mark moves every second.
+//!
+//! *Drift* adds up, over all revaluations, the largest relative move of any market. An account
+//! keeps a lower bound on its cross pool's free margin and an upper bound on the value of its
+//! exposure. Its own changes adjust both exactly; drift widens both. A check that the bound passes
+//! is right, and one that it fails is made again from scratch. So answers are always exact.
+
+use super::{Exchange, Market, Pool, StakeId, market::Valuation};
+use crate::math::{self, MILLION};
+use kestrel_types::*;
+
+/// A relative move of prices, in units of 2⁻²⁴, rounded up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Drift(pub u64);
+
+impl Drift {
+    const BITS: u32 = 24;
+    /// From here on, no bound is worth keeping.
+    const WHOLE: Self = Self(1 << Self::BITS);
+    /// The most that an account is trusted to survive without another look.
+    pub const HORIZON: Self = Self(Self::WHOLE.0 / 2);
+
+    /// The most that a revaluation changed any stake's equity or any of its margins, as a share of
+    /// the value of its exposure.
+    pub fn between(old: &Valuation, new: &Market) -> Self {
+        if old.terms != *new.terms() {
+            return Self::WHOLE;
+        }
+        let funding = math::ceil((new.funding_index - old.funding_index).abs(), MILLION);
+        let per_lot = i128::from(old.lot_value.abs_diff(new.lot_value(new.mark))) + funding;
+        let share = math::ceil(per_lot << Self::BITS, old.lot_value as i64);
+        Self(share.min(Self::WHOLE.0.into()) as u64)
+    }
+
+    pub fn then(self, more: Self) -> Self {
+        Self(self.0 + more.0)
+    }
+
+    /// The most that this drift, below a whole, changes a value. Moves compound, and
+    /// `e^d − 1 ≤ d + d²` for `d ≤ 1`.
+    fn of(self, value: Atoms) -> Atoms {
+        let compounded = self.0 + (self.0 * self.0).div_ceil(Self::WHOLE.0);
+        Atoms((value.0.saturating_mul(compounded.into()) >> Self::BITS) + 1)
+    }
+
+    /// A drift that changes `value` by no more than `buffer`: `d = x / (1 + x)` has `d + d² ≤ x`.
+    pub fn within(buffer: Atoms, value: Atoms) -> Self {
+        if buffer >= value {
+            return Self::HORIZON;
+        }
+        Self((buffer.0.saturating_mul(Self::WHOLE.0.into()) / (buffer + value).0) as u64)
+    }
+}
+
+/// Bounds on a cross pool as of some drift.
+#[derive(Clone, Copy, Default)]
+pub struct Headroom {
+    pub free_at_least: Atoms,
+    pub exposed_at_most: Atoms,
+    as_of: Drift,
+    exact: bool,
+}
+
+impl Exchange {
+    /// The bounds at present marks. Call it before a change, and then adjust them for the change.
+    #[inline]
+    pub(super) fn headroom(&mut self, account: AccountId) -> &mut Headroom {
+        if self.accounts[account.0 as usize].headroom.as_of != self.drift {
+            self.widen_headroom(account);
+        }
+        &mut self.accounts[account.0 as usize].headroom
+    }
+
+    #[inline(never)]
+    fn widen_headroom(&mut self, account: AccountId) {
+        let headroom = &mut self.accounts[account.0 as usize].headroom;
+        let drift = Drift(self.drift.0 - headroom.as_of.0);
+        headroom.as_of = self.drift;
+        if headroom.exposed_at_most == Atoms::ZERO {
+            return;
+        }
+        let moved = drift.min(Drift::WHOLE).of(headroom.exposed_at_most);
+        // Once for equity, and once for initial margin at a leverage of 1.
+        headroom.free_at_least -= moved + moved;
+        headroom.exposed_at_most += moved;
+        headroom.exact = false;
+        if drift >= Drift::WHOLE || headroom.free_at_least < Atoms::ZERO {
+            self.measure_headroom(account);
+        }
+    }
+
+    #[cold]
+    fn measure_headroom(&mut self, account: AccountId) {
+        let (mut free, mut exposed) = (self.account_row(account).collateral, Atoms::ZERO);
+        for (stake, market) in self.cross_stakes(account) {
+            free += stake.free(market);
+            exposed += market.value(stake.exposure(), market.mark);
+        }
+        self.accounts[account.0 as usize].headroom = Headroom {
+            free_at_least: free,
+            exposed_at_most: exposed,
+            as_of: self.drift,
+            exact: true,
+        };
+    }
+
+    /// Whether a pool's free margin is at least `amount`.
+    #[inline]
+    pub(crate) fn has_free(&mut self, pool: Pool, amount: Atoms) -> bool {
+        let account = match pool {
+            Pool::Cross(account) => account,
+            Pool::Isolated(_) => return self.standing(pool).free() >= amount,
+        };
+        let headroom = self.headroom(account);
+        if headroom.free_at_least < amount && !headroom.exact {
+            self.measure_headroom(account);
+        }
+        self.headroom(account).free_at_least >= amount
+    }
+
+    /// Changes the size that one side of a stake has open.
+    #[inline]
+    pub(super) fn add_open(&mut self, id: StakeId, side: Side, lots: i64) {
+        let slot = &self.stakes[id.index()];
+        let (account, stake) = (slot.account, &slot.stake);
+        if !stake.position.isolated {
+            let market = self.market_row(slot.market);
+            let (before, after) = (stake.exposure(), stake.exposure_with(side, lots));
+            let needed = stake.initial(market, after) - stake.initial(market, before);
+            let exposed = market.value(after - before, market.mark);
+            let headroom = self.headroom(account);
+            headroom.free_at_least -= needed;
+            headroom.exposed_at_most += exposed;
+        }
+        self.stakes[id.index()].stake.open[side as usize] += lots;
+    }
+}

@@ -1,0 +1,168 @@
+//! Every change since the last boundary, with its old and new value.
+//!
+//! The one journal serves undoing and, once handed over, the hash, checkpoints and the view. It
+//! holds no derived data, so placing or cancelling an order appends a single entry. Tables are
+//! independent of one another, so each has its own log, and a savepoint is their lengths.
+
+use super::{AccountRow, Doom, Exchange, Position, Venue, counted_lots};
+use kestrel_book::{Arena, Place, Resting};
+use kestrel_types::*;
+
+/// Address space for each large log: far more than a boundary's blocks can fill.
+const ENTRIES_RESERVED: usize = 1 << 28;
+
+#[derive(Clone, Copy, Debug)]
+pub enum OrderStep {
+    Added,
+    Removed(Place),
+    Resized { from: Lots },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct OrderChange {
+    /// As it is afterwards, or as it last was.
+    pub order: Resting,
+    pub step: OrderStep,
+}
+
+impl OrderChange {
+    pub fn before(&self) -> Option<Resting> {
+        match self.step {
+            OrderStep::Added => None,
+            OrderStep::Removed(_) => Some(self.order),
+            OrderStep::Resized { from } => Some(Resting { lots: from, ..self.order }),
+        }
+    }
+
+    pub fn after(&self) -> Option<Resting> {
+        (!matches!(self.step, OrderStep::Removed(_))).then_some(self.order)
+    }
+
+    /// How it changed its stake's open size, and its account's count of orders.
+    pub fn open_delta(&self) -> (i64, i32) {
+        let weigh =
+            |order: Option<Resting>| order.map_or((0, 0), |order| (counted_lots(&order), 1));
+        let (before, after) = (weigh(self.before()), weigh(self.after()));
+        (after.0 - before.0, after.1 - before.1)
+    }
+}
+
+/// Something that a program's action did to an account, to lay over its boundary state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant's text covers its fields")]
+pub enum Effect {
+    /// Cross collateral changed.
+    Cash(Atoms),
+    /// Live orders changed by `orders`, and open size by `lots`.
+    Open { market: MarketId, side: Side, lots: i64, orders: i32 },
+    /// The account traded.
+    Fill { market: MarketId, side: Side, price: Ticks, lots: Lots, fee: Atoms },
+    /// A fee was taken from whatever backs the position.
+    Charge { market: MarketId, amount: Atoms },
+}
+
+pub struct Journal {
+    pub orders: Arena<OrderChange>,
+    /// One for each entry of `orders` whose order has extras.
+    pub extras: Vec<(OrderId, OrderExtras)>,
+    pub positions: Arena<((AccountId, MarketId), Position, Position)>,
+    pub accounts: Arena<(AccountId, Option<AccountRow>, AccountRow)>,
+    pub dooms: Vec<((AccountId, MarketId), Option<Doom>, Option<Doom>)>,
+    /// The market of each trade, which took a number there.
+    pub trades: Vec<MarketId>,
+    pub effects: Vec<(AccountId, Effect)>,
+}
+
+impl Journal {
+    pub fn new() -> Self {
+        Self {
+            orders: Arena::new(ENTRIES_RESERVED),
+            extras: Vec::new(),
+            positions: Arena::new(ENTRIES_RESERVED),
+            accounts: Arena::new(ENTRIES_RESERVED),
+            dooms: Vec::new(),
+            trades: Vec::new(),
+            effects: Vec::new(),
+        }
+    }
+
+    /// Forgets everything, and keeps the memory.
+    pub fn clear(&mut self) {
+        self.orders.clear();
+        self.extras.clear();
+        self.positions.clear();
+        self.accounts.clear();
+        self.dooms.clear();
+        self.trades.clear();
+        self.effects.clear();
+    }
+}
+
+/// A point to return to. Any number may be held, and none needs releasing. It is void once the
+/// exchange has gone back past it, closed a block, run [`Exchange::apply`] or given up its changes.
+#[derive(Clone, Copy, Debug)]
+pub struct Savepoint {
+    venue: Venue,
+    orders: usize,
+    positions: usize,
+    accounts: usize,
+    trades: usize,
+    effects: usize,
+}
+
+impl Exchange {
+    /// Marks the present, before programs' actions.
+    pub fn savepoint(&self) -> Savepoint {
+        let Journal { orders, positions, accounts, trades, effects, .. } = &self.journal;
+        Savepoint {
+            venue: self.venue,
+            orders: orders.len(),
+            positions: positions.len(),
+            accounts: accounts.len(),
+            trades: trades.len(),
+            effects: effects.len(),
+        }
+    }
+
+    /// Undoes everything since a savepoint: queue places, order ids and trade numbers too. The
+    /// caller truncates its own [`crate::Output`].
+    pub fn rollback(&mut self, to: Savepoint) {
+        while let Some(change) = self.journal.orders.pop_above(to.orders) {
+            self.undo_order(change);
+        }
+        while let Some(((account, market), old, _)) = self.journal.positions.pop_above(to.positions)
+        {
+            let id = self.stake_id(account, market);
+            self.put_position(id, old);
+        }
+        // Last, because it may drop the owner of the others.
+        while let Some((account, old, _)) = self.journal.accounts.pop_above(to.accounts) {
+            match old {
+                Some(row) => self.put_account(account, row),
+                None => self.drop_last_account(),
+            }
+        }
+        for market in self.journal.trades.drain(to.trades..) {
+            self.markets[usize::from(market.0)].last_trade.0 -= 1;
+        }
+        self.journal.effects.truncate(to.effects);
+        self.venue = to.venue;
+    }
+
+    fn undo_order(&mut self, OrderChange { order, step }: OrderChange) {
+        let extras = order.flags.has_extras().then(|| self.journal.extras.pop()).flatten();
+        let live = || self.books.find(order.account, order.client_id).expect("undoing is in order");
+        match step {
+            OrderStep::Added => _ = self.take_order(live()),
+            OrderStep::Resized { from } => self.size_order(live(), from),
+            OrderStep::Removed(place) => {
+                self.put_order(order, &extras.unwrap_or_default().1, Some(place));
+            }
+        }
+    }
+
+    /// What programs' actions have done to accounts since a savepoint, in order.
+    pub fn effects_since(&self, since: Savepoint) -> &[(AccountId, Effect)] {
+        &self.journal.effects[since.effects..]
+    }
+}

@@ -1,0 +1,137 @@
+//! A market's replicated state, and what follows from it alone.
+
+use super::{Exchange, headroom::Drift};
+use crate::limits::{LOT_VALUE_MAX, check};
+use kestrel_types::*;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Market {
+    pub spec: MarketSpec,
+    pub status: MarketStatus,
+    pub mark: Ticks,
+    pub mark_time: Millis,
+    /// What one long lot has paid in funding since the listing, in millionths of an atom.
+    pub funding_index: i128,
+    pub funding_rate: Ppm,
+    pub premium_sum: i64,
+    pub premium_samples: i64,
+    pub last_trade: TradeSeq,
+    pub book_seq: BookSeq,
+    /// Follows from the positions.
+    #[serde(skip)]
+    pub open_interest: Lots,
+}
+
+impl Market {
+    pub fn new(spec: MarketSpec, mark: Ticks, time: Millis) -> Self {
+        Self {
+            spec,
+            status: MarketStatus::Open,
+            mark,
+            mark_time: time,
+            funding_index: 0,
+            funding_rate: Ppm(0),
+            premium_sum: 0,
+            premium_samples: 0,
+            last_trade: TradeSeq(0),
+            book_seq: BookSeq(0),
+            open_interest: Lots::ZERO,
+        }
+    }
+
+    #[inline]
+    pub fn terms(&self) -> &MarketTerms {
+        &self.spec.terms
+    }
+
+    #[inline]
+    pub fn lot_value(&self, price: Ticks) -> u64 {
+        u64::from(price.0) * u64::from(self.spec.tick_value)
+    }
+
+    /// The signed value of some lots at a price in range.
+    #[inline]
+    pub fn value(&self, lots: i64, price: Ticks) -> Atoms {
+        // Two 64-bit factors cannot overflow, and this form needs no check for it.
+        Atoms(i128::from(lots).wrapping_mul((self.lot_value(price) as i64).into()))
+    }
+
+    pub fn price_max(&self) -> Ticks {
+        Ticks((LOT_VALUE_MAX / u64::from(self.spec.tick_value)).try_into().unwrap_or(u32::MAX))
+    }
+
+    #[inline]
+    pub fn check_price(&self, price: Ticks) -> Result<(), Reject> {
+        check((1..=LOT_VALUE_MAX).contains(&self.lot_value(price)), Reject::PriceOutOfRange)
+    }
+
+    #[inline]
+    pub fn check_open(&self) -> Result<(), Reject> {
+        check(self.status == MarketStatus::Open, Reject::MarketNotOpen)
+    }
+}
+
+impl Exchange {
+    #[inline]
+    pub(crate) fn known_market(&self, market: MarketId) -> Result<&Market, Reject> {
+        self.markets.get(usize::from(market.0)).ok_or(Reject::UnknownMarket)
+    }
+
+    #[inline]
+    pub(crate) fn market_row(&self, market: MarketId) -> &Market {
+        &self.markets[usize::from(market.0)]
+    }
+
+    /// For fields that no margin depends on. The others change through [`Self::revalue`].
+    #[inline]
+    pub(crate) fn market_mut(&mut self, market: MarketId) -> &mut Market {
+        &mut self.markets[usize::from(market.0)]
+    }
+
+    pub(crate) fn market_ids(&self) -> impl Iterator<Item = MarketId> + use<> {
+        (0..self.markets.len() as u16).map(MarketId)
+    }
+
+    pub(crate) fn is_fresh(&self, market: &Market) -> bool {
+        self.venue.time.0.saturating_sub(market.mark_time.0) <= self.venue.limits.price_age_max.0
+    }
+
+    pub(crate) fn add_market(&mut self, market: Market) -> MarketId {
+        self.markets.push(market);
+        self.books.add_market();
+        self.ranking.add_market();
+        MarketId(self.markets.len() as u16 - 1)
+    }
+
+    /// Changes marks, funding indexes or terms, and records how far that can move any margin.
+    pub(crate) fn revalue(&mut self, change: impl FnOnce(&mut Revaluation)) {
+        let mut revaluation = Revaluation { markets: &mut self.markets, before: Vec::new() };
+        change(&mut revaluation);
+        let before = revaluation.before;
+        let moves = before.iter().map(|(id, old)| Drift::between(old, self.market_row(*id)));
+        self.drift = self.drift.then(moves.max().unwrap_or_default());
+    }
+}
+
+/// What margin depends on in a market.
+pub struct Valuation {
+    pub lot_value: u64,
+    pub funding_index: i128,
+    pub terms: MarketTerms,
+}
+
+/// Markets that change together, so that only the largest move counts.
+pub struct Revaluation<'a> {
+    markets: &'a mut [Market],
+    before: Vec<(MarketId, Valuation)>,
+}
+
+impl Revaluation<'_> {
+    pub fn market(&mut self, id: MarketId) -> &mut Market {
+        let market = &mut self.markets[usize::from(id.0)];
+        let (lot_value, funding_index) = (market.lot_value(market.mark), market.funding_index);
+        self.before.push((id, Valuation { lot_value, funding_index, terms: *market.terms() }));
+        market
+    }
+}

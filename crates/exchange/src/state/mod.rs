@@ -1,0 +1,150 @@
+//! The exchange's data, and the only code that changes it.
+
+mod accounts;
+mod headroom;
+mod journal;
+mod market;
+mod orders;
+mod ranking;
+mod stake;
+mod watch;
+
+pub use accounts::{AccountRow, Pool, StakeId};
+pub use journal::{Effect, Journal, OrderChange, OrderStep, Savepoint};
+pub use market::Market;
+pub use orders::{Doom, counted_lots};
+pub use stake::{Position, Stake, Standing};
+
+use crate::limits::ACCOUNTS_MAX;
+use accounts::{Account, StakeSlot};
+use kestrel_book::{Arena, Books, Index, Slot};
+use kestrel_types::*;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// Address space for stakes. Memory runs out long before it does.
+const STAKES_RESERVED: usize = 1 << 30;
+
+/// The venue-wide part of the replicated state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Venue {
+    pub time: Millis,
+    pub last_order: OrderId,
+    pub net_deposits: Atoms,
+    pub insurance: Atoms,
+    pub fees: Atoms,
+    /// Funding paid and not yet collected.
+    pub funding: Atoms,
+    pub limits: Limits,
+    /// Where the next search for failing pools starts.
+    pub liquidation_cursor: AccountId,
+}
+
+/// The tables that are small enough to copy at every boundary, and so need no journal.
+#[derive(Default)]
+pub struct SmallTables {
+    pub venue: Option<Venue>,
+    pub markets: Vec<Market>,
+}
+
+/// What the open fast block has used. It is zero at every boundary, and so in no record.
+#[derive(Default)]
+pub struct BlockUse {
+    /// Tells this block's rate counts from older ones.
+    pub stamp: u64,
+    pub steps: u64,
+    pub removals: u32,
+}
+
+/// The allowance of the program's action that is running.
+#[derive(Clone, Copy)]
+pub struct Action {
+    pub work: u64,
+    pub work_max: u64,
+}
+
+/// The fast lane's whole state.
+pub struct Exchange {
+    pub(crate) venue: Venue,
+    pub(crate) markets: Vec<Market>,
+    pub(crate) accounts: Arena<Account>,
+    /// Never removed: one that holds nothing has no record, and reads like one that is absent.
+    pub(crate) stakes: Arena<StakeSlot>,
+    pub(crate) books: Books,
+    pub(crate) extras: BTreeMap<Slot, OrderExtras>,
+    pub(crate) dooms: BTreeMap<(AccountId, MarketId), Doom>,
+
+    stake_index: Index,
+    /// Each account's stakes, in market order.
+    pub(crate) stakes_of: Vec<Vec<(MarketId, StakeId)>>,
+    pub(crate) tags: BTreeMap<(AccountId, OrderTag), Slot>,
+    /// Waiting orders, in firing order.
+    waiting: BTreeMap<orders::WaitingKey, Slot>,
+    pub(crate) dead_men: BTreeSet<(Millis, AccountId)>,
+    drift: headroom::Drift,
+    pub(crate) watch: watch::Watch,
+    ranking: ranking::Ranking,
+
+    pub(crate) block: BlockUse,
+    pub(crate) action: Option<Action>,
+    pub(crate) journal: Journal,
+    /// As of the last boundary.
+    pub(crate) sealed: Arc<SmallTables>,
+}
+
+impl Exchange {
+    /// A venue with account 0 and no markets. Its first [`crate::Changes`] create its records.
+    pub fn new(time: Millis) -> Self {
+        let mut exchange = Self {
+            venue: Venue { time, ..Venue::default() },
+            markets: Vec::new(),
+            accounts: Arena::new(ACCOUNTS_MAX),
+            stakes: Arena::new(STAKES_RESERVED),
+            books: Books::default(),
+            extras: BTreeMap::new(),
+            dooms: BTreeMap::new(),
+            stake_index: Index::default(),
+            stakes_of: Vec::new(),
+            tags: BTreeMap::new(),
+            waiting: BTreeMap::new(),
+            dead_men: BTreeSet::new(),
+            drift: headroom::Drift::default(),
+            watch: watch::Watch::default(),
+            ranking: ranking::Ranking::default(),
+            block: BlockUse::default(),
+            action: None,
+            journal: Journal::new(),
+            sealed: Arc::default(),
+        };
+        exchange.add_account();
+        exchange
+    }
+
+    /// The time of the last close.
+    pub fn time(&self) -> Millis {
+        self.venue.time
+    }
+
+    /// Accounts opened, the venue's own included.
+    pub fn account_count(&self) -> u32 {
+        self.accounts.len() as u32
+    }
+
+    /// The memory that the state takes, indexes included and the journal left out.
+    pub fn state_bytes(&self) -> u64 {
+        /// A rough size for an entry of one of the rarely used trees.
+        const TREE_ENTRY: usize = 64;
+        let trees = self.extras.len() + self.tags.len() + self.waiting.len() + self.dooms.len();
+        let bytes = self.books.bytes()
+            + self.accounts.bytes()
+            + self.stakes.bytes()
+            + self.stake_index.bytes()
+            + size_of_val(&self.stakes_of[..])
+            + self.stakes.len() * size_of::<(MarketId, StakeId)>()
+            + size_of_val(&self.markets[..])
+            + self.ranking.bytes()
+            + (trees + self.dead_men.len()) * TREE_ENTRY;
+        bytes as u64
+    }
+}

@@ -1,0 +1,179 @@
+//! The primitives that add, remove and resize live orders.
+//!
+//! Each journals and then calls its unjournalled half, which undoing calls directly.
+
+use super::{Effect, Exchange, OrderChange, OrderStep, StakeId};
+use kestrel_book::{Place, Resting, Slot};
+use kestrel_types::*;
+use serde::{Deserialize, Serialize};
+
+/// A cancel-all that a stake has yet to finish.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Doom {
+    /// The last order id that it covers.
+    pub through: OrderId,
+    pub reason: RemoveReason,
+}
+
+/// Which way the mark must go to fire an order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Direction {
+    Up,
+    Down,
+}
+
+impl Direction {
+    /// Orders prices so that those which the mark reaches first are lowest.
+    fn rank(self, price: Ticks) -> u32 {
+        if self == Self::Up { price.0 } else { !price.0 }
+    }
+}
+
+pub type WaitingKey = (MarketId, Direction, u32, OrderId);
+
+fn waiting_key(order: &Resting, trigger: Trigger) -> WaitingKey {
+    let (direction, level) = match (trigger, order.side) {
+        (Trigger::Stop(at), Side::Buy) | (Trigger::TakeProfit(at), Side::Sell) => {
+            (Direction::Up, at)
+        }
+        (Trigger::Stop(at) | Trigger::TakeProfit(at), _) => (Direction::Down, at),
+    };
+    (order.market, direction, direction.rank(level), order.id)
+}
+
+/// The part of an order's size that counts for margin.
+#[inline]
+pub fn counted_lots(order: &Resting) -> i64 {
+    if order.flags.reduce_only() || order.flags.waiting() { 0 } else { order.lots.0 as i64 }
+}
+
+impl Exchange {
+    #[inline]
+    pub(crate) fn find_order(&self, account: AccountId, order: &OrderRef) -> Option<Slot> {
+        match order {
+            OrderRef::Id(client_id) => self.books.find(account, *client_id),
+            OrderRef::Tag(tag) => self.tags.get(&(account, **tag)).copied(),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn extras_of(&self, slot: Slot) -> OrderExtras {
+        if self.books[slot].flags.has_extras() {
+            self.extras[&slot]
+        } else {
+            OrderExtras::default()
+        }
+    }
+
+    /// A market's first waiting order in firing order: of those that `mark` fires, or of all.
+    pub(crate) fn first_waiting(&self, market: MarketId, mark: Option<Ticks>) -> Option<Slot> {
+        [Direction::Up, Direction::Down].into_iter().find_map(|direction| {
+            let last = mark.map_or(u32::MAX, |mark| direction.rank(mark));
+            let from = (market, direction, 0, OrderId(0));
+            let to = (market, direction, last, OrderId(u64::MAX));
+            self.waiting.range(from..=to).next().map(|(_, &slot)| slot)
+        })
+    }
+
+    /// Why an order is doomed, if it is.
+    #[inline]
+    pub(crate) fn doom_of(&self, order: &Resting) -> Option<RemoveReason> {
+        let doom = self.dooms.get(&(order.account, order.market))?;
+        (order.id <= doom.through).then_some(doom.reason)
+    }
+
+    /// Programs never call this, so it needs no undoing.
+    pub(crate) fn set_doom(&mut self, key: (AccountId, MarketId), new: Option<Doom>) {
+        let old = match new {
+            Some(doom) => self.dooms.insert(key, doom),
+            None => self.dooms.remove(&key),
+        };
+        self.journal.dooms.push((key, old, new));
+    }
+
+    #[inline]
+    pub(crate) fn add_order(&mut self, order: Resting, extras: &OrderExtras) {
+        self.put_order(order, extras, None);
+        self.log_order(OrderChange { order, step: OrderStep::Added }, extras);
+    }
+
+    #[inline]
+    pub(crate) fn remove_order(&mut self, slot: Slot) -> Resting {
+        let (order, extras) = (self.books[slot], self.extras_of(slot));
+        let place = self.take_order(slot);
+        self.log_order(OrderChange { order, step: OrderStep::Removed(place) }, &extras);
+        order
+    }
+
+    /// Gives an order a size above zero, and keeps its place.
+    #[inline]
+    pub(crate) fn resize_order(&mut self, slot: Slot, lots: Lots) {
+        let step = OrderStep::Resized { from: self.books[slot].lots };
+        self.size_order(slot, lots);
+        self.log_order(OrderChange { order: self.books[slot], step }, &self.extras_of(slot));
+    }
+
+    #[inline]
+    fn log_order(&mut self, change: OrderChange, extras: &OrderExtras) {
+        self.journal.orders.push(change);
+        if change.order.flags.has_extras() {
+            self.journal.extras.push((change.order.id, *extras));
+        }
+        if self.action.is_some() {
+            let Resting { account, market, side, .. } = change.order;
+            let (lots, orders) = change.open_delta();
+            self.journal.effects.push((account, Effect::Open { market, side, lots, orders }));
+        }
+    }
+
+    #[inline]
+    pub(super) fn put_order(&mut self, order: Resting, extras: &OrderExtras, place: Option<Place>) {
+        let stake = StakeId(order.group);
+        self.add_open(stake, order.side, counted_lots(&order));
+        self.accounts[order.account.0 as usize].open_orders += 1;
+        let slot = self.books.insert(order, &mut self.stakes[stake.index()].orders, place);
+        if order.flags.has_extras() {
+            self.file_extras(slot, extras);
+        }
+    }
+
+    #[inline]
+    pub(super) fn take_order(&mut self, slot: Slot) -> Place {
+        let order = self.books[slot];
+        let stake = StakeId(order.group);
+        self.add_open(stake, order.side, -counted_lots(&order));
+        self.accounts[order.account.0 as usize].open_orders -= 1;
+        if order.flags.has_extras() {
+            self.unfile_extras(slot);
+        }
+        self.books.remove(slot, &mut self.stakes[stake.index()].orders)
+    }
+
+    #[inline]
+    pub(super) fn size_order(&mut self, slot: Slot, lots: Lots) {
+        let old = self.books[slot];
+        let change = counted_lots(&Resting { lots, ..old }) - counted_lots(&old);
+        self.add_open(StakeId(old.group), old.side, change);
+        self.books.resize(slot, lots);
+    }
+
+    #[inline(never)]
+    fn file_extras(&mut self, slot: Slot, extras: &OrderExtras) {
+        let order = &self.books[slot];
+        self.extras.insert(slot, *extras);
+        self.tags.extend(extras.tag.map(|tag| ((order.account, tag), slot)));
+        self.waiting.extend(extras.trigger.map(|trigger| (waiting_key(order, trigger), slot)));
+    }
+
+    #[inline(never)]
+    fn unfile_extras(&mut self, slot: Slot) {
+        let order = &self.books[slot];
+        let extras = self.extras.remove(&slot).expect("a flagged order has extras");
+        if let Some(tag) = extras.tag {
+            self.tags.remove(&(order.account, tag));
+        }
+        if let Some(trigger) = extras.trigger {
+            self.waiting.remove(&waiting_key(order, trigger));
+        }
+    }
+}

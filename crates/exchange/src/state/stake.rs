@@ -1,0 +1,193 @@
+//! An account's stake in one market, and the arithmetic of margin and fills. Pure functions, shared
+//! by the live exchange and the boundary view.
+
+use super::Market;
+use crate::math::{self, MILLION};
+use kestrel_types::*;
+use serde::{Deserialize, Serialize};
+
+/// The replicated part of a stake. The default has no record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[repr(C)] // What every order needs comes first, next to the open sizes.
+pub struct Position {
+    pub lots: i64,
+    /// Zero until the account chooses.
+    pub leverage: u16,
+    pub isolated: bool,
+    pub cost: Atoms,
+    /// The market's funding index at the last fill; zero when flat.
+    pub funding_index: i128,
+    /// Zero unless isolated.
+    pub collateral: Atoms,
+}
+
+impl Position {
+    /// How many lots an order on this side can close.
+    #[inline]
+    pub fn closable(&self, side: Side) -> Lots {
+        Lots((-self.lots * math::sign(side)).max(0) as u64)
+    }
+
+    /// The side that closes it.
+    pub fn closing_side(&self) -> Side {
+        if self.lots > 0 { Side::Sell } else { Side::Buy }
+    }
+
+    pub fn size(&self) -> Lots {
+        Lots(self.lots.unsigned_abs())
+    }
+
+    #[inline]
+    pub fn funding(&self, market: &Market) -> Atoms {
+        match self.funding_index - market.funding_index {
+            0 => Atoms::ZERO,
+            per_lot => Atoms(math::floor(per_lot * i128::from(self.lots), MILLION)),
+        }
+    }
+
+    #[inline]
+    pub fn unrealised(&self, market: &Market) -> Atoms {
+        market.value(self.lots, market.mark) - self.cost
+    }
+
+    /// Trades, and returns the funding and the profit that its pool's collateral is due.
+    #[inline]
+    pub fn fill(&mut self, market: &Market, side: Side, price: Ticks, lots: Lots) -> Proceeds {
+        let funding = self.funding(market);
+        let sign = math::sign(side);
+        let closed = self.closable(side).min(lots).0 as i64;
+        let mut realised = Atoms::ZERO;
+        if closed > 0 {
+            let released = math::portion(self.cost, closed, self.lots.abs());
+            realised = market.value(-sign * closed, price) - released;
+            self.cost -= released;
+        }
+        self.cost += market.value(sign * (lots.0 as i64 - closed), price);
+        self.lots += sign * lots.0 as i64;
+        self.funding_index = if self.lots == 0 { 0 } else { market.funding_index };
+        Proceeds { funding, realised }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Proceeds {
+    pub funding: Atoms,
+    pub realised: Atoms,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(C)]
+pub struct Stake {
+    /// The open size of its orders that count for margin, by side.
+    pub open: [i64; 2],
+    pub position: Position,
+}
+
+impl Stake {
+    #[inline]
+    pub fn exposure(&self) -> i64 {
+        self.exposure_with(Side::Buy, 0)
+    }
+
+    /// The exposure if one side's open size changed by `lots`.
+    #[inline]
+    pub fn exposure_with(&self, side: Side, lots: i64) -> i64 {
+        let on_asks = lots * side as i64;
+        let long = self.position.lots + self.open[0] + (lots - on_asks);
+        let short = self.open[1] + on_asks - self.position.lots;
+        // Their sum is never negative, so the larger is also the larger in magnitude.
+        long.max(short)
+    }
+
+    #[inline]
+    pub fn leverage(&self, market: &Market) -> u16 {
+        // Zero, for no choice, wraps round to the largest value.
+        self.position.leverage.wrapping_sub(1).min(market.terms().leverage_max - 1) + 1
+    }
+
+    /// The initial margin of an exposure.
+    #[inline]
+    pub fn initial(&self, market: &Market, exposure: i64) -> Atoms {
+        let (value, leverage) = (market.value(exposure, market.mark).0, self.leverage(market));
+        Atoms(match u64::try_from(value) {
+            Ok(small) => small.div_ceil(leverage.into()).into(),
+            Err(_) => math::ceil(value, leverage.into()),
+        })
+    }
+
+    /// What it adds to its pool's free margin, isolated collateral included.
+    #[inline]
+    pub fn free(&self, market: &Market) -> Atoms {
+        self.equity(market) - self.initial(market, self.exposure())
+    }
+
+    #[inline]
+    fn equity(&self, market: &Market) -> Atoms {
+        let position = &self.position;
+        position.collateral + position.unrealised(market) + position.funding(market)
+    }
+
+    /// What it adds to its pool, isolated collateral included.
+    pub fn standing(&self, market: &Market) -> Standing {
+        let notional = market.value(self.position.lots.abs(), market.mark);
+        Standing {
+            equity: self.equity(market),
+            initial: self.initial(market, self.exposure()),
+            maintenance: math::share(notional, market.terms().maintenance),
+            backstop: math::share(notional, market.terms().backstop),
+            notional,
+        }
+    }
+}
+
+/// A pool's totals, or one stake's part in them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Standing {
+    pub equity: Atoms,
+    pub initial: Atoms,
+    pub maintenance: Atoms,
+    pub backstop: Atoms,
+    pub notional: Atoms,
+}
+
+impl Standing {
+    pub fn of_collateral(equity: Atoms) -> Self {
+        Self { equity, ..Self::default() }
+    }
+
+    pub fn free(&self) -> Atoms {
+        self.equity - self.initial
+    }
+
+    pub fn above_maintenance(&self) -> Atoms {
+        self.equity - self.maintenance
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.equity < self.backstop
+    }
+
+    fn zip(self, other: Self, with: impl Fn(Atoms, Atoms) -> Atoms) -> Self {
+        Self {
+            equity: with(self.equity, other.equity),
+            initial: with(self.initial, other.initial),
+            maintenance: with(self.maintenance, other.maintenance),
+            backstop: with(self.backstop, other.backstop),
+            notional: with(self.notional, other.notional),
+        }
+    }
+}
+
+impl std::ops::Add for Standing {
+    type Output = Self;
+    fn add(self, other: Self) -> Self {
+        self.zip(other, |a, b| a + b)
+    }
+}
+
+impl std::ops::Sub for Standing {
+    type Output = Self;
+    fn sub(self, other: Self) -> Self {
+        self.zip(other, |a, b| a - b)
+    }
+}

@@ -1,0 +1,127 @@
+//! Finds failing accounts without looking at them all.
+//!
+//! Invariant: every account with a failing pool is a *suspect*. An account becomes one when its
+//! money or a position changes, or when drift passes the point up to which its last examination
+//! showed it safe. Suspects may be healthy; the rules judge each one exactly.
+
+use super::{Exchange, Pool, headroom::Drift};
+use kestrel_types::*;
+use std::collections::BTreeMap;
+
+/// Alarms are rounded down to about 0.1% of drift, so that they share buckets.
+const BUCKET: u64 = 1 << 14;
+const NEVER: Drift = Drift(u64::MAX);
+
+#[derive(Default)]
+pub struct Watch {
+    /// One bit an account.
+    suspects: Vec<u64>,
+    /// Each account's earliest alarm. Its entries in other buckets are void.
+    alarm_of: Vec<Drift>,
+    alarms: BTreeMap<Drift, Vec<AccountId>>,
+    rung_at: Drift,
+}
+
+impl Watch {
+    pub fn cover(&mut self, accounts: usize) {
+        self.alarm_of.resize(accounts, NEVER);
+        self.suspects.resize(accounts.div_ceil(64), 0);
+    }
+
+    #[inline]
+    pub fn suspect(&mut self, account: AccountId) {
+        self.suspects[account.0 as usize / 64] |= 1 << (account.0 % 64);
+    }
+
+    pub fn acquit(&mut self, account: AccountId) {
+        self.suspects[account.0 as usize / 64] &= !(1 << (account.0 % 64));
+    }
+
+    pub fn suspect_count(&self) -> u32 {
+        self.suspects.iter().map(|word| word.count_ones()).sum()
+    }
+
+    /// The first suspect in a range of account numbers.
+    pub fn first_suspect(&self, range: std::ops::Range<u32>) -> Option<AccountId> {
+        let mut at = range.start;
+        while at < range.end {
+            match self.suspects[at as usize / 64] >> (at % 64) {
+                0 => at = (at | 63) + 1,
+                bits => {
+                    return Some(AccountId(at + bits.trailing_zeros())).filter(|a| a.0 < range.end);
+                }
+            }
+        }
+        None
+    }
+
+    fn set_alarm(&mut self, account: AccountId, safe_until: Drift) {
+        let bucket = Drift(safe_until.0 / BUCKET * BUCKET);
+        if bucket < self.alarm_of[account.0 as usize] {
+            self.alarm_of[account.0 as usize] = bucket;
+            self.alarms.entry(bucket).or_default().push(account);
+        }
+    }
+
+    fn ring(&mut self, now: Drift) {
+        if std::mem::replace(&mut self.rung_at, now) == now {
+            return;
+        }
+        while let Some(due) = self.alarms.first_entry().filter(|first| *first.key() < now) {
+            let (bucket, accounts) = due.remove_entry();
+            for account in accounts {
+                if self.alarm_of.get(account.0 as usize) == Some(&bucket) {
+                    self.alarm_of[account.0 as usize] = NEVER;
+                    self.suspect(account);
+                }
+            }
+        }
+    }
+}
+
+impl Exchange {
+    /// Makes suspects of the accounts that prices may have hurt.
+    pub(crate) fn ring_alarms(&mut self) {
+        self.watch.ring(self.drift);
+    }
+
+    /// Whether no pool of a suspect is failing. If so, it is a suspect no more.
+    pub(crate) fn acquit_if_healthy(&mut self, account: AccountId) -> bool {
+        let Some(safe) = self.safe_by_bounds(account).or_else(|| self.safe_by_pools(account))
+        else {
+            return false;
+        };
+        self.watch.acquit(account);
+        self.watch.set_alarm(account, self.drift.then(safe));
+        true
+    }
+
+    /// The drift that an account with plenty of free margin survives, without a look at its stakes.
+    fn safe_by_bounds(&mut self, account: AccountId) -> Option<Drift> {
+        if self.accounts[account.0 as usize].isolated_stakes > 0 {
+            return None;
+        }
+        let headroom = self.headroom(account);
+        let (free, exposed) = (headroom.free_at_least, headroom.exposed_at_most);
+        // A tighter account gets a later alarm from an exact look, which is worth its cost.
+        (free + free >= exposed).then(|| Drift::within(free, exposed + exposed))
+    }
+
+    /// The drift that every pool survives; none if one is failing.
+    fn safe_by_pools(&self, account: AccountId) -> Option<Drift> {
+        let safe = |pool: Pool| {
+            let standing = self.standing(pool);
+            let buffer = standing.equity - standing.backstop;
+            // Each position's backstop is rounded up, and so can move one atom more than its share.
+            let rounding = Atoms(self.stakes_of[account.0 as usize].len() as i128);
+            let moving = standing.notional + standing.backstop;
+            (buffer >= Atoms::ZERO)
+                .then(|| Drift::within((buffer - rounding).max(Atoms::ZERO), moving))
+        };
+        let mut least = safe(Pool::Cross(account))?;
+        for pool in self.isolated_pools(account) {
+            least = least.min(safe(pool)?);
+        }
+        Some(least)
+    }
+}
