@@ -10,4 +10,4 @@ pub use changes::Changes;
 pub use load::BadRecord;
 pub use queries::Money;
 pub use records::TABLES;
-pub use view::{VIEW_DEPTH, View};
+pub use view::{Mirror, VIEW_DEPTH, View};

@@ -30,16 +30,16 @@ impl Money {
 }
 
 /// Describes an account from its stakes, which come in market order.
-pub(super) fn account_info<'a>(
+pub(super) fn account_info(
     id: AccountId,
     row: &AccountRow,
     open_orders: u32,
-    stakes: impl Iterator<Item = (MarketId, &'a Stake)>,
+    stakes: impl Iterator<Item = (MarketId, Stake)>,
     markets: &[Market],
 ) -> AccountInfo {
     let mut cross = Standing::of_collateral(row.collateral);
     let mut positions = Vec::with_capacity(stakes.size_hint().0);
-    for (id, stake) in stakes.filter(|(_, stake)| **stake != Stake::default()) {
+    for (id, stake) in stakes.filter(|(_, stake)| *stake != Stake::default()) {
         let (market, position) = (&markets[usize::from(id.0)], &stake.position);
         if !position.isolated {
             cross = cross + stake.standing(market);
@@ -92,7 +92,7 @@ impl Exchange {
         self.check_account(id)?;
         let account = &self.accounts[id.0 as usize];
         self.stake_ids(id).for_each(|stake| self.stakes.prefetch_whole(stake.index()));
-        let stakes = self.stake_ids(id).map(|id| (self.slot(id).market, &self.slot(id).stake));
+        let stakes = self.stake_ids(id).map(|id| (self.slot(id).market, self.slot(id).stake));
         Ok(account_info(id, &account.row, account.open_orders, stakes, &self.markets))
     }
 

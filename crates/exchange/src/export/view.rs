@@ -16,8 +16,9 @@ pub const VIEW_DEPTH: usize = 32;
 /// The top of one book.
 pub(super) type Quote = BookLevels;
 
+/// One account of a [`View`], or a copy of one with effects laid over it.
 #[derive(Clone, Default)]
-struct Mirror {
+pub struct Mirror {
     row: AccountRow,
     /// Signed, because an overlay may cancel orders that came after the boundary.
     open_orders: i64,
@@ -73,7 +74,10 @@ impl Mirror {
     fn info(&self, id: AccountId, markets: &[Market]) -> AccountInfo {
         let listed =
             &self.index[..self.index.partition_point(|e| usize::from(e.0.0) < markets.len())];
-        let stakes = listed.iter().map(|&(market, at)| (market, &self.stakes[usize::from(at)]));
+        let stakes = listed.iter().map(|&(market, at)| {
+            let stake = self.stakes[usize::from(at)];
+            (market, Stake { open: stake.open.map(|open| open.max(0)), ..stake })
+        });
         account_info(id, &self.row, self.open_orders.max(0) as u32, stakes, markets)
     }
 }
@@ -168,23 +172,33 @@ impl View {
         self.quotes.get(usize::from(market.0))
     }
 
-    /// The account with `effects` laid over it. One that the boundary lacks starts empty.
+    /// A copy of an account to lay effects over. One that the boundary lacks starts empty.
+    pub fn mirror(&self, account: AccountId) -> Mirror {
+        self.accounts.get(account.0 as usize).cloned().unwrap_or_default()
+    }
+
+    /// Lays one effect over a copy.
+    pub fn lay(&self, mirror: &mut Mirror, effect: &Effect) {
+        mirror.overlay(effect, &self.tables.markets);
+    }
+
+    /// Describes a copy of an account.
+    pub fn describe(&self, account: AccountId, mirror: &Mirror) -> AccountInfo {
+        mirror.info(account, &self.tables.markets)
+    }
+
+    /// An account with `effects` laid over it.
     pub fn account<'a>(
         &self,
         account: AccountId,
         effects: impl IntoIterator<Item = &'a Effect>,
     ) -> AccountInfo {
-        let (markets, empty) = (&self.tables.markets[..], Mirror::default());
-        let boundary = self.accounts.get(account.0 as usize).unwrap_or(&empty);
         let mut effects = effects.into_iter().peekable();
-        if effects.peek().is_none() {
-            return boundary.info(account, markets);
+        if let (None, Some(boundary)) = (effects.peek(), self.accounts.get(account.0 as usize)) {
+            return self.describe(account, boundary);
         }
-        let mut overlaid = boundary.clone();
-        effects.for_each(|effect| overlaid.overlay(effect, markets));
-        for open in overlaid.stakes.iter_mut().flat_map(|stake| &mut stake.open) {
-            *open = (*open).max(0);
-        }
-        overlaid.info(account, markets)
+        let mut mirror = self.mirror(account);
+        effects.for_each(|effect| self.lay(&mut mirror, effect));
+        self.describe(account, &mirror)
     }
 }

@@ -68,9 +68,7 @@ impl Exchange {
             let pair = [Side::Buy, Side::Sell].map(|side| {
                 (self.first_ranked(market, side).expect("positions sum to zero"), FillKind::Settled)
             });
-            self.offset(pair, self.market_row(market).mark, out);
-            // The short is the second party, but the rules name the selling long as the taker.
-            out.trades.last_mut().expect("it has just traded").taker_side = Side::Sell;
+            self.offset(pair, self.market_row(market).mark, Side::Sell, out);
         } else {
             return false;
         }

@@ -89,7 +89,7 @@ impl Exchange {
             while trades < DELEVERAGE_TRADES && self.position(closing.stake).lots != 0 {
                 let other = self.first_ranked(market, side).expect("positions sum to zero");
                 let pair = [(other, FillKind::Deleveraged), (closing.stake, FillKind::Liquidated)];
-                self.offset(pair, price, out);
+                self.offset(pair, price, side, out);
                 trades += 1;
             }
         }

@@ -84,7 +84,8 @@ impl Exchange {
         }
         let lots =
             self.tradable(taker.stake, taker.side, taker.reduce_only, matched.left).min(offered);
-        let deal = Deal { market: taker.market, price: resting.price, lots };
+        let deal =
+            Deal { market: taker.market, price: resting.price, lots, taker_side: taker.side };
         let terms = *self.market_row(taker.market).terms();
         let maker = Party {
             stake: StakeId(resting.group),

@@ -9,6 +9,7 @@ pub(super) struct Deal {
     pub market: MarketId,
     pub price: Ticks,
     pub lots: Lots,
+    pub taker_side: Side,
 }
 
 /// One side of a deal.
@@ -57,11 +58,11 @@ impl Exchange {
         taker: &Party,
         out: &mut Output,
     ) -> Atoms {
-        let Deal { market, price, lots } = *deal;
+        let Deal { market, price, lots, taker_side } = *deal;
         self.journal.trades.push(market);
         let row = self.market_mut(market);
         row.last_trade.0 += 1;
-        out.trades.push(Trade { market, seq: row.last_trade, price, lots, taker_side: taker.side });
+        out.trades.push(Trade { market, seq: row.last_trade, price, lots, taker_side });
         let value = row.value(lots.0 as i64, price);
         self.fill(deal, maker, math::share(value, maker.fee), out);
         self.fill(deal, taker, math::share(value, taker.fee), out);
@@ -69,7 +70,7 @@ impl Exchange {
     }
 
     fn fill(&mut self, deal: &Deal, party: &Party, fee: Atoms, out: &mut Output) {
-        let Deal { market, price, lots } = *deal;
+        let Deal { market, price, lots, .. } = *deal;
         let Party { stake, side, kind, client_id, lots_left, .. } = *party;
         let (account, mut position) = (self.slot(stake).account, *self.position(stake));
         let proceeds = position.fill(self.market_row(market), side, price, lots);
@@ -103,6 +104,7 @@ impl Exchange {
         &mut self,
         [first, second]: [(StakeId, FillKind); 2],
         price: Ticks,
+        taker_side: Side,
         out: &mut Output,
     ) {
         let lots = self.position(first.0).size().min(self.position(second.0).size());
@@ -119,7 +121,7 @@ impl Exchange {
                 lots_left,
             }
         };
-        let deal = Deal { market: self.slot(first.0).market, price, lots };
+        let deal = Deal { market: self.slot(first.0).market, price, lots, taker_side };
         let (first, second) = (party(first), party(second));
         self.trade(&deal, &first, &second, out);
     }

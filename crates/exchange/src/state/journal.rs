@@ -61,13 +61,16 @@ pub enum Effect {
     Charge { market: MarketId, amount: Atoms },
 }
 
+/// A stake, and a value before and after.
+type StakeChange<T> = ((AccountId, MarketId), T, T);
+
 pub struct Journal {
     pub orders: Arena<OrderChange>,
     /// One for each entry of `orders` whose order has extras.
     pub extras: Vec<(OrderId, OrderExtras)>,
-    pub positions: Arena<((AccountId, MarketId), Position, Position)>,
+    pub positions: Arena<StakeChange<Position>>,
     pub accounts: Arena<(AccountId, Option<AccountRow>, AccountRow)>,
-    pub dooms: Vec<((AccountId, MarketId), Option<Doom>, Option<Doom>)>,
+    pub dooms: Vec<StakeChange<Option<Doom>>>,
     /// The market of each trade, which took a number there.
     pub trades: Vec<MarketId>,
     pub effects: Vec<(AccountId, Effect)>,
