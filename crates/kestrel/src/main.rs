@@ -38,6 +38,8 @@ enum Command {
     Init(init::InitArgs),
     /// Run a gateway, which serves clients and keeps nothing that matters
     Gateway(kestrel_gateway::GatewayArgs),
+    /// Run a load scenario, and check every promise meanwhile
+    Bench(kestrel_bench::BenchArgs),
     /// Check a recorded history against each promise
     Check(kestrel_check::CheckArgs),
 }
@@ -66,6 +68,7 @@ fn run(command: Command) -> Result<()> {
         Command::Cluster(args) => block_on(cluster::run(args.command, args.common)),
         Command::Init(args) => init::run(args),
         Command::Gateway(args) => kestrel_gateway::run(args, |_| Default::default()),
+        Command::Bench(args) => kestrel_bench::run(args),
         Command::Check(args) => kestrel_check::run(args),
     }
 }

@@ -48,6 +48,11 @@ impl Process {
         Ok(kill_process(Pid::from_child(&self.child), signal)?)
     }
 
+    /// Whether it has ended, and well.
+    pub fn succeeded(&mut self) -> bool {
+        matches!(self.child.try_wait(), Ok(Some(status)) if status.success())
+    }
+
     /// How it ended and its last words, if it has ended.
     pub fn obituary(&mut self) -> Option<String> {
         let status = self.child.try_wait().ok()??;

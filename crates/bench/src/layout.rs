@@ -1,0 +1,137 @@
+//! How a scenario is spread over gateways, machines, processes and threads.
+
+use crate::scenario::Scenario;
+use anyhow::{Result, bail};
+use serde::{Deserialize, Serialize};
+
+/// A process may open 20,000 files. This leaves room for holders, and for a dead gateway's share.
+const CONNECTIONS_PER_PROCESS: u32 = 14_000;
+const CONNECTIONS_PER_GATEWAY: u32 = 10_500;
+/// Shares that keep a load thread under about half busy.
+const CONNECTIONS_PER_THREAD: f64 = 5_500.0;
+const REQUESTS_PER_THREAD: f64 = 40_000.0;
+const OPS_PER_THREAD: f64 = 350_000.0;
+
+/// One machine's part of the load, from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub number: u32,
+    pub of: u32,
+}
+
+impl std::str::FromStr for Part {
+    type Err = anyhow::Error;
+    fn from_str(text: &str) -> Result<Self> {
+        match text.split_once('/').map(|(number, of)| (number.trim().parse(), of.trim().parse())) {
+            Some((Ok(number), Ok(of @ ..=1_000))) if (1..=of).contains(&number) => {
+                Ok(Self { number, of })
+            }
+            _ => bail!("a part is I/N with 1 <= I <= N <= 1000, such as 2/3"),
+        }
+    }
+}
+
+impl std::fmt::Display for Part {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}/{}", self.number, self.of)
+    }
+}
+
+/// One load thread's share of the clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    pub part: Part,
+    /// From 0, among its part's threads.
+    pub thread: u32,
+    pub threads: u32,
+}
+
+impl Share {
+    /// Which of `count` clients are this thread's. Dealing them out in turn spreads the busy ones.
+    pub fn among(&self, count: u32) -> impl Iterator<Item = u32> + use<> {
+        (self.first()..count).step_by(self.stride() as usize)
+    }
+
+    /// A client's place in [`Share::among`], if it is this thread's.
+    pub fn place_of(&self, client: u32) -> Option<usize> {
+        (client % self.stride() == self.first()).then(|| (client / self.stride()) as usize)
+    }
+
+    /// Its number among the threads of all parts.
+    pub fn first(&self) -> u32 {
+        self.thread * self.part.of + self.part.number - 1
+    }
+
+    fn stride(&self) -> u32 {
+        self.threads * self.part.of
+    }
+}
+
+/// The load processes of one machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Layout {
+    pub processes: u32,
+    pub threads_each: u32,
+}
+
+impl Layout {
+    /// Uses about `threads` threads, or else as many as the load needs, within `cores`.
+    pub fn new(scenario: &Scenario, part: Part, cores: u32, threads: Option<u32>) -> Self {
+        let connections = (scenario.makers + scenario.watchers).div_ceil(part.of);
+        let by_rate = scenario.phases.iter().map(|phase| {
+            let requests = phase.requests_per_s() + phase.calls_per_s;
+            (requests / REQUESTS_PER_THREAD).max(phase.ops_per_s / OPS_PER_THREAD)
+        });
+        let by_rate = by_rate.fold(0.0, f64::max) / f64::from(part.of);
+        let needed = by_rate.max(f64::from(connections) / CONNECTIONS_PER_THREAD).ceil() as u32;
+        let processes = connections.div_ceil(CONNECTIONS_PER_PROCESS);
+        let threads = threads.unwrap_or(needed.min(cores)).max(1);
+        Self { processes, threads_each: threads.div_ceil(processes) }
+    }
+
+    pub fn threads(self) -> u32 {
+        self.processes * self.threads_each
+    }
+
+    /// The shares of one process's threads.
+    pub fn shares(self, part: Part, process: u32) -> impl Iterator<Item = Share> {
+        let threads = self.threads();
+        (process..threads).step_by(self.processes as usize).map(move |thread| Share {
+            part,
+            thread,
+            threads,
+        })
+    }
+}
+
+/// The gateways of a local cluster. There are at least two, so that clients have a choice.
+pub fn gateways_for(scenario: &Scenario) -> u32 {
+    (scenario.makers + scenario.watchers).div_ceil(CONNECTIONS_PER_GATEWAY).max(2)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_client_has_one_thread_even_if_machines_differ() {
+        let scenario = Scenario::parse("makers = 100000").unwrap();
+        let mut all = Vec::new();
+        for (number, cores) in [(1, 2), (2, 32), (3, 5)] {
+            let part = Part { number, of: 3 };
+            let layout = Layout::new(&scenario, part, cores, None);
+            for process in 0..layout.processes {
+                let before = all.len();
+                for share in layout.shares(part, process) {
+                    for (place, client) in share.among(scenario.makers).enumerate() {
+                        assert_eq!(share.place_of(client), Some(place));
+                        all.push(client);
+                    }
+                }
+                assert!(all.len() - before <= CONNECTIONS_PER_PROCESS as usize);
+            }
+        }
+        all.sort_unstable();
+        assert!(all.into_iter().eq(0..scenario.makers));
+    }
+}

@@ -1,0 +1,279 @@
+//! The process that leads a run from the cluster's start to the report.
+//!
+//! It is one thread, which keeps the venue's own clients going whenever it waits. Links and
+//! faults run as background tasks, and reach it by [`Mail`].
+
+mod crew;
+mod faults;
+mod replicas;
+mod setup;
+mod timed;
+mod usage;
+mod venue;
+
+use crate::desk::Witness;
+use crate::layout::gateways_for;
+use crate::link::{Cue, Hello, ToLead};
+use crate::loaders::{Loaders, interrupted};
+use crate::measure::Report;
+use crate::programs::Programs;
+use crate::roster::Roster;
+use crate::{BenchArgs, workload::Workload};
+use anyhow::{Context, Result, bail, ensure};
+use crew::Crew;
+use crossbeam_channel::{Receiver, Sender};
+use kestrel_check::Record;
+use kestrel_local::{LocalCluster, Options};
+use kestrel_net::{Address, ClusterConfig, Linker, NodeName};
+use kestrel_types::*;
+use parking_lot::Mutex;
+use replicas::Replicas;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::{net::TcpListener, runtime::Runtime, sync::mpsc::UnboundedSender};
+use venue::Venue;
+
+const INSPECT_EVERY: Duration = Duration::from_millis(250);
+const SHOW_PRELOAD_EVERY: Duration = Duration::from_secs(5);
+
+/// From a background task.
+#[derive(Debug)]
+enum Mail {
+    /// A load thread's link has opened.
+    Joined(usize, Hello, UnboundedSender<Cue>),
+    /// That link's next message, or its end.
+    From(usize, Option<ToLead>),
+    Saw(Record),
+    MidSettle(usize),
+    Say(String),
+    Interrupted,
+}
+
+struct Lead<'a> {
+    workload: &'a Workload,
+    roster: &'a Roster,
+    config: ClusterConfig,
+    linker: Linker,
+    runtime: &'a Runtime,
+    mailbox: (Sender<Mail>, Receiver<Mail>),
+    loaders: Loaders,
+    local: Option<Arc<Mutex<LocalCluster>>>,
+    crew: Crew,
+    venue: Venue<'a>,
+    replicas: Replicas,
+    began: Instant,
+    inspected: Instant,
+    /// Set during the timed run, when a node's death is a finding and not a reason to stop.
+    zero: Option<Instant>,
+    /// What made the run other than its scenario.
+    problems: Vec<String>,
+}
+
+/// Leads a run, and reports on it. Fails if a promise was broken.
+pub fn run(args: &BenchArgs, workload: &Workload) -> Result<()> {
+    let scenario = &workload.scenario;
+    if args.cluster.is_some() && !args.no_replica_faults {
+        faults::check_remote(scenario)?;
+    }
+    let report_file = args.report.as_ref().map(|path| {
+        std::fs::File::create(path)
+            .with_context(|| format!("cannot write the report {}", path.display()))
+    });
+    let report_file = report_file.transpose()?;
+    let report = measure(args, workload)?;
+    if let Some(file) = report_file {
+        report.write(file).context("cannot write the report")?;
+    }
+    print!("{report}");
+    ensure!(report.violations.is_empty(), "{} violations", report.violations.len());
+    Ok(())
+}
+
+fn measure(args: &BenchArgs, workload: &Workload) -> Result<Report> {
+    let (scenario, began) = (&workload.scenario, Instant::now());
+    // Before anything else runs on this machine.
+    let programs = Programs::calibrate();
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let _entered = runtime.enter();
+    let mailbox = crossbeam_channel::unbounded();
+    let mail = mailbox.0.clone();
+    runtime.spawn(async move { interrupted().await.map(|()| mail.send(Mail::Interrupted).ok()) });
+
+    let (config, local) = match &args.cluster {
+        Some(file) => (ClusterConfig::load(file)?, None),
+        None => {
+            let cluster = start_cluster(args, workload)?;
+            (cluster.config().clone(), Some(Arc::new(Mutex::new(cluster))))
+        }
+    };
+    let (linker, roster) = (Linker::new(&config, NodeName::Tool)?, Roster::new(workload, &config)?);
+    let mut address = args.lead.clone().unwrap_or(Address::loopback(0));
+    let listener = runtime.block_on(TcpListener::bind(address.listen()?));
+    let listener = listener.with_context(|| format!("cannot listen at {address}"))?;
+    address.port = listener.local_addr()?.port();
+    runtime.spawn(crew::accept(listener, linker.clone(), mailbox.0.clone()));
+
+    let witness = Witness::new(args.history.as_deref(), 0)?;
+    let mut lead = Lead {
+        loaders: Loaders::start(args, scenario, &config, &address)?,
+        crew: Crew::new(scenario.fingerprint(), args.own_part().of),
+        venue: Venue::connect(workload, &roster, &config, witness)?,
+        replicas: Replicas::watch(&config, &linker, &mailbox.0),
+        workload,
+        roster: &roster,
+        config,
+        linker,
+        runtime: &runtime,
+        mailbox,
+        local,
+        began,
+        inspected: began,
+        zero: None,
+        problems: Vec::new(),
+    };
+    let (replicas, gateways) = (lead.config.replicas.len(), lead.config.gateways.len());
+    let threads = args.layout(scenario).threads();
+    lead.say(format!("{replicas} replicas, {gateways} gateways, {threads} load threads here"));
+    let programs = lead.set_up(programs)?;
+    let observed = lead.run_timed(programs, !args.no_replica_faults)?;
+    // The measurements stand even if the venue cannot be read afterwards.
+    if let Err(error) = lead.close() {
+        lead.problems.push(format!("the closing checks did not finish: {error:#}"));
+    }
+
+    let Lead { mut crew, venue, replicas, problems, .. } = lead;
+    crew.summary.merge(venue.desk.books.witness.finish()?);
+    let wrongs = [crew.wrongs, venue.desk.books.wrongs, problems].concat();
+    Ok(Report::new(
+        scenario,
+        &crew.tally,
+        observed,
+        replicas.recoveries(),
+        crew.summary.finish(),
+        wrongs,
+    ))
+}
+
+fn start_cluster(args: &BenchArgs, workload: &Workload) -> Result<LocalCluster> {
+    if let Some(dir) = &args.keep {
+        let unused = dir.read_dir().map_or(true, |mut entries| entries.next().is_none());
+        ensure!(unused, "--keep needs a new or empty folder, and {} is neither", dir.display());
+    }
+    let options = Options {
+        dir: args.keep.clone(),
+        gateways: args.gateways.unwrap_or(gateways_for(&workload.scenario)),
+        replica_args: args.replica_arg.clone(),
+        gateway_args: args.gateway_arg.clone(),
+        ..Options::new(std::env::current_exe()?)
+    };
+    LocalCluster::start(options.allowing_faults())
+}
+
+impl Lead<'_> {
+    fn say(&self, text: impl std::fmt::Display) {
+        eprintln!("{:>7.1} s  {text}", self.began.elapsed().as_secs_f64());
+    }
+
+    fn turn(&mut self) -> Result<()> {
+        self.venue.turn()?;
+        // One at a time, because merging takes a while and the oracle must stay on time.
+        for mail in self.mailbox.1.clone().try_iter() {
+            match mail {
+                Mail::Joined(link, hello, cues) => self.crew.join(link, hello, cues)?,
+                Mail::From(link, message) => {
+                    self.crew.hear(link, message)?;
+                    break;
+                }
+                Mail::Saw(record) => self.venue.desk.books.witness.see(record),
+                Mail::MidSettle(fault) => self.crew.cue(&Cue::MidSettle(fault)),
+                Mail::Say(text) => self.say(text),
+                Mail::Interrupted => bail!("interrupted"),
+            }
+        }
+        if self.inspected.elapsed() >= INSPECT_EVERY {
+            self.inspected = Instant::now();
+            self.inspect()?;
+        }
+        Ok(())
+    }
+
+    fn inspect(&mut self) -> Result<()> {
+        self.crew.summary.merge(self.venue.desk.books.witness.summarise()?);
+        self.loaders.have_finished()?;
+        let cluster = self.local.as_ref().and_then(|cluster| cluster.try_lock());
+        match cluster.map_or(Ok(()), |mut cluster| cluster.check_alive()) {
+            Err(death) if self.zero.is_some() => {
+                self.say(&death);
+                self.problems.push(death.to_string());
+                Ok(())
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Says whether `done` came true in time.
+    fn wait_up_to(
+        &mut self,
+        patience: Duration,
+        mut done: impl FnMut(&mut Self) -> bool,
+    ) -> Result<bool> {
+        let began = Instant::now();
+        while !done(self) {
+            if began.elapsed() > patience {
+                return Ok(false);
+            }
+            self.turn()?;
+        }
+        Ok(true)
+    }
+
+    /// Waits for the venue's own clients to be connected and answered.
+    fn finish_chores(&mut self, what: &str) -> Result<()> {
+        let began = Instant::now();
+        while !self.venue.desk.is_idle() {
+            self.turn().with_context(|| format!("while {what}"))?;
+            self.venue.desk.check_progress(began, what)?;
+        }
+        Ok(())
+    }
+
+    /// Waits for the load threads, which give up by themselves if they are stuck.
+    fn await_crew(&mut self) -> Result<()> {
+        let mut shown = self.crew.tally.preloaded;
+        while !self.wait_up_to(SHOW_PRELOAD_EVERY, |lead| lead.crew.is_waiting())? {
+            if std::mem::replace(&mut shown, self.crew.tally.preloaded) != shown {
+                self.say(format!("preloaded {shown} orders"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until the replicas have executed everything that the lead has seen.
+    fn await_level(&mut self, patience: Duration) -> Result<()> {
+        let seen = self.venue.desk.books.latest.number;
+        let (boundary, all_run) =
+            (Boundary(seen.0.div_ceil(BLOCKS_PER_BOUNDARY)), self.local.is_some());
+        let expected = all_run && self.problems.is_empty();
+        let level =
+            self.wait_up_to(patience, |lead| lead.replicas.behind(boundary, expected).is_empty())?;
+        let behind = self.replicas.behind(boundary, expected);
+        ensure!(level, "replicas {behind:?} did not reach boundary {boundary} within {patience:?}");
+        self.turn()
+    }
+
+    fn ask(&mut self, query: Query) -> Result<(BlockHead, Reply)> {
+        self.finish_chores("reading the venue")?;
+        self.venue.desk.books.questions.queue.push_back(query);
+        self.finish_chores("reading the venue")?;
+        let replies = std::mem::take(&mut self.venue.desk.books.questions.replies);
+        replies.into_iter().last().map(|(_, head, reply)| (head, reply)).context("no reply came")
+    }
+
+    fn venue_info(&mut self) -> Result<(BlockHead, VenueInfo)> {
+        match self.ask(Query::Venue)? {
+            (head, Reply::Venue(venue)) => Ok((head, venue)),
+            (_, other) => bail!("asked for the venue, and got {other:?}"),
+        }
+    }
+}

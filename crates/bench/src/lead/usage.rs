@@ -1,0 +1,49 @@
+//! The processor time and memory that this machine's processes use during the timed run.
+
+use crate::measure::ProcessReport;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
+
+#[derive(Debug, Default)]
+struct Used {
+    /// The process that last had this name, and its processor time then.
+    last: Option<(u32, u64)>,
+    cpu_ms: u64,
+    memory_bytes_max: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct Usage {
+    system: System,
+    used: BTreeMap<String, Used>,
+}
+
+impl Usage {
+    /// Looks at these processes. Counting starts at the first look under a name.
+    pub fn sample(&mut self, processes: &[(String, u32)]) {
+        let pids: Vec<_> = processes.iter().map(|(_, pid)| Pid::from_u32(*pid)).collect();
+        let what = ProcessRefreshKind::nothing().with_cpu().with_memory().without_tasks();
+        self.system.refresh_processes_specifics(ProcessesToUpdate::Some(&pids), true, what);
+        for (name, pid) in processes {
+            let Some(process) = self.system.process(Pid::from_u32(*pid)) else { continue };
+            let (used, cpu_ms) =
+                (self.used.entry(name.clone()).or_default(), process.accumulated_cpu_time());
+            used.cpu_ms += match used.last.replace((*pid, cpu_ms)) {
+                Some((same, before)) if same == *pid => cpu_ms.saturating_sub(before),
+                Some(_) => cpu_ms,
+                None => 0,
+            };
+            used.memory_bytes_max = used.memory_bytes_max.max(process.memory());
+        }
+    }
+
+    pub fn report(&self, over: Duration) -> Vec<ProcessReport> {
+        let report = |(name, used): (&String, &Used)| ProcessReport {
+            name: name.clone(),
+            cores: used.cpu_ms as f64 / 1e3 / over.as_secs_f64(),
+            memory_bytes_max: used.memory_bytes_max,
+        };
+        self.used.iter().map(report).collect()
+    }
+}

@@ -1,0 +1,116 @@
+//! `kestrel bench`: offers a scenario's load to a cluster, causes its faults, checks what the
+//! clients saw against every promise, and reports the waits. `docs/benchmarks.md` is its manual.
+//!
+//! The command's own process is the *lead*. It starts the cluster, sets the venue up, plays the
+//! oracle and causes the faults. *Load processes*, which are this command again, hold the makers'
+//! connections; each of their threads is a *shard* that owns some accounts and shares nothing.
+//!
+//! `scenario` ← `workload` (what is due when) ← `shard`, `lead` → `desk` (checked clients) →
+//! `swarm` (sockets). Shards send `measure`ments to the lead over a `link`.
+
+mod desk;
+mod layout;
+mod lead;
+mod link;
+mod loaders;
+mod measure;
+mod programs;
+mod roster;
+mod scenario;
+mod shard;
+mod swarm;
+mod workload;
+
+use anyhow::{Context, Result};
+use kestrel_net::{Address, ClusterConfig};
+use layout::{Layout, Part};
+use scenario::Scenario;
+use std::path::PathBuf;
+use workload::Workload;
+
+/// Runs a load scenario on a fresh local cluster, and checks every promise meanwhile.
+#[derive(Clone, Debug, clap::Args)]
+pub struct BenchArgs {
+    /// The scenario, such as scenarios/smoke.toml.
+    pub scenario: PathBuf,
+    /// Write the report here, as JSON.
+    #[arg(long, value_name = "FILE")]
+    pub report: Option<PathBuf>,
+    /// Record what clients sent and got, for `kestrel check`.
+    #[arg(long, value_name = "FILE")]
+    pub history: Option<PathBuf>,
+    /// Leave out the scenario's faults of replicas, as when causing them by hand.
+    #[arg(long)]
+    pub no_replica_faults: bool,
+    /// Load threads on this machine [default: as the scenario needs].
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=256))]
+    pub load_threads: Option<u32>,
+
+    /// Gateways to start [default: as the scenario needs].
+    #[arg(long, value_name = "N", help_heading = LOCAL, conflicts_with = "cluster")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=40))]
+    pub gateways: Option<u32>,
+    /// Pass an argument to every replica, as in --replica-arg=--flag=value.
+    #[arg(long, value_name = "ARG", help_heading = LOCAL, conflicts_with = "cluster")]
+    pub replica_arg: Vec<String>,
+    /// Pass an argument to every gateway.
+    #[arg(long, value_name = "ARG", help_heading = LOCAL, conflicts_with = "cluster")]
+    pub gateway_arg: Vec<String>,
+    /// Put the cluster's data and logs in this new folder, and leave them there.
+    #[arg(long, value_name = "DIR", help_heading = LOCAL, conflicts_with = "cluster")]
+    pub keep: Option<PathBuf>,
+
+    /// Drive this running cluster instead. Its venue must be empty, and is not fit for use after.
+    #[arg(long, value_name = "FILE", help_heading = EXISTING)]
+    pub cluster: Option<PathBuf>,
+    /// Offer part I of N of the load. Part 1 leads, and writes the report.
+    #[arg(long, value_name = "I/N", help_heading = EXISTING, requires_all = ["cluster", "lead"])]
+    pub part: Option<Part>,
+    /// Where part 1 listens for the other parts' measurements.
+    #[arg(long, value_name = "HOST:PORT", help_heading = EXISTING, requires = "part")]
+    pub lead: Option<Address>,
+
+    /// Be this load process of the part.
+    #[arg(long, hide = true, requires = "part")]
+    pub load_process: Option<u32>,
+}
+
+const LOCAL: &str = "The local cluster";
+const EXISTING: &str = "An existing cluster";
+
+impl BenchArgs {
+    fn own_part(&self) -> Part {
+        self.part.unwrap_or(Part { number: 1, of: 1 })
+    }
+
+    fn layout(&self, scenario: &Scenario) -> Layout {
+        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+        // A local cluster needs most of the machine.
+        let cores = if self.cluster.is_some() { cores } else { cores / 3 };
+        Layout::new(scenario, self.own_part(), cores, self.load_threads)
+    }
+}
+
+/// Runs `kestrel bench`. Fails if a promise was broken.
+pub fn run(args: BenchArgs) -> Result<()> {
+    let workload = Workload::new(Scenario::load(&args.scenario)?);
+    if let (Some(history), None) = (&args.history, args.load_process) {
+        let made = std::fs::File::create(history);
+        made.with_context(|| format!("cannot write the history {}", history.display()))?;
+    }
+    let part = args.own_part();
+    match (&args.cluster, &args.lead, args.load_process) {
+        (Some(cluster), Some(lead), Some(process)) => {
+            let shares: Vec<_> = args.layout(&workload.scenario).shares(part, process).collect();
+            let config = ClusterConfig::load(cluster)?;
+            shard::run_process(&workload, &config, lead, &shares, args.history.as_deref())
+        }
+        (Some(cluster), Some(lead), None) if part.number > 1 => {
+            anyhow::ensure!(args.report.is_none(), "only part 1 writes the report");
+            let config = ClusterConfig::load(cluster)?;
+            println!("Offering part {part} of the load. The lead at {lead} shows the progress.");
+            loaders::Loaders::start(&args, &workload.scenario, &config, lead)?.wait()
+        }
+        _ => lead::run(&args, &workload),
+    }
+}

@@ -1,0 +1,240 @@
+//! The scenario file: its keys, their defaults, and how phases inherit.
+//!
+//! A [`Scenario`] that exists is within every limit, so the rest of the crate does not check.
+
+mod draw;
+mod limits;
+#[cfg(test)]
+mod tests;
+
+pub use draw::Draw;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Deserializer, Serialize};
+use std::io::Read;
+use std::path::Path;
+
+/// The largest scenario file.
+const FILE_BYTES_MAX: u64 = 1 << 20;
+
+/// A load to offer, and the faults to cause meanwhile. `docs/benchmarks.md` explains each key.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    pub seed: u64,
+    pub markets: u16,
+    pub makers: u32,
+    pub watchers: u32,
+    pub holders: u32,
+    pub holder_leverage: Draw<f64>,
+    pub resting_orders: u64,
+    pub programs: u32,
+    #[serde(rename = "phase", deserialize_with = "inherit")]
+    pub phases: Vec<Phase>,
+    #[serde(rename = "fault")]
+    pub faults: Vec<Fault>,
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            seed: 1,
+            markets: 250,
+            makers: 40_000,
+            watchers: 0,
+            holders: 0,
+            holder_leverage: Draw::one(5.0),
+            resting_orders: 1_000_000,
+            programs: 100,
+            phases: vec![Phase::default()],
+            faults: Vec::new(),
+        }
+    }
+}
+
+impl Scenario {
+    /// Reads and checks a scenario file.
+    pub fn load(path: &Path) -> Result<Self> {
+        let read = || {
+            let mut text = String::new();
+            std::fs::File::open(path)?.take(FILE_BYTES_MAX + 1).read_to_string(&mut text)?;
+            ensure!(text.len() as u64 <= FILE_BYTES_MAX, "it is over {FILE_BYTES_MAX} bytes");
+            Self::parse(&text)
+        };
+        read().with_context(|| format!("cannot use the scenario {}", path.display()))
+    }
+
+    /// Parses and checks a scenario.
+    pub fn parse(text: &str) -> Result<Self> {
+        let scenario = toml::from_str(text)?;
+        limits::check(&scenario)?;
+        Ok(scenario)
+    }
+
+    /// The length of the timed run, in seconds.
+    pub fn duration_s(&self) -> f64 {
+        self.phases.iter().map(|phase| phase.duration_s).sum()
+    }
+
+    /// Whether any phase can draw this kind of call.
+    pub fn calls(&self, kind: CallKind) -> bool {
+        self.phases.iter().any(|phase| phase.calls(kind))
+    }
+
+    /// The same for every copy of a scenario, however it is laid out.
+    pub fn fingerprint(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(format!("{self:?}").as_bytes())
+    }
+}
+
+/// Declares each phase key once: as a setting, as an optional key, and with its default.
+macro_rules! phase_keys {
+    ($($key:ident: $kind:ty = $default:expr,)*) => {
+        /// A stretch of the run with steady settings.
+        #[derive(Clone, Debug, PartialEq)]
+        pub struct Phase { $(pub $key: $kind,)* }
+
+        impl Default for Phase {
+            fn default() -> Self { Self { $($key: $default,)* } }
+        }
+
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields, expecting = "a [[phase]] table")]
+        struct PhaseKeys { $($key: Option<$kind>,)* }
+
+        impl PhaseKeys {
+            fn over(self, base: Phase) -> Phase {
+                Phase { $($key: self.$key.unwrap_or(base.$key),)* }
+            }
+        }
+    };
+}
+
+phase_keys! {
+    duration_s: f64 = 30.0,
+    ops_per_s: f64 = 300_000.0,
+    burst: Exactly<3> = Exactly([1_000.0, 0.0, 1.0]),
+    hot_market: u16 = 0,
+    hot_share: f64 = 0.6,
+    market_skew: f64 = 1.0,
+    maker_skew: f64 = 1.0,
+    batch: Draw<u32> = Draw::one(1),
+    op_mix: Draw<OpKind> = mix(&[
+        (OpKind::Place, 45.0), (OpKind::Cancel, 45.0), (OpKind::Replace, 7.0), (OpKind::Take, 3.0),
+    ]),
+    depth_ticks: Draw<u32> = Draw::one(100),
+    take_lots: Draw<u32> = Draw::one(5),
+    sell_share: f64 = 0.5,
+    price_move: Exactly<2> = Exactly([0.0; 2]),
+    volatility: f64 = 0.0001,
+    calls_per_s: f64 = 15_000.0,
+    call_mix: Draw<CallKind> = mix(&[
+        (CallKind::Rebalance, 1.0), (CallKind::Lend, 49.0), (CallKind::Compute, 50.0),
+    ]),
+    rebalance_orders: Draw<u32> = Draw::one(200),
+    compute_us: Draw<f64> = Draw::one(60.0),
+    program_skew: f64 = 1.0,
+    revert_share: f64 = 0.0,
+    flaky_share: f64 = 0.0,
+}
+
+impl Phase {
+    /// Whether this phase can draw this kind of call.
+    pub fn calls(&self, kind: CallKind) -> bool {
+        self.calls_per_s > 0.0 && self.call_mix.values().any(|drawn| drawn == kind)
+    }
+
+    /// Mean requests of operations per second, outside bursts.
+    pub fn requests_per_s(&self) -> f64 {
+        self.ops_per_s / self.batch.mean(f64::from)
+    }
+}
+
+fn mix<T: Copy>(pairs: &[(T, f64)]) -> Draw<T> {
+    Draw::weighted(pairs).expect("the default weights are positive")
+}
+
+fn inherit<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Phase>, D::Error> {
+    let mut phases: Vec<Phase> = Vec::new();
+    for keys in Vec::<PhaseKeys>::deserialize(deserializer)? {
+        let previous = phases.last().cloned().unwrap_or_default();
+        phases.push(keys.over(Phase { price_move: Exactly([0.0; 2]), ..previous }));
+    }
+    Ok(phases)
+}
+
+/// An array of `N` numbers. A plain array would silently ignore extra ones.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "Vec<f64>")]
+pub struct Exactly<const N: usize>(pub [f64; N]);
+
+impl<const N: usize> TryFrom<Vec<f64>> for Exactly<N> {
+    type Error = String;
+    fn try_from(numbers: Vec<f64>) -> Result<Self, String> {
+        let found = numbers.len();
+        numbers.try_into().map(Self).map_err(|_| format!("expected {N} numbers, found {found}"))
+    }
+}
+
+/// What a maker's operation does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OpKind {
+    Place,
+    Take,
+    Cross,
+    Cancel,
+    Replace,
+    CancelAll,
+}
+
+/// What a call does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CallKind {
+    Rebalance,
+    Deposit,
+    Redeem,
+    Lend,
+    Liquidate,
+    Compute,
+}
+
+/// One failure, and its repair.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields, expecting = "a [[fault]] table")]
+pub struct Fault {
+    pub at_s: f64,
+    pub mid_settle: bool,
+    pub action: Action,
+    pub target: Target,
+    pub count: u32,
+    pub for_s: f64,
+}
+
+impl Default for Fault {
+    fn default() -> Self {
+        let (action, target) = (Action::Kill, Target::Leader);
+        Self { at_s: 10.0, mid_settle: false, action, target, count: 1, for_s: 5.0 }
+    }
+}
+
+/// How a target fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    Kill,
+    Wipe,
+    Pause,
+    Stall,
+    Partition,
+}
+
+/// What fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Target {
+    Leader,
+    Follower,
+    Makers,
+}

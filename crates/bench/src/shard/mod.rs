@@ -1,0 +1,240 @@
+//! A load process, and the life of each of its threads: set up, run, read back.
+
+mod closing;
+mod meter;
+mod schedule;
+mod timed;
+
+use crate::desk::{Desk, Witness};
+use crate::layout::Share;
+use crate::link::{self, Cue, LINK_VERSION, Progress, ToLead};
+use crate::measure::Tally;
+use crate::roster::Roster;
+use crate::swarm::Gateway;
+use crate::workload::{Holder, Maker, Workload};
+use anyhow::{Context, Result, bail};
+use crossbeam_channel::{Receiver, TryRecvError};
+use kestrel_net::{Address, ClusterConfig, Linker, NodeName};
+use kestrel_types::{Op, client_wire::Updates};
+use meter::Offer;
+use schedule::Schedule;
+use smallvec::smallvec;
+use std::path::Path;
+use std::time::{Duration, Instant};
+use tokio::sync::mpsc::UnboundedSender;
+
+/// The longest that a thread waits for its sockets.
+const IDLE_WAIT: Duration = Duration::from_millis(5);
+const REPORT_EVERY: Duration = Duration::from_millis(500);
+/// How long the lead may take to appear. On another machine, someone has to start it.
+pub const JOIN_PATIENCE: Duration = Duration::from_secs(600);
+/// Unanswered preloading operations over all threads. More would be refused as overload.
+const PRELOAD_WINDOW: u32 = 400_000;
+/// Holders connected at once, in one process.
+const HOLDER_WAVE: usize = 8_000;
+/// Up to this many resting orders, the checker follows each one. Beyond, it keeps digests.
+const EXACT_ORDERS_MAX: u64 = 4_000_000;
+
+/// Runs one load process's threads to the end of the run.
+pub fn run_process(
+    workload: &Workload,
+    config: &ClusterConfig,
+    lead: &Address,
+    shares: &[Share],
+    history: Option<&Path>,
+) -> Result<()> {
+    let (roster, gateways) = (Roster::new(workload, config)?, Gateway::all(config)?);
+    let linker = Linker::new(config, NodeName::Tool)?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let run_thread = |share: Share| {
+        let (cue_sender, cues) = crossbeam_channel::unbounded();
+        let mut cue_sender = Some(cue_sender);
+        let (to_lead, writing) = runtime.block_on(async {
+            let (reader, mut writer) = reach(&linker, lead).await?;
+            let scenario = workload.scenario.fingerprint();
+            writer.send(&link::Hello { version: LINK_VERSION, scenario, share }).await?;
+            anyhow::Ok(link::carry((reader, writer), move |cue| match cue {
+                Some(cue) => drop(cue_sender.as_ref().map(|sender| sender.send(cue))),
+                None => cue_sender = None,
+            }))
+        })?;
+        let threads = share.threads * share.part.of;
+        let exact = workload.scenario.resting_orders <= EXACT_ORDERS_MAX;
+        let exact_orders = if exact { EXACT_ORDERS_MAX as usize / threads as usize } else { 0 };
+        let live = || {
+            let (witness, window) =
+                (Witness::new(history, exact_orders)?, PRELOAD_WINDOW / threads);
+            let desk = Desk::new(gateways.clone(), witness, window as usize)?;
+            let (roster, tally, reported) = (&roster, Tally::default(), Instant::now());
+            let shard =
+                Shard { workload, roster, share, desk, to_lead: &to_lead, cues, tally, reported };
+            shard.live(HOLDER_WAVE / shares.len())
+        };
+        let outcome =
+            live().inspect_err(|error| drop(to_lead.send(ToLead::Failed(format!("{error:#}")))));
+        drop(to_lead);
+        runtime.block_on(writing)?;
+        outcome
+    };
+    std::thread::scope(|scope| {
+        let spawn = |&share: &Share| {
+            let named = std::thread::Builder::new().name(format!("load-{}", share.thread));
+            named.spawn_scoped(scope, move || run_thread(share))
+        };
+        let threads: Vec<_> = shares.iter().map(spawn).collect::<Result<_, _>>()?;
+        threads
+            .into_iter()
+            .try_for_each(|thread| thread.join().ok().context("a load thread panicked")?)
+    })
+}
+
+async fn reach(
+    linker: &Linker,
+    lead: &Address,
+) -> Result<(kestrel_net::LinkReader, kestrel_net::LinkWriter)> {
+    let deadline = Instant::now() + JOIN_PATIENCE;
+    loop {
+        match linker.connect_to(NodeName::Tool, lead).await {
+            Err(_) if Instant::now() < deadline => tokio::time::sleep(REPORT_EVERY).await,
+            outcome => return outcome.with_context(|| format!("cannot reach the lead at {lead}")),
+        }
+    }
+}
+
+/// One load thread. Its first clients are its senders, in order.
+struct Shard<'a> {
+    workload: &'a Workload,
+    roster: &'a Roster,
+    share: Share,
+    desk: Desk<Offer>,
+    to_lead: &'a UnboundedSender<ToLead>,
+    cues: Receiver<Cue>,
+    /// Not yet reported.
+    tally: Tally,
+    reported: Instant,
+}
+
+impl Shard<'_> {
+    fn live(mut self, holder_wave: usize) -> Result<()> {
+        self.await_cue()?;
+        self.open_holders(holder_wave)?;
+        self.connect()?;
+        self.barrier()?;
+        let makers = self.preload()?;
+        // Built before time zero is known, because it can take a while.
+        let mut schedule = Schedule::new(self.workload, self.roster, self.share, makers);
+        let Cue::Start { after, programs } = self.barrier()? else { bail!("expected the start") };
+        schedule.programs = programs;
+        self.run_timed(schedule, Instant::now() + after)?;
+        let Cue::Quiet { since, accounts } = self.barrier()? else { bail!("expected the end") };
+        self.close(since, accounts)?;
+
+        let Self { desk, tally, to_lead, cues, .. } = self;
+        let (summary, wrongs) = (desk.books.witness.finish()?, desk.books.wrongs);
+        to_lead.send(ToLead::Progress(Box::new(Progress { tally, summary, wrongs })))?;
+        to_lead.send(ToLead::Reached)?;
+        cues.recv().map(drop).context("the lead is gone")
+    }
+
+    /// Connects holders a wave at a time, each for as long as its one order takes.
+    fn open_holders(&mut self, wave: usize) -> Result<()> {
+        let holders: Vec<_> = self.share.among(self.workload.scenario.holders).collect();
+        for wave in holders.chunks(wave.max(1)) {
+            for (place, &holder) in wave.iter().enumerate() {
+                let identity = self.roster.identity(self.roster.holder(holder));
+                self.desk.seat(identity, Updates::FromNow, self.spread(place));
+            }
+            self.wait_until("connecting holders", |shard| shard.desk.is_idle())?;
+            let order =
+                |&holder| smallvec![Op::place(Holder::new(self.workload, holder).opening_order())];
+            self.desk.books.errands.queue.extend(wave.iter().map(order).enumerate());
+            self.wait_until("opening holders' positions", |shard| shard.desk.is_idle())?;
+            self.desk.clear();
+        }
+        Ok(())
+    }
+
+    fn connect(&mut self) -> Result<()> {
+        for (place, sender) in self.share.among(self.workload.senders()).enumerate() {
+            let identity = self.roster.identity(self.roster.sender(sender));
+            self.desk.seat(identity, Updates::FromNow, self.spread(place));
+        }
+        for watcher in self.share.among(self.workload.scenario.watchers) {
+            self.desk.seat_watcher(watcher, self.workload.watched_market(watcher));
+        }
+        self.wait_until("connecting makers", |shard| shard.desk.is_idle())
+    }
+
+    /// Places the resting orders, a batch from each maker in turn.
+    fn preload(&mut self) -> Result<Vec<Maker>> {
+        let ranks = self.share.among(self.workload.scenario.makers);
+        let mut makers: Vec<_> = ranks.map(|rank| Maker::new(self.workload, rank)).collect();
+        let mut more = true;
+        while std::mem::take(&mut more) {
+            for (client, maker) in makers.iter_mut().enumerate() {
+                let Some(ops) = maker.preload(self.workload) else { continue };
+                self.tally.preloaded += ops.len() as u64;
+                self.desk.books.errands.queue.push_back((client, ops));
+                self.wait_until("preloading orders", |shard| shard.desk.wants_errands())?;
+                more = true;
+            }
+        }
+        self.wait_until("preloading orders", |shard| shard.desk.is_idle())?;
+        Ok(makers)
+    }
+
+    /// Deals clients out over the gateways, starting each thread's busiest at a different one.
+    fn spread(&self, place: usize) -> usize {
+        place + self.share.first() as usize
+    }
+
+    fn turn(&mut self, patience: Duration) -> Result<()> {
+        self.desk.turn(patience, |_| {})?;
+        if self.report_is_due() { self.report() } else { Ok(()) }
+    }
+
+    fn wait_until(&mut self, what: &str, done: impl Fn(&Self) -> bool) -> Result<()> {
+        let began = Instant::now();
+        while !done(self) {
+            self.turn(IDLE_WAIT).with_context(|| format!("while {what}"))?;
+            self.desk.check_progress(began, what)?;
+        }
+        Ok(())
+    }
+
+    fn report_is_due(&self) -> bool {
+        self.reported.elapsed() >= REPORT_EVERY
+    }
+
+    fn report(&mut self) -> Result<()> {
+        self.reported = Instant::now();
+        let books = &mut self.desk.books;
+        let (tally, wrongs) = (std::mem::take(&mut self.tally), std::mem::take(&mut books.wrongs));
+        let progress = Progress { tally, summary: books.witness.summarise()?, wrongs };
+        self.to_lead.send(ToLead::Progress(Box::new(progress))).ok().context("the lead is gone")
+    }
+
+    fn cue(&self) -> Result<Option<Cue>> {
+        match self.cues.try_recv() {
+            Err(TryRecvError::Disconnected) => bail!("the lead is gone"),
+            cue => Ok(cue.ok()),
+        }
+    }
+
+    fn await_cue(&mut self) -> Result<Cue> {
+        loop {
+            match self.cue()? {
+                None | Some(Cue::MidSettle(_)) => self.turn(Duration::from_millis(1))?,
+                Some(cue) => return Ok(cue),
+            }
+        }
+    }
+
+    /// Waits for every other thread, and for the lead.
+    fn barrier(&mut self) -> Result<Cue> {
+        self.report()?;
+        self.to_lead.send(ToLead::Reached)?;
+        self.await_cue()
+    }
+}

@@ -1,0 +1,100 @@
+//! One load thread's requests, in the order in which they fall due.
+
+use super::meter::Offer;
+use crate::layout::Share;
+use crate::programs::Programs;
+use crate::roster::{Roster, flaky_swing};
+use crate::scenario::Target;
+use crate::workload::{Calls, DrawnCall, Maker, Ops, Seconds, Swing, Workload};
+use kestrel_types::Op;
+use smallvec::smallvec;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::iter::Peekable;
+use std::time::Duration;
+
+type Stream<'a, T> = Peekable<Box<dyn Iterator<Item = (usize, T)> + 'a>>;
+
+/// A request that has fallen due.
+#[derive(Debug)]
+pub struct Due {
+    pub at: Duration,
+    /// The sender's place among its thread's.
+    pub client: usize,
+    pub ops: Ops,
+    pub offer: Offer,
+}
+
+pub struct Schedule<'a> {
+    workload: &'a Workload,
+    roster: &'a Roster,
+    pub programs: Programs,
+    makers: Vec<Maker>,
+    /// Each maker's next time. Times are not negative, so their bits sort as they do.
+    turns: BinaryHeap<Reverse<(u64, usize)>>,
+    calls: Stream<'a, DrawnCall>,
+    withdrawals: Stream<'a, Swing>,
+    /// If any maker is ever faulted, the first of this thread's that is not.
+    first_bystander: Option<usize>,
+}
+
+impl<'a> Schedule<'a> {
+    pub fn new(
+        workload: &'a Workload,
+        roster: &'a Roster,
+        share: Share,
+        mut makers: Vec<Maker>,
+    ) -> Self {
+        let turns = makers.iter_mut().enumerate().filter_map(|(client, maker)| {
+            Some(Reverse((maker.next_due(workload, 0.0)?.to_bits(), client)))
+        });
+        let turns = turns.collect();
+        let calls = Calls::new(workload);
+        let calls = calls.filter_map(move |call| Some((share.place_of(call.sender)?, call)));
+        let withdrawals = workload.swings().filter(|swing| swing.withdraws);
+        let withdrawals = withdrawals.filter_map(move |s| Some((share.place_of(s.sender)?, s)));
+        let faults = workload.scenario.faults.iter().filter(|f| f.target == Target::Makers);
+        let faulted = faults.map(|fault| fault.count).max();
+        Self {
+            workload,
+            roster,
+            programs: Programs::default(),
+            makers,
+            turns,
+            calls: (Box::new(calls) as Box<dyn Iterator<Item = _>>).peekable(),
+            withdrawals: (Box::new(withdrawals) as Box<dyn Iterator<Item = _>>).peekable(),
+            first_bystander: faulted.map(|count| share.among(count).count()),
+        }
+    }
+
+    /// When the next request falls due.
+    pub fn next_at(&mut self) -> Option<Seconds> {
+        let turn = self.turns.peek().map(|turn| Seconds::from_bits(turn.0.0));
+        let call = self.calls.peek().map(|(_, call)| call.at);
+        let withdrawal = self.withdrawals.peek().map(|(_, swing)| swing.at);
+        [turn, call, withdrawal].into_iter().flatten().reduce(Seconds::min)
+    }
+
+    /// The next request, if it is due by `now`.
+    pub fn pop(&mut self, now: Seconds) -> Option<Due> {
+        let time = self.next_at().filter(|&time| time <= now)?;
+        let at = Duration::from_secs_f64(time);
+        if let Some((client, drawn)) = self.calls.next_if(|(_, call)| call.at == time) {
+            let may_revert = drawn.aborts || drawn.sender >= self.workload.scenario.makers;
+            let ops = smallvec![Op::Call(Box::new(self.programs.call(&drawn, self.roster)))];
+            return Some(Due { at, client, ops, offer: Offer::Call { due: at, may_revert } });
+        }
+        if let Some((client, _)) = self.withdrawals.next_if(|(_, swing)| swing.at == time) {
+            let ops = smallvec![Op::Withdraw(Box::new(flaky_swing()))];
+            return Some(Due { at, client, ops, offer: Offer::Swing });
+        }
+        let Reverse((_, client)) = self.turns.pop()?;
+        let maker = &mut self.makers[client];
+        let ops = maker.request(self.workload, time);
+        let next = maker.next_due(self.workload, time);
+        self.turns.extend(next.map(|next| Reverse((next.to_bits(), client))));
+        let bystander = self.first_bystander.is_some_and(|first| client >= first);
+        let offer = Offer::Ops { due: at, count: ops.len() as u32, bystander };
+        Some(Due { at, client, ops, offer })
+    }
+}

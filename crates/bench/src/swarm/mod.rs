@@ -1,0 +1,339 @@
+//! Thousands of client sessions on one thread, kept connected.
+//!
+//! Reading is split from decoding. [`Swarm::poll`] only copies bytes and notes when they came, and
+//! [`Swarm::deliver`] decodes them later, a little at a time. So checking one client's answers is
+//! never counted as another's wait, and never holds up what is due to be sent.
+
+mod socket;
+
+pub use socket::Gateway;
+
+use anyhow::Result;
+use kestrel_client::{Notice, Session, SessionError};
+use kestrel_types::{SessionId, client_wire::ToGateway};
+use mio::{Events, Interest, Poll, Token};
+use socket::Socket;
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+/// Connections that no gateway has greeted yet. More would overflow its accept queue.
+const DIALS_MAX: usize = 64;
+const REDIAL_AFTER: Duration = Duration::from_millis(100);
+/// A gateway that owes an answer is pinged after one such silence, and left after a second.
+const SILENCE: Duration = Duration::from_secs(2);
+/// Sockets read in one poll, which bounds how long a poll can delay sending.
+const READS_PER_POLL: usize = 128;
+/// Bytes decoded in one delivery, for the same reason.
+const DELIVERY_BYTES: usize = 8 << 10;
+/// Past this much undecoded input, the rest waits in the sockets.
+const INBOX_BYTES_MAX: usize = 64 << 20;
+
+/// What happened to one client.
+#[derive(Debug)]
+pub enum Heard<T> {
+    /// Its session has news, which reached this machine at that time.
+    Notice(Notice<T>, Instant),
+    /// Its connection ended, and it will reconnect.
+    Dropped(String),
+    /// Its session cannot go on, and it stays disconnected.
+    Broken(SessionError),
+}
+
+#[derive(Debug)]
+struct Client<T> {
+    session: Session<T>,
+    socket: Option<Socket>,
+    gateway: usize,
+    /// Counts connections, so that nothing from an old one is taken for the current one's.
+    epoch: u32,
+    wanted: bool,
+    reads: bool,
+    greeted: bool,
+    failed: bool,
+    dirty: bool,
+    /// Patrols in a row that found it waiting on a silent gateway.
+    silences: u8,
+}
+
+/// Bytes in the inbox, or the failure that follows them.
+#[derive(Debug)]
+struct Arrival {
+    client: usize,
+    epoch: u32,
+    at: Instant,
+    what: Result<std::ops::Range<usize>, String>,
+}
+
+#[derive(Debug)]
+pub struct Swarm<T> {
+    gateways: Vec<Gateway>,
+    clients: Vec<Client<T>>,
+    poll: Poll,
+    events: Events,
+    dirty: Vec<usize>,
+    to_dial: VecDeque<(Instant, usize, u32)>,
+    dialling: usize,
+    scratch: Vec<u8>,
+    inbox: Vec<u8>,
+    arrivals: VecDeque<Arrival>,
+    patrol: (Instant, usize),
+}
+
+impl<T> Swarm<T> {
+    pub fn new(gateways: Vec<Gateway>) -> Result<Self> {
+        anyhow::ensure!(!gateways.is_empty(), "the cluster has no gateway");
+        Ok(Self {
+            gateways,
+            clients: Vec::new(),
+            poll: Poll::new()?,
+            events: Events::with_capacity(READS_PER_POLL),
+            dirty: Vec::new(),
+            to_dial: VecDeque::new(),
+            dialling: 0,
+            scratch: vec![0; 64 << 10],
+            inbox: Vec::new(),
+            arrivals: VecDeque::new(),
+            patrol: (Instant::now(), 0),
+        })
+    }
+
+    /// Connects a session, trying first the gateway that `spread` picks, and returns its number.
+    pub fn add(&mut self, session: Session<T>, spread: usize) -> usize {
+        self.clients.push(Client {
+            session,
+            socket: None,
+            gateway: spread % self.gateways.len(),
+            epoch: 0,
+            wanted: false,
+            reads: true,
+            greeted: false,
+            failed: false,
+            dirty: false,
+            silences: 0,
+        });
+        self.connect(self.clients.len() - 1);
+        self.clients.len() - 1
+    }
+
+    /// Disconnects and forgets every client.
+    pub fn clear(&mut self) {
+        self.clients.clear();
+        self.dirty.clear();
+        self.to_dial.clear();
+        self.arrivals.clear();
+        self.dialling = 0;
+    }
+
+    /// A client's session. What is submitted to it leaves at the next [`Swarm::flush`].
+    pub fn session(&mut self, client: usize) -> &mut Session<T> {
+        if !std::mem::replace(&mut self.clients[client].dirty, true) {
+            self.dirty.push(client);
+        }
+        &mut self.clients[client].session
+    }
+
+    /// Drops a client's connection until [`Swarm::connect`].
+    pub fn disconnect(&mut self, client: usize) {
+        self.clients[client].wanted = false;
+        self.hang_up(client);
+    }
+
+    pub fn connect(&mut self, client: usize) {
+        if !std::mem::replace(&mut self.clients[client].wanted, true) {
+            self.to_dial.push_back((Instant::now(), client, self.clients[client].epoch));
+        }
+    }
+
+    /// Makes a client cease to read, or read again.
+    pub fn set_reading(&mut self, client: usize, reads: bool) {
+        self.clients[client].reads = reads;
+        self.read(client, true);
+    }
+
+    /// Whether bytes wait for [`Swarm::deliver`].
+    pub fn has_input(&self) -> bool {
+        !self.arrivals.is_empty()
+    }
+
+    /// Writes what sessions have to say.
+    pub fn flush(&mut self) {
+        for index in 0..self.dirty.len() {
+            let number = self.dirty[index];
+            let client = &mut self.clients[number];
+            client.dirty = false;
+            let Some(socket) = client.socket.as_mut().filter(|_| !client.failed) else { continue };
+            match socket.write(client.session.output()) {
+                Ok(count) => client.session.wrote(count),
+                Err(error) => {
+                    // The gateway's last words may say why.
+                    self.read(number, true);
+                    self.fail(number, error.kind().to_string());
+                }
+            }
+        }
+        self.dirty.clear();
+    }
+
+    /// Reads the sockets that are ready, waiting up to `patience` if there is nothing else to do.
+    pub fn poll(&mut self, patience: Duration) -> Result<()> {
+        let now = Instant::now();
+        self.dial(now);
+        self.patrol(now);
+        if !self.has_input() {
+            self.inbox.clear();
+        } else if self.inbox.len() > INBOX_BYTES_MAX {
+            return Ok(());
+        }
+        let patience = if self.has_input() { Duration::ZERO } else { patience };
+        // The poll's own timeout counts whole milliseconds, which would make sending late.
+        let whole = Duration::from_millis(patience.as_millis() as u64);
+        match self.poll.poll(&mut self.events, Some(whole)) {
+            Err(error) if error.kind() == std::io::ErrorKind::Interrupted => return Ok(()),
+            other => other?,
+        }
+        if self.events.is_empty() && whole.is_zero() && !patience.is_zero() {
+            std::thread::sleep(patience);
+        }
+        let events = std::mem::replace(&mut self.events, Events::with_capacity(0));
+        for event in &events {
+            let (number, closing) = (event.token().0, event.is_read_closed() || event.is_error());
+            if event.is_readable() || closing {
+                self.read(number, closing);
+            }
+            let client = &self.clients[number];
+            if !client.session.output().is_empty() || client.socket.iter().any(Socket::wants_write)
+            {
+                self.session(number);
+            }
+        }
+        self.events = events;
+        Ok(())
+    }
+
+    /// Decodes some of what was read.
+    pub fn deliver(&mut self, mut hear: impl FnMut(usize, SessionId, Heard<T>)) {
+        let mut budget = DELIVERY_BYTES;
+        while budget > 0
+            && let Some(Arrival { client: number, epoch, at, what }) = self.arrivals.pop_front()
+        {
+            let client = &mut self.clients[number];
+            if epoch != client.epoch {
+                continue;
+            }
+            let id = client.session.id();
+            let trouble = match what {
+                Err(why) => Heard::Dropped(why),
+                Ok(range) => {
+                    let end = range.end.min(range.start + budget);
+                    if end < range.end {
+                        let what = Ok(end..range.end);
+                        self.arrivals.push_front(Arrival { client: number, epoch, at, what });
+                    }
+                    budget -= end - range.start;
+                    let notify = |notice| hear(number, id, Heard::Notice(notice, at));
+                    match client.session.receive(&self.inbox[range.start..end], notify) {
+                        Ok(()) if client.session.output().is_empty() => continue,
+                        Ok(()) => {
+                            self.session(number);
+                            continue;
+                        }
+                        Err(SessionError::Bye(why)) if why.is_transient() => {
+                            Heard::Dropped(why.to_string())
+                        }
+                        Err(error) => Heard::Broken(error),
+                    }
+                }
+            };
+            match trouble {
+                Heard::Broken(_) => self.disconnect(number),
+                _ => self.redial(number),
+            }
+            hear(number, id, trouble);
+        }
+    }
+
+    fn read(&mut self, number: usize, closing: bool) {
+        let client = &mut self.clients[number];
+        let listens = !client.failed && (client.reads || !client.greeted);
+        let Some(socket) = client.socket.as_mut().filter(|_| listens) else { return };
+        let start = self.inbox.len();
+        let result = socket.read(&mut self.scratch, &mut self.inbox, closing);
+        if self.inbox.len() > start {
+            self.dialling -= usize::from(!std::mem::replace(&mut client.greeted, true));
+            client.silences = 0;
+            let (epoch, what) = (client.epoch, Ok(start..self.inbox.len()));
+            self.arrivals.push_back(Arrival { client: number, epoch, at: Instant::now(), what });
+        }
+        if let Err(error) = result {
+            self.fail(number, error.kind().to_string());
+        }
+    }
+
+    /// Ends a connection once what it already brought has been delivered.
+    fn fail(&mut self, number: usize, why: String) {
+        let client = &mut self.clients[number];
+        client.failed = true;
+        let (epoch, at) = (client.epoch, Instant::now());
+        self.arrivals.push_back(Arrival { client: number, epoch, at, what: Err(why) });
+    }
+
+    fn hang_up(&mut self, number: usize) {
+        let client = &mut self.clients[number];
+        self.dialling -= usize::from(client.socket.take().is_some() && !client.greeted);
+        client.session.disconnected();
+        client.epoch += 1;
+        (client.greeted, client.failed, client.silences) = (false, false, 0);
+    }
+
+    fn redial(&mut self, number: usize) {
+        self.hang_up(number);
+        // Clients of a dead gateway must spread over all the others, or one would run out of files.
+        let (client, others) = (&mut self.clients[number], self.gateways.len() - 1);
+        let step = 1 + (number + client.epoch as usize) % others.max(1);
+        client.gateway = (client.gateway + step) % self.gateways.len();
+        self.to_dial.push_back((Instant::now() + REDIAL_AFTER, number, client.epoch));
+    }
+
+    fn dial(&mut self, now: Instant) {
+        while self.dialling < DIALS_MAX
+            && let Some((_, number, epoch)) = self.to_dial.pop_front_if(|next| next.0 <= now)
+        {
+            let client = &mut self.clients[number];
+            if epoch != client.epoch {
+                continue;
+            }
+            let dialled = Socket::dial(&self.gateways[client.gateway]).and_then(|mut socket| {
+                let both = Interest::READABLE | Interest::WRITABLE;
+                self.poll.registry().register(&mut socket.tcp, Token(number), both)?;
+                Ok(socket)
+            });
+            match dialled {
+                Ok(socket) => {
+                    client.socket = Some(socket);
+                    self.dialling += 1;
+                }
+                Err(error) => self.fail(number, error.to_string()),
+            }
+        }
+    }
+
+    /// Visits each client once per [`SILENCE`], to notice gateways that vanished without a word.
+    fn patrol(&mut self, now: Instant) {
+        let step = SILENCE / self.clients.len().max(1) as u32;
+        // Time in which this thread did not run says nothing about the gateways.
+        self.patrol.0 = self.patrol.0.max(now - step.max(SILENCE / 10));
+        while !self.clients.is_empty() && self.patrol.0 + step <= now {
+            let number = (self.patrol.1 + 1) % self.clients.len();
+            self.patrol = (self.patrol.0 + step, number);
+            let client = &mut self.clients[number];
+            let waits = !client.session.is_ready() || client.session.unanswered().len() > 0;
+            let listens = client.socket.is_some() && client.reads && !client.failed;
+            client.silences = if waits && listens { client.silences + 1 } else { 0 };
+            match client.silences {
+                2 => self.session(number).send(&ToGateway::Ping),
+                3 => self.fail(number, "the gateway went silent".into()),
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! A non-blocking connection to a gateway: TLS, unless it stays on loopback.
+
+use anyhow::{Context, Result};
+use kestrel_net::rustls::{ClientConfig, ClientConnection};
+use kestrel_net::{ClusterConfig, NodeName, client_tls};
+use mio::net::TcpStream;
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+/// Where one gateway is, and how to check it.
+#[derive(Clone, Debug)]
+pub struct Gateway {
+    address: SocketAddr,
+    tls: Option<(Arc<ClientConfig>, NodeName)>,
+}
+
+impl Gateway {
+    /// Every gateway of a cluster.
+    pub fn all(config: &ClusterConfig) -> Result<Vec<Self>> {
+        let tls = client_tls(config)?;
+        let gateways = config.gateways.iter().map(|gateway| {
+            let (address, name) = (&gateway.address, NodeName::Gateway(gateway.id));
+            Ok(Self {
+                address: address.resolve().with_context(|| format!("cannot find {address}"))?,
+                tls: (!address.is_loopback()).then(|| (tls.clone(), name)),
+            })
+        });
+        gateways.collect()
+    }
+}
+
+#[derive(Debug)]
+pub struct Socket {
+    pub tcp: TcpStream,
+    tls: Option<Box<ClientConnection>>,
+}
+
+impl Socket {
+    /// Starts to connect.
+    pub fn dial(gateway: &Gateway) -> io::Result<Self> {
+        let tcp = TcpStream::connect(gateway.address)?;
+        tcp.set_nodelay(true)?;
+        // Closing by reset frees the port at once. Setup opens more connections than there are ports.
+        socket2::SockRef::from(&tcp).set_linger(Some(std::time::Duration::ZERO))?;
+        let tls = gateway.tls.as_ref().map(|(config, name)| {
+            ClientConnection::new(config.clone(), name.server_name()).map_err(io::Error::other)
+        });
+        Ok(Self { tcp, tls: tls.transpose()?.map(Box::new) })
+    }
+
+    /// Appends all that has arrived. The end of the stream is an error, which is noticed at once
+    /// only if the poll said `closing`.
+    pub fn read(&mut self, scratch: &mut [u8], out: &mut Vec<u8>, closing: bool) -> io::Result<()> {
+        loop {
+            let count = match would_block_is_none(self.tcp.read(scratch))? {
+                None => return Ok(()),
+                Some(0) => return Err(ErrorKind::UnexpectedEof.into()),
+                Some(count) => count,
+            };
+            match &mut self.tls {
+                None => out.extend_from_slice(&scratch[..count]),
+                Some(tls) => decrypt(tls, &scratch[..count], out)?,
+            }
+            // A short read emptied the socket, so asking again would only cost a system call.
+            if count < scratch.len() && !closing {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Writes as much as fits, and returns how much that was.
+    pub fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let mut taken = 0;
+        loop {
+            let wrote = match &mut self.tls {
+                None if taken == bytes.len() => None,
+                None => {
+                    would_block_is_none(self.tcp.write(&bytes[taken..]))?.inspect(|n| taken += n)
+                }
+                Some(tls) => {
+                    taken += tls.writer().write(&bytes[taken..])?;
+                    if !tls.wants_write() {
+                        return Ok(taken);
+                    }
+                    would_block_is_none(tls.write_tls(&mut self.tcp))?
+                }
+            };
+            if wrote.is_none() {
+                return Ok(taken);
+            }
+        }
+    }
+
+    /// Whether TLS has bytes of its own to write.
+    pub fn wants_write(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.wants_write())
+    }
+}
+
+fn decrypt(tls: &mut ClientConnection, mut records: &[u8], out: &mut Vec<u8>) -> io::Result<()> {
+    while !records.is_empty() {
+        if tls.read_tls(&mut records)? == 0 {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+        tls.process_new_packets().map_err(io::Error::other)?;
+        would_block_is_none(tls.reader().read_to_end(out))?;
+    }
+    Ok(())
+}
+
+fn would_block_is_none(result: io::Result<usize>) -> io::Result<Option<usize>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+        other => other.map(Some),
+    }
+}
