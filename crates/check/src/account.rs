@@ -76,6 +76,19 @@ impl Account {
         }
     }
 
+    pub fn first_answer(
+        &mut self,
+        at: Millis,
+        block: BlockHead,
+        update: &Update,
+        all: &mut Summary,
+    ) {
+        if let Some(sent) = update.head.answer.and_then(|it| self.requests.first_sent(it.id)) {
+            all.majority.acknowledged(sent, at);
+        }
+        self.requests.first_answer(block, update, self.cursor.last, &mut all.verdict);
+    }
+
     fn credit(&mut self, amount: i128) {
         self.balance = self.balance.map(|balance| balance.saturating_add(amount));
     }

@@ -53,12 +53,7 @@ impl Checker {
             }
             Record::FirstAnswer { block, update } => {
                 self.with(update.head.account, |account, all| {
-                    account.requests.first_answer(
-                        block,
-                        &update,
-                        account.cursor.last,
-                        &mut all.verdict,
-                    );
+                    account.first_answer(at, block, &update, all);
                 })
             }
             Record::Trade { reader, block, trade } => {

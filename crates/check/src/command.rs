@@ -1,6 +1,6 @@
 //! `kestrel check`.
 
-use crate::{Checker, read_history};
+use crate::{Checker, Replay, read_history};
 use anyhow::Context;
 use std::path::PathBuf;
 
@@ -11,6 +11,10 @@ pub struct CheckArgs {
     /// machines.
     #[arg(required = true, value_name = "FILE")]
     pub files: Vec<PathBuf>,
+    /// Also replay the history through the reference model, and compare every update, trade and
+    /// receipt. Needs every request since the cluster began, and holds them in memory.
+    #[arg(long)]
+    pub replay: bool,
     /// Print the verdict as JSON.
     #[arg(long)]
     pub json: bool,
@@ -19,11 +23,16 @@ pub struct CheckArgs {
 /// Runs `kestrel check`.
 pub fn run(args: CheckArgs) -> anyhow::Result<()> {
     let mut checker = Checker::default();
+    let mut replay = args.replay.then(Replay::default);
     for path in &args.files {
-        read_history(path, |at, record| checker.observe(at, record))
-            .with_context(|| format!("cannot read {}", path.display()))?;
+        read_history(path, |at, record| {
+            replay.iter_mut().for_each(|replay| replay.observe(record.clone()));
+            checker.observe(at, record);
+        })
+        .with_context(|| format!("cannot read {}", path.display()))?;
     }
-    let verdict = checker.finish();
+    let mut verdict = checker.finish();
+    let replayed = replay.map_or(Ok(()), |replay| replay.finish(&mut verdict));
     if args.json {
         println!("{}", serde_json::to_string_pretty(&verdict)?);
     } else {
@@ -35,5 +44,5 @@ pub fn run(args: CheckArgs) -> anyhow::Result<()> {
     }
     let count = verdict.violations.len() as u64 + verdict.violations_left_out;
     anyhow::ensure!(count == 0, "{count} violations");
-    Ok(())
+    replayed.context("the replay could not be finished")
 }

@@ -17,7 +17,7 @@ pub enum Record {
     Refused { account: AccountId, id: RequestId },
     /// The next item of an account's stream, exactly as it arrived.
     Update { block: BlockHead, update: Update },
-    /// The first answer to a resent request, delivered outside the account's stream.
+    /// An answer that came outside the account's stream, as a resent request's may.
     FirstAnswer { block: BlockHead, update: Update },
     /// The next trade on the subscription that the observer numbers `reader`.
     Trade { reader: u32, block: BlockHead, trade: Trade },

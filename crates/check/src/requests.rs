@@ -114,6 +114,11 @@ impl Requests {
         Some(waiting.first_sent)
     }
 
+    /// When a request that still waits for its answer was first sent.
+    pub fn first_sent(&self, id: RequestId) -> Option<Millis> {
+        self.waiting.get(&id).map(|waiting| waiting.first_sent)
+    }
+
     /// Takes an answer that came outside the stream, which has reached update `streamed`.
     pub fn first_answer(
         &mut self,

@@ -13,17 +13,18 @@ pub(crate) struct Money {
 
 #[derive(Debug, Serialize, Deserialize)]
 struct Holdings {
-    /// Equity without the positions' value at the mark, which cancels out across accounts. So
-    /// the sum holds even if prices move between the readings.
+    /// Collateral less the positions' cost. Unlike equity, it does not move with prices or
+    /// funding between the readings.
     money: i128,
     positions: Vec<(MarketId, NetLots)>,
 }
 
 impl Money {
     pub fn account(&mut self, info: &AccountInfo) {
-        let parts = info.positions.iter().flat_map(|position| {
-            [position.isolated.unwrap_or_default(), position.funding, -position.cost]
-        });
+        let parts = info
+            .positions
+            .iter()
+            .flat_map(|position| [position.isolated.unwrap_or_default(), -position.cost]);
         let money = parts.fold(info.collateral.0, |sum, part| sum.saturating_add(part.0));
         let positions = info.positions.iter().map(|position| (position.market, position.lots));
         let positions = positions.filter(|(_, lots)| lots.0 != 0).collect();
@@ -42,7 +43,8 @@ impl Money {
             return;
         }
         verdict.coverage.accounts_added_up = self.accounts.len() as u64;
-        let pools = [venue.insurance, venue.fees, venue.cash, venue.escrow].map(|atoms| atoms.0);
+        let pools = [venue.insurance, venue.fees, venue.funding, venue.cash, venue.escrow]
+            .map(|atoms| atoms.0);
         let held = self.accounts.values().map(|holdings| holdings.money);
         let (total, due) = (held.chain(pools).fold(0, i128::saturating_add), venue.net_deposits.0);
         require!(verdict, Conservation, total == due, "all money is {total}, and should be {due}");

@@ -1,0 +1,142 @@
+//! Replays a whole history through the reference model.
+//!
+//! What clients were told is enough to rebuild the log: each answer gives its request's place,
+//! and each block's head gives its time and its count of requests or calls. The model then says
+//! what every update, trade, receipt and reading should have been. That confirms what no local
+//! check can: each call's reads, the price and queue place of each fill, and that a revert left
+//! nothing behind.
+
+use crate::verdict::{Verdict, require};
+use crate::{Record, Rule};
+use kestrel_model::{Block, Model};
+use kestrel_types::*;
+use std::collections::{BTreeMap, HashMap};
+
+/// Gathers a history for replaying. It keeps all of it in memory, and the model is slow, so this
+/// is for runs of up to about a million operations.
+#[derive(Debug, Default)]
+pub struct Replay {
+    genesis: Option<Genesis>,
+    sent: HashMap<(AccountId, RequestId), Request>,
+    blocks: BTreeMap<BlockId, Seen>,
+}
+
+#[derive(Debug, Default)]
+struct Seen {
+    head: BlockHead,
+    requests: BTreeMap<u32, (AccountId, RequestId)>,
+    items: Vec<StreamItem>,
+    readings: Vec<(Query, Reply)>,
+}
+
+/// Why a history does not determine the log.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Incomplete {
+    #[error("the history does not say how the cluster began")]
+    NoGenesis,
+    #[error("the history lacks request {ordinal} of fast block {block}")]
+    Request { block: BlockNumber, ordinal: u32 },
+}
+
+impl Replay {
+    /// Adds a record. Their order does not matter.
+    pub fn observe(&mut self, record: Record) {
+        match record {
+            Record::Genesis(genesis) => self.genesis = Some(genesis),
+            Record::Sent(request) => _ = self.sent.insert((request.account, request.id), request),
+            Record::Block(block) => _ = self.seen(block),
+            Record::Update { block, update } | Record::FirstAnswer { block, update } => {
+                let seen = self.seen(block);
+                if let Some(Answer { id, ordinal }) = update.head.answer {
+                    seen.requests.insert(ordinal, (update.head.account, id));
+                }
+                seen.items.push(StreamItem::Update(update));
+            }
+            Record::Trade { block, trade, .. } => {
+                self.seen(block).items.push(StreamItem::Trade(trade))
+            }
+            Record::Book { block, delta, .. } => {
+                self.seen(block).items.push(StreamItem::Book(delta))
+            }
+            Record::Account { block, info } | Record::ClosingAccount { block, info } => {
+                self.seen(block).readings.push((Query::Account(info.id), Reply::Account(info)));
+            }
+            Record::Orders { block, account, orders } => {
+                let query = Query::Orders { account, after: OrderId(0), limit: u32::MAX };
+                self.seen(block).readings.push((query, Reply::Orders(orders)));
+            }
+            _ => {}
+        }
+    }
+
+    /// Runs the model, and adds its findings to `verdict`. It stops after the first block that
+    /// differs, since all later ones would.
+    pub fn finish(self, verdict: &mut Verdict) -> Result<(), Incomplete> {
+        let mut model = Model::new(self.genesis.as_ref().ok_or(Incomplete::NoGenesis)?);
+        for seen in self.blocks.values().filter(|seen| seen.head.id >= BlockId::FIRST) {
+            pass_unseen_blocks(&mut model, seen.head);
+            let BlockHead { id, time, count } = seen.head;
+            let block = match id.lane {
+                Lane::Fast => {
+                    for ordinal in 0..count {
+                        let request = seen.requests.get(&ordinal).and_then(|id| self.sent.get(id));
+                        model.request(
+                            request.ok_or(Incomplete::Request { block: id.number, ordinal })?,
+                        );
+                    }
+                    model.close(time)
+                }
+                Lane::Slow => model.seal(count.min(model.calls_ready())),
+            };
+            seen.compare(block, &model, verdict);
+            if verdict.broke(Rule::Model) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn seen(&mut self, head: BlockHead) -> &mut Seen {
+        self.blocks.entry(head.id).or_insert_with(|| Seen { head, ..Seen::default() })
+    }
+}
+
+/// Blocks of which nobody saw anything are taken to be empty and on time. If they were not empty,
+/// the numbers in the next block will not match.
+fn pass_unseen_blocks(model: &mut Model, until: BlockHead) {
+    while model.head().id.next() < until.id {
+        let id = model.head().id.next();
+        let early = (until.id.number.0 - id.number.0).saturating_mul(BLOCK_MS);
+        match id.lane {
+            Lane::Fast => model.close(Millis(until.time.0.saturating_sub(early))),
+            Lane::Slow => model.seal(0),
+        };
+    }
+}
+
+impl Seen {
+    fn compare(&self, block: Block, model: &Model, verdict: &mut Verdict) {
+        let (head, due) = (self.head, block.head);
+        require!(verdict, Model, head == due, "clients saw {head:?}; the model gives {due:?}");
+        let items = (block.updates.into_iter().map(StreamItem::Update))
+            .chain(block.trades.into_iter().map(StreamItem::Trade))
+            .chain(block.books.into_iter().map(StreamItem::Book));
+        let items: HashMap<_, _> = items.map(|item| (item.place(), item)).collect();
+        for got in &self.items {
+            verdict.coverage.updates_replayed += u64::from(matches!(got, StreamItem::Update(_)));
+            let due = items.get(&got.place());
+            require!(
+                verdict,
+                Model,
+                due == Some(got),
+                "{head:?}: got {got:?}; the model gives {due:?}"
+            );
+        }
+        for (query, got) in &self.readings {
+            let due = model.query(query);
+            let same = due.as_ref() == Some(got);
+            require!(verdict, Model, same, "{head:?}: read {got:?}; the model gives {due:?}");
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! The oracle's and the operator's operations.
+
+use super::*;
+
+const MARKETS_MAX: usize = 4_096;
+
+fn check_terms(terms: &MarketTerms) -> Result<(), Reject> {
+    let MarketTerms { leverage_max, maintenance, backstop, taker_fee, .. } = *terms;
+    let valid = leverage_max >= 1
+        && (1..=maintenance.0).contains(&backstop.0)
+        && i128::from(maintenance.0) * i128::from(leverage_max) <= MILLION
+        && (0..=100_000).contains(&terms.liquidation_fee.0)
+        && (0..=100_000).contains(&taker_fee.0)
+        && (-taker_fee.0..=100_000).contains(&terms.maker_fee.0)
+        && (1..=1 << 40).contains(&terms.position_max.0);
+    need(valid, Reject::SettingOutOfRange)
+}
+
+impl Exchange {
+    /// Opens the next account, without money or events.
+    pub fn open_account(&mut self) -> AccountId {
+        self.accounts.push(Account::default());
+        AccountId(self.accounts.len() as u32 - 1)
+    }
+
+    pub(super) fn set_prices(&mut self, prices: &[(MarketId, Ticks)]) -> Result<(), Reject> {
+        for (market, price) in prices {
+            self.check_market(*market)?;
+            self.market(*market).check_price(*price)?;
+        }
+        for (market, price) in prices {
+            if self.market(*market).status != MarketStatus::Settled {
+                self.set_mark(*market, *price);
+            }
+        }
+        Ok(())
+    }
+
+    fn set_mark(&mut self, market: MarketId, price: Ticks) {
+        self.market_mut(market).mark_time = self.now;
+        self.market_mut(market).mark = price;
+    }
+
+    pub(super) fn admin(&mut self, operator: AccountId, admin: &Admin) -> Result<(), Reject> {
+        let (mut result, mut deposit) = (Event::Done, None);
+        match *admin {
+            Admin::OpenAccount { deposit: amount, .. } => {
+                (amount.0 != 0).then(|| check_amount(amount.0)).transpose()?;
+                let account = self.open_account();
+                (result, deposit) = (Event::AccountOpened(account), Some((account, amount)));
+            }
+            Admin::Deposit { account, amount } => {
+                self.check_account(account)?;
+                check_amount(amount.0)?;
+                deposit = Some((account, amount));
+            }
+            Admin::FundInsurance(amount) => {
+                check_amount(amount.0)?;
+                self.insurance += amount.0;
+                self.net_deposits += amount.0;
+            }
+            Admin::ListMarket { ref spec, mark } => result = self.list_market(spec, mark)?,
+            Admin::SetStatus { market, status } => {
+                self.check_unsettled(market)?;
+                need(status != MarketStatus::Settled, Reject::SettingOutOfRange)?;
+                self.market_mut(market).status = status;
+            }
+            Admin::SettleMarket { market, price } => {
+                self.check_unsettled(market)?;
+                self.market(market).check_price(price)?;
+                self.market_mut(market).status = MarketStatus::Settled;
+                self.set_mark(market, price);
+            }
+            Admin::SetTerms { market, terms } => {
+                self.check_market(market)?;
+                check_terms(&terms)?;
+                self.market_mut(market).spec.terms = terms;
+            }
+            Admin::SetLimits(limits) => {
+                let valid = limits.funding_interval >= Millis(1_000)
+                    && limits.price_age_max >= Millis(1)
+                    && limits.open_orders_max >= 1
+                    && limits.ops_per_block_max >= 1;
+                need(valid, Reject::SettingOutOfRange)?;
+                self.limits = limits;
+            }
+        }
+        self.tell(operator, result);
+        if let Some((account, amount)) = deposit {
+            self.bring_in(account, amount.0, TransferReason::Deposit);
+        }
+        Ok(())
+    }
+
+    fn check_unsettled(&self, market: MarketId) -> Result<(), Reject> {
+        self.check_market(market)?;
+        need(self.market(market).status != MarketStatus::Settled, Reject::MarketNotOpen)
+    }
+
+    fn list_market(&mut self, spec: &MarketSpec, mark: Ticks) -> Result<Event, Reject> {
+        let valid = (1..=32).contains(&spec.name.len())
+            && spec.name.bytes().all(|byte| byte.is_ascii_graphic())
+            && spec.tick_value >= 1
+            && spec.lot_decimals <= 18;
+        need(valid, Reject::SettingOutOfRange)?;
+        check_terms(&spec.terms)?;
+        let market = Market {
+            spec: spec.clone(),
+            status: MarketStatus::Open,
+            mark,
+            mark_time: self.now,
+            queues: Default::default(),
+            funding_index: 0,
+            funding_rate: 0,
+            samples: Vec::new(),
+            last_trade: 0,
+            last_delta: 0,
+            published: Default::default(),
+        };
+        market.check_price(mark)?;
+        need(self.markets.iter().all(|other| other.spec.name != spec.name), Reject::AlreadyInUse)?;
+        need(self.markets.len() < MARKETS_MAX, Reject::TableFull)?;
+        self.markets.push(market);
+        Ok(Event::MarketListed(MarketId(self.markets.len() as u16 - 1)))
+    }
+}

@@ -1,0 +1,154 @@
+//! The close of a block.
+
+use super::matching::{Deal, Party};
+use super::*;
+
+const SWITCHES_MAX: usize = 1_000;
+const DOOMED_MAX: usize = 20_000;
+const WIND_DOWN_MAX: usize = 5_000;
+const TRIGGER_WORK: u64 = 5_000;
+
+/// Whether an order fires as the mark rises to a level, and that level.
+fn firing(live: &Live) -> Option<(bool, i64)> {
+    live.extras.trigger.map(|trigger| match trigger {
+        Trigger::Stop(level) => (live.order.side == Side::Buy, level.0.into()),
+        Trigger::TakeProfit(level) => (live.order.side == Side::Sell, level.0.into()),
+    })
+}
+
+impl Exchange {
+    /// Ends a fast block, except for its book deltas.
+    pub fn close(&mut self, time: Millis) {
+        let before = std::mem::replace(&mut self.now, time);
+        self.fire_dead_man_switches();
+        self.remove_doomed();
+        self.wind_down();
+        self.sample_funding();
+        let interval = self.limits.funding_interval.0;
+        if time.0 / interval > before.0 / interval {
+            self.markets.iter_mut().for_each(Market::pay_funding);
+        }
+        self.liquidate_failing();
+        self.fire_triggers();
+        (self.steps, self.removals) = (0, 0);
+        self.accounts.iter_mut().for_each(|account| account.ops_in_block = 0);
+    }
+
+    fn fire_dead_man_switches(&mut self) {
+        let armed = self.account_ids().into_iter();
+        let armed = armed.filter_map(|who| Some((self.account(who).dead_man?, who)));
+        let mut due: Vec<_> = armed.filter(|(at, _)| *at <= self.now).collect();
+        due.sort();
+        for (_, who) in due.into_iter().take(SWITCHES_MAX) {
+            self.account_mut(who).dead_man = None;
+            self.cancel_all(who, RemoveReason::DeadMan, |_| true);
+        }
+    }
+
+    fn all_orders(&self) -> impl Iterator<Item = &Live> {
+        self.accounts.iter().flat_map(|account| account.orders.values())
+    }
+
+    fn remove_doomed(&mut self) {
+        let mut doomed: Vec<_> = self.all_orders().filter_map(|l| Some((*l, l.doom?))).collect();
+        doomed.sort_by_key(|(live, _)| (live.owner, live.order.market, live.id));
+        doomed.into_iter().take(DOOMED_MAX).for_each(|(live, reason)| self.remove(live, reason));
+    }
+
+    fn wind_down(&mut self) {
+        let mut left = WIND_DOWN_MAX;
+        for market in self.market_ids() {
+            if self.market(market).status != MarketStatus::Settled {
+                continue;
+            }
+            let resting = self.queue(market, Side::Buy).chain(self.queue(market, Side::Sell));
+            let orders: Vec<Live> = resting.chain(self.waiting(market)).take(left).collect();
+            left -= orders.len();
+            orders.into_iter().for_each(|live| self.remove(live, RemoveReason::MarketSettled));
+            while left > 0
+                && let Some(long) = self.first_ranked(market, Side::Sell)
+                && let Some(short) = self.first_ranked(market, Side::Buy)
+            {
+                left -= 1;
+                let lots = self.stake(long, market).lots.min(-self.stake(short, market).lots);
+                let [long, short] = [(long, Side::Sell), (short, Side::Buy)]
+                    .map(|(who, side)| Party { who, side, kind: FillKind::Settled, order: None });
+                self.trade(long, short, Deal { market, price: self.market(market).mark, lots });
+                self.trades.last_mut().expect("a trade was just made").taker_side = Side::Sell;
+            }
+        }
+    }
+
+    fn is_live(&self, market: MarketId) -> bool {
+        self.market(market).status == MarketStatus::Open && self.is_fresh(market)
+    }
+
+    fn sample_funding(&mut self) {
+        for market in self.market_ids() {
+            if self.is_live(market) {
+                let mark = i128::from(self.market(market).mark.0);
+                let [bid, ask] = [Side::Buy, Side::Sell].map(|side| {
+                    self.queue(market, side).next().map_or(mark, |best| best.order.price.0.into())
+                });
+                let premium = ((bid - mark).max(0) - (mark - ask).max(0)) * MILLION / mark;
+                self.market_mut(market).samples.push(premium.clamp(-40_000, 40_000));
+            }
+        }
+    }
+
+    /// A market's orders that wait for a trigger, in firing order.
+    fn waiting(&self, market: MarketId) -> Vec<Live> {
+        let orders = self.all_orders().filter(|live| live.order.market == market);
+        let mut waiting: Vec<Live> =
+            orders.filter(|live| firing(live).is_some()).copied().collect();
+        waiting.sort_by_key(|live| {
+            firing(live).map(|(up, level)| (!up, if up { level } else { -level }, live.id))
+        });
+        waiting
+    }
+
+    fn fire_triggers(&mut self) {
+        let mut spent = 0;
+        for market in self.market_ids() {
+            let mark = i64::from(self.market(market).mark.0);
+            for live in self.waiting(market) {
+                let due = firing(&live)
+                    .is_some_and(|(up, level)| if up { mark >= level } else { mark <= level });
+                if due && self.is_live(market) && spent < TRIGGER_WORK {
+                    let steps = self.steps;
+                    self.fire(live);
+                    spent += 1 + self.steps - steps;
+                }
+            }
+        }
+    }
+
+    fn fire(&mut self, live: Live) {
+        if let Some(reason) = live.doom {
+            return self.remove(live, reason);
+        }
+        let Order { client_id, market, .. } = live.order;
+        let fired = Live { extras: OrderExtras { trigger: None, ..live.extras }, ..live };
+        let result = |order_id| Event::Triggered { client_id, market, order_id };
+        match self.enter(Some(live), fired, result) {
+            Ok(()) => {}
+            Err(Reject::WouldIncrease) => self.remove(live, RemoveReason::ReduceOnly),
+            Err(Reject::MarginShort | Reject::PositionLimit) => {
+                self.remove(live, RemoveReason::MarginShort);
+            }
+            Err(_) => self.remove(live, RemoveReason::Unfilled),
+        }
+    }
+}
+
+impl Market {
+    fn pay_funding(&mut self) {
+        let samples = std::mem::take(&mut self.samples);
+        self.funding_rate = if samples.is_empty() || self.status == MarketStatus::Settled {
+            0
+        } else {
+            samples.iter().sum::<i128>() / (8 * samples.len() as i128)
+        };
+        self.funding_index += self.funding_rate * self.value(1, self.mark);
+    }
+}

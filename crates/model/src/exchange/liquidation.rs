@@ -1,0 +1,158 @@
+//! Liquidation, by the engine and by programs.
+
+use super::matching::{Deal, Party, Taker};
+use super::*;
+
+const ENGINE_WORK: i64 = 10_000;
+const BOOK_CUSHION_MAX: i128 = 50_000;
+const DELEVERAGING_TRADES_MAX: i64 = 1_000;
+
+impl Exchange {
+    pub(super) fn liquidate_failing(&mut self) {
+        let mut round = self.account_ids();
+        if self.cursor >= round.len() {
+            self.cursor = 0;
+        }
+        round.rotate_left(self.cursor);
+        let mut work = ENGINE_WORK;
+        for who in round {
+            if work <= 0 {
+                break;
+            }
+            for pool in self.pools(who) {
+                if self.is_failing(who, pool) {
+                    work -= 1;
+                    self.cursor = who.0 as usize + 1;
+                    if self.is_priced(who, pool) {
+                        self.liquidate_pool(who, pool, &mut work);
+                    }
+                }
+            }
+        }
+    }
+
+    fn pools(&self, who: AccountId) -> Vec<Pool> {
+        let stakes = self.account(who).wallet.stakes.iter();
+        let isolated = stakes.filter_map(|(id, stake)| stake.isolated.map(|_| Pool::Isolated(*id)));
+        [Pool::Cross].into_iter().chain(isolated).collect()
+    }
+
+    fn is_failing(&self, who: AccountId, pool: Pool) -> bool {
+        let health = self.health(who, pool);
+        health.equity < health.backstop
+    }
+
+    fn is_below_maintenance(&self, who: AccountId, pool: Pool) -> bool {
+        let health = self.health(who, pool);
+        health.equity < health.maintenance
+    }
+
+    fn is_priced(&self, who: AccountId, pool: Pool) -> bool {
+        self.account(who).wallet.positions(pool).into_iter().all(|market| {
+            matches!(self.market(market).status, MarketStatus::Open | MarketStatus::CancelOnly)
+                && self.is_fresh(market)
+        })
+    }
+
+    fn liquidate_pool(&mut self, who: AccountId, pool: Pool, work: &mut i64) {
+        let wallet = self.account(who).wallet.clone();
+        self.cancel_all(who, RemoveReason::Liquidation, |market| wallet.pool_of(market) == pool);
+        for market in wallet.positions(pool) {
+            if *work <= 0 || !self.is_below_maintenance(who, pool) {
+                break;
+            }
+            let steps = self.steps;
+            let (stopped, fee) = self.close_into_book(who, market, self.insurance.max(0));
+            self.insurance += fee;
+            *work -= 1 + (self.steps - steps) as i64;
+            if self.stake(who, market).lots != 0
+                && stopped != Some(RemoveReason::WorkLimit)
+                && self.health(who, pool).equity < 0
+            {
+                *work -= self.deleverage(who, market);
+            }
+        }
+        let collateral = self.health(who, pool).collateral;
+        if self.account(who).wallet.positions(pool).is_empty() && collateral < 0 {
+            self.insurance += collateral;
+            self.transfer(who, pool, -collateral, TransferReason::Insurance);
+        }
+    }
+
+    /// The side on which a position closes, and its closing price.
+    fn closing(&self, who: AccountId, id: MarketId, cover: i128, cap: i128) -> (Side, Ticks) {
+        let health = self.health(who, self.account(who).wallet.pool_of(id));
+        let cushion =
+            floor((health.equity + cover) * MILLION, health.notional).clamp(-MILLION, cap);
+        let market = self.market(id);
+        let mark = i128::from(market.mark.0);
+        let (side, price) = if self.stake(who, id).lots > 0 {
+            (Side::Sell, ceil(mark * (MILLION - cushion), MILLION))
+        } else {
+            (Side::Buy, floor(mark * (MILLION + cushion), MILLION))
+        };
+        (side, Ticks(price.clamp(1, price_max(&market.spec)) as u32))
+    }
+
+    /// Returns why matching stopped, and the fee that the pool paid.
+    fn close_into_book(
+        &mut self,
+        who: AccountId,
+        market: MarketId,
+        cover: i128,
+    ) -> (Option<RemoveReason>, i128) {
+        let (side, limit) = self.closing(who, market, cover, BOOK_CUSHION_MAX);
+        let sweep = self.sweep(Taker { who, market, side, limit, client_id: None });
+        let pool = self.account(who).wallet.pool_of(market);
+        let fee = share(sweep.value, self.market(market).spec.terms.liquidation_fee);
+        let fee = fee.min(self.health(who, pool).equity.max(0));
+        self.transfer(who, pool, -fee, TransferReason::Insurance);
+        self.note(who, Effect::Credit { market: Some(market), amount: -fee });
+        (sweep.stopped, fee)
+    }
+
+    /// Returns the number of trades.
+    fn deleverage(&mut self, who: AccountId, market: MarketId) -> i64 {
+        let (side, price) = self.closing(who, market, self.insurance.max(0), 0);
+        let failing = Party { who, side, kind: FillKind::Liquidated, order: None };
+        let mut trades = 0;
+        while trades < DELEVERAGING_TRADES_MAX && self.stake(who, market).lots != 0 {
+            let side = side.opposite();
+            let other = self.first_ranked(market, side).expect("positions sum to zero");
+            let lots = self.stake(who, market).lots.abs().min(self.stake(other, market).lots.abs());
+            let other = Party { who: other, side, kind: FillKind::Deleveraged, order: None };
+            self.trade(other, failing, Deal { market, price, lots });
+            trades += 1;
+        }
+        trades
+    }
+
+    /// The first-ranked of the positions that close on `side`.
+    pub(super) fn first_ranked(&self, market: MarketId, side: Side) -> Option<AccountId> {
+        let holders = self.account_ids().into_iter().map(|who| (who, self.stake(who, market)));
+        let holders = holders.filter(|(_, stake)| stake.closable(side) > 0);
+        let first = holders.min_by_key(|(who, stake)| {
+            (stake.cost.abs() / stake.lots.abs() * stake.lots.signum(), *who)
+        });
+        first.map(|(who, _)| who)
+    }
+
+    /// A program liquidates one position, and earns the fee.
+    pub fn liquidate(
+        &mut self,
+        program: AccountId,
+        who: AccountId,
+        market: MarketId,
+    ) -> Result<(), Reject> {
+        self.check_account(who)?;
+        self.check_market(market)?;
+        let pool = self.account(who).wallet.pool_of(market);
+        let holds = self.stake(who, market).lots != 0;
+        need(holds && self.is_below_maintenance(who, pool), Reject::NotLiquidatable)?;
+        need(self.is_priced(who, pool), Reject::StalePrice)?;
+        let (_, fee) = self.close_into_book(who, market, 0);
+        self.transfer(program, Pool::Cross, fee, TransferReason::Program(who));
+        self.note(program, Effect::Credit { market: None, amount: fee });
+        Ok(())
+    }
+}

@@ -1,0 +1,203 @@
+//! Stakes, pools and the arithmetic of a fill.
+
+use super::*;
+
+/// An account's money and stakes: all that margin depends on.
+#[derive(Clone, Debug, Default)]
+pub struct Wallet {
+    pub collateral: i128,
+    pub stakes: BTreeMap<MarketId, Stake>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stake {
+    pub lots: i128,
+    pub cost: i128,
+    pub funding_index: i128,
+    /// The open size of bids and of asks.
+    pub open: [i128; 2],
+    pub leverage: Option<u16>,
+    pub isolated: Option<i128>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pool {
+    Cross,
+    Isolated(MarketId),
+}
+
+/// A pool's totals.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Health {
+    pub collateral: i128,
+    pub equity: i128,
+    pub initial: i128,
+    pub notional: i128,
+    pub maintenance: i128,
+    pub backstop: i128,
+}
+
+impl Health {
+    pub fn free(&self) -> i128 {
+        self.equity - self.initial
+    }
+
+    pub fn withdrawable(&self) -> i128 {
+        self.collateral.min(self.free()).max(0)
+    }
+}
+
+/// Lots as they change a position.
+pub fn signed(side: Side, lots: i128) -> i128 {
+    if side == Side::Buy { lots } else { -lots }
+}
+
+impl Stake {
+    pub fn exposure(&self) -> i128 {
+        (self.lots + self.open[0]).abs().max((self.lots - self.open[1]).abs())
+    }
+
+    pub(super) fn leverage_in(&self, market: &Market) -> u16 {
+        self.leverage.unwrap_or(u16::MAX).min(market.spec.terms.leverage_max)
+    }
+
+    pub(super) fn initial(&self, market: &Market) -> i128 {
+        ceil(market.value(self.exposure(), market.mark), self.leverage_in(market).into())
+    }
+
+    pub(super) fn unrealised(&self, market: &Market) -> i128 {
+        market.value(self.lots, market.mark) - self.cost
+    }
+
+    pub(super) fn funding(&self, market: &Market) -> i128 {
+        floor(self.lots * (self.funding_index - market.funding_index), MILLION)
+    }
+
+    /// How much of the position an order on this side can close.
+    pub fn closable(&self, side: Side) -> i128 {
+        (-signed(side, self.lots)).max(0)
+    }
+}
+
+impl Wallet {
+    pub fn stake(&self, market: MarketId) -> Stake {
+        self.stakes.get(&market).copied().unwrap_or_default()
+    }
+
+    pub fn stake_mut(&mut self, market: MarketId) -> &mut Stake {
+        self.stakes.entry(market).or_default()
+    }
+
+    pub fn pool_of(&self, market: MarketId) -> Pool {
+        if self.stake(market).isolated.is_some() { Pool::Isolated(market) } else { Pool::Cross }
+    }
+
+    pub fn collateral_mut(&mut self, pool: Pool) -> &mut i128 {
+        match pool {
+            Pool::Cross => &mut self.collateral,
+            Pool::Isolated(market) => self.stake_mut(market).isolated.get_or_insert(0),
+        }
+    }
+
+    /// The markets in which a pool has a position.
+    pub fn positions(&self, pool: Pool) -> Vec<MarketId> {
+        let held = self.stakes.iter().filter(|(_, stake)| stake.lots != 0).map(|(id, _)| *id);
+        held.filter(|market| self.pool_of(*market) == pool).collect()
+    }
+
+    pub(super) fn health(&self, pool: Pool, markets: &[Market]) -> Health {
+        let collateral = match pool {
+            Pool::Cross => self.collateral,
+            Pool::Isolated(market) => self.stake(market).isolated.unwrap_or(0),
+        };
+        let mut health = Health { collateral, equity: collateral, ..Health::default() };
+        for (id, stake) in self.stakes.iter().filter(|(id, _)| self.pool_of(**id) == pool) {
+            let market = &markets[usize::from(id.0)];
+            let notional = market.value(stake.lots.abs(), market.mark);
+            health.equity += stake.unrealised(market) + stake.funding(market);
+            health.initial += stake.initial(market);
+            health.notional += notional;
+            health.maintenance += share(notional, market.spec.terms.maintenance);
+            health.backstop += share(notional, market.spec.terms.backstop);
+        }
+        health
+    }
+
+    /// Buys `lots`, or sells if negative. Returns the funding collected and the profit realised.
+    pub(super) fn trade(
+        &mut self,
+        (id, market): (MarketId, &Market),
+        lots: i128,
+        price: Ticks,
+        fee: i128,
+    ) -> (i128, i128) {
+        let stake = self.stake_mut(id);
+        let funding = stake.funding(market);
+        stake.funding_index = market.funding_index;
+        let closed = if stake.lots * lots < 0 { lots.abs().min(stake.lots.abs()) } else { 0 };
+        let released = if closed > 0 { ceil(stake.cost * closed, stake.lots.abs()) } else { 0 };
+        let realised = market.value(closed * stake.lots.signum(), price) - released;
+        stake.cost += market.value((lots.abs() - closed) * lots.signum(), price) - released;
+        stake.lots += lots;
+        *self.collateral_mut(self.pool_of(id)) += funding + realised - fee;
+        (funding, realised)
+    }
+}
+
+impl Exchange {
+    pub(super) fn stake(&self, who: AccountId, market: MarketId) -> Stake {
+        self.account(who).wallet.stake(market)
+    }
+
+    pub(super) fn health(&self, who: AccountId, pool: Pool) -> Health {
+        self.account(who).wallet.health(pool, &self.markets)
+    }
+
+    pub(super) fn withdrawable(&self, who: AccountId, pool: Pool) -> i128 {
+        self.health(who, pool).withdrawable()
+    }
+
+    pub(super) fn set_leverage(
+        &mut self,
+        who: AccountId,
+        id: MarketId,
+        leverage: u16,
+        mode: MarginMode,
+    ) -> Result<(), Reject> {
+        self.check_market(id)?;
+        let market = self.market(id);
+        need((1..=market.spec.terms.leverage_max).contains(&leverage), Reject::LeverageOutOfRange)?;
+        let mut wallet = self.account(who).wallet.clone();
+        let before = wallet.stake(id);
+        if before.isolated.is_some() != (mode == MarginMode::Isolated) {
+            let has_orders = self.account(who).orders.values().any(|live| live.order.market == id);
+            let collateral = before.isolated.unwrap_or(0);
+            need(before.lots == 0 && !has_orders && collateral >= 0, Reject::MarginMode)?;
+            wallet.collateral += collateral;
+            wallet.stake_mut(id).isolated = (mode == MarginMode::Isolated).then_some(0);
+        }
+        wallet.stake_mut(id).leverage = Some(leverage);
+        let rises = wallet.stake(id).initial(market) > before.initial(market);
+        let free = wallet.health(wallet.pool_of(id), &self.markets).free();
+        need(!rises || free >= 0, Reject::MarginShort)?;
+        self.account_mut(who).wallet = wallet;
+        Ok(())
+    }
+
+    pub(super) fn adjust_isolated(
+        &mut self,
+        who: AccountId,
+        market: MarketId,
+        amount: i128,
+    ) -> Result<(), Reject> {
+        self.check_market(market)?;
+        check_amount(amount.saturating_abs())?;
+        need(self.stake(who, market).isolated.is_some(), Reject::MarginMode)?;
+        let source = if amount > 0 { Pool::Cross } else { Pool::Isolated(market) };
+        need(amount.abs() <= self.withdrawable(who, source), Reject::MarginShort)?;
+        let wallet = &mut self.account_mut(who).wallet;
+        wallet.collateral -= amount;
+        *wallet.collateral_mut(Pool::Isolated(market)) += amount;
+        Ok(())
+    }
+}

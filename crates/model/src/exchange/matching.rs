@@ -1,0 +1,208 @@
+//! Matching, and what a trade does to its two parties.
+
+use super::{margin::signed, *};
+
+const ORDER_STEPS: u64 = 1_000;
+const ORDER_STEPS_IN_A_FULL_BLOCK: u64 = 16;
+const BLOCK_STEPS: u64 = 100_000;
+
+/// What comes into a book: a live order, or a position that is being closed.
+#[derive(Clone, Copy, Debug)]
+pub struct Taker {
+    pub who: AccountId,
+    pub market: MarketId,
+    pub side: Side,
+    pub limit: Ticks,
+    pub client_id: Option<ClientOrderId>,
+}
+
+/// How matching went.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sweep {
+    pub stopped: Option<RemoveReason>,
+    pub value: i128,
+}
+
+/// One side of a trade.
+#[derive(Clone, Copy, Debug)]
+pub struct Party {
+    pub who: AccountId,
+    pub side: Side,
+    pub kind: FillKind,
+    pub(super) order: Option<Live>,
+}
+
+/// What is traded.
+#[derive(Clone, Copy, Debug)]
+pub struct Deal {
+    pub market: MarketId,
+    pub price: Ticks,
+    pub lots: i128,
+}
+
+impl Taker {
+    pub(super) fn order(live: Live) -> Self {
+        let Order { market, side, price, client_id, .. } = live.order;
+        Self { who: live.owner, market, side, limit: price, client_id: Some(client_id) }
+    }
+}
+
+impl Party {
+    fn with_order(live: Live, kind: FillKind) -> Self {
+        Self { who: live.owner, side: live.order.side, kind, order: Some(live) }
+    }
+
+    fn is_reduce_only(&self) -> bool {
+        self.order.is_some_and(|live| live.order.reduce_only)
+    }
+}
+
+impl Exchange {
+    /// The first order that an order on `side` would meet at this limit price.
+    pub(super) fn best_within(&self, market: MarketId, side: Side, limit: Ticks) -> Option<Live> {
+        self.queue(market, side.opposite()).next().filter(|best| match side {
+            Side::Buy => best.order.price <= limit,
+            Side::Sell => best.order.price >= limit,
+        })
+    }
+
+    pub(super) fn sweep(&mut self, incoming: Taker) -> Sweep {
+        let Taker { who, market, side, limit, client_id } = incoming;
+        let full = self.steps >= BLOCK_STEPS && !self.in_action;
+        let last_step = self.steps + if full { ORDER_STEPS_IN_A_FULL_BLOCK } else { ORDER_STEPS };
+        let mut value = 0;
+        let stopped = loop {
+            let taker = match client_id.map(|id| self.find(who, &OrderRef::Id(id))) {
+                Some(Some(live)) => Party::with_order(live, FillKind::Taker),
+                None if self.stake(who, market).lots != 0 => {
+                    Party { who, side, kind: FillKind::Liquidated, order: None }
+                }
+                _ => break None,
+            };
+            if self.room(taker, market) == 0 {
+                break Some(RemoveReason::ReduceOnly);
+            }
+            let Some(resting) = self.best_within(market, side, limit) else { break None };
+            let maker = Party::with_order(resting, FillKind::Maker);
+            if self.steps == last_step {
+                break Some(RemoveReason::WorkLimit);
+            }
+            self.steps += 1;
+            let lots = self.room(taker, market).min(self.room(maker, market));
+            let deal = Deal { market, price: resting.order.price, lots };
+            if let Some(reason) = resting.doom {
+                self.remove(resting, reason);
+            } else if maker.who == who {
+                self.remove(resting, RemoveReason::SelfTrade);
+            } else if lots == 0 {
+                self.remove(resting, RemoveReason::ReduceOnly);
+            } else if !self.can_afford(maker, deal) {
+                self.remove(resting, RemoveReason::MarginShort);
+            } else if taker.order.is_some() && !self.can_afford(taker, deal) {
+                break Some(RemoveReason::MarginShort);
+            } else {
+                value += self.market(market).value(lots, deal.price);
+                self.trade(maker, taker, deal);
+                if let Some(left) = self.find(maker.who, &OrderRef::Id(resting.order.client_id))
+                    && maker.is_reduce_only()
+                    && self.stake(maker.who, market).lots == 0
+                {
+                    self.remove(left, RemoveReason::ReduceOnly);
+                }
+            }
+        };
+        Sweep { stopped, value }
+    }
+
+    /// The most that a party can trade.
+    fn room(&self, party: Party, market: MarketId) -> i128 {
+        let closable = self.stake(party.who, market).closable(party.side);
+        match party.order {
+            None => closable,
+            Some(live) if live.order.reduce_only => live.lots().min(closable),
+            Some(live) => live.lots(),
+        }
+    }
+
+    fn fee(&self, party: Party, deal: Deal) -> i128 {
+        let market = self.market(deal.market);
+        let value = market.value(deal.lots, deal.price);
+        match party.kind {
+            FillKind::Maker => share(value, market.spec.terms.maker_fee),
+            FillKind::Taker => share(value, market.spec.terms.taker_fee),
+            FillKind::Liquidated | FillKind::Deleveraged | FillKind::Settled => 0,
+        }
+    }
+
+    fn can_afford(&self, party: Party, deal: Deal) -> bool {
+        let mut wallet = self.account(party.who).wallet.clone();
+        let pool = wallet.pool_of(deal.market);
+        let before = wallet.health(pool, &self.markets);
+        let only_shrinks = deal.lots <= wallet.stake(deal.market).closable(party.side);
+        let market = (deal.market, self.market(deal.market));
+        wallet.trade(market, signed(party.side, deal.lots), deal.price, self.fee(party, deal));
+        if !party.is_reduce_only() {
+            wallet.stake_mut(deal.market).open[party.side as usize] -= deal.lots;
+        }
+        let after = wallet.health(pool, &self.markets);
+        let [was, is] = [before, after].map(|health| health.equity - health.maintenance);
+        if only_shrinks {
+            after.free() >= 0 || (after.equity >= 0 && (is >= 0 || is >= was))
+        } else {
+            let position_max = market.1.spec.terms.position_max.0.into();
+            after.free() >= 0 && wallet.stake(deal.market).lots.abs() <= position_max
+        }
+    }
+
+    /// Makes a trade, whose taker side is the second party's.
+    pub(super) fn trade(&mut self, first: Party, second: Party, deal: Deal) {
+        let Deal { market, price, lots } = deal;
+        self.market_mut(market).last_trade += 1;
+        let seq = TradeSeq(self.market(market).last_trade);
+        self.trades.push(Trade {
+            market,
+            seq,
+            price,
+            lots: Lots(lots as u64),
+            taker_side: second.side,
+        });
+        self.fill(first, deal, seq);
+        self.fill(second, deal, seq);
+    }
+
+    fn fill(&mut self, party: Party, deal: Deal, trade: TradeSeq) {
+        let (Party { who, side, kind, order }, Deal { market, price, .. }) = (party, deal);
+        let (lots, fee) = (signed(side, deal.lots), self.fee(party, deal));
+        let wallet = &mut self.accounts[who.0 as usize].wallet;
+        let (funding, realised) =
+            wallet.trade((market, &self.markets[usize::from(market.0)]), lots, price, fee);
+        self.note(who, Effect::Fill { market, lots, price, fee });
+        self.fees += fee;
+        self.funding_pool -= funding;
+        if funding != 0 {
+            let (amount, reason) = (Atoms(funding).into(), TransferReason::Funding(market));
+            self.tell(who, Event::Transfer { amount, reason });
+        }
+        let position = self.stake(who, market).lots;
+        let lots_left = Lots(match order {
+            Some(live) => live.lots() - deal.lots,
+            None if kind == FillKind::Liquidated => position.abs(),
+            None => 0,
+        } as u64);
+        order.inspect(|live| self.resize(*live, lots_left));
+        let fill = Fill {
+            client_id: order.map(|live| live.order.client_id),
+            market,
+            trade,
+            side,
+            price,
+            lots: Lots(deal.lots as u64),
+            lots_left,
+            kind,
+            fee: Atoms(fee),
+            realised: Atoms(realised),
+            position: NetLots(position as i64),
+        };
+        self.tell(who, Event::Filled(fill.into()));
+    }
+}

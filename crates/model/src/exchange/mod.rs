@@ -1,0 +1,262 @@
+//! The fast lane, as `docs/trading.md` gives it.
+//!
+//! Nothing is cached or indexed beyond the order of each book. Margin is computed afresh whenever
+//! it is needed, and work that may have to be taken back is done after saving a whole copy.
+
+mod admin;
+mod close;
+mod liquidation;
+mod margin;
+mod matching;
+mod orders;
+mod views;
+
+pub use views::Effect;
+
+use kestrel_types::*;
+use margin::{Pool, Wallet};
+use std::collections::BTreeMap;
+
+const MILLION: i128 = 1_000_000;
+
+/// Accounts, markets and books.
+#[derive(Clone, Debug, Default)]
+pub struct Exchange {
+    pub now: Millis,
+    pub limits: Limits,
+    accounts: Vec<Account>,
+    markets: Vec<Market>,
+    last_order: u64,
+    /// The account at which the liquidation engine starts.
+    cursor: usize,
+    /// Matching steps and cancel-all removals that the open block has used.
+    steps: u64,
+    removals: u64,
+    /// Whether a program is acting, which the block's allowances do not bind.
+    in_action: bool,
+    pub net_deposits: i128,
+    pub insurance: i128,
+    pub fees: i128,
+    /// Funding that was paid and not yet collected.
+    pub funding_pool: i128,
+    /// What has happened, until the caller takes it.
+    pub events: Vec<(AccountId, Event)>,
+    pub trades: Vec<Trade>,
+    pub effects: Vec<(AccountId, Effect)>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Account {
+    wallet: Wallet,
+    orders: BTreeMap<ClientOrderId, Live>,
+    dead_man: Option<Millis>,
+    ops_in_block: u32,
+}
+
+/// A live order. `order.lots` is its open size.
+#[derive(Clone, Copy, Debug)]
+struct Live {
+    owner: AccountId,
+    id: OrderId,
+    order: Order,
+    extras: OrderExtras,
+    doom: Option<RemoveReason>,
+}
+
+#[derive(Clone, Debug)]
+struct Market {
+    spec: MarketSpec,
+    status: MarketStatus,
+    mark: Ticks,
+    mark_time: Millis,
+    /// Bids and asks, in matching order.
+    queues: [BTreeMap<(i64, OrderId), (AccountId, ClientOrderId)>; 2],
+    funding_index: i128,
+    funding_rate: i128,
+    samples: Vec<i128>,
+    last_trade: u64,
+    last_delta: u64,
+    /// The levels as of the last delta.
+    published: [Vec<Level>; 2],
+}
+
+impl Market {
+    fn value(&self, lots: i128, price: Ticks) -> i128 {
+        lots * i128::from(price.0) * i128::from(self.spec.tick_value)
+    }
+
+    fn check_price(&self, price: Ticks) -> Result<(), Reject> {
+        need((1..=price_max(&self.spec)).contains(&price.0.into()), Reject::PriceOutOfRange)
+    }
+}
+
+fn price_max(spec: &MarketSpec) -> i128 {
+    (10i128.pow(14) / i128::from(spec.tick_value)).min(u32::MAX.into())
+}
+
+/// Rejects with `reason` unless the condition holds.
+pub fn need(holds: bool, reason: Reject) -> Result<(), Reject> {
+    if holds { Ok(()) } else { Err(reason) }
+}
+
+fn check_amount(amount: i128) -> Result<(), Reject> {
+    need((1..=10i128.pow(24)).contains(&amount), Reject::AmountOutOfRange)
+}
+
+fn floor(dividend: i128, divisor: i128) -> i128 {
+    dividend.div_euclid(divisor)
+}
+
+/// Divides by a positive number, rounding towards +∞.
+pub fn ceil(dividend: i128, divisor: i128) -> i128 {
+    -floor(-dividend, divisor)
+}
+
+/// A rate's share of a value, rounded up.
+fn share(value: i128, rate: Ppm) -> i128 {
+    ceil(value * i128::from(rate.0), MILLION)
+}
+
+impl Exchange {
+    /// Runs a maker's operation. Key changes, calls and opening accounts are not the exchange's.
+    pub fn execute(&mut self, who: AccountId, op: &Op) {
+        let counted = matches!(
+            op,
+            Op::Place { .. }
+                | Op::Replace { .. }
+                | Op::SetLeverage { .. }
+                | Op::AdjustIsolated { .. }
+                | Op::Withdraw(_)
+        );
+        let counted = counted && !self.in_action;
+        self.account_mut(who).ops_in_block += u32::from(counted);
+        let throttled = counted && self.account(who).ops_in_block > self.limits.ops_per_block_max;
+        if let Err(reason) = need(!throttled, Reject::RateLimit).and_then(|()| self.run(who, op)) {
+            let client_id = match op {
+                Op::Place { order, .. } => Some(order.client_id),
+                Op::Replace { order, .. } if !throttled => {
+                    self.find(who, order).map(|live| live.order.client_id)
+                }
+                _ => None,
+            };
+            self.tell(who, Event::Rejected { client_id, reason });
+        }
+    }
+
+    /// Does something on a program's behalf. Returns its steps and removals too.
+    pub fn act<T>(&mut self, action: impl FnOnce(&mut Self) -> T) -> (T, u64) {
+        (self.in_action, self.steps, self.removals) = (true, 0, 0);
+        let result = action(self);
+        let work = self.steps + self.removals;
+        (self.in_action, self.steps, self.removals) = (false, 0, 0);
+        (result, work)
+    }
+
+    fn run(&mut self, who: AccountId, op: &Op) -> Result<(), Reject> {
+        match op {
+            Op::Place { order, extras } => return self.place(who, *order, extras.clone()),
+            Op::Replace { order, price, lots } => return self.replace(who, order, *price, *lots),
+            Op::Cancel(order) => {
+                self.cancel(who, order);
+                return Ok(());
+            }
+            Op::CancelAll { market } => {
+                market.map_or(Ok(()), |market| self.check_market(market))?;
+                self.tell(who, Event::Done);
+                self.cancel_all(who, RemoveReason::CancelAll, |m| market.is_none_or(|x| x == m));
+                return Ok(());
+            }
+            Op::Withdraw(amount) => {
+                check_amount(amount.0)?;
+                need(amount.0 <= self.withdrawable(who, Pool::Cross), Reject::MarginShort)?;
+                self.tell(who, Event::Done);
+                self.bring_in(who, -amount.0, TransferReason::Withdrawal);
+                return Ok(());
+            }
+            Op::Admin(admin) => return self.admin(who, admin),
+            Op::SetDeadMan { at } => {
+                need(at.is_none_or(|at| at > self.now), Reject::TimeOutOfRange)?;
+                self.account_mut(who).dead_man = *at;
+            }
+            Op::SetLeverage { market, leverage, mode } => {
+                self.set_leverage(who, *market, *leverage, *mode)?;
+            }
+            Op::AdjustIsolated { market, amount } => {
+                self.adjust_isolated(who, *market, amount.0)?
+            }
+            Op::SetPrices(prices) => self.set_prices(prices)?,
+            Op::AddKey(_) | Op::RevokeKey(_) | Op::Call(_) => unreachable!("not the exchange's"),
+        }
+        self.tell(who, Event::Done);
+        Ok(())
+    }
+
+    /// Moves money between an account's cross margin and the slow lane: out if negative.
+    pub fn move_margin(
+        &mut self,
+        who: AccountId,
+        amount: i128,
+        reason: TransferReason,
+    ) -> Result<(), Reject> {
+        self.check_account(who)?;
+        if amount != 0 {
+            check_amount(amount.abs())?;
+            need(-amount <= self.withdrawable(who, Pool::Cross), Reject::MarginShort)?;
+            self.transfer(who, Pool::Cross, amount, reason);
+        }
+        Ok(())
+    }
+
+    /// Moves money between an account and the outside world.
+    fn bring_in(&mut self, who: AccountId, amount: i128, reason: TransferReason) {
+        self.net_deposits += amount;
+        self.transfer(who, Pool::Cross, amount, reason);
+    }
+
+    fn transfer(&mut self, who: AccountId, pool: Pool, amount: i128, reason: TransferReason) {
+        if amount != 0 {
+            *self.account_mut(who).wallet.collateral_mut(pool) += amount;
+            self.tell(who, Event::Transfer { amount: Atoms(amount).into(), reason });
+        }
+    }
+
+    pub fn tell(&mut self, who: AccountId, event: Event) {
+        self.events.push((who, event));
+    }
+
+    pub fn check_account(&self, who: AccountId) -> Result<(), Reject> {
+        need((who.0 as usize) < self.accounts.len(), Reject::UnknownAccount)
+    }
+
+    fn check_market(&self, market: MarketId) -> Result<(), Reject> {
+        need(usize::from(market.0) < self.markets.len(), Reject::UnknownMarket)
+    }
+
+    fn account(&self, who: AccountId) -> &Account {
+        &self.accounts[who.0 as usize]
+    }
+
+    fn account_mut(&mut self, who: AccountId) -> &mut Account {
+        &mut self.accounts[who.0 as usize]
+    }
+
+    fn market(&self, market: MarketId) -> &Market {
+        &self.markets[usize::from(market.0)]
+    }
+
+    fn market_mut(&mut self, market: MarketId) -> &mut Market {
+        &mut self.markets[usize::from(market.0)]
+    }
+
+    pub fn account_ids(&self) -> Vec<AccountId> {
+        (0..self.accounts.len() as u32).map(AccountId).collect()
+    }
+
+    pub fn market_ids(&self) -> Vec<MarketId> {
+        (0..self.markets.len() as u16).map(MarketId).collect()
+    }
+
+    fn is_fresh(&self, market: MarketId) -> bool {
+        self.now - self.market(market).mark_time <= self.limits.price_age_max
+    }
+}

@@ -1,0 +1,199 @@
+//! Drives one call through the interpreter, and answers its host calls.
+
+use crate::exchange::{Effect, Exchange, need};
+use crate::slow_lane::{Lanes, Program, Queued};
+use bytes::Bytes;
+use kestrel_types::{
+    AccountId, Atoms, Boundary, Event, Fill, Op, Reject, Revert, Target, TransferReason,
+};
+use kestrel_vm::*;
+use std::collections::BTreeSet;
+
+/// What makes a read late.
+#[derive(Default)]
+pub struct LateWrites {
+    pub keys: BTreeSet<(AccountId, Bytes)>,
+    pub cash: BTreeSet<AccountId>,
+    pub accounts: BTreeSet<AccountId>,
+}
+
+pub struct Host<'a> {
+    now: &'a mut Lanes,
+    boundary: &'a Lanes,
+    late: &'a LateWrites,
+    queued: &'a Queued,
+    pub meter: Meter,
+    pub program: Option<AccountId>,
+    pub fills: Vec<(AccountId, Fill)>,
+    pub wrote: LateWrites,
+}
+
+impl<'a> Host<'a> {
+    pub fn new(
+        now: &'a mut Lanes,
+        boundary: &'a Lanes,
+        late: &'a LateWrites,
+        queued: &'a Queued,
+    ) -> Self {
+        let meter = Meter::new(queued.call.gas_limit, queued.call.late_gas_limit);
+        let wrote = LateWrites::default();
+        Self { now, boundary, late, queued, meter, program: None, fills: Vec::new(), wrote }
+    }
+
+    pub fn run(&mut self, boundary: Boundary) -> Result<Output, Revert> {
+        let Queued { sender, call, .. } = self.queued;
+        let (program, entry) = match &call.target {
+            Target::Program(program) => (*program, Entry::Call),
+            Target::Deploy(wasm) => {
+                self.meter.charge(gas::deploy(wasm.len()))?;
+                let code = Code::compile(wasm.clone())
+                    .map_err(|why| Revert::BadProgram(why.to_string()))?;
+                (self.deploy(code, wasm.len()), Entry::Init)
+            }
+            Target::DeployCopy(original) => {
+                self.meter.charge(gas::deploy(0))?;
+                let Program { code, code_bytes, .. } = &self.boundary.programs[original];
+                (self.deploy(code.clone(), *code_bytes), Entry::Init)
+            }
+        };
+        self.program = Some(program);
+        let time = self.boundary.exchange.now;
+        let context = Context { program, sender: *sender, grant: call.grant, boundary, time };
+        let code = &self.now.programs[&program].code;
+        let (mut run, mut step) = Run::start(code, entry, context, &call.input, self.meter);
+        loop {
+            match step {
+                Step::Host(asked) => {
+                    if self.is_late(run.program(), &asked) {
+                        run.mark_late();
+                    }
+                    step = run.resume(self.answer(run.program(), asked));
+                }
+                Step::Done(outcome) => {
+                    self.meter = *run.meter();
+                    return outcome;
+                }
+            }
+        }
+    }
+
+    fn deploy(&mut self, code: Code, code_bytes: usize) -> AccountId {
+        self.meter.mark_late();
+        let (id, deployer) = (self.now.exchange.open_account(), self.queued.sender);
+        let program = Program { code, code_bytes, deployer, cash: 0, storage: Default::default() };
+        self.now.programs.insert(id, program);
+        id
+    }
+
+    fn is_late(&self, program: AccountId, asked: &HostCall) -> bool {
+        match asked {
+            HostCall::Get(key) => self.late.keys.contains(&(program, key.clone())),
+            HostCall::Cash => self.late.cash.contains(&program),
+            HostCall::Account(who) => self.late.accounts.contains(who),
+            _ => false,
+        }
+    }
+
+    fn answer(&mut self, id: AccountId, asked: HostCall) -> Reply {
+        let (then, Lanes { exchange, programs }) = (self.boundary, &mut *self.now);
+        let program = programs.get_mut(&id).expect("it is running");
+        match asked {
+            HostCall::Get(key) => Reply::Value(program.storage.get(&key).cloned()),
+            HostCall::GetAtBoundary(key) => {
+                Reply::Value(then.programs.get(&id).and_then(|it| it.storage.get(&key)).cloned())
+            }
+            HostCall::Set { key, value } => {
+                self.wrote.keys.insert((id, key.clone()));
+                match value {
+                    Some(value) => program.storage.insert(key, value),
+                    None => program.storage.remove(&key),
+                };
+                Reply::Stored
+            }
+            HostCall::Cash => Reply::Cash(Atoms(program.cash)),
+            HostCall::Market { market, depth } => {
+                Reply::Market(then.exchange.market_view(market, depth))
+            }
+            HostCall::Account(who) => {
+                Reply::Account(then.exchange.account_info_after(who, &exchange.effects))
+            }
+            HostCall::Code(other) => {
+                Reply::Code(then.programs.get(&other).map(|it| it.code.clone()))
+            }
+            HostCall::CurrentAccount(who) => Reply::Account(exchange.account_info(who)),
+            HostCall::RequireMargin { account, free } => {
+                let info = exchange.account_info(account).ok_or(Reject::UnknownAccount);
+                Reply::Acted(
+                    info.and_then(|info| need(info.withdrawable >= free, Reject::MarginShort)),
+                )
+            }
+            HostCall::Take { from, amount } => Reply::Acted(self.pay(id, from, -amount.0)),
+            HostCall::Pay { to, amount } => Reply::Acted(self.pay(id, to, amount.0)),
+            HostCall::Orders { account, ops, strict } => {
+                Reply::Traded(self.orders(account, &ops, strict))
+            }
+            HostCall::Liquidate { account, market } => {
+                let mut traded = Traded::default();
+                self.trade(id, &mut traded, |exchange| {
+                    exchange
+                        .liquidate(id, account, market)
+                        .map_or_else(OpResult::Rejected, |()| OpResult::Done)
+                });
+                Reply::Traded(traded)
+            }
+        }
+    }
+
+    /// Moves a program's cash to an account's margin, or back if negative.
+    fn pay(&mut self, id: AccountId, who: AccountId, amount: i128) -> Result<(), Reject> {
+        let Lanes { exchange, programs } = &mut *self.now;
+        let cash = &mut programs.get_mut(&id).expect("it is running").cash;
+        need(amount <= *cash, Reject::CashShort)?;
+        exchange.move_margin(who, amount, TransferReason::Program(id))?;
+        exchange.effects.push((who, Effect::Credit { market: None, amount }));
+        *cash -= amount;
+        self.wrote.cash.insert(id);
+        Ok(())
+    }
+
+    fn orders(&mut self, who: AccountId, ops: &[Op], strict: bool) -> Traded {
+        let mut traded = Traded::default();
+        for op in ops {
+            let result = self.trade(who, &mut traded, |exchange| {
+                let first = exchange.events.len();
+                exchange.execute(who, op);
+                match exchange.events[first].1 {
+                    Event::Gone(_) => OpResult::Gone,
+                    Event::Rejected { reason, .. } => OpResult::Rejected(reason),
+                    _ => OpResult::Done,
+                }
+            });
+            if strict && result.refusal().is_some() {
+                break;
+            }
+        }
+        traded
+    }
+
+    /// Runs one action in the books, and adds what it did for `who` to `traded`.
+    fn trade(
+        &mut self,
+        who: AccountId,
+        traded: &mut Traded,
+        action: impl FnOnce(&mut Exchange) -> OpResult,
+    ) -> OpResult {
+        let first = self.now.exchange.events.len();
+        let (result, work) = self.now.exchange.act(action);
+        for (to, event) in &self.now.exchange.events[first..] {
+            if let Event::Filled(fill) = event
+                && *to == who
+            {
+                traded.fills.push(**fill);
+                self.fills.push((who, **fill));
+            }
+        }
+        traded.work += work;
+        traded.results.push(result);
+        result
+    }
+}

@@ -1,0 +1,111 @@
+//! Keys, their rights and their sessions, as `docs/requests.md` gives them.
+
+use crate::exchange::need;
+use kestrel_types::*;
+use std::collections::BTreeMap;
+
+const SESSIONS_MAX: usize = 128;
+const LIVE_KEYS_MAX: usize = 64;
+const KEYS_MAX: usize = 4_096;
+
+/// Every key that each account has ever had.
+#[derive(Clone, Debug, Default)]
+pub struct Keys(BTreeMap<AccountId, Vec<Key>>);
+
+#[derive(Clone, Debug)]
+pub struct Key {
+    grant: KeyGrant,
+    revoked: bool,
+    /// Least recently used first.
+    sessions: Vec<Session>,
+    floor: SessionId,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Session {
+    id: SessionId,
+    highest: u64,
+    answers: (UpdateSeq, UpdateSeq),
+}
+
+impl Key {
+    /// Notes a request that update `next` will answer. If it must not run, gives the first and
+    /// last update that could have answered it.
+    pub fn admit(&mut self, id: RequestId, next: UpdateSeq) -> Result<(), (UpdateSeq, UpdateSeq)> {
+        let first = match self.sessions.iter().position(|session| session.id == id.session) {
+            Some(at) if id.seq <= self.sessions[at].highest => {
+                return Err(self.sessions[at].answers);
+            }
+            Some(at) => self.sessions.remove(at).answers.0,
+            None if id.session <= self.floor => return Err((UpdateSeq(1), UpdateSeq(next.0 - 1))),
+            None => next,
+        };
+        self.sessions.push(Session { id: id.session, highest: id.seq, answers: (first, next) });
+        if self.sessions.len() > SESSIONS_MAX {
+            self.floor = self.floor.max(self.sessions.remove(0).id);
+        }
+        Ok(())
+    }
+
+    pub fn allows(&self, op: &Op) -> bool {
+        let roles: &[Role] = match op {
+            Op::Call(call) if call.grant.spend != Atoms::ZERO => &[Role::Owner],
+            Op::Withdraw(_) => &[Role::Owner],
+            Op::AddKey(_) | Op::RevokeKey(_) => &[Role::Owner, Role::Operator],
+            Op::SetPrices(_) => &[Role::Oracle],
+            Op::Admin(_) => &[Role::Operator],
+            _ => &[Role::Owner, Role::Trader],
+        };
+        !self.revoked && roles.contains(&self.grant.role)
+    }
+}
+
+impl Keys {
+    pub fn get(&mut self, who: AccountId, id: KeyId) -> Option<&mut Key> {
+        self.0.get_mut(&who)?.get_mut(id.0 as usize)
+    }
+
+    pub fn live(&self, who: AccountId) -> Vec<(KeyId, KeyGrant)> {
+        let keys = (0..).map(KeyId).zip(self.0.get(&who).into_iter().flatten());
+        keys.filter(|(_, key)| !key.revoked).map(|(id, key)| (id, key.grant)).collect()
+    }
+
+    /// Adds a key without any check.
+    pub fn grant(&mut self, who: AccountId, grant: KeyGrant) -> KeyId {
+        let keys = self.0.entry(who).or_default();
+        keys.push(Key { grant, revoked: false, sessions: Vec::new(), floor: SessionId(0) });
+        KeyId(keys.len() as u32 - 1)
+    }
+
+    pub fn add(&mut self, who: AccountId, grant: KeyGrant) -> Result<KeyId, Reject> {
+        let is_venue_role = matches!(grant.role, Role::Oracle | Role::Operator);
+        need(is_venue_role == (who == AccountId::VENUE), Reject::NotPermitted)?;
+        let had = self.0[&who].iter().any(|key| key.grant.key == grant.key);
+        need(!had && !self.is_taken_address(grant.key), Reject::AlreadyInUse)?;
+        let has_room = self.live(who).len() < LIVE_KEYS_MAX && self.0[&who].len() < KEYS_MAX;
+        need(has_room, Reject::TableFull)?;
+        Ok(self.grant(who, grant))
+    }
+
+    pub fn revoke(&mut self, who: AccountId, id: KeyId) -> Result<(), Reject> {
+        let (target, others): (Vec<_>, Vec<_>) =
+            self.live(who).into_iter().partition(|(key, _)| *key == id);
+        need(!target.is_empty(), Reject::UnknownKey)?;
+        let rules = |(_, key): &(KeyId, KeyGrant)| matches!(key.role, Role::Owner | Role::Operator);
+        need(others.iter().any(rules), Reject::LastKey)?;
+        self.get(who, id).expect("it is live").revoked = true;
+        Ok(())
+    }
+
+    pub fn check_owners(&self, owners: &[PublicKey]) -> Result<(), Reject> {
+        need((1..=LIVE_KEYS_MAX).contains(&owners.len()), Reject::SettingOutOfRange)?;
+        let taken =
+            |at: usize| owners[..at].contains(&owners[at]) || self.is_taken_address(owners[at]);
+        need(!(0..owners.len()).any(taken), Reject::AlreadyInUse)
+    }
+
+    fn is_taken_address(&self, key: PublicKey) -> bool {
+        matches!(key, PublicKey::Address(_))
+            && self.0.values().flatten().any(|known| known.grant.key == key)
+    }
+}

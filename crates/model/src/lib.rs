@@ -1,0 +1,168 @@
+//! A slow, obvious model of the whole venue, written from `docs/` and not from the engine.
+//!
+//! It shares only the messages and the bare interpreter with the product. It is one serial loop
+//! over plain collections: it plans nothing, takes a boundary's snapshot by copying everything,
+//! and reverts a call by putting a copy back. Whatever the engine does to be fast, it must give
+//! exactly these results.
+//!
+//! Left out, because no test can reach them at this speed: the caps of 2²⁴ accounts and 2²⁸
+//! orders.
+
+mod exchange;
+mod host;
+mod keys;
+mod queries;
+mod slow_lane;
+
+use exchange::{Exchange, need};
+use kestrel_types::*;
+use keys::Keys;
+use slow_lane::{Lanes, SlowLane};
+use std::collections::BTreeMap;
+
+/// Everything that one block puts out.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Block {
+    /// Which block it is.
+    pub head: BlockHead,
+    /// Account updates, in order.
+    pub updates: Vec<Update>,
+    /// Trades, in order.
+    pub trades: Vec<Trade>,
+    /// Book deltas, in market order.
+    pub books: Vec<BookLevels>,
+    /// Resends that did not run.
+    pub not_run: Vec<NotRun>,
+}
+
+/// The venue.
+#[derive(Clone)]
+pub struct Model {
+    now: Lanes,
+    slow: SlowLane,
+    keys: Keys,
+    last_update: BTreeMap<AccountId, u64>,
+    last: BlockHead,
+    open: Block,
+}
+
+impl Model {
+    /// A new venue.
+    pub fn new(genesis: &Genesis) -> Self {
+        let (mut exchange, mut keys) = (Exchange::default(), Keys::default());
+        exchange.now = genesis.time;
+        let venue = exchange.open_account();
+        for grant in &genesis.keys {
+            keys.grant(venue, *grant);
+        }
+        let now = Lanes { exchange, programs: BTreeMap::new() };
+        let last = BlockHead { time: genesis.time, ..BlockHead::default() };
+        let (slow, last_update) = (SlowLane::new(&now), BTreeMap::new());
+        Self { now, slow, keys, last_update, last, open: Block::default() }
+    }
+
+    /// The last block that ended.
+    pub fn head(&self) -> BlockHead {
+        self.last
+    }
+
+    /// Runs the next request of the open fast block.
+    pub fn request(&mut self, request: &Request) {
+        let Request { account, id, .. } = *request;
+        let next = UpdateSeq(self.last_update.get(&account).unwrap_or(&0) + 1);
+        let well_formed = request.ops.len() <= REQUEST_OPS_MAX && id.seq > 0;
+        let Some(key) = self.keys.get(account, id.key).filter(|_| well_formed) else { return };
+        if let Err((first, last)) = key.admit(id, next) {
+            return self.open.not_run.push(NotRun { account, id, first, last });
+        }
+        for op in &request.ops {
+            if let Err(reason) = self.operation(request, op) {
+                let client_id = match op {
+                    Op::Place { order, .. } => Some(order.client_id),
+                    Op::Cancel(OrderRef::Id(id)) | Op::Replace { order: OrderRef::Id(id), .. } => {
+                        Some(*id)
+                    }
+                    _ => None,
+                };
+                self.now.exchange.tell(account, Event::Rejected { client_id, reason });
+            }
+        }
+        let own = self.now.exchange.events.extract_if(.., |(who, _)| *who == account);
+        let own = own.map(|(_, event)| event).collect();
+        self.update(account, Some(Answer { id, ordinal: self.open.head.count }), own);
+        self.open.head.count += 1;
+        self.publish();
+    }
+
+    /// Closes the open fast block.
+    pub fn close(&mut self, time: Millis) -> Block {
+        assert_eq!(self.last.id.next().lane, Lane::Fast, "a boundary is open");
+        self.now.exchange.close(time.max(self.last.time));
+        self.end_block()
+    }
+
+    /// How many calls may settle at the open boundary.
+    pub fn calls_ready(&self) -> u32 {
+        self.slow.ready()
+    }
+
+    /// Settles the first `calls` calls, and seals the open boundary.
+    pub fn seal(&mut self, calls: u32) -> Block {
+        assert_eq!(self.last.id.next().lane, Lane::Slow, "no boundary is open");
+        assert!(calls <= self.calls_ready(), "the slow block has fewer calls");
+        self.slow.settle(&mut self.now, calls);
+        self.open.head.count = calls;
+        let block = self.end_block();
+        self.slow.seal(&self.now);
+        block
+    }
+
+    fn operation(&mut self, request: &Request, op: &Op) -> Result<(), Reject> {
+        let (who, exchange) = (request.account, &mut self.now.exchange);
+        need(request.expires.is_none_or(|expires| exchange.now <= expires), Reject::Expired)?;
+        let allowed = self.keys.get(who, request.id.key).is_some_and(|key| key.allows(op));
+        need(allowed, Reject::NotPermitted)?;
+        match op {
+            Op::AddKey(grant) => exchange.tell(who, Event::KeyAdded(self.keys.add(who, **grant)?)),
+            Op::RevokeKey(key) => {
+                self.keys.revoke(who, *key)?;
+                exchange.tell(who, Event::KeyRevoked(*key));
+            }
+            Op::Call(call) => self.slow.admit(&mut self.now, who, call)?,
+            Op::Admin(admin) if let Admin::OpenAccount { owners, .. } = &**admin => {
+                self.keys.check_owners(owners)?;
+                let account = AccountId(exchange.account_ids().len() as u32);
+                exchange.execute(who, op);
+                for key in owners.iter().filter(|_| exchange.check_account(account).is_ok()) {
+                    self.keys.grant(account, KeyGrant { key: *key, role: Role::Owner });
+                }
+            }
+            _ => exchange.execute(who, op),
+        }
+        Ok(())
+    }
+
+    fn update(&mut self, account: AccountId, answer: Option<Answer>, events: Vec<Event>) {
+        let last = self.last_update.entry(account).or_default();
+        *last += 1;
+        let head = UpdateHead { account, seq: UpdateSeq(*last), answer };
+        self.open.updates.push(Update { head, events: events.into() });
+    }
+
+    /// Makes each event that no answer has taken an update of its own.
+    fn publish(&mut self) {
+        for (account, event) in std::mem::take(&mut self.now.exchange.events) {
+            self.update(account, None, vec![event]);
+        }
+        self.open.trades.append(&mut self.now.exchange.trades);
+    }
+
+    fn end_block(&mut self) -> Block {
+        self.publish();
+        self.open.books = self.now.exchange.book_deltas();
+        self.open.head.id = self.last.id.next();
+        self.open.head.time = self.now.exchange.now;
+        self.last = self.open.head;
+        std::mem::take(&mut self.open)
+    }
+}

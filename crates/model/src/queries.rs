@@ -1,0 +1,102 @@
+//! Questions about the present state.
+
+use crate::Model;
+use kestrel_types::*;
+
+impl Model {
+    /// Answers a question about accounts, orders, markets, programs or totals. Gives none for an
+    /// unknown subject, and for the kinds of question that the model leaves out.
+    pub fn query(&self, query: &Query) -> Option<Reply> {
+        let (exchange, programs) = (&self.now.exchange, &self.now.programs);
+        Some(match *query {
+            Query::Account(who) => Reply::Account(exchange.account_info(who)?),
+            Query::Keys(who) => {
+                Reply::Keys(exchange.check_account(who).ok().map(|()| self.keys.live(who))?)
+            }
+            Query::Orders { account, after, limit } => {
+                exchange.check_account(account).ok()?;
+                let later = exchange.orders(account).into_iter().filter(|it| it.order_id > after);
+                Reply::Orders(later.take(limit as usize).collect())
+            }
+            Query::Markets => Reply::Markets(self.markets()),
+            Query::Book { market, depth } => {
+                let mut book =
+                    exchange.market_ids().contains(&market).then(|| exchange.book(market))?;
+                book.bids.truncate(depth as usize);
+                book.asks.truncate(depth as usize);
+                Reply::Book(book)
+            }
+            Query::Venue => Reply::Venue(self.venue()),
+            Query::Program(id) => Reply::Program(programs.get(&id).map(|it| ProgramInfo {
+                id,
+                deployer: it.deployer,
+                code_bytes: it.code_bytes as u32,
+                cash: Atoms(it.cash),
+            })?),
+            Query::Storage { program, ref key } => {
+                Reply::Storage(programs.get(&program)?.storage.get(key).cloned())
+            }
+            Query::QueuePlace(call) => Reply::QueuePlace(
+                self.slow.queue.iter().position(|it| it.id == call).map(|at| at as u32),
+            ),
+            _ => return None,
+        })
+    }
+
+    /// Questions that together read the whole state.
+    pub fn queries_of_everything(&self) -> Vec<Query> {
+        let mut queries = vec![Query::Venue, Query::Markets];
+        for account in self.now.exchange.account_ids() {
+            let orders = Query::Orders { account, after: OrderId(0), limit: PAGE_MAX };
+            queries.extend([
+                Query::Account(account),
+                Query::Keys(account),
+                Query::Program(account),
+                orders,
+            ]);
+        }
+        for market in self.now.exchange.market_ids() {
+            queries.push(Query::Book { market, depth: PAGE_MAX });
+        }
+        for (&program, it) in &self.now.programs {
+            queries
+                .extend(it.storage.keys().map(|key| Query::Storage { program, key: key.clone() }));
+        }
+        queries.extend(self.slow.queue.back().map(|queued| Query::QueuePlace(queued.id)));
+        queries
+    }
+
+    fn markets(&self) -> Vec<MarketInfo> {
+        let exchange = &self.now.exchange;
+        exchange.market_ids().into_iter().map(|id| exchange.market_info(id)).collect()
+    }
+
+    /// The venue's totals, which must account for every atom.
+    fn venue(&self) -> VenueInfo {
+        let (exchange, accounts) = (&self.now.exchange, self.now.exchange.account_ids());
+        let cash: i128 = self.now.programs.values().map(|program| program.cash).sum();
+        let escrow: i128 = self.slow.queue.iter().map(|queued| queued.escrow()).sum();
+        let fees = exchange.fees + self.slow.gas_fees;
+        let pools = exchange.insurance + exchange.funding_pool + fees + cash + escrow;
+        assert_eq!(
+            exchange.money_in_accounts() + pools,
+            exchange.net_deposits,
+            "money is conserved"
+        );
+        let open = self.markets().into_iter().filter(|market| market.status == MarketStatus::Open);
+        VenueInfo {
+            accounts: accounts.len() as u32,
+            open_orders: accounts.iter().map(|who| exchange.orders(*who).len() as u64).sum(),
+            net_deposits: Atoms(exchange.net_deposits),
+            insurance: Atoms(exchange.insurance),
+            fees: Atoms(fees),
+            funding: Atoms(exchange.funding_pool),
+            cash: Atoms(cash),
+            escrow: Atoms(escrow),
+            queued_calls: self.slow.queue.len() as u32,
+            liquidations_pending: 0,
+            oldest_mark: open.map(|market| market.mark_time).min(),
+            limits: exchange.limits,
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The call queue, fees and slow blocks, as `docs/cross-lane.md` gives them.
+
+use crate::exchange::{Exchange, ceil, need};
+use crate::host::{Host, LateWrites};
+use bytes::Bytes;
+use kestrel_types::*;
+use kestrel_vm::Code;
+use std::collections::{BTreeMap, VecDeque};
+
+/// Bounds on the queue's weight and late gas, for one sender and for all.
+const SENDER_MAX: (u64, u64) = (10_000_000_000, 2_000_000_000);
+const QUEUE_MAX: (u64, u64) = (250_000_000_000, 40_000_000_000);
+const WEIGHT_PER_PRICE_STEP: u64 = 10_000_000_000;
+
+/// All that a call can change, in both lanes.
+#[derive(Clone)]
+pub struct Lanes {
+    pub exchange: Exchange,
+    pub programs: BTreeMap<AccountId, Program>,
+}
+
+#[derive(Clone)]
+pub struct Program {
+    pub code: Code,
+    pub code_bytes: usize,
+    pub deployer: AccountId,
+    pub cash: i128,
+    pub storage: BTreeMap<Bytes, Bytes>,
+}
+
+#[derive(Clone)]
+pub struct Queued {
+    pub id: CallId,
+    pub sender: AccountId,
+    pub call: Call,
+    price: u64,
+}
+
+#[derive(Clone)]
+pub struct SlowLane {
+    pub queue: VecDeque<Queued>,
+    pub gas_fees: i128,
+    last_call: u64,
+    /// The last boundary, a copy of its state, and how many calls were queued at it.
+    boundary: Boundary,
+    snapshot: Lanes,
+    ready: u32,
+}
+
+fn fee(price: u64, gas: Gas, late_gas: Gas) -> i128 {
+    ceil(i128::from(price) * i128::from(gas.0 + 9 * late_gas.0), 100)
+}
+
+fn code_bytes(call: &Call) -> usize {
+    if let Target::Deploy(code) = &call.target { code.len() } else { 0 }
+}
+
+/// The weight and late gas of some calls.
+fn load<'a>(calls: impl Iterator<Item = &'a Queued>) -> (u64, u64) {
+    calls.fold((0, 0), |(weight, late), Queued { call, .. }| {
+        let bytes = (call.input.len() + code_bytes(call)) as u64;
+        (weight + call.gas_limit.0 + 1_000 * (200 + bytes), late + call.late_gas_limit.0)
+    })
+}
+
+impl Queued {
+    pub fn escrow(&self) -> i128 {
+        fee(self.price, self.call.gas_limit, self.call.late_gas_limit)
+    }
+}
+
+impl SlowLane {
+    pub fn new(now: &Lanes) -> Self {
+        let (queue, snapshot) = (VecDeque::new(), now.clone());
+        Self { queue, gas_fees: 0, last_call: 0, boundary: Boundary(0), snapshot, ready: 0 }
+    }
+
+    pub fn ready(&self) -> u32 {
+        self.ready
+    }
+
+    pub fn admit(&mut self, now: &mut Lanes, sender: AccountId, call: &Call) -> Result<(), Reject> {
+        let (gas, late) = (call.gas_limit.0, call.late_gas_limit.0);
+        need(
+            (1..=250_000_000).contains(&gas) && late <= gas.min(10_000_000),
+            Reject::GasOutOfRange,
+        )?;
+        need(call.input.len() <= 64 << 10 && code_bytes(call) <= 256 << 10, Reject::TooLarge)?;
+        need((0..=1 << 96).contains(&call.grant.spend.0), Reject::AmountOutOfRange)?;
+        if let Target::Program(program) | Target::DeployCopy(program) = &call.target {
+            need(now.programs.contains_key(program), Reject::UnknownProgram)?;
+        }
+        let price = 1 + load(self.queue.iter()).0 / WEIGHT_PER_PRICE_STEP;
+        let new = Queued { id: CallId(self.last_call + 1), sender, call: call.clone(), price };
+        let all = || self.queue.iter().chain([&new]);
+        let fits = |load: (u64, u64), max: (u64, u64)| load.0 <= max.0 && load.1 <= max.1;
+        let own = load(all().filter(|queued| queued.sender == sender));
+        need(fits(own, SENDER_MAX) && fits(load(all()), QUEUE_MAX), Reject::QueueFull)?;
+        let result_at = now.exchange.events.len();
+        now.exchange.move_margin(sender, -new.escrow(), TransferReason::Gas)?;
+        let result = Event::Queued { call: new.id, ahead: self.queue.len() as u32 };
+        now.exchange.events.insert(result_at, (sender, result));
+        self.last_call += 1;
+        self.queue.push_back(new);
+        Ok(())
+    }
+
+    /// Runs the first `calls` calls, one at a time.
+    pub fn settle(&mut self, now: &mut Lanes, calls: u32) {
+        let mut late = LateWrites::default();
+        let settled: Vec<Queued> = self.queue.drain(..calls as usize).collect();
+        let receipts: Vec<_> = settled.iter().map(|call| self.run(now, &mut late, call)).collect();
+        now.exchange.effects.clear();
+        for (queued, receipt) in settled.iter().zip(receipts) {
+            self.gas_fees += receipt.fee.0;
+            let unused = queued.escrow() - receipt.fee.0;
+            let returned = now.exchange.move_margin(queued.sender, unused, TransferReason::Gas);
+            returned.expect("a sender can always be paid");
+            now.exchange.tell(queued.sender, Event::Receipt(receipt.into()));
+        }
+    }
+
+    fn run(&self, now: &mut Lanes, late: &mut LateWrites, queued: &Queued) -> Receipt {
+        let before = now.clone();
+        let mut host = Host::new(now, &self.snapshot, late, queued);
+        let outcome = host.run(self.boundary);
+        let Host { meter, mut program, mut fills, wrote, .. } = host;
+        if meter.is_late() {
+            late.keys.extend(wrote.keys);
+        }
+        late.cash.extend(wrote.cash);
+        if outcome.is_err() {
+            *now = before;
+            fills.clear();
+            program = program.filter(|program| now.programs.contains_key(program));
+        }
+        late.accounts.extend(now.exchange.events.iter().map(|(who, _)| *who));
+        Receipt {
+            call: queued.id,
+            program,
+            read: self.boundary,
+            settled: Boundary(self.boundary.0 + 1),
+            gas: meter.used(),
+            late_gas: meter.late(),
+            fee: Atoms(fee(queued.price, meter.used(), meter.late())),
+            events: outcome.as_ref().map_or(Vec::new(), |output| output.events.clone()),
+            outcome: outcome.map(|output| output.output),
+            fills,
+        }
+    }
+
+    /// Makes the present the boundary that the next slow block reads.
+    pub fn seal(&mut self, now: &Lanes) {
+        self.boundary.0 += 1;
+        self.snapshot = now.clone();
+        self.ready = self.queue.len() as u32;
+    }
+}

@@ -1,0 +1,145 @@
+//! Random calls: probe scripts that read, write, act, call each other and fail in every way.
+//!
+//! A probe returns every reply that it got, and its writes and its path depend on them, so any
+//! wrong read or reply shows in its receipt.
+
+use crate::generate::World;
+use kestrel_examples::probe::{self, Step};
+use kestrel_types::*;
+
+impl World {
+    /// Deploys and funds two probes.
+    pub fn set_up_programs(&mut self) {
+        // Gas is dear beside these accounts' margin, so one rich account sends most calls.
+        self.log.admin(Admin::Deposit { account: AccountId(1), amount: Atoms(1 << 40) });
+        let deploy = Op::Call(probe::deploy(&[probe::set(b"a", b"first")]).into());
+        self.log.send(AccountId(1), KeyId(0), vec![deploy; 2]);
+        (0..20).for_each(|_| self.close(100, u32::MAX));
+        for account in self.programs.clone() {
+            let amount = Atoms(self.amount().0.saturating_mul(10));
+            self.log.admin(Admin::Deposit { account, amount });
+        }
+    }
+
+    /// A call, and its sender.
+    pub fn call(&mut self) -> (AccountId, Call) {
+        let sender = if self.chance(60) { AccountId(1) } else { self.trader() };
+        let program = self.program();
+        let (script, grant) = (self.script(program, sender, 0), self.grant());
+        let mut call = probe::call(program, &script, grant);
+        call.gas_limit = Gas(match self.range(0..10) {
+            0 => self.range(1..60_000),
+            1..8 => 600_000,
+            _ => self.or_extreme(20_000_000, &[0, 250_000_000, 250_000_001, u64::MAX]),
+        });
+        let late = if self.chance(15) { self.range(0..30_000) } else { 300_000 };
+        call.late_gas_limit = Gas(self.or_extreme(late.min(call.gas_limit.0), &[10_000_001]));
+        call.target = match self.range(0..60) {
+            0..3 => Target::DeployCopy(program),
+            3 => Target::Deploy(probe::WASM.into()),
+            4 => Target::Deploy(probe::WASM[..self.range(0..200)].into()),
+            _ => call.target,
+        };
+        (sender, call)
+    }
+
+    fn program(&mut self) -> AccountId {
+        match self.range(0..20) {
+            0 => self.account(),
+            1..10 => self.programs[0],
+            _ => self.pick(&self.programs.clone()),
+        }
+    }
+
+    fn grant(&mut self) -> Grant {
+        let spend = if self.chance(70) { self.amount() } else { Atoms::ZERO };
+        Grant { spend, trade: self.chance(70) }
+    }
+
+    fn script(&mut self, program: AccountId, sender: AccountId, depth: u32) -> Vec<Step> {
+        let acts = self.chance(60);
+        let mut script = Vec::new();
+        for _ in 0..self.range(1..9) {
+            let step = if acts && self.chance(45) {
+                let action = self.action(program, sender);
+                if self.chance(85) { action.handled() } else { action }
+            } else if depth < 4 && self.chance(4) {
+                let callee = self.program();
+                let (script, grant) = (self.script(callee, program, depth + 1), self.grant());
+                probe::call_probe(callee, &script, grant)
+            } else {
+                self.read_or_write()
+            };
+            script.push(step);
+        }
+        match self.range(0..20) {
+            0 => script.push(probe::trap()),
+            1 => script.push(probe::abort("no")),
+            2..5 => script.extend([probe::skip_if_odd(1), probe::abort("even")]),
+            _ => {}
+        }
+        script
+    }
+
+    fn read_or_write(&mut self) -> Step {
+        let key = self.pick(&[&b"a"[..], b"a", b"b", b"c", b""]);
+        match self.range(0..24) {
+            0..4 => probe::get(key),
+            4 => probe::get_at_boundary(key),
+            5..7 => probe::set(key, self.pick(&[&b""[..], b"first", b"second"])),
+            7 => probe::delete(key),
+            8..11 => probe::store_digest(key),
+            11..13 => probe::cash(),
+            13..15 => probe::market(self.market().0, self.pick(&[0, 2, 32])),
+            15..20 => probe::account(self.account()),
+            20 => probe::skip_if_odd(self.range(1..3)),
+            21 => probe::spin(self.range(0..4_000)),
+            22 => probe::context(),
+            _ => probe::emit(key),
+        }
+    }
+
+    fn action(&mut self, program: AccountId, sender: AccountId) -> Step {
+        let anyone = self.account();
+        let own = self.pick(&[program, program, program, sender, sender, sender, anyone]);
+        let amount = Atoms(self.amount().0 / self.pick(&[1, 10]));
+        match self.range(0..16) {
+            0..7 => {
+                let ops: Vec<Op> = (0..self.range(0..6)).map(|_| self.program_op()).collect();
+                probe::orders(own, &ops)
+            }
+            7..9 => probe::take(own, amount),
+            9..11 => probe::pay(anyone, amount),
+            11 => probe::require_margin(anyone, amount),
+            12 => probe::current_account(anyone),
+            _ => {
+                let (account, market) =
+                    self.weakest_position().unwrap_or((anyone, self.market().0));
+                probe::liquidate(account, market)
+            }
+        }
+    }
+
+    /// The position most likely to be open to liquidation when the call settles.
+    fn weakest_position(&self) -> Option<(AccountId, MarketId)> {
+        let holders = (1..=self.traders).filter_map(|id| {
+            let Reply::Account(info) = self.log.model.query(&Query::Account(AccountId(id)))? else {
+                return None;
+            };
+            let position = info.positions.iter().find(|position| position.lots.0 != 0)?;
+            Some((info.equity.0 * 100 / info.maintenance_margin.0.max(1), info.id, position.market))
+        });
+        holders.min().map(|(_, account, market)| (account, market))
+    }
+
+    fn program_op(&mut self) -> Op {
+        let order = self.order();
+        let Order { client_id, market, price, lots, .. } = order;
+        match self.range(0..20) {
+            0..13 => Op::place(order),
+            13..15 => Op::cancel(client_id),
+            15..18 => Op::Replace { order: OrderRef::Id(client_id), price, lots },
+            _ => Op::CancelAll { market: self.chance(70).then_some(market) },
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! Runs a history on the model and on two engines, and compares all that comes out.
+//!
+//! One engine only applies the log. The other does all that a busy replica may: it plans at random
+//! moments, settles on trial further than the log will say, serves dry runs, and is sometimes
+//! rebuilt from its records. None of that may change a result or a hash.
+
+use crate::script::{self, Step};
+use kestrel_machine::{Machine, Trial};
+use kestrel_model::{Block, Model};
+use kestrel_types::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::{Duration, Instant};
+
+/// How often each kind of thing happened.
+pub type Tally = BTreeMap<String, u64>;
+
+/// Gives the first difference.
+pub fn run(steps: &[Step], seed: u64) -> Result<Tally, String> {
+    let mut trio = Trio::new(seed);
+    let run = || steps.iter().try_for_each(|step| trio.step(step));
+    catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| Err("a panic".into()))?;
+    Ok(trio.tally)
+}
+
+/// Drops whatever a failing history can do without, and describes what is left.
+pub fn explain(mut steps: Vec<Step>, seed: u64) -> String {
+    let deadline = Instant::now() + Duration::from_secs(15);
+    let mut cut = steps.len() / 2;
+    while cut > 0 {
+        let mut end = steps.len();
+        while end >= cut && Instant::now() < deadline {
+            let shorter = [&steps[..end - cut], &steps[end..]].concat();
+            if run(&shorter, seed).is_err() {
+                steps = shorter;
+            }
+            end -= cut;
+        }
+        cut = if cut == 1 { 0 } else { (cut * 2 / 3).min(steps.len()) };
+    }
+    let lines = steps.iter().rev().take(60).rev().map(|step| match step {
+        Step::Request(it) => {
+            format!("{:.900}\n", format!("{} {:?} {:?}", it.account, it.id, it.ops))
+        }
+        close => format!("{close:?}\n"),
+    });
+    format!("{}\n{}", run(&steps, seed).unwrap_err(), lines.collect::<String>())
+}
+
+fn same<T: PartialEq + Debug>(what: impl Debug, engine: T, model: T) -> Result<(), String> {
+    if engine == model {
+        return Ok(());
+    }
+    Err(format!("{what:?} differs\nengine: {engine:?}\n model: {model:?}"))
+}
+
+fn same_items<T: PartialEq + Debug>(
+    what: impl Debug,
+    engine: &[T],
+    model: &[T],
+) -> Result<(), String> {
+    (0..engine.len().max(model.len())).try_for_each(|at| same(&what, engine.get(at), model.get(at)))
+}
+
+struct Trio {
+    model: Model,
+    plain: Machine,
+    busy: Machine,
+    random: ChaCha8Rng,
+    last_call: Option<(AccountId, Call)>,
+    queued_in: BTreeMap<CallId, BlockNumber>,
+    tally: Tally,
+}
+
+impl Trio {
+    fn new(seed: u64) -> Self {
+        let mut trio = Self {
+            model: Model::new(&script::genesis()),
+            plain: Machine::new(),
+            busy: Machine::new(),
+            random: ChaCha8Rng::seed_from_u64(seed),
+            last_call: None,
+            queued_in: BTreeMap::new(),
+            tally: Tally::new(),
+        };
+        trio.apply(&Entry::Genesis(script::genesis()));
+        trio
+    }
+
+    fn apply(&mut self, entry: &Entry) {
+        self.plain.apply(entry);
+        self.busy.apply(entry);
+    }
+
+    fn step(&mut self, step: &Step) -> Result<(), String> {
+        match *step {
+            Step::Request(ref request) => {
+                if let Some(Op::Call(call)) = request.ops.first() {
+                    self.last_call = Some((request.account, (**call).clone()));
+                }
+                self.model.request(request);
+                self.apply(&Entry::Requests([request].into_iter().collect()));
+                Ok(())
+            }
+            Step::Close { after_ms, calls } => {
+                let block = self.model.close(self.model.head().time + Millis(after_ms));
+                let BlockHead { id, time, .. } = block.head;
+                self.apply(&Entry::Close { block: id.number, time });
+                self.compare(&block)?;
+                let plan = self.busy.plan();
+                let steps = [0, 0, 0, 1, 3, 1_000][self.random.random_range(0..6)];
+                (0..steps).take_while(|_| plan.step()).for_each(drop);
+                id.number.boundary().map_or(Ok(()), |boundary| self.seal(boundary, calls))
+            }
+        }
+    }
+
+    fn seal(&mut self, boundary: Boundary, calls: u32) -> Result<(), String> {
+        let ready = self.model.calls_ready();
+        let calls = calls.min(ready);
+        for _ in 0..self.random.random_range(0..=ready + 1) {
+            if self.busy.try_settle(Duration::from_secs(60)) == Trial::Stopped {
+                break;
+            }
+        }
+        if self.busy.settled() > ready {
+            return Err(format!("{} calls settled on trial, of {ready}", self.busy.settled()));
+        }
+        if self.random.random() {
+            self.busy
+                .apply(&Entry::Settle { boundary, calls: self.random.random_range(0..=calls) });
+        }
+        let seal = Entry::Seal { boundary, calls };
+        let [plain, busy] = [&mut self.plain, &mut self.busy]
+            .map(|machine| machine.apply(&seal).expect("a seal gives a job").run());
+        let block = self.model.seal(calls);
+        self.compare(&block)?;
+        same("the busy engine's hash", busy.hash, plain.hash)?;
+        same("the hash from scratch", self.plain.hash_from_scratch(), plain.hash)?;
+        self.plain.check_conservation()?;
+        if self.random.random_ratio(1, 4) {
+            let records = self.busy.all_records();
+            self.busy = Machine::new();
+            self.busy.apply_records(&records).map_err(|error| error.to_string())?;
+            self.busy.finish_records(busy.hash);
+        }
+        Ok(())
+    }
+
+    fn compare(&mut self, due: &Block) -> Result<(), String> {
+        let mut queries = Vec::new();
+        if due.head.id.lane == Lane::Slow || self.random.random_ratio(1, 3) {
+            queries = self.model.queries_of_everything();
+        }
+        if let Some((sender, call)) = self.last_call.take_if(|_| self.random.random_ratio(1, 4)) {
+            _ = self.busy.query(&Query::DryRun { sender, call });
+        }
+        for (name, machine) in [("plain", &mut self.plain), ("busy", &mut self.busy)] {
+            let (got, what) = (output(machine), (name, due.head.id));
+            same_items(what, &got.updates, &due.updates)?;
+            same_items(what, &got.trades, &due.trades)?;
+            same_items(what, &got.books, &due.books)?;
+            same_items(what, &got.not_run, &due.not_run)?;
+            same(what, got.head, due.head)?;
+            for query in &queries {
+                let mut got = machine.query(query).ok().map(|(_, reply)| reply);
+                // The engine may count accounts that it has yet to look at; the model has no list.
+                if let Some(Reply::Venue(venue)) = &mut got {
+                    venue.liquidations_pending = 0;
+                }
+                same((what, query), got, self.model.query(query))?;
+            }
+        }
+        self.count(due);
+        Ok(())
+    }
+
+    fn count(&mut self, block: &Block) {
+        let variant = |value: &dyn Debug| {
+            format!("{value:?}").split(|c: char| !c.is_alphanumeric()).next().unwrap().to_owned()
+        };
+        let mut names = vec!["NotRun".to_owned(); block.not_run.len()];
+        for event in block.updates.iter().flat_map(|update| &update.events) {
+            names.push(match event {
+                Event::Rejected { reason, .. } => variant(reason),
+                Event::Filled(fill) => variant(&fill.kind),
+                Event::Removed { reason, .. } => format!("Removed:{reason:?}"),
+                Event::Transfer { reason, .. } => variant(reason),
+                Event::Receipt(receipt) => match &receipt.outcome {
+                    Ok(_) if receipt.fills.is_empty() => "Committed".into(),
+                    Ok(_) => "CallTraded".into(),
+                    Err(revert) => variant(revert),
+                },
+                other => variant(other),
+            });
+            match event {
+                Event::Queued { call, .. } => {
+                    _ = self.queued_in.insert(*call, block.head.id.number)
+                }
+                Event::Receipt(it) if self.queued_in[&it.call].0 + 10 <= it.read.block().0 => {
+                    names.push("Slipped".into());
+                }
+                _ => {}
+            }
+        }
+        names.into_iter().for_each(|name| *self.tally.entry(name).or_default() += 1);
+    }
+}
+
+fn output(machine: &mut Machine) -> Block {
+    let mut block = Block::default();
+    while let Some(output) = machine.take_output() {
+        let chunk = output.encode();
+        block.updates.extend(chunk.updates.iter().map(Result::unwrap));
+        block.trades.extend(chunk.trades.iter().map(Result::unwrap));
+        block.books.extend(chunk.books.iter().map(Result::unwrap));
+        block.not_run.extend(chunk.not_run);
+        block.head = chunk.close.unwrap_or(block.head);
+    }
+    block
+}

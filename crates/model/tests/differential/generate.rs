@@ -1,0 +1,338 @@
+//! Random histories in a small, crowded world, where rare rules come up often.
+//!
+//! Few accounts, markets and client ids make collisions likely. Accounts are thinly funded and
+//! prices jump, so that margin and liquidation matter.
+
+use crate::script::*;
+use kestrel_types::*;
+use rand::distr::uniform::{SampleRange, SampleUniform};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+/// How often the rarer things happen, each in percent.
+#[derive(Clone, Copy)]
+pub struct Mix {
+    pub admin: u32,
+    pub extreme: u32,
+    pub calls: u32,
+}
+
+pub struct World {
+    random: ChaCha8Rng,
+    pub mix: Mix,
+    pub log: Writer,
+    pub traders: u32,
+    pub programs: Vec<AccountId>,
+    /// What multiplies every size and amount in this history.
+    scale: u64,
+}
+
+pub fn history(seed: u64, mix: Mix) -> Vec<Step> {
+    let random = ChaCha8Rng::seed_from_u64(seed);
+    let mut world =
+        World { random, mix, log: Writer::new(), traders: 0, programs: vec![], scale: 1 };
+    world.set_up();
+    for _ in 0..world.range(30..70) {
+        for _ in 0..world.range(0..24) {
+            world.request();
+        }
+        if world.chance(60) {
+            let prices = world.prices();
+            world.log.send(AccountId::VENUE, ORACLE, vec![prices]);
+        }
+        let after_ms = if world.chance(5) { world.pick(&[0, 900, 6_000]) } else { 100 };
+        let calls = if world.chance(30) { world.range(0..10) } else { u32::MAX };
+        world.close(after_ms, calls);
+    }
+    world.log.steps
+}
+
+impl World {
+    pub fn range<T: SampleUniform>(&mut self, range: impl SampleRange<T>) -> T {
+        self.random.random_range(range)
+    }
+
+    pub fn chance(&mut self, percent: u32) -> bool {
+        self.random.random_ratio(percent, 100)
+    }
+
+    pub fn pick<T: Clone>(&mut self, items: &[T]) -> T {
+        items[self.range(0..items.len())].clone()
+    }
+
+    /// The usual value, or now and then one at or past a limit.
+    pub fn or_extreme<T: Clone>(&mut self, usual: T, extremes: &[T]) -> T {
+        if self.chance(self.mix.extreme) { self.pick(extremes) } else { usual }
+    }
+
+    fn set_up(&mut self) {
+        if self.mix.extreme > 0 {
+            self.scale = self.pick(&[1, 1, 1 << 20, 1 << 31]);
+        }
+        let limits =
+            Limits { funding_interval: Millis(self.range(1_000..3_000)), ..Limits::default() };
+        self.log.admin(Admin::SetLimits(limits));
+        for _ in 0..self.range(1..4) {
+            let listing = self.listing();
+            self.log.admin(listing);
+        }
+        self.traders = self.range(3..9);
+        for _ in 0..self.traders {
+            let deposit = self.amount().0.clamp(1, 1 << 75) * self.pick(&[1, 4, 4, 100]);
+            self.log.open_account(deposit);
+        }
+        if self.chance(50) {
+            let amount = self.amount();
+            self.log.admin(Admin::FundInsurance(amount));
+        }
+        if self.mix.calls > 0 {
+            self.set_up_programs();
+        }
+    }
+
+    pub fn close(&mut self, after_ms: u64, calls: u32) {
+        let updates = self.log.close(after_ms, calls).into_iter().flat_map(|block| block.updates);
+        for event in updates.flat_map(|update| update.events) {
+            if let Event::Receipt(receipt) = event
+                && let Some(program) = receipt.program.filter(|it| !self.programs.contains(it))
+            {
+                self.programs.push(program);
+            }
+        }
+    }
+
+    fn request(&mut self) {
+        let (account, key, ops) = if self.chance(self.mix.admin) {
+            (AccountId::VENUE, OPERATOR, vec![Op::Admin(self.admin().into())])
+        } else if self.chance(self.mix.calls) {
+            let (sender, call) = self.call();
+            (sender, KeyId(0), vec![Op::Call(call.into())])
+        } else {
+            let count = self.pick(&[1, 1, 1, 2, 5]);
+            (self.trader(), KeyId(0), (0..count).map(|_| self.op()).collect())
+        };
+        let mut request = self.log.fresh(account, key, ops);
+        if self.chance(self.mix.admin * 2) {
+            request.id.key = KeyId(self.range(0..3));
+        }
+        request.account = self.or_extreme(account, &[AccountId::VENUE, AccountId(u32::MAX)]);
+        request.id.seq = self.or_extreme(request.id.seq, &[0, 1]);
+        if self.chance(5) {
+            request.id.session = SessionId(self.range(0..4));
+            request.expires = Some(Millis(self.log.model.head().time.0 + self.range(0..3) - 1));
+        }
+        self.log.log(request);
+        if self.chance(4) {
+            let back = self.range(1..30).min(self.log.steps.len());
+            if let Step::Request(resend) = &self.log.steps[self.log.steps.len() - back] {
+                self.log.log(resend.clone());
+            }
+        }
+    }
+
+    pub fn trader(&mut self) -> AccountId {
+        AccountId(self.range(1..=self.traders))
+    }
+
+    /// A trader or a program, or now and then an account that may not exist yet.
+    pub fn account(&mut self) -> AccountId {
+        let account = AccountId(self.range(1..=self.traders + self.programs.len() as u32 + 1));
+        self.or_extreme(account, &[AccountId::VENUE, AccountId(u32::MAX)])
+    }
+
+    fn markets(&self) -> Vec<MarketInfo> {
+        match self.log.model.query(&Query::Markets) {
+            Some(Reply::Markets(markets)) => markets,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// A market, and its mark.
+    pub fn market(&mut self) -> (MarketId, u32) {
+        let markets = self.markets();
+        let at = if self.chance(50) { 0 } else { self.range(0..markets.len().max(1)) };
+        let id = self.or_extreme(at as u16, &[markets.len() as u16, u16::MAX]);
+        (MarketId(id), markets.get(at).map_or(1, |market| market.mark.0))
+    }
+
+    /// A price within some thousandths of `mark`, on a grid so that orders share levels.
+    fn near(&mut self, mark: u32, from: i64, to: i64) -> Ticks {
+        let grid = i64::from(mark / 200).max(1);
+        let price = (i64::from(mark) * (1_000 + self.range(from..=to)) + 500) / 1_000 / grid * grid;
+        Ticks(self.or_extreme(price.clamp(1, u32::MAX.into()) as u32, &[0, 1, 100_001, u32::MAX]))
+    }
+
+    fn lots(&mut self) -> Lots {
+        let lots = self.range(1..12) * self.scale;
+        Lots(self.or_extreme(lots, &[0, 1, (1 << 36) - 1, 1 << 36, u64::MAX]))
+    }
+
+    /// About the margin of a few orders.
+    pub fn amount(&mut self) -> Atoms {
+        let first = self.markets().into_iter().next();
+        let lot = first.map_or(1, |it| i128::from(it.mark.0) * i128::from(it.spec.tick_value));
+        let amount = lot * i128::from(self.scale) * self.range(1..300) / 100 + 1;
+        let most = 10i128.pow(24);
+        Atoms(self.or_extreme(amount, &[0, -1, 1, most, most + 1, i128::MAX, i128::MIN]))
+    }
+
+    fn prices(&mut self) -> Op {
+        let mut prices = Vec::new();
+        for MarketInfo { id, mark, .. } in self.markets() {
+            let jump = self.pick(&[5, 5, 10, 10, 20, 20, 40, 80, 300]);
+            prices.push((id, self.near(mark.0, -jump, jump + jump / 4)));
+        }
+        prices.truncate(self.range(1..12));
+        Op::SetPrices(prices)
+    }
+
+    pub fn order(&mut self) -> Order {
+        use TimeInForce::*;
+        let (market, mark) = self.market();
+        let side = self.pick(&[Side::Buy, Side::Sell]);
+        let (through, behind) = self.pick(&[(10, 30), (10, 30), (30, 10), (100, 100)]);
+        let (from, to) = if side == Side::Buy { (-behind, through) } else { (-through, behind) };
+        let tifs = [
+            GoodTillCancel,
+            GoodTillCancel,
+            GoodTillCancel,
+            PostOnly,
+            ImmediateOrCancel,
+            FillOrKill,
+        ];
+        Order {
+            client_id: ClientOrderId(self.range(0..24)),
+            market,
+            side,
+            price: self.near(mark, from, to),
+            lots: self.lots(),
+            tif: self.pick(&tifs),
+            reduce_only: self.chance(15),
+        }
+    }
+
+    fn extras(&mut self, price: Ticks) -> Option<Box<OrderExtras>> {
+        let tag = self.chance(50).then(|| OrderTag(self.range(0..4) << 100));
+        let level = self.near(price.0, -30, 30);
+        let trigger =
+            self.pick(&[None, Some(Trigger::Stop(level)), Some(Trigger::TakeProfit(level))]);
+        self.chance(20).then(|| OrderExtras { tag, trigger }.into())
+    }
+
+    fn op(&mut self) -> Op {
+        let order = self.order();
+        let Order { market, price, lots, .. } = order;
+        let name = match self.chance(10) {
+            true => OrderRef::Tag(OrderTag(self.range(0..4) << 100).into()),
+            false => OrderRef::Id(order.client_id),
+        };
+        match self.range(0..100) {
+            0..60 => Op::Place { order, extras: self.extras(price) },
+            60..68 => Op::Cancel(name),
+            68..84 => Op::Replace { order: name, price, lots },
+            84..86 => Op::CancelAll { market: self.chance(60).then_some(market) },
+            86..88 => {
+                let at = Millis(self.log.model.head().time.0 + self.range(0..8) * 100);
+                Op::SetDeadMan {
+                    at: self.chance(80).then(|| self.or_extreme(at, &[Millis(u64::MAX)])),
+                }
+            }
+            88..92 => {
+                let leverage = self.pick(&[0, 1, 5, 10, 20, 20, 20, 21]);
+                let mode = self.pick(&[MarginMode::Cross, MarginMode::Isolated]);
+                Op::SetLeverage { market, leverage, mode }
+            }
+            92..96 => {
+                let amount = Atoms(self.amount().0.wrapping_mul(self.pick(&[1, 1, -1])));
+                Op::AdjustIsolated { market, amount: amount.into() }
+            }
+            _ if self.chance(self.mix.admin * 12) => self.privileged_op(),
+            _ => Op::Withdraw(self.amount().into()),
+        }
+    }
+
+    fn public_key(&mut self) -> PublicKey {
+        let number = self.range(2..6);
+        self.pick(&[key(number), PublicKey::Address([number; 20])])
+    }
+
+    fn privileged_op(&mut self) -> Op {
+        let role = self.pick(&[Role::Owner, Role::Trader, Role::Trader, Role::Oracle]);
+        match self.range(0..8) {
+            0..4 => Op::AddKey(KeyGrant { key: self.public_key(), role }.into()),
+            4..6 => Op::RevokeKey(KeyId(self.range(0..3))),
+            6 => self.prices(),
+            _ => Op::Admin(self.admin().into()),
+        }
+    }
+
+    fn terms(&mut self) -> MarketTerms {
+        let (leverage_max, maintenance) =
+            self.pick(&[(20, 30_000), (20, 50_000), (50, 10_000), (10, 70_001)]);
+        let (maker_fee, taker_fee) =
+            self.pick(&[(100, 400), (0, 0), (-333, 777), (20_000, 30_000)]);
+        let position_max = self.pick(&[1 << 40, 1 << 40, 1 << 40, 30 * self.scale]);
+        MarketTerms {
+            leverage_max: self.or_extreme(leverage_max, &[0, 1, u16::MAX]),
+            maintenance: Ppm(self.or_extreme(maintenance, &[0, i32::MAX, i32::MIN])),
+            backstop: Ppm(maintenance / self.pick(&[1, 2, 10])),
+            liquidation_fee: Ppm(self.pick(&[0, 5_000, 100_000])),
+            maker_fee: Ppm(self.or_extreme(maker_fee, &[-taker_fee, -taker_fee - 1, 100_001])),
+            taker_fee: Ppm(self.or_extreme(taker_fee, &[-1, 100_000, i32::MIN])),
+            position_max: Lots(self.or_extreme(position_max, &[0, 1, (1 << 40) + 1])),
+        }
+    }
+
+    fn listing(&mut self) -> Admin {
+        let count = self.markets().len();
+        let names =
+            ["", "M0", "two words", "é", "abcdefghijklmnopqrstuvwxyz0123456"].map(String::from);
+        let name = self.or_extreme(format!("M{count}"), &names);
+        // The first market sets the scale of amounts, so the others stay near it.
+        let (mark, tick_value) = match self.markets().first() {
+            Some(first) => (first.mark.0, first.spec.tick_value),
+            None if self.scale > 1 => self.pick(&[(90_000, 1_000_000_000), (4_000_000_000, 1)]),
+            None => self.pick(&[
+                (100, 1),
+                (100, 70_000),
+                (1_000, 3_001),
+                (100_000, 10),
+                (100_000, 1_000),
+            ]),
+        };
+        let tick_value = self.or_extreme(tick_value, &[0, u32::MAX]);
+        let spec = MarketSpec {
+            name,
+            tick_value,
+            lot_decimals: self.or_extreme(2, &[19]),
+            terms: self.terms(),
+        };
+        Admin::ListMarket { spec, mark: self.near(mark, -300, 0) }
+    }
+
+    fn admin(&mut self) -> Admin {
+        use MarketStatus::*;
+        let (market, mark) = self.market();
+        match self.range(0..24) {
+            0..6 => Admin::Deposit { account: self.account(), amount: self.amount() },
+            6..8 => Admin::FundInsurance(self.amount()),
+            8..10 => self.listing(),
+            10..15 => Admin::SetStatus {
+                market,
+                status: self.pick(&[Open, Open, Open, CancelOnly, Halted, Settled]),
+            },
+            15 => Admin::SettleMarket { market, price: self.near(mark, -200, 200) },
+            16..19 => Admin::SetTerms { market, terms: self.terms() },
+            19..21 => {
+                let owners = (0..self.range(0..3)).map(|_| self.public_key()).collect();
+                Admin::OpenAccount { owners, deposit: self.amount() }
+            }
+            _ => Admin::SetLimits(Limits {
+                open_orders_max: self.pick(&[0, 4, 1_000, u32::MAX]),
+                ops_per_block_max: self.pick(&[3, 1_000, u32::MAX]),
+                price_age_max: Millis(self.pick(&[150, 5_000, u64::MAX])),
+                funding_interval: Millis(self.pick(&[999, 1_000, 1_700, u64::MAX])),
+            }),
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Histories that pass each bound on a block's work, which small random ones never reach.
+
+use crate::compare;
+use crate::script::*;
+use kestrel_examples::probe;
+use kestrel_types::*;
+
+const MARKET: MarketId = MarketId(0);
+const RICH: i128 = 1 << 60;
+
+fn venue(rich_accounts: u32) -> Writer {
+    let mut log = Writer::new();
+    let terms = MarketTerms::default();
+    let spec = MarketSpec { name: "M".into(), tick_value: 100, lot_decimals: 0, terms };
+    log.admin(Admin::ListMarket { spec, mark: Ticks(1_000) });
+    (0..rich_accounts).for_each(|_| log.open_account(RICH));
+    log
+}
+
+fn order(id: u64, side: Side, price: u64, lots: u64) -> Order {
+    let (client_id, price, lots) = (ClientOrderId(id), Ticks(price as u32), Lots(lots));
+    let tif = TimeInForce::GoodTillCancel;
+    Order { client_id, market: MARKET, side, price, lots, tif, reduce_only: false }
+}
+
+impl Writer {
+    fn ops(&mut self, account: u32, ops: impl IntoIterator<Item = Op>) {
+        self.send(AccountId(account), KeyId(0), ops.into_iter().collect());
+    }
+
+    fn offer(&mut self, account: u32, orders: u64) {
+        self.ops(
+            account,
+            (0..orders).map(|id| Op::place(order(id, Side::Sell, 1_001 + id % 7, 1))),
+        );
+    }
+
+    fn mark(&mut self, price: u32) {
+        self.send(AccountId::VENUE, ORACLE, vec![Op::SetPrices(vec![(MARKET, Ticks(price))])]);
+    }
+
+    /// Runs on to the next boundary, and gives how often each thing happened.
+    fn agree(mut self) -> compare::Tally {
+        while self.close(100, u32::MAX).len() == 1 {}
+        compare::run(&self.steps, 1).unwrap_or_else(|difference| panic!("{difference:.3000}"))
+    }
+}
+
+#[test]
+fn matching_steps_of_an_order_and_of_a_block() {
+    let mut log = venue(2);
+    log.offer(1, 2_500);
+    let sweep = |id, tif| Op::place(Order { tif, ..order(id, Side::Buy, 1_010, 1_001) });
+    log.ops(2, [sweep(0, TimeInForce::GoodTillCancel)]);
+    log.ops(2, (0..99).map(|id| sweep(id, TimeInForce::FillOrKill)));
+    log.ops(2, [sweep(0, TimeInForce::ImmediateOrCancel)]);
+    log.close(100, 0);
+    log.ops(2, [sweep(0, TimeInForce::ImmediateOrCancel)]);
+    let seen = log.agree();
+    assert_eq!((seen["Taker"], seen["Removed:WorkLimit"], seen["CannotFill"]), (2_016, 3, 99));
+}
+
+#[test]
+fn doomed_orders_never_trade_and_go_in_later_blocks() {
+    let mut log = venue(3);
+    log.offer(1, 72_000);
+    log.offer(2, 20);
+    let trigger = Some(Trigger::Stop(Ticks(1)));
+    let extras = Some(Box::new(OrderExtras { tag: None, trigger }));
+    log.ops(2, [Op::Place { order: order(99, Side::Buy, 1_010, 1), extras }]);
+    log.ops(1, [Op::CancelAll { market: None }]);
+    let replace =
+        |id, price| Op::Replace { order: OrderRef::Id(ClientOrderId(id)), price, lots: Lots(1) };
+    log.ops(
+        2,
+        [
+            Op::CancelAll { market: Some(MARKET) },
+            replace(0, Ticks(1_001)),
+            replace(1, Ticks(1_000)),
+        ],
+    );
+    log.ops(2, [Op::cancel(ClientOrderId(2)), Op::place(order(50, Side::Sell, 1_005, 1))]);
+    log.ops(3, [Op::place(order(0, Side::Buy, 1_001, 5))]);
+    log.ops(1, [Op::SetDeadMan { at: Some(genesis().time + Millis(1)) }]);
+    let seen = log.agree();
+    assert_eq!((seen["Maker"], seen["Removed:DeadMan"]), (1, 21_001));
+}
+
+#[test]
+fn triggers_and_the_winding_down_of_a_market() {
+    let mut log = venue(2);
+    let stop = |id| {
+        let trigger = Some(Trigger::Stop(Ticks(900 + id as u32 % 50)));
+        let extras = Some(Box::new(OrderExtras { tag: None, trigger }));
+        Op::Place { order: order(id, Side::Buy, 990 + id % 13, 1), extras }
+    };
+    log.offer(1, 4_000);
+    log.ops(2, (0..7_000).map(stop));
+    log.close(100, 0);
+    log.admin(Admin::SettleMarket { market: MARKET, price: Ticks(995) });
+    let seen = log.agree();
+    assert!(seen["Triggered"] < 5_000 && seen["Removed:MarketSettled"] > 5_000, "{seen:?}");
+    assert_eq!(seen["Settled"], 2);
+}
+
+#[test]
+fn more_failing_accounts_and_switches_than_one_close_takes() {
+    let mut log = venue(1);
+    log.ops(1, [Op::place(order(0, Side::Sell, 1_000, 6_000))]);
+    for account in 2..6_002 {
+        log.open_account(5_100 + i128::from(account % 97) * 10);
+        let at = Some(genesis().time + Millis(1 + u64::from(account % 3)));
+        log.ops(account, [Op::place(order(0, Side::Buy, 1_000, 1)), Op::SetDeadMan { at }]);
+    }
+    log.ops(1, [Op::place(order(1, Side::Buy, 945, 5_500))]);
+    log.mark(950);
+    log.close(100, 0);
+    log.mark(900);
+    let seen = log.agree();
+    assert_eq!((seen["Liquidated"], seen.contains_key("Deleveraged")), (6_000, true));
+}
+
+#[test]
+fn a_key_forgets_its_least_recent_sessions() {
+    let mut log = venue(1);
+    for (seq, session) in (1..).zip((1..300).chain([250, 2, 171, 172, 400, 173, 174])) {
+        let mut request = log.fresh(AccountId(1), KeyId(0), vec![Op::cancel(ClientOrderId(0))]);
+        request.id = RequestId { session: SessionId(session), seq, ..request.id };
+        log.log(request.clone());
+        log.log(request);
+    }
+    assert_eq!(log.agree()["Gone"], 303);
+}
+
+#[test]
+fn the_call_queue_fills_and_its_price_rises() {
+    let mut log = venue(30);
+    log.ops(1, [Op::Call(probe::deploy(&[]).into())]);
+    (0..20).for_each(|_| _ = log.close(100, 1));
+    let call =
+        Call { gas_limit: Gas(250_000_000), ..probe::call(AccountId(31), &[], Grant::default()) };
+    (1..=30).for_each(|sender| log.ops(sender, vec![Op::Call(call.clone().into()); 41]));
+    (0..10).for_each(|_| _ = log.close(100, 0));
+    let seen = log.agree();
+    assert_eq!((seen["Committed"], seen["QueueFull"]), (1 + 999, 30 * 41 - 999));
+}

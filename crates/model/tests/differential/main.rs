@@ -1,0 +1,82 @@
+//! The engine must give exactly the model's results on random histories.
+//!
+//! `KESTREL_SEEDS=1000..5000` runs other seeds. A failure prints its seed and a shrunken history.
+
+mod calls;
+mod compare;
+mod generate;
+mod limits;
+mod script;
+
+use generate::Mix;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+fn seeds(default: Range<u64>) -> Range<u64> {
+    let Ok(text) = std::env::var("KESTREL_SEEDS") else { return default };
+    let (from, to) = text.split_once("..").expect("KESTREL_SEEDS is FROM..TO");
+    from.parse().unwrap()..to.parse().unwrap()
+}
+
+/// Runs seeds on all cores. Agreeing proves little unless the rare cases came up, so each name in
+/// `must_see` has to be among what happened.
+fn agree(mix: Mix, default: Range<u64>, must_see: &str) {
+    let seeds = seeds(default);
+    let (next, seen) = (AtomicU64::new(seeds.start), Mutex::new(BTreeMap::<String, u64>::new()));
+    let work = || {
+        loop {
+            let seed = next.fetch_add(1, Ordering::Relaxed);
+            if seed >= seeds.end {
+                return;
+            }
+            let script = generate::history(seed, mix);
+            match compare::run(&script, seed) {
+                Ok(names) => names.into_iter().for_each(|(name, count)| {
+                    *seen.lock().unwrap().entry(name).or_default() += count;
+                }),
+                Err(_) if next.swap(u64::MAX / 2, Ordering::Relaxed) >= u64::MAX / 2 => return,
+                Err(_) => panic!("seed {seed}: {}", compare::explain(script, seed)),
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..std::thread::available_parallelism().map_or(2, usize::from) {
+            scope.spawn(work);
+        }
+    });
+    let seen = seen.into_inner().unwrap();
+    println!("{seen:?}");
+    let missing: Vec<_> =
+        must_see.split_whitespace().filter(|it| !seen.contains_key(*it)).collect();
+    assert!(missing.is_empty(), "the histories never had {missing:?}");
+}
+
+#[test]
+fn orders_through_price_crashes() {
+    let must_see = "Maker Taker Liquidated Deleveraged Triggered Replaced Gone Funding Insurance
+        Removed:SelfTrade Removed:MarginShort Removed:ReduceOnly Removed:DeadMan
+        Removed:Liquidation WouldCross CannotFill WouldIncrease MarginShort NotRun";
+    agree(Mix { admin: 1, extreme: 0, calls: 0 }, 0..120, must_see);
+}
+
+#[test]
+fn operators_keys_and_extreme_values() {
+    let must_see = "Settled Removed:MarketSettled Expired NotPermitted PriceOutOfRange RateLimit
+        SizeOutOfRange AmountOutOfRange SettingOutOfRange OpenOrderLimit PositionLimit LastKey
+        AlreadyInUse MarginMode KeyRevoked";
+    agree(Mix { admin: 6, extreme: 4, calls: 0 }, 0..120, must_see);
+}
+
+#[test]
+fn calls_against_moving_books() {
+    let must_see = "Committed CallTraded Slipped Aborted Trapped OutOfGas OutOfLateGas Refused
+        BadProgram Program";
+    agree(Mix { admin: 1, extreme: 0, calls: 15 }, 0..120, must_see);
+}
+
+#[test]
+fn everything_at_once() {
+    agree(Mix { admin: 4, extreme: 2, calls: 10 }, 0..60, "Committed GasOutOfRange");
+}

@@ -1,0 +1,80 @@
+//! A history as plain data, and the means of writing one while watching the model.
+
+use kestrel_model::{Block, Model};
+use kestrel_types::*;
+
+pub const OPERATOR: KeyId = KeyId(0);
+pub const ORACLE: KeyId = KeyId(1);
+
+#[derive(Clone, Debug)]
+pub enum Step {
+    Request(Request),
+    /// Closes a block this much later. A boundary then settles at most this many calls.
+    Close {
+        after_ms: u64,
+        calls: u32,
+    },
+}
+
+pub fn key(number: u8) -> PublicKey {
+    PublicKey::Ed25519([number; 32])
+}
+
+pub fn genesis() -> Genesis {
+    let keys = [(0, Role::Operator), (1, Role::Oracle)];
+    Genesis {
+        keys: keys.map(|(n, role)| KeyGrant { key: key(n), role }).into(),
+        time: Millis(50_000),
+    }
+}
+
+/// Closes a block of the model, and the slow block after it if there is one.
+pub fn close(model: &mut Model, after_ms: u64, calls: u32) -> Vec<Block> {
+    let fast = model.close(model.head().time + Millis(after_ms));
+    let slow = fast.head.id.number.boundary().map(|_| model.seal(calls.min(model.calls_ready())));
+    [fast].into_iter().chain(slow).collect()
+}
+
+pub struct Writer {
+    pub steps: Vec<Step>,
+    pub model: Model,
+    seq: u64,
+}
+
+impl Writer {
+    pub fn new() -> Self {
+        Self { steps: Vec::new(), model: Model::new(&genesis()), seq: 0 }
+    }
+
+    /// A request that its session has not passed.
+    pub fn fresh(&mut self, account: AccountId, key: KeyId, ops: Vec<Op>) -> Request {
+        self.seq += 1;
+        let id = RequestId { key, session: SessionId(1_000), seq: self.seq };
+        Request { account, id, expires: None, ops: ops.into() }
+    }
+
+    pub fn log(&mut self, request: Request) {
+        self.model.request(&request);
+        self.steps.push(Step::Request(request));
+    }
+
+    pub fn send(&mut self, account: AccountId, key: KeyId, ops: Vec<Op>) {
+        for ops in ops.chunks(REQUEST_OPS_MAX) {
+            let request = self.fresh(account, key, ops.into());
+            self.log(request);
+        }
+    }
+
+    pub fn admin(&mut self, admin: Admin) {
+        self.send(AccountId::VENUE, OPERATOR, vec![Op::Admin(admin.into())]);
+    }
+
+    pub fn open_account(&mut self, deposit: i128) {
+        self.admin(Admin::OpenAccount { owners: vec![key(2)], deposit: Atoms(deposit) });
+    }
+
+    pub fn close(&mut self, after_ms: u64, calls: u32) -> Vec<Block> {
+        self.steps.push(Step::Close { after_ms, calls });
+        close(&mut self.model, after_ms, calls)
+    }
+}
