@@ -3,7 +3,7 @@
 //! While answers come promptly, everything is admitted. Once they are late, the operations in
 //! flight are held to what the venue has lately finished in a second. It then admits as fast as it
 //! answers, so the queue neither drains nor grows, and the excess is refused on arrival. Cancels
-//! get a wider window, so they take the room of other operations.
+//! count against the window of other operations, but only cancels count against theirs.
 
 use crate::Settings;
 use std::time::Duration;
@@ -11,13 +11,13 @@ use std::time::Duration;
 const PERIOD: Duration = Duration::from_secs(1);
 /// A new leader may have a backlog to work off. For this long, lateness is not overload.
 const GRACE: Duration = Duration::from_secs(5);
-const CANCEL_WINDOWS: u64 = 2;
 
 /// What is waiting.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Load {
     /// The age of the oldest request in flight, or the leader's lag if that is more.
     pub age: Duration,
+    /// The operations in flight that count against the new request.
     pub ops: u64,
 }
 
@@ -45,11 +45,11 @@ impl Admission {
         }
     }
 
-    pub fn admits(&self, settings: &Settings, now: Duration, load: Load, cancels: bool) -> bool {
+    pub fn admits(&self, settings: &Settings, now: Duration, load: Load) -> bool {
         if load.age < settings.healthy_age || now < self.grace_end {
             return true;
         }
         let window = self.finished.into_iter().fold(settings.window_ops_min, u64::max);
-        load.ops < window * if cancels { CANCEL_WINDOWS } else { 1 }
+        load.ops < window
     }
 }

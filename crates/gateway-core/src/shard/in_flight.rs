@@ -20,6 +20,8 @@ pub(super) struct Flight {
     pub seq: u64,
     pub admitted: Duration,
     pub ops: u32,
+    /// Whether it goes first under overload.
+    pub urgent: bool,
     /// Whether it may have reached a leader, through this gateway or another.
     pub exposed: bool,
     /// The encoded [`Request`].
@@ -34,12 +36,13 @@ pub(super) struct InFlight {
     /// The first that has not been forwarded in this epoch.
     unsent: Ticket,
     ops: u64,
+    urgent_ops: u64,
     bytes: usize,
 }
 
 impl InFlight {
-    pub fn ops(&self) -> u64 {
-        self.ops
+    pub fn ops(&self, only_urgent: bool) -> u64 {
+        if only_urgent { self.urgent_ops } else { self.ops }
     }
 
     /// The memory that it holds.
@@ -61,6 +64,7 @@ impl InFlight {
 
     pub fn admit(&mut self, flight: Flight) -> Ticket {
         self.ops += u64::from(flight.ops);
+        self.urgent_ops += u64::from(flight.ops) * u64::from(flight.urgent);
         self.bytes += flight.bytes.len();
         self.flights.push_back(Some(flight));
         self.first + self.flights.len() as u64 - 1
@@ -70,6 +74,7 @@ impl InFlight {
     pub fn release(&mut self, ticket: Ticket) -> Option<Flight> {
         let flight = self.flights.get_mut(ticket.checked_sub(self.first)? as usize)?.take()?;
         self.ops -= u64::from(flight.ops);
+        self.urgent_ops -= u64::from(flight.ops) * u64::from(flight.urgent);
         self.bytes -= flight.bytes.len();
         while self.flights.pop_front_if(|flight| flight.is_none()).is_some() {
             self.first += 1;

@@ -26,6 +26,9 @@ impl Shard {
         if seq <= std::mem::replace(&mut connection.last_seq, seq) {
             return Err(Goodbye::SeqNotRising);
         }
+        // Cancels, prices and the operator's actions are what keeps an overloaded venue safe.
+        let urgent =
+            ops.iter().all(|op| op.is_cancel() || matches!(op, Op::SetPrices(_) | Op::Admin(_)));
         let is_full =
             self.in_flight.bytes() > self.settings.in_flight_bytes_max || self.reads.is_full();
         let admitted = match connection.caller() {
@@ -35,7 +38,7 @@ impl Shard {
             Some(_) if resend && is_full => return Err(Goodbye::Overloaded),
             Some(caller) if resend => Ok(caller),
             _ if self.route.leadership == Leadership::NoMajority => Err(Refusal::NoMajority),
-            _ if is_full || !self.has_room_for(ops) => Err(Refusal::Overloaded),
+            _ if is_full || !self.has_room(urgent) => Err(Refusal::Overloaded),
             Some(caller) => Ok(caller),
         };
         let caller = match admitted {
@@ -50,7 +53,7 @@ impl Shard {
         codec::encode_into(&(caller.account, id), &mut self.scratch);
         self.scratch.extend_from_slice(body);
         let (ops, bytes) = (ops.len() as u32, SmallVec::from_slice(&self.scratch));
-        let flight = Flight { conn, seq, admitted: self.now, ops, exposed: resend, bytes };
+        let flight = Flight { conn, seq, admitted: self.now, ops, urgent, exposed: resend, bytes };
         self.connections.all[conn].pending.push_back((seq, self.in_flight.admit(flight)));
         self.stats.counters.requests += 1;
         self.stats.counters.ops += u64::from(ops);
@@ -60,15 +63,13 @@ impl Shard {
         Ok(())
     }
 
-    fn has_room_for(&self, ops: &[Op]) -> bool {
+    fn has_room(&self, urgent: bool) -> bool {
         let oldest = self.in_flight.oldest().map_or(self.now, |flight| flight.admitted);
         let lag = Duration::from_millis(self.route.lag_ms.into());
         let load =
-            Load { age: self.now.saturating_sub(oldest).max(lag), ops: self.in_flight.ops() };
-        // Prices and the operator's actions are what keeps an overloaded venue safe.
-        let goes_first = |op: &Op| op.is_cancel() || matches!(op, Op::SetPrices(_) | Op::Admin(_));
+            Load { age: self.now.saturating_sub(oldest).max(lag), ops: self.in_flight.ops(urgent) };
         self.route.leadership == Leadership::Electing
-            || self.admission.admits(&self.settings, self.now, load, ops.iter().all(goes_first))
+            || self.admission.admits(&self.settings, self.now, load)
     }
 
     fn refuse(&mut self, conn: ConnId, seq: u64, why: Refusal) {

@@ -1,0 +1,125 @@
+//! The three answers, through elections, outages and overload.
+
+use crate::rig::*;
+use kestrel_client::Notice;
+use kestrel_gateway_core::Settings;
+use kestrel_types::{client_wire::*, *};
+
+fn rig_with_user() -> (Rig, usize) {
+    let mut rig = Rig::new(1, Settings::default());
+    let user = rig.log_on(1, 0, Updates::FromNow);
+    (rig, user)
+}
+
+fn acknowledged(rig: &Rig, user: usize) -> Vec<u64> {
+    let fates = rig.users[user].fates().into_iter();
+    fates.filter(|(_, fate)| matches!(fate, Fate::Acknowledged(..))).map(|(seq, _)| seq).collect()
+}
+
+#[test]
+fn a_result_is_held_until_its_block_closes() {
+    let (mut rig, user) = rig_with_user();
+    rig.submit(user, order());
+    rig.run_ms(30);
+    assert_eq!(rig.venue.ran.len(), 1);
+    rig.elect(None);
+    rig.run_ms(500);
+    assert_eq!(acknowledged(&rig, user), []);
+    rig.elect(Some(NODES[1]));
+    rig.run_ms(200);
+    assert_eq!((acknowledged(&rig, user), rig.venue.ran.len()), (vec![1], 1));
+}
+
+#[test]
+fn requests_are_held_through_a_short_election_and_keep_their_order() {
+    let (mut rig, user) = rig_with_user();
+    rig.capacity = 0;
+    rig.submit(user, order());
+    rig.run_ms(50);
+    rig.elect(None);
+    rig.run_ms(100);
+    rig.submit(user, order());
+    rig.run_ms(400);
+    rig.capacity = usize::MAX;
+    rig.elect(Some(NODES[2]));
+    rig.run_ms(200);
+    assert_eq!(acknowledged(&rig, user), [1, 2]);
+}
+
+#[test]
+fn without_a_majority_new_requests_are_refused_and_forwarded_ones_are_in_doubt() {
+    let (mut rig, user) = rig_with_user();
+    rig.capacity = 0;
+    let forwarded = rig.submit(user, order());
+    rig.run_ms(50);
+    rig.elect(None);
+    rig.run_ms(100);
+    let held = rig.submit(user, order());
+    rig.run_ms(800);
+    let late = rig.submit(user, order());
+    rig.run_ms(10);
+    let refused = Fate::Refused(Refusal::NoMajority);
+    assert_eq!(rig.users[user].fates(), [(held, refused.clone()), (late, refused)].into());
+    let doubt = Notice::InDoubt { seq: forwarded, tag: None, why: Doubt::NoMajority };
+    assert!(rig.users[user].notices.contains(&doubt));
+
+    rig.capacity = usize::MAX;
+    rig.elect(Some(NODES[0]));
+    rig.run_ms(200);
+    assert_eq!((acknowledged(&rig, user), rig.venue.ran.len()), (vec![forwarded], 1));
+}
+
+#[test]
+fn a_resend_is_never_refused_for_want_of_a_majority() {
+    let (mut rig, user) = rig_with_user();
+    rig.elect(None);
+    rig.run_ms(1_000);
+    let resend = ToGateway::Request { seq: 1, resend: true, expires: None, ops: [order()].into() };
+    rig.users[user].session.send(&resend);
+    rig.run_ms(10);
+    let doubt = Notice::InDoubt { seq: 1, tag: None, why: Doubt::NoMajority };
+    assert_eq!(rig.users[user].notices.last(), Some(&doubt));
+}
+
+#[test]
+fn a_restarted_client_learns_what_became_of_its_requests() {
+    let (mut rig, first) = rig_with_user();
+    rig.submit(first, order());
+    rig.users[first].session.submit(&[], None, ());
+    rig.submit(first, order());
+    rig.run_ms(200);
+    let before = rig.users[first].fates();
+    assert_eq!(before[&2], Fate::Refused(Refusal::OpCount));
+
+    let second = rig.log_on(1, 0, Updates::FromNow);
+    (0..3).for_each(|_| _ = rig.submit(second, order()));
+    rig.run_ms(300);
+    let expected = [before[&1].clone(), Fate::Refused(Refusal::Superseded), before[&3].clone()];
+    assert_eq!(rig.users[second].fates().into_values().collect::<Vec<_>>(), expected);
+
+    rig.venue.archive_floor = 1;
+    let third = rig.log_on(1, 0, Updates::FromNow);
+    rig.submit(third, order());
+    rig.run_ms(300);
+    assert_eq!((&rig.users[third].fates()[&1], rig.venue.ran.len()), (&Fate::Unknown, 2));
+}
+
+#[test]
+fn overload_keeps_throughput_bounds_the_queue_and_lets_cancels_through() {
+    let mut rig = Rig::new(1, Settings { window_ops_min: 100, ..Settings::default() });
+    let (quoter, canceller) =
+        (rig.log_on(1, 0, Updates::FromNow), rig.log_on(2, 0, Updates::FromNow));
+    rig.capacity = 10;
+    let mut cancels = 0;
+    for _ in 0..1_000 {
+        (0..30).for_each(|_| _ = rig.submit(quoter, order()));
+        cancels = rig.submit(canceller, Op::cancel(ClientOrderId(1)));
+        rig.run_ms(10);
+        assert!(rig.venue.queue.len() < 1_500, "the queue holds over 1.5 s of work");
+    }
+    assert!(rig.venue.ran.len() > 9_900, "only {} of 10,000 ran", rig.venue.ran.len());
+    rig.run_ms(2_000);
+    assert_eq!(acknowledged(&rig, canceller).len() as u64, cancels);
+    assert_eq!(rig.users[quoter].fates().len(), 30_000);
+    assert_eq!(acknowledged(&rig, quoter).len() + cancels as usize, rig.venue.ran.len());
+}

@@ -1,0 +1,97 @@
+//! Following and resuming streams.
+
+use crate::rig::*;
+use kestrel_client::{Notice, SessionError};
+use kestrel_gateway_core::Settings;
+use kestrel_types::{client_wire::*, *};
+
+const ACCOUNT: AccountId = AccountId(1);
+
+fn emit_for_ms(rig: &mut Rig, ms: u64) {
+    for _ in 0..ms / 10 {
+        rig.venue.emit(ACCOUNT, None, vec![Event::Done; 20]);
+        rig.run_ms(10);
+    }
+}
+
+#[test]
+fn a_stream_resumes_through_history_into_the_feed() {
+    let mut rig = Rig::new(1, Settings { history_page: 7, ..Settings::default() });
+    emit_for_ms(&mut rig, 1_000);
+    let user = rig.add(session(1, 0, Updates::After(UpdateSeq(3))));
+    emit_for_ms(&mut rig, 2_000);
+    rig.run_ms(200);
+    assert_eq!(rig.users[user].updates(), rig.venue.history(ACCOUNT)[3..]);
+}
+
+#[test]
+fn an_item_of_the_open_block_that_passed_before_the_logon_is_not_lost() {
+    let mut rig = Rig::new(1, Settings::default());
+    emit_for_ms(&mut rig, 10);
+    rig.run_ms(50);
+    let user = rig.log_on(1, 0, Updates::After(UpdateSeq(0)));
+    assert_eq!(rig.users[user].updates().len(), 1);
+}
+
+#[test]
+fn a_cursor_outside_the_archive_gets_a_named_error() {
+    let mut rig = Rig::new(1, Settings::default());
+    emit_for_ms(&mut rig, 200);
+    rig.venue.archive_floor = 5;
+    for (after, why) in [(4, QueryError::TooOld), (21, QueryError::BeyondEnd)] {
+        let user = rig.log_on(1, 0, Updates::After(UpdateSeq(after)));
+        assert_eq!(rig.users[user].error, Some(Goodbye::CannotResume(why).into()));
+    }
+    let (operator, stream) = (rig.log_on(0, 0, Updates::FromNow), Stream::Account(ACCOUNT));
+    rig.users[operator].session.subscribe(stream, Some(4));
+    rig.run_ms(300);
+    let ended = Notice::Ended { stream, why: QueryError::TooOld.into() };
+    assert_eq!(rig.users[operator].notices.last(), Some(&ended));
+}
+
+#[test]
+fn a_frozen_feed_is_replaced_within_a_block_or_two() {
+    let mut rig = Rig::new(1, Settings { feeds: 1, ..Settings::default() });
+    let user = rig.log_on(1, 0, Updates::FromNow);
+    emit_for_ms(&mut rig, 120);
+    let source = rig.gateway.uplink.status(rig.now).feeds[0];
+    rig.replicas.get_mut(&source).unwrap().is_frozen = true;
+    rig.run_ms(200);
+    assert_eq!(rig.users[user].updates(), rig.venue.history(ACCOUNT));
+    assert_eq!(rig.users[user].updates().len(), 12);
+}
+
+#[test]
+fn a_gateway_that_missed_blocks_has_its_clients_resume() {
+    let mut rig = Rig::new(1, Settings::default());
+    let user = rig.log_on(1, 0, Updates::FromNow);
+    rig.replicas.values_mut().for_each(|replica| replica.is_frozen = true);
+    emit_for_ms(&mut rig, 500);
+    rig.venue.feed_floor = rig.venue.open_id();
+    NODES.into_iter().for_each(|node| rig.relink(node));
+    rig.run_ms(1_000);
+    assert_eq!(rig.users[user].error, Some(Goodbye::FeedLost.into()));
+    rig.reconnect(user);
+    emit_for_ms(&mut rig, 500);
+    rig.run_ms(200);
+    assert_eq!(rig.users[user].updates(), rig.venue.history(ACCOUNT));
+}
+
+#[test]
+fn a_stalled_reader_is_dropped_at_either_limit_and_can_resume() {
+    let own = Settings { backlog_bytes_max: 2_000, ..Settings::default() };
+    let shared = Settings { all_backlog_bytes_max: 2_000, ..Settings::default() };
+    for settings in [own, shared] {
+        let mut rig = Rig::new(1, settings);
+        let [stalled, healthy] = [0, 1].map(|key| rig.log_on(1, key, Updates::FromNow));
+        rig.users[stalled].reads = false;
+        emit_for_ms(&mut rig, 2_000);
+        assert_eq!(rig.users[stalled].error, Some(SessionError::Bye(Goodbye::SlowReader)));
+        assert!(rig.users[stalled].updates().len() < 100);
+        rig.users[stalled].reads = true;
+        rig.reconnect(stalled);
+        rig.run_ms(500);
+        assert_eq!(rig.users[healthy].updates(), rig.venue.history(ACCOUNT));
+        assert_eq!(rig.users[stalled].updates(), rig.venue.history(ACCOUNT));
+    }
+}

@@ -1,0 +1,202 @@
+//! A toy venue, and replicas that serve it, each at its own pace and in its own pieces.
+
+use kestrel_types::{node_wire::*, *};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+#[derive(Default)]
+struct Block {
+    head: BlockHead,
+    updates: Vec<Update>,
+    not_run: Vec<NotRun>,
+}
+
+/// Every account has keys 0 and 1. A request does nothing but get its answer, or revoke a key.
+pub struct Venue {
+    /// The last one is open.
+    blocks: Vec<Block>,
+    /// Logged, and not yet run.
+    pub queue: VecDeque<Request>,
+    pub ran: Vec<Request>,
+    passed: BTreeMap<(AccountId, KeyId, SessionId), u64>,
+    streams: BTreeMap<AccountId, Vec<(usize, Update)>>,
+    revoked: BTreeSet<(AccountId, KeyId)>,
+    /// Blocks before this one are in no feed any more.
+    pub feed_floor: BlockId,
+    /// Updates up to this number are in no archive any more.
+    pub archive_floor: u64,
+}
+
+pub fn secret(account: AccountId, key: KeyId) -> kestrel_client::SigningKey {
+    kestrel_client::SigningKey::from_bytes(&[account.0 as u8 * 2 + key.0 as u8; 32])
+}
+
+impl Venue {
+    pub fn new() -> Self {
+        let head = BlockHead { id: BlockId::FIRST, ..BlockHead::default() };
+        Self {
+            blocks: vec![Block { head, ..Block::default() }],
+            queue: VecDeque::new(),
+            ran: Vec::new(),
+            passed: BTreeMap::new(),
+            streams: BTreeMap::new(),
+            revoked: BTreeSet::new(),
+            feed_floor: BlockId::FIRST,
+            archive_floor: 0,
+        }
+    }
+
+    fn open(&self) -> usize {
+        self.blocks.len() - 1
+    }
+
+    pub fn open_id(&self) -> BlockId {
+        self.blocks[self.open()].head.id
+    }
+
+    pub fn run(&mut self, request: Request) {
+        let (account, id, open) = (request.account, request.id, self.open());
+        let passed = self.passed.entry((account, id.key, id.session)).or_default();
+        if id.seq <= *passed {
+            let last = UpdateSeq(self.streams[&account].len() as u64);
+            return self.blocks[open].not_run.push(NotRun {
+                account,
+                id,
+                first: UpdateSeq(1),
+                last,
+            });
+        }
+        *passed = id.seq;
+        let events = request.ops.iter().map(|op| match op {
+            Op::RevokeKey(key) if self.revoked.insert((account, *key)) => Event::KeyRevoked(*key),
+            _ => Event::Done,
+        });
+        let events = events.collect();
+        self.emit(account, Some(Answer { id, ordinal: 0 }), events);
+        self.ran.push(request);
+    }
+
+    pub fn emit(&mut self, account: AccountId, answer: Option<Answer>, events: Vec<Event>) {
+        let open = self.open();
+        let stream = self.streams.entry(account).or_default();
+        let head = UpdateHead { account, seq: UpdateSeq(stream.len() as u64 + 1), answer };
+        let update = Update { head, events: events.into() };
+        stream.push((open, update.clone()));
+        self.blocks[open].updates.push(update);
+    }
+
+    pub fn close(&mut self) {
+        let head = BlockHead { id: self.open_id().next(), ..BlockHead::default() };
+        self.blocks.push(Block { head, ..Block::default() });
+    }
+
+    /// An account's updates of closed blocks.
+    pub fn history(&self, account: AccountId) -> Vec<(BlockHead, Update)> {
+        let stream = self.streams.get(&account).into_iter().flatten();
+        let closed = stream.filter(|(block, _)| *block < self.open());
+        closed.map(|(block, update)| (self.blocks[*block].head, update.clone())).collect()
+    }
+
+    fn head(&self) -> BlockHead {
+        self.open().checked_sub(1).map_or(BlockHead::default(), |last| self.blocks[last].head)
+    }
+
+    fn answer(&self, query: Query) -> Result<Reply, QueryError> {
+        Ok(match query {
+            Query::Key { account: Some(account), key } => {
+                let is_it = |id: &KeyId| {
+                    key == PublicKey::Ed25519(secret(account, *id).verifying_key().to_bytes())
+                        && !self.revoked.contains(&(account, *id))
+                };
+                let id = [KeyId(0), KeyId(1)].into_iter().find(is_it);
+                Reply::Key(KeyInfo {
+                    account,
+                    id: id.ok_or(QueryError::Rejected(Reject::UnknownKey))?,
+                    role: if account == AccountId::VENUE { Role::Operator } else { Role::Owner },
+                    session_floor: SessionId(0),
+                    last_update: UpdateSeq(self.history(account).len() as u64),
+                })
+            }
+            Query::StreamEnd(Stream::Account(of)) => {
+                Reply::StreamEnd(self.history(of).len() as u64)
+            }
+            Query::History { after, .. } if after < self.archive_floor => Err(QueryError::TooOld)?,
+            Query::History { stream: Stream::Account(of), after, limit } => {
+                let page = self.history(of).into_iter().skip(after as usize).take(limit as usize);
+                Reply::History(page.map(|(head, it)| (head, StreamItem::Update(it))).collect())
+            }
+            Query::FirstAnswer(lead) if lead.first.0 <= self.archive_floor => {
+                Err(QueryError::TooOld)?
+            }
+            Query::FirstAnswer(lead) => {
+                let answers =
+                    |it: &Update| it.head.answer.is_some_and(|answer| answer.id == lead.id);
+                Reply::FirstAnswer(self.history(lead.account).into_iter().find(|it| answers(&it.1)))
+            }
+            _ => Reply::Markets(Vec::new()),
+        })
+    }
+}
+
+/// One replica's end of its link to the gateway.
+#[derive(Default)]
+pub struct Replica {
+    pub is_frozen: bool,
+    pub inbox: VecDeque<ToReplica>,
+    pub outbox: VecDeque<FromReplica>,
+    /// The block, and how many of its updates and of its requests not run have been sent.
+    feed: Option<(usize, usize, usize)>,
+    queries: Vec<(u64, BlockId, Query)>,
+}
+
+impl Replica {
+    pub fn step(&mut self, venue: &mut Venue, term: u64, leads: bool, rng: &mut ChaCha8Rng) {
+        while let Some(message) = self.inbox.pop_front() {
+            match message {
+                ToReplica::Forward { term: meant, requests } if leads && meant == term => {
+                    venue.queue.extend(requests.iter().map(Result::unwrap));
+                }
+                ToReplica::Follow { from } => {
+                    let from = from.unwrap_or(venue.open_id());
+                    let at = venue.blocks.iter().position(|block| block.head.id == from);
+                    self.feed = at.filter(|_| from >= venue.feed_floor).map(|at| (at, 0, 0));
+                    let start = self.feed.map(|_| from).ok_or(QueryError::TooOld);
+                    self.outbox.push_back(FromReplica::Feed(start));
+                }
+                ToReplica::Unfollow => self.feed = None,
+                ToReplica::Query { id, at_least, query } => {
+                    self.queries.push((id, at_least, query))
+                }
+                ToReplica::Forward { .. } | ToReplica::Control { .. } => {}
+            }
+        }
+        let head = venue.head();
+        for (id, _, query) in self.queries.extract_if(.., |(_, at_least, _)| *at_least <= head.id) {
+            let result = venue.answer(query).map(|reply| (head, reply));
+            self.outbox.push_back(FromReplica::Reply { id, result });
+        }
+        while self.send_piece(venue, rng) {}
+        let pulse = Pulse { term, leads, serves: true, executed: head.id, lag_ms: 0 };
+        self.outbox.push_back(FromReplica::Pulse(pulse));
+    }
+
+    fn send_piece(&mut self, venue: &Venue, rng: &mut ChaCha8Rng) -> bool {
+        let Some((at, updates, not_run)) = self.feed else { return false };
+        let block = &venue.blocks[at];
+        let to_update = rng.random_range(updates..=block.updates.len());
+        let to_not_run = rng.random_range(not_run..=block.not_run.len());
+        let is_whole = (to_update, to_not_run) == (block.updates.len(), block.not_run.len());
+        let close = (is_whole && at < venue.open()).then_some(block.head);
+        self.outbox.push_back(FromReplica::Chunk(Chunk {
+            block: block.head.id,
+            updates: block.updates[updates..to_update].iter().collect(),
+            not_run: block.not_run[not_run..to_not_run].into(),
+            close,
+            ..Chunk::default()
+        }));
+        self.feed =
+            Some(if close.is_some() { (at + 1, 0, 0) } else { (at, to_update, to_not_run) });
+        at < venue.open()
+    }
+}
