@@ -1,9 +1,11 @@
 //! Actions: a program's messages to the fast lane.
 
 use crate::{host::Host, programs::*};
-use kestrel_exchange::OutOfWork;
 use kestrel_types::*;
 use kestrel_vm::{OpResult, Reply, Traded};
+
+/// What the exchange counts for an operation itself, which the host call's fixed gas has paid for.
+const OWN_WORK: u64 = 1;
 
 impl Host<'_> {
     pub fn orders(
@@ -17,18 +19,19 @@ impl Host<'_> {
         self.exchange.prefetch(ops.iter().map(|op| (account, op)));
         for op in ops {
             let first = self.block.out.events.len();
-            let bound = work_bound(work_left - traded.work);
-            if let Err(OutOfWork) = self.exchange.act(account, op, bound, &mut self.block.out) {
+            let bound = OWN_WORK + work_left - traded.work;
+            let Ok(work) = self.exchange.act(account, op, bound, &mut self.block.out) else {
                 return too_much(work_left);
-            }
+            };
+            traded.work += work - OWN_WORK;
             let result = match self.block.out.events[first].1 {
                 Event::Gone(_) => OpResult::Gone,
                 Event::Rejected { reason, .. } => OpResult::Rejected(reason),
                 _ => OpResult::Done,
             };
             traded.results.push(result);
-            self.tally(account, first, &mut traded);
-            if traded.work > work_left || (strict && result.refusal().is_some()) {
+            self.collect_fills(account, first, &mut traded);
+            if strict && result.refusal().is_some() {
                 break;
             }
         }
@@ -42,19 +45,18 @@ impl Host<'_> {
         market: MarketId,
         work_left: u64,
     ) -> Traded {
-        let (first, bound) = (self.block.out.events.len(), work_bound(work_left));
+        let (first, bound) = (self.block.out.events.len(), OWN_WORK + work_left);
         let done = self.exchange.liquidate(program, target, market, bound, &mut self.block.out);
-        let Ok((result, _)) = done else { return too_much(work_left) };
+        let Ok((result, work)) = done else { return too_much(work_left) };
         let result = result.map_or_else(OpResult::Rejected, |_| OpResult::Done);
-        let mut traded = Traded { results: vec![result], ..Traded::default() };
-        self.tally(program, first, &mut traded);
+        let mut traded = Traded { results: vec![result], fills: Vec::new(), work: work - OWN_WORK };
+        self.collect_fills(program, first, &mut traded);
         traded
     }
 
-    /// Counts the work of the events from `first` on, and collects the acting account's fills.
-    fn tally(&mut self, actor: AccountId, first: usize, traded: &mut Traded) {
+    /// Collects the acting account's fills among the events from `first` on.
+    fn collect_fills(&mut self, actor: AccountId, first: usize, traded: &mut Traded) {
         for (account, event) in &self.block.out.events[first..] {
-            traded.work += u64::from(matches!(event, Event::Filled(_) | Event::Removed { .. }));
             if let Event::Filled(fill) = event
                 && *account == actor
             {
@@ -91,12 +93,6 @@ impl Host<'_> {
         };
         cash
     }
-}
-
-/// The exchange counts one for the operation and one for each resting order that it touches, and
-/// each of those yields at least one event. So an operation past this bound is also past the gas.
-fn work_bound(work_left: u64) -> u64 {
-    work_left.saturating_add(1)
 }
 
 /// A reply that runs the call out of gas.

@@ -1,0 +1,263 @@
+//! Makers and callers, shaped like the load scenarios' defaults.
+
+use kestrel_examples::{Load, compute, copy_of, lender, spins_per_microsecond, vault};
+use kestrel_machine::Machine;
+use kestrel_types::{codec::Packer, *};
+use rand::{Rng, SeedableRng, distr::weighted::WeightedIndex};
+use rand_chacha::ChaCha8Rng;
+use std::collections::HashMap;
+
+const MAKERS: u32 = 40_000;
+const MARKETS: u16 = 250;
+const PROGRAMS: u32 = 100;
+const RESTING_ORDERS: usize = 1_000_000;
+const MARK: u32 = 100_000;
+const FUNDS: Atoms = Atoms(1 << 60);
+const LOT_VALUE: i128 = MARK as i128;
+const COMPUTE_US: f64 = 60.0;
+
+/// Which calls are sent.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Mix {
+    /// 1% rebalances, 49% loans, 50% computing.
+    Peak,
+    /// Deposits and redemptions too, mostly to a few programs; some revert, and some fail late.
+    Hot,
+    /// Rebalances only.
+    Rebalance,
+    /// Loans only, from one pool.
+    OneLender,
+    /// Computing only, on one counter.
+    OneCounter,
+}
+
+pub struct Traffic {
+    random: ChaCha8Rng,
+    packer: Packer<Request>,
+    seq: u64,
+    makers: WeightedIndex<f64>,
+    cold_markets: WeightedIndex<f64>,
+    /// With skew 1 and 2.
+    programs: [WeightedIndex<f64>; 2],
+    resting: HashMap<(AccountId, MarketId), Vec<(ClientOrderId, Side)>>,
+    /// The vaults, then the lenders, then the computing programs.
+    deployed: Vec<AccountId>,
+    spin: u32,
+}
+
+fn skewed(count: u32, skew: f64) -> WeightedIndex<f64> {
+    WeightedIndex::new((1..=count).map(|rank| f64::from(rank).powf(-skew))).unwrap()
+}
+
+pub fn close(machine: &Machine) -> Entry {
+    let block = machine.head().id.next().number;
+    Entry::Close { block, time: Millis(block.0 * BLOCK_MS) }
+}
+
+impl Traffic {
+    pub fn set_up(machine: &mut Machine) -> Self {
+        let mut traffic = Self {
+            random: ChaCha8Rng::seed_from_u64(1),
+            packer: Packer::default(),
+            seq: 0,
+            makers: skewed(MAKERS, 1.0),
+            cold_markets: skewed(u32::from(MARKETS) - 1, 1.0),
+            programs: [1.0, 2.0].map(|skew| skewed(PROGRAMS, skew)),
+            resting: HashMap::new(),
+            deployed: Vec::new(),
+            spin: (COMPUTE_US * spins_per_microsecond()) as u32,
+        };
+        let key = PublicKey::Ed25519([0; 32]);
+        let keys = vec![KeyGrant { key, role: Role::Operator }];
+        machine.apply(&Entry::Genesis(Genesis { keys, time: Millis(0) }));
+        for market in 0..MARKETS {
+            let terms = MarketTerms::default();
+            let spec =
+                MarketSpec { name: format!("M{market}"), tick_value: 1, lot_decimals: 0, terms };
+            traffic.admin(Admin::ListMarket { spec, mark: Ticks(MARK) });
+        }
+        // The last account has only enough for its fees, so its loans fail when they settle.
+        for deposit in (0..MAKERS).map(|_| FUNDS).chain([Atoms(1 << 26)]) {
+            traffic.admin(Admin::OpenAccount { owners: vec![key], deposit });
+        }
+        for number in 0..RESTING_ORDERS {
+            let (maker, market) = (AccountId(1 + number as u32 % MAKERS), traffic.market());
+            let op = traffic.place(maker, market);
+            traffic.push(maker, op);
+        }
+        traffic.deploy(machine);
+        traffic
+    }
+
+    fn deploy(&mut self, machine: &mut Machine) {
+        let owner = AccountId(1);
+        for call in [
+            vault::deploy(&vault::Terms { anyone_may_trade: true, ..vault::terms(owner) }),
+            lender::deploy(&lender::open_terms(FUNDS)),
+            compute::deploy(),
+        ] {
+            let first = AccountId(MAKERS + 2 + self.deployed.len() as u32);
+            self.push(owner, Op::Call(call.clone().into()));
+            self.settle(machine);
+            (1..PROGRAMS)
+                .for_each(|_| self.push(owner, Op::Call(copy_of(first, call.clone()).into())));
+            self.deployed.extend((0..PROGRAMS).map(|number| AccountId(first.0 + number)));
+        }
+        self.settle(machine);
+        for number in 0..PROGRAMS as usize {
+            let (amount, load) = (1 << 50, Load::default());
+            let deposit = vault::Command::Deposit { amount, min_shares: 0 };
+            let (vault, pool) = (self.deployed[number], self.deployed[PROGRAMS as usize + number]);
+            self.push(owner, Op::Call(vault::call(vault, deposit, load).into()));
+            self.push(
+                owner,
+                Op::Call(lender::call(pool, lender::Command::Supply { amount }, load).into()),
+            );
+        }
+        self.settle(machine);
+    }
+
+    fn settle(&mut self, machine: &mut Machine) {
+        machine.apply(&Entry::Requests(self.packer.take()));
+        for calls in [0, machine.queued_calls()] {
+            while machine.open_boundary().is_none() {
+                machine.apply(&close(machine));
+            }
+            let boundary = machine.open_boundary().unwrap();
+            machine.apply(&Entry::Seal { boundary, calls }).unwrap().run();
+        }
+        while machine.take_output().is_some() {}
+    }
+
+    fn admin(&mut self, action: Admin) {
+        self.push(AccountId::VENUE, Op::Admin(action.into()));
+    }
+
+    fn push(&mut self, account: AccountId, op: Op) {
+        self.seq += 1;
+        let id = RequestId { key: KeyId(0), session: SessionId(1), seq: self.seq };
+        self.packer.push(&Request { account, id, expires: None, ops: [op].into() });
+    }
+
+    pub fn piece(&mut self, ops: usize, calls: usize, mix: Mix) -> Entry {
+        for _ in 0..ops {
+            let maker = AccountId(1 + self.random.sample(&self.makers) as u32);
+            let op = self.op(maker);
+            self.push(maker, op);
+        }
+        for _ in 0..calls {
+            let (sender, call) = self.call(mix);
+            self.push(sender, Op::Call(call.into()));
+        }
+        Entry::Requests(self.packer.take())
+    }
+
+    fn market(&mut self) -> MarketId {
+        let hot = self.random.random_bool(0.6);
+        MarketId(if hot { 0 } else { 1 + self.random.sample(&self.cold_markets) as u16 })
+    }
+
+    fn passive(&mut self, side: Side) -> (Ticks, Lots) {
+        let behind = self.random.random_range(1..=100);
+        let price = if side == Side::Buy { MARK - behind } else { MARK + behind };
+        (Ticks(price), Lots(self.random.random_range(1..=10)))
+    }
+
+    fn order(&mut self, market: MarketId) -> Order {
+        let side = if self.random.random() { Side::Buy } else { Side::Sell };
+        let ((price, lots), client_id) = (self.passive(side), ClientOrderId(self.seq));
+        Order {
+            client_id,
+            market,
+            side,
+            price,
+            lots,
+            tif: TimeInForce::GoodTillCancel,
+            reduce_only: false,
+        }
+    }
+
+    fn place(&mut self, maker: AccountId, market: MarketId) -> Op {
+        let order = self.order(market);
+        self.resting.entry((maker, market)).or_default().push((order.client_id, order.side));
+        Op::place(order)
+    }
+
+    fn op(&mut self, maker: AccountId) -> Op {
+        let market = self.market();
+        let resting = self.resting.entry((maker, market)).or_default();
+        match self.random.random_range(0..100) {
+            0..3 => {
+                let order = self.order(market);
+                let price = Ticks(if order.side == Side::Buy {
+                    MARK + MARK / 100
+                } else {
+                    MARK - MARK / 100
+                });
+                Op::place(Order {
+                    price,
+                    lots: Lots(5),
+                    tif: TimeInForce::ImmediateOrCancel,
+                    ..order
+                })
+            }
+            3..48 if !resting.is_empty() => {
+                Op::cancel(resting.swap_remove(self.random.random_range(0..resting.len())).0)
+            }
+            48..55 if !resting.is_empty() => {
+                let (id, side) = resting[self.random.random_range(0..resting.len())];
+                let (price, lots) = self.passive(side);
+                Op::Replace { order: OrderRef::Id(id), price, lots }
+            }
+            _ => self.place(maker, market),
+        }
+    }
+
+    fn call(&mut self, mix: Mix) -> (AccountId, Call) {
+        let hot = mix == Mix::Hot;
+        let mut sender = AccountId(self.random.random_range(1..=MAKERS));
+        let load = Load { spin: self.spin, abort: hot && self.random.random_bool(0.1) };
+        let rank = match mix {
+            Mix::OneLender | Mix::OneCounter => 0,
+            _ => self.random.sample(&self.programs[usize::from(hot)]),
+        };
+        let [vault, pool, counter] =
+            [0, 1, 2].map(|kind| self.deployed[kind * PROGRAMS as usize + rank]);
+        let market = self.market().0;
+        let call = match (mix, self.random.random_range(0..100)) {
+            (Mix::Rebalance, _) | (Mix::Peak, 0) | (Mix::Hot, 0..2) => {
+                let (depth_ticks, take_lots, sell_ppm, seed) = (100, 5, 500_000, self.seq);
+                let plan = vault::Rebalance {
+                    market,
+                    orders: 200,
+                    depth_ticks,
+                    take_lots,
+                    sell_ppm,
+                    reserve_lots: 1,
+                    seed,
+                };
+                vault::call(vault, vault::Command::Rebalance(plan), load)
+            }
+            (Mix::Hot, 2..22) => {
+                vault::call(vault, vault::Command::DepositAndQueue { amount: LOT_VALUE }, load)
+            }
+            (Mix::Hot, 22..32) => {
+                let take = Some(vault::Take { market, sell: self.random.random(), lots: 5 });
+                vault::call(
+                    vault,
+                    vault::Command::Serve { take, otherwise_deposit: LOT_VALUE },
+                    load,
+                )
+            }
+            (Mix::OneLender, _) | (Mix::Peak, 1..50) | (Mix::Hot, 32..77) => {
+                let mut amount = LOT_VALUE;
+                if hot && self.random.random_bool(0.01) {
+                    (sender, amount) = (AccountId(MAKERS + 1), 1 << 30);
+                }
+                lender::call(pool, lender::Command::BorrowOrRepay { amount }, load)
+            }
+            _ => compute::call(counter, load),
+        };
+        (sender, call)
+    }
+}

@@ -1,0 +1,9 @@
+//! The state machine, driven only through its log and its queries.
+
+mod admission;
+mod calls;
+mod history;
+mod planning;
+mod requests;
+mod schedules;
+mod venue;

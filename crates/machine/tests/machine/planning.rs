@@ -1,0 +1,111 @@
+//! What planning keeps out of the window, and what a trial refuses to start.
+
+use crate::venue::*;
+use kestrel_examples::probe::*;
+use kestrel_machine::Trial;
+use kestrel_types::*;
+use std::time::Duration;
+
+/// Far more gas than a trial with no time left will compute.
+const HEAVY: u32 = 2_500_000;
+
+fn plan_next_block(venue: &mut Venue) {
+    venue.seal_all();
+    let plan = venue.machine.plan();
+    while plan.step() {}
+    venue.reach_boundary();
+}
+
+fn try_all(venue: &mut Venue) -> u32 {
+    while venue.machine.try_settle(Duration::from_nanos(1)) == Trial::Settled {}
+    venue.machine.settled()
+}
+
+#[test]
+fn chains_on_hot_storage_never_run_again() {
+    let mut venue = Venue::new(2);
+    let program = venue.deploy(deploy(&[]));
+    for number in 0..60 {
+        let mut script = vec![get(b"early"), spin(5_000), store_digest(b"early")];
+        if number % 2 == 0 {
+            script = vec![get(b"late"), spin(5_000), take(BOB, Atoms(1)), store_digest(b"late")];
+        }
+        script.extend((number % 7 == 0).then(|| abort("no")));
+        venue.queue_script(BOB, program, &script);
+    }
+    assert_eq!(venue.settle().iter().filter(|it| it.outcome.is_ok()).count(), 51);
+    assert_eq!(venue.machine.last_slow_block().reruns, 0);
+}
+
+#[test]
+fn a_failure_at_settling_does_not_cost_the_computing_before_it() {
+    let mut venue = Venue::new(3);
+    let program = venue.deploy(deploy(&[]));
+    for sender in [BOB, BOB, CAROL, BOB, CAROL, BOB] {
+        let script = [
+            get_at_boundary(b"t"),
+            spin(HEAVY),
+            take(sender, Atoms(10_000_000)),
+            get(b"t"),
+            store_digest(b"t"),
+        ];
+        venue.queue_script(sender, program, &script);
+    }
+    venue.send(CAROL, [Op::Withdraw((FUNDS - Atoms(3_000_000)).into())]);
+    plan_next_block(&mut venue);
+    assert_eq!(try_all(&mut venue), 6);
+    let committed: Vec<_> = venue.seal_all().iter().map(|it| it.outcome.is_ok()).collect();
+    assert_eq!(committed, [true, true, false, true, false, true]);
+}
+
+#[test]
+fn a_heavy_call_that_is_not_planned_slips_but_cannot_block_the_queue() {
+    let mut venue = Venue::new(2);
+    let program = venue.deploy(deploy(&[]));
+    for script in [&[spin(HEAVY)][..], &[], &[set(b"k", b"v"), spin(HEAVY)], &[]] {
+        venue.queue_script(BOB, program, script);
+    }
+    venue.seal_all();
+    for _ in 0..2 {
+        assert_eq!(venue.storage(program, b"k"), None);
+        venue.reach_boundary();
+        assert_eq!(venue.machine.try_settle(Duration::ZERO), Trial::Stopped);
+        assert_eq!(try_all(&mut venue), 2);
+        assert!(venue.seal(2).iter().all(|receipt| receipt.outcome.is_ok()));
+    }
+}
+
+/// Aeron Cluster queued several services' messages in different orders on different nodes.
+#[test]
+fn numbered_calls_to_three_programs_settle_once_each_and_in_order() {
+    let mut venue = Venue::new(3);
+    let programs = [(); 3].map(|()| venue.deploy(deploy(&[])));
+    venue.send(BOB, [limit(1, Side::Sell, MARK, 10_000)]);
+    for number in 0..3_000_u32 {
+        let (sender, program) = (AccountId(1 + number % 3), programs[number as usize % 3]);
+        let buy = orders(program, &[immediate(Side::Buy, MARK, 1)]);
+        let call =
+            call(program, &[get(b"n"), buy, set(b"n", &number.to_le_bytes())], Grant::default());
+        venue.queue(sender, Call { gas_limit: Gas(500_000), late_gas_limit: Gas(200_000), ..call });
+    }
+    let mut receipts = Vec::new();
+    // Each leader tries more calls than the log lets it keep.
+    for calls in [0, 700, 1, 2_299] {
+        if calls > 0 {
+            let plan = venue.machine.plan();
+            while plan.step() {}
+        }
+        venue.reach_boundary();
+        assert_eq!(try_all(&mut venue), venue.due);
+        receipts.extend(venue.seal(calls));
+    }
+    assert_eq!(receipts.len(), 3_000);
+    for (number, receipt) in (0_u32..).zip(&receipts) {
+        let seen: Vec<Seen> = kestrel_examples::output(receipt).unwrap();
+        let previous = number.checked_sub(3).map_or(Vec::new(), |it| it.to_le_bytes().into());
+        assert_eq!(
+            (&seen[0].reply, receipt.fills[0].1.trade.0),
+            (&previous, u64::from(number) + 1)
+        );
+    }
+}
