@@ -39,6 +39,9 @@ pub struct BenchArgs {
     /// Record what clients sent and got, for `kestrel check`.
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
+    /// Only check the scenario, and say how it would be run.
+    #[arg(long)]
+    pub dry_run: bool,
     /// Leave out the scenario's faults of replicas, as when causing them by hand.
     #[arg(long)]
     pub no_replica_faults: bool,
@@ -83,6 +86,10 @@ impl BenchArgs {
         self.part.unwrap_or(Part { number: 1, of: 1 })
     }
 
+    fn gateway_count(&self, scenario: &Scenario) -> u32 {
+        self.gateways.unwrap_or(layout::gateways_for(scenario))
+    }
+
     fn layout(&self, scenario: &Scenario) -> Layout {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
         // A local cluster needs most of the machine.
@@ -94,6 +101,18 @@ impl BenchArgs {
 /// Runs `kestrel bench`. Fails if a promise was broken.
 pub fn run(args: BenchArgs) -> Result<()> {
     let workload = Workload::new(Scenario::load(&args.scenario)?);
+    if args.dry_run {
+        let scenario = &workload.scenario;
+        let (layout, fingerprint) = (args.layout(scenario), scenario.fingerprint());
+        println!(
+            "scenario {fingerprint:016x}: {} s, {} gateways, {} load threads in {} processes",
+            scenario.duration_s(),
+            args.gateway_count(scenario),
+            layout.threads(),
+            layout.processes
+        );
+        return Ok(());
+    }
     if let (Some(history), None) = (&args.history, args.load_process) {
         let made = std::fs::File::create(history);
         made.with_context(|| format!("cannot write the history {}", history.display()))?;

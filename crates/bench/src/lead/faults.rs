@@ -31,7 +31,8 @@ pub fn check_remote(scenario: &Scenario) -> Result<()> {
         ensure!(
             fault.target == Target::Makers
                 || matches!(fault.action, Action::Stall | Action::Partition),
-            "fault {number} ({:?}) needs a local cluster; pass --no-replica-faults and cause it yourself",
+            "fault {number} ({:?}) needs a local cluster; \
+             pass --no-replica-faults and cause it yourself",
             fault.action
         );
     }

@@ -12,7 +12,6 @@ mod usage;
 mod venue;
 
 use crate::desk::Witness;
-use crate::layout::gateways_for;
 use crate::link::{Cue, Hello, ToLead};
 use crate::loaders::{Loaders, interrupted};
 use crate::measure::Report;
@@ -162,7 +161,7 @@ fn start_cluster(args: &BenchArgs, workload: &Workload) -> Result<LocalCluster> 
     }
     let options = Options {
         dir: args.keep.clone(),
-        gateways: args.gateways.unwrap_or(gateways_for(&workload.scenario)),
+        gateways: args.gateway_count(&workload.scenario),
         replica_args: args.replica_arg.clone(),
         gateway_args: args.gateway_arg.clone(),
         ..Options::new(std::env::current_exe()?)

@@ -147,7 +147,8 @@ impl Lead<'_> {
         let tally = &self.crew.tally;
         let second = tally.seconds.get(&(number as u32)).cloned().unwrap_or_default();
         self.say(format!(
-            "second {number:>3}: {:>8} acknowledged, {} refused, p99 {}; calls so far: {} committed, {} reverted",
+            "second {number:>3}: {:>8} acknowledged, {} refused, p99 {}; \
+             calls so far: {} committed, {} reverted",
             second.acknowledged,
             second.refused,
             show_ms(second.order_waits.quantile_ms(0.99)),

@@ -6,6 +6,7 @@ use crate::roster::{Roster, flaky_swing};
 use crate::swarm::Gateway;
 use crate::workload::{Swing, Workload};
 use anyhow::Result;
+use kestrel_check::Record;
 use kestrel_client::Identity;
 use kestrel_net::{ClusterConfig, KeyFile};
 use kestrel_types::{client_wire::Updates, *};
@@ -57,6 +58,8 @@ impl<'a> Venue<'a> {
         witness: Witness,
     ) -> Result<Self> {
         let mut desk = Desk::new(Gateway::all(config)?, witness, WINDOW)?;
+        let genesis = Genesis { keys: config.genesis_keys(), time: Millis(0) };
+        desk.books.witness.see(Record::Genesis(genesis));
         let operator = roster.identity(AccountId::VENUE);
         let oracle =
             Identity { key: KeyFile::load(&config.oracle_key())?.signing_key(), ..operator };

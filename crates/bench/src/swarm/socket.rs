@@ -115,3 +115,40 @@ fn would_block_is_none(result: io::Result<usize>) -> io::Result<Option<usize>> {
         other => other.map(Some),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use kestrel_net::rustls::{ServerConnection, StreamOwned};
+    use kestrel_net::{Address, GatewayConfig, found_cluster, gateway_tls};
+
+    #[test]
+    fn more_than_the_buffers_hold_crosses_tls_both_ways() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = Address::loopback(listener.local_addr().unwrap().port());
+        let dir = tempfile::tempdir().unwrap();
+        let gateways = vec![GatewayConfig { id: 1, http: address.clone(), address }];
+        let config = found_cluster(dir.path(), Vec::new(), gateways).unwrap();
+        let mut gateway = Gateway::all(&config).unwrap().remove(0);
+        gateway.tls = Some((client_tls(&config).unwrap(), NodeName::Gateway(1)));
+
+        let sent: Vec<u8> = (0..8_000_000_u32).map(|n| (n % 251) as u8).collect();
+        let mut echo = vec![0; sent.len()];
+        let server = std::thread::spawn(move || {
+            let tls = ServerConnection::new(gateway_tls(&config, 1).unwrap()).unwrap();
+            let mut stream = StreamOwned::new(tls, listener.accept().unwrap().0);
+            stream.read_exact(&mut echo).unwrap();
+            stream.write_all(&echo).unwrap();
+            stream
+        });
+        let mut socket = Socket::dial(&gateway).unwrap();
+        let (mut written, mut got, mut scratch) = (0, Vec::new(), vec![0; 64 << 10]);
+        while got.len() < sent.len() {
+            written += socket.write(&sent[written..]).unwrap();
+            socket.read(&mut scratch, &mut got, false).unwrap();
+            std::thread::yield_now();
+        }
+        assert!(got == sent);
+        drop(server.join().unwrap());
+    }
+}
