@@ -153,6 +153,11 @@ impl Snapshot {
         &self.runs[self.runs.len() - (self.stamp.boundary.0 - boundary.0) as usize..]
     }
 
+    /// The boundary that the oldest kept run starts from.
+    pub(crate) fn oldest_run_base(&self) -> Boundary {
+        Boundary(self.stamp.boundary.0 - self.runs.len() as u64)
+    }
+
     pub(crate) fn manifest(&self) -> Manifest {
         let entry = |shard: &Shard| ShardEntry {
             start: shard.start.clone(),
@@ -164,7 +169,7 @@ impl Snapshot {
         };
         Manifest {
             stamp: self.stamp.clone(),
-            runs_after: Boundary(self.stamp.boundary.0 - self.runs.len() as u64),
+            runs_after: self.oldest_run_base(),
             shards: self.shards.iter().map(entry).collect(),
         }
     }

@@ -92,7 +92,7 @@ impl Store {
 
     /// Peers can fetch every run after this boundary, up to the tip.
     pub fn runs_after(&self) -> Boundary {
-        self.committed.manifest().runs_after
+        self.committed.oldest_run_base()
     }
 
     /// The size of the runs that are not committed yet.
@@ -132,10 +132,13 @@ impl Store {
         Ok(Adoption::Taken(changes))
     }
 
-    /// Makes the tip the state that a restart loads.
-    pub fn commit(&mut self) -> Result<()> {
-        self.committed.stamp = self.tip().clone();
-        self.committed.runs.append(&mut self.fresh);
+    /// Makes the state at `boundary`, or at the tip if that is earlier, the one that a restart loads.
+    pub fn commit(&mut self, boundary: Boundary) -> Result<()> {
+        let runs = boundary.0.saturating_sub(self.committed.stamp.boundary.0) as usize;
+        for run in self.fresh.drain(..runs.min(self.fresh.len())) {
+            self.committed.stamp = run.step().expect("a run has a step").to.clone();
+            self.committed.runs.push(run);
+        }
         self.save()
     }
 

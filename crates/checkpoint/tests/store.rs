@@ -59,7 +59,7 @@ impl History {
         store
             .add_run(Stamp { boundary, hash: StateHash(hash), position: "log".into() }, &changes)?;
         if rng.random_bool(0.4) {
-            store.commit()?;
+            store.commit(store.tip().boundary)?;
         }
         (0..rng.random_range(0..3)).try_for_each(|_| store.merge_step().map(drop))
     }
@@ -68,7 +68,7 @@ impl History {
         let (disk, mut rng) = (SimDisk::new(seed), ChaCha8Rng::seed_from_u64(seed));
         let mut store = Store::open(Arc::new(disk.clone()), TINY).unwrap();
         (0..boundary).for_each(|_| self.advance(&mut store, &mut rng).unwrap());
-        store.commit().unwrap();
+        store.commit(store.tip().boundary).unwrap();
         (disk, store)
     }
 
@@ -145,7 +145,7 @@ fn records_that_lack_the_stamped_hash_are_refused() {
     let mut changes = Records::default();
     changes.push(b"key", Some(b"value"));
     store.add_run(Stamp { boundary: Boundary(1), ..Stamp::default() }, &changes).unwrap();
-    store.commit().unwrap();
+    store.commit(store.tip().boundary).unwrap();
     assert!(matches!(load(store.committed(), 1), Err(Error::Damaged(_))));
 }
 
@@ -187,7 +187,7 @@ fn a_lagging_store_adopts_a_peers_runs() {
         assert_eq!(progress, Progress::Done(()));
         assert!(matches!(store.adopt_run().unwrap(), Adoption::Taken(_)));
     }
-    store.commit().unwrap();
+    store.commit(store.tip().boundary).unwrap();
     history.assert_held_by(store.committed(), 3);
 }
 
