@@ -1,0 +1,99 @@
+//! Accepts links, and passes what arrives on them to the stages.
+
+use crate::wiring::Wiring;
+use kestrel_net::{LinkReader, LinkWriter, Linker, NodeName};
+use kestrel_replica::Input;
+use kestrel_types::node_wire::{FromReplica, ToReplica};
+use kestrel_types::{NodeId, QueryError};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{io, time::Duration};
+use tokio::net::{TcpListener, TcpStream};
+
+const POLL: Duration = Duration::from_millis(1);
+
+pub(crate) async fn listen(listener: TcpListener, linker: Linker, wiring: Arc<Wiring>) {
+    loop {
+        match listener.accept().await {
+            Ok((tcp, _)) => drop(tokio::spawn(serve(tcp, linker.clone(), wiring.clone()))),
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a link");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+async fn serve(tcp: TcpStream, linker: Linker, wiring: Arc<Wiring>) {
+    let (name, reader, writer) = match linker.accept(tcp).await {
+        Ok(link) => link,
+        Err(error) => return tracing::debug!(%error, "refused a link"),
+    };
+    let ended = match name {
+        NodeName::Replica(peer) => {
+            let ended = hear_peer(peer, reader, &wiring).await;
+            if !wiring.peers.is_isolated() {
+                Input::peer_lost(peer).into_iter().for_each(|input| wiring.post(input));
+            }
+            ended
+        }
+        NodeName::Gateway(_) | NodeName::Tool => serve_link(name, reader, writer, &wiring).await,
+    };
+    if let Err(error) = ended {
+        tracing::debug!(%name, %error, "a link ended");
+    }
+}
+
+async fn hear_peer(peer: NodeId, mut reader: LinkReader, wiring: &Wiring) -> io::Result<()> {
+    loop {
+        let input = Input::from_peer(peer, reader.receive().await?);
+        if !wiring.peers.is_isolated() {
+            post_when_room(input, wiring).await;
+        }
+    }
+}
+
+async fn serve_link(
+    name: NodeName,
+    mut reader: LinkReader,
+    writer: LinkWriter,
+    wiring: &Wiring,
+) -> io::Result<()> {
+    let (link, mut drain, closed) = wiring.links.open().ok_or(io::ErrorKind::QuotaExceeded)?;
+    let hear = async {
+        loop {
+            let message = reader.receive().await?;
+            while matches!(message, ToReplica::Forward { .. }) && wiring.holds_forwards.load(Relaxed) {
+                tokio::time::sleep(POLL).await;
+            }
+            let query = if let ToReplica::Query { id, .. } = message { Some(id) } else { None };
+            let input = Input::from_link(link, message);
+            match query {
+                // Waiting for room would hold up the forwards behind the query.
+                Some(id) if wiring.is_crowded(input.stage()) => {
+                    let result = Err(QueryError::Busy);
+                    wiring.links.send(link, &FromReplica::Reply { id, result });
+                }
+                _ => post_when_room(input, wiring).await,
+            }
+        }
+    };
+    let ended = tokio::select! {
+        ended = hear => ended,
+        ended = drain.write_to(writer) => ended,
+        () = closed.notified() => {
+            tracing::warn!(%name, "closed a link whose queue overflowed");
+            Ok(())
+        }
+    };
+    wiring.links.close(link);
+    Input::link_closed(link).into_iter().for_each(|input| wiring.post(input));
+    ended
+}
+
+/// Stops reading the socket while the stage is crowded, so that TCP holds the sender back.
+async fn post_when_room(input: Input, wiring: &Wiring) {
+    while wiring.is_crowded(input.stage()) {
+        tokio::time::sleep(POLL).await;
+    }
+    wiring.post(input);
+}

@@ -1,0 +1,133 @@
+//! The `kestrel replica` command.
+
+use crate::{links::Links, listener::listen, peers::Peers, threads, wiring::*};
+use anyhow::{Context, Result};
+use crossbeam_channel::unbounded;
+use kestrel_consensus::Start;
+use kestrel_disk::RealDisk;
+use kestrel_log::{Log, Witness};
+use kestrel_net::{ClusterConfig, Linker, NodeName};
+use kestrel_replica::{Config, Stage};
+use kestrel_types::{Genesis, NodeId};
+use std::{path::PathBuf, sync::Arc};
+
+/// Run one replica or observer
+#[derive(Debug, clap::Args)]
+pub struct ReplicaArgs {
+    /// The cluster file
+    #[arg(long)]
+    cluster: PathBuf,
+    /// This replica's id in the cluster file
+    #[arg(long)]
+    id: NodeId,
+    /// Its data folder. An empty one is rebuilt from the other replicas
+    #[arg(long)]
+    data: PathBuf,
+    /// Found a new cluster, once every voter is up. Has no effect on a folder with a log
+    #[arg(long)]
+    create: bool,
+    /// Vote with this folder although nothing proves that it is current. If it is an old copy,
+    /// acknowledged orders can be lost
+    #[arg(long, conflicts_with = "create")]
+    trust_disk: bool,
+    /// How much of the fill and receipt archive to keep, in MiB
+    #[arg(long, default_value_t = 1024, value_parser = clap::value_parser!(u64).range(1..=1 << 30))]
+    archive_mib: u64,
+    /// Threads that run calls ahead of settling [default: one for each 8 cores, from 1 to 4]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(0..=64))]
+    planners: Option<u8>,
+    /// Boundaries from one checkpoint to the next
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=100))]
+    checkpoint_every: u64,
+    /// How many log entries to keep behind the checkpoint, for replicas that lag
+    #[arg(long)]
+    retain_entries: Option<u64>,
+    /// Obey faults that a test injects. Never use this in production
+    #[arg(long)]
+    allow_faults: bool,
+}
+
+impl ReplicaArgs {
+    fn config(&self, cluster: &ClusterConfig) -> Config {
+        let voters = cluster.replicas.iter().filter(|it| it.voter).map(|it| it.id).collect();
+        let genesis = Genesis { keys: cluster.genesis_keys(), time: now().wall };
+        let mut consensus = kestrel_consensus::Config::new(self.id, rand::random(), voters, genesis);
+        consensus.start = match (self.create, self.trust_disk) {
+            (true, _) => Start::Create,
+            (_, true) => Start::TrustDisk,
+            _ => Start::Resume,
+        };
+        if let Some(entries) = self.retain_entries {
+            consensus.limits.retain_entries = entries;
+        }
+        Config {
+            planners: self.planners.map_or((cores() / 8).clamp(1, 4), usize::from),
+            load_threads: load_threads(),
+            checkpoint_boundaries: self.checkpoint_every,
+            archive_bytes: self.archive_mib << 20,
+            allow_faults: self.allow_faults,
+            stopwatch: Some(elapsed),
+            ..Config::new(consensus)
+        }
+    }
+
+    fn open(&self, cluster: &ClusterConfig) -> Result<Vec<Stage>> {
+        let disk = Arc::new(RealDisk::new(&self.data)?);
+        let options = kestrel_log::Options::new(self.id, rand::random());
+        let (mut log, recovered) = Log::open(disk.clone(), Witness::for_folder(&self.data)?, options)?;
+        log.spawn_preparer();
+        Ok(kestrel_replica::open(self.config(cluster), disk, (log, recovered), now())?)
+    }
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+pub(crate) fn load_threads() -> usize {
+    cores().min(4)
+}
+
+/// Runs a replica. It returns only if the replica has to stop.
+pub fn run_replica(args: ReplicaArgs) -> Result<()> {
+    let cluster = ClusterConfig::load(&args.cluster)?;
+    let address = &cluster.replica(args.id)?.address;
+    let linker = Linker::new(&cluster, NodeName::Replica(args.id))?;
+    let in_folder = || format!("cannot use the data folder {}", args.data.display());
+    let _claim = crate::folder::claim(&args.data, &cluster, args.id).with_context(in_folder)?;
+    let stages = args.open(&cluster).with_context(in_folder)?;
+
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(cores().min(3)).thread_name("sockets").enable_all().build()?;
+    let listener = runtime.block_on(tokio::net::TcpListener::bind(address.listen()?));
+    let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
+
+    let (senders, receivers): (Vec<_>, Vec<_>) = stages.iter().map(|_| unbounded()).unzip();
+    let wiring = Arc::new(Wiring {
+        stages: stages.iter().map(Stage::id).zip(senders).collect(),
+        peers: Peers::new(linker.clone(), runtime.handle().clone()),
+        links: Links::default(),
+        holds_forwards: false.into(),
+    });
+    for peer in cluster.replicas.iter().filter(|peer| peer.id != args.id) {
+        wiring.peers.introduce(peer.id, peer.address.clone());
+    }
+    runtime.spawn(listen(listener, linker, wiring.clone()));
+
+    let (failed, failure) = unbounded();
+    for (stage, inputs) in stages.into_iter().zip(receivers) {
+        let (wiring, failed) = (wiring.clone(), failed.clone());
+        let name = format!("{:?}", stage.id().kind).to_lowercase();
+        std::thread::Builder::new().name(name).spawn(move || {
+            let run = std::panic::AssertUnwindSafe(|| threads::run(stage, &inputs, &wiring));
+            let _ = failed.send(match std::panic::catch_unwind(run) {
+                Ok(result) => result.map_err(anyhow::Error::from),
+                Err(_) => Err(anyhow::anyhow!("one of its invariants is broken")),
+            });
+        })?;
+    }
+    tracing::info!(id = %args.id, %address, "started");
+    let result = failure.recv()?.context("the replica has stopped");
+    runtime.shutdown_background();
+    result
+}

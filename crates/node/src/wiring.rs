@@ -1,0 +1,83 @@
+//! The real world as stages see it: clocks, each other's queues, and sockets.
+
+use crate::{links::Links, peers::Peers};
+use crossbeam_channel::Sender;
+use kestrel_replica::{Input, LinkId, Now, PeerMessage, StageId, World};
+use kestrel_types::{Millis, NodeId, node_wire::FromReplica};
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant, SystemTime};
+
+/// Sockets are not read for a stage that has this many inputs waiting.
+const CROWDED_INPUTS: usize = 16_384;
+
+/// The time since this was first called.
+pub(crate) fn elapsed() -> Duration {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    START.elapsed()
+}
+
+pub(crate) fn now() -> Now {
+    let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Now { elapsed: elapsed(), wall: Millis(wall.as_millis() as u64) }
+}
+
+pub(crate) struct Wiring {
+    pub stages: BTreeMap<StageId, Sender<Input>>,
+    pub peers: Peers,
+    pub links: Links,
+    pub holds_forwards: AtomicBool,
+}
+
+impl Wiring {
+    pub fn post(&self, input: Input) {
+        // A stage ends only with an error that is about to end the process.
+        let _ = self.stages[&input.stage()].send(input);
+    }
+
+    pub fn is_crowded(&self, stage: StageId) -> bool {
+        self.stages[&stage].len() >= CROWDED_INPUTS
+    }
+}
+
+impl World for &Wiring {
+    fn now(&self) -> Now {
+        now()
+    }
+
+    fn post(&mut self, input: Input) {
+        Wiring::post(self, input);
+    }
+
+    fn to_peer(&mut self, peer: NodeId, message: PeerMessage) {
+        self.peers.send(peer, &message);
+    }
+
+    fn to_link(&mut self, link: LinkId, message: FromReplica) {
+        self.links.send(link, &message);
+    }
+
+    fn to_all_links(&mut self, message: FromReplica) {
+        self.links.send_to_all(&message);
+    }
+
+    fn close_link(&mut self, link: LinkId) {
+        self.links.close(link);
+    }
+
+    fn hold_forwards(&mut self, hold: bool) {
+        self.holds_forwards.store(hold, Relaxed);
+    }
+
+    fn introduce(&mut self, peer: NodeId, address: &str) {
+        match address.parse() {
+            Ok(address) => self.peers.introduce(peer, address),
+            Err(error) => tracing::error!(%peer, %error, "a member has no usable address"),
+        }
+    }
+
+    fn isolate(&mut self, time: Duration) {
+        self.peers.isolate(time);
+    }
+}

@@ -1,0 +1,130 @@
+//! The latest facts about a replica and its peers, which each stage posts and any may read.
+//!
+//! They steer pacing, routing and reports. No result depends on them.
+
+use crate::peer::Note;
+use kestrel_log::Membership;
+use kestrel_types::{node_wire::*, *};
+use parking_lot::{Mutex, MutexGuard};
+use std::collections::{BTreeMap, VecDeque};
+use std::{sync::Arc, time::Duration};
+
+/// How many boundaries' hashes and costs are remembered.
+pub(crate) const BOUNDARIES_KEPT: usize = 128;
+/// A peer that has been silent for this long no longer counts.
+const SILENCE_MAX: Duration = Duration::from_millis(500);
+const SAMPLES_KEPT: usize = 256;
+
+#[derive(Clone, Default)]
+pub(crate) struct Board(Arc<Mutex<Facts>>);
+
+impl Board {
+    /// Hold the guard for a few reads or writes only.
+    pub fn lock(&self) -> MutexGuard<'_, Facts> {
+        self.0.lock()
+    }
+
+    pub fn time(&self, stage: &'static str, took: Duration) {
+        self.lock().timings.entry(stage).or_default().add(took);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Facts {
+    // From the orderer.
+    pub pulse: Pulse,
+    pub role: ReplicaRole,
+    pub leader: Option<NodeId>,
+    pub membership: Membership,
+    pub committed: BlockNumber,
+    pub consensus_waits_for: Option<String>,
+
+    // From the executor and the stages after it.
+    /// Whether the executor has a machine.
+    pub executing: bool,
+    pub executed: BlockId,
+    pub state_bytes: u64,
+    pub queued_calls: u32,
+    pub slow_blocks: VecDeque<SlowBlockCost>,
+    pub hashes: Hashes,
+    pub archive: Option<(BlockId, BlockId)>,
+    pub archived_before: BlockId,
+    /// Whether the archive lacks blocks that will not be executed here.
+    pub archive_has_gap: bool,
+
+    // From the checkpointer.
+    pub runs_after: Boundary,
+    pub saved: Boundary,
+    pub checkpoint: Boundary,
+    pub checkpoints: u64,
+    pub state_waits_for: Option<String>,
+    /// When the last load ended, and the block that it reached.
+    pub loaded: (Duration, BlockNumber),
+
+    // From the monitor.
+    /// Whether it has caught up since it last got a machine.
+    pub level: bool,
+    pub diverged: bool,
+    pub peers: BTreeMap<NodeId, (Duration, Note)>,
+
+    pub timings: BTreeMap<&'static str, Samples>,
+}
+
+impl Facts {
+    /// Whether gateways may rely on its feed and its answers.
+    pub fn serves(&self) -> bool {
+        self.executing && self.level && !self.diverged && self.role != ReplicaRole::Rejoining
+    }
+
+    /// The latest notes of the peers that are alive and have not diverged.
+    pub fn sound_peers(&self, now: Duration) -> impl Iterator<Item = (NodeId, &Note)> + Clone {
+        let sound = move |heard: Duration, note: &Note| now < heard + SILENCE_MAX && !note.diverged;
+        self.peers.iter().filter(move |(_, it)| sound(it.0, &it.1)).map(|(id, it)| (*id, &it.1))
+    }
+}
+
+/// One replica's hashes at recent boundaries.
+#[derive(Clone, Default)]
+pub(crate) struct Hashes(pub BTreeMap<Boundary, StateHash>);
+
+impl Hashes {
+    pub fn add(&mut self, boundary: Boundary, hash: StateHash) {
+        if self.0.len() == BOUNDARIES_KEPT && !self.0.contains_key(&boundary) {
+            self.0.pop_first();
+        }
+        self.0.insert(boundary, hash);
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Samples {
+    count: u64,
+    total_us: u64,
+    recent_us: VecDeque<u64>,
+}
+
+impl Samples {
+    fn add(&mut self, took: Duration) {
+        if self.recent_us.len() == SAMPLES_KEPT {
+            self.recent_us.pop_front();
+        }
+        self.recent_us.push_back(took.as_micros() as u64);
+        self.total_us += took.as_micros() as u64;
+        self.count += 1;
+    }
+
+    pub fn summary(mut self, stage: &str) -> Timing {
+        let sorted = self.recent_us.make_contiguous();
+        sorted.sort_unstable();
+        let at = |percent: usize| sorted[(sorted.len() - 1) * percent / 100];
+        let (p50_us, p99_us, max_us) = (at(50), at(99), at(100));
+        let Self { count, total_us, .. } = self;
+        Timing { stage: stage.into(), count, total_us, p50_us, p99_us, max_us }
+    }
+}
+
+/// The last block before a boundary's state: its slow block, or nothing for boundary 0.
+pub(crate) fn last_block(boundary: Boundary) -> BlockId {
+    let lane = if boundary.0 == 0 { Lane::Fast } else { Lane::Slow };
+    BlockId { number: boundary.block(), lane }
+}

@@ -1,0 +1,175 @@
+//! Saves each boundary's changes, commits checkpoints and merges them. While the executor has no
+//! machine, it also brings one up to date: see [`recovery`].
+//!
+//! A checkpoint commits only as far as the archive is durable, because a restart executes nothing
+//! before it. The log is trimmed only behind such a checkpoint.
+
+mod recovery;
+
+pub(crate) use recovery::{Handback, load};
+
+use crate::{Config, Result, archivist::ToArchivist, board::Board, orderer::ToOrderer, peer::*, stage::*};
+use kestrel_checkpoint::{Error, Reply, Stamp, Store};
+use kestrel_disk::Disk;
+use kestrel_log::Position;
+use kestrel_machine::Sealed;
+use kestrel_types::{Boundary, codec};
+use recovery::Recovering;
+use std::{sync::Arc, time::Duration};
+
+pub(crate) enum ToCheckpointer {
+    Sealed(Sealed, Box<Position>),
+    Handback(Handback),
+    /// The archive is durable up to this boundary.
+    Archived(Boundary),
+    Answer(Ticket, Reply),
+}
+
+pub(crate) struct Checkpointer {
+    config: Arc<Config>,
+    board: Board,
+    disk: Arc<dyn Disk>,
+    store: Store,
+    asker: Asker,
+    recovering: Option<Recovering>,
+    /// The boundary up to which the archivist has been asked to sync.
+    syncing: Option<Boundary>,
+    /// The boundary up to which it has, until that is committed.
+    archived: Option<Boundary>,
+    /// When to look for a shard to merge, if one may be due.
+    merge_at: Wake,
+}
+
+/// The log's position at a stamp.
+pub(crate) fn position_at(stamp: &Stamp) -> Result<Position> {
+    if stamp.boundary.0 == 0 {
+        return Ok(Position::default());
+    }
+    Ok(codec::decode(&stamp.position).map_err(|error| Error::Damaged(error.to_string()))?)
+}
+
+/// Opens the store, or starts an empty one in place of one that is damaged.
+fn open_store(disk: &Arc<dyn Disk>, config: &Config) -> Result<Store> {
+    Ok(match Store::open(disk.clone(), config.checkpoint_tuning) {
+        Err(error @ Error::Damaged(_)) => {
+            tracing::error!(%error, "discarding the checkpoint");
+            Store::discard(disk.clone(), config.checkpoint_tuning)?
+        }
+        other => other?,
+    })
+}
+
+impl Checkpointer {
+    pub fn open(config: &Arc<Config>, board: &Board, disk: Arc<dyn Disk>) -> Result<Self> {
+        Ok(Self {
+            store: open_store(&disk, config)?,
+            config: config.clone(),
+            board: board.clone(),
+            disk,
+            asker: Asker::new(board, !config.consensus.seed),
+            recovering: Some(Handback { machine: None, needs: 0 }.into()),
+            syncing: None,
+            archived: None,
+            merge_at: None,
+        })
+    }
+
+    /// The log's position at the committed checkpoint.
+    pub fn position(&self) -> Result<Position> {
+        position_at(self.store.committed().stamp())
+    }
+
+    fn save(&mut self, sealed: Sealed, position: &Position, world: &mut dyn World) -> Result<()> {
+        let Sealed { boundary, hash, changes } = sealed;
+        let (started, position) = (world.elapsed(), codec::encode(position).into());
+        self.store.add_run(Stamp { boundary, hash, position }, &changes)?;
+        self.board.time("save_boundary", world.elapsed() - started);
+        self.advanced(world);
+        Ok(())
+    }
+
+    /// Reports a new tip, and starts a checkpoint if one is due.
+    fn advanced(&mut self, world: &mut dyn World) {
+        self.report();
+        // Replicas take turns, so that a majority is seldom merging at once.
+        let every = self.config.checkpoint_boundaries;
+        let turn = |stamp: &Stamp| (stamp.boundary.0 + 2 * (self.config.id().0 % every)) / every;
+        let due = turn(self.store.tip()) > turn(self.store.committed().stamp())
+            || self.store.fresh_bytes() >= self.config.checkpoint_bytes;
+        if due && self.syncing.or(self.archived).is_none() {
+            self.sync_archive(world);
+        }
+    }
+
+    fn sync_archive(&mut self, world: &mut dyn World) {
+        (self.syncing, self.archived) = (Some(self.store.tip().boundary), None);
+        world.send(ToArchivist::Sync(self.store.tip().boundary));
+    }
+
+    fn commit(&mut self, boundary: Boundary, world: &mut dyn World) -> Result<()> {
+        if boundary > self.store.committed().stamp().boundary {
+            let started = world.elapsed();
+            self.store.commit(boundary)?;
+            self.board.time("commit_checkpoint", world.elapsed() - started);
+            self.board.lock().checkpoints += 1;
+        }
+        world.send(ToOrderer::Checkpointed(self.position()?.index));
+        self.merge_at = self.merge_at.or(AGAIN);
+        self.report();
+        Ok(())
+    }
+
+    fn merge(&mut self, world: &mut dyn World) -> Result<()> {
+        let started = world.elapsed();
+        if self.merge_at.is_some_and(|at| started >= at) {
+            self.merge_at = self.store.merge_step()?.map(|written| {
+                self.board.time("merge_shard", world.elapsed() - started);
+                started + Duration::from_micros(written * 1_000_000 / self.config.merge_bytes_per_s)
+            });
+            self.report();
+        }
+        Ok(())
+    }
+
+    fn report(&self) {
+        let mut facts = self.board.lock();
+        facts.checkpoint = self.store.committed().stamp().boundary;
+        (facts.runs_after, facts.saved) = (self.store.runs_after(), self.store.tip().boundary);
+    }
+}
+
+impl Logic for Checkpointer {
+    type Mail = ToCheckpointer;
+
+    fn handle(&mut self, mail: ToCheckpointer, world: &mut dyn World) -> Result<()> {
+        match mail {
+            ToCheckpointer::Sealed(sealed, position) => self.save(sealed, &position, world)?,
+            ToCheckpointer::Handback(handback) => self.recovering = Some(handback.into()),
+            ToCheckpointer::Archived(boundary) => {
+                if self.syncing.take_if(|asked| *asked == boundary).is_some() {
+                    self.archived = Some(boundary);
+                }
+            }
+            ToCheckpointer::Answer(ticket, reply) => {
+                if self.asker.accepts(ticket) {
+                    self.receive(reply, world)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
+        // Committing clears out unknown files, which a fetch is busy making.
+        if !self.recovering.as_ref().is_some_and(Recovering::is_fetching)
+            && let Some(boundary) = self.archived.take()
+        {
+            self.commit(boundary, world)?;
+        }
+        if let Some(recovering) = self.recovering.take() {
+            return self.recover(recovering, world);
+        }
+        self.merge(world)?;
+        Ok(self.merge_at)
+    }
+}

@@ -1,0 +1,58 @@
+//! One replica's settings. None of them can change a result, so replicas may differ in them.
+
+use kestrel_checkpoint::Tuning;
+use kestrel_machine::Stopwatch;
+use kestrel_types::NodeId;
+
+/// A replica's settings.
+#[derive(Clone)]
+pub struct Config {
+    /// Who it is, and how it takes part in ordering.
+    pub consensus: kestrel_consensus::Config,
+    /// Stages that run calls ahead. With none, every call runs while settling.
+    pub planners: usize,
+    /// Threads that decode a checkpoint while it loads. With 1, none is started.
+    pub load_threads: usize,
+    /// A checkpoint is due after this many boundaries.
+    pub checkpoint_boundaries: u64,
+    /// Or once their runs have this many bytes.
+    pub checkpoint_bytes: u64,
+    /// The shape of its files.
+    pub checkpoint_tuning: Tuning,
+    /// The most bytes a second that merging writes.
+    pub merge_bytes_per_s: u64,
+    /// It takes a peer's recorded changes once that peer is this many boundaries ahead.
+    pub catch_up_boundaries: u64,
+    /// The archive's retention.
+    pub archive_bytes: u64,
+    /// How many closed blocks a feed can go back.
+    pub feed_blocks: usize,
+    /// Whether it obeys injected faults.
+    pub allow_faults: bool,
+    /// Times the calls of slow blocks, for reports only.
+    pub stopwatch: Option<Stopwatch>,
+}
+
+impl Config {
+    /// The settings of a real replica, but without threads of its own or a stopwatch.
+    pub fn new(consensus: kestrel_consensus::Config) -> Self {
+        Self {
+            consensus,
+            planners: 1,
+            load_threads: 1,
+            checkpoint_boundaries: 10,
+            checkpoint_bytes: 128 << 20,
+            checkpoint_tuning: Tuning::default(),
+            merge_bytes_per_s: 48 << 20,
+            catch_up_boundaries: 2,
+            archive_bytes: 1 << 30,
+            feed_blocks: 110,
+            allow_faults: false,
+            stopwatch: None,
+        }
+    }
+
+    pub(crate) fn id(&self) -> NodeId {
+        self.consensus.id
+    }
+}

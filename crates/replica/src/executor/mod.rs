@@ -1,0 +1,238 @@
+//! The matching thread: executes committed entries, tries the leader's slow blocks, and answers
+//! queries between blocks.
+//!
+//! The machine has one owner at a time. When executing cannot bring it up to date, or taking a
+//! peer's recorded changes would be quicker, the executor hands it back to the checkpointer.
+
+mod intake;
+mod queries;
+mod trial;
+
+pub(crate) use intake::BATCH_BYTES;
+pub(crate) use trial::{TrialOrder, TrialReport};
+
+use crate::{Config, Result, board::*, checkpointer::Handback, helpers::*, publisher::*, stage::*};
+use intake::Intake;
+use kestrel_consensus::Committed;
+use kestrel_log::{Body, LogEntry, LogReader, Position};
+use kestrel_machine::{BoundaryJob, DryRun, Machine, Plan};
+use kestrel_types::{node_wire::*, *};
+use queries::Queries;
+use std::{sync::Arc, time::Duration};
+
+/// Execution pauses while more boundaries than this wait to be hashed and saved.
+const UNSAVED_BOUNDARIES_MAX: u64 = 8;
+/// Or while more blocks than this wait to be published and archived.
+const UNARCHIVED_BLOCKS_MAX: u64 = 80;
+const PAUSE: Duration = Duration::from_millis(2);
+
+pub(crate) enum ToExecutor {
+    /// A machine that stands at a seal, or is empty, and the log's position there.
+    Machine(Box<Machine>, Box<Position>),
+    /// Answers [`crate::orderer::ToOrderer::Want`] for this index.
+    Committed(u64, Committed),
+    Trial(TrialOrder),
+    Query(Caller, BlockId, Box<Query>),
+    Computed(Caller, Box<DryRun>),
+    Fault(Caller, Fault),
+    Diverged,
+}
+
+/// The machine, and how far it has got.
+struct Running {
+    machine: Box<Machine>,
+    position: Position,
+    intake: Intake,
+    /// Whether nothing has run since the last seal.
+    at_seal: bool,
+    /// The time spent on the open fast block.
+    matching: Duration,
+}
+
+#[derive(Default)]
+struct Faults {
+    stalled_until: Duration,
+    skip_requests: bool,
+    await_settling: Vec<Caller>,
+}
+
+pub(crate) struct Executor {
+    config: Arc<Config>,
+    board: Board,
+    log: LogReader,
+    running: Option<Running>,
+    trial: Option<TrialOrder>,
+    queries: Queries,
+    faults: Faults,
+}
+
+impl Executor {
+    pub fn new(config: &Arc<Config>, board: &Board, log: LogReader) -> Self {
+        let (config, board) = (config.clone(), board.clone());
+        let (queries, faults) = Default::default();
+        Self { config, board, log, running: None, trial: None, queries, faults }
+    }
+
+    fn start(&mut self, machine: Box<Machine>, position: Position, world: &mut dyn World) {
+        let mut facts = self.board.lock();
+        if facts.diverged {
+            return;
+        }
+        (facts.executing, facts.executed) = (true, machine.head().id);
+        facts.state_bytes = machine.state_bytes();
+        drop(facts);
+        world.send(ToPublisher::Resume(machine.head().id));
+        self.plan(Some(machine.plan()), world);
+        let (intake, matching) = (Intake::after(position.index, world), Duration::ZERO);
+        self.running = Some(Running { machine, position, intake, at_seal: true, matching });
+    }
+
+    fn stop(&mut self, world: &mut dyn World) -> Option<Running> {
+        let mut facts = self.board.lock();
+        (facts.executing, facts.level) = (false, false);
+        drop(facts);
+        world.send(ToPublisher::Suspend);
+        self.plan(None, world);
+        self.running.take()
+    }
+
+    /// Asks for a machine that has executed at least the entry `needs`.
+    fn hand_back(&mut self, needs: u64, world: &mut dyn World) {
+        if let Some(Running { machine, at_seal, .. }) = self.stop(world) {
+            world.send(ToKeeper::Handback(Handback { machine: at_seal.then_some(machine), needs }));
+        }
+    }
+
+    fn plan(&self, plan: Option<Plan>, world: &mut dyn World) {
+        for planner in 0..self.config.planners {
+            world.post(Input::from(ToPlanner(plan.clone())).numbered(planner));
+        }
+    }
+
+    fn execute(&mut self, entry: &LogEntry, world: &mut dyn World) {
+        let Some(running) = &mut self.running else { return };
+        running.position.advance(entry);
+        let Body::Venue(entry) = &entry.body else { return };
+        if matches!(entry, Entry::Requests(_)) && std::mem::take(&mut self.faults.skip_requests) {
+            return;
+        }
+        let started = world.elapsed();
+        let job = running.machine.apply(entry);
+        while let Some(output) = running.machine.take_output() {
+            world.send(ToPublisher::Output(Box::new(output)));
+        }
+        running.at_seal = job.is_some();
+        match entry {
+            Entry::Requests(_) => running.matching += world.elapsed() - started,
+            Entry::Close { .. } => {
+                let closing = world.elapsed() - started;
+                self.board.time("close_block", closing);
+                self.board.time("match_block", std::mem::take(&mut running.matching) + closing);
+                self.queries.reached(running.machine.head().id, world.elapsed());
+            }
+            Entry::Seal { boundary, .. } => {
+                self.board.time("seal", world.elapsed() - started);
+                self.sealed(*boundary, job.expect("a seal gives a job"), world);
+            }
+            Entry::Genesis(_) | Entry::Settle { .. } => {}
+        }
+    }
+
+    fn sealed(&mut self, boundary: Boundary, job: BoundaryJob, world: &mut dyn World) {
+        let Some(Running { machine, position, .. }) = &self.running else { return };
+        world.send(ToKeeper::Boundary(Box::new(job), Box::new(position.clone())));
+        let (now, state_bytes) = (world.elapsed(), machine.state_bytes());
+        self.queries.reached(machine.head().id, now);
+        let mut facts = self.board.lock();
+        (facts.state_bytes, facts.queued_calls) = (state_bytes, machine.queued_calls());
+        if facts.slow_blocks.len() == BOUNDARIES_KEPT {
+            facts.slow_blocks.pop_front();
+        }
+        facts.slow_blocks.push_back(machine.last_slow_block());
+        let far_ahead = Boundary(boundary.0 + self.config.catch_up_boundaries);
+        let catch_up = facts.sound_peers(now).any(|(_, note)| note.saved >= far_ahead);
+        drop(facts);
+        if catch_up { self.hand_back(0, world) } else { self.plan(Some(machine.plan()), world) }
+    }
+
+    /// Whether the stages behind this one have all the work that they may hold.
+    fn must_pause(&self, head: BlockNumber) -> bool {
+        let facts = self.board.lock();
+        head.0 / BLOCKS_PER_BOUNDARY > facts.saved.0 + UNSAVED_BOUNDARIES_MAX
+            || head.0 > facts.archived_before.number.0 + UNARCHIVED_BLOCKS_MAX
+    }
+
+    fn inject(&mut self, caller: Caller, fault: Fault, world: &mut dyn World) {
+        match fault {
+            Fault::AwaitMidSettle => return self.faults.await_settling.push(caller),
+            Fault::Stall { for_ms } => {
+                self.faults.stalled_until = world.elapsed().saturating_add(Duration::from_millis(for_ms));
+            }
+            Fault::SkipRequests => self.faults.skip_requests = true,
+            Fault::Isolate { .. } => unreachable!("the monitor isolates"),
+        }
+        caller.controlled(world, Ok(ControlReply::Done));
+    }
+}
+
+impl Logic for Executor {
+    type Mail = ToExecutor;
+
+    fn handle(&mut self, mail: ToExecutor, world: &mut dyn World) -> Result<()> {
+        match mail {
+            ToExecutor::Machine(machine, position) => self.start(machine, *position, world),
+            ToExecutor::Committed(from, committed) => {
+                if let Some(running) = &mut self.running
+                    && let Some(base) = running.intake.take(from, committed, &self.log, world)?
+                {
+                    self.hand_back(base, world);
+                }
+            }
+            ToExecutor::Trial(order) => self.trial = Some(order),
+            ToExecutor::Query(caller, at_least, query) => {
+                let serves = self.board.lock().serves();
+                match self.running.as_ref().filter(|_| serves) {
+                    Some(it) => self.queries.park(caller, at_least, query, it.machine.head().id, world),
+                    None => caller.reply(world, Err(QueryError::Unavailable)),
+                }
+            }
+            ToExecutor::Computed(caller, run) => self.queries.computed(caller, run, world.elapsed()),
+            ToExecutor::Fault(caller, fault) => self.inject(caller, fault, world),
+            ToExecutor::Diverged => drop(self.stop(world)),
+        }
+        Ok(())
+    }
+
+    fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
+        let now = world.elapsed();
+        let expiry = self.queries.expire(world);
+        let or_expiry = |at: Duration| Some(expiry.map_or(at, |expiry| expiry.min(at)));
+        let Some(head) = self.running.as_ref().map(|it| it.machine.head().id) else { return Ok(expiry) };
+        if now < self.faults.stalled_until {
+            return Ok(or_expiry(self.faults.stalled_until));
+        }
+        let paused = self.must_pause(head.number);
+        let Some(Running { machine, intake, .. }) = &mut self.running else { return Ok(expiry) };
+
+        if machine.open_boundary().is_none() {
+            if self.queries.answer(machine, intake.is_empty() || paused, world) {
+                return Ok(AGAIN);
+            }
+        } else if machine.settled() > 0 || machine.queued_calls() == 0 {
+            for caller in self.faults.await_settling.drain(..) {
+                caller.controlled(world, Ok(ControlReply::Done));
+            }
+        }
+        if paused {
+            return Ok(or_expiry(now + PAUSE));
+        }
+        if let Some(entry) = intake.next(world) {
+            self.execute(&entry, world);
+        } else if let Some(order) = self.trial.filter(|it| machine.open_boundary() == Some(it.boundary)) {
+            self.trial.take_if(|_| order.step(machine, world).done);
+        } else {
+            return Ok(expiry);
+        }
+        Ok(AGAIN)
+    }
+}

@@ -1,0 +1,125 @@
+//! Parks queries until the machine rests at the end of a block, then answers them for a bounded time.
+
+use crate::{helpers::ComputeDryRun, librarian::*, stage::*};
+use kestrel_machine::{DryRun, Machine};
+use kestrel_types::*;
+use std::{collections::VecDeque, time::Duration};
+
+const PARKED_MAX: usize = 65_536;
+const DRY_RUNS_MAX: usize = 8;
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How long queries may hold up the first piece of the next block. Its close is much further off.
+const BUDGET: Duration = Duration::from_millis(10);
+/// Queries answered between looks at the mail.
+const STEP_QUERIES_MAX: usize = 64;
+
+enum Question {
+    Query(Box<Query>),
+    Computed(Box<DryRun>),
+}
+
+struct Parked {
+    caller: Caller,
+    at_least: BlockId,
+    question: Question,
+    deadline: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Queries {
+    /// Those whose block has been reached.
+    ready: VecDeque<Parked>,
+    early: VecDeque<Parked>,
+    dry_runs: usize,
+    budget_ends: Duration,
+}
+
+impl Queries {
+    pub fn park(
+        &mut self,
+        caller: Caller,
+        at_least: BlockId,
+        query: Box<Query>,
+        head: BlockId,
+        world: &mut dyn World,
+    ) {
+        if self.ready.len() + self.early.len() >= PARKED_MAX {
+            return caller.reply(world, Err(QueryError::Busy));
+        }
+        let queue = if at_least <= head { &mut self.ready } else { &mut self.early };
+        let (question, deadline) = (Question::Query(query), world.elapsed() + PATIENCE);
+        queue.push_back(Parked { caller, at_least, question, deadline });
+    }
+
+    pub fn computed(&mut self, caller: Caller, run: Box<DryRun>, now: Duration) {
+        self.dry_runs -= 1;
+        let (at_least, question) = (BlockId::default(), Question::Computed(run));
+        self.ready.push_back(Parked { caller, at_least, question, deadline: now + PATIENCE });
+    }
+
+    /// Notes that a block has just ended.
+    pub fn reached(&mut self, head: BlockId, now: Duration) {
+        self.budget_ends = now + BUDGET;
+        for parked in std::mem::take(&mut self.early) {
+            if parked.at_least <= head { &mut self.ready } else { &mut self.early }.push_back(parked);
+        }
+    }
+
+    /// Refuses the queries that have waited too long, and says when the next will have.
+    pub fn expire(&mut self, world: &mut dyn World) -> Wake {
+        let now = world.elapsed();
+        for queue in [&mut self.ready, &mut self.early] {
+            while let Some(parked) = queue.pop_front_if(|parked| now >= parked.deadline) {
+                parked.caller.reply(world, Err(QueryError::Unavailable));
+            }
+        }
+        self.ready.front().into_iter().chain(self.early.front()).map(|it| it.deadline).min()
+    }
+
+    /// Answers some queries if the machine rests and there is time. Says whether it answered any.
+    pub fn answer(&mut self, machine: &mut Machine, idle: bool, world: &mut dyn World) -> bool {
+        let mut answered = 0;
+        while answered < STEP_QUERIES_MAX
+            && machine.at_rest()
+            && let Some(Parked { caller, question, .. }) = self
+                .ready
+                .pop_front_if(|_| world.elapsed() < self.budget_ends || (idle && answered == 0))
+        {
+            answered += 1;
+            let result = match question {
+                Question::Query(query) => self.answer_one(caller, *query, machine, world),
+                Question::Computed(run) => machine.finish_dry_run(*run).map(Some),
+            };
+            if let Some(result) = result.transpose() {
+                caller.reply(world, result);
+            }
+        }
+        answered > 0
+    }
+
+    /// Gives `None` if another stage will answer.
+    fn answer_one(
+        &mut self,
+        caller: Caller,
+        query: Query,
+        machine: &mut Machine,
+        world: &mut dyn World,
+    ) -> Result<Option<(BlockHead, Reply)>, QueryError> {
+        let wanted = match query {
+            Query::DryRun { .. } if self.dry_runs >= DRY_RUNS_MAX => return Err(QueryError::Busy),
+            Query::DryRun { sender, call } => {
+                world.send(ComputeDryRun(caller, Box::new(machine.start_dry_run(sender, call)?)));
+                self.dry_runs += 1;
+                return Ok(None);
+            }
+            Query::History { stream, after, limit } => match machine.query(&Query::StreamEnd(stream))? {
+                (_, Reply::StreamEnd(end)) => Wanted::History { stream, after, limit, end },
+                (_, other) => unreachable!("a stream's end is not {other:?}"),
+            },
+            Query::FirstAnswer(request) => Wanted::FirstAnswer(request),
+            query => return machine.query(&query).map(Some),
+        };
+        world.send(Lookup { caller, head: machine.head(), wanted });
+        Ok(None)
+    }
+}

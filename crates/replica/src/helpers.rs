@@ -1,0 +1,118 @@
+//! Stages that only run one kind of slow work for the orderer or the executor.
+
+use crate::{Result, board::Board, checkpointer::*, executor::*, orderer::*, stage::*};
+use kestrel_log::{Log, LogReader, Position, Write};
+use kestrel_machine::{BoundaryJob, DryRun, Plan};
+use kestrel_types::NodeId;
+
+/// Writes all that has queued up under one sync.
+pub(crate) struct LogWriter {
+    log: Log,
+    board: Board,
+    writes: Vec<Write>,
+}
+
+impl LogWriter {
+    pub fn new(log: Log, board: &Board) -> Self {
+        Self { log, board: board.clone(), writes: Vec::new() }
+    }
+}
+
+impl Logic for LogWriter {
+    type Mail = Write;
+
+    fn handle(&mut self, write: Write, _: &mut dyn World) -> Result<()> {
+        self.writes.push(write);
+        Ok(())
+    }
+
+    fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
+        if let Some(number) = self.writes.last().map(|write| write.number) {
+            let started = world.elapsed();
+            self.log.write(&self.writes)?;
+            world.send(ToOrderer::Written(number));
+            self.writes.clear();
+            self.board.time("log_sync", world.elapsed() - started);
+        }
+        Ok(None)
+    }
+}
+
+pub(crate) struct FetchEntries {
+    pub peer: NodeId,
+    pub from: u64,
+    pub through: u64,
+    pub max_bytes: u64,
+}
+
+pub(crate) struct LogFetcher(pub LogReader);
+
+impl Logic for LogFetcher {
+    type Mail = FetchEntries;
+
+    fn handle(&mut self, fetch: FetchEntries, world: &mut dyn World) -> Result<()> {
+        let entries = self.0.read(fetch.from, fetch.through, fetch.max_bytes)?;
+        world.send(ToOrderer::Fetched(fetch.peer, entries));
+        Ok(())
+    }
+}
+
+pub(crate) enum ToKeeper {
+    Boundary(Box<BoundaryJob>, Box<Position>),
+    /// Passed on to the checkpointer, behind every boundary that came before it.
+    Handback(Handback),
+}
+
+pub(crate) struct Keeper(pub Board);
+
+impl Logic for Keeper {
+    type Mail = ToKeeper;
+
+    fn handle(&mut self, mail: ToKeeper, world: &mut dyn World) -> Result<()> {
+        match mail {
+            ToKeeper::Boundary(job, position) => {
+                let started = world.elapsed();
+                let sealed = job.run();
+                self.0.lock().hashes.add(sealed.boundary, sealed.hash);
+                self.0.time("hash_boundary", world.elapsed() - started);
+                world.send(ToCheckpointer::Sealed(sealed, position));
+            }
+            ToKeeper::Handback(handback) => world.send(ToCheckpointer::Handback(handback)),
+        }
+        Ok(())
+    }
+}
+
+/// Replaces the plan that a planner works on.
+pub(crate) struct ToPlanner(pub Option<Plan>);
+
+pub(crate) struct Planner(pub Option<Plan>);
+
+impl Logic for Planner {
+    type Mail = ToPlanner;
+
+    fn handle(&mut self, ToPlanner(plan): ToPlanner, _: &mut dyn World) -> Result<()> {
+        self.0 = plan;
+        Ok(())
+    }
+
+    fn work(&mut self, _: &mut dyn World) -> Result<Wake> {
+        self.0.take_if(|plan| !plan.step());
+        Ok(self.0.as_ref().and(AGAIN))
+    }
+}
+
+pub(crate) struct ComputeDryRun(pub Caller, pub Box<DryRun>);
+
+pub(crate) struct DryRunner;
+
+impl Logic for DryRunner {
+    type Mail = ComputeDryRun;
+
+    fn handle(&mut self, mail: ComputeDryRun, world: &mut dyn World) -> Result<()> {
+        let ComputeDryRun(caller, mut run) = mail;
+        run.compute();
+        world.send(ToExecutor::Computed(caller, run));
+        Ok(())
+    }
+}

@@ -1,0 +1,94 @@
+//! A replica's logic: stages that exchange messages, and own no thread, socket or clock.
+//!
+//! ```text
+//! peers, gateways -> orderer <-> log writer, log fetcher
+//!                       |
+//!                    executor <-> planners, dry runner
+//!                    /   |   \
+//!            publisher keeper librarian          monitor <-> peers
+//!                |       |
+//!          archivist <-> checkpointer <-> peers' sources
+//! ```
+//!
+//! A node runs each [`Stage`] on its own thread. A simulator steps the same stages in seeded order.
+//! Either one gives a stage its [`Input`]s in the order in which they were posted, and then calls
+//! [`Stage::work`].
+//!
+//! Nothing that the orderer does waits for a later stage, so acknowledging the log never waits for
+//! execution. The executor pulls entries, and pauses when the stages behind it fall back, which
+//! bounds every queue between stages.
+
+mod archivist;
+mod board;
+mod checkpointer;
+mod config;
+mod executor;
+mod helpers;
+mod librarian;
+mod monitor;
+mod orderer;
+mod peer;
+mod publisher;
+mod stage;
+mod verify;
+
+pub use config::Config;
+pub use kestrel_consensus::Now;
+pub use peer::PeerMessage;
+pub use stage::{Input, Kind, LinkId, Stage, StageId, Wake, World};
+pub use verify::{Verified, verify};
+
+use board::Board;
+use kestrel_archive::Archive;
+use kestrel_consensus::Consensus;
+use kestrel_disk::Disk;
+use kestrel_log::{Log, Recovered};
+use std::sync::Arc;
+
+/// Why a replica must stop. What is on its disk stays consistent.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// A write or a sync failed, or the log is damaged.
+    #[error("storage failed: {0}")]
+    Io(#[from] std::io::Error),
+    /// The checkpoint cannot be written or used.
+    #[error(transparent)]
+    Checkpoint(#[from] kestrel_checkpoint::Error),
+    /// Intact state that this build does not understand.
+    #[error(transparent)]
+    Record(#[from] kestrel_machine::BadRecord),
+}
+
+/// The result of a stage's step.
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// Builds a replica's stages over its data folder, whose log the caller has opened.
+pub fn open(
+    config: Config,
+    disk: Arc<dyn Disk>,
+    (log, recovered): (Log, Recovered),
+    now: Now,
+) -> Result<Vec<Stage>> {
+    let (config, board) = (Arc::new(config), Board::default());
+    let mut archive = Archive::open(disk.clone(), config.archive_bytes)?;
+    monitor::discard_if_diverged(&disk, &mut archive, &config)?;
+    let checkpointer = checkpointer::Checkpointer::open(&config, &board, disk.clone())?;
+    let consensus =
+        Consensus::new(config.consensus.clone(), recovered, &checkpointer.position()?, now);
+    let mut stages: Vec<Stage> = vec![
+        orderer::Orderer::new(consensus, &config, &board).into(),
+        executor::Executor::new(&config, &board, log.reader()).into(),
+        helpers::LogFetcher(log.reader()).into(),
+        helpers::LogWriter::new(log, &board).into(),
+        helpers::Keeper(board.clone()).into(),
+        helpers::DryRunner.into(),
+        publisher::Publisher::new(&config, &board).into(),
+        librarian::Librarian::new(archive.reader()).into(),
+        peer::Source::new(&board, disk.clone(), archive.reader()).into(),
+        archivist::Archivist::new(&config, &board, archive).into(),
+        checkpointer.into(),
+        monitor::Monitor::new(&config, &board, disk, now).into(),
+    ];
+    stages.extend((0..config.planners).map(|n| Stage::from(helpers::Planner(None)).numbered(n)));
+    Ok(stages)
+}

@@ -1,0 +1,209 @@
+//! Joins consensus to the log's disk, the peers, the gateways and the executor.
+
+use crate::{Config, Now, Result, board::Board, executor::*, helpers::FetchEntries, peer::*, stage::*};
+use kestrel_consensus::{Change, Committed, Consensus, Effect, Status};
+use kestrel_log::LogEntry;
+use kestrel_types::{codec::Packed, node_wire::*, *};
+use std::{collections::BTreeSet, time::Duration};
+
+/// While no follower is within this of taking over, slow blocks shrink.
+const FAILOVER_LAG_MAX: Duration = Duration::from_secs(5);
+/// After this many trials in a row that matching left no time for, calls go before new orders.
+const STARVED_TRIALS_MAX: u32 = 2;
+const CONTROL_PATIENCE: Duration = Duration::from_secs(5);
+
+pub(crate) enum ToOrderer {
+    Peer(NodeId, kestrel_consensus::PeerMessage),
+    PeerLost(NodeId),
+    Forward { link: LinkId, term: u64, requests: Packed<Request> },
+    LinkClosed(LinkId),
+    Written(u64),
+    Fetched(NodeId, Vec<LogEntry>),
+    /// The executor wants committed entries from this index on, as soon as there are any.
+    Want(u64),
+    Tried(TrialReport),
+    /// The index of the newest checkpoint that is durable, with the archive up to it.
+    Checkpointed(u64),
+    HandOver(Caller, Option<NodeId>),
+    Change(Caller, Change),
+}
+
+/// What an operator's command waits for.
+enum Outcome {
+    Leader(Option<NodeId>),
+    /// The change that the leader of a term logged at an index.
+    Members { term: u64, index: u64 },
+}
+
+pub(crate) struct Orderer {
+    id: NodeId,
+    consensus: Consensus,
+    board: Board,
+    wanted: Option<u64>,
+    starved_trials: u32,
+    /// Links that have lost a forward, and so must lose all later ones.
+    broken_links: BTreeSet<LinkId>,
+    commands: Vec<(Caller, Outcome, Duration)>,
+    pulse: Pulse,
+    next_pulse: Duration,
+}
+
+impl Orderer {
+    pub fn new(consensus: Consensus, config: &Config, board: &Board) -> Self {
+        Self {
+            id: config.id(),
+            consensus,
+            board: board.clone(),
+            wanted: None,
+            starved_trials: 0,
+            broken_links: BTreeSet::new(),
+            commands: Vec::new(),
+            pulse: Pulse::default(),
+            next_pulse: Duration::ZERO,
+        }
+    }
+
+    fn carry_out(&mut self, effect: Effect, world: &mut dyn World) {
+        match effect {
+            Effect::Send { to, message } => world.to_peer(to, PeerMessage(Body::Consensus(message))),
+            Effect::Write(write) => world.send(write),
+            Effect::Read { peer, from, through, max_bytes } => {
+                world.send(FetchEntries { peer, from, through, max_bytes });
+            }
+            Effect::Trial { term, boundary, deadline } => {
+                let shrink = self.consensus.failover_lag().is_some_and(|lag| lag > FAILOVER_LAG_MAX);
+                world.send(ToExecutor::Trial(TrialOrder { term, boundary, deadline, shrink }));
+                // Counted as starved until the executor reports that it has begun in time.
+                self.starved_trials += 1;
+            }
+        }
+    }
+
+    fn feed_executor(&mut self, world: &mut dyn World) {
+        let Some(from) = self.wanted else { return };
+        let committed = self.consensus.committed(from, BATCH_BYTES);
+        if !matches!(&committed, Committed::Entries(entries) if entries.is_empty()) {
+            self.wanted = None;
+            world.send(ToExecutor::Committed(from, committed));
+        }
+    }
+
+    /// Trades news with the other stages, and pulses if one is due or the leadership has changed.
+    fn report(&mut self, now: Now, status: &Status, world: &mut dyn World) {
+        let committed = self.consensus.committed_position();
+        let mut facts = self.board.lock();
+        (facts.role, facts.leader) = (status.role, status.leader);
+        facts.consensus_waits_for.clone_from(&status.waiting_for);
+        facts.committed = committed.cursor.block;
+        let new_members = facts.membership != committed.membership;
+        if new_members {
+            facts.membership.clone_from(&committed.membership);
+        }
+        // The block that has only just committed is no lag.
+        let behind = committed.cursor.block.0.saturating_sub(facts.executed.number.0 + 1);
+        let lag_ms = u32::try_from(behind * BLOCK_MS).unwrap_or(u32::MAX);
+        let (term, leads, serves) = (status.term, status.leads, facts.serves());
+        let pulse = Pulse { term, leads, serves, executed: facts.executed, lag_ms };
+        facts.pulse = pulse;
+        let usable = facts.executing && !facts.diverged;
+        drop(facts);
+
+        if new_members {
+            committed.membership.addresses.iter().for_each(|(id, at)| world.introduce(*id, at));
+        }
+        self.consensus.set_lag(usable.then(|| Duration::from_millis(lag_ms.into())));
+        let news = (term, leads, serves) != (self.pulse.term, self.pulse.leads, self.pulse.serves);
+        if news || now.elapsed >= self.next_pulse {
+            (self.pulse, self.next_pulse) = (pulse, now.elapsed + Duration::from_millis(PULSE_MS));
+            world.to_all_links(FromReplica::Pulse(pulse));
+        }
+    }
+
+    fn await_outcome(
+        &mut self,
+        caller: Caller,
+        begun: std::result::Result<Outcome, impl ToString>,
+        world: &mut dyn World,
+    ) {
+        match begun {
+            Ok(outcome) => self.commands.push((caller, outcome, world.elapsed() + CONTROL_PATIENCE)),
+            Err(error) => caller.controlled(world, Err(error.to_string())),
+        }
+    }
+
+    fn finish_commands(&mut self, status: &Status, world: &mut dyn World) {
+        let (committed, now) = (self.consensus.committed_position(), world.elapsed());
+        self.commands.retain(|(caller, outcome, deadline)| {
+            let done = match *outcome {
+                Outcome::Leader(Some(to)) => status.leader == Some(to),
+                Outcome::Leader(None) => status.leader.is_some_and(|leader| leader != self.id),
+                Outcome::Members { term, index } => committed.term == term && committed.index >= index,
+            };
+            if done {
+                caller.controlled(world, Ok(ControlReply::Done));
+            } else if now > *deadline {
+                caller.controlled(world, Err("it has not taken effect yet; see the status".into()));
+            }
+            !done && now <= *deadline
+        });
+    }
+}
+
+impl Logic for Orderer {
+    type Mail = ToOrderer;
+
+    fn handle(&mut self, mail: ToOrderer, world: &mut dyn World) -> Result<()> {
+        let now = world.now();
+        match mail {
+            ToOrderer::Peer(from, message) => self.consensus.receive(now, from, message),
+            ToOrderer::PeerLost(peer) => self.consensus.peer_closed(now, peer),
+            ToOrderer::Forward { link, .. } if self.broken_links.contains(&link) => {}
+            ToOrderer::Forward { link, term, requests } => {
+                if self.consensus.forward(now, term, requests).is_err() {
+                    self.broken_links.insert(link);
+                    world.close_link(link);
+                }
+            }
+            ToOrderer::LinkClosed(link) => drop(self.broken_links.remove(&link)),
+            ToOrderer::Written(number) => self.consensus.written(now, number),
+            ToOrderer::Fetched(peer, entries) => self.consensus.fetched(now, peer, entries),
+            ToOrderer::Want(from) => self.wanted = Some(from),
+            ToOrderer::Tried(TrialReport { term, boundary, calls, done, in_time }) => {
+                self.consensus.settled(now, term, boundary, calls, done);
+                if in_time {
+                    self.starved_trials = 0;
+                }
+            }
+            ToOrderer::Checkpointed(index) => self.consensus.set_checkpoint(index),
+            ToOrderer::HandOver(caller, to) => {
+                let begun = self.consensus.hand_over(now, to).map(|()| Outcome::Leader(to));
+                self.await_outcome(caller, begun, world);
+            }
+            ToOrderer::Change(caller, change) => {
+                let term = self.consensus.status(now).term;
+                let begun = self.consensus.change(now, change);
+                self.await_outcome(caller, begun.map(|index| Outcome::Members { term, index }), world);
+            }
+        }
+        Ok(())
+    }
+
+    fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
+        let now = world.now();
+        self.consensus.tick(now);
+        self.feed_executor(world);
+        while let Some(effect) = self.consensus.poll() {
+            self.carry_out(effect, world);
+        }
+        let status = self.consensus.status(now);
+        self.report(now, &status, world);
+        self.finish_commands(&status, world);
+        if !status.leads {
+            self.starved_trials = 0;
+        }
+        // Admitting orders only while the executor is idle leaves it the next window in full.
+        let calls_first = self.starved_trials >= STARVED_TRIALS_MAX && self.wanted.is_none();
+        world.hold_forwards(!self.consensus.has_room() || (calls_first && self.pulse.serves));
+        Ok(Some(self.consensus.deadline().min(self.next_pulse)))
+    }
+}

@@ -1,0 +1,172 @@
+//! What replicas say to each other, and both ends of fetching state or archive from a peer.
+
+use crate::{Result, board::*, stage::*};
+use kestrel_archive::ArchiveReader;
+use kestrel_checkpoint::{Reply, Request};
+use kestrel_disk::Disk;
+use kestrel_types::*;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+/// The stored bytes of archive in one answer.
+const BLOCKS_BYTES: u64 = 1 << 20;
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a source that failed is left alone.
+const REST: Duration = Duration::from_millis(200);
+/// How often a stage that fetches looks at its sources.
+pub(crate) const FETCH_POLL: Duration = Duration::from_millis(20);
+
+/// A message between two replicas.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerMessage(pub(crate) Body);
+
+impl PeerMessage {
+    /// Whether it is large and in no hurry, so that it should not share a link with the log.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self.0, Body::State(..) | Body::Blocks(..))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Consensus(kestrel_consensus::PeerMessage),
+    Note(Note),
+    Ask(Ticket, Ask),
+    State(Ticket, Reply),
+    Blocks(Ticket, Vec<Vec<Chunk>>),
+}
+
+/// What a replica regularly tells the others about itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Note {
+    pub executed: BlockNumber,
+    pub hashes: Vec<(Boundary, StateHash)>,
+    pub diverged: bool,
+    pub checkpoint: Boundary,
+    /// It has every run after this boundary, up to `saved`.
+    pub runs_after: Boundary,
+    pub saved: Boundary,
+    /// Its archive's first block, and the block after its last.
+    pub archive: Option<(BlockId, BlockId)>,
+}
+
+impl Note {
+    pub fn has_run_after(&self, boundary: Boundary) -> bool {
+        (self.runs_after..self.saved).contains(&boundary)
+    }
+}
+
+/// Pairs an answer with its question.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ticket(u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Ask {
+    State(Request),
+    /// Archived blocks from this one on, or from the oldest if that is later.
+    Blocks(BlockId),
+}
+
+pub(crate) struct Asked {
+    pub from: NodeId,
+    pub ticket: Ticket,
+    pub ask: Ask,
+}
+
+/// The stage that answers peers. It only reads, and remembers nothing.
+pub(crate) struct Source {
+    board: Board,
+    disk: Arc<dyn Disk>,
+    archive: ArchiveReader,
+}
+
+impl Source {
+    pub fn new(board: &Board, disk: Arc<dyn Disk>, archive: ArchiveReader) -> Self {
+        Self { board: board.clone(), disk, archive }
+    }
+
+    fn blocks(&self, from: BlockId) -> Vec<Vec<Chunk>> {
+        let from = self.archive.first().map_or(from, |first| first.max(from));
+        self.archive.blocks(from, BLOCKS_BYTES).unwrap_or_else(|error| {
+            tracing::error!(%error, "cannot read the archive for a peer");
+            Vec::new()
+        })
+    }
+}
+
+impl Logic for Source {
+    type Mail = Asked;
+
+    fn handle(&mut self, Asked { from, ticket, ask }: Asked, world: &mut dyn World) -> Result<()> {
+        if !self.board.lock().diverged {
+            let answer = match ask {
+                Ask::State(it) => Body::State(ticket, kestrel_checkpoint::answer(&*self.disk, it)),
+                Ask::Blocks(from) => Body::Blocks(ticket, self.blocks(from)),
+            };
+            world.to_peer(from, PeerMessage(answer));
+        }
+        Ok(())
+    }
+}
+
+/// Asks one source one question at a time, and notices when that source is gone.
+pub(crate) struct Asker {
+    board: Board,
+    ticket: Ticket,
+    source: Option<NodeId>,
+    deadline: Option<Duration>,
+    failed_at: BTreeMap<NodeId, Duration>,
+}
+
+impl Asker {
+    /// Tickets start at the seed, so that an answer meant for an earlier life is not taken.
+    pub fn new(board: &Board, seed: u64) -> Self {
+        let (board, failed_at) = (board.clone(), BTreeMap::new());
+        Self { board, ticket: Ticket(seed), source: None, deadline: None, failed_at }
+    }
+
+    /// Picks a source that `fits`: the one that failed longest ago, and not the leader if it can.
+    pub fn choose(&mut self, now: Duration, fits: impl Fn(&Note) -> bool) -> bool {
+        let facts = self.board.lock();
+        let ranked = facts.sound_peers(now).filter_map(|(id, note)| {
+            let failed = self.failed_at.get(&id);
+            let rested = failed.is_none_or(|at| now >= *at + REST);
+            (rested && fits(note)).then_some((failed, facts.leader == Some(id), id))
+        });
+        self.source = ranked.min().map(|(.., id)| id);
+        self.source.is_some()
+    }
+
+    pub fn source(&self) -> Option<NodeId> {
+        self.source
+    }
+
+    /// Asks the chosen source.
+    pub fn ask(&mut self, ask: Ask, world: &mut dyn World) {
+        let Some(source) = self.source else { return };
+        self.ticket.0 = self.ticket.0.wrapping_add(1);
+        self.deadline = Some(world.elapsed() + ANSWER_TIMEOUT);
+        world.to_peer(source, PeerMessage(Body::Ask(self.ticket, ask)));
+    }
+
+    /// Whether this answer is the awaited one.
+    pub fn accepts(&mut self, ticket: Ticket) -> bool {
+        ticket == self.ticket && self.deadline.take().is_some()
+    }
+
+    /// Whether an answer may still come. If the source has gone silent, it is dropped.
+    pub fn is_waiting(&mut self, now: Duration) -> bool {
+        let Some(deadline) = self.deadline else { return false };
+        let alive = self.board.lock().sound_peers(now).any(|(id, _)| Some(id) == self.source);
+        if !alive || now >= deadline {
+            self.drop_source(now);
+        }
+        self.deadline.is_some()
+    }
+
+    /// Gives up on the source, which goes to the back of the line.
+    pub fn drop_source(&mut self, now: Duration) {
+        self.failed_at.extend(self.source.take().map(|source| (source, now)));
+        self.deadline = None;
+    }
+}

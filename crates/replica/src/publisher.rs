@@ -1,0 +1,113 @@
+//! Encodes the machine's output, feeds it to gateways, and passes closed blocks to the archive.
+//!
+//! It touches no disk, so a block's closing piece waits for nothing but the pieces before it.
+
+use crate::{Config, Result, archivist::ToArchivist, board::Board, stage::*};
+use kestrel_machine::Output;
+use kestrel_types::{node_wire::FromReplica, *};
+use std::collections::{BTreeMap, VecDeque};
+
+/// The most bytes of closed blocks that are kept for feeds to resume from.
+const RING_BYTES_MAX: usize = 128 << 20;
+
+pub(crate) enum ToPublisher {
+    Output(Box<Output>),
+    /// Output goes on after this block, which need not be where it stopped.
+    Resume(BlockId),
+    /// Output stops, so that every feed should move elsewhere.
+    Suspend,
+    Follow(LinkId, Option<BlockId>),
+    Unfollow(LinkId),
+}
+
+pub(crate) struct Publisher {
+    board: Board,
+    ring_blocks: usize,
+    /// Consecutive closed blocks, which end right before the open one.
+    ring: VecDeque<Vec<Chunk>>,
+    ring_bytes: usize,
+    /// None while suspended.
+    open: Option<BlockId>,
+    pieces: Vec<Chunk>,
+    /// The first block that each feed wants.
+    feeds: BTreeMap<LinkId, BlockId>,
+}
+
+impl Publisher {
+    pub fn new(config: &Config, board: &Board) -> Self {
+        Self {
+            board: board.clone(),
+            ring_blocks: config.feed_blocks,
+            ring: VecDeque::new(),
+            ring_bytes: 0,
+            open: None,
+            pieces: Vec::new(),
+            feeds: BTreeMap::new(),
+        }
+    }
+
+    fn publish(&mut self, chunk: Chunk, world: &mut dyn World) {
+        assert_eq!(Some(chunk.block), self.open, "a gap in the feed");
+        for (link, _) in self.feeds.iter().filter(|(_, from)| **from <= chunk.block) {
+            world.to_link(*link, FromReplica::Chunk(chunk.clone()));
+        }
+        let close = chunk.close;
+        self.pieces.push(chunk);
+        let Some(head) = close else { return };
+        self.open = Some(head.id.next());
+        self.board.lock().executed = head.id;
+        let block = std::mem::take(&mut self.pieces);
+        world.send(ToArchivist::Block(block.clone()));
+        self.ring_bytes += size(&block);
+        self.ring.push_back(block);
+        while self.ring.len() > self.ring_blocks || self.ring_bytes > RING_BYTES_MAX {
+            self.ring_bytes -= self.ring.pop_front().map_or(0, |block| size(&block));
+        }
+    }
+
+    fn follow(&mut self, link: LinkId, from: Option<BlockId>, world: &mut dyn World) {
+        self.feeds.remove(&link);
+        let start = self.open.ok_or(QueryError::Unavailable).and_then(|open| {
+            let oldest = self.ring.front().map_or(open, |block| block[0].block);
+            Some(from.unwrap_or(open)).filter(|from| *from >= oldest).ok_or(QueryError::TooOld)
+        });
+        world.to_link(link, FromReplica::Feed(start.clone()));
+        let Ok(start) = start else { return };
+        for chunk in self.ring.iter().flatten().chain(&self.pieces) {
+            if chunk.block >= start {
+                world.to_link(link, FromReplica::Chunk(chunk.clone()));
+            }
+        }
+        self.feeds.insert(link, start);
+    }
+}
+
+fn size(block: &[Chunk]) -> usize {
+    let size = |it: &Chunk| it.updates.bytes().len() + it.trades.bytes().len() + it.books.bytes().len();
+    block.iter().map(size).sum()
+}
+
+impl Logic for Publisher {
+    type Mail = ToPublisher;
+
+    fn handle(&mut self, mail: ToPublisher, world: &mut dyn World) -> Result<()> {
+        match mail {
+            ToPublisher::Output(output) => self.publish(output.encode(), world),
+            ToPublisher::Resume(executed) => {
+                self.open = Some(executed.next());
+                self.board.lock().executed = executed;
+            }
+            ToPublisher::Suspend => {
+                for link in std::mem::take(&mut self.feeds).into_keys() {
+                    world.to_link(link, FromReplica::Feed(Err(QueryError::Unavailable)));
+                }
+                (self.open, self.ring_bytes) = (None, 0);
+                self.ring.clear();
+                self.pieces.clear();
+            }
+            ToPublisher::Follow(link, from) => self.follow(link, from, world),
+            ToPublisher::Unfollow(link) => drop(self.feeds.remove(&link)),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,228 @@
+//! What a driver sees: stages, their inputs, and the world that they act on.
+
+use crate::{
+    Now, PeerMessage, Result, archivist::*, checkpointer::*, executor::*, helpers::*, librarian::*,
+    monitor::*, orderer::*, peer::*, publisher::*,
+};
+use kestrel_types::{NodeId, node_wire::*};
+use std::time::Duration;
+
+/// Names a link from a gateway or tool. A driver never uses one twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+/// When a stage wants [`Stage::work`] called again without an input, as [`Now::elapsed`].
+pub type Wake = Option<Duration>;
+
+/// There is more to do at once.
+pub(crate) const AGAIN: Wake = Some(Duration::ZERO);
+
+/// Everything outside a stage. No method blocks.
+pub trait World {
+    /// The time.
+    fn now(&self) -> Now;
+    /// Queues an input for one of this replica's stages. It must not be lost or reordered.
+    fn post(&mut self, input: Input);
+    /// Sends to another replica. The message may be lost.
+    fn to_peer(&mut self, peer: NodeId, message: PeerMessage);
+    /// Sends on a link, in order. A link that loses a message must be closed.
+    fn to_link(&mut self, link: LinkId, message: FromReplica);
+    /// Sends on every link.
+    fn to_all_links(&mut self, message: FromReplica);
+    /// Closes a link. [`Input::link_closed`] must follow.
+    fn close_link(&mut self, link: LinkId);
+    /// Says whether forwards should be left waiting on their links.
+    fn hold_forwards(&mut self, _hold: bool) {}
+    /// Says where a member can be reached.
+    fn introduce(&mut self, _peer: NodeId, _address: &str) {}
+    /// Drops everything to and from other replicas for a time.
+    fn isolate(&mut self, _time: Duration) {}
+}
+
+impl dyn World + '_ {
+    pub(crate) fn send(&mut self, input: impl Into<Input>) {
+        self.post(input.into());
+    }
+
+    pub(crate) fn elapsed(&self) -> Duration {
+        self.now().elapsed
+    }
+}
+
+/// Where the answer to a query or a control goes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Caller {
+    pub link: LinkId,
+    pub id: u64,
+}
+
+impl Caller {
+    pub fn reply(self, world: &mut dyn World, result: kestrel_types::QueryResult) {
+        world.to_link(self.link, FromReplica::Reply { id: self.id, result });
+    }
+
+    pub fn controlled(self, world: &mut dyn World, result: ControlResult) {
+        world.to_link(self.link, FromReplica::Controlled { id: self.id, result });
+    }
+}
+
+pub(crate) type ControlResult = std::result::Result<ControlReply, String>;
+
+/// One stage's behaviour.
+pub(crate) trait Logic {
+    type Mail;
+
+    fn handle(&mut self, mail: Self::Mail, world: &mut dyn World) -> Result<()>;
+
+    fn work(&mut self, _world: &mut dyn World) -> Result<Wake> {
+        Ok(None)
+    }
+}
+
+macro_rules! stages {
+    ($($(#[$doc:meta])* $name:ident($mail:ty),)*) => {
+        /// What a stage does.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub enum Kind { $($(#[$doc])* $name,)* }
+
+        enum AnyLogic { $($name(Box<$name>),)* }
+
+        enum AnyMail { $($name($mail),)* }
+
+        $(impl From<$name> for Stage {
+            fn from(logic: $name) -> Self {
+                let id = StageId { kind: Kind::$name, number: 0 };
+                Self { id, logic: AnyLogic::$name(Box::new(logic)) }
+            }
+        }
+
+        impl From<$mail> for Input {
+            fn from(mail: $mail) -> Self {
+                Self { to: StageId { kind: Kind::$name, number: 0 }, mail: AnyMail::$name(mail) }
+            }
+        })*
+
+        impl Stage {
+            /// Takes an input. After an error the replica must stop.
+            pub fn handle(&mut self, input: Input, world: &mut dyn World) -> Result<()> {
+                match (&mut self.logic, input.mail) {
+                    $((AnyLogic::$name(logic), AnyMail::$name(mail)) => logic.handle(mail, world),)*
+                    _ => panic!("an input for {:?} reached {:?}", input.to, self.id),
+                }
+            }
+
+            /// Does one step. Call it at the start, after inputs, and when it asked to be woken.
+            pub fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
+                match &mut self.logic { $(AnyLogic::$name(logic) => logic.work(world),)* }
+            }
+        }
+    };
+}
+
+stages! {
+    /// Runs consensus, and tells gateways who leads.
+    Orderer(ToOrderer),
+    /// Writes and syncs the log.
+    LogWriter(kestrel_log::Write),
+    /// Reads old entries for followers that are behind.
+    LogFetcher(FetchEntries),
+    /// Matches, settles and answers queries: the matching thread.
+    Executor(ToExecutor),
+    /// Encodes output and feeds gateways.
+    Publisher(ToPublisher),
+    /// Hashes each boundary and lists its changes.
+    Keeper(ToKeeper),
+    /// Runs the next slow block's calls ahead.
+    Planner(ToPlanner),
+    /// Computes dry runs.
+    DryRunner(ComputeDryRun),
+    /// Writes the archive, and fills its gaps from peers.
+    Archivist(ToArchivist),
+    /// Answers queries from the archive.
+    Librarian(Lookup),
+    /// Saves and loads state, and fetches it from peers.
+    Checkpointer(ToCheckpointer),
+    /// Serves state and archive to peers.
+    Source(Asked),
+    /// Compares progress and hashes with peers, and reports the status.
+    Monitor(ToMonitor),
+}
+
+/// Names a stage within its replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct StageId {
+    /// What it does.
+    pub kind: Kind,
+    /// Tells planners apart. Otherwise 0.
+    pub number: usize,
+}
+
+/// A part of a replica that may run on a thread of its own.
+pub struct Stage {
+    id: StageId,
+    logic: AnyLogic,
+}
+
+impl Stage {
+    /// Its name.
+    pub fn id(&self) -> StageId {
+        self.id
+    }
+
+    pub(crate) fn numbered(mut self, number: usize) -> Self {
+        self.id.number = number;
+        self
+    }
+}
+
+/// A message for one stage.
+pub struct Input {
+    to: StageId,
+    mail: AnyMail,
+}
+
+impl Input {
+    /// The stage that it is for.
+    pub fn stage(&self) -> StageId {
+        self.to
+    }
+
+    pub(crate) fn numbered(mut self, number: usize) -> Self {
+        self.to.number = number;
+        self
+    }
+
+    /// A message from another replica.
+    pub fn from_peer(from: NodeId, message: PeerMessage) -> Self {
+        match message.0 {
+            Body::Consensus(message) => ToOrderer::Peer(from, message).into(),
+            Body::Note(note) => ToMonitor::Note(from, note).into(),
+            Body::Ask(ticket, ask) => Asked { from, ticket, ask }.into(),
+            Body::State(ticket, reply) => ToCheckpointer::Answer(ticket, reply).into(),
+            Body::Blocks(ticket, blocks) => ToArchivist::Answer(ticket, blocks).into(),
+        }
+    }
+
+    /// A replica's link to this one has ended, after its last message.
+    pub fn peer_lost(peer: NodeId) -> [Self; 2] {
+        [ToOrderer::PeerLost(peer).into(), ToMonitor::PeerLost(peer).into()]
+    }
+
+    /// A message from a gateway or a tool.
+    pub fn from_link(link: LinkId, message: ToReplica) -> Self {
+        match message {
+            ToReplica::Forward { term, requests } => ToOrderer::Forward { link, term, requests }.into(),
+            ToReplica::Follow { from } => ToPublisher::Follow(link, from).into(),
+            ToReplica::Unfollow => ToPublisher::Unfollow(link).into(),
+            ToReplica::Query { id, at_least, query } => {
+                ToExecutor::Query(Caller { link, id }, at_least, Box::new(query)).into()
+            }
+            ToReplica::Control { id, control } => ToMonitor::Control(Caller { link, id }, control).into(),
+        }
+    }
+
+    /// A gateway's or a tool's link has ended, after its last message.
+    pub fn link_closed(link: LinkId) -> [Self; 2] {
+        [ToOrderer::LinkClosed(link).into(), ToPublisher::Unfollow(link).into()]
+    }
+}
