@@ -40,6 +40,7 @@ enum Command {
     Gateway(kestrel_gateway::GatewayArgs),
     /// Run a load scenario, and check every promise meanwhile
     Bench(kestrel_bench::BenchArgs),
+    Replica(kestrel_node::ReplicaArgs),
     /// Check a recorded history against each promise
     Check(kestrel_check::CheckArgs),
 }
@@ -69,6 +70,7 @@ fn run(command: Command) -> Result<()> {
         Command::Init(args) => init::run(args),
         Command::Gateway(args) => kestrel_gateway::run(args, |_| Default::default()),
         Command::Bench(args) => kestrel_bench::run(args),
+        Command::Replica(args) => kestrel_node::run_replica(args),
         Command::Check(args) => kestrel_check::run(args),
     }
 }

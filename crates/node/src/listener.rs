@@ -62,7 +62,9 @@ async fn serve_link(
     let hear = async {
         loop {
             let message = reader.receive().await?;
-            while matches!(message, ToReplica::Forward { .. }) && wiring.holds_forwards.load(Relaxed) {
+            while matches!(message, ToReplica::Forward { .. })
+                && wiring.holds_forwards.load(Relaxed)
+            {
                 tokio::time::sleep(POLL).await;
             }
             let query = if let ToReplica::Query { id, .. } = message { Some(id) } else { None };

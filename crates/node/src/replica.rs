@@ -51,7 +51,8 @@ impl ReplicaArgs {
     fn config(&self, cluster: &ClusterConfig) -> Config {
         let voters = cluster.replicas.iter().filter(|it| it.voter).map(|it| it.id).collect();
         let genesis = Genesis { keys: cluster.genesis_keys(), time: now().wall };
-        let mut consensus = kestrel_consensus::Config::new(self.id, rand::random(), voters, genesis);
+        let mut consensus =
+            kestrel_consensus::Config::new(self.id, rand::random(), voters, genesis);
         consensus.start = match (self.create, self.trust_disk) {
             (true, _) => Start::Create,
             (_, true) => Start::TrustDisk,
@@ -74,7 +75,8 @@ impl ReplicaArgs {
     fn open(&self, cluster: &ClusterConfig) -> Result<Vec<Stage>> {
         let disk = Arc::new(RealDisk::new(&self.data)?);
         let options = kestrel_log::Options::new(self.id, rand::random());
-        let (mut log, recovered) = Log::open(disk.clone(), Witness::for_folder(&self.data)?, options)?;
+        let (mut log, recovered) =
+            Log::open(disk.clone(), Witness::for_folder(&self.data)?, options)?;
         log.spawn_preparer();
         Ok(kestrel_replica::open(self.config(cluster), disk, (log, recovered), now())?)
     }
@@ -98,7 +100,8 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let stages = args.open(&cluster).with_context(in_folder)?;
 
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    let runtime = runtime.worker_threads(cores().min(3)).thread_name("sockets").enable_all().build()?;
+    let runtime =
+        runtime.worker_threads(cores().min(3)).thread_name("sockets").enable_all().build()?;
     let listener = runtime.block_on(tokio::net::TcpListener::bind(address.listen()?));
     let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
 
@@ -108,6 +111,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
         peers: Peers::new(linker.clone(), runtime.handle().clone()),
         links: Links::default(),
         holds_forwards: false.into(),
+        folder: args.data.clone(),
     });
     for peer in cluster.replicas.iter().filter(|peer| peer.id != args.id) {
         wiring.peers.introduce(peer.id, peer.address.clone());

@@ -25,7 +25,9 @@ pub(crate) fn run(mut stage: Stage, inputs: &Receiver<Input>, mut world: &Wiring
 /// Lowers the priority of the threads that no acknowledgement waits for.
 fn yield_to_orders(kind: Kind) {
     let niceness = match kind {
-        Kind::Orderer | Kind::LogWriter | Kind::Executor | Kind::Publisher | Kind::Monitor => return,
+        Kind::Orderer | Kind::LogWriter | Kind::Executor | Kind::Publisher | Kind::Monitor => {
+            return;
+        }
         Kind::Keeper | Kind::Planner | Kind::LogFetcher | Kind::Librarian => 5,
         Kind::Archivist | Kind::Checkpointer | Kind::Source | Kind::DryRunner => 10,
     };

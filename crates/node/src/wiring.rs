@@ -28,6 +28,7 @@ pub(crate) struct Wiring {
     pub peers: Peers,
     pub links: Links,
     pub holds_forwards: AtomicBool,
+    pub folder: std::path::PathBuf,
 }
 
 impl Wiring {
@@ -79,5 +80,9 @@ impl World for &Wiring {
 
     fn isolate(&mut self, time: Duration) {
         self.peers.isolate(time);
+    }
+
+    fn disk_free_bytes(&self) -> u64 {
+        rustix::fs::statvfs(&self.folder).map_or(0, |disk| disk.f_bavail * disk.f_frsize)
     }
 }

@@ -17,7 +17,12 @@ pub(crate) struct Lookup {
 
 pub(crate) enum Wanted {
     /// `end` is the stream's last number as of the lookup's head.
-    History { stream: Stream, after: u64, limit: u32, end: u64 },
+    History {
+        stream: Stream,
+        after: u64,
+        limit: u32,
+        end: u64,
+    },
     FirstAnswer(NotRun),
 }
 
@@ -36,7 +41,9 @@ impl Librarian {
             Wanted::History { stream, after, limit, end } => {
                 self.archive.history(stream, after, limit, end).map(Reply::History)
             }
-            Wanted::FirstAnswer(request) => self.archive.first_answer(request).map(Reply::FirstAnswer),
+            Wanted::FirstAnswer(request) => {
+                self.archive.first_answer(request).map(Reply::FirstAnswer)
+            }
         }
     }
 }

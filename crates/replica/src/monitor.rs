@@ -77,7 +77,8 @@ impl Monitor {
             saved: facts.saved,
             archive: facts.archive,
         };
-        let peers: Vec<_> = facts.membership.members().filter(|id| *id != self.config.id()).collect();
+        let peers: Vec<_> =
+            facts.membership.members().filter(|id| *id != self.config.id()).collect();
         drop(facts);
         for peer in peers {
             world.to_peer(peer, PeerMessage(Body::Note(note.clone())));
@@ -90,7 +91,8 @@ impl Monitor {
         let (own, members) = (facts.hashes.clone(), facts.membership.clone());
         drop(facts);
         own.0.into_iter().find_map(|(boundary, own)| {
-            let theirs = members.voters.iter().filter_map(|id| self.peer_hashes.get(id)?.0.get(&boundary));
+            let theirs =
+                members.voters.iter().filter_map(|id| self.peer_hashes.get(id)?.0.get(&boundary));
             let others = theirs.filter(|hash| **hash != own);
             let shared = |hash| others.clone().filter(|other| *other == hash).count();
             others.clone().any(|hash| shared(hash) >= members.majority()).then_some(boundary)
@@ -131,7 +133,8 @@ impl Monitor {
         });
     }
 
-    fn status(&mut self, now: Duration) -> ReplicaStatus {
+    fn status(&mut self, world: &dyn World) -> ReplicaStatus {
+        let (now, disk_free_bytes) = (world.elapsed(), world.disk_free_bytes());
         if self.disk_bytes.is_none_or(|(at, _)| now > at + MEASURE_DISK_EVERY) {
             self.disk_bytes = Some((now, self.disk.used_bytes().unwrap_or_default()));
         }
@@ -149,6 +152,7 @@ impl Monitor {
             checkpoints: facts.checkpoints,
             state_bytes: facts.state_bytes,
             disk_bytes: self.disk_bytes.map_or(0, |(_, bytes)| bytes),
+            disk_free_bytes,
             recovery: self.recovery,
             slow_blocks: facts.slow_blocks.iter().copied().collect(),
             checkpoint: facts.checkpoint,
@@ -157,7 +161,8 @@ impl Monitor {
             timings: Vec::new(),
         };
         drop(facts);
-        status.timings = timings.into_iter().map(|(stage, samples)| samples.summary(stage)).collect();
+        status.timings =
+            timings.into_iter().map(|(stage, samples)| samples.summary(stage)).collect();
         status
     }
 
@@ -165,18 +170,23 @@ impl Monitor {
         let change = |change| ToOrderer::Change(caller, change);
         match control {
             Control::Status => {
-                let status = Box::new(self.status(world.elapsed()));
+                let status = Box::new(self.status(world));
                 caller.controlled(world, Ok(ControlReply::Status(status)));
             }
             Control::HandOver { to } => world.send(ToOrderer::HandOver(caller, to)),
-            Control::AddObserver { id, address } => world.send(change(Change::AddObserver { id, address })),
+            Control::AddObserver { id, address } => {
+                world.send(change(Change::AddObserver { id, address }))
+            }
             Control::Promote(id) if !self.is_level_peer(id, world.elapsed()) => {
                 caller.controlled(world, Err(format!("replica {id} is not a level observer")));
             }
             Control::Promote(id) => world.send(change(Change::Promote(id))),
             Control::Remove(id) => world.send(change(Change::Remove(id))),
             Control::Fault(_) if !self.config.allow_faults => {
-                caller.controlled(world, Err("this replica was started without --allow-faults".into()));
+                caller.controlled(
+                    world,
+                    Err("this replica was started without --allow-faults".into()),
+                );
             }
             Control::Fault(Fault::Isolate { for_ms }) => {
                 world.isolate(Duration::from_millis(for_ms));
@@ -197,7 +207,9 @@ impl Monitor {
 fn role(facts: &Facts) -> ReplicaRole {
     match facts.role {
         _ if facts.diverged => ReplicaRole::Diverged,
-        ReplicaRole::Follower | ReplicaRole::Observer if !facts.pulse.serves => ReplicaRole::Rejoining,
+        ReplicaRole::Follower | ReplicaRole::Observer if !facts.pulse.serves => {
+            ReplicaRole::Rejoining
+        }
         role => role,
     }
 }

@@ -1,6 +1,8 @@
 //! Joins consensus to the log's disk, the peers, the gateways and the executor.
 
-use crate::{Config, Now, Result, board::Board, executor::*, helpers::FetchEntries, peer::*, stage::*};
+use crate::{
+    Config, Now, Result, board::Board, executor::*, helpers::FetchEntries, peer::*, stage::*,
+};
 use kestrel_consensus::{Change, Committed, Consensus, Effect, Status};
 use kestrel_log::LogEntry;
 use kestrel_types::{codec::Packed, node_wire::*, *};
@@ -15,7 +17,11 @@ const CONTROL_PATIENCE: Duration = Duration::from_secs(5);
 pub(crate) enum ToOrderer {
     Peer(NodeId, kestrel_consensus::PeerMessage),
     PeerLost(NodeId),
-    Forward { link: LinkId, term: u64, requests: Packed<Request> },
+    Forward {
+        link: LinkId,
+        term: u64,
+        requests: Packed<Request>,
+    },
     LinkClosed(LinkId),
     Written(u64),
     Fetched(NodeId, Vec<LogEntry>),
@@ -32,7 +38,10 @@ pub(crate) enum ToOrderer {
 enum Outcome {
     Leader(Option<NodeId>),
     /// The change that the leader of a term logged at an index.
-    Members { term: u64, index: u64 },
+    Members {
+        term: u64,
+        index: u64,
+    },
 }
 
 pub(crate) struct Orderer {
@@ -65,13 +74,16 @@ impl Orderer {
 
     fn carry_out(&mut self, effect: Effect, world: &mut dyn World) {
         match effect {
-            Effect::Send { to, message } => world.to_peer(to, PeerMessage(Body::Consensus(message))),
+            Effect::Send { to, message } => {
+                world.to_peer(to, PeerMessage(Body::Consensus(message)))
+            }
             Effect::Write(write) => world.send(write),
             Effect::Read { peer, from, through, max_bytes } => {
                 world.send(FetchEntries { peer, from, through, max_bytes });
             }
             Effect::Trial { term, boundary, deadline } => {
-                let shrink = self.consensus.failover_lag().is_some_and(|lag| lag > FAILOVER_LAG_MAX);
+                let shrink =
+                    self.consensus.failover_lag().is_some_and(|lag| lag > FAILOVER_LAG_MAX);
                 world.send(ToExecutor::Trial(TrialOrder { term, boundary, deadline, shrink }));
                 // Counted as starved until the executor reports that it has begun in time.
                 self.starved_trials += 1;
@@ -126,7 +138,9 @@ impl Orderer {
         world: &mut dyn World,
     ) {
         match begun {
-            Ok(outcome) => self.commands.push((caller, outcome, world.elapsed() + CONTROL_PATIENCE)),
+            Ok(outcome) => {
+                self.commands.push((caller, outcome, world.elapsed() + CONTROL_PATIENCE))
+            }
             Err(error) => caller.controlled(world, Err(error.to_string())),
         }
     }
@@ -137,7 +151,9 @@ impl Orderer {
             let done = match *outcome {
                 Outcome::Leader(Some(to)) => status.leader == Some(to),
                 Outcome::Leader(None) => status.leader.is_some_and(|leader| leader != self.id),
-                Outcome::Members { term, index } => committed.term == term && committed.index >= index,
+                Outcome::Members { term, index } => {
+                    committed.term == term && committed.index >= index
+                }
             };
             if done {
                 caller.controlled(world, Ok(ControlReply::Done));
@@ -182,7 +198,11 @@ impl Logic for Orderer {
             ToOrderer::Change(caller, change) => {
                 let term = self.consensus.status(now).term;
                 let begun = self.consensus.change(now, change);
-                self.await_outcome(caller, begun.map(|index| Outcome::Members { term, index }), world);
+                self.await_outcome(
+                    caller,
+                    begun.map(|index| Outcome::Members { term, index }),
+                    world,
+                );
             }
         }
         Ok(())

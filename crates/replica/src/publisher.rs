@@ -83,7 +83,8 @@ impl Publisher {
 }
 
 fn size(block: &[Chunk]) -> usize {
-    let size = |it: &Chunk| it.updates.bytes().len() + it.trades.bytes().len() + it.books.bytes().len();
+    let size =
+        |it: &Chunk| it.updates.bytes().len() + it.trades.bytes().len() + it.books.bytes().len();
     block.iter().map(size).sum()
 }
 

@@ -37,6 +37,10 @@ pub trait World {
     fn introduce(&mut self, _peer: NodeId, _address: &str) {}
     /// Drops everything to and from other replicas for a time.
     fn isolate(&mut self, _time: Duration) {}
+    /// The space left on the disk, for the status.
+    fn disk_free_bytes(&self) -> u64 {
+        u64::MAX
+    }
 }
 
 impl dyn World + '_ {
@@ -211,13 +215,17 @@ impl Input {
     /// A message from a gateway or a tool.
     pub fn from_link(link: LinkId, message: ToReplica) -> Self {
         match message {
-            ToReplica::Forward { term, requests } => ToOrderer::Forward { link, term, requests }.into(),
+            ToReplica::Forward { term, requests } => {
+                ToOrderer::Forward { link, term, requests }.into()
+            }
             ToReplica::Follow { from } => ToPublisher::Follow(link, from).into(),
             ToReplica::Unfollow => ToPublisher::Unfollow(link).into(),
             ToReplica::Query { id, at_least, query } => {
                 ToExecutor::Query(Caller { link, id }, at_least, Box::new(query)).into()
             }
-            ToReplica::Control { id, control } => ToMonitor::Control(Caller { link, id }, control).into(),
+            ToReplica::Control { id, control } => {
+                ToMonitor::Control(Caller { link, id }, control).into()
+            }
         }
     }
 

@@ -35,7 +35,9 @@ pub fn verify(
         let entries = log.read(position.index + 1, recovered.state.commit, BATCH_BYTES)?;
         if entries.is_empty() {
             let next = position.index + 1;
-            return Err(Error::Damaged(format!("the log lacks entry {next}, which follows it")).into());
+            return Err(
+                Error::Damaged(format!("the log lacks entry {next}, which follows it")).into()
+            );
         }
         for entry in entries {
             position.advance(&entry);

@@ -140,6 +140,8 @@ pub struct ReplicaStatus {
     pub state_bytes: u64,
     /// The size of its data folder.
     pub disk_bytes: u64,
+    /// The space left for that folder.
+    pub disk_free_bytes: u64,
     /// How its last catch-up went, once it is level.
     pub recovery: Option<Recovery>,
     /// Its recent slow blocks, oldest first.

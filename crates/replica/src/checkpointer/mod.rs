@@ -8,7 +8,9 @@ mod recovery;
 
 pub(crate) use recovery::{Handback, load};
 
-use crate::{Config, Result, archivist::ToArchivist, board::Board, orderer::ToOrderer, peer::*, stage::*};
+use crate::{
+    Config, Result, archivist::ToArchivist, board::Board, orderer::ToOrderer, peer::*, stage::*,
+};
 use kestrel_checkpoint::{Error, Reply, Stamp, Store};
 use kestrel_disk::Disk;
 use kestrel_log::Position;

@@ -125,7 +125,8 @@ impl Checkpointer {
     fn load(&mut self, world: &mut dyn World) -> Result<Option<Box<Machine>>> {
         self.store = open_store(&self.disk, &self.config)?;
         let (started, stamp) = (world.elapsed(), self.store.tip().clone());
-        self.board.lock().state_waits_for = Some(format!("its checkpoint of boundary {} to load", stamp.boundary));
+        self.board.lock().state_waits_for =
+            Some(format!("its checkpoint of boundary {} to load", stamp.boundary));
         self.report();
         world.send(ToArchivist::Skipped(stamp.boundary));
         let mut machine = match load(self.store.committed(), self.config.load_threads) {
@@ -161,7 +162,10 @@ impl Checkpointer {
                 Progress::Stuck => self.asker.drop_source(world.elapsed()),
                 Progress::Done(()) => {
                     state.fetch = None;
-                    self.adopt(state.machine.as_mut().expect("runs are fetched for a machine"), world)?;
+                    self.adopt(
+                        state.machine.as_mut().expect("runs are fetched for a machine"),
+                        world,
+                    )?;
                 }
             },
             Some(Fetch::Checkpoint(transfer)) => {

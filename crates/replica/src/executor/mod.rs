@@ -166,7 +166,8 @@ impl Executor {
         match fault {
             Fault::AwaitMidSettle => return self.faults.await_settling.push(caller),
             Fault::Stall { for_ms } => {
-                self.faults.stalled_until = world.elapsed().saturating_add(Duration::from_millis(for_ms));
+                self.faults.stalled_until =
+                    world.elapsed().saturating_add(Duration::from_millis(for_ms));
             }
             Fault::SkipRequests => self.faults.skip_requests = true,
             Fault::Isolate { .. } => unreachable!("the monitor isolates"),
@@ -192,11 +193,15 @@ impl Logic for Executor {
             ToExecutor::Query(caller, at_least, query) => {
                 let serves = self.board.lock().serves();
                 match self.running.as_ref().filter(|_| serves) {
-                    Some(it) => self.queries.park(caller, at_least, query, it.machine.head().id, world),
+                    Some(it) => {
+                        self.queries.park(caller, at_least, query, it.machine.head().id, world)
+                    }
                     None => caller.reply(world, Err(QueryError::Unavailable)),
                 }
             }
-            ToExecutor::Computed(caller, run) => self.queries.computed(caller, run, world.elapsed()),
+            ToExecutor::Computed(caller, run) => {
+                self.queries.computed(caller, run, world.elapsed())
+            }
             ToExecutor::Fault(caller, fault) => self.inject(caller, fault, world),
             ToExecutor::Diverged => drop(self.stop(world)),
         }
@@ -207,7 +212,9 @@ impl Logic for Executor {
         let now = world.elapsed();
         let expiry = self.queries.expire(world);
         let or_expiry = |at: Duration| Some(expiry.map_or(at, |expiry| expiry.min(at)));
-        let Some(head) = self.running.as_ref().map(|it| it.machine.head().id) else { return Ok(expiry) };
+        let Some(head) = self.running.as_ref().map(|it| it.machine.head().id) else {
+            return Ok(expiry);
+        };
         if now < self.faults.stalled_until {
             return Ok(or_expiry(self.faults.stalled_until));
         }
@@ -228,7 +235,9 @@ impl Logic for Executor {
         }
         if let Some(entry) = intake.next(world) {
             self.execute(&entry, world);
-        } else if let Some(order) = self.trial.filter(|it| machine.open_boundary() == Some(it.boundary)) {
+        } else if let Some(order) =
+            self.trial.filter(|it| machine.open_boundary() == Some(it.boundary))
+        {
             self.trial.take_if(|_| order.step(machine, world).done);
         } else {
             return Ok(expiry);

@@ -61,7 +61,8 @@ impl Queries {
     pub fn reached(&mut self, head: BlockId, now: Duration) {
         self.budget_ends = now + BUDGET;
         for parked in std::mem::take(&mut self.early) {
-            if parked.at_least <= head { &mut self.ready } else { &mut self.early }.push_back(parked);
+            if parked.at_least <= head { &mut self.ready } else { &mut self.early }
+                .push_back(parked);
         }
     }
 
@@ -112,10 +113,12 @@ impl Queries {
                 self.dry_runs += 1;
                 return Ok(None);
             }
-            Query::History { stream, after, limit } => match machine.query(&Query::StreamEnd(stream))? {
-                (_, Reply::StreamEnd(end)) => Wanted::History { stream, after, limit, end },
-                (_, other) => unreachable!("a stream's end is not {other:?}"),
-            },
+            Query::History { stream, after, limit } => {
+                match machine.query(&Query::StreamEnd(stream))? {
+                    (_, Reply::StreamEnd(end)) => Wanted::History { stream, after, limit, end },
+                    (_, other) => unreachable!("a stream's end is not {other:?}"),
+                }
+            }
             Query::FirstAnswer(request) => Wanted::FirstAnswer(request),
             query => return machine.query(&query).map(Some),
         };

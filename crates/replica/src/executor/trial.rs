@@ -34,7 +34,8 @@ impl TrialOrder {
     /// Settles some more calls, and tells the orderer.
     pub(super) fn step(self, machine: &mut Machine, world: &mut dyn World) -> TrialReport {
         let started = world.elapsed();
-        let calls_max = if self.shrink { machine.queued_calls() / SHRUNKEN_DIVISOR + 1 } else { u32::MAX };
+        let calls_max =
+            if self.shrink { machine.queued_calls() / SHRUNKEN_DIVISOR + 1 } else { u32::MAX };
         let mut done = false;
         for _ in 0..STEP_CALLS_MAX {
             let now = world.elapsed();
