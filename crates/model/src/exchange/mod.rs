@@ -134,9 +134,7 @@ impl Exchange {
         if let Err(reason) = need(!throttled, Reject::RateLimit).and_then(|()| self.run(who, op)) {
             let client_id = match op {
                 Op::Place { order, .. } => Some(order.client_id),
-                Op::Replace { order, .. } if !throttled => {
-                    self.find(who, order).map(|live| live.order.client_id)
-                }
+                Op::Replace { order, .. } => self.find(who, order).map(|live| live.order.client_id),
                 _ => None,
             };
             self.tell(who, Event::Rejected { client_id, reason });
