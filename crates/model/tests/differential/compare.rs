@@ -160,6 +160,8 @@ impl Trio {
         }
         for (name, machine) in [("plain", &mut self.plain), ("busy", &mut self.busy)] {
             let (got, what) = (output(machine), (name, due.head.id));
+            // A receipt says more about a difference than the events that come before it.
+            same_items(what, &receipts(&got), &receipts(due))?;
             same_items(what, &got.updates, &due.updates)?;
             same_items(what, &got.trades, &due.trades)?;
             same_items(what, &got.books, &due.books)?;
@@ -208,6 +210,11 @@ impl Trio {
         }
         names.into_iter().for_each(|name| *self.tally.entry(name).or_default() += 1);
     }
+}
+
+fn receipts(block: &Block) -> Vec<&Event> {
+    let events = block.updates.iter().flat_map(|update| &update.events);
+    events.filter(|event| matches!(event, Event::Receipt(_))).collect()
 }
 
 fn output(machine: &mut Machine) -> Block {

@@ -109,7 +109,8 @@ impl World {
             (sender, KeyId(0), vec![Op::Call(call.into())])
         } else {
             let count = self.pick(&[1, 1, 1, 2, 5]);
-            (self.trader(), KeyId(0), (0..count).map(|_| self.op()).collect())
+            let trader = self.trader();
+            (trader, KeyId(0), (0..count).map(|_| self.op(trader)).collect())
         };
         let mut request = self.log.fresh(account, key, ops);
         if self.chance(self.mix.admin * 2) {
@@ -150,7 +151,9 @@ impl World {
     /// A market, and its mark.
     pub fn market(&mut self) -> (MarketId, u32) {
         let markets = self.markets();
-        let at = if self.chance(50) { 0 } else { self.range(0..markets.len().max(1)) };
+        let first_open = markets.iter().position(|market| market.status == MarketStatus::Open);
+        let at =
+            first_open.filter(|_| self.chance(60)).unwrap_or(self.range(0..markets.len().max(1)));
         let id = self.or_extreme(at as u16, &[markets.len() as u16, u16::MAX]);
         (MarketId(id), markets.get(at).map_or(1, |market| market.mark.0))
     }
@@ -219,15 +222,29 @@ impl World {
         self.chance(20).then(|| OrderExtras { tag, trigger }.into())
     }
 
-    fn op(&mut self) -> Op {
+    /// One of an account's live orders, perhaps with a new price or size; or else any order.
+    pub fn amendment(&mut self, account: AccountId) -> Order {
+        let any = self.order();
+        let query = Query::Orders { account, after: OrderId(0), limit: PAGE_MAX };
+        let live = match self.log.model.query(&query) {
+            Some(Reply::Orders(orders)) if !orders.is_empty() && self.chance(80) => {
+                self.pick(&orders).order
+            }
+            _ => return any,
+        };
+        let price = if self.chance(40) { live.price } else { self.near(live.price.0, -20, 20) };
+        Order { price, lots: self.pick(&[live.lots, any.lots, any.lots]), ..live }
+    }
+
+    fn op(&mut self, trader: AccountId) -> Op {
         let order = self.order();
-        let Order { market, price, lots, .. } = order;
+        let Order { client_id, market, price, lots, .. } = self.amendment(trader);
         let name = match self.chance(10) {
             true => OrderRef::Tag(OrderTag(self.range(0..4) << 100).into()),
-            false => OrderRef::Id(order.client_id),
+            false => OrderRef::Id(client_id),
         };
         match self.range(0..100) {
-            0..60 => Op::Place { order, extras: self.extras(price) },
+            0..60 => Op::Place { order, extras: self.extras(order.price) },
             60..68 => Op::Cancel(name),
             68..84 => Op::Replace { order: name, price, lots },
             84..86 => Op::CancelAll { market: self.chance(60).then_some(market) },
