@@ -1,0 +1,157 @@
+//! A small venue that tests drive in words, and that checks conservation after every step.
+
+use kestrel_exchange::{Exchange, Output};
+use kestrel_types::*;
+
+pub const FREE: MarketTerms = MarketTerms {
+    leverage_max: 20,
+    maintenance: Ppm(30_000),
+    backstop: Ppm(20_000),
+    liquidation_fee: Ppm(0),
+    maker_fee: Ppm(0),
+    taker_fee: Ppm(0),
+    position_max: Lots(1 << 40),
+};
+pub const RICH: i128 = 1_000_000_000_000;
+
+pub struct Desk {
+    pub exchange: Exchange,
+    /// What the last step put out.
+    pub out: Output,
+}
+
+/// Reads `buy 5@100 #7`, with any of `m1 ioc fok post reduce tag=9 stop=90 profit=110`; or
+/// `cancel #7`, `cancel tag=9`, `replace 5@101 #7`, `cancel-all`.
+pub fn op(text: &str) -> Op {
+    let (verb, rest) = text.split_once(' ').unwrap_or((text, ""));
+    let mut order = Order {
+        client_id: ClientOrderId(0),
+        market: MarketId(0),
+        side: if verb == "buy" { Side::Buy } else { Side::Sell },
+        price: Ticks(0),
+        lots: Lots(0),
+        tif: TimeInForce::GoodTillCancel,
+        reduce_only: false,
+    };
+    let mut extras = OrderExtras::default();
+    for word in rest.split_whitespace() {
+        match word.split_once(['@', '#', '=']).unwrap_or((word, "")) {
+            ("ioc", _) => order.tif = TimeInForce::ImmediateOrCancel,
+            ("fok", _) => order.tif = TimeInForce::FillOrKill,
+            ("post", _) => order.tif = TimeInForce::PostOnly,
+            ("reduce", _) => order.reduce_only = true,
+            ("tag", tag) => extras.tag = Some(tag.parse().unwrap()),
+            ("stop", at) => extras.trigger = Some(Trigger::Stop(at.parse().unwrap())),
+            ("profit", at) => extras.trigger = Some(Trigger::TakeProfit(at.parse().unwrap())),
+            ("", id) => order.client_id = id.parse().unwrap(),
+            (market, "") => order.market = market[1..].parse().unwrap(),
+            (lots, at) => (order.lots, order.price) = (lots.parse().unwrap(), at.parse().unwrap()),
+        }
+    }
+    let named = extras.tag.map_or(OrderRef::Id(order.client_id), |tag| OrderRef::Tag(tag.into()));
+    match verb {
+        "cancel" => Op::Cancel(named),
+        "cancel-all" => Op::CancelAll { market: None },
+        "replace" => Op::Replace { order: named, price: order.price, lots: order.lots },
+        _ => Op::Place { order, extras: (extras != OrderExtras::default()).then(|| extras.into()) },
+    }
+}
+
+fn words((account, event): &(AccountId, Event)) -> String {
+    let what = match event {
+        Event::Placed { order_id, .. } => format!("placed {order_id}"),
+        Event::Replaced { order_id, .. } => format!("replaced {order_id}"),
+        Event::Triggered { order_id, .. } => format!("triggered {order_id}"),
+        Event::Cancelled { lots, .. } => format!("cancelled {lots}"),
+        Event::Rejected { reason, .. } => format!("{reason:?}"),
+        Event::Filled(fill) => format!("{:?} {}@{}", fill.kind, fill.lots, fill.price),
+        Event::Removed { lots, reason, .. } => format!("removed {lots} {reason:?}"),
+        Event::Transfer { amount, reason: TransferReason::Funding(_) } => {
+            format!("Funding {amount}")
+        }
+        Event::Transfer { amount, reason } => format!("{reason:?} {amount}"),
+        Event::Gone(_) => "gone".into(),
+        other => format!("{other:?}"),
+    };
+    format!("{account} {what}")
+}
+
+impl Desk {
+    /// Markets at these marks, one atom a tick, and accounts from 1 with these deposits.
+    pub fn new(terms: MarketTerms, marks: &[u32], deposits: &[i128]) -> Self {
+        let mut desk = Self { exchange: Exchange::new(Millis(0)), out: Output::default() };
+        for (at, &mark) in marks.iter().enumerate() {
+            let spec = MarketSpec { name: format!("M{at}"), tick_value: 1, lot_decimals: 0, terms };
+            desk.admin(Admin::ListMarket { spec, mark: Ticks(mark) });
+        }
+        for &deposit in deposits {
+            let open = Admin::OpenAccount { owners: Vec::new(), deposit: Atoms(deposit) };
+            desk.exchange.apply(AccountId::VENUE, &Op::Admin(open.into()), &mut desk.out);
+        }
+        desk
+    }
+
+    /// Runs one step, and returns its events in words.
+    pub fn step(&mut self, step: impl FnOnce(&mut Exchange, &mut Output)) -> String {
+        self.out = Output::default();
+        step(&mut self.exchange, &mut self.out);
+        let money = self.exchange.money();
+        assert_eq!(money.held(), money.net_deposits, "money is conserved");
+        self.out.events.iter().map(words).collect::<Vec<_>>().join(", ")
+    }
+
+    pub fn apply(&mut self, account: u32, op: Op) -> String {
+        self.step(|exchange, out| exchange.apply(AccountId(account), &op, out))
+    }
+
+    /// Runs lines such as `1 buy 5@100 => 1 placed 1`, `mark 0 96` and `close => `. What follows an
+    /// arrow is the expected events; a line without one must not be rejected.
+    #[track_caller]
+    pub fn script(&mut self, lines: &str) {
+        for line in lines.lines().map(str::trim).filter(|line| !line.is_empty()) {
+            let (command, expected) =
+                line.split_once("=>").map_or((line, None), |(a, b)| (a, Some(b)));
+            let got = match command.trim().split_once(' ') {
+                None => self.close(100),
+                Some(("mark", rest)) => {
+                    let (market, mark) = rest.split_once(' ').unwrap();
+                    self.apply(
+                        0,
+                        Op::SetPrices(vec![(market.parse().unwrap(), mark.parse().unwrap())]),
+                    )
+                }
+                Some((account, text)) => self.apply(account.parse().unwrap(), op(text)),
+            };
+            match expected {
+                Some(expected) => assert_eq!(got, expected.trim(), "{line}"),
+                None => assert!(
+                    !matches!(self.out.events[..], [(_, Event::Rejected { .. })]),
+                    "{line}: {got}"
+                ),
+            }
+        }
+    }
+
+    pub fn admin(&mut self, admin: Admin) -> String {
+        self.apply(0, Op::Admin(admin.into()))
+    }
+
+    pub fn close(&mut self, after_ms: u64) -> String {
+        self.step(|exchange, out| exchange.close_block(exchange.time() + Millis(after_ms), out))
+    }
+
+    pub fn account(&self, account: u32) -> AccountInfo {
+        self.exchange.account(AccountId(account)).unwrap()
+    }
+
+    pub fn open_interest(&self) -> u64 {
+        self.exchange.market(MarketId(0)).unwrap().open_interest.0
+    }
+
+    /// Applies many operations without the checks of each step.
+    pub fn bulk(&mut self, ops: impl Iterator<Item = (u32, String)>) {
+        self.step(|exchange, out| {
+            ops.for_each(|(account, text)| exchange.apply(AccountId(account), &op(&text), out));
+        });
+    }
+}

@@ -1,0 +1,124 @@
+//! The book, the fund and deleveraging; bots; settled markets.
+
+use crate::desk::*;
+use kestrel_exchange::Liquidated;
+use kestrel_types::*;
+
+/// Account 1 is long 10 at 100 with 50 of collateral.
+fn lone_long(terms: MarketTerms, insurance: i128) -> Desk {
+    let mut desk = Desk::new(terms, &[100], &[50, RICH, 0]);
+    desk.admin(Admin::FundInsurance(Atoms(insurance)));
+    desk.script("2 sell 10@100\n 1 buy 10@100");
+    desk
+}
+
+/// Elsewhere, liquidating a market's whole open interest has halted a chain.
+#[test]
+fn the_fund_covers_a_liquidation_of_the_whole_open_interest() {
+    let mut desk = lone_long(FREE, 100);
+    desk.script(
+        "1 sell 1@120 #1
+         2 buy 10@94
+         mark 0 96
+         close => 1 removed 1 Liquidation, 2 Maker 10@94, 1 Liquidated 10@94, 1 Insurance 10",
+    );
+    assert_eq!(desk.account(1).equity, Atoms(0));
+    assert_eq!((desk.exchange.venue().insurance, desk.open_interest()), (Atoms(90), 0));
+}
+
+#[test]
+fn nobody_is_liquidated_on_a_stale_price() {
+    let mut desk = lone_long(FREE, 100);
+    desk.script("2 buy 10@96\n mark 0 96");
+    assert_eq!(desk.close(60_000), "");
+    assert_eq!(desk.exchange.venue().liquidations_pending, 1);
+    desk.script("close =>\n mark 0 96\n close => 2 Maker 10@96, 1 Liquidated 10@96");
+}
+
+#[test]
+fn a_pool_with_equity_waits_for_the_book_and_one_without_is_deleveraged() {
+    lone_long(FREE, 100).script(
+        "2 buy 10@91
+         mark 0 96
+         close =>
+         2 cancel-all
+         mark 0 93
+         close => 2 Deleveraged 10@93, 1 Liquidated 10@93, 1 Insurance 20",
+    );
+}
+
+#[test]
+fn a_bot_may_act_between_maintenance_and_the_backstop_and_earns_the_fee() {
+    let mut desk = lone_long(MarketTerms { liquidation_fee: Ppm(5_000), ..FREE }, 100);
+    let bot = |desk: &mut Desk, expected| {
+        desk.step(|exchange, out| {
+            let outcome = exchange.liquidate(AccountId(3), AccountId(1), MarketId(0), 10, out);
+            assert_eq!(outcome.unwrap().0, expected);
+        })
+    };
+    desk.script("2 buy 10@96\n mark 0 98");
+    bot(&mut desk, Err(Reject::NotLiquidatable));
+    desk.script("mark 0 97\n close =>");
+    assert_eq!(
+        bot(&mut desk, Ok(Liquidated { lots: Lots(10), reward: Atoms(5) })),
+        "2 Maker 10@96, 1 Liquidated 10@96, 1 Insurance -5, 3 Program(AccountId(1)) 5"
+    );
+    bot(&mut desk, Err(Reject::NotLiquidatable));
+}
+
+/// Elsewhere, failed attempts have not counted towards the bound.
+#[test]
+fn a_crowd_that_the_book_cannot_take_is_visited_in_turns() {
+    const CROWD: u32 = 10_000;
+    let deposits: Vec<i128> = (0..=CROWD).map(|at| if at == 0 { RICH } else { 50 }).collect();
+    let mut desk = Desk::new(FREE, &[100], &deposits);
+    desk.script("1 sell 100000@100");
+    let crowd = || 2..2 + CROWD;
+    desk.bulk(crowd().flat_map(|id| [(id, "buy 10@100".into()), (id, "sell 1@200".into())]));
+    desk.script("mark 0 96");
+    let mut visited = Vec::new();
+    for _ in 0..2 {
+        desk.close(100);
+        assert_eq!(desk.out.events.len(), 5_000);
+        visited.extend(desk.out.events.iter().map(|(account, _)| account.0));
+    }
+    assert!(visited.into_iter().eq(crowd()));
+    desk.script("1 buy 100000@96\n close\n close\n close\n close");
+    assert_eq!((desk.open_interest(), desk.exchange.venue().liquidations_pending), (0, 0));
+}
+
+/// Elsewhere, a backstop that shared collateral with other vaults has never been deleveraged.
+#[test]
+fn a_squeezed_short_loses_only_its_own_and_the_best_entry_goes_first() {
+    let mut desk = Desk::new(FREE, &[100], &[100_000, RICH, RICH, 5_000_000]);
+    desk.script("2 buy 400@101\n 3 buy 600@99\n 1 sell 1000@99\n mark 0 150\n close =>");
+    desk.script(
+        "mark 0 400
+         close => 3 Deleveraged 600@199, 1 Liquidated 600@199, 2 Deleveraged 400@199, 1 Liquidated 400@199",
+    );
+    assert_eq!((desk.account(1).equity, desk.account(4).equity), (Atoms(800), Atoms(5_000_000)));
+    assert_eq!((desk.exchange.venue().insurance, desk.open_interest()), (Atoms(0), 0));
+}
+
+#[test]
+fn a_slow_slide_is_caught_at_the_first_close_below_the_backstop() {
+    let mut desk = Desk::new(FREE, &[100_000], &[500_000, RICH]);
+    desk.script("2 sell 10@100000\n 1 buy 10@100000\n 2 buy 10@51000");
+    let caught = (50_000..100_000).rev().find(|mark| {
+        desk.script(&format!("mark 0 {mark}\n close"));
+        !desk.out.trades.is_empty()
+    });
+    // Equity is 10 × mark − 500,000, and the backstop is 2% of 10 × mark.
+    assert_eq!(caught, Some(51_020));
+}
+
+#[test]
+fn a_settled_market_ends_with_no_orders_and_no_positions() {
+    let mut desk = lone_long(FREE, 100);
+    desk.script("2 sell 1@120 #1\n 2 buy 2@80 #2\n 2 buy 3@80 stop=130 #3");
+    desk.admin(Admin::SettleMarket { market: MarketId(0), price: Ticks(90) });
+    desk.script(
+        "2 buy 1@80 => 2 MarketNotOpen
+         close => 2 removed 2 MarketSettled, 2 removed 1 MarketSettled, 2 removed 3 MarketSettled, 1 Settled 10@90, 2 Settled 10@90, 1 Insurance 50",
+    );
+}

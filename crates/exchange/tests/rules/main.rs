@@ -1,0 +1,7 @@
+//! The rules of `docs/trading.md`, case by case and on random histories.
+
+mod desk;
+mod histories;
+mod liquidation;
+mod margin;
+mod matching;

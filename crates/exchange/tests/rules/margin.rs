@@ -1,0 +1,123 @@
+//! Margin, fees and funding.
+
+use crate::desk::*;
+use kestrel_types::*;
+
+fn set_leverage(leverage: u16, mode: MarginMode) -> Op {
+    Op::SetLeverage { market: MarketId(0), leverage, mode }
+}
+
+fn withdraw(amount: i128) -> Op {
+    Op::Withdraw(Atoms(amount).into())
+}
+
+/// Elsewhere, a margin loop has overwritten its running total, so the order of markets mattered.
+#[test]
+fn profit_and_loss_add_up_over_markets_in_either_order() {
+    for (a, b) in [(0, 1), (1, 0)] {
+        let mut desk = Desk::new(FREE, &[1, 1, 100], &[1_000, RICH]);
+        desk.script(&format!(
+            "mark {a} 3700\n mark {b} 2900
+             2 sell 1@3700 m{a}\n 1 buy 1@3700 m{a}
+             2 sell 1@2900 m{b}\n 1 buy 1@2900 m{b}
+             mark {a} 3000\n mark {b} 3000
+             1 buy 30@100 m2 => 1 MarginShort
+             1 buy 18@100 m2 => 1 placed 5"
+        ));
+        assert_eq!(
+            (desk.account(1).equity, desk.account(1).initial_margin),
+            (Atoms(400), Atoms(390))
+        );
+    }
+}
+
+#[test]
+fn open_orders_hold_margin_for_the_worse_side_only() {
+    let mut desk = Desk::new(FREE, &[100], &[100]);
+    desk.script("1 buy 20@99 #1\n 1 sell 20@101 #2\n 1 buy 1@99 #3 => 1 MarginShort");
+    assert_eq!(desk.apply(1, withdraw(1)), "1 MarginShort");
+    assert_eq!(desk.apply(1, set_leverage(19, MarginMode::Cross)), "1 MarginShort");
+    desk.script("1 cancel-all");
+    assert_eq!(desk.apply(1, withdraw(100)), "1 Done, 1 Withdrawal -100");
+}
+
+#[test]
+fn a_maker_is_checked_again_at_the_match() {
+    Desk::new(FREE, &[100], &[100, RICH]).script(
+        "1 buy 20@100
+         mark 0 99
+         2 sell 20@100 ioc => 2 placed 2, 1 removed 20 MarginShort, 2 removed 20 Unfilled",
+    );
+}
+
+#[test]
+fn nobody_can_give_away_money_that_backs_a_position() {
+    Desk::new(FREE, &[100], &[100, RICH]).script(
+        "2 sell 1@5000 #1
+         1 buy 1@5000 => 1 placed 2, 1 removed 1 MarginShort
+         2 sell 20@100
+         1 buy 20@100
+         2 buy 1@10
+         1 sell 1@10 => 1 placed 6, 1 removed 1 MarginShort",
+    );
+}
+
+#[test]
+fn an_account_short_of_margin_can_still_close() {
+    Desk::new(FREE, &[100], &[100, RICH]).script(
+        "2 sell 20@100
+         1 buy 20@100
+         mark 0 97
+         2 buy 5@97
+         1 sell 5@97 => 1 placed 4, 2 Maker 5@97, 1 Taker 5@97",
+    );
+}
+
+#[test]
+fn orders_left_behind_by_a_reduce_only_close_cannot_pass_the_position_limit() {
+    Desk::new(MarketTerms { position_max: Lots(10), ..FREE }, &[100], &[RICH; 3]).script(
+        "1 buy 11@100 => 1 PositionLimit
+         2 sell 10@100
+         1 buy 10@100
+         1 sell 20@105 #1
+         2 buy 10@100
+         1 sell 10@100 reduce
+         3 buy 10@105
+         2 buy 10@105 ioc => 2 placed 7, 1 removed 10 MarginShort, 2 removed 10 Unfilled",
+    );
+}
+
+#[test]
+fn fees_and_profit_round_against_the_trader() {
+    let terms = MarketTerms { maker_fee: Ppm(-100), taker_fee: Ppm(400), ..FREE };
+    let mut desk = Desk::new(terms, &[333], &[RICH; 2]);
+    desk.script("2 sell 2@333 #1\n 2 sell 1@334 #2\n 1 buy 3@334\n 2 buy 1@400\n 1 sell 1@400");
+    let money = |at: usize| match &desk.out.events[at].1 {
+        Event::Filled(fill) => (fill.realised.0, fill.fee.0),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!([money(1), money(2)], [(-67, 0), (66, 1)]);
+}
+
+#[test]
+fn an_isolated_position_loses_only_its_own_collateral() {
+    let mut desk = Desk::new(FREE, &[100], &[1_000, RICH]);
+    assert_eq!(desk.apply(1, set_leverage(10, MarginMode::Isolated)), "1 Done");
+    desk.script("2 sell 10@100\n 1 buy 10@100 => 1 MarginShort");
+    desk.apply(1, Op::AdjustIsolated { market: MarketId(0), amount: Atoms(100).into() });
+    desk.script("1 buy 10@100");
+    assert_eq!(desk.apply(1, set_leverage(10, MarginMode::Cross)), "1 MarginMode");
+    desk.script("mark 0 50\n close => 2 Deleveraged 10@90, 1 Liquidated 10@90");
+    assert_eq!(desk.account(1).collateral, Atoms(900));
+}
+
+#[test]
+fn funding_counts_at_once_and_is_collected_at_the_next_fill() {
+    let mut desk = Desk::new(FREE, &[10_001], &[RICH; 3]);
+    desk.admin(Admin::SetLimits(Limits { funding_interval: Millis(1_000), ..Limits::default() }));
+    desk.script("2 sell 10@10001\n 1 buy 10@10001\n 3 buy 99@10101");
+    desk.close(1_000);
+    assert_eq!(desk.exchange.markets()[0].funding_rate, Ppm(9_999 / 8));
+    assert_eq!([1, 2].map(|id| desk.account(id).equity.0 - RICH), [-125, 124]);
+    desk.script("1 sell 1@10101 => 1 placed 4, 3 Maker 1@10101, 1 Funding -125, 1 Taker 1@10101");
+}
