@@ -3,12 +3,12 @@
 use serde::{Deserialize, Serialize};
 
 macro_rules! unit {
-    ($($(#[$doc:meta])* $name:ident($inner:ty);)*) => {$(
+    ($($(#[$doc:meta])* $name:ident($(#[$field:meta])* $inner:ty);)*) => {$(
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[derive(Serialize, Deserialize)]
         #[serde(transparent)]
-        pub struct $name(pub $inner);
+        pub struct $name($(#[$field])* pub $inner);
 
         impl std::fmt::Display for $name {
             fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -23,6 +23,30 @@ macro_rules! unit {
             }
         }
     )*};
+}
+
+/// JSON readers round 128-bit integers or refuse them, so in text formats those are strings.
+mod wide {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+    use std::{fmt::Display, str::FromStr};
+
+    pub fn serialize<T: Display + Serialize, S: Serializer>(
+        value: &T,
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { to.collect_str(value) } else { value.serialize(to) }
+    }
+
+    pub fn deserialize<'de, T, D: Deserializer<'de>>(from: D) -> Result<T, D::Error>
+    where
+        T: FromStr<Err: Display> + Deserialize<'de>,
+    {
+        if from.is_human_readable() {
+            String::deserialize(from)?.parse().map_err(D::Error::custom)
+        } else {
+            T::deserialize(from)
+        }
+    }
 }
 
 macro_rules! additive {
@@ -63,13 +87,13 @@ unit! {
     /// A position: positive when long, negative when short.
     NetLots(i64);
     /// Money, in millionths of the settlement currency.
-    Atoms(i128);
+    Atoms(#[serde(with = "wide")] i128);
     /// A rate, in parts per million.
     Ppm(i32);
     /// The name that an account gives an order. Unique among its live orders, and kept by a replace.
     ClientOrderId(u64);
     /// An optional second name for an order, for clients whose ids need 128 bits.
-    OrderTag(u128);
+    OrderTag(#[serde(with = "wide")] u128);
     /// The venue's number for a place in a queue: lower is older. A replace that loses its
     /// place gets a new one.
     OrderId(u64);
@@ -96,7 +120,7 @@ unit! {
     /// A replica or observer, from 1.
     NodeId(u64);
     /// A digest of the whole replicated state at a boundary.
-    StateHash(u128);
+    StateHash(#[serde(with = "wide")] u128);
 }
 
 additive!(Lots, NetLots, Atoms, Gas, Millis);
