@@ -1,0 +1,62 @@
+//! How a request fails, and the HTTP status that says whether it may have run.
+
+use axum::response::{IntoResponse, Response};
+use axum::{Json, http::StatusCode};
+use kestrel_client::{ClientError, ReadError};
+use kestrel_types::{QueryError, decimal::DecimalError};
+use serde_json::json;
+
+pub type Result<T> = std::result::Result<T, ApiError>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ApiError {
+    #[error("Failed to deserialize the JSON body: {0}")]
+    Malformed(#[from] serde_json::Error),
+    /// Well formed, but it cannot be done. It had no effect.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("This gateway does not show account data to this caller; see --public-accounts.")]
+    Hidden,
+    #[error("Too many requests are waiting; this one had no effect.")]
+    Busy,
+    #[error(transparent)]
+    Venue(#[from] ClientError),
+}
+
+pub fn invalid<T>(message: impl Into<String>) -> Result<T> {
+    Err(ApiError::Invalid(message.into()))
+}
+
+impl From<DecimalError> for ApiError {
+    fn from(error: DecimalError) -> Self {
+        Self::Invalid(error.to_string())
+    }
+}
+
+impl ApiError {
+    pub fn is_too_old(&self) -> bool {
+        matches!(self, Self::Venue(ClientError::Read(ReadError::Query(QueryError::TooOld))))
+    }
+
+    pub fn status(&self) -> StatusCode {
+        match self {
+            Self::Malformed(_) => StatusCode::UNPROCESSABLE_ENTITY,
+            Self::Invalid(_) => StatusCode::BAD_REQUEST,
+            Self::Hidden => StatusCode::FORBIDDEN,
+            Self::Busy => StatusCode::TOO_MANY_REQUESTS,
+            Self::Venue(ClientError::InDoubt(_)) => StatusCode::GATEWAY_TIMEOUT,
+            Self::Venue(ClientError::Read(ReadError::Query(
+                QueryError::Rejected(_) | QueryError::TooOld | QueryError::BeyondEnd,
+            ))) => StatusCode::BAD_REQUEST,
+            Self::Venue(_) => StatusCode::SERVICE_UNAVAILABLE,
+        }
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        // The official SDK needs both keys in any JSON error.
+        let body = json!({"code": self.status().as_u16(), "msg": self.to_string()});
+        (self.status(), Json(body)).into_response()
+    }
+}

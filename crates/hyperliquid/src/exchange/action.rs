@@ -1,0 +1,201 @@
+//! The actions that `/exchange` takes, as clients spell them.
+
+use crate::error::{Result, invalid};
+use crate::hex_text::{Hex, HexBytes};
+use kestrel_types::{decimal::*, *};
+use serde::{Deserialize, de::IgnoredAny};
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
+pub enum Action {
+    Order {
+        orders: Vec<OrderWire>,
+        grouping: Option<String>,
+        builder: Option<IgnoredAny>,
+    },
+    Cancel {
+        cancels: Vec<CancelWire>,
+    },
+    CancelByCloid {
+        cancels: Vec<CancelWire>,
+    },
+    Modify {
+        #[serde(flatten)]
+        modify: ModifyWire,
+        #[serde(default, rename = "a")]
+        always_place: bool,
+    },
+    BatchModify {
+        modifies: Vec<ModifyWire>,
+        #[serde(default, rename = "a")]
+        always_place: bool,
+    },
+    ScheduleCancel {
+        time: Option<Millis>,
+    },
+    UpdateLeverage {
+        asset: MarketId,
+        is_cross: bool,
+        leverage: u16,
+    },
+    UpdateIsolatedMargin {
+        asset: MarketId,
+        ntli: i64,
+    },
+    Noop,
+    KestrelCall(CallWire),
+    #[serde(other)]
+    Unsupported,
+}
+
+/// An order's `oid`, which is its native client id, or its `cloid`, which is its native tag.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(untagged, expecting = "an order id, or a cloid in hex")]
+pub enum OrderName {
+    Oid(ClientOrderId),
+    Cloid(Hex<16>),
+}
+
+fn tag(cloid: Hex<16>) -> OrderTag {
+    OrderTag(u128::from_be_bytes(cloid.0))
+}
+
+impl From<OrderName> for OrderRef {
+    fn from(name: OrderName) -> Self {
+        match name {
+            OrderName::Oid(id) => Self::Id(id),
+            OrderName::Cloid(cloid) => Self::Tag(tag(cloid).into()),
+        }
+    }
+}
+
+#[derive(Deserialize)]
+pub struct CancelWire {
+    #[serde(rename = "o", alias = "cloid")]
+    pub order: OrderName,
+}
+
+#[derive(Deserialize)]
+pub struct ModifyWire {
+    pub oid: OrderName,
+    pub order: OrderWire,
+}
+
+#[derive(Deserialize)]
+pub struct OrderWire {
+    #[serde(rename = "a")]
+    pub market: MarketId,
+    #[serde(rename = "b")]
+    buys: bool,
+    #[serde(rename = "p")]
+    price: String,
+    #[serde(rename = "s")]
+    size: String,
+    #[serde(rename = "r")]
+    reduce_only: bool,
+    #[serde(rename = "t")]
+    kind: Kind,
+    #[serde(rename = "c")]
+    cloid: Option<Hex<16>>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
+enum Kind {
+    Limit { tif: Tif },
+    Trigger { is_market: bool, trigger_px: String, tpsl: Tpsl },
+}
+
+#[derive(Deserialize)]
+enum Tif {
+    Gtc,
+    Alo,
+    #[serde(alias = "FrontendMarket")]
+    Ioc,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Tpsl {
+    Tp,
+    Sl,
+}
+
+impl OrderWire {
+    /// The native order, or why there is none, in the words that clients look for.
+    pub fn to_order(
+        &self,
+        spec: &MarketSpec,
+        client_id: ClientOrderId,
+    ) -> Result<(Order, OrderExtras)> {
+        let price = |text: &str| match spec.prices().parse(text) {
+            Ok(ticks) => Ok(Ticks(ticks)),
+            Err(DecimalError::OffStep { .. }) => invalid("Price must be divisible by tick size."),
+            Err(_) => invalid("Order has invalid price."),
+        };
+        let (tif, trigger) = match &self.kind {
+            Kind::Limit { tif: Tif::Gtc } => (TimeInForce::GoodTillCancel, None),
+            Kind::Limit { tif: Tif::Alo } => (TimeInForce::PostOnly, None),
+            Kind::Limit { tif: Tif::Ioc } => (TimeInForce::ImmediateOrCancel, None),
+            Kind::Trigger { is_market, trigger_px, tpsl } => {
+                let level = price(trigger_px).or_else(|_| invalid("Invalid TP/SL price."))?;
+                let trigger = match tpsl {
+                    Tpsl::Tp => Trigger::TakeProfit(level),
+                    Tpsl::Sl => Trigger::Stop(level),
+                };
+                let tif = if *is_market {
+                    TimeInForce::ImmediateOrCancel
+                } else {
+                    TimeInForce::GoodTillCancel
+                };
+                (tif, Some(trigger))
+            }
+        };
+        let order = Order {
+            client_id,
+            market: self.market,
+            side: if self.buys { Side::Buy } else { Side::Sell },
+            price: price(&self.price)?,
+            lots: Lots(
+                spec.sizes().parse(&self.size).or_else(|_| invalid("Order has invalid size."))?,
+            ),
+            tif,
+            reduce_only: self.reduce_only,
+        };
+        Ok((order, OrderExtras { tag: self.cloid.map(tag), trigger }))
+    }
+}
+
+/// A call, for sending or for a dry run.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct CallWire {
+    program: Option<AccountId>,
+    code: Option<HexBytes>,
+    #[serde(default)]
+    input: HexBytes,
+    gas_limit: Gas,
+    late_gas_limit: Gas,
+    spend: Option<String>,
+    #[serde(default)]
+    trade: bool,
+}
+
+impl TryFrom<CallWire> for Call {
+    type Error = crate::ApiError;
+    fn try_from(wire: CallWire) -> Result<Self> {
+        let target = match (wire.program, wire.code) {
+            (Some(program), None) => Target::Program(program),
+            (None, Some(code)) => Target::Deploy(code.0.into()),
+            _ => return invalid("A call needs either `program` or `code`."),
+        };
+        let spend = Atoms(Scale::MONEY.parse(wire.spend.as_deref().unwrap_or("0"))?);
+        Ok(Self {
+            target,
+            input: wire.input.0.into(),
+            gas_limit: wire.gas_limit,
+            late_gas_limit: wire.late_gas_limit,
+            grant: Grant { spend, trade: wire.trade },
+        })
+    }
+}

@@ -1,0 +1,115 @@
+//! Turns an action into native operations, one for each of its items.
+
+use super::action::{Action, ModifyWire, OrderWire};
+use super::{ITEMS_MAX, Ids};
+use crate::error::{ApiError, Result, invalid};
+use crate::venue::{Markets, Venue, ask};
+use kestrel_types::*;
+
+pub struct Batch {
+    /// The response's `type`.
+    pub kind: &'static str,
+    pub items: Vec<Item>,
+    pub markets: Markets,
+}
+
+/// An item that cannot run still takes an operation's place, with one that does nothing. So the
+/// first answer to a resent action lines up with its items, whatever has changed since.
+pub struct Item {
+    pub op: Op,
+    /// Why the operation is only a stand-in.
+    pub fault: Option<String>,
+}
+
+impl Batch {
+    pub async fn of(venue: &Venue, account: AccountId, action: Action, ids: Ids) -> Result<Self> {
+        let mut markets = Markets::default();
+        let (kind, ops): (_, Vec<Result<Op>>) = match action {
+            Action::Order { orders, grouping, builder } => {
+                if builder.is_some() || grouping.is_some_and(|grouping| grouping != "na") {
+                    return invalid(
+                        "Builder fees and groupings other than \"na\" are not supported.",
+                    );
+                }
+                markets = venue.listings(orders.iter().map(|it| it.market)).await?;
+                let place = |(at, wire)| place(&markets, wire, ids.nth(at));
+                ("order", counted(&orders)?.iter().enumerate().map(place).collect())
+            }
+            Action::Cancel { cancels } | Action::CancelByCloid { cancels } => {
+                let cancels = counted(&cancels)?.iter();
+                ("cancel", cancels.map(|it| Ok(Op::Cancel(it.order.into()))).collect())
+            }
+            Action::Modify { always_place: true, .. }
+            | Action::BatchModify { always_place: true, .. } => {
+                return invalid("always_place is not supported.");
+            }
+            Action::Modify { modify, .. } => {
+                ("default", vec![replace(venue, account, &modify).await])
+            }
+            Action::BatchModify { modifies, .. } => {
+                markets = venue.listings(modifies.iter().map(|it| it.order.market)).await?;
+                let replaces = counted(&modifies)?.iter().map(|it| replace(venue, account, it));
+                ("order", futures_util::future::join_all(replaces).await)
+            }
+            Action::ScheduleCancel { time } => ("default", vec![Ok(Op::SetDeadMan { at: time })]),
+            Action::UpdateLeverage { asset, is_cross, leverage } => {
+                let mode = if is_cross { MarginMode::Cross } else { MarginMode::Isolated };
+                ("default", vec![Ok(Op::SetLeverage { market: asset, leverage, mode })])
+            }
+            Action::UpdateIsolatedMargin { asset, ntli } => {
+                let amount = Atoms(ntli.into()).into();
+                ("default", vec![Ok(Op::AdjustIsolated { market: asset, amount })])
+            }
+            Action::KestrelCall(call) => {
+                ("kestrelCall", vec![Ok(Op::Call(Box::new(call.try_into()?)))])
+            }
+            Action::Noop | Action::Unsupported => ("default", Vec::new()),
+        };
+        let item = |op| match op {
+            Ok(op) => Ok(Item { op, fault: None }),
+            Err(ApiError::Invalid(fault)) => Ok(Item { op: ids.mark(), fault: Some(fault) }),
+            Err(outage) => Err(outage),
+        };
+        Ok(Self { kind, items: ops.into_iter().map(item).collect::<Result<_>>()?, markets })
+    }
+
+    pub fn ops(&self) -> Vec<Op> {
+        self.items.iter().map(|item| item.op.clone()).collect()
+    }
+}
+
+fn counted<T>(items: &[T]) -> Result<&[T]> {
+    match items.len() {
+        1..=ITEMS_MAX => Ok(items),
+        _ => invalid(format!("A batch needs 1 to {ITEMS_MAX} items.")),
+    }
+}
+
+fn place(markets: &Markets, wire: &OrderWire, id: ClientOrderId) -> Result<Op> {
+    let (order, extras) = wire.to_order(&markets.get(wire.market)?.spec, id)?;
+    Ok(Op::Place { order, extras: (extras != OrderExtras::default()).then(|| extras.into()) })
+}
+
+/// A modify states the whole order, and a native replace changes only its price and size. So the
+/// live order is read first, to be sure that nothing else was meant to change.
+async fn replace(venue: &Venue, account: AccountId, wire: &ModifyWire) -> Result<Op> {
+    let query = Query::Order { account, order: wire.oid.into() };
+    let (_, live) = ask!(venue, query, Reply::Orders(it) => it)?;
+    let Some(&OrderInfo { order: old, extras: old_extras, .. }) = live.first() else {
+        return invalid(super::statuses::MODIFY_MISSING);
+    };
+    let markets = venue.listings([old.market]).await?;
+    let (new, extras) = wire.order.to_order(&markets.get(old.market)?.spec, old.client_id)?;
+    // Hyperliquid too keeps a modified order post-only when the modify says Gtc.
+    let stays_post_only =
+        (old.tif, new.tif) == (TimeInForce::PostOnly, TimeInForce::GoodTillCancel);
+    let same_kind = (new.market, new.side, new.reduce_only)
+        == (old.market, old.side, old.reduce_only)
+        && (new.tif == old.tif || stays_post_only)
+        && extras.trigger == old_extras.trigger
+        && extras.tag.is_none_or(|tag| Some(tag) == old_extras.tag);
+    if !same_kind {
+        return invalid("A modify can change only price and size; cancel and place for the rest.");
+    }
+    Ok(Op::Replace { order: OrderRef::Id(old.client_id), price: new.price, lots: new.lots })
+}

@@ -1,0 +1,120 @@
+//! `/exchange`: checks a signed action, runs it as one native request, and words the answer.
+//!
+//! A nonce is a session of one request, so the replicated resend rules make an action run at most
+//! once on any gateway. Sending it again gives the first answer. That answer could also be of
+//! another action with the same nonce, so each action leaves a mark in its own: see [`Ids`].
+
+pub mod action;
+mod items;
+mod statuses;
+
+use crate::error::{ApiError, Result, invalid};
+use crate::signing::{SOURCES, Signed};
+use crate::{Api, venue::Venue};
+use action::Action;
+use items::Batch;
+use kestrel_client::{ClientError, Refusal};
+use kestrel_types::*;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+const DAY_MS: u64 = 24 * 60 * 60 * 1_000;
+/// One operation of a request is kept for the mark.
+const ITEMS_MAX: usize = REQUEST_OPS_MAX - 1;
+
+/// The order ids that belong to one signed action: a run that starts at a part of its hash.
+///
+/// Its new orders take them. An action that places none cancels the last, which no order has, and
+/// the engine echoes that id. They stay below 2^53, so JavaScript reads them exactly.
+#[derive(Clone, Copy)]
+struct Ids(u64);
+
+impl Ids {
+    const RUN: u64 = 1 << 10;
+
+    fn of(hash: &[u8; 32]) -> Self {
+        Self((u64::from_be_bytes(std::array::from_fn(|at| hash[at])) >> 11) & !(Self::RUN - 1))
+    }
+
+    fn nth(self, index: usize) -> ClientOrderId {
+        ClientOrderId(self.0 + index as u64)
+    }
+
+    fn mark(self) -> Op {
+        Op::cancel(ClientOrderId(self.0 + Self::RUN - 1))
+    }
+
+    fn appear_in(self, answer: &Update) -> bool {
+        answer.events.iter().any(|event| match *event {
+            Event::Placed { order: Order { client_id: id, .. }, .. }
+            | Event::Rejected { client_id: Some(id), .. }
+            | Event::Gone(OrderRef::Id(id)) => (self.0..self.0 + Self::RUN).contains(&id.0),
+            _ => false,
+        })
+    }
+}
+
+/// The body of the response. What had no effect for a reason of its own is an `err` status, as on
+/// Hyperliquid; outages and doubts are HTTP errors, which clients do not take for a rejection.
+pub async fn answer(api: &Api, signed: Signed) -> Result<Value> {
+    let _permit = api.actions.try_acquire().map_err(|_| ApiError::Busy)?;
+    match run(&api.venue, signed).await {
+        Ok(response) => Ok(json!({"status": "ok", "response": response})),
+        Err(ApiError::Invalid(message)) => Ok(json!({"status": "err", "response": message})),
+        Err(error) => Err(error),
+    }
+}
+
+async fn run(venue: &Venue, signed: Signed) -> Result<Value> {
+    let action = Action::deserialize(&signed.action)?;
+    if matches!(action, Action::Unsupported) {
+        return invalid(format!("Unsupported action {}.", signed.action["type"]));
+    }
+    if signed.vault_address.is_some() {
+        return invalid("vaultAddress is not supported: a vault is a program, so call it.");
+    }
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+    if !(now.saturating_sub(2 * DAY_MS)..now + DAY_MS).contains(&signed.nonce) {
+        return invalid(
+            "Invalid nonce: it must be a time within the last two days or the next one.",
+        );
+    }
+    let hash = signed.hash();
+    let (key, ids) = (signer(venue, &signed, &hash).await?, Ids::of(&hash));
+    let batch = Batch::of(venue, key.account, action, ids).await?;
+    let mut ops = batch.ops();
+    if !ops.iter().any(|op| matches!(op, Op::Place { .. })) {
+        ops.push(ids.mark());
+    }
+    let expires = signed.expires_after.map(Millis);
+    let ack = match venue.handle.submit(key, SessionId(signed.nonce), 1, expires, ops).await {
+        Err(ClientError::Refused(Refusal::Superseded)) => {
+            return invalid("Invalid nonce: too low.");
+        }
+        Err(ClientError::Refused(why @ Refusal::TooLarge)) => return invalid(why.to_string()),
+        other => other?,
+    };
+    if !ids.appear_in(&ack.update) {
+        return invalid(format!("Invalid nonce: duplicate nonce {}.", signed.nonce));
+    }
+    statuses::response(&batch, &ack.update)
+}
+
+async fn signer(venue: &Venue, signed: &Signed, hash: &[u8; 32]) -> Result<KeyInfo> {
+    let mut strangers = Vec::new();
+    for source in SOURCES {
+        let Some(address) = signed.signature.signer(hash, source) else {
+            return invalid("Unable to recover signer.");
+        };
+        match venue.known_key(address) {
+            Some(key) => return Ok(key),
+            None => strangers.push(address),
+        }
+    }
+    let keys = strangers.iter().map(|address| venue.current_key(*address));
+    match futures_util::future::try_join_all(keys).await?.into_iter().flatten().next() {
+        Some(key) => Ok(key),
+        None => invalid(format!("User or API Wallet {} does not exist.", strangers[0])),
+    }
+}

@@ -1,0 +1,87 @@
+//! An account's money and positions, as `clearinghouseState`.
+
+use crate::error::Result;
+use crate::shapes::{self, money};
+use crate::venue::{Venue, ask};
+use kestrel_types::{decimal::Scale, *};
+use serde_json::{Value, json};
+
+#[derive(Clone, Copy, Default)]
+struct Summary {
+    equity: Atoms,
+    /// The positions' value, long or short.
+    gross: Atoms,
+    /// The same, with shorts negative.
+    net: Atoms,
+    margin: Atoms,
+}
+
+impl Summary {
+    fn json(self) -> Value {
+        json!({
+            "accountValue": money(self.equity),
+            "totalNtlPos": money(self.gross),
+            "totalRawUsd": money(self.equity - self.net),
+            "totalMarginUsed": money(self.margin),
+        })
+    }
+}
+
+pub async fn state(venue: &Venue, account: Option<AccountId>) -> Result<Value> {
+    let (head, account) = match account {
+        Some(account) => ask!(venue, Query::Account(account), Reply::Account(it) => it)?,
+        None => (venue.handle.status().head.unwrap_or_default(), AccountInfo::default()),
+    };
+    let markets = venue.listings(account.positions.iter().map(|it| it.market)).await?;
+    let mut cross =
+        Summary { equity: account.equity, margin: account.initial_margin, ..Summary::default() };
+    let (mut all, mut positions) = (cross, Vec::new());
+    for position in &account.positions {
+        let net = position.cost + position.unrealised;
+        let own_equity = position.isolated.map(|it| it + position.unrealised + position.funding);
+        for summary in
+            [Some(&mut all), own_equity.is_none().then_some(&mut cross)].into_iter().flatten()
+        {
+            summary.gross += Atoms(net.0.abs());
+            summary.net += net;
+            summary.equity += own_equity.unwrap_or_default();
+            summary.margin += own_equity.unwrap_or_default();
+        }
+        if position.lots != NetLots::ZERO {
+            let position = position_json(&markets.get(position.market)?.spec, position, own_equity);
+            positions.push(json!({"type": "oneWay", "position": position}));
+        }
+    }
+    Ok(json!({
+        "marginSummary": all.json(),
+        "crossMarginSummary": cross.json(),
+        "crossMaintenanceMarginUsed": money(account.maintenance_margin),
+        "withdrawable": money(account.withdrawable),
+        "assetPositions": positions,
+        "time": head.time,
+    }))
+}
+
+fn position_json(spec: &MarketSpec, position: &PositionInfo, own_equity: Option<Atoms>) -> Value {
+    let net = position.cost + position.unrealised;
+    let margin =
+        |value: Atoms| value.0.unsigned_abs().div_ceil(position.leverage.max(1).into()) as i128;
+    let leverage = match own_equity {
+        Some(equity) => {
+            json!({"type": "isolated", "value": position.leverage, "rawUsd": money(equity - net)})
+        }
+        None => json!({"type": "cross", "value": position.leverage}),
+    };
+    json!({
+        "coin": spec.name,
+        "szi": spec.sizes().format(position.lots.0),
+        "entryPx": shapes::unit_price(spec, position.cost, position.lots.0.unsigned_abs()),
+        "positionValue": money(Atoms(net.0.abs())),
+        "unrealizedPnl": money(position.unrealised),
+        "returnOnEquity": Scale::RATE.format(position.unrealised.0 * 1_000_000 / margin(position.cost).max(1)),
+        "leverage": leverage,
+        "maxLeverage": spec.terms.leverage_max,
+        "marginUsed": money(own_equity.unwrap_or(Atoms(margin(net)))),
+        "liquidationPx": null,
+    })
+}

@@ -1,0 +1,120 @@
+//! Hyperliquid's action signatures: secp256k1 over EIP-712, around a hash of the action.
+
+use crate::Hex;
+use secp256k1::ecdsa::{RecoverableSignature, RecoveryId};
+use secp256k1::{Message, PublicKey, SecretKey};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use sha3::{Digest, Keccak256};
+use std::sync::LazyLock;
+
+/// Which network a client believes it is on. With a custom URL, the official SDK signs for the
+/// test network and ccxt for the main one, so both are accepted.
+pub const SOURCES: [&str; 2] = ["b", "a"];
+const RECOVERY_OFFSET: u8 = 27;
+
+/// A signed request, as `/exchange` takes it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Signed {
+    /// Kept as sent, because the order of its fields is part of what was signed.
+    pub action: Value,
+    pub nonce: u64,
+    pub signature: Signature,
+    pub vault_address: Option<Hex<20>>,
+    pub expires_after: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Signature {
+    r: Hex<32>,
+    s: Hex<32>,
+    v: u8,
+}
+
+fn keccak(parts: &[&[u8]]) -> [u8; 32] {
+    parts.iter().fold(Keccak256::new(), Digest::chain_update).finalize().into()
+}
+
+impl Signed {
+    /// The hash of everything that the signature covers.
+    pub fn hash(&self) -> [u8; 32] {
+        let mut bytes = rmp_serde::to_vec(&self.action).expect("JSON values fit MessagePack");
+        bytes.extend(self.nonce.to_be_bytes());
+        bytes.push(self.vault_address.is_some().into());
+        bytes.extend(self.vault_address.iter().flat_map(|address| address.0));
+        if let Some(time) = self.expires_after {
+            bytes.push(0);
+            bytes.extend(time.to_be_bytes());
+        }
+        keccak(&[&bytes])
+    }
+}
+
+impl Signature {
+    /// Who signed `hash`, supposing that they signed for `source`. A wrong guess, like a forged
+    /// action, gives an address that nobody has.
+    pub fn signer(&self, hash: &[u8; 32], source: &str) -> Option<Hex<20>> {
+        let id = RecoveryId::try_from(i32::from(self.v.checked_sub(RECOVERY_OFFSET)?)).ok()?;
+        let signature =
+            RecoverableSignature::from_compact(&[self.r.0, self.s.0].concat(), id).ok()?;
+        Some(address_of(&signature.recover(typed_message(hash, source)).ok()?))
+    }
+}
+
+fn typed_message(hash: &[u8; 32], source: &str) -> Message {
+    static DOMAIN: LazyLock<[u8; 32]> = LazyLock::new(|| {
+        let shape =
+            b"EIP712Domain(string name,string version,uint256 chainId,address verifyingContract)";
+        let [shape, name, version] = [&shape[..], b"Exchange", b"1"].map(|text| keccak(&[text]));
+        keccak(&[&shape, &name, &version, &[0; 24], &1337_u64.to_be_bytes(), &[0; 32]])
+    });
+    let shape = keccak(&[b"Agent(string source,bytes32 connectionId)"]);
+    let agent = keccak(&[&shape, &keccak(&[source.as_bytes()]), hash]);
+    Message::from_digest(keccak(&[b"\x19\x01", &*DOMAIN, &agent]))
+}
+
+fn address_of(key: &PublicKey) -> Hex<20> {
+    let hash = keccak(&[&key.serialize_uncompressed()[1..]]);
+    Hex(std::array::from_fn(|at| hash[12 + at]))
+}
+
+/// A secp256k1 key, for making accounts and for signing as a client would.
+pub struct Wallet(SecretKey);
+
+impl Wallet {
+    /// A fresh random key.
+    pub fn generate() -> Self {
+        std::iter::repeat_with(rand::random)
+            .find_map(|bytes| Self::from_secret(Hex(bytes)))
+            .expect("the search is endless")
+    }
+
+    /// The wallet of a secret, if that is a valid key.
+    pub fn from_secret(secret: Hex<32>) -> Option<Self> {
+        SecretKey::from_secret_bytes(secret.0).ok().map(Self)
+    }
+
+    /// Its secret.
+    pub fn secret(&self) -> Hex<32> {
+        Hex(self.0.to_secret_bytes())
+    }
+
+    /// Its address.
+    pub fn address(&self) -> Hex<20> {
+        address_of(&PublicKey::from_secret_key(&self.0))
+    }
+
+    /// The body of an `/exchange` request.
+    pub fn sign(&self, action: Value, nonce: u64) -> Value {
+        let blank = Signature { r: Hex([0; 32]), s: Hex([0; 32]), v: 0 };
+        let mut signed =
+            Signed { action, nonce, signature: blank, vault_address: None, expires_after: None };
+        let message = typed_message(&signed.hash(), SOURCES[0]);
+        let (id, bytes) =
+            RecoverableSignature::sign_ecdsa_recoverable(message, &self.0).serialize_compact();
+        let [r, s] = [0, 32].map(|start| Hex(std::array::from_fn(|at| bytes[start + at])));
+        signed.signature = Signature { r, s, v: RECOVERY_OFFSET + id.to_u8() };
+        serde_json::json!(signed)
+    }
+}

@@ -1,0 +1,147 @@
+//! `/ws`: subscriptions, and requests posted over the socket.
+//!
+//! Each subscription is a task that writes to one small queue. While the client does not read,
+//! they all wait, so a stalled client holds a fixed amount of memory until it is dropped.
+
+mod feeds;
+
+use crate::error::{ApiError, Result, invalid};
+use crate::{Caller, exchange, info};
+use axum::extract::ws::{Message, WebSocket};
+use feeds::Feed;
+use futures_util::{SinkExt, StreamExt};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::{collections::HashMap, time::Duration};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::{sync::mpsc, time::timeout};
+
+const QUEUED_MESSAGES_MAX: usize = 64;
+/// Subscriptions and unanswered posts of one socket, together.
+const TASKS_MAX: usize = 1_000;
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Clients ping at least once a minute.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Deserialize)]
+#[serde(tag = "method", rename_all = "camelCase")]
+enum Method {
+    Ping,
+    Subscribe { subscription: Value },
+    Unsubscribe { subscription: Value },
+    Post { id: u64, request: Post },
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "type", content = "payload", rename_all = "camelCase")]
+enum Post {
+    Info(Value),
+    Action(Value),
+}
+
+/// The way to one client. `None` closes its socket.
+#[derive(Clone)]
+struct Outbox(mpsc::Sender<Option<String>>);
+
+impl Outbox {
+    async fn send(&self, channel: &str, data: Value) {
+        // It fails only once the socket is gone, and then this task is about to be aborted.
+        _ = self.0.send(Some(json!({"channel": channel, "data": data}).to_string())).await;
+    }
+
+    async fn fail(&self, error: &ApiError) {
+        self.send("error", error.to_string().into()).await;
+    }
+}
+
+struct Socket {
+    caller: Caller,
+    outbox: Outbox,
+    tasks: JoinSet<()>,
+    feeds: HashMap<Feed, AbortHandle>,
+}
+
+pub async fn serve(caller: Caller, socket: WebSocket) {
+    let (mut sink, mut source) = socket.split();
+    let (outbox, mut queue) = mpsc::channel(QUEUED_MESSAGES_MAX);
+    let mut socket =
+        Socket { caller, outbox: Outbox(outbox), tasks: JoinSet::new(), feeds: HashMap::new() };
+    let write = async {
+        while let Some(Some(text)) = queue.recv().await {
+            if !matches!(timeout(STALL_TIMEOUT, sink.send(Message::text(text))).await, Ok(Ok(()))) {
+                return;
+            }
+        }
+        _ = timeout(STALL_TIMEOUT, sink.close()).await;
+    };
+    let read = async {
+        while let Ok(Some(Ok(message))) = timeout(SILENCE_TIMEOUT, source.next()).await {
+            if let Message::Text(text) = message
+                && let Err(error) = socket.handle(&text).await
+            {
+                socket.outbox.fail(&error).await;
+            }
+        }
+    };
+    tokio::select!(() = write => {}, () = read => {});
+}
+
+impl Socket {
+    async fn handle(&mut self, text: &str) -> Result<()> {
+        while self.tasks.try_join_next().is_some() {}
+        self.feeds.retain(|_, task| !task.is_finished());
+        let (caller, outbox) = (self.caller.clone(), self.outbox.clone());
+        match serde_json::from_str(text)? {
+            Method::Ping => outbox.send("pong", Value::Null).await,
+            Method::Unsubscribe { subscription } => {
+                let Some(task) = self.feeds.remove(&Feed::deserialize(&subscription)?) else {
+                    return invalid(format!("Already unsubscribed: {subscription}"));
+                };
+                task.abort();
+                let echo = json!({"method": "unsubscribe", "subscription": subscription});
+                outbox.send("subscriptionResponse", echo).await;
+            }
+            _ if self.tasks.len() >= TASKS_MAX => return Err(ApiError::Busy),
+            Method::Subscribe { subscription } => {
+                let feed = Feed::deserialize(&subscription)?;
+                if self.feeds.contains_key(&feed) {
+                    return invalid(format!("Already subscribed: {subscription}"));
+                }
+                let task = self.tasks.spawn(follow(caller, feed.clone(), subscription, outbox));
+                self.feeds.insert(feed, task);
+            }
+            Method::Post { id, request } => {
+                self.tasks.spawn(async move {
+                    let response = post(&caller, request).await.unwrap_or_else(|error| {
+                        json!({"type": "error", "payload": format!("{}: {error}", error.status())})
+                    });
+                    outbox.send("post", json!({"id": id, "response": response})).await;
+                });
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn follow(caller: Caller, feed: Feed, subscription: Value, outbox: Outbox) {
+    let Err(error) = feed.run(&caller, subscription, &outbox).await;
+    outbox.fail(&error).await;
+    // A feed that broke has missed items. Clients reconnect and reload when a socket closes, but
+    // would take an open, silent one for a quiet market.
+    if error.status().is_server_error() {
+        _ = outbox.0.send(None).await;
+    }
+}
+
+async fn post(caller: &Caller, request: Post) -> Result<Value> {
+    Ok(match request {
+        Post::Info(request) => {
+            let kind = request["type"].clone();
+            json!({"type": "info", "payload": {"type": kind, "data": info::answer(caller, request).await?}})
+        }
+        Post::Action(signed) => {
+            let payload = exchange::answer(&caller.api, serde_json::from_value(signed)?).await?;
+            json!({"type": "action", "payload": payload})
+        }
+    })
+}
