@@ -3,6 +3,7 @@
 mod commands;
 mod markets;
 mod output;
+mod sandbox;
 
 use anyhow::Result;
 use clap::Parser;
@@ -20,6 +21,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(version)]
 enum Command {
+    /// Start a cluster, trade, call a vault, kill the leader, check the result and clean up
+    Demo,
+    /// Run a lasting local venue with markets, funded accounts and a vault
+    Up(sandbox::up::UpArgs),
     #[command(flatten)]
     Trade(trade::TradeCommand),
     #[command(flatten)]
@@ -37,7 +42,7 @@ enum Command {
     /// Write the keys and the cluster file for a set of hosts
     Init(init::InitArgs),
     /// Run a gateway, which serves clients and keeps nothing that matters
-    Gateway(kestrel_gateway::GatewayArgs),
+    Gateway(gateway::GatewayArgs),
     /// Run a load scenario, and check every promise meanwhile
     Bench(kestrel_bench::BenchArgs),
     Replica(kestrel_node::ReplicaArgs),
@@ -60,6 +65,8 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<()> {
     match command {
+        Command::Demo => block_on(sandbox::demo::run()),
+        Command::Up(args) => block_on(sandbox::up::run(args)),
         Command::Trade(command) => block_on(trade::run(command)),
         Command::Show(command) => block_on(show::run(command)),
         Command::Stream(command) => block_on(stream::run(command)),
@@ -68,7 +75,7 @@ fn run(command: Command) -> Result<()> {
         Command::Status(common) => block_on(cluster::status(common)),
         Command::Cluster(args) => block_on(cluster::run(args.command, args.common)),
         Command::Init(args) => init::run(args),
-        Command::Gateway(args) => kestrel_gateway::run(args, |_| Default::default()),
+        Command::Gateway(args) => gateway::run(args),
         Command::Bench(args) => kestrel_bench::run(args),
         Command::Replica(args) => kestrel_node::run_replica(args),
         Command::Check(args) => kestrel_check::run(args),

@@ -2,6 +2,7 @@
 
 pub mod admin;
 pub mod cluster;
+pub mod gateway;
 pub mod init;
 pub mod key;
 pub mod show;

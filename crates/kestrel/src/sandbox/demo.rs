@@ -1,0 +1,166 @@
+//! `kestrel demo`: the whole job once, on real processes. It checks everything that it says.
+
+use super::{Sandbox, stock, traffic, until_interrupted};
+use crate::commands::cluster::replica_table;
+use crate::markets::Markets;
+use crate::output::{describe, describe_receipt};
+use anyhow::{Context, Result, ensure};
+use kestrel_client::Client;
+use kestrel_net::NodeName;
+use kestrel_types::{node_wire::ReplicaStatus, *};
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+const FAILOVER_ORDERS: u64 = 100;
+
+struct Demo {
+    sandbox: Sandbox,
+    markets: Markets,
+    maker: Client,
+    manager: Client,
+    operator: Client,
+}
+
+pub async fn run() -> Result<()> {
+    until_interrupted(async {
+        let began = Instant::now();
+        println!("1. Starting five replicas and two gateways, with three markets and a vault");
+        let sandbox = Sandbox::open(None).await?;
+        let oracle = traffic::oracle(&sandbox, false).await?;
+        let (maker, manager) =
+            (sandbox.trader(stock::MAKER).await?, sandbox.trader(stock::MANAGER).await?);
+        let operator = sandbox.client(sandbox.cluster.config().operator_key()).await?;
+        let mut demo =
+            Demo { markets: Markets::load(&maker).await?, sandbox, maker, manager, operator };
+        let story = async {
+            demo.trade().await?;
+            demo.commit().await?;
+            demo.revert().await?;
+            let killed = demo.fail_over().await?;
+            demo.compare_hashes(killed).await
+        };
+        tokio::select!(outcome = story => outcome, outcome = oracle => outcome)?;
+        drop(demo);
+        println!(
+            "\nDone in {:.0?}, and cleaned up. `kestrel up` starts a venue that stays.",
+            began.elapsed()
+        );
+        Ok(())
+    })
+    .await
+}
+
+impl Demo {
+    async fn trade(&self) -> Result<()> {
+        println!("\n2. Trading");
+        println!("   a maker placed {} quotes in one request", traffic::quote(&self.maker).await?);
+        let ack = self
+            .manager
+            .place(traffic::order(1, &self.markets.0[0], Side::Buy, 1_000, 4_000))
+            .await?;
+        ensure!(
+            ack.update.events.iter().any(|it| matches!(it, Event::Filled(_))),
+            "nothing filled"
+        );
+        ack.update
+            .events
+            .iter()
+            .for_each(|event| println!("   {}", describe(event, &self.markets)));
+        println!("   acknowledged once block {} was on a majority of disks", ack.head.id.number);
+        Ok(())
+    }
+
+    async fn commit(&self) -> Result<()> {
+        println!("\n3. One call: the vault withdraws margin, sends 200 orders and reads its fills");
+        let receipt =
+            self.manager.call(stock::rebalance(stock::VAULT, &self.markets.0[0], false)).await?;
+        println!("   {}", describe_receipt(&receipt));
+        ensure!(receipt.outcome.is_ok() && !receipt.fills.is_empty(), "the call did not trade");
+        println!(
+            "   the vault now has {} resting orders",
+            self.operator.account(stock::VAULT).await?.open_orders
+        );
+        Ok(())
+    }
+
+    async fn revert(&self) -> Result<()> {
+        println!("\n4. The same call again, but it aborts after all its orders");
+        let before = self.traces().await?;
+        let receipt =
+            self.manager.call(stock::rebalance(stock::VAULT, &self.markets.0[0], true)).await?;
+        println!("   {}", describe_receipt(&receipt));
+        ensure!(matches!(receipt.outcome, Err(Revert::Aborted(_))), "the call did not abort");
+        ensure!(self.traces().await? == before, "the reverted call left a trace");
+        println!("   every order, queue place, position and trade number is as it was");
+        Ok(())
+    }
+
+    /// What a call that traded would have changed.
+    async fn traces(&self) -> Result<impl PartialEq> {
+        let mut accounts = Vec::new();
+        for id in [stock::VAULT, stock::MAKER] {
+            let AccountInfo { collateral, positions, .. } = self.operator.account(id).await?;
+            let positions = Vec::from_iter(positions.iter().map(|it| (it.lots, it.cost)));
+            accounts.push((collateral, positions, self.operator.orders(id).await?));
+        }
+        Ok((accounts, self.operator.markets().await?[0].last_trade))
+    }
+
+    async fn fail_over(&mut self) -> Result<NodeId> {
+        let leader = self.sandbox.cluster.leader().await?;
+        println!(
+            "\n5. Killing the leader, replica {leader}, in the middle of {FAILOVER_ORDERS} orders"
+        );
+        let mut waits = Vec::new();
+        for id in 1..=FAILOVER_ORDERS {
+            if id == FAILOVER_ORDERS / 2 {
+                self.sandbox.cluster.kill(NodeName::Replica(leader));
+            }
+            let order = traffic::order(id, &self.markets.0[1], Side::Buy, -10_000, 10);
+            let (sent, mut pending) =
+                (Instant::now(), self.manager.submit(vec![Op::place(order)], None));
+            waits.push(tokio::spawn(async move { pending.wait().await.map(|_| sent.elapsed()) }));
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let mut longest = Duration::ZERO;
+        for wait in waits {
+            longest = longest.max(wait.await??);
+        }
+        let live = self.manager.orders(stock::MANAGER).await?;
+        ensure!(
+            live.iter().map(|it| it.order.client_id.0).eq(1..=FAILOVER_ORDERS),
+            "orders were lost"
+        );
+        println!(
+            "   replica {} took over; the longest wait was {longest:.0?}",
+            self.sandbox.cluster.leader().await?
+        );
+        println!("   all {} are on the book, once each and in the order sent", live.len());
+        Ok(leader)
+    }
+
+    async fn compare_hashes(&mut self, killed: NodeId) -> Result<()> {
+        println!("\n6. Restarting replica {killed} from its disk, and comparing state hashes");
+        let cluster = &mut self.sandbox.cluster;
+        cluster.restart(NodeName::Replica(killed))?;
+        let newest =
+            cluster.statuses().await.iter().flat_map(|it| it.hashes.last()).map(|it| it.0).max();
+        let boundary = Boundary(newest.context("no replica has a hash")?.0 + 1);
+        let hash = |status: &ReplicaStatus| {
+            status.hashes.iter().find(|it| it.0 == boundary).map(|it| it.1)
+        };
+        let voters = cluster.config().replicas.len();
+        let all_there = |all: &[ReplicaStatus]| {
+            (all.iter().flat_map(hash).count() == voters).then(|| all.to_vec())
+        };
+        let statuses =
+            cluster.wait_for("every replica's hash", Duration::from_secs(30), all_there).await?;
+        let hashes = BTreeSet::from_iter(statuses.iter().flat_map(hash));
+        let table =
+            replica_table(&Vec::from_iter(statuses.into_iter().map(|it| (it.id, Some(it)))));
+        table.lines().for_each(|line| println!("  {line}"));
+        ensure!(hashes.len() == 1, "the replicas' hashes differ");
+        println!("   all {voters} agree");
+        Ok(())
+    }
+}

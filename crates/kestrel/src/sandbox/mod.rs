@@ -1,0 +1,50 @@
+//! A local venue to try things on: a cluster, markets, funded accounts and a vault.
+
+pub mod demo;
+mod stock;
+mod traffic;
+pub mod up;
+
+use anyhow::Result;
+use kestrel_client::Client;
+use kestrel_local::{LocalCluster, Options};
+use kestrel_net::KeyFile;
+use kestrel_types::AccountId;
+use std::path::PathBuf;
+
+struct Sandbox {
+    cluster: LocalCluster,
+}
+
+impl Sandbox {
+    /// Starts or resumes a cluster, and stocks it with whatever it still lacks.
+    async fn open(dir: Option<PathBuf>) -> Result<Self> {
+        let options = Options { dir, ..Options::new(std::env::current_exe()?) };
+        let mut sandbox = Self { cluster: LocalCluster::start(options)? };
+        sandbox.cluster.leader().await?;
+        stock::stock(&sandbox).await?;
+        Ok(sandbox)
+    }
+
+    async fn client(&self, key: PathBuf) -> Result<Client> {
+        Client::connect(self.cluster.config(), Some(&KeyFile::load(&key)?)).await
+    }
+
+    async fn trader(&self, account: AccountId) -> Result<Client> {
+        self.client(self.cluster.config().account_key(account)).await
+    }
+}
+
+/// Runs `work` until it ends or the user interrupts it. Either way its cluster is then stopped.
+async fn until_interrupted(work: impl Future<Output = Result<()>>) -> Result<()> {
+    use tokio::signal::unix::{SignalKind, signal};
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    tokio::select! {
+        done = work => return done,
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+    }
+    eprintln!("Stopped.");
+    Ok(())
+}

@@ -1,0 +1,111 @@
+//! `kestrel up`: a lasting local venue.
+
+use super::{Sandbox, stock, traffic, until_interrupted};
+use anyhow::{Context, Result};
+use kestrel_net::{ClusterConfig, DEFAULT_DIR, NodeName};
+use serde_json::json;
+use std::os::unix::fs::DirBuilderExt;
+use std::{fs::File, path::PathBuf, time::Duration};
+
+#[derive(clap::Args)]
+pub struct UpArgs {
+    /// The folder for its keys, data and logs
+    #[arg(long, default_value = DEFAULT_DIR)]
+    dir: PathBuf,
+    /// Add gentle simulated trading, so that there is something to watch
+    #[arg(long)]
+    traffic: bool,
+    /// Leave mark prices to you. Otherwise each is published again every second
+    #[arg(long, conflicts_with = "traffic")]
+    no_oracle: bool,
+}
+
+pub async fn run(args: UpArgs) -> Result<()> {
+    let dir = &args.dir;
+    let open = || {
+        std::fs::DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(dir)
+            .and_then(|()| File::open(dir))
+    };
+    let lock = open().with_context(|| format!("cannot create {}", dir.display()))?;
+    lock.try_lock().ok().with_context(|| format!("a venue already runs in {}", dir.display()))?;
+    // Scripts wait for this file, so it exists only while the venue is ready.
+    let endpoints = dir.join("endpoints.json");
+    _ = std::fs::remove_file(&endpoints);
+    let outcome = until_interrupted(serve(&args, &endpoints)).await;
+    _ = std::fs::remove_file(&endpoints);
+    outcome
+}
+
+async fn serve(args: &UpArgs, endpoints: &std::path::Path) -> Result<()> {
+    eprintln!("Starting five replicas and two gateways in {} ...", args.dir.display());
+    let mut sandbox = Sandbox::open(Some(args.dir.clone())).await?;
+    let oracle = traffic::oracle(&sandbox, args.traffic).await?;
+    let trading = traffic::trading(&sandbox).await?;
+    let config = sandbox.cluster.config();
+    let urls = Vec::from_iter(config.gateways.iter().map(|it| format!("http://{}", it.http)));
+    let draft = endpoints.with_extension("tmp");
+    _ = std::fs::remove_file(&draft);
+    let addresses =
+        json!({"http": urls[0], "all_http": urls, "cluster": config.path(), "vault": stock::VAULT});
+    kestrel_net::write_secret(&draft, &format!("{addresses:#}\n"))?;
+    std::fs::rename(draft, endpoints)?;
+    println!("{}", welcome(&sandbox, &urls[0]));
+    tokio::select! {
+        outcome = oracle, if !args.no_oracle => outcome,
+        outcome = trading, if args.traffic => outcome,
+        outcome = supervise(&mut sandbox) => outcome,
+    }
+}
+
+/// Starts again, a few seconds later, any node that has stopped, so that killing one can be tried.
+async fn supervise(sandbox: &mut Sandbox) -> Result<()> {
+    loop {
+        tokio::time::sleep(Duration::from_millis(250)).await;
+        if let Err(death) = sandbox.cluster.check_alive() {
+            eprintln!("{death}\nStarting it again in 5 s.");
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            for node in nodes(sandbox.cluster.config()) {
+                if sandbox.cluster.pid(node).is_none() {
+                    sandbox.cluster.restart(node)?;
+                }
+            }
+        }
+    }
+}
+
+fn nodes(config: &ClusterConfig) -> Vec<NodeName> {
+    let replicas = config.replicas.iter().map(|it| NodeName::Replica(it.id));
+    replicas.chain(config.gateways.iter().map(|it| NodeName::Gateway(it.id))).collect()
+}
+
+fn welcome(sandbox: &Sandbox, url: &str) -> String {
+    let (cluster, vault) = (&sandbox.cluster, stock::VAULT);
+    let (config, state) = (cluster.config(), if cluster.resumed() { "resumed" } else { "new" });
+    let pids =
+        nodes(config).into_iter().flat_map(|node| Some(format!("{node} {}", cluster.pid(node)?)));
+    let (pids, dir) = (Vec::from_iter(pids).join(", "), config.dir.display());
+    let (file, second_key) = (config.path(), config.account_key(kestrel_types::AccountId(2)));
+    let (file, second_key) = (file.display(), second_key.display());
+    let name = std::env::args().next().unwrap_or("kestrel".into());
+    format!(
+        "The venue is up ({state}): markets BTC, ETH and SOL, accounts 1 to 8, and vault {vault}.
+
+  Console and Hyperliquid API  {url}
+  Wallets for bots             {dir}/accounts.json
+  Process ids                  {pids}
+
+In another terminal, try:
+
+  export KESTREL_CLUSTER={file}
+  {name} order sell 0.1 BTC 65010
+  {name} order buy 0.04 BTC --key {second_key}
+  {name} book BTC
+  {name} fills
+  {name} status
+
+Ctrl-C stops it. Its data stays, and the next `up` resumes it."
+    )
+}
