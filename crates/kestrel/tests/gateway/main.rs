@@ -1,0 +1,6 @@
+//! Gateways and the client library, on real processes.
+
+mod access;
+mod requests;
+mod streams;
+mod venue;

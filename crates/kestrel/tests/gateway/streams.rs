@@ -1,0 +1,74 @@
+//! Streams through the loss of gateways, and readers that stop.
+
+use crate::venue::*;
+use anyhow::{Result, bail};
+use kestrel_client::{Notice, Updates};
+use kestrel_net::NodeName;
+use kestrel_types::*;
+use std::collections::BTreeMap;
+use tokio::{net::TcpSocket, time::timeout};
+
+#[tokio::test]
+async fn trades_and_a_book_resume_on_another_gateway_with_no_gap_or_repeat() -> Result<()> {
+    let mut venue = Venue::start(&[]).await?;
+    let maker = venue.client(Some(&venue.open_account().await?), None).await?;
+    let taker = venue.client(Some(&venue.open_account().await?), None).await?;
+    maker.run(order(0, Side::Sell, 1_500)).await?;
+    venue.cluster.kill(NodeName::Gateway(2));
+    let guest = venue.client(None, None).await?;
+    let mut trades = guest.subscribe(Stream::Trades(MARKET), None).await?;
+    let mut deltas = guest.subscribe(Stream::Book(MARKET), None).await?;
+    venue.cluster.restart(NodeName::Gateway(2))?;
+    venue.client(Some(&venue.open_account().await?), Some(2)).await?;
+
+    for round in 1..=10 {
+        let asks =
+            [order(round, Side::Sell, 1_000), order(100 + round, Side::Sell, 1_000 + round as u32)];
+        maker.request(asks.into()).await?;
+        taker.run(order(round, Side::Buy, 1_000)).await?;
+        if round == 5 {
+            venue.cluster.kill(NodeName::Gateway(1));
+        }
+    }
+    let mut replayed = guest.subscribe(Stream::Trades(MARKET), Some(0)).await?;
+    for seq in 1..=10 {
+        let trade = timeout(PATIENCE, trades.next()).await??;
+        assert_eq!(trade.1.place(), (Stream::Trades(MARKET), seq));
+        assert_eq!(timeout(PATIENCE, replayed.next()).await??, trade);
+    }
+    let (book, mut asks) = (taker.book(MARKET, 100).await?, BTreeMap::new());
+    while deltas.cursor() < book.seq.0 {
+        let (_, StreamItem::Book(delta)) = timeout(PATIENCE, deltas.next()).await?? else {
+            bail!("not a book")
+        };
+        asks.extend(delta.asks.iter().map(|level| (level.price, *level)));
+    }
+    assert_eq!(asks.into_values().filter(|it| it.lots > Lots(0)).collect::<Vec<_>>(), book.asks);
+    assert_eq!(book.asks.len(), 11);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_reader_that_stops_is_dropped_and_resumes_without_loss() -> Result<()> {
+    let venue = Venue::start(&["--backlog-kib=2048"]).await?;
+    let key = venue.open_account().await?;
+    let mut stalled = session(&key, Updates::FromNow);
+    let socket = TcpSocket::new_v4()?;
+    socket.set_recv_buffer_size(1 << 16)?;
+    let mut socket = socket.connect(venue.cluster.config().gateway(1)?.address.resolve()?).await?;
+    assert!(pump(&mut stalled, &mut socket, |it| matches!(it, Notice::Ready(_))).await?);
+
+    // About 10 MB of updates: more than the kernel's buffers and the gateway's limit together.
+    let (client, mut last) = (venue.client(Some(&key), Some(1)).await?, UpdateSeq(0));
+    let gone = vec![Op::Cancel(OrderRef::Tag(Box::new(OrderTag(u128::MAX)))); REQUEST_OPS_MAX];
+    for _ in 0..32 {
+        for mut request in [(); 15].map(|()| client.submit(gone.clone(), None)) {
+            last = request.wait().await?.update.head.seq;
+        }
+    }
+    let is_last = |it| matches!(it, Notice::Item { item, .. } if item.place().1 == last.0);
+    assert!(!pump(&mut stalled, &mut socket, is_last).await?, "the reader was not dropped");
+    stalled.disconnected();
+    assert!(pump(&mut stalled, &mut venue.dial(2).await?, is_last).await?);
+    Ok(())
+}
