@@ -48,7 +48,8 @@ impl Snapshot {
         Self { disk, stamp: Stamp::default(), shards: vec![Shard::default()], runs: Vec::new() }
     }
 
-    pub(crate) fn of(disk: Arc<dyn Disk>, manifest: Manifest) -> Result<Self> {
+    /// The checkpoint that a manifest names, whether or not it is installed.
+    pub fn of(disk: Arc<dyn Disk>, manifest: Manifest) -> Result<Self> {
         let open = |name| Table::open(&*disk, name);
         let runs = manifest.files().filter(|name| matches!(name, FileName::Run(_)));
         let runs = runs.map(open).collect::<Result<_>>()?;

@@ -46,6 +46,9 @@ enum Command {
     /// Run a load scenario, and check every promise meanwhile
     Bench(kestrel_bench::BenchArgs),
     Replica(kestrel_node::ReplicaArgs),
+    Verify(kestrel_node::VerifyArgs),
+    Backup(kestrel_node::BackupArgs),
+    Restore(kestrel_node::RestoreArgs),
     /// Check a recorded history against each promise
     Check(kestrel_check::CheckArgs),
 }
@@ -78,6 +81,9 @@ fn run(command: Command) -> Result<()> {
         Command::Gateway(args) => gateway::run(args),
         Command::Bench(args) => kestrel_bench::run(args),
         Command::Replica(args) => kestrel_node::run_replica(args),
+        Command::Verify(args) => kestrel_node::run_verify(args),
+        Command::Backup(args) => kestrel_node::run_backup(args),
+        Command::Restore(args) => kestrel_node::run_restore(args),
         Command::Check(args) => kestrel_check::run(args),
     }
 }

@@ -7,7 +7,26 @@ use kestrel_types::NodeId;
 use std::fs::{File, TryLockError};
 use std::path::Path;
 
-const IDENTITY_FILE: &str = "identity";
+const IDENTITY_FILE: &str = "identity.json";
+
+/// The replica that a folder belongs to.
+#[derive(Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub(crate) struct Owner {
+    pub cluster: String,
+    replica: NodeId,
+}
+
+impl Owner {
+    pub fn new(cluster: &ClusterConfig, replica: NodeId) -> Self {
+        Self { cluster: hex::encode(cluster.id), replica }
+    }
+}
+
+impl std::fmt::Display for Owner {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "replica {} of cluster {}", self.replica, self.cluster)
+    }
+}
 
 /// Locks a folder against other processes, until the result is dropped.
 pub(crate) fn lock(folder: &Path) -> Result<File> {
@@ -19,17 +38,25 @@ pub(crate) fn lock(folder: &Path) -> Result<File> {
     Ok(handle)
 }
 
+/// Whose a folder is. Fails unless it is a data folder or a finished backup.
+pub(crate) fn owner(folder: &Path) -> Result<Owner> {
+    let path = folder.join(IDENTITY_FILE);
+    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&path)?)?);
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+pub(crate) fn mark(folder: &Path, owner: &Owner) -> Result<()> {
+    Ok(RealDisk::new(folder)?.replace(IDENTITY_FILE, &serde_json::to_vec(owner)?)?)
+}
+
 /// Makes or locks a folder, and marks or checks whose it is.
-pub(crate) fn claim(folder: &Path, cluster: &ClusterConfig, id: NodeId) -> Result<File> {
-    let disk = RealDisk::new(folder)?;
-    let lock = lock(folder)?;
-    let expected = format!("replica {id} of cluster {}", hex::encode(cluster.id));
-    match disk.read(IDENTITY_FILE)? {
-        Some(found) => {
-            let found = String::from_utf8_lossy(&found);
-            ensure!(found.trim() == expected, "it belongs to {}, not to {expected}", found.trim());
-        }
-        None => disk.replace(IDENTITY_FILE, format!("{expected}\n").as_bytes())?,
+pub(crate) fn claim(folder: &Path, expected: &Owner) -> Result<File> {
+    let lock = lock(RealDisk::new(folder)?.root())?;
+    if folder.join(IDENTITY_FILE).exists() {
+        let found = owner(folder)?;
+        ensure!(found == *expected, "it belongs to {found}, not to {expected}");
+    } else {
+        mark(folder, expected)?;
     }
     Ok(lock)
 }

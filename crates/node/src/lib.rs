@@ -3,10 +3,12 @@
 mod folder;
 mod links;
 mod listener;
+mod offline;
 mod outbox;
 mod peers;
 mod replica;
 mod threads;
 mod wiring;
 
+pub use offline::{BackupArgs, RestoreArgs, VerifyArgs, run_backup, run_restore, run_verify};
 pub use replica::{ReplicaArgs, run_replica};

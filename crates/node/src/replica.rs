@@ -1,6 +1,6 @@
 //! The `kestrel replica` command.
 
-use crate::{links::Links, listener::listen, peers::Peers, threads, wiring::*};
+use crate::{folder, links::Links, listener::listen, peers::Peers, threads, wiring::*};
 use anyhow::{Context, Result};
 use crossbeam_channel::unbounded;
 use kestrel_consensus::Start;
@@ -96,7 +96,8 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let address = &cluster.replica(args.id)?.address;
     let linker = Linker::new(&cluster, NodeName::Replica(args.id))?;
     let in_folder = || format!("cannot use the data folder {}", args.data.display());
-    let _claim = crate::folder::claim(&args.data, &cluster, args.id).with_context(in_folder)?;
+    let _claim = folder::claim(&args.data, &folder::Owner::new(&cluster, args.id))
+        .with_context(in_folder)?;
     let stages = args.open(&cluster).with_context(in_folder)?;
 
     let mut runtime = tokio::runtime::Builder::new_multi_thread();

@@ -19,6 +19,7 @@
 //! bounds every queue between stages.
 
 mod archivist;
+mod backup;
 mod board;
 mod checkpointer;
 mod config;
@@ -32,6 +33,7 @@ mod publisher;
 mod stage;
 mod verify;
 
+pub use backup::copy_state;
 pub use config::Config;
 pub use kestrel_consensus::Now;
 pub use peer::PeerMessage;

@@ -15,7 +15,7 @@ const HASHES_PER_NOTE: usize = 4;
 const LEVEL_BLOCKS: u64 = 3;
 const MEASURE_DISK_EVERY: Duration = Duration::from_secs(2);
 /// Exists from a divergence until the next start has thrown the state away.
-const DIVERGED_FILE: &str = "diverged";
+pub(crate) const DIVERGED_FILE: &str = "diverged";
 
 pub(crate) enum ToMonitor {
     Note(NodeId, Note),
