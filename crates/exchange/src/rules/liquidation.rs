@@ -39,8 +39,16 @@ impl Exchange {
                 for pool in std::iter::once(Pool::Cross(account)).chain(isolated) {
                     self.liquidate_pool(account, pool, &mut work, out);
                 }
-                self.acquit_if_healthy(account);
             }
+        }
+        // Clear the liquidated and their counterparties now, so that the count of suspects tells an
+        // operator how many still wait.
+        let mut rest = 0..count;
+        while (1..CLOSE_LIQUIDATION_WORK).contains(&work)
+            && let Some(account) = self.watch.first_suspect(rest.clone())
+        {
+            rest.start = account.0 + 1;
+            self.acquit_if_healthy(account);
         }
     }
 

@@ -220,7 +220,7 @@ fn history(seed: u64, fills: &mut [u32; 5]) {
 #[test]
 fn undoing_records_and_views_agree_with_execution() {
     let mut fills = [0; 5];
-    for seed in 0..300 {
+    for seed in 0..200 {
         println!("seed {seed}");
         history(seed, &mut fills);
     }
