@@ -1,0 +1,151 @@
+//! The engine on one core: `cargo bench -p kestrel-exchange -- [--resting N] [--alone]`.
+//!
+//! All engines run the same flow in turns, a block at a time, and must trade the same value.
+
+mod flow;
+mod rivals;
+mod venue;
+
+use clap::Parser;
+use flow::{Flow, Item};
+use kestrel_exchange::Exchange;
+use kestrel_types::record::{ChangeSink, Records};
+use std::time::{Duration, Instant};
+use venue::Venue;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Operations that are prefetched together.
+const BATCH: usize = 32;
+
+trait Engine {
+    /// Runs one block, and returns the time that the engine took.
+    fn run_block(&mut self, items: &[Item]) -> Duration;
+    /// Ticks times lots, over all trades so far.
+    fn traded(&self) -> u64;
+}
+
+#[derive(Parser)]
+struct Args {
+    /// Orders that rest before timing starts.
+    #[arg(long, default_value_t = 1_000_000)]
+    resting: usize,
+    /// Markets; the first takes 60% of the flow.
+    #[arg(long, default_value_t = 250)]
+    markets: u16,
+    /// Accounts that rest orders.
+    #[arg(long, default_value_t = 40_000)]
+    makers: u32,
+    /// Orders rest up to this many ticks from the price.
+    #[arg(long, default_value_t = 100)]
+    depth: u32,
+    /// Operations in a block.
+    #[arg(long, default_value_t = 200_000)]
+    block: usize,
+    /// Timed blocks.
+    #[arg(long, default_value_t = 50)]
+    blocks: usize,
+    /// Run only the exchange, and also time boundaries and loading.
+    #[arg(long)]
+    alone: bool,
+    /// Give the exchange no hints.
+    #[arg(long)]
+    no_prefetch: bool,
+    /// Passed by `cargo bench`.
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+fn main() {
+    let args = Args::parse();
+    let mut flow = Flow::new(args.markets, args.makers, args.depth);
+    let mut venue = Venue::new(args.markets, args.makers + 2);
+    venue.prefetch = !args.no_prefetch;
+    let mut book = rivals::BookAlone::new(args.markets, args.makers + 2);
+    let mut matchcore = rivals::Matchcore::new(args.markets);
+    let mut rivals: Vec<(&str, &mut dyn Engine, Duration)> = Vec::new();
+    if !args.alone {
+        rivals.push(("book alone", &mut book, Duration::ZERO));
+        rivals.push(("matchcore", &mut matchcore, Duration::ZERO));
+    }
+    for start in (0..args.resting).step_by(args.block) {
+        let items: Vec<_> =
+            (start..args.resting).take(args.block).map(|_| flow.preload()).collect();
+        venue.run_block(&items);
+        rivals.iter_mut().for_each(|(_, rival, _)| _ = rival.run_block(&items));
+    }
+    let bytes = venue.exchange.state_bytes();
+    println!(
+        "state: {} MB, {} bytes an order",
+        bytes / 1_000_000,
+        bytes / args.resting.max(1) as u64
+    );
+    println!("longest {} operations while growing: {:.1?}", BATCH * 16, venue.longest_batch);
+
+    venue.longest_close = Duration::ZERO;
+    let mut spent = Duration::ZERO;
+    for _ in 0..args.blocks {
+        let items: Vec<_> = (0..args.block).map(|_| flow.draw()).collect();
+        spent += venue.run_block(&items);
+        rivals.iter_mut().for_each(|(_, rival, spent)| *spent += rival.run_block(&items));
+    }
+    let report = |name: &str, spent: Duration| {
+        let each = spent.as_secs_f64() / (args.block * args.blocks) as f64;
+        println!("{name}: {:.0} ns an operation, {:.1}M a second", each * 1e9, 1e-6 / each);
+    };
+    report("exchange", spent);
+    for (name, rival, spent) in rivals {
+        report(name, spent);
+        assert_eq!(rival.traded(), venue.traded(), "{name} traded differently");
+    }
+    println!("longest close: {:.1?}", venue.longest_close);
+    if args.alone {
+        time_boundary(&mut venue, &mut flow, args.block);
+        time_loading(venue);
+    }
+}
+
+fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let result = work();
+    println!("{what}: {:.1?}", start.elapsed());
+    result
+}
+
+struct Collect(Records);
+
+impl ChangeSink for Collect {
+    fn change(&mut self, key: &[u8], _: Option<&[u8]>, new: Option<&[u8]>) {
+        self.0.push(key, new);
+    }
+}
+
+/// The work that a boundary leaves to other threads.
+fn time_boundary(venue: &mut Venue, flow: &mut Flow, block: usize) {
+    let mut next_boundary = |venue: &mut Venue| {
+        venue.changes = None;
+        loop {
+            venue.run_block(&(0..block).map(|_| flow.draw()).collect::<Vec<_>>());
+            if let Some(changes) = venue.changes.take() {
+                return changes;
+            }
+        }
+    };
+    next_boundary(venue);
+    let mut view = timed("building a view", || venue.exchange.view());
+    for _ in 0..2 {
+        let changes = next_boundary(venue);
+        timed("advancing the view by a boundary", || view.advance(&changes));
+        timed("netting a boundary", || changes.net(&mut Collect(Records::default())));
+    }
+}
+
+fn time_loading(venue: Venue) {
+    let mut records = Records::default();
+    venue.exchange.dump(&mut |key, value| records.push(key, Some(value)));
+    drop(venue);
+    let what = format!("loading {} MB of records", records.bytes().len() / 1_000_000);
+    let mut exchange = Exchange::new(Default::default());
+    timed(&what, || exchange.load_records(records.iter())).expect("the records are whole");
+}

@@ -1,0 +1,164 @@
+//! Books without accounts or margin: Kestrel's alone, and the `matchcore` crate.
+
+use crate::flow::{Item, number_in_market};
+use crate::{BATCH, Engine};
+use kestrel_book::{Books, Chain, Flags, Resting};
+use kestrel_types::*;
+use matchcore as mc;
+use std::time::{Duration, Instant};
+
+/// The book with the least matching around it. It finds orders by account and client id, and keeps
+/// each account's list and the changed levels, as it does in the exchange.
+pub struct BookAlone {
+    books: Books,
+    chains: Vec<Chain>,
+    last_id: u64,
+    fills: Vec<(OrderId, Ticks, Lots)>,
+    traded: u64,
+}
+
+impl BookAlone {
+    pub fn new(markets: u16, accounts: u32) -> Self {
+        let mut books = Books::default();
+        (0..markets).for_each(|_| books.add_market());
+        let chains = vec![Chain::default(); accounts as usize];
+        Self { books, chains, last_id: 0, fills: Vec::new(), traded: 0 }
+    }
+
+    fn place(&mut self, account: AccountId, mut order: Order) {
+        while order.lots > Lots::ZERO
+            && let Some(slot) = self.books.facing(order.market, order.side, order.price)
+        {
+            let maker = self.books[slot];
+            let lots = maker.lots.min(order.lots);
+            match maker.lots - lots {
+                Lots::ZERO => _ = self.books.remove(slot, &mut self.chains[maker.group as usize]),
+                left => self.books.resize(slot, left),
+            }
+            order.lots -= lots;
+            self.fills.push((maker.id, maker.price, lots));
+        }
+        self.last_id += 1;
+        if order.lots > Lots::ZERO && order.tif == TimeInForce::GoodTillCancel {
+            let resting = Resting::new(OrderId(self.last_id), account, account.0, &order, Flags(0));
+            self.books.insert(resting, &mut self.chains[account.0 as usize], None);
+        }
+    }
+
+    fn apply(&mut self, &Item { account, ref op, .. }: &Item) {
+        let chain = &mut self.chains[account.0 as usize];
+        match *op {
+            Op::Place { order, .. } if self.books.find(account, order.client_id).is_none() => {
+                self.place(account, order);
+            }
+            Op::Cancel(OrderRef::Id(id)) => {
+                self.books.find(account, id).map(|slot| self.books.remove(slot, chain));
+            }
+            Op::Replace { order: OrderRef::Id(id), price, lots } => {
+                let Some(slot) = self.books.find(account, id) else { return };
+                let old = self.books[slot].order();
+                if price == old.price && lots <= old.lots {
+                    return self.books.resize(slot, lots);
+                }
+                self.books.remove(slot, chain);
+                self.place(account, Order { price, lots, ..old });
+            }
+            _ => unreachable!("the flow has nothing else"),
+        }
+    }
+
+    fn prefetch(&self, batch: &[Item]) {
+        let id = |item: &Item| match item.op {
+            Op::Place { order, .. } => order.client_id,
+            Op::Cancel(OrderRef::Id(id)) | Op::Replace { order: OrderRef::Id(id), .. } => id,
+            _ => unreachable!("the flow has nothing else"),
+        };
+        let mut ids = [(AccountId(0), ClientOrderId(0)); BATCH];
+        for (item, key) in batch.iter().zip(&mut ids) {
+            *key = (item.account, id(item));
+            self.books.prefetch_id(key.0, key.1);
+        }
+        let slots = ids.map(|(account, id)| self.books.prefetch_id_deeper(account, id));
+        slots.into_iter().flatten().for_each(|slot| self.books.prefetch_order_deeper(slot));
+    }
+}
+
+impl Engine for BookAlone {
+    fn run_block(&mut self, items: &[Item]) -> Duration {
+        let start = Instant::now();
+        for batch in items.chunks(BATCH) {
+            self.prefetch(batch);
+            batch.iter().for_each(|item| self.apply(item));
+        }
+        self.books.drain_changes(|_, _, level| _ = std::hint::black_box(level));
+        self.traded +=
+            self.fills.drain(..).map(|(_, price, lots)| u64::from(price.0) * lots.0).sum::<u64>();
+        start.elapsed()
+    }
+
+    fn traded(&self) -> u64 {
+        self.traded
+    }
+}
+
+pub struct Matchcore {
+    books: Vec<(mc::OrderBook, u64)>,
+    traded: u64,
+}
+
+impl Matchcore {
+    pub fn new(markets: u16) -> Self {
+        Self { books: (0..markets).map(|_| (mc::OrderBook::new("M"), 0)).collect(), traded: 0 }
+    }
+
+    fn command(&mut self, item: &Item) -> mc::Command {
+        let size = |lots: Lots| mc::QuantityPolicy::Standard { quantity: mc::Quantity(lots.0) };
+        let kind = match item.op {
+            Op::Place { order, .. } => {
+                let side = if order.side == Side::Buy { mc::Side::Buy } else { mc::Side::Sell };
+                let rests = order.tif == TimeInForce::GoodTillCancel;
+                let tif = if rests { mc::TimeInForce::Gtc } else { mc::TimeInForce::Ioc };
+                let flags = mc::OrderFlags::new(side, false, tif);
+                let order =
+                    mc::LimitOrder::new(mc::Price(order.price.0.into()), size(order.lots), flags);
+                mc::CommandKind::Submit(mc::SubmitCmd { order: mc::NewOrder::Limit(order) })
+            }
+            Op::Cancel(OrderRef::Id(id)) => mc::CommandKind::Cancel(mc::CancelCmd {
+                order_id: mc::OrderId(number_in_market(id)),
+                order_kind: mc::OrderKind::Limit,
+            }),
+            Op::Replace { order: OrderRef::Id(id), price, lots } => {
+                let patch = mc::LimitOrderPatch::new().with_price(mc::Price(price.0.into()));
+                mc::CommandKind::Amend(mc::AmendCmd {
+                    order_id: mc::OrderId(number_in_market(id)),
+                    patch: mc::AmendPatch::Limit(patch.with_quantity_policy(size(lots))),
+                })
+            }
+            _ => unreachable!("the flow has nothing else"),
+        };
+        let sent = &mut self.books[usize::from(item.market.0)].1;
+        let sequence_number = mc::SequenceNumber(std::mem::replace(sent, *sent + 1));
+        mc::Command { meta: mc::CommandMeta { sequence_number, timestamp: mc::Timestamp(1) }, kind }
+    }
+}
+
+impl Engine for Matchcore {
+    /// Translating the commands is not timed.
+    fn run_block(&mut self, items: &[Item]) -> Duration {
+        let commands: Vec<_> = items.iter().map(|item| (item.market, self.command(item))).collect();
+        let start = Instant::now();
+        for (market, command) in &commands {
+            let outcome = self.books[usize::from(market.0)].0.execute(command);
+            if let mc::CommandOutcome::Applied(mc::CommandReport::Submit(effects)) = outcome
+                && let Some(matched) = effects.target_order().match_result()
+            {
+                self.traded += matched.executed_value().0 as u64;
+            }
+        }
+        start.elapsed()
+    }
+
+    fn traded(&self) -> u64 {
+        self.traded
+    }
+}
