@@ -49,6 +49,8 @@ impl Shard {
                 return self.request(conn, Incoming { seq, resend, ops: &ops, body });
             }
             ToGateway::Query { id, at_least, query } => {
+                // Even a client without a cursor reads whatever this gateway has acknowledged.
+                let at_least = at_least.max(self.closed);
                 let why = if !self.connections.all[conn].may_ask(&query) {
                     ReadError::NotPermitted
                 } else if self.ask(conn, id, |token| ToUplink::Query { token, at_least, query }) {
