@@ -1,11 +1,14 @@
 //! Actions: a program's messages to the fast lane.
 
-use crate::{host::Host, programs::*};
+use crate::host::Host;
 use kestrel_types::*;
-use kestrel_vm::{OpResult, Reply, Traded};
+use kestrel_vm::{OpResult, Traded};
 
 /// What the exchange counts for an operation itself, which the host call's fixed gas has paid for.
 const OWN_WORK: u64 = 1;
+
+/// Operations whose cache misses overlap.
+const LOOKAHEAD: usize = 32;
 
 impl Host<'_> {
     pub fn orders(
@@ -16,8 +19,10 @@ impl Host<'_> {
         work_left: u64,
     ) -> Traded {
         let mut traded = Traded { results: Vec::with_capacity(ops.len()), ..Traded::default() };
-        self.exchange.prefetch(ops.iter().map(|op| (account, op)));
-        for op in ops {
+        for (at, op) in ops.iter().enumerate() {
+            if at % LOOKAHEAD == 0 {
+                self.exchange.prefetch(ops[at..].iter().take(LOOKAHEAD).map(|op| (account, op)));
+            }
             let first = self.block.out.events.len();
             let bound = OWN_WORK + work_left - traded.work;
             let Ok(work) = self.exchange.act(account, op, bound, &mut self.block.out) else {
@@ -73,7 +78,7 @@ impl Host<'_> {
         amount: Atoms,
     ) -> Result<(), Reject> {
         self.exchange.debit(from, amount, TransferReason::Program(program), &mut self.block.out)?;
-        self.writes.insert(Place::Cash(program), Held::Cash(self.cash(program) + amount));
+        self.block.cash.set(program, self.cash(program) + amount);
         Ok(())
     }
 
@@ -83,15 +88,8 @@ impl Host<'_> {
             return Err(Reject::CashShort);
         }
         self.exchange.credit(to, amount, TransferReason::Program(program), &mut self.block.out)?;
-        self.writes.insert(Place::Cash(program), Held::Cash(left));
+        self.block.cash.set(program, left);
         Ok(())
-    }
-
-    fn cash(&self, program: AccountId) -> Atoms {
-        let Reply::Cash(cash) = self.read(&Place::Cash(program)).reply else {
-            unreachable!("a place holds its own kind")
-        };
-        cash
     }
 }
 

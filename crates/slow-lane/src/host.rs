@@ -1,6 +1,6 @@
 //! The real answers to one call's host calls, while it settles.
 
-use crate::{block::*, programs::*, snapshot::*, trace::*};
+use crate::{block::*, snapshot::*, storage::StorageKey, trace::*};
 use kestrel_exchange::Exchange;
 use kestrel_types::*;
 use kestrel_vm::{HostCall, Reply};
@@ -14,7 +14,6 @@ pub(crate) struct Host<'a> {
     pub wait: bool,
     /// The state before this call.
     pub before: Mark,
-    pub writes: Writes,
     pub fills: Vec<(AccountId, Fill)>,
 }
 
@@ -26,10 +25,10 @@ impl<'a> Host<'a> {
         wait: bool,
     ) -> Self {
         let before = block.mark(exchange);
-        Self { snapshot, exchange, block, wait, before, writes: Writes::new(), fills: Vec::new() }
+        Self { snapshot, exchange, block, wait, before, fills: Vec::new() }
     }
 
-    /// Undoes the call's actions. Its writes never left this host.
+    /// Leaves no trace of the call so far.
     pub fn rollback(&mut self) {
         self.block.rollback(self.exchange, self.before);
         self.fills.clear();
@@ -40,69 +39,89 @@ impl<'a> Host<'a> {
     pub fn answer(
         &mut self,
         program: AccountId,
-        call: &HostCall,
+        call: HostCall,
         work_left: u64,
     ) -> Option<Response> {
         let reply = match call {
-            HostCall::Get(key) => return Some(self.read(&Place::Storage(program, key.clone()))),
-            HostCall::Cash => return Some(self.read(&Place::Cash(program))),
-            HostCall::Account(account) => return self.read_account(*account),
+            HostCall::Get(key) => return Some(self.get(&StorageKey::new(program, &key))),
+            HostCall::Cash => {
+                let late = self.block.cash.get(&program).is_some_and(|written| written.late);
+                return Some(Response { reply: Reply::Cash(self.cash(program)), late });
+            }
+            HostCall::Account(account) => return self.account(account),
             HostCall::GetAtBoundary(_) | HostCall::Market { .. } | HostCall::Code(_) => {
-                self.snapshot.read(program, call, self.wait)?
+                self.snapshot.read(program, &call, self.wait)?
             }
             HostCall::Set { key, value } => {
-                self.writes
-                    .insert(Place::Storage(program, key.clone()), Held::Value(value.clone()));
+                self.block.storage.set(StorageKey::new(program, &key), value);
                 Reply::Stored
             }
             HostCall::Orders { account, ops, strict } => {
-                Reply::Traded(self.orders(*account, ops, *strict, work_left))
+                Reply::Traded(self.orders(account, &ops, strict, work_left))
             }
             HostCall::Liquidate { account, market } => {
-                Reply::Traded(self.liquidate(program, *account, *market, work_left))
+                Reply::Traded(self.liquidate(program, account, market, work_left))
             }
-            HostCall::Take { from, amount } => Reply::Acted(self.take(program, *from, *amount)),
-            HostCall::Pay { to, amount } => Reply::Acted(self.pay(program, *to, *amount)),
+            HostCall::Take { from, amount } => Reply::Acted(self.take(program, from, amount)),
+            HostCall::Pay { to, amount } => Reply::Acted(self.pay(program, to, amount)),
             HostCall::RequireMargin { account, free } => {
-                Reply::Acted(self.exchange.require_free_margin(*account, *free))
+                Reply::Acted(self.exchange.require_free_margin(account, free))
             }
             HostCall::CurrentAccount(account) => {
-                Reply::Account(self.exchange.account(*account).ok())
+                Reply::Account(self.exchange.account(account).ok())
             }
         };
         Some(reply.into())
     }
 
     /// Makes a planned host call for real, and tells whether the plan assumed the right answer.
-    pub fn confirm(&mut self, stop: &Stop) -> bool {
-        if let HostCall::Account(account) = stop.call {
-            // Planning read the boundary, which is right unless the block has touched the account.
-            return self.first_event_of(account).is_none();
+    pub fn confirm(&mut self, stop: &mut Stop) -> bool {
+        match stop {
+            Stop::Get { key, value, late } => {
+                let written = self.block.storage.get(key);
+                let same = match (written.and_then(|written| written.value.as_ref()), &*value) {
+                    (None, Assumed::Unwritten) => true,
+                    (Some(real), Assumed::Written(assumed)) => real == assumed,
+                    _ => false,
+                };
+                same && late.is_none_or(|late| late == written.is_some_and(|written| written.late))
+            }
+            Stop::Set { key, value } => {
+                self.block.storage.set(key.clone(), value.take());
+                true
+            }
+            Stop::CashUnmoved(program) => {
+                self.block.cash.get(program).is_none_or(|it| it.value.is_none() && !it.late)
+            }
+            Stop::Untouched(account) => self.first_event(*account).is_none(),
+            Stop::Take { program, from, amount } => self.take(*program, *from, *amount).is_ok(),
+            Stop::Pay { program, to, amount } => self.pay(*program, *to, *amount).is_ok(),
+            Stop::RequireMargin { account, free } => {
+                self.exchange.require_free_margin(*account, *free).is_ok()
+            }
         }
-        // Planning never assumes the answer to an action that works on the books.
-        self.answer(stop.program, &stop.call, 0).is_some_and(|real| stop.agrees_with(&real))
     }
 
-    pub fn read(&self, place: &Place) -> Response {
-        let written = self.block.written.get(place);
-        let held = self.writes.get(place).or(written.and_then(|written| written.held.as_ref()));
-        let reply = match held.cloned().unwrap_or_else(|| self.snapshot.programs.read().get(place))
-        {
-            Held::Value(value) => Reply::Value(value),
-            Held::Cash(cash) => Reply::Cash(cash),
-        };
+    fn get(&self, key: &StorageKey) -> Response {
+        let written = self.block.storage.get(key);
+        let value = written.and_then(|written| written.value.clone());
+        let reply = Reply::Value(value.unwrap_or_else(|| self.snapshot.storage.get(key)));
         Response { reply, late: written.is_some_and(|written| written.late) }
     }
 
-    fn first_event_of(&mut self, account: AccountId) -> Option<usize> {
-        self.block.events_by_account.find(&self.block.out.events, account).first().copied()
+    pub fn cash(&self, program: AccountId) -> Atoms {
+        let written = self.block.cash.get(&program).and_then(|written| written.value);
+        written.unwrap_or_else(|| self.snapshot.programs.read().cash(program))
     }
 
-    fn read_account(&mut self, account: AccountId) -> Option<Response> {
-        let late = self.first_event_of(account).is_some_and(|at| at < self.before.events);
+    fn first_event(&mut self, account: AccountId) -> Option<usize> {
+        self.block.touched.first_event(&self.block.out.events, account)
+    }
+
+    fn account(&mut self, account: AccountId) -> Option<Response> {
+        let late = self.first_event(account).is_some_and(|at| at < self.before.events);
         let effects = self.exchange.effects_since(self.block.start);
-        let own = self.block.effects_by_account.find(effects, account);
-        let own = own.iter().map(|at| &effects[*at].1);
-        Some(Response { reply: self.snapshot.account(account, own, self.wait)?, late })
+        let describe = |view: &_| self.block.touched.account(view, effects, account);
+        Some(Response { reply: self.snapshot.account(account, self.wait, describe)?, late })
     }
 }

@@ -1,6 +1,9 @@
 //! The slow lane as the state machine drives it: admit, settle, seal.
 
-use crate::{block::*, host::Host, programs::*, queue::*, settle::*, snapshot::*, trace::Trace, *};
+use crate::{
+    block::*, host::Host, programs::*, queue::*, settle::*, snapshot::*, storage::*, trace::Trace,
+    *,
+};
 use bytes::Bytes;
 use kestrel_exchange::{Exchange, Output};
 use kestrel_types::{
@@ -8,7 +11,7 @@ use kestrel_types::{
     table::{Edits, Row},
     *,
 };
-use kestrel_vm::{Run, gas};
+use kestrel_vm::gas;
 use serde::{Deserialize, Serialize};
 use std::{ops::RangeFrom, sync::Arc, time::Duration};
 
@@ -31,13 +34,14 @@ impl Row for LaneRow {
 }
 
 /// What changed in the slow lane between two boundaries.
-#[derive(Default)]
 pub struct Changes {
     lane: Edits<LaneRow>,
     programs: ProgramEdits,
+    /// Listing storage's changes applies them, so it is left to the thread that hashes.
+    storage: Box<dyn FnOnce() -> Edits<StorageRow> + Send>,
     queue: Edits<QueueRow>,
-    /// Thousands of finished runs, which take milliseconds to free.
-    _spent: Option<(Plan, Vec<Run>, Vec<Writes>)>,
+    /// These take milliseconds to free.
+    _spent: Option<(Plan, Block)>,
 }
 
 impl Changes {
@@ -45,6 +49,7 @@ impl Changes {
     pub fn net(self, sink: &mut dyn ChangeSink) {
         self.lane.net(sink);
         self.programs.net(sink);
+        (self.storage)().net(sink);
         self.queue.net(sink);
     }
 }
@@ -68,7 +73,6 @@ pub struct SlowLane {
     plan: Plan,
     /// Present from a slow block's first call until its seal.
     block: Option<Block>,
-    spent: Vec<Run>,
     work: BlockWork,
     stopwatch: Stopwatch,
 }
@@ -77,16 +81,20 @@ impl SlowLane {
     /// A lane with no programs, at boundary 0.
     pub fn new(views: Arc<dyn ViewSource>) -> Self {
         let stopwatch: Stopwatch = || Duration::ZERO;
-        let snapshot =
-            Snapshot { boundary: Boundary(0), time: Millis(0), programs: Arc::default(), views };
+        let snapshot = Snapshot {
+            boundary: Boundary(0),
+            time: Millis(0),
+            programs: Arc::default(),
+            storage: Storage::default(),
+            views,
+        };
         Self {
             row: LaneRow { gas_version: gas::VERSION, last_call: CallId(0), fees: Atoms::ZERO },
             row_at_boundary: None,
             queue: Queue::default(),
-            plan: Plan::new(snapshot.clone(), Vec::new(), stopwatch),
+            plan: Plan::new(snapshot.clone(), Vec::new(), Arc::default(), stopwatch),
             snapshot,
             block: None,
-            spent: Vec::new(),
             work: BlockWork::default(),
             stopwatch,
         }
@@ -151,19 +159,21 @@ impl SlowLane {
     /// If no call is left that was queued at the last boundary.
     pub fn settle_next(&mut self, exchange: &mut Exchange, allowance: Allowance) -> bool {
         let started = (self.stopwatch)();
-        let block = self.block.get_or_insert_with(|| Block::new(exchange));
+        let block = self.block.get_or_insert_with(|| Block::new(exchange, self.plan.calls().len()));
         let index = block.calls.len();
         let (trace, planning) = &mut *self.plan.claim(index);
         let host = Host::new(&self.snapshot, exchange, block, allowance == Allowance::Unlimited);
         let mut attempt = Attempt::new(host, &self.plan.calls()[index], allowance);
-        let Some(settled) = attempt.settle(&trace.stops, trace.standing.take()) else {
-            return false;
-        };
-        self.spent.extend(attempt.spent);
-        self.work.reruns += u32::from(attempt.reran);
-        self.work.cpu += if attempt.reran { Duration::ZERO } else { std::mem::take(planning) };
-        self.work.cpu += (self.stopwatch)().saturating_sub(started);
-        block.push(settled);
+        let settled = attempt.settle(trace);
+        if let Some(stop) = attempt.missed {
+            self.plan.missed(index, &trace.stops[stop]);
+            self.work.reruns += 1;
+            *planning = Duration::ZERO;
+        }
+        let Some(settled) = settled else { return false };
+        self.work.cpu += std::mem::take(planning) + (self.stopwatch)().saturating_sub(started);
+        block.gas += settled.receipt.gas;
+        block.calls.push(settled);
         true
     }
 
@@ -179,21 +189,14 @@ impl SlowLane {
     pub fn seal(&mut self, exchange: &mut Exchange, count: usize) -> (Output, Changes, BlockWork) {
         self.settle_at_least(exchange, count);
         self.plan.close();
-        let mut block = self.block.take().unwrap_or_else(|| Block::new(exchange));
+        let mut block = self.block.take().unwrap_or_else(|| Block::new(exchange, 0));
         block.truncate(exchange, count);
-        let Block { calls, written, mut out, .. } = block;
 
-        let mut changes = Changes::default();
+        let mut out = std::mem::take(&mut block.out);
         let mut programs = self.snapshot.programs.write();
-        let mut writes = Vec::with_capacity(calls.len());
-        for (call, queued) in calls.into_iter().zip(self.plan.calls()) {
-            if let Some(deployed) = call.deployed {
-                programs.deploy(
-                    deployed,
-                    queued.sender,
-                    &queued.call.target,
-                    &mut changes.programs,
-                );
+        for (call, queued) in block.calls.drain(..).zip(self.plan.calls()) {
+            if let Some((program, code)) = call.deployed {
+                programs.deploy(program, code, queued.sender, &queued.call.target);
             }
             self.row.fees += call.receipt.fee;
             let unused = queued.escrow() - call.receipt.fee;
@@ -201,16 +204,21 @@ impl SlowLane {
             refund.expect("an account can take back its own escrow");
             out.events.push((queued.sender, Event::Receipt(call.receipt)));
             self.queue.pop();
-            writes.push(call.writes);
         }
-        for (place, written) in written {
-            if let Some(held) = written.held {
-                programs.set(place, held, &mut changes.programs);
-            }
+        for (program, written) in block.cash.take() {
+            written.value.into_iter().for_each(|cash| programs.set_cash(program, cash));
         }
-        changes.lane.note((), self.row_at_boundary.replace(self.row), Some(self.row));
-        changes.queue = self.queue.take_edits();
-        changes._spent = Some((self.plan.clone(), std::mem::take(&mut self.spent), writes));
+        self.snapshot.storage = self.snapshot.storage.after(block.storage.take());
+
+        let (storage, mut lane) = (self.snapshot.storage.clone(), Edits::default());
+        lane.note((), self.row_at_boundary.replace(self.row), Some(self.row));
+        let changes = Changes {
+            lane,
+            programs: programs.take_edits(),
+            storage: Box::new(move || storage.take_edits()),
+            queue: self.queue.take_edits(),
+            _spent: Some((self.plan.clone(), block)),
+        };
         (out, changes, std::mem::take(&mut self.work))
     }
 
@@ -219,7 +227,8 @@ impl SlowLane {
         self.plan.close();
         (self.snapshot.boundary, self.snapshot.time) = (boundary, time);
         let calls = self.queue.calls().iter().cloned().collect();
-        self.plan = Plan::new(self.snapshot.clone(), calls, self.stopwatch);
+        self.plan =
+            Plan::new(self.snapshot.clone(), calls, self.plan.lessons().clone(), self.stopwatch);
     }
 
     /// Checks a call as admission would, but for the queue's bounds and the escrow.
@@ -230,14 +239,14 @@ impl SlowLane {
 
     /// Settles a dry run and undoes it, or gives `None` if that would hold up matching.
     pub fn finish_dry_run(&self, mut run: DryRun, exchange: &mut Exchange) -> Option<Receipt> {
-        let mut block = Block::new(exchange);
+        let mut block = Block::new(exchange, 1);
         let before = block.mark(exchange);
         let wait = run.snapshot.boundary == self.snapshot.boundary;
         let host = Host::new(&run.snapshot, exchange, &mut block, wait);
         // More than the late limit, so that a call that passes that gets its revert.
         let allowance = Allowance::Trial(gas::LATE_MAX + gas::LATE_MAX);
         let mut attempt = Attempt::new(host, &run.queued, allowance);
-        let settled = attempt.settle(&run.trace.stops, run.trace.standing.take());
+        let settled = attempt.settle(&mut run.trace);
         block.rollback(exchange, before);
         settled.map(|settled| *settled.receipt)
     }
@@ -248,8 +257,8 @@ impl SlowLane {
     }
 
     /// One value of a program's storage.
-    pub fn storage(&self, program: AccountId, key: &Bytes) -> Option<Bytes> {
-        self.snapshot.programs.read().value(program, key)
+    pub fn storage(&self, program: AccountId, key: &[u8]) -> Option<Bytes> {
+        self.snapshot.storage.get(&StorageKey::new(program, key))
     }
 
     /// Calls that wait to settle.
@@ -266,21 +275,24 @@ impl SlowLane {
     /// Adds the slow lane's money and queue to the venue's totals.
     pub fn add_totals(&self, venue: &mut VenueInfo) {
         venue.fees += self.row.fees;
-        venue.cash += self.snapshot.programs.read().cash();
+        venue.cash += self.snapshot.programs.read().total_cash();
         venue.escrow += self.queue.escrow();
         venue.queued_calls += self.queued_calls();
     }
 
     /// The size of its state in memory.
     pub fn state_bytes(&self) -> u64 {
-        self.queue.bytes() + self.snapshot.programs.read().bytes() as u64
+        self.queue.bytes()
+            + (self.snapshot.programs.read().bytes() + self.snapshot.storage.bytes()) as u64
     }
 
     /// The changes that would create its state from nothing.
     pub fn all(&self) -> Changes {
+        let storage = self.snapshot.storage.all();
         Changes {
             lane: [((), self.row)].into_iter().collect(),
             programs: self.snapshot.programs.read().all(),
+            storage: Box::new(|| storage),
             queue: self.queue.all(),
             _spent: None,
         }
@@ -300,7 +312,18 @@ impl SlowLane {
                 (_, Some(row)) => self.queue.push_unnoted(row.0),
                 (id, None) => drop(self.queue.pop_unnoted().filter(|call| call.id == id)?),
             },
-            _ => self.snapshot.programs.write().load(key, value)?,
+            CodeRow::TABLE => {
+                let (id, row) = CodeRow::decode(key, value)?;
+                self.snapshot.programs.write().put_code(id, row?);
+            }
+            ProgramRow::TABLE => {
+                let (id, row) = ProgramRow::decode(key, value)?;
+                self.snapshot.programs.write().put_program(id, row?);
+            }
+            _ => {
+                let (key, row) = StorageRow::decode(key, value)?;
+                self.snapshot.storage.load(&key, row.map(|row| row.0));
+            }
         }
         Some(())
     }

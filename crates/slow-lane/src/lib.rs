@@ -6,6 +6,7 @@
 
 mod actions;
 mod block;
+mod draft;
 mod dry_run;
 mod host;
 mod lane;
@@ -14,6 +15,7 @@ mod programs;
 mod queue;
 mod settle;
 mod snapshot;
+mod storage;
 mod touched;
 mod trace;
 

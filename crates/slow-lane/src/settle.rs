@@ -19,25 +19,25 @@ pub(crate) struct Attempt<'a> {
     queued: &'a Queued,
     allowance: Allowance,
     deployed: Option<(AccountId, Code)>,
-    /// Whether the plan was wrong, so that the call ran again.
-    pub reran: bool,
-    /// The run that it finished, to be freed away from the matching thread.
-    pub spent: Option<Run>,
+    /// The stop at which the plan was wrong, so that the call had to run again.
+    pub missed: Option<usize>,
 }
 
 impl<'a> Attempt<'a> {
     pub fn new(host: Host<'a>, queued: &'a Queued, allowance: Allowance) -> Self {
-        Self { host, queued, allowance, deployed: None, reran: false, spent: None }
+        Self { host, queued, allowance, deployed: None, missed: None }
     }
 
     /// Settles the call, or leaves no trace of it if the allowance is too small.
-    pub fn settle(&mut self, stops: &[Stop], planned: Option<Standing>) -> Option<Settled> {
-        let Some(Ended { outcome, meter }) = self.run(stops, planned) else {
+    pub fn settle(&mut self, trace: &mut Trace) -> Option<Settled> {
+        let Some(Ended { outcome, meter }) = self.run(trace) else {
             self.host.rollback();
             return None;
         };
+        let Host { block, exchange, before, .. } = &mut self.host;
+        block.end_call(exchange, *before, outcome.is_ok(), meter.is_late());
         if outcome.is_err() {
-            self.host.rollback();
+            self.host.fills.clear();
             self.deployed = None;
         }
         let (outcome, events) = match outcome {
@@ -62,19 +62,16 @@ impl<'a> Attempt<'a> {
         };
         Some(Settled {
             before: self.host.before,
-            writes: std::mem::take(&mut self.host.writes),
-            late: meter.is_late(),
             deployed: self.deployed.take(),
             receipt: Box::new(receipt),
         })
     }
 
-    fn run(&mut self, stops: &[Stop], planned: Option<Standing>) -> Option<Ended> {
-        let Some(standing) = planned else { return self.run_afresh() };
-        if !stops.iter().all(|stop| self.host.confirm(stop)) {
+    fn run(&mut self, trace: &mut Trace) -> Option<Ended> {
+        let Some(standing) = trace.standing.take() else { return self.run_afresh() };
+        self.missed = trace.stops.iter_mut().position(|stop| !self.host.confirm(stop));
+        if self.missed.is_some() {
             self.host.rollback();
-            self.host.writes.clear();
-            self.reran = true;
             // The planned gas is the best guess at what running it again would take.
             let fits = standing.meter().used() <= self.cap(Gas::ZERO);
             return fits.then(|| self.run_afresh())?;
@@ -135,11 +132,12 @@ impl<'a> Attempt<'a> {
         loop {
             match step {
                 Step::Host(call) => {
-                    let answer = self.host.answer(run.program(), &call, run.work_left())?;
+                    let answer = self.host.answer(run.program(), call, run.work_left())?;
                     step = answer.give_to(&mut run);
                 }
                 Step::Done(outcome) => {
-                    let meter = *self.spent.insert(run).meter();
+                    let meter = *run.meter();
+                    self.host.block.spent.push(run);
                     return Some(Ended { outcome, meter });
                 }
             }

@@ -1,8 +1,8 @@
 //! The boundary that a slow block reads. Planning and settling share it, so that they agree on
 //! every read that no call can change.
 
-use crate::{programs::*, queue::Queued};
-use kestrel_exchange::{Effect, View};
+use crate::{programs::Programs, queue::Queued, storage::*};
+use kestrel_exchange::View;
 use kestrel_types::*;
 use kestrel_vm::{Code, Context, Entry, HostCall, MarketView, Meter, Reply, Run, Step, gas};
 use parking_lot::{RwLock, RwLockReadGuard};
@@ -21,19 +21,17 @@ pub(crate) struct Snapshot {
     pub boundary: Boundary,
     pub time: Millis,
     pub programs: Arc<RwLock<Programs>>,
+    pub storage: Storage,
     pub views: Arc<dyn ViewSource>,
 }
 
-/// Whether the boundary alone answers this host call.
-pub(crate) fn is_fixed(call: &HostCall) -> bool {
-    matches!(call, HostCall::GetAtBoundary(_) | HostCall::Market { .. } | HostCall::Code(_))
-}
-
 impl Snapshot {
-    /// Answers a host call that [`is_fixed`], or gives `None` if that would need a wait.
+    /// Answers a host call that needs only the boundary, or gives `None` if that would need a wait.
     pub fn read(&self, program: AccountId, call: &HostCall, wait: bool) -> Option<Reply> {
         Some(match call {
-            HostCall::GetAtBoundary(key) => Reply::Value(self.programs.read().value(program, key)),
+            HostCall::GetAtBoundary(key) => {
+                Reply::Value(self.storage.get(&StorageKey::new(program, key)))
+            }
             HostCall::Code(callee) => Reply::Code(self.code(*callee)),
             HostCall::Market { market, depth } => {
                 let view = self.views.view(self.boundary, wait)?;
@@ -43,16 +41,15 @@ impl Snapshot {
         })
     }
 
-    /// An account with `effects` laid over it, or `None` if that would need a wait.
-    pub fn account<'a>(
+    /// Describes an account if the boundary has it, or gives `None` if that would need a wait.
+    pub fn account(
         &self,
-        account: AccountId,
-        effects: impl IntoIterator<Item = &'a Effect>,
+        id: AccountId,
         wait: bool,
+        describe: impl FnOnce(&View) -> AccountInfo,
     ) -> Option<Reply> {
         let view = self.views.view(self.boundary, wait)?;
-        let exists = account.0 < view.account_count();
-        Some(Reply::Account(exists.then(|| view.account(account, effects))))
+        Some(Reply::Account((id.0 < view.account_count()).then(|| describe(&view))))
     }
 
     fn code(&self, program: AccountId) -> Option<Code> {

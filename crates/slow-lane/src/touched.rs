@@ -1,19 +1,25 @@
-//! Finds one account's items in a log that grows and is cut back.
+//! What a slow block has done to each account, for programs that read one.
+//!
+//! Nothing is indexed until a program asks, since most blocks' calls read no account.
 
 use foldhash::HashMap;
-use kestrel_types::AccountId;
+use kestrel_exchange::{Effect, Mirror, View};
+use kestrel_types::*;
 
-/// An index that is built only when asked, since most blocks' calls read no account.
+/// A read replays at most this many effects beyond those that are new since the last read.
+const EFFECTS_PER_MIRROR: usize = 64;
+
+/// Finds one account's items in a log that grows and is cut back.
 #[derive(Default)]
-pub(crate) struct AccountIndex {
+struct Index {
     /// Whose each indexed item is.
     owners: Vec<AccountId>,
     places: HashMap<AccountId, Vec<usize>>,
 }
 
-impl AccountIndex {
+impl Index {
     /// Where in `log` the account's items are, in order.
-    pub fn find<T>(&mut self, log: &[(AccountId, T)], account: AccountId) -> &[usize] {
+    fn find<T>(&mut self, log: &[(AccountId, T)], account: AccountId) -> &[usize] {
         for (at, (owner, _)) in log.iter().enumerate().skip(self.owners.len()) {
             self.owners.push(*owner);
             self.places.entry(*owner).or_default().push(at);
@@ -21,10 +27,61 @@ impl AccountIndex {
         self.places.get(&account).map_or(&[], Vec::as_slice)
     }
 
-    /// Follows the log when it is cut to `length`.
-    pub fn truncate(&mut self, length: usize) {
+    /// Follows the log when it is cut to `length`, and tells whose each removed item was.
+    fn truncate(&mut self, length: usize, mut removed: impl FnMut(AccountId, usize)) {
         for owner in self.owners.drain(length.min(self.owners.len())..) {
-            self.places.entry(owner).or_default().pop();
+            let places = self.places.entry(owner).or_default();
+            places.pop();
+            removed(owner, places.len());
         }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Touched {
+    events: Index,
+    effects: Index,
+    /// Each account after every [`EFFECTS_PER_MIRROR`] of its effects. Without these, a program
+    /// could make settling quadratic by reading a busy account again and again.
+    mirrors: HashMap<AccountId, Vec<Mirror>>,
+}
+
+impl Touched {
+    /// Where in the block's events the account's first one is.
+    pub fn first_event(
+        &mut self,
+        events: &[(AccountId, Event)],
+        account: AccountId,
+    ) -> Option<usize> {
+        self.events.find(events, account).first().copied()
+    }
+
+    /// The account at the boundary, with the block's effects laid over it.
+    pub fn account(
+        &mut self,
+        view: &View,
+        effects: &[(AccountId, Effect)],
+        id: AccountId,
+    ) -> AccountInfo {
+        let own = self.effects.find(effects, id);
+        let mirrors = self.mirrors.entry(id).or_default();
+        let mut mirror = mirrors.last().cloned().unwrap_or_else(|| view.mirror(id));
+        for run in own[mirrors.len() * EFFECTS_PER_MIRROR..].chunks(EFFECTS_PER_MIRROR) {
+            run.iter().for_each(|at| view.lay(&mut mirror, &effects[*at].1));
+            if run.len() == EFFECTS_PER_MIRROR {
+                mirrors.push(mirror.clone());
+            }
+        }
+        view.describe(id, &mirror)
+    }
+
+    /// Follows the block when its events and effects are cut to these lengths.
+    pub fn truncate(&mut self, events: usize, effects: usize) {
+        self.events.truncate(events, |_, _| ());
+        self.effects.truncate(effects, |account, left| {
+            if let Some(mirrors) = self.mirrors.get_mut(&account) {
+                mirrors.truncate(left / EFFECTS_PER_MIRROR);
+            }
+        });
     }
 }

@@ -1,10 +1,11 @@
 //! What planning leaves for settling: the answers that it assumed, and how far they took the call.
 
-use kestrel_types::{AccountId, Revert};
+use crate::storage::StorageKey;
+use bytes::Bytes;
+use kestrel_types::{AccountId, Atoms, Revert};
 use kestrel_vm::{Code, HostCall, Meter, Output, Reply, Run, Step};
 
 /// The answer to a host call.
-#[derive(Clone, PartialEq, Eq)]
 pub(crate) struct Response {
     pub reply: Reply,
     /// Whether reading this makes gas late.
@@ -27,20 +28,48 @@ impl From<Reply> for Response {
     }
 }
 
-/// A host call whose answer or effect depends on the calls before it.
-pub(crate) struct Stop {
-    pub program: AccountId,
-    pub call: HostCall,
-    pub assumed: Response,
-    /// Whether the call's gas was late already.
-    pub was_late: bool,
+/// What planning took a key to hold.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(crate) enum Assumed {
+    /// Its value at the boundary.
+    #[default]
+    Unwritten,
+    Written(Option<Bytes>),
 }
 
-impl Stop {
-    /// Whether the program would have gone on in the same way, and at the same cost, with `real`.
-    pub fn agrees_with(&self, real: &Response) -> bool {
-        self.assumed.reply == real.reply && (self.was_late || self.assumed.late == real.late)
-    }
+/// A host call that settling must make again, with the answer that planning assumed.
+///
+/// Reads that the boundary alone answers are not listed: they cannot be wrong.
+pub(crate) enum Stop {
+    /// `late` is whether the read makes gas late, or none if it was late already.
+    Get {
+        key: StorageKey,
+        value: Assumed,
+        late: Option<bool>,
+    },
+    Set {
+        key: StorageKey,
+        value: Option<Bytes>,
+    },
+    /// The program read its cash as at the boundary.
+    CashUnmoved(AccountId),
+    /// It read this account as at the boundary.
+    Untouched(AccountId),
+    // Actions, assumed to succeed.
+    Take {
+        program: AccountId,
+        from: AccountId,
+        amount: Atoms,
+    },
+    Pay {
+        program: AccountId,
+        to: AccountId,
+        amount: Atoms,
+    },
+    RequireMargin {
+        account: AccountId,
+        free: Atoms,
+    },
 }
 
 /// A call that is over.

@@ -1,7 +1,6 @@
 //! Typed tables over [`crate::record`], for state that changes a record at a time.
 
 use crate::{codec, record::ChangeSink, units::*};
-use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// A key whose bytes sort as the key itself does.
@@ -33,16 +32,6 @@ impl Key for () {
     fn write(&self, _: &mut Vec<u8>) {}
     fn read(_: &mut &[u8]) -> Option<Self> {
         Some(())
-    }
-}
-
-/// Takes all that is left, so it can only end a key.
-impl Key for Bytes {
-    fn write(&self, out: &mut Vec<u8>) {
-        out.extend_from_slice(self);
-    }
-    fn read(bytes: &mut &[u8]) -> Option<Self> {
-        Some(Self::copy_from_slice(std::mem::take(bytes)))
     }
 }
 

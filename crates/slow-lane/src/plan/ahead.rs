@@ -1,11 +1,11 @@
 //! Runs one call ahead, deciding at each host call whether to assume an answer or to park.
 //!
 //! A suspended run cannot be copied, so a wrong assumption costs the whole call again, on the
-//! matching thread. Parking costs only a resume. So a call that has computed much parks rather
-//! than assume anything doubtful, and one that has not yet done so runs on.
+//! matching thread. Parking costs a resume and the rest of the call. So a call that has computed
+//! much parks rather than assume anything doubtful, and one that has not yet done so runs on.
 
-use super::forecast::{Forecast, StorageKey};
-use crate::{programs::*, queue::Queued, snapshot::*, trace::*};
+use super::{forecast::*, lessons::*};
+use crate::{queue::Queued, snapshot::*, storage::StorageKey, trace::*};
 use bytes::Bytes;
 use kestrel_types::*;
 use kestrel_vm::{HostCall, Meter, Reply, Run, Step};
@@ -14,10 +14,17 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// Up to here, running a call again costs little more than resuming it.
 const LIGHT: Gas = Gas(20_000);
-/// The most work that is staked on an action's reply.
-const STAKE_MAX: Gas = Gas(1_000_000);
+/// The most work that is staked on a likely answer.
+const STAKE_MAX: Gas = Gas(250_000);
 /// The most stops of one trace. Confirming them is work on the matching thread.
 const STOPS_MAX: usize = 10_000;
+
+/// What a call took from the forecast.
+pub(super) struct Read {
+    pub expected: Expected,
+    /// Whether it had computed much by then.
+    pub staked: bool,
+}
 
 /// A call that has been run ahead.
 #[derive(Default)]
@@ -25,40 +32,42 @@ pub(super) struct Planned {
     /// The program that it calls, unless it is a deployment.
     pub program: Option<AccountId>,
     pub trace: Trace,
-    /// What it took from the forecast.
-    pub reads: BTreeMap<StorageKey, Response>,
+    pub reads: BTreeMap<StorageKey, Read>,
     pub writes: BTreeMap<StorageKey, Option<Bytes>>,
     /// The memory that it holds until it settles.
     pub bytes: usize,
     pub took: Duration,
 }
 
+/// What running ahead goes by.
+#[derive(Clone, Copy)]
+pub(super) struct Basis<'a> {
+    pub snapshot: &'a Snapshot,
+    pub forecast: &'a RwLock<Forecast>,
+    pub lessons: &'a RwLock<Lessons>,
+}
+
 struct Ahead<'a> {
-    snapshot: &'a Snapshot,
-    forecast: &'a RwLock<Forecast>,
+    basis: Basis<'a>,
     index: usize,
     planned: Planned,
     acted: bool,
 }
 
 /// Runs the block's call number `index` as far as is worth it.
-pub(super) fn run(
-    snapshot: &Snapshot,
-    queued: &Queued,
-    index: usize,
-    forecast: &RwLock<Forecast>,
-) -> Planned {
-    let mut ahead = Ahead { snapshot, forecast, index, planned: Planned::default(), acted: false };
+pub(super) fn run(basis: Basis, queued: &Queued, index: usize) -> Planned {
+    let mut ahead = Ahead { basis, index, planned: Planned::default(), acted: false };
     let mut meter = Meter::new(queued.call.gas_limit, queued.call.late_gas_limit);
-    let standing = match (snapshot.prepare(&queued.call, &mut meter), &queued.call.target) {
+    let standing = match (basis.snapshot.prepare(&queued.call, &mut meter), &queued.call.target) {
         (Err(revert), _) => Standing::Ended(Ended { outcome: Err(revert), meter }),
         (Ok(code), Target::Program(program)) => {
             ahead.planned.program = Some(*program);
-            let (run, step) = snapshot.start(queued, *program, &code, meter);
+            let (run, step) = basis.snapshot.start(queued, *program, &code, meter);
             ahead.drive(run, step)
         }
         (Ok(code), _) => Standing::Prepared(code, meter),
     };
+    ahead.planned.bytes += size_of_val(&ahead.planned.trace.stops[..]);
     ahead.planned.trace.standing = Some(standing);
     ahead.planned
 }
@@ -66,89 +75,107 @@ pub(super) fn run(
 impl Ahead<'_> {
     fn drive(&mut self, mut run: Run, mut step: Step) -> Standing {
         loop {
-            let call = match step {
+            step = match step {
                 Step::Done(outcome) => {
                     return Standing::Ended(Ended { outcome, meter: *run.meter() });
                 }
-                Step::Host(call) => call,
+                Step::Host(call) => match self.assume(&run, &call) {
+                    Some(response) => response.give_to(&mut run),
+                    None => {
+                        self.planned.bytes += run.memory_bytes();
+                        return Standing::Parked(run, call);
+                    }
+                },
             };
-            let Some(answer) = self.assume(&run, &call) else {
-                self.planned.bytes += run.memory_bytes();
-                return Standing::Parked(run, call);
-            };
-            if !is_fixed(&call) {
-                let (program, was_late) = (run.program(), run.meter().is_late());
-                self.planned.bytes += size_of::<Stop>();
-                self.planned.trace.stops.push(Stop {
-                    program,
-                    call,
-                    assumed: answer.clone(),
-                    was_late,
-                });
-            }
-            step = answer.give_to(&mut run);
         }
     }
 
     /// The answer to go on with, or `None` to park.
     fn assume(&mut self, run: &Run, call: &HostCall) -> Option<Response> {
-        let (program, used) = (run.program(), run.meter().used());
-        if is_fixed(call) {
-            return self.snapshot.read(program, call, true).map(Response::from);
-        }
-        if self.planned.trace.stops.len() >= STOPS_MAX {
-            return None;
-        }
-        let light = used <= LIGHT;
-        match call {
-            HostCall::Get(key) => self.get((program, key.clone()), light),
-            HostCall::Set { key, value } => {
+        let (program, meter, snapshot) = (run.program(), run.meter(), self.basis.snapshot);
+        let (stop, response) = match *call {
+            HostCall::GetAtBoundary(_) | HostCall::Market { .. } | HostCall::Code(_) => {
+                return snapshot.read(program, call, true).map(Response::from);
+            }
+            _ if self.planned.trace.stops.len() >= STOPS_MAX => return None,
+            HostCall::Get(ref key) => self.get(StorageKey::new(program, key), meter)?,
+            HostCall::Set { ref key, ref value } => {
+                let key = StorageKey::new(program, key);
                 self.planned.bytes += value.as_ref().map_or(0, Bytes::len);
-                self.planned.writes.insert((program, key.clone()), value.clone());
-                Some(Reply::Stored.into())
+                self.planned.writes.insert(key.clone(), value.clone());
+                (Stop::Set { key, value: value.clone() }, Reply::Stored.into())
             }
-            HostCall::Cash if !self.acted && !self.in_doubt(program) => {
-                let Held::Cash(cash) = self.snapshot.programs.read().get(&Place::Cash(program))
-                else {
-                    unreachable!("a place holds its own kind")
-                };
-                Some(Reply::Cash(cash).into())
-            }
+            HostCall::Cash if !self.acted && !self.is_unsure(program) => (
+                Stop::CashUnmoved(program),
+                Reply::Cash(snapshot.programs.read().cash(program)).into(),
+            ),
             // Any earlier call may trade with any account.
-            HostCall::Account(account) if !self.acted && (light || self.index == 0) => {
-                self.snapshot.account(*account, [], true).map(Response::from)
+            HostCall::Account(id) if !self.acted && (meter.used() <= LIGHT || self.index == 0) => (
+                Stop::Untouched(id),
+                snapshot.account(id, true, |view| view.account(id, []))?.into(),
+            ),
+            HostCall::Take { from, amount } => {
+                self.act(Stop::Take { program, from, amount }, meter)?
             }
-            // A call whose work already rests on current storage is one of a chain, and the
-            // next in that chain can be planned only if this one runs on to its writes.
-            HostCall::Take { .. } | HostCall::Pay { .. } | HostCall::RequireMargin { .. }
-                if light || (used <= STAKE_MAX && !self.planned.reads.is_empty()) =>
-            {
-                self.acted = true;
-                Some(Reply::Acted(Ok(())).into())
+            HostCall::Pay { to, amount } => self.act(Stop::Pay { program, to, amount }, meter)?,
+            HostCall::RequireMargin { account, free } => {
+                self.act(Stop::RequireMargin { account, free }, meter)?
             }
-            _ => None,
-        }
-    }
-
-    fn get(&mut self, key: StorageKey, light: bool) -> Option<Response> {
-        let own = self.planned.writes.get(&key);
-        let mut answer = match self.planned.reads.get(&key) {
-            Some(answer) => answer.clone(),
-            None if !light && self.in_doubt(key.0) => return None,
-            None => {
-                let answer = self.forecast.read().read(self.snapshot, self.index, &key);
-                self.planned.reads.insert(key, answer.clone());
-                answer
-            }
+            _ => return None,
         };
-        if let Some(value) = own {
-            answer.reply = Reply::Value(value.clone());
-        }
-        Some(answer)
+        self.planned.trace.stops.push(stop);
+        Some(response)
     }
 
-    fn in_doubt(&self, program: AccountId) -> bool {
-        let foreign = self.index > 0 && self.planned.program != Some(program);
-        foreign || self.forecast.read().in_doubt(self.index, program)
+    /// The most work to stake on an answer that is likely, but not sure.
+    fn stake(&self) -> Gas {
+        let trust = self.planned.program.map(|program| self.basis.forecast.read().trust(program));
+        if trust == Some(Trust::None) { LIGHT } else { STAKE_MAX }
+    }
+
+    /// Guesses that an action succeeds.
+    fn act(&mut self, action: Stop, meter: &Meter) -> Option<(Stop, Response)> {
+        (meter.used() <= self.stake()).then(|| {
+            self.acted = true;
+            (action, Reply::Acted(Ok(())).into())
+        })
+    }
+
+    fn get(&mut self, key: StorageKey, meter: &Meter) -> Option<(Stop, Response)> {
+        let Expected { mut value, late, .. } = match self.planned.reads.get(&key) {
+            Some(read) => read.expected.clone(),
+            None => self.first_read(&key, meter.used())?,
+        };
+        if let Some(own) = self.planned.writes.get(&key) {
+            value = Assumed::Written(own.clone());
+        }
+        let reply = Reply::Value(match &value {
+            Assumed::Written(value) => value.clone(),
+            Assumed::Unwritten => self.basis.snapshot.storage.get(&key),
+        });
+        let matters = (!meter.is_late()).then_some(late);
+        Some((Stop::Get { key, value, late: matters }, Response { reply, late }))
+    }
+
+    fn first_read(&mut self, key: &StorageKey, used: Gas) -> Option<Expected> {
+        let expected = self.basis.forecast.read().read(&self.basis.lessons.read(), self.index, key);
+        let sure_enough = used <= LIGHT
+            || !(expected.doubtful
+                || self.is_foreign(key.program)
+                || (self.is_unsure(key.program) && used > self.stake()));
+        sure_enough.then(|| {
+            let read = Read { expected: expected.clone(), staked: used > LIGHT };
+            self.planned.reads.insert(key.clone(), read);
+            expected
+        })
+    }
+
+    /// Whether calls that are planned in no fixed order with this one may use the program.
+    fn is_foreign(&self, program: AccountId) -> bool {
+        self.index > 0 && self.planned.program != Some(program)
+    }
+
+    fn is_unsure(&self, program: AccountId) -> bool {
+        self.is_foreign(program) || self.basis.forecast.read().is_unsure(self.index, program)
     }
 }

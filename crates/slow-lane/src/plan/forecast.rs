@@ -1,98 +1,129 @@
-//! The storage writes that the calls planned so far are expected to make.
+//! What the calls planned so far are expected to do to storage, and how sure that is.
 
-use super::ahead::Planned;
-use crate::{snapshot::Snapshot, trace::*};
+use super::{ahead::Planned, lessons::*};
+use crate::{storage::*, trace::*};
 use bytes::Bytes;
 use foldhash::HashMap;
 use kestrel_types::AccountId;
-use kestrel_vm::Reply;
+use kestrel_vm::HostCall;
 
-/// A program and a key of its storage.
-pub(super) type StorageKey = (AccountId, Bytes);
-
-struct Expected {
-    /// The last call that wrote it.
-    writer: usize,
-    /// None if every write was undone.
-    value: Option<Option<Bytes>>,
-    late: bool,
+/// What one call is expected to find under one key.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(super) struct Expected {
+    pub value: Assumed,
+    pub late: bool,
+    /// Whether an earlier call may well change it in a way that planning cannot foresee.
+    pub doubtful: bool,
 }
 
 /// Whether a call's reads still hold, now that the calls before it on its program are planned.
 #[derive(Clone, Copy)]
 pub(super) enum Verdict {
     /// They do. This is the latest call whose write it read, if any.
-    Right {
-        read_from: Option<usize>,
-    },
-    Wrong,
+    Right { read_from: Option<usize> },
+    /// It read a value that an earlier call then wrote.
+    Stale,
+    /// It staked work on a value that has since turned out to be doubtful.
+    Rash,
 }
 
-impl Verdict {
-    pub fn is_right(self) -> bool {
-        matches!(self, Self::Right { .. })
-    }
-}
-
-#[derive(Default)]
 pub(super) struct Forecast {
-    writes: HashMap<StorageKey, Expected>,
-    /// The first call of each program that acts or is parked, so that its writes are in doubt.
-    first_in_doubt: HashMap<AccountId, usize>,
+    /// With the last call that had a part in each.
+    values: HashMap<StorageKey, (usize, Expected)>,
+    /// The first call of each program whose gas is late, or that is parked.
+    first_unsure: HashMap<AccountId, usize>,
+    trust: HashMap<AccountId, Trust>,
 }
 
 impl Forecast {
-    fn before(&self, index: usize, key: &StorageKey) -> Option<&Expected> {
-        self.writes.get(key).filter(|expected| expected.writer < index)
+    pub fn new(trust: HashMap<AccountId, Trust>) -> Self {
+        Self { values: HashMap::default(), first_unsure: HashMap::default(), trust }
+    }
+
+    pub fn trust(&self, program: AccountId) -> Trust {
+        self.trust.get(&program).copied().unwrap_or(Trust::None)
+    }
+
+    fn before(&self, index: usize, key: &StorageKey) -> Option<&(usize, Expected)> {
+        self.values.get(key).filter(|(writer, _)| *writer < index)
     }
 
     /// What call `index` is expected to read, apart from its own writes.
-    pub fn read(&self, snapshot: &Snapshot, index: usize, key: &StorageKey) -> Response {
-        let expected = self.before(index, key);
-        let value = expected.and_then(|expected| expected.value.clone());
-        Response {
-            reply: Reply::Value(
-                value.unwrap_or_else(|| snapshot.programs.read().value(key.0, &key.1)),
-            ),
-            late: expected.is_some_and(|expected| expected.late),
-        }
+    pub fn read(&self, lessons: &Lessons, index: usize, key: &StorageKey) -> Expected {
+        let mut expected = self.before(index, key).map(|(_, it)| it.clone()).unwrap_or_default();
+        expected.doubtful |= self.is_unsure(index, key.program)
+            && lessons.is_contested(key)
+            && self.trust(key.program) != Trust::AllGuesses;
+        expected
     }
 
-    /// Whether a call before `index` may change this program's state in a way not foreseen.
-    pub fn in_doubt(&self, index: usize, program: AccountId) -> bool {
-        self.first_in_doubt.get(&program).is_some_and(|first| *first < index)
+    /// Whether a call to this program before `index` acts, or may.
+    pub fn is_unsure(&self, index: usize, program: AccountId) -> bool {
+        self.first_unsure.get(&program).is_some_and(|first| *first < index)
     }
 
     /// Checks a call's reads, and if they hold, expects its writes.
-    pub fn adopt(&mut self, snapshot: &Snapshot, index: usize, planned: &Planned) -> Verdict {
+    pub fn adopt(&mut self, lessons: &mut Lessons, index: usize, planned: &Planned) -> Verdict {
         let mut read_from = None;
         // Other programs' calls are planned in no fixed order, so their storage is left to settling.
-        for (key, assumed) in planned.reads.iter().filter(|(key, _)| Some(key.0) == planned.program)
+        for (key, read) in
+            planned.reads.iter().filter(|(key, _)| Some(key.program) == planned.program)
         {
-            if self.read(snapshot, index, key) != *assumed {
-                return Verdict::Wrong;
+            let now = self.read(lessons, index, key);
+            if now.doubtful && read.staked {
+                return Verdict::Rash;
+            } else if (&now.value, now.late) != (&read.expected.value, read.expected.late) {
+                return Verdict::Stale;
             }
-            read_from = read_from.max(self.before(index, key).map(|expected| expected.writer));
+            read_from = read_from.max(self.before(index, key).map(|(writer, _)| *writer));
         }
-        let standing = planned.trace.standing.as_ref().expect("a planned call stands somewhere");
-        let late = standing.meter().is_late();
-        let reverts = matches!(standing, Standing::Ended(Ended { outcome: Err(_), .. }));
-        if let Some(program) = planned.program
-            && (late || matches!(standing, Standing::Parked(..)))
-        {
-            self.first_in_doubt.entry(program).or_insert(index);
-        }
-        for (key, value) in planned.writes.iter().filter(|_| late || !reverts) {
-            let fresh = Expected { writer: index, value: None, late: false };
-            let expected = self.writes.entry(key.clone()).or_insert(fresh);
-            if expected.writer <= index {
-                expected.writer = index;
-                expected.late |= late;
-                if !reverts {
-                    expected.value = Some(value.clone());
-                }
-            }
+        if let (Some(program), Some(standing)) = (planned.program, &planned.trace.standing) {
+            lessons.planned(program, standing.meter().used());
+            self.expect(index, program, planned, standing);
         }
         Verdict::Right { read_from }
+    }
+
+    fn expect(&mut self, index: usize, program: AccountId, planned: &Planned, standing: &Standing) {
+        let late = standing.meter().is_late();
+        let parked = matches!(standing, Standing::Parked(..));
+        let reverts = matches!(standing, Standing::Ended(Ended { outcome: Err(_), .. }));
+        let doubtful = parked || (late && self.trust(program) != Trust::AllGuesses);
+        if late || parked {
+            self.first_unsure.entry(program).or_insert(index);
+        }
+        for (key, value) in planned.writes.iter().filter(|_| late || !reverts) {
+            self.update(index, key.clone(), (!reverts).then_some(value), late, doubtful);
+        }
+        // A parked call is likely to write what it has read, or is about to.
+        if let Standing::Parked(run, call) = standing {
+            let next = if let HostCall::Get(key) = call {
+                Some(StorageKey::new(run.program(), key))
+            } else {
+                None
+            };
+            for key in planned.reads.keys().cloned().chain(next) {
+                self.update(index, key, None, false, true);
+            }
+        }
+    }
+
+    fn update(
+        &mut self,
+        index: usize,
+        key: StorageKey,
+        value: Option<&Option<Bytes>>,
+        late: bool,
+        doubtful: bool,
+    ) {
+        let (writer, expected) = self.values.entry(key).or_default();
+        if *writer <= index {
+            *writer = index;
+            expected.late |= late;
+            expected.doubtful |= doubtful;
+            if let Some(value) = value {
+                expected.value = Assumed::Written(value.clone());
+            }
+        }
     }
 }

@@ -1,16 +1,19 @@
 //! Planning: running a slow block's calls ahead, on spare cores, against its boundary.
 //!
 //! Nothing here can change a result, so it is free to guess and to depend on timing. `ahead` runs
-//! one call, `schedule` chooses which call a thread runs next, and `forecast` holds the writes
-//! that earlier calls are expected to make.
+//! one call, `schedule` chooses which call a thread runs next, `forecast` holds the writes
+//! that earlier calls are expected to make, and `lessons` what went wrong in earlier blocks.
 
 mod ahead;
 mod forecast;
+mod lessons;
 mod schedule;
 
-use crate::{Stopwatch, queue::Queued, snapshot::Snapshot, trace::Trace};
-use ahead::Planned;
-use forecast::Forecast;
+use crate::{Stopwatch, queue::Queued, snapshot::Snapshot, trace::*};
+use ahead::Basis;
+use forecast::{Forecast, Verdict};
+use kestrel_types::Target;
+use lessons::Lessons;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use schedule::Schedule;
 use std::{
@@ -35,6 +38,7 @@ struct Shared {
     claimed: AtomicUsize,
     /// Made by the first thread that needs it, which as a rule is not the matching thread.
     work: OnceLock<Work>,
+    lessons: Arc<RwLock<Lessons>>,
     stopwatch: Stopwatch,
 }
 
@@ -45,21 +49,43 @@ struct Work {
 }
 
 impl Plan {
-    pub(crate) fn new(snapshot: Snapshot, calls: Vec<Arc<Queued>>, stopwatch: Stopwatch) -> Self {
+    pub(crate) fn new(
+        snapshot: Snapshot,
+        calls: Vec<Arc<Queued>>,
+        lessons: Arc<RwLock<Lessons>>,
+        stopwatch: Stopwatch,
+    ) -> Self {
         let (claimed, work) = (AtomicUsize::new(0), OnceLock::new());
-        Self(Arc::new(Shared { snapshot, calls, claimed, work, stopwatch }))
+        Self(Arc::new(Shared { snapshot, calls, claimed, work, lessons, stopwatch }))
     }
 
     pub(crate) fn calls(&self) -> &[Arc<Queued>] {
         &self.0.calls
     }
 
+    pub(crate) fn lessons(&self) -> &Arc<RwLock<Lessons>> {
+        &self.0.lessons
+    }
+
     fn work(&self) -> &Work {
-        self.0.work.get_or_init(|| Work {
-            schedule: Mutex::new(Schedule::new(self.calls())),
-            forecast: RwLock::default(),
-            cells: self.calls().iter().map(|_| Mutex::default()).collect(),
+        self.0.work.get_or_init(|| {
+            let schedule = Schedule::new(self.calls());
+            let mut lessons = self.0.lessons.write();
+            let trust = schedule.programs().map(|(id, calls)| (id, lessons.trust(id, calls)));
+            Work {
+                forecast: RwLock::new(Forecast::new(trust.collect())),
+                schedule: Mutex::new(schedule),
+                cells: self.calls().iter().map(|_| Mutex::default()).collect(),
+            }
         })
+    }
+
+    /// Learns that a call's plan was wrong at this stop.
+    pub(crate) fn missed(&self, index: usize, stop: &Stop) {
+        if let Target::Program(program) = self.calls()[index].call.target {
+            let read = if let Stop::Get { key, .. } = stop { Some(key) } else { None };
+            self.0.lessons.write().missed(program, read);
+        }
     }
 
     /// Whatever has been planned of a call, without waiting for more.
@@ -76,20 +102,21 @@ impl Plan {
     /// Plans one call. False if none can start now; any that this leaves are picked up by the
     /// threads that are still inside a step, so each should go on until it gets false.
     pub fn step(&self) -> bool {
-        let Shared { snapshot, calls, claimed, stopwatch, .. } = &*self.0;
+        let Shared { snapshot, calls, claimed, lessons, stopwatch, .. } = &*self.0;
         if claimed.load(Relaxed) >= calls.len() {
             return false;
         }
         let work = self.work();
         let Some(index) = work.schedule.lock().take() else { return false };
         let started = stopwatch();
-        let mut planned = ahead::run(snapshot, &calls[index], index, &work.forecast);
+        let mut planned =
+            ahead::run(Basis { snapshot, forecast: &work.forecast, lessons }, &calls[index], index);
         planned.took = stopwatch().saturating_sub(started);
 
         let mut schedule = work.schedule.lock();
         schedule.finish(index, planned, |index, planned| {
-            let verdict = work.forecast.write().adopt(snapshot, index, planned);
-            if verdict.is_right() {
+            let verdict = work.forecast.write().adopt(&mut lessons.write(), index, planned);
+            if let Verdict::Right { .. } = verdict {
                 *work.cells[index].lock() = (std::mem::take(&mut planned.trace), planned.took);
             }
             verdict
@@ -100,6 +127,6 @@ impl Plan {
 
 /// Plans a call as if it were the first of its block.
 pub(crate) fn alone(snapshot: &Snapshot, queued: &Queued) -> Trace {
-    let Planned { trace, .. } = ahead::run(snapshot, queued, 0, &RwLock::default());
-    trace
+    let (forecast, lessons) = (&RwLock::new(Forecast::new(<_>::default())), &RwLock::default());
+    ahead::run(Basis { snapshot, forecast, lessons }, queued, 0).trace
 }

@@ -7,7 +7,7 @@
 use super::{ahead::Planned, forecast::Verdict};
 use crate::{lane::BLOCK_GAS_MAX, queue::Queued};
 use foldhash::HashMap;
-use kestrel_types::{Gas, Target};
+use kestrel_types::{AccountId, Gas, Target};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
@@ -23,6 +23,8 @@ const SCORE_MAX: u8 = 8;
 
 #[derive(Default)]
 struct Chain {
+    /// None for the chain of deployments.
+    program: Option<AccountId>,
     /// Its calls, of which the first `adopted` are done.
     calls: Vec<usize>,
     adopted: usize,
@@ -50,6 +52,7 @@ impl Chain {
             Verdict::Right { read_from } if read_from < Some(neighbours_from) => {
                 self.score.saturating_sub(1)
             }
+            Verdict::Rash => self.score,
             _ => SCORE_MAX.min(self.score + 1),
         };
     }
@@ -75,7 +78,7 @@ impl Schedule {
             let program =
                 if let Target::Program(id) = queued.call.target { Some(id) } else { None };
             let number = *numbers.entry(program).or_insert_with(|| {
-                chains.push(Chain::default());
+                chains.push(Chain { program, ..Chain::default() });
                 chains.len() - 1
             });
             chains[number].calls.push(index);
@@ -84,6 +87,11 @@ impl Schedule {
         }
         let ready = chains.iter().filter_map(Chain::startable).collect();
         Self { chains, chain_of, ready, reached: 0, gas: Gas::ZERO, bytes: 0 }
+    }
+
+    /// Each program that is called, and how often.
+    pub fn programs(&self) -> impl Iterator<Item = (AccountId, u64)> {
+        self.chains.iter().filter_map(|chain| Some((chain.program?, chain.calls.len() as u64)))
     }
 
     /// The call that a free thread should run.
@@ -121,7 +129,7 @@ impl Schedule {
             let gas = planned.trace.standing.as_ref().map_or(Gas::ZERO, |at| at.meter().used());
             let verdict = adopt(head, &mut planned);
             chain.note(verdict);
-            if verdict.is_right() {
+            if let Verdict::Right { .. } = verdict {
                 chain.adopted += 1;
                 self.gas += gas;
             } else {

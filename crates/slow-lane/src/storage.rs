@@ -1,0 +1,173 @@
+//! Programs' storage, as of the last boundary.
+//!
+//! A seal only hands over its block's writes. The first thread to read the new boundary applies
+//! them, and that is almost never the matching thread.
+
+use bytes::Bytes;
+use foldhash::{HashMap, fast::RandomState};
+use indexmap::IndexMap;
+use kestrel_types::{
+    AccountId,
+    table::{Edits, Key, Row},
+};
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::{
+    hash::BuildHasher,
+    sync::{
+        Arc, Once,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+/// Each shard grows on its own, so no write waits for the whole map to be rehashed.
+const SHARDS: usize = 256;
+
+/// A program and a key of its storage. Short keys are inline, since they are copied and compared
+/// several times for each host call.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct StorageKey {
+    pub program: AccountId,
+    key: SmallVec<[u8; 16]>,
+}
+
+impl StorageKey {
+    pub fn new(program: AccountId, key: &[u8]) -> Self {
+        Self { program, key: SmallVec::from_slice(key) }
+    }
+}
+
+impl Key for StorageKey {
+    fn write(&self, out: &mut Vec<u8>) {
+        self.program.write(out);
+        out.extend_from_slice(&self.key);
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        Some(Self::new(AccountId::read(bytes)?, std::mem::take(bytes)))
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct StorageRow(pub Bytes);
+
+impl Row for StorageRow {
+    const TABLE: u8 = 0x83;
+    type Key = StorageKey;
+}
+
+/// What the calls of a block did to one value.
+pub(crate) struct Written<T> {
+    /// None if every write was undone.
+    pub value: Option<T>,
+    /// Whether a call with late gas wrote it.
+    pub late: bool,
+}
+
+impl<T> Default for Written<T> {
+    fn default() -> Self {
+        Self { value: None, late: false }
+    }
+}
+
+/// The writes of one slow block, in order of first write. A value of `None` is a deletion.
+pub(crate) type BlockWrites = IndexMap<StorageKey, Written<Option<Bytes>>, RandomState>;
+
+struct Values {
+    shards: Vec<RwLock<HashMap<StorageKey, Bytes>>>,
+    shard_hasher: RandomState,
+    bytes: AtomicUsize,
+}
+
+impl Values {
+    fn shard(&self, key: &StorageKey) -> &RwLock<HashMap<StorageKey, Bytes>> {
+        &self.shards[self.shard_hasher.hash_one(key) as usize % SHARDS]
+    }
+
+    fn put(&self, key: &StorageKey, value: Option<Bytes>) -> Option<Bytes> {
+        let fixed = size_of::<(StorageKey, Bytes)>() + key.key.len();
+        let size = |value: &Option<Bytes>| value.as_ref().map_or(0, |value| fixed + value.len());
+        self.bytes.fetch_add(size(&value), Relaxed);
+        let mut shard = self.shard(key).write();
+        let old = match value {
+            Some(value) => shard.insert(key.clone(), value),
+            None => shard.remove(key),
+        };
+        self.bytes.fetch_sub(size(&old), Relaxed);
+        old
+    }
+}
+
+/// The step from the boundary before.
+struct Commit {
+    applied: Once,
+    writes: Mutex<BlockWrites>,
+    edits: Mutex<Edits<StorageRow>>,
+}
+
+/// Storage at one boundary. Once a later one has been read, it shows that one instead.
+#[derive(Clone)]
+pub(crate) struct Storage {
+    values: Arc<Values>,
+    commit: Arc<Commit>,
+}
+
+impl Default for Storage {
+    fn default() -> Self {
+        let shards = (0..SHARDS).map(|_| RwLock::default()).collect();
+        let values = Values { shards, shard_hasher: RandomState::default(), bytes: 0.into() };
+        Self::over(Arc::new(values), BlockWrites::default())
+    }
+}
+
+impl Storage {
+    fn over(values: Arc<Values>, writes: BlockWrites) -> Self {
+        let commit =
+            Commit { applied: Once::new(), writes: writes.into(), edits: Mutex::default() };
+        Self { values, commit: Arc::new(commit) }
+    }
+
+    /// Storage at the next boundary.
+    pub fn after(&self, writes: BlockWrites) -> Self {
+        Self::over(self.values().clone(), writes)
+    }
+
+    fn values(&self) -> &Arc<Values> {
+        self.commit.applied.call_once(|| {
+            let mut edits = self.commit.edits.lock();
+            for (key, written) in std::mem::take(&mut *self.commit.writes.lock()) {
+                if let Some(new) = written.value {
+                    let old = self.values.put(&key, new.clone());
+                    edits.note(key, old.map(StorageRow), new.map(StorageRow));
+                }
+            }
+        });
+        &self.values
+    }
+
+    pub fn get(&self, key: &StorageKey) -> Option<Bytes> {
+        self.values().shard(key).read().get(key).cloned()
+    }
+
+    /// What changed since the boundary before.
+    pub fn take_edits(&self) -> Edits<StorageRow> {
+        self.values();
+        std::mem::take(&mut self.commit.edits.lock())
+    }
+
+    /// Sets or deletes a value without noting the change.
+    pub fn load(&self, key: &StorageKey, value: Option<Bytes>) {
+        self.values().put(key, value);
+    }
+
+    /// In no order; [`Edits::net`] sorts them.
+    pub fn all(&self) -> Edits<StorageRow> {
+        let shards = self.values().shards.iter().flat_map(|shard| shard.read().clone());
+        shards.map(|(key, value)| (key, StorageRow(value))).collect()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.values.bytes.load(Relaxed)
+    }
+}
