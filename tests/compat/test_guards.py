@@ -1,0 +1,121 @@
+"""Signatures, nonces, privacy and bad input, and the requests that are Kestrel's own."""
+
+import json
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from typing import Any
+
+import requests
+import websocket
+from conftest import BINARY, ROOT, Venue
+from eth_account import Account
+from hyperliquid.utils.signing import sign_l1_action
+
+DAY_MS = 86_400_000
+
+
+def now() -> int:
+    return int(time.time() * 1000)
+
+
+def buy(price: str) -> dict[str, Any]:
+    order = {"a": 1, "b": True, "p": price, "s": "0.1", "r": False, "t": {"limit": {"tif": "Gtc"}}}
+    return {"type": "order", "orders": [order], "grouping": "na"}
+
+
+def signed(key: str, action: Any, nonce: int, expires: int | None = None) -> dict[str, Any]:
+    signature = sign_l1_action(Account.from_key(key), action, None, nonce, expires, False)
+    return {"action": action, "nonce": nonce, "signature": signature, "expiresAfter": expires}
+
+
+def refusal(venue: Venue, request: Any) -> str:
+    response = venue.post("/exchange", request).json()
+    assert response["status"] == "err", response
+    return str(response["response"])
+
+
+def test_an_action_runs_once_however_and_wherever_it_is_resent(venue: Venue) -> None:
+    wallet, nonce = venue.wallets[0], now()
+    request = signed(wallet["private_key"], buy("2000"), nonce)
+
+    def send(url: str) -> Any:
+        return requests.post(url + "/exchange", json=request, timeout=30).json()
+
+    with ThreadPoolExecutor(6) as pool:
+        first, *others = pool.map(send, venue.urls * 3)
+    assert others == [first] * 5
+    (order,) = venue.info(type="openOrders", user=wallet["address"])
+    cancel = {"type": "cancel", "cancels": [{"a": 1, "o": order["oid"]}]}
+    for other in (buy("2001"), cancel):
+        assert "duplicate nonce" in refusal(venue, signed(wallet["private_key"], other, nonce))
+    assert venue.post("/exchange", signed(wallet["private_key"], cancel, nonce + 1)).ok
+    assert [send(url) for url in venue.urls] == [first] * 2
+    assert venue.info(type="openOrders", user=wallet["address"]) == []
+
+
+def test_forged_stale_and_unsupported_actions_do_nothing(venue: Venue) -> None:
+    wallet = venue.wallets[1]
+    key = wallet["private_key"]
+    forged = signed(key, buy("2000"), now()) | {"action": buy("2400")}
+    assert "does not exist" in refusal(venue, forged)
+    assert "does not exist" in refusal(venue, signed("0x" + "11" * 32, buy("2000"), now()))
+    assert "expired" in refusal(venue, signed(key, buy("2000"), now(), now() - 5_000))
+    for nonce in (now() - 3 * DAY_MS, now() + 2 * DAY_MS):
+        assert "Invalid nonce" in refusal(venue, signed(key, buy("2000"), nonce))
+    assert "Unsupported" in refusal(venue, signed(key, {"type": "twapOrder"}, now()))
+    assert "tick size" in venue.post("/exchange", signed(key, buy("2000.001"), now())).text
+    assert venue.info(type="openOrders", user=wallet["address"]) == []
+
+
+def test_a_revoked_trade_key_stops_working(venue: Venue) -> None:
+    agent = Account.create()
+
+    def key_command(*words: str) -> None:
+        files = ["--cluster", venue.dir / "cluster.toml", "--key", venue.dir / "keys/account-3.key"]
+        subprocess.run([BINARY, "key", *words, *map(str, files)], check=True)
+
+    key_command("add", agent.address)
+    assert "resting" in venue.post("/exchange", signed(agent.key.hex(), buy("2000"), now())).text
+    key_command("revoke", "2")
+    assert "may not" in refusal(venue, signed(agent.key.hex(), buy("2001"), now()))
+    assert len(venue.info(type="openOrders", user=venue.wallets[2]["address"])) == 1
+
+
+def test_bad_requests_are_refused_by_name(venue: Venue) -> None:
+    for path in ("/info", "/exchange"):
+        for body, code in ((b"{", 422), (b"[" * 100_000, 422), (b" " * 1_100_000, 413)):
+            assert requests.post(venue.url + path, data=body, timeout=30).status_code == code
+    assert "missing field `nonce`" in venue.post("/exchange", {"action": {}}).text
+    assert "Unknown coin" in venue.post("/info", {"type": "l2Book", "coin": "<b>"}).text
+    assert "Unsupported" in venue.post("/info", {"type": "candleSnapshot"}).text
+
+
+def test_account_data_is_hidden_from_other_sites_and_proxies(venue: Venue) -> None:
+    user = venue.wallets[0]["address"]
+    private = [
+        {"type": "clearinghouseState", "user": user},
+        {"type": "kestrelHistory", "stream": {"account": 1}, "after": 0},
+    ]
+    for name in ("Origin", "Host", "X-Forwarded-For"):
+        headers = {name: "venue.example"}
+        assert [venue.post("/info", it, headers=headers).status_code for it in private] == [403] * 2
+        assert venue.post("/info", {"type": "meta"}, headers=headers).ok
+
+
+def test_the_vault_example_runs_and_a_stream_resumes_on_another_gateway(venue: Venue) -> None:
+    command = [sys.executable, str(ROOT / "examples/vault_deposit.py"), str(venue.dir), "250"]
+    assert "committed" in subprocess.run(command, check=True, capture_output=True, text=True).stdout
+
+    stream = {"account": 2}
+    history = venue.info(type="kestrelHistory", stream=stream, after=0)
+    assert [it["number"] for it in history] == list(range(1, len(history) + 1))
+    assert "receipt" in json.dumps(history[-2:])
+    url = venue.urls[1].replace("http", "ws") + "/ws"
+    with closing(websocket.create_connection(url, timeout=30)) as socket:
+        subscription = {"type": "kestrelStream", "stream": stream, "after": 1}
+        socket.send(json.dumps({"method": "subscribe", "subscription": subscription}))
+        assert json.loads(socket.recv())["channel"] == "subscriptionResponse"
+        assert [json.loads(socket.recv())["data"] for _ in history[1:]] == history[1:]
