@@ -75,6 +75,7 @@ impl Lead<'_> {
             elections,
             faults: caused,
             processes,
+            machine_cores: usage.machine_cores(),
             liquidation_waits,
         })
     }

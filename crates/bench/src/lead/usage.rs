@@ -17,11 +17,16 @@ struct Used {
 pub struct Usage {
     system: System,
     used: BTreeMap<String, Used>,
+    /// The busy cores of the whole machine before each look.
+    busy_cores: Vec<f64>,
 }
 
 impl Usage {
     /// Looks at these processes. Counting starts at the first look under a name.
     pub fn sample(&mut self, processes: &[(String, u32)]) {
+        self.system.refresh_cpu_usage();
+        self.busy_cores
+            .push(self.system.cpus().iter().map(|cpu| f64::from(cpu.cpu_usage()) / 100.0).sum());
         let pids: Vec<_> = processes.iter().map(|(_, pid)| Pid::from_u32(*pid)).collect();
         let what = ProcessRefreshKind::nothing().with_cpu().with_memory().without_tasks();
         self.system.refresh_processes_specifics(ProcessesToUpdate::Some(&pids), true, what);
@@ -36,6 +41,12 @@ impl Usage {
             };
             used.memory_bytes_max = used.memory_bytes_max.max(process.memory());
         }
+    }
+
+    /// The mean number of busy cores, whoever used them.
+    pub fn machine_cores(&self) -> f64 {
+        let between_looks = self.busy_cores.get(1..).unwrap_or_default();
+        between_looks.iter().sum::<f64>() / between_looks.len().max(1) as f64
     }
 
     pub fn report(&self, over: Duration) -> Vec<ProcessReport> {

@@ -2,8 +2,10 @@
 
 mod report;
 mod tally;
+mod text;
 mod waits;
 
 pub use report::*;
 pub use tally::*;
+pub use text::show_ms;
 pub use waits::Waits;

@@ -1,0 +1,102 @@
+//! The report as a summary for the screen.
+
+use super::*;
+use kestrel_types::NodeId;
+use std::fmt;
+
+pub fn show_ms(wait: Option<f64>) -> String {
+    wait.map_or("-".into(), |ms| format!("{ms:.1} ms"))
+}
+
+impl fmt::Display for Quantiles {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [p50, p99, p999, max] = [self.p50, self.p99, self.p999, self.max].map(show_ms);
+        write!(f, "p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}")
+    }
+}
+
+impl fmt::Display for FaultReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let replicas: Vec<_> = self.replicas.iter().map(NodeId::to_string).collect();
+        write!(f, "{:?} at {:.3} s: replica {}", self.action, self.at_s, replicas.join(", "))
+    }
+}
+
+impl fmt::Display for OpCounts {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { offered, acknowledged, refused, unanswered, fills, rejected } = self;
+        write!(f, "{offered} offered, {acknowledged} acknowledged ({rejected} rejected), ")?;
+        write!(f, "{refused} refused, {unanswered} unanswered; {fills} fills")
+    }
+}
+
+impl fmt::Display for CallCounts {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { offered, committed, reverted, refused, unanswered, slipped, .. } = self;
+        write!(f, "{offered} offered, {committed} committed, {reverted} reverted ")?;
+        write!(f, "({} unplanned), {refused} refused, ", self.reverted_unplanned)?;
+        write!(f, "{unanswered} unanswered; {slipped} slipped")
+    }
+}
+
+impl fmt::Display for RecoveryReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { replica, level_after_s, replay_speed } = self;
+        write!(f, "replica {replica} level after {level_after_s:.1} s, ")?;
+        write!(f, "replaying at {replay_speed:.1} times live speed")
+    }
+}
+
+impl Report {
+    fn slow_block(&self) -> String {
+        let settle = show_ms(median(self.replicas.iter().filter_map(|r| r.settle_ms_p50)));
+        format!("{:.0} ms of one core, {settle} to settle", self.slow_block_cpu_ms)
+    }
+
+    fn cluster(&self) -> String {
+        let Self { checkpoints, elections, ack_gap_ms, .. } = self;
+        let megabytes = self.state_bytes as f64 / 1e6;
+        format!(
+            "{megabytes:.1} MB of state, {checkpoints} checkpoints, {elections} elections, \
+             longest gap {ack_gap_ms} ms"
+        )
+    }
+
+    fn cores(&self) -> String {
+        let [replicas, gateways, load, lead] = ["replica", "gateway", "load", "lead"].map(|kind| {
+            let of_kind = self.processes.iter().filter(|process| process.name.starts_with(kind));
+            of_kind.fold(0.0, |sum, process| sum + process.cores)
+        });
+        format!(
+            "replicas {replicas:.1}, gateways {gateways:.1}, load {:.1}; whole machine {:.1}",
+            load + lead,
+            self.machine_cores
+        )
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut row = |name: &str, text: &dyn fmt::Display| writeln!(f, "{name:<14}{text}");
+        row("operations", &self.ops)?;
+        row("calls", &self.calls)?;
+        let waits = [
+            ("order wait", &self.order_wait_ms),
+            ("call wait", &self.call_wait_ms),
+            ("bystanders", &self.bystander_wait_ms),
+            ("liquidation", &self.liquidation_ms),
+            ("sent late by", &self.send_lateness_ms),
+        ];
+        for (name, waits) in waits.into_iter().filter(|(_, waits)| waits.max.is_some()) {
+            row(name, waits)?;
+        }
+        row("slow block", &self.slow_block())?;
+        row("cluster", &self.cluster())?;
+        row("cores used", &self.cores())?;
+        self.recoveries.iter().try_for_each(|recovery| row("recovery", recovery))?;
+        self.reasons.iter().try_for_each(|(why, count)| row("", &format!("{count} x {why}")))?;
+        self.violations.iter().try_for_each(|line| row("VIOLATION", line))?;
+        let p99 = show_ms(self.order_wait_ms.p99);
+        writeln!(f, "order p99 {p99}, {} violations", self.violations.len())
+    }
+}

@@ -1,0 +1,91 @@
+//! `kestrel bench` on real processes.
+
+use kestrel_local::{LocalCluster, Options};
+use serde_json::Value;
+use std::path::Path;
+use std::process::{Command, Output, Stdio};
+
+const KESTREL: &str = env!("CARGO_BIN_EXE_kestrel");
+const SMALL: &str = "markets = 3\nmakers = 31\nresting_orders = 500\nprograms = 1
+    [[phase]]\nduration_s = 2\nops_per_s = 500\ncalls_per_s = 20";
+
+/// Runs in `dir`, which is also where it puts its temporary files.
+fn kestrel(dir: &Path, args: &str) -> Command {
+    let mut command = Command::new(KESTREL);
+    command.current_dir(dir).env("TMPDIR", dir).args(args.split(' '));
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+fn text(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stderr[..], &output.stdout].concat()).into()
+}
+
+#[track_caller]
+fn succeed(command: &mut Command) {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{}", text(&output));
+}
+
+fn report(dir: &Path) -> Value {
+    serde_json::from_slice(&std::fs::read(dir.join("report.json")).unwrap()).unwrap()
+}
+
+#[test]
+fn every_key_call_and_fault_runs_without_a_violation_or_a_file_left() {
+    let dir = tempfile::tempdir().unwrap();
+    let scenario = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/everything.toml");
+    succeed(kestrel(dir.path(), "bench --report report.json --history history").arg(scenario));
+    assert_eq!(dir.path().read_dir().unwrap().count(), 2);
+    succeed(&mut kestrel(dir.path(), "check history --replay"));
+
+    let report = report(dir.path());
+    let count = |key: &str| report.pointer(key).and_then(Value::as_u64).expect(key);
+    assert_eq!(count("/ops/offered"), count("/ops/acknowledged") + count("/ops/refused"));
+    let settled = count("/calls/committed") + count("/calls/reverted");
+    assert_eq!(count("/calls/offered"), settled + count("/calls/refused"));
+    for key in ["/ops/fills", "/ops/refused", "/calls/committed", "/calls/reverted"] {
+        assert!(count(key) > 0, "{key}");
+    }
+    for key in ["accounts_added_up", "hashes_compared", "order_lists_compared", "outages"] {
+        assert!(count(&format!("/checked/{key}")) > 0, "{key}");
+    }
+    assert!(count("/holders_liquidated") > 0);
+    let length = |key: &str| report[key].as_array().unwrap().len();
+    assert_eq!((length("seconds"), length("faults")), (16, 5));
+    assert!(length("recoveries") > 0);
+}
+
+#[test]
+fn two_parts_offer_an_existing_cluster_the_load_of_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path();
+    std::fs::write(dir.join("small.toml"), SMALL).unwrap();
+    succeed(&mut kestrel(dir, "bench small.toml --report report.json"));
+    let alone = report(dir);
+
+    let options = Options { dir: Some(dir.join("venue")), ..Options::new(KESTREL) };
+    let cluster = LocalCluster::start(options).unwrap();
+    // The cluster holds a run of ports, and uses only the first few.
+    let lead = format!("127.0.0.1:{}", cluster.config().gateways[0].address.port + 50);
+    let bench = format!("bench small.toml --cluster venue/cluster.toml --lead {lead} --part");
+    let second = kestrel(dir, &format!("{bench} 2/2 --load-threads 3")).spawn().unwrap();
+    succeed(&mut kestrel(dir, &format!("{bench} 1/2 --report report.json")));
+    assert!(second.wait_with_output().unwrap().status.success());
+    let together = report(dir);
+    for key in ["/ops/offered", "/calls/offered", "/checked/accounts_added_up"] {
+        assert_eq!(together.pointer(key), alone.pointer(key), "{key}");
+    }
+
+    let again = kestrel(dir, &format!("{bench} 1/1")).output().unwrap();
+    assert!(!again.status.success() && text(&again).contains("already has markets"));
+}
+
+#[test]
+fn a_bad_scenario_is_refused_with_its_line() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("bad.toml"), "seed = 2\nmakrs = 5").unwrap();
+    let output = kestrel(dir.path(), "bench bad.toml").output().unwrap();
+    assert!(!output.status.success());
+    assert!(text(&output).contains("line 2") && text(&output).contains("unknown field `makrs`"));
+}
