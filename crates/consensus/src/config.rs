@@ -54,7 +54,8 @@ pub struct Timing {
     pub stagger: Duration,
     /// The longest that a forward waits for others to share its entry.
     pub piece: Duration,
-    /// From a tenth block's close to the end of the leader's trial.
+    /// From a tenth block's close to the end of the leader's trial. However late that close
+    /// commits, the trial gets a third of this.
     pub settle_window: Duration,
     /// From the end of the trial to the seal, if the executor does not report.
     pub seal_grace: Duration,

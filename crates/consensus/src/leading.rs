@@ -5,7 +5,7 @@ use crate::{
     message::Health, sequencer::Sequencer,
 };
 use kestrel_log::Body;
-use kestrel_types::{Entry, NodeId};
+use kestrel_types::NodeId;
 use std::{collections::BTreeMap, time::Duration};
 
 /// How many times [`Timing::level`] a leader may lag before it makes way for a level follower.
@@ -160,14 +160,11 @@ impl Leading {
         while self.handover_until.is_none()
             && let Some(entry) = self.sequencer.next(now, takes_requests(engine))
         {
-            if let Entry::Close { block, .. } = entry
-                && let Some(boundary) = block.boundary()
-            {
-                let deadline = now.elapsed + self.timing.settle_window;
-                let trial = Effect::Trial { term: self.term, boundary, deadline };
-                engine.outbox.effects.push_back(trial);
-            }
             engine.append(Body::Venue(entry));
+        }
+        let committed = engine.committed().cursor;
+        if let Some((boundary, deadline)) = self.sequencer.open_trial(now.elapsed, committed) {
+            engine.outbox.effects.push_back(Effect::Trial { term: self.term, boundary, deadline });
         }
         engine.broadcast();
         self.read_for_laggards(engine);

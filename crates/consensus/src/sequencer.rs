@@ -24,6 +24,9 @@ pub(crate) struct Sequencer {
     /// The earliest time for another `Requests` or `Settle` that is not full.
     piece_at: Duration,
     close_at: Duration,
+    /// When the last block was closed.
+    closed_at: Duration,
+    /// Unknown until the boundary's close is committed.
     seal_at: Duration,
     /// The calls that the executor has settled in its trial of the open boundary.
     tried: u32,
@@ -42,6 +45,7 @@ impl Sequencer {
             waiting_bytes: 0,
             piece_at: now,
             close_at: now,
+            closed_at: now,
             seal_at: now,
             tried: 0,
         }
@@ -55,13 +59,25 @@ impl Sequencer {
         if self.waiting_bytes >= self.limits.backlog_bytes {
             return Err(Overflow);
         }
-        // A run whose last length is damaged would swallow the start of the next one in its
-        // piece. Gateways make no such run, and are authenticated.
         if !requests.is_empty() {
             self.waiting_bytes += requests.bytes().len() as u64;
             self.waiting.push_back(requests);
         }
         Ok(())
+    }
+
+    /// Once the close that opens a boundary is `committed`, gives the boundary and its trial's end.
+    ///
+    /// The window counts from the close, to keep the grid. But a trial cannot start before the
+    /// commit, so a slow commit still leaves it a share: calls must not starve on slow links.
+    pub fn open_trial(&mut self, now: Duration, committed: Cursor) -> Option<(Boundary, Duration)> {
+        let (boundary, _) = self.cursor.settling.filter(|_| self.seal_at == Duration::MAX)?;
+        let window = self.timing.settle_window;
+        (committed.block == self.cursor.block).then(|| {
+            let deadline = (self.closed_at + window).max(now + window / 3);
+            self.seal_at = deadline + self.timing.seal_grace;
+            (boundary, deadline)
+        })
     }
 
     pub fn settled(&mut self, now: Duration, boundary: Boundary, calls: u32, done: bool) {
@@ -128,8 +144,7 @@ impl Sequencer {
         // After a pause, skip the grid's missed points instead of closing a burst of blocks.
         let missed = (now.elapsed - self.close_at).as_millis() / BLOCK.as_millis();
         self.close_at += BLOCK * (missed as u32 + 1);
-        self.seal_at = now.elapsed + self.timing.settle_window + self.timing.seal_grace;
-        self.tried = 0;
+        (self.closed_at, self.seal_at, self.tried) = (now.elapsed, Duration::MAX, 0);
         let block = BlockNumber(self.cursor.block.0 + 1);
         Entry::Close { block, time: self.cursor.time.max(now.wall) }
     }

@@ -60,6 +60,17 @@ fn forwards_wait_through_a_boundary_and_keep_their_order() {
 }
 
 #[test]
+fn calls_settle_although_a_commit_takes_longer_than_the_window() {
+    let mut cluster = Cluster::new(5);
+    cluster.nodes.values_mut().for_each(|node| node.sync_ms = 90);
+    let trial = until_trial(&mut cluster);
+    cluster.run(15);
+    report(&mut cluster, trial, 2, true);
+    cluster.run(300);
+    assert_eq!(after_tenth_close(&cluster)[0], "seal 2");
+}
+
+#[test]
 fn a_new_leader_seals_at_the_logged_count_and_ignores_the_old_term() {
     let mut cluster = Cluster::new(3);
     let trial = until_trial(&mut cluster);
