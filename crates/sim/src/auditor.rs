@@ -1,0 +1,215 @@
+//! Watches every replica over a perfect link, and checks what no client can see.
+//!
+//! - All replicas publish the same bytes for each block, and have the same hashes.
+//! - When a block is first published, a majority of disks already hold its closing entry.
+
+use crate::{
+    env::{Env, Event, Place, Wire, ms},
+    host::{Harm, Host},
+};
+use kestrel_check::Record;
+use kestrel_log::Log;
+use kestrel_types::{node_wire::*, *};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// The smallest majority of any membership in a run.
+const MAJORITY: usize = 3;
+/// Marks the answers to controls that only cause trouble.
+const IGNORED: u64 = u64::MAX;
+
+/// A block's whole output, however it was cut into pieces.
+#[derive(Debug, Default, PartialEq)]
+struct Output {
+    streams: [Vec<u8>; 3],
+    not_run: Vec<NotRun>,
+    head: Option<BlockHead>,
+}
+
+/// What is known of one process.
+pub(crate) struct Watch {
+    wire: Wire,
+    follows: bool,
+    open: Output,
+    pub pulse: Pulse,
+    pub status: Option<ReplicaStatus>,
+    hashed: Option<Boundary>,
+    /// Answers to [`Auditor::query`], by id.
+    pub replies: BTreeMap<u64, QueryResult>,
+}
+
+#[derive(Default)]
+pub(crate) struct Auditor {
+    pub watches: BTreeMap<NodeId, Watch>,
+    blocks: BTreeMap<BlockId, Output>,
+    term: u64,
+}
+
+impl Auditor {
+    pub fn leader(&self) -> Option<NodeId> {
+        let leaders = self.watches.iter().filter(|(_, watch)| watch.pulse.leads);
+        leaders.max_by_key(|(_, watch)| watch.pulse.term).map(|(id, _)| *id)
+    }
+
+    fn send(&self, node: NodeId, message: ToReplica, env: &mut Env) {
+        if let Some(Watch { wire, .. }) = self.watches.get(&node) {
+            env.send(Place::Auditor, *wire, Event::ToReplica(*wire, message));
+        }
+    }
+
+    pub fn control(&self, node: NodeId, control: Control, env: &mut Env) {
+        self.send(node, ToReplica::Control { id: IGNORED, control }, env);
+    }
+
+    pub fn query(&self, node: NodeId, id: u64, at_least: BlockId, query: Query, env: &mut Env) {
+        self.send(node, ToReplica::Query { id, at_least, query }, env);
+    }
+
+    /// Stops watching processes that have died, so that nothing stale is said of their heirs.
+    pub fn forget_the_dead(&mut self, hosts: &BTreeMap<NodeId, Host>) {
+        self.watches.retain(|id, _| hosts[id].process.is_some());
+    }
+
+    /// Takes an event, and returns the block that it showed for the first time, if any.
+    pub fn handle(
+        &mut self,
+        event: Event,
+        hosts: &mut BTreeMap<NodeId, Host>,
+        env: &mut Env,
+    ) -> Option<BlockId> {
+        match event {
+            Event::Tick => self.poll(hosts, env),
+            Event::Closed(wire) => self.watches.retain(|_, watch| watch.wire != wire),
+            Event::FromReplica(wire, message) => {
+                let (&node, _) = self.watches.iter().find(|(_, watch)| watch.wire == wire)?;
+                return self.receive(node, message, hosts, env);
+            }
+            _ => {}
+        }
+        None
+    }
+
+    fn poll(&mut self, hosts: &BTreeMap<NodeId, Host>, env: &mut Env) {
+        env.after(ms(100), Place::Auditor, Event::Tick);
+        for &node in hosts.keys() {
+            if !self.watches.contains_key(&node)
+                && let Some(wire) = env.dial(Place::Auditor, Place::Replica(node))
+            {
+                let (follows, open, pulse, status, hashed, replies) = Default::default();
+                let watch = Watch { wire, follows, open, pulse, status, hashed, replies };
+                self.watches.insert(node, watch);
+            }
+            if self.watches.get_mut(&node).is_some_and(|w| !std::mem::replace(&mut w.follows, true))
+            {
+                self.send(node, ToReplica::Follow { from: None }, env);
+            }
+            self.send(node, ToReplica::Control { id: 0, control: Control::Status }, env);
+        }
+    }
+
+    fn receive(
+        &mut self,
+        node: NodeId,
+        message: FromReplica,
+        hosts: &mut BTreeMap<NodeId, Host>,
+        env: &mut Env,
+    ) -> Option<BlockId> {
+        let watch = self.watches.get_mut(&node)?;
+        match message {
+            FromReplica::Pulse(pulse) => {
+                watch.pulse = pulse;
+                if pulse.leads && pulse.term > self.term {
+                    self.term = pulse.term;
+                    env.count("leaders");
+                }
+            }
+            FromReplica::Feed(start) => {
+                (watch.follows, watch.open) = (start.is_ok(), Output::default())
+            }
+            FromReplica::Chunk(chunk) => {
+                watch.open.add(chunk);
+                let id = watch.open.head?.id;
+                let output = std::mem::take(&mut watch.open);
+                return self.published(node, id, output, hosts, env).then_some(id);
+            }
+            FromReplica::Reply { id, result } => _ = watch.replies.insert(id, result),
+            FromReplica::Controlled { result: Ok(ControlReply::Status(status)), .. } => {
+                watch.note(*status, hosts.get_mut(&node)?, env);
+            }
+            FromReplica::Controlled { result: Ok(_), .. } => {
+                env.count("handovers and changes of members")
+            }
+            FromReplica::Controlled { result: Err(_), .. } => {}
+        }
+        None
+    }
+
+    /// Returns whether this is the block's first publication.
+    fn published(
+        &mut self,
+        node: NodeId,
+        id: BlockId,
+        output: Output,
+        hosts: &mut BTreeMap<NodeId, Host>,
+        env: &mut Env,
+    ) -> bool {
+        if let Some(first) = self.blocks.get(&id) {
+            env.count("blocks compared between replicas");
+            if *first != output {
+                env.violation(format!("replica {node} published a different {id:?}"));
+            }
+            return false;
+        }
+        self.blocks.insert(id, output);
+        hosts.values_mut().for_each(|host| host.founds = false);
+        // Reading every disk is slow, so fast blocks are sampled.
+        if id.lane == Lane::Slow || env.chance(0.1) {
+            env.count("blocks looked for on the disks");
+            let holders = hosts.values().filter(|host| may_hold(host, id)).take(MAJORITY).count();
+            if holders < MAJORITY {
+                env.violation(format!(
+                    "replica {node} published {id:?}, which is on {holders} disks"
+                ));
+            }
+        }
+        true
+    }
+}
+
+/// Whether a disk has a block's closing entry, or may have had it before it was harmed.
+fn may_hold(host: &Host, block: BlockId) -> bool {
+    let (log, _) = Log::inspect(Arc::new(host.disk.clone())).expect("reads do not fail");
+    let mut end = log.base;
+    log.entries.iter().for_each(|entry| end.advance(entry));
+    let sealed = end.cursor.settling.is_none();
+    host.harm != Harm::None
+        || (end.cursor.block, sealed) >= (block.number, block.lane == Lane::Slow)
+}
+
+impl Output {
+    fn add(&mut self, chunk: Chunk) {
+        let pieces = [chunk.updates.bytes(), chunk.trades.bytes(), chunk.books.bytes()];
+        for (stream, piece) in self.streams.iter_mut().zip(pieces) {
+            stream.extend_from_slice(piece);
+        }
+        self.not_run.extend(chunk.not_run);
+        self.head = chunk.close;
+    }
+}
+
+impl Watch {
+    fn note(&mut self, status: ReplicaStatus, host: &mut Host, env: &mut Env) {
+        for &(boundary, hash) in status.hashes.iter().filter(|(at, _)| Some(*at) > self.hashed) {
+            env.record(Record::Hash { node: status.id, boundary, hash });
+        }
+        self.hashed = self.hashed.max(status.hashes.last().map(|(boundary, _)| *boundary));
+        if status.role == ReplicaRole::Diverged {
+            env.violation(format!("replica {} has diverged", status.id));
+        }
+        let rebuilt = status.pulse.serves && status.waiting_for.is_none() && status.checkpoints > 1;
+        if host.harm == Harm::Passing && rebuilt {
+            host.harm = Harm::None;
+            env.count("replicas rebuilt within the run");
+        }
+        self.status = Some(status);
+    }
+}

@@ -1,0 +1,192 @@
+//! A client around the shipped session: it reconnects, resends, and records all that it sees.
+
+use crate::{
+    env::{Env, Event, Place, Wire, ms},
+    gateway::GATEWAYS,
+    workload::{MARKET, PARTS, Part},
+};
+use kestrel_check::Record;
+use kestrel_client::{Identity, Notice, Session, SessionError};
+use kestrel_types::{
+    client_wire::{Goodbye, Updates},
+    *,
+};
+
+/// How far a client has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Progress {
+    Opening,
+    Trading,
+    /// The storm is over, and one more request must be acknowledged.
+    Parting,
+    Done,
+}
+
+pub(crate) struct Client {
+    number: usize,
+    part: Part,
+    session: Session<Request>,
+    wire: Option<Wire>,
+    pub progress: Progress,
+    /// The opening or parting request, while it is unanswered.
+    awaited: Option<u64>,
+    submitted: u64,
+    orders: u64,
+    /// The last block that its streams have passed.
+    pub closed: BlockId,
+}
+
+impl Client {
+    pub fn new(number: usize) -> Self {
+        let part = PARTS[number];
+        let identity = Identity { account: part.account(), key: part.key().clone() };
+        // The operator follows the account that it shares with the oracle.
+        let updates =
+            if part == Part::Oracle { Updates::AnswersOnly } else { Updates::After(UpdateSeq(0)) };
+        let mut session = Session::new(identity, SessionId(1), updates);
+        session.watch_blocks(true);
+        if let Part::Trader(AccountId(2 | 3)) = part {
+            session.subscribe(Stream::Trades(MARKET), Some(0));
+            session.subscribe(Stream::Book(MARKET), Some(0));
+        }
+        let (progress, closed) = (Progress::Opening, BlockId::default());
+        Self {
+            number,
+            part,
+            session,
+            wire: None,
+            progress,
+            awaited: None,
+            submitted: 0,
+            orders: 0,
+            closed,
+        }
+    }
+
+    /// What it still needs of the venue.
+    pub fn waits_for(&self) -> Option<String> {
+        let (unanswered, ready) = (self.session.unanswered().len(), self.session.is_ready());
+        (self.progress != Progress::Done || unanswered > 0).then(|| {
+            format!(
+                "{:?} is {:?}, unanswered: {unanswered}, logged on: {ready}",
+                self.part, self.progress
+            )
+        })
+    }
+
+    pub fn handle(&mut self, event: Event, env: &mut Env) {
+        let place = Place::Client(self.number);
+        match event {
+            Event::Tick => {
+                let think = env.up_to(env.weather.think);
+                env.after(think, place, Event::Tick);
+                if self.wire.is_none() {
+                    let gateway = env.draw(0..GATEWAYS);
+                    self.wire = env.dial(place, Place::Gateway(gateway));
+                } else if self.session.is_ready() {
+                    self.act(env);
+                }
+            }
+            Event::Bytes(wire, bytes) if self.wire == Some(wire) => self.receive(&bytes, env),
+            Event::Closed(wire) if self.wire == Some(wire) => self.hang_up(env),
+            _ => {}
+        }
+        if let Some(wire) = self.wire.filter(|_| !self.session.output().is_empty()) {
+            let bytes = self.session.output().to_vec();
+            self.session.wrote(bytes.len());
+            env.send(place, wire, Event::Bytes(wire, bytes));
+        }
+    }
+
+    fn hang_up(&mut self, env: &mut Env) {
+        self.wire.take().into_iter().for_each(|wire| env.close(wire, ms(1)));
+        self.session.disconnected();
+    }
+
+    fn act(&mut self, env: &mut Env) {
+        if self.progress == Progress::Trading && env.now > env.weather.storm {
+            self.progress = Progress::Parting;
+        }
+        match self.progress {
+            _ if self.awaited.is_some() => {}
+            Progress::Opening => self.awaited = self.submit(self.part.opening(), None, env),
+            Progress::Parting => self.awaited = self.submit(self.part.parting(), None, env),
+            Progress::Trading => {
+                let expires = env.chance(0.2).then(|| env.wall() + Millis(300));
+                let ops = self.part.routine(&mut self.orders, env);
+                self.submit(ops, expires, env);
+            }
+            Progress::Done => {}
+        }
+    }
+
+    fn submit(&mut self, ops: Vec<Op>, expires: Option<Millis>, env: &mut Env) -> Option<u64> {
+        ops.first()?;
+        self.submitted += 1;
+        let key = KeyId((self.part == Part::Oracle).into());
+        let id = RequestId { key, session: self.session.id(), seq: self.submitted };
+        let request = Request { account: self.part.account(), id, expires, ops: ops.into() };
+        env.record(Record::Sent(request.clone()));
+        Some(self.session.submit(&request.ops.clone(), expires, request))
+    }
+
+    fn receive(&mut self, bytes: &[u8], env: &mut Env) {
+        let mut notices = Vec::new();
+        let result = self.session.receive(bytes, |notice| notices.push(notice));
+        notices.into_iter().for_each(|notice| self.note(notice, env));
+        let Err(error) = result else { return };
+        tracing::debug!(%error);
+        match &error {
+            SessionError::Bye(why) if why.is_transient() => {}
+            // Its account may not be open yet.
+            SessionError::Bye(Goodbye::UnknownKey) if self.submitted == 0 => {}
+            _ => env.violation(format!("{:?} was cut off: {error}", self.part)),
+        }
+        self.hang_up(env);
+    }
+
+    fn note(&mut self, notice: Notice<Request>, env: &mut Env) {
+        let reader = self.number as u32;
+        match notice {
+            Notice::Ready(_) => {
+                let resent = self.session.unanswered();
+                resent.for_each(|(_, request)| env.record(Record::Sent(request.clone())));
+            }
+            Notice::Item { head: block, item, answers } => {
+                env.record(match item {
+                    StreamItem::Update(update) => Record::Update { block, update },
+                    StreamItem::Trade(trade) => Record::Trade { reader, block, trade },
+                    StreamItem::Book(delta) => Record::Book { reader, block, delta },
+                });
+                answers.into_iter().for_each(|(seq, _)| self.acknowledged(seq));
+            }
+            Notice::Answered { seq, head: block, update, .. } => {
+                env.record(Record::FirstAnswer { block, update });
+                self.acknowledged(seq);
+            }
+            Notice::Refused { seq, tag, .. } => {
+                env.record(Record::Refused { account: tag.account, id: tag.id });
+                self.awaited.take_if(|awaited| *awaited == seq);
+            }
+            // The archive's retention is never reached here.
+            Notice::InDoubt { seq, tag: Some(_), why } => {
+                env.violation(format!("{:?} was left in doubt of request {seq}: {why}", self.part));
+            }
+            Notice::Ended { stream, why } => {
+                env.violation(format!("{:?} lost {stream:?}: {why}", self.part));
+            }
+            Notice::Closed(head) => {
+                self.closed = head.id;
+                env.record(Record::Block(head));
+            }
+            _ => {}
+        }
+    }
+
+    fn acknowledged(&mut self, seq: u64) {
+        if self.awaited.take_if(|awaited| *awaited == seq).is_some() {
+            let opened = self.progress == Progress::Opening;
+            self.progress = if opened { Progress::Trading } else { Progress::Done };
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Decides when a healed cluster has recovered, and then takes the venue's closing readings.
+//!
+//! Recovered means: every request has its answer, every client has had a new one acknowledged, no
+//! call is queued, and every member serves, gives the same readings and has every trade in its
+//! archive.
+
+use crate::{
+    auditor::Auditor,
+    client::Client,
+    env::Env,
+    workload::{MARKET, PROBE},
+};
+use kestrel_check::Record;
+use kestrel_types::*;
+use std::collections::BTreeMap;
+
+/// The id of the query for a page of trades. Readings are numbered from 0.
+const HISTORY: u64 = 1_000;
+
+#[derive(Default)]
+pub(crate) struct Closing {
+    /// Readings must be from here on: a whole boundary after the last request was answered.
+    from: Option<BlockId>,
+    /// The trades that each member's archive has given.
+    archived: BTreeMap<NodeId, u64>,
+}
+
+fn readings() -> impl Iterator<Item = Query> {
+    let accounts = (0..=PROBE.0).map(AccountId).flat_map(|account| {
+        let orders = Query::Orders { account, after: OrderId(0), limit: PAGE_MAX };
+        [Query::Account(account), orders, Query::StreamEnd(Stream::Account(account))]
+    });
+    [Query::Venue, Query::StreamEnd(Stream::Trades(MARKET))].into_iter().chain(accounts)
+}
+
+impl Closing {
+    /// Makes what progress it can. The error says what has not recovered.
+    pub fn attempt(
+        &mut self,
+        auditor: &mut Auditor,
+        clients: &[Client],
+        env: &mut Env,
+    ) -> Result<(), String> {
+        let leader = auditor.leader().ok_or("no replica leads")?;
+        clients.iter().find_map(Client::waits_for).map_or(Ok(()), Err)?;
+        let status = auditor.watches[&leader].status.as_ref().ok_or("the leader has no status")?;
+        let members: Vec<_> = status.voters.iter().chain(&status.observers).copied().collect();
+        let boundary = Boundary(status.pulse.executed.number.0 / BLOCKS_PER_BOUNDARY + 1);
+        let from = *self.from.get_or_insert(BlockId { number: boundary.block(), lane: Lane::Slow });
+        let all: Vec<_> = members.iter().map(|id| self.read(*id, from, auditor, env)).collect();
+        let all = all.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let (block, first) = all.first().ok_or("the leader knows no members")?;
+        let problem = match &first[..] {
+            _ if all.iter().any(|(_, other)| other != first) => "members give different readings",
+            [Reply::Venue(venue), ..] if venue.queued_calls > 0 => "calls are still queued",
+            [Reply::Venue(venue), ..] if venue.liquidations_pending > 0 => "liquidations go on",
+            [_, Reply::StreamEnd(trades), ..] => {
+                if let Some(id) = members.iter().find(|id| self.archived[id] < *trades) {
+                    return Err(format!("the archive of replica {id} lacks trades"));
+                }
+                if clients.iter().any(|client| client.closed < block.id) {
+                    return Err("a client's streams are behind".to_owned());
+                }
+                record(*block, first, env);
+                return Ok(());
+            }
+            _ => "the replies are of the wrong kinds",
+        };
+        auditor.watches.values_mut().for_each(|watch| watch.replies.clear());
+        Err(problem.to_owned())
+    }
+
+    /// One member's readings with the last of their blocks. It asks for those that are missing.
+    fn read(
+        &mut self,
+        node: NodeId,
+        from: BlockId,
+        auditor: &mut Auditor,
+        env: &mut Env,
+    ) -> Result<(BlockHead, Vec<Reply>), String> {
+        let watch =
+            auditor.watches.get_mut(&node).ok_or_else(|| format!("replica {node} is down"))?;
+        if !watch.pulse.serves || watch.pulse.executed < from {
+            return Err(format!("replica {node} is not level"));
+        }
+        let after = self.archived.entry(node).or_default();
+        if let Some(Ok((_, Reply::History(items)))) = watch.replies.remove(&HISTORY) {
+            for (block, item) in items {
+                if let StreamItem::Trade(trade) = item
+                    && trade.seq.0 > *after
+                {
+                    *after = trade.seq.0;
+                    env.record(Record::Trade { reader: 100 + node.0 as u32, block, trade });
+                }
+            }
+        }
+        let have: Vec<_> =
+            (0..).zip(readings()).map(|(id, _)| watch.replies.get(&id).cloned()?.ok()).collect();
+        let history =
+            Query::History { stream: Stream::Trades(MARKET), after: *after, limit: PAGE_MAX };
+        auditor.query(node, HISTORY, from, history, env);
+        for ((id, query), _) in
+            (0..).zip(readings()).zip(&have).filter(|(_, reply)| reply.is_none())
+        {
+            auditor.query(node, id, from, query, env);
+        }
+        let have: Option<Vec<_>> = have.into_iter().collect();
+        let have = have.ok_or_else(|| format!("replica {node} does not answer queries"))?;
+        let (blocks, replies): (Vec<_>, _) = have.into_iter().unzip();
+        Ok((blocks.into_iter().max_by_key(|block| block.id).unwrap_or_default(), replies))
+    }
+}
+
+fn record(block: BlockHead, replies: &[Reply], env: &mut Env) {
+    for pair in readings().zip(replies.iter().cloned()) {
+        env.record(match pair {
+            (_, Reply::Venue(venue)) => Record::ClosingVenue(venue),
+            (_, Reply::Account(info)) => Record::ClosingAccount { block, info },
+            // Nobody follows the program's account.
+            (Query::Orders { account, .. }, Reply::Orders(orders)) if account != PROBE => {
+                Record::Orders { block, account, orders }
+            }
+            (Query::StreamEnd(Stream::Account(account)), Reply::StreamEnd(last))
+                if account != PROBE =>
+            {
+                Record::StreamEnd { account, last: UpdateSeq(last) }
+            }
+            _ => continue,
+        });
+    }
+}

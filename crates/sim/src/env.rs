@@ -1,0 +1,161 @@
+//! What all parts of a run share: true time, chance, the events to come and the findings.
+
+use crate::{Outcome, faults::Fault, network::Network, weather::Weather};
+use kestrel_check::{Checker, Record, Replay};
+use kestrel_replica::{PeerMessage, StageId};
+use kestrel_types::{
+    Millis, NodeId,
+    node_wire::{FromReplica, ToReplica},
+};
+use rand::{
+    Rng, SeedableRng,
+    distr::uniform::{SampleRange, SampleUniform},
+};
+use rand_chacha::ChaCha8Rng;
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+/// The wall clock's true reading when a run starts.
+pub(crate) const EPOCH: Millis = Millis(1_800_000_000_000);
+
+pub(crate) const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// Something that events happen to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Place {
+    Replica(NodeId),
+    Gateway(usize),
+    Client(usize),
+    Auditor,
+    /// The source of faults.
+    Fate,
+}
+
+/// Names a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Wire(pub u64);
+
+pub(crate) enum Event {
+    /// Time for a part's periodic work. A process that is down starts on it.
+    Tick,
+    /// A stage of a replica gets the processor.
+    Step(StageId),
+    Peer(NodeId, PeerMessage),
+    PeerLost(NodeId),
+    Opened(Wire),
+    Bytes(Wire, Vec<u8>),
+    ToReplica(Wire, ToReplica),
+    FromReplica(Wire, FromReplica),
+    Closed(Wire),
+    Fault(Fault),
+}
+
+pub(crate) struct Env {
+    pub now: Duration,
+    pub random: ChaCha8Rng,
+    pub weather: Weather,
+    pub network: Network,
+    /// Ordered by time, and then by when they were scheduled.
+    agenda: BTreeMap<(Duration, u64), Box<(Place, Event)>>,
+    scheduled: u64,
+    checker: Checker,
+    replay: Replay,
+    outcome: Outcome,
+}
+
+impl Env {
+    pub fn new(seed: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let weather = Weather::draw(&mut random);
+        tracing::info!(?weather);
+        let (network, agenda, checker, replay, outcome) = Default::default();
+        let now = Duration::ZERO;
+        Self { now, random, weather, network, agenda, scheduled: 0, checker, replay, outcome }
+    }
+
+    pub fn after(&mut self, delay: Duration, place: Place, event: Event) {
+        self.scheduled += 1;
+        self.agenda.insert((self.now + delay, self.scheduled), Box::new((place, event)));
+    }
+
+    /// Moves time to the next event.
+    pub fn next_event(&mut self) -> (Place, Event) {
+        let ((at, _), next) = self.agenda.pop_first().expect("the auditor always has a tick");
+        self.now = at;
+        *next
+    }
+
+    pub fn wall(&self) -> Millis {
+        EPOCH + Millis(self.now.as_millis() as u64)
+    }
+
+    pub fn chance(&mut self, probability: f64) -> bool {
+        probability > 0.0 && self.random.random_bool(probability)
+    }
+
+    pub fn draw<T: SampleUniform>(&mut self, range: impl SampleRange<T>) -> T {
+        self.random.random_range(range)
+    }
+
+    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.draw(0..choices.len())]
+    }
+
+    pub fn millis(&mut self, range: Range<u64>) -> Duration {
+        Duration::from_micros(self.draw(range.start * 1_000..range.end * 1_000))
+    }
+
+    pub fn up_to(&mut self, most: Duration) -> Duration {
+        Duration::from_micros(self.draw(1..=most.as_micros() as u64))
+    }
+
+    pub fn count(&mut self, what: &'static str) {
+        self.add(what, 1);
+    }
+
+    pub fn add(&mut self, what: &'static str, times: u64) {
+        *self.outcome.tally.entry(what).or_default() += times;
+    }
+
+    pub fn violation(&mut self, what: String) {
+        tracing::error!(what);
+        self.outcome.violations.push(format!("at {:.3?}: {what}", self.now));
+    }
+
+    pub fn has_violation(&self) -> bool {
+        !self.outcome.violations.is_empty()
+    }
+
+    /// Adds to the history that the checker judges.
+    pub fn record(&mut self, record: Record) {
+        tracing::trace!(?record);
+        self.replay.observe(record.clone());
+        self.checker.observe(self.wall(), record);
+    }
+
+    pub fn judge(mut self) -> Outcome {
+        self.add("events", self.scheduled);
+        self.add("simulated ms", self.now.as_millis() as u64);
+        let Outcome { mut violations, mut tally } = self.outcome;
+        let mut verdict = self.checker.finish();
+        // A run that was cut short has an incomplete history.
+        if let (Err(gap), true) = (self.replay.finish(&mut verdict), violations.is_empty()) {
+            violations.push(format!("a request ran, but its client was never told: {gap}"));
+        }
+        violations.extend(verdict.violations.iter().map(ToString::to_string));
+        let coverage = verdict.coverage;
+        tally.extend([
+            ("requests acknowledged", coverage.acknowledged),
+            ("requests refused", coverage.refused),
+            ("requests resent", coverage.resent),
+            ("trades", coverage.trades),
+            ("calls settled", coverage.calls_settled),
+            ("calls reverted", coverage.calls_reverted),
+            ("hashes compared", coverage.hashes_compared),
+            ("accounts added up", coverage.accounts_added_up),
+            ("updates replayed in the model", coverage.updates_replayed),
+        ]);
+        Outcome { violations, tally }
+    }
+}

@@ -1,0 +1,44 @@
+//! A whole cluster and its faults on one thread, from a seed.
+//!
+//! The replicas, gateways and client sessions are the shipped code. Only threads, sockets, disks
+//! and clocks are simulated. A run is a storm of faults under traffic, then a calm in which the
+//! cluster must recover by itself. The same seed always gives the same run.
+//!
+//! What clients sent and got is judged by `kestrel-check` and replayed through the reference
+//! model. An auditor also compares every replica's feed, and looks at the disks when a block is
+//! first published.
+
+mod auditor;
+mod client;
+mod closing;
+mod env;
+mod faults;
+mod gateway;
+mod host;
+mod network;
+mod process;
+mod simulation;
+mod weather;
+mod workload;
+
+use std::collections::BTreeMap;
+
+/// How often each kind of thing happened. A check whose count is zero proved nothing.
+pub type Tally = BTreeMap<&'static str, u64>;
+
+/// What a run found.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    /// Broken promises. Empty if all held and the cluster recovered.
+    pub violations: Vec<String>,
+    /// What happened.
+    pub tally: Tally,
+}
+
+/// Runs one seed. It narrates through `tracing`.
+///
+/// # Panics
+/// If the code under test does.
+pub fn run(seed: u64) -> Outcome {
+    simulation::Simulation::new(seed).run()
+}

@@ -1,0 +1,94 @@
+//! The network. Messages between replicas are lost, repeated and reordered one by one. All else
+//! travels on connections, which deliver a prefix in order and then close.
+
+use crate::env::{Env, Event, Place, Wire};
+use kestrel_replica::PeerMessage;
+use kestrel_types::NodeId;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+#[derive(Default)]
+pub(crate) struct Network {
+    /// Nothing gets from the first place to the second until this time.
+    pub cuts: BTreeMap<(Place, Place), Duration>,
+    /// The places that accept connections.
+    pub listening: BTreeSet<Place>,
+    wires: BTreeMap<Wire, [End; 2]>,
+    dialled: u64,
+}
+
+struct End {
+    place: Place,
+    /// When the last thing sent to this end arrives.
+    busy_until: Duration,
+}
+
+impl Env {
+    fn is_cut(&self, from: Place, to: Place) -> bool {
+        self.network.cuts.get(&(from, to)).is_some_and(|until| self.now < *until)
+    }
+
+    pub fn send_to_peer(&mut self, from: NodeId, to: NodeId, message: PeerMessage) {
+        if self.is_cut(Place::Replica(from), Place::Replica(to)) || self.chance(self.weather.loss) {
+            return;
+        }
+        let copy = self.chance(self.weather.repeat).then(|| message.clone());
+        for message in copy.into_iter().chain([message]) {
+            // A straggler can outlive its sender, its receiver and several terms.
+            let straggles = self.chance(self.weather.straggle);
+            let delay =
+                if straggles { self.millis(0..2_000) } else { self.up_to(self.weather.delay) };
+            self.after(delay, Place::Replica(to), Event::Peer(from, message));
+        }
+    }
+
+    pub fn dial(&mut self, from: Place, to: Place) -> Option<Wire> {
+        if !self.network.listening.contains(&to) || self.is_cut(from, to) || self.is_cut(to, from) {
+            return None;
+        }
+        self.network.dialled += 1;
+        let wire = Wire(self.network.dialled);
+        self.network
+            .wires
+            .insert(wire, [from, to].map(|place| End { place, busy_until: self.now }));
+        self.send(from, wire, Event::Opened(wire));
+        Some(wire)
+    }
+
+    /// Sends to the other end. Into a cut, the connection instead falls silent and times out.
+    pub fn send(&mut self, from: Place, wire: Wire, event: Event) {
+        let (now, jitter) = (self.now, self.up_to(self.weather.delay));
+        let Some(ends) = self.network.wires.get_mut(&wire) else { return };
+        let to = &mut ends[usize::from(ends[0].place == from)];
+        let audited = from == Place::Auditor || to.place == Place::Auditor;
+        to.busy_until = to.busy_until.max(if audited { now } else { now + jitter });
+        let (to, arrives) = (to.place, to.busy_until);
+        if self.is_cut(from, to) {
+            let timeout = self.millis(100..1_500);
+            self.close(wire, timeout);
+        } else {
+            self.after(arrives - now, to, event);
+        }
+    }
+
+    /// Ends a connection. Each end hears of it within `delay` of the last thing sent to it.
+    pub fn close(&mut self, wire: Wire, delay: Duration) {
+        for end in self.network.wires.remove(&wire).into_iter().flatten() {
+            let delay = end.busy_until.saturating_sub(self.now) + self.up_to(delay);
+            self.after(delay, end.place, Event::Closed(wire));
+        }
+    }
+
+    pub fn wires_of(&self, place: Place) -> Vec<Wire> {
+        let wires = self.network.wires.iter();
+        wires.filter(|(_, ends)| ends.iter().any(|e| e.place == place)).map(|(id, _)| *id).collect()
+    }
+
+    /// Takes a process off the network. Others notice within `delay`.
+    pub fn unplug(&mut self, place: Place, delay: Duration) {
+        self.network.listening.remove(&place);
+        self.wires_of(place).into_iter().for_each(|wire| self.close(wire, delay));
+    }
+}

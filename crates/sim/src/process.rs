@@ -1,0 +1,163 @@
+//! One life of a replica's process: its stages, scheduled as threads might be.
+
+use crate::env::{EPOCH, Env, Event, Place, Wire, ms};
+use kestrel_replica::{Input, Kind, LinkId, Now, PeerMessage, Stage, StageId, World};
+use kestrel_types::{Millis, NodeId, node_wire::FromReplica};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+/// A machine's clocks.
+#[derive(Clone, Copy)]
+pub(crate) struct Clock {
+    pub rate: f64,
+    pub wall_error_ms: i64,
+}
+
+impl Clock {
+    pub fn read(self, true_time: Duration) -> Now {
+        let elapsed = true_time.mul_f64(self.rate);
+        let wall = (EPOCH.0 + elapsed.as_millis() as u64).saturating_add_signed(self.wall_error_ms);
+        Now { elapsed, wall: Millis(wall) }
+    }
+}
+
+#[derive(Default)]
+struct Thread {
+    inbox: Vec<Input>,
+    /// Its next step. An [`Event::Step`] at any other time is stale.
+    runs_at: Option<Duration>,
+}
+
+/// A process but for its stages, which see it as their [`World`].
+pub(crate) struct Shell {
+    id: NodeId,
+    pub clock: Clock,
+    threads: BTreeMap<StageId, Thread>,
+    /// Stages of this kind get no processor until then.
+    pub stall: Option<(Kind, Duration)>,
+    links: BTreeSet<Wire>,
+}
+
+pub(crate) struct Process {
+    stages: BTreeMap<StageId, Stage>,
+    pub shell: Shell,
+}
+
+impl Process {
+    pub fn new(id: NodeId, clock: Clock, stages: Vec<Stage>, env: &mut Env) -> Self {
+        let stages: BTreeMap<_, _> = stages.into_iter().map(|stage| (stage.id(), stage)).collect();
+        let (threads, links) = Default::default();
+        let mut shell = Shell { id, clock, threads, stall: None, links };
+        stages.keys().for_each(|stage| shell.wake(*stage, Duration::ZERO, env));
+        Self { stages, shell }
+    }
+
+    /// Takes an event, and returns the kind of stage that it ran, if any.
+    pub fn handle(&mut self, event: Event, env: &mut Env) -> kestrel_replica::Result<Option<Kind>> {
+        let shell = &mut self.shell;
+        match event {
+            Event::Step(stage) => return self.step(stage, env),
+            Event::Peer(from, message) => shell.post([Input::from_peer(from, message)], env),
+            Event::PeerLost(peer) => shell.post(Input::peer_lost(peer), env),
+            Event::Opened(wire) => _ = shell.links.insert(wire),
+            Event::ToReplica(wire, message) if shell.links.contains(&wire) => {
+                shell.post([Input::from_link(LinkId(wire.0), message)], env);
+            }
+            Event::Closed(wire) if shell.links.remove(&wire) => {
+                shell.post(Input::link_closed(LinkId(wire.0)), env);
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    fn step(&mut self, id: StageId, env: &mut Env) -> kestrel_replica::Result<Option<Kind>> {
+        let shell = &mut self.shell;
+        let (Some(stage), Some(thread)) = (self.stages.get_mut(&id), shell.threads.get_mut(&id))
+        else {
+            return Ok(None);
+        };
+        if thread.runs_at.take_if(|at| *at <= env.now).is_none() {
+            return Ok(None);
+        }
+        if let Some((_, until)) = shell.stall.filter(|(kind, at)| *kind == id.kind && env.now < *at)
+        {
+            shell.wake(id, until - env.now, env);
+            return Ok(None);
+        }
+        let inbox = std::mem::take(&mut thread.inbox);
+        let world = &mut Surroundings { shell, env };
+        inbox.into_iter().try_for_each(|input| stage.handle(input, world))?;
+        if let Some(at) = stage.work(world)? {
+            let wait = at.saturating_sub(world.now().elapsed).div_f64(shell.clock.rate);
+            shell.wake(id, wait, env);
+        }
+        Ok(Some(id.kind))
+    }
+}
+
+impl Shell {
+    fn post(&mut self, inputs: impl IntoIterator<Item = Input>, env: &mut Env) {
+        for input in inputs {
+            let stage = input.stage();
+            self.threads.entry(stage).or_default().inbox.push(input);
+            self.wake(stage, Duration::ZERO, env);
+        }
+    }
+
+    /// A step's whole effect happens at its end, so its duration is a delay before it.
+    fn wake(&mut self, stage: StageId, wait: Duration, env: &mut Env) {
+        let longest = match stage.kind {
+            Kind::LogWriter | Kind::Checkpointer | Kind::Archivist => env.weather.sync,
+            Kind::Orderer => env.weather.step / 4,
+            _ => env.weather.step,
+        };
+        let runs_at = &mut self.threads.entry(stage).or_default().runs_at;
+        if runs_at.is_none_or(|at| at > env.now + wait + longest) {
+            let delay = wait + env.up_to(longest);
+            *runs_at = Some(env.now + delay);
+            env.after(delay, Place::Replica(self.id), Event::Step(stage));
+        }
+    }
+}
+
+struct Surroundings<'a> {
+    shell: &'a mut Shell,
+    env: &'a mut Env,
+}
+
+impl Surroundings<'_> {
+    fn send(&mut self, wire: Wire, message: FromReplica) {
+        self.env.send(Place::Replica(self.shell.id), wire, Event::FromReplica(wire, message));
+    }
+}
+
+impl World for Surroundings<'_> {
+    fn now(&self) -> Now {
+        self.shell.clock.read(self.env.now)
+    }
+
+    fn post(&mut self, input: Input) {
+        self.shell.post([input], self.env);
+    }
+
+    fn to_peer(&mut self, peer: NodeId, message: PeerMessage) {
+        self.env.send_to_peer(self.shell.id, peer, message);
+    }
+
+    fn to_link(&mut self, link: LinkId, message: FromReplica) {
+        self.send(Wire(link.0), message);
+    }
+
+    fn to_all_links(&mut self, message: FromReplica) {
+        let links: Vec<_> = self.shell.links.iter().copied().collect();
+        links.into_iter().for_each(|wire| self.send(wire, message.clone()));
+    }
+
+    fn close_link(&mut self, link: LinkId) {
+        self.env.count("links closed by a replica");
+        self.env.close(Wire(link.0), ms(1));
+    }
+}

@@ -1,0 +1,86 @@
+//! What stays the same through one run's storm, and differs from seed to seed.
+//!
+//! Most seeds turn most troubles off. That reaches deep states which a little of everything
+//! never would, because the cluster gets far enough between faults.
+
+use crate::env::ms;
+use kestrel_checkpoint::Tuning;
+use kestrel_consensus::Limits;
+use kestrel_replica::Config;
+use rand::{Rng, seq::IndexedRandom};
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Weather {
+    /// How long faults go on.
+    pub storm: Duration,
+    /// The longest time between faults.
+    pub fault_gap: Duration,
+    /// Bit `n` enables the `n`th kind of fault.
+    pub fault_kinds: u32,
+    /// Of each message between replicas.
+    pub loss: f64,
+    pub repeat: f64,
+    pub straggle: f64,
+    /// The longest ordinary delay of a message, a sync and any other step.
+    pub delay: Duration,
+    pub sync: Duration,
+    pub step: Duration,
+    /// How far a clock's rate may be off.
+    pub drift: f64,
+    /// The longest time between one client's requests.
+    pub think: Duration,
+}
+
+fn one_of<T: Copy>(random: &mut impl Rng, choices: &[T]) -> T {
+    *choices.choose(random).expect("there are choices")
+}
+
+impl Weather {
+    pub fn draw(random: &mut impl Rng) -> Self {
+        Self {
+            storm: ms(random.random_range(3_000..9_000)),
+            fault_gap: ms(one_of(random, &[300, 800, 1_500, 3_000])),
+            fault_kinds: random.random::<u32>() | one_of(random, &[0, 0, u32::MAX]),
+            loss: one_of(random, &[0.0, 0.0, 0.0, 0.01, 0.1, 0.3]),
+            repeat: one_of(random, &[0.0, 0.0, 0.02, 0.3]),
+            straggle: one_of(random, &[0.0, 0.0, 0.002, 0.05]),
+            delay: ms(one_of(random, &[1, 1, 5, 30])),
+            sync: ms(one_of(random, &[1, 5, 20, 80])),
+            step: Duration::from_micros(one_of(random, &[100, 1_000, 8_000])),
+            drift: one_of(random, &[0.0, 0.0, 0.01, 0.25]),
+            think: ms(one_of(random, &[60, 200, 400])),
+        }
+    }
+
+    /// Ends the network's troubles and the slowest disks.
+    pub fn calm(&mut self) {
+        (self.loss, self.repeat, self.straggle) = (0.0, 0.0, 0.0);
+        self.sync = self.sync.min(ms(20));
+    }
+}
+
+/// Shrinks a replica's sizes, so that a few seconds of light traffic cross all of them. None may
+/// change a result, so each start of each replica draws its own.
+pub(crate) fn shrink(config: &mut Config, random: &mut impl Rng) {
+    config.consensus.limits = Limits {
+        piece_bytes: one_of(random, &[200, 2_000, 256 << 10]),
+        appends_in_flight: one_of(random, &[8, 64]),
+        backlog_bytes: one_of(random, &[64 << 10, 32 << 20]),
+        cache_bytes: one_of(random, &[0, 2_000, 64 << 20]),
+        retain_bytes: one_of(random, &[0, 5_000, 256 << 20]),
+        retain_entries: one_of(random, &[0, 30, 20_000]),
+    };
+    config.consensus.timing.settle_window = ms(one_of(random, &[20, 60]));
+    config.planners = random.random_range(0..3);
+    config.checkpoint_boundaries = random.random_range(1..4);
+    config.catch_up_boundaries = one_of(random, &[1, 2, 100]);
+    config.feed_blocks = one_of(random, &[20, 110, 110]);
+    config.checkpoint_tuning = Tuning {
+        page_bytes: one_of(random, &[200, 64 << 10]),
+        shard_bytes: one_of(random, &[600, 16 << 20]),
+        unmerged_runs_max: one_of(random, &[1, 3, 900]),
+        kept_runs: one_of(random, &[0, 2, 300]),
+        ..Tuning::default()
+    };
+}

@@ -1,0 +1,149 @@
+//! What clients ask for: a few accounts crowd a few prices, so that most orders meet, queue
+//! places matter, and calls act on books that have moved since the boundary that they read.
+
+use crate::env::{EPOCH, Env};
+use ed25519_dalek::SigningKey;
+use kestrel_examples::probe;
+use kestrel_types::*;
+use std::sync::LazyLock;
+
+pub(crate) const MARKET: MarketId = MarketId(0);
+const TRADERS: [AccountId; 3] = [AccountId(1), AccountId(2), AccountId(3)];
+/// The account that the first trader's deployment opens.
+pub(crate) const PROBE: AccountId = AccountId(4);
+const MARK: u32 = 1_000;
+
+/// A client's part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Part {
+    Operator,
+    Oracle,
+    Trader(AccountId),
+}
+
+pub(crate) const PARTS: [Part; 5] = [
+    Part::Operator,
+    Part::Oracle,
+    Part::Trader(TRADERS[0]),
+    Part::Trader(TRADERS[1]),
+    Part::Trader(TRADERS[2]),
+];
+
+static KEYS: LazyLock<[SigningKey; 5]> =
+    LazyLock::new(|| std::array::from_fn(|number| SigningKey::from_bytes(&[number as u8; 32])));
+
+pub(crate) fn genesis() -> Genesis {
+    let grant = |part: Part, role| KeyGrant { key: part.public_key(), role };
+    let keys = vec![grant(Part::Operator, Role::Operator), grant(Part::Oracle, Role::Oracle)];
+    Genesis { keys, time: EPOCH }
+}
+
+impl Part {
+    pub fn account(self) -> AccountId {
+        if let Self::Trader(account) = self { account } else { AccountId::VENUE }
+    }
+
+    pub fn key(self) -> &'static SigningKey {
+        &KEYS[PARTS.iter().position(|part| *part == self).expect("it is one of them")]
+    }
+
+    fn public_key(self) -> PublicKey {
+        PublicKey::Ed25519(self.key().verifying_key().to_bytes())
+    }
+
+    /// The request that must run, once, before any other of this client's.
+    pub fn opening(self) -> Vec<Op> {
+        match self {
+            Self::Operator => {
+                let terms = MarketTerms::default();
+                let spec =
+                    MarketSpec { name: "X".into(), tick_value: 1_000_000, lot_decimals: 0, terms };
+                let list = Admin::ListMarket { spec, mark: Ticks(MARK) };
+                // The last trader is thin enough to be liquidated.
+                let accounts = TRADERS.into_iter().zip([1 << 50, 1 << 50, 1 << 30]);
+                let open = accounts.map(|(account, deposit)| Admin::OpenAccount {
+                    owners: vec![Self::Trader(account).public_key()],
+                    deposit: Atoms(deposit),
+                });
+                [list].into_iter().chain(open).map(|admin| Op::Admin(admin.into())).collect()
+            }
+            Self::Trader(account) if account == TRADERS[0] => {
+                vec![Op::Call(probe::deploy(&[]).into())]
+            }
+            Self::Oracle | Self::Trader(_) => self.parting(),
+        }
+    }
+
+    /// The request that shows the venue to work again after the storm.
+    pub fn parting(self) -> Vec<Op> {
+        match self {
+            Self::Operator => vec![deposit(TRADERS[0])],
+            Self::Oracle => vec![Op::SetPrices(vec![(MARKET, Ticks(MARK))])],
+            Self::Trader(_) => vec![Op::cancel(ClientOrderId(0))],
+        }
+    }
+
+    /// Any other request, or nothing. `orders` counts this client's order ids.
+    pub fn routine(self, orders: &mut u64, env: &mut Env) -> Vec<Op> {
+        match self {
+            Self::Operator if env.chance(0.2) => vec![deposit(env.pick(&TRADERS))],
+            Self::Oracle if env.chance(0.3) => {
+                let swing = env.pick(&[2, 2, 2, 80]);
+                vec![Op::SetPrices(vec![(MARKET, Ticks(env.draw(MARK - swing..=MARK + swing)))])]
+            }
+            Self::Operator | Self::Oracle => Vec::new(),
+            Self::Trader(account) if env.chance(0.25) => vec![call(account, orders, env)],
+            Self::Trader(_) => (0..env.draw(1..=3)).map(|_| trade(orders, env)).collect(),
+        }
+    }
+}
+
+fn deposit(account: AccountId) -> Op {
+    Op::Admin(Admin::Deposit { account, amount: Atoms(1) }.into())
+}
+
+fn trade(orders: &mut u64, env: &mut Env) -> Op {
+    use TimeInForce::*;
+    let recent = ClientOrderId(orders.saturating_sub(env.draw(0..6)));
+    let (price, lots) = (Ticks(env.draw(MARK - 1..=MARK + 1)), Lots(env.draw(1..=6)));
+    match env.draw(0..10) {
+        0 => Op::cancel(recent),
+        1 => Op::Replace { order: OrderRef::Id(recent), price, lots },
+        _ => {
+            *orders += 1;
+            let (client_id, side) = (ClientOrderId(*orders), env.pick(&[Side::Buy, Side::Sell]));
+            let tif = env.pick(&[GoodTillCancel, GoodTillCancel, PostOnly, ImmediateOrCancel]);
+            Op::place(Order {
+                client_id,
+                market: MARKET,
+                side,
+                price,
+                lots,
+                tif,
+                reduce_only: false,
+            })
+        }
+    }
+}
+
+/// A call whose receipt shows all that it read, and whose later steps depend on that.
+fn call(sender: AccountId, orders: &mut u64, env: &mut Env) -> Op {
+    let mut script = Vec::new();
+    for _ in 0..env.draw(1..6) {
+        script.push(match env.draw(0..10) {
+            0 => probe::market(MARKET, 3),
+            1 => probe::account(env.pick(&TRADERS)),
+            2 => probe::get(b"k"),
+            3 => probe::store_digest(b"k"),
+            4 => probe::skip_if_odd(1),
+            5 => probe::take(sender, Atoms(env.draw(1..50))),
+            6 => probe::pay(env.pick(&TRADERS), Atoms(env.draw(1..50))).handled(),
+            _ => probe::orders(sender, &[trade(orders, env), trade(orders, env)]).handled(),
+        });
+    }
+    if env.chance(0.3) {
+        script.push(if env.chance(0.5) { probe::abort("no") } else { probe::trap() });
+    }
+    let call = probe::call(PROBE, &script, Grant { spend: Atoms(1_000), trade: true });
+    Op::Call(Call { gas_limit: Gas(500_000), late_gas_limit: Gas(500_000), ..call }.into())
+}

@@ -1,0 +1,87 @@
+//! Runs the simulator. `SEEDS=FROM..TO` or `SEEDS=N` chooses the seeds, `JOBS` the threads, and
+//! `RUST_LOG=info` narrates.
+
+use kestrel_sim::{Outcome, Tally};
+use std::{
+    ops::Range,
+    panic,
+    sync::{
+        Mutex,
+        atomic::{AtomicUsize, Ordering},
+    },
+    thread,
+};
+
+const QUICK: Range<u64> = 0..200;
+/// A run of many seeds stops after this many failures.
+const FAILURES_MAX: usize = 20;
+
+fn chosen_seeds() -> Option<Range<u64>> {
+    let text = std::env::var("SEEDS").ok()?;
+    let number = |text: &str| text.trim().parse::<u64>().expect("SEEDS is N or FROM..TO");
+    Some(match text.split_once("..") {
+        Some((from, to)) => number(from)..number(to),
+        None => number(&text)..number(&text) + 1,
+    })
+}
+
+fn run_catching(seed: u64) -> Outcome {
+    panic::catch_unwind(|| kestrel_sim::run(seed)).unwrap_or_else(|payload| {
+        let text = payload.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(payload.downcast_ref::<&str>().copied()).unwrap_or_default();
+        Outcome { violations: vec![format!("panic: {text}")], ..Outcome::default() }
+    })
+}
+
+/// Asserts that no seed finds a violation, and returns what they did together.
+fn run_all(seeds: impl Iterator<Item = u64> + Send) -> Tally {
+    let cores = thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let jobs = std::env::var("JOBS").map_or(cores, |jobs| jobs.parse().expect("JOBS is a number"));
+    let (seeds, total, failures) =
+        (Mutex::new(seeds), Mutex::new(Tally::new()), AtomicUsize::new(0));
+    let next =
+        || seeds.lock().unwrap().next().filter(|_| failures.load(Ordering::Relaxed) < FAILURES_MAX);
+    let work = || {
+        while let Some(seed) = next() {
+            let Outcome { violations, tally } = run_catching(seed);
+            if let Some(first) = violations.first() {
+                failures.fetch_add(1, Ordering::Relaxed);
+                println!("SEEDS={seed} fails: {first:.600}");
+            }
+            let mut total = total.lock().unwrap();
+            for (what, times) in tally.into_iter().chain([("seeds", 1)]) {
+                *total.entry(what).or_default() += times;
+            }
+        }
+    };
+    thread::scope(|scope| (0..jobs).for_each(|_| drop(scope.spawn(work))));
+    let total = total.into_inner().unwrap();
+    total.iter().for_each(|(what, times)| println!("{times:>13} {what}"));
+    assert_eq!(failures.into_inner(), 0, "seeds that fail");
+    total
+}
+
+#[test]
+fn the_promises_hold_through_every_storm() {
+    let filter = tracing_subscriber::EnvFilter::try_from_default_env();
+    if let Ok(filter) = filter {
+        tracing_subscriber::fmt().with_env_filter(filter).without_time().with_ansi(false).init();
+    }
+    if let Some(seeds) = chosen_seeds() {
+        run_all(seeds);
+        return;
+    }
+    let total = run_all(QUICK);
+    assert!(
+        total.keys().filter(|what| what.starts_with("fault: ")).count() >= 16,
+        "a fault never came"
+    );
+    assert!(total.values().all(|times| *times > 0), "a check had nothing to work on");
+}
+
+#[test]
+fn a_seed_repeats_exactly() {
+    for seed in 0..10 {
+        assert_eq!(kestrel_sim::run(seed), kestrel_sim::run(seed), "SEEDS={seed}");
+    }
+}
