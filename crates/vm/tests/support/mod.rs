@@ -1,0 +1,91 @@
+//! Small programs in WebAssembly text, and ways to run them without a venue.
+
+#![allow(dead_code, reason = "each user needs only some of it")]
+
+use kestrel_types::{AccountId, Atoms, Boundary, Gas, Grant, Millis, Revert};
+use kestrel_vm::{Code, Context, Entry, Meter, Output, Run, Step};
+
+pub const SENDER: AccountId = AccountId(1);
+pub const PROGRAM: AccountId = AccountId(2);
+pub const GAS: Gas = Gas(20_000_000);
+
+/// A program with one page of memory, these other items, and this body for `call`.
+pub fn program(items: &str, body: &str) -> Code {
+    let text = format!(
+        r#"(module
+            (import "kestrel" "host_v1" (func $host (param i32 i32 i32 i32 i32 i32 i32) (result i32)))
+            (memory (export "memory") 1)
+            {items}
+            (func (export "call") (local $a i64) (local $b i64) (local $i i32) {body}))"#
+    );
+    Code::compile(wat::parse_str(text).unwrap().into()).unwrap()
+}
+
+/// Puts bytes at the start of memory.
+pub fn data(bytes: &[u8]) -> String {
+    let escaped: String = bytes.iter().map(|byte| format!("\\{byte:02x}")).collect();
+    format!(r#"(data (i32.const 0) "{escaped}")"#)
+}
+
+/// A host call whose head and tail both begin at the start of memory.
+pub fn ask(op: kestrel_abi::Op, head: u32, tail: u32) -> String {
+    ask_raw(op as u32, head, tail)
+}
+
+pub fn ask_raw(op: u32, head: u32, tail: u32) -> String {
+    let arguments = [op, 0, head, 0, tail, 1_024, 1_024].map(|value| format!("(i32.const {value})"));
+    format!("(drop (call $host {}))", arguments.concat())
+}
+
+/// Starts a call whose sender grants 100 atoms and no trading.
+pub fn start_with(code: &Code, input: &[u8], meter: Meter) -> (Run, Step) {
+    let grant = Grant { spend: Atoms(100), trade: false };
+    let context = Context { program: PROGRAM, sender: SENDER, grant, boundary: Boundary(1), time: Millis(0) };
+    Run::start(code, Entry::Call, context, input, meter)
+}
+
+pub fn start(code: &Code, input: &[u8]) -> (Run, Step) {
+    start_with(code, input, Meter::new(GAS, GAS))
+}
+
+/// Runs a program that needs no driver.
+pub fn finish(code: &Code) -> (Result<Output, Revert>, Meter) {
+    match start(code, &[]) {
+        (run, Step::Done(outcome)) => (outcome, *run.meter()),
+        (_, Step::Host(call)) => panic!("unexpected {call:?}"),
+    }
+}
+
+/// A name, other items and a loop body, for each kind of work that is priced differently.
+pub const WORKLOADS: [(&str, &str, &str); 14] = [
+    ("empty loop", "", ""),
+    ("add", "", "(local.set $a (i64.add (local.get $a) (i64.const 3)))"),
+    ("multiply", "", "(local.set $a (i64.mul (i64.mul (local.get $a) (local.get $a)) (local.get $a)))"),
+    ("divide", "", "(local.set $a (i64.div_u (i64.const -1) (i64.or (local.get $a) (i64.const 3))))"),
+    ("load and store", "", "(i64.store (i32.const 8) (i64.load (i32.and (local.get $i) (i32.const 4095))))"),
+    ("global", "(global $g (mut i64) (i64.const 0))", "(global.set $g (i64.add (global.get $g) (local.get $a)))"),
+    (
+        "random branch",
+        "",
+        "(local.set $a (i64.add (i64.mul (local.get $a) (i64.const 6364136223846793005)) (i64.const 1)))
+         (block (block (br_table 0 1 (i32.wrap_i64 (i64.shr_u (local.get $a) (i64.const 63)))))
+           (local.set $b (local.get $a)))",
+    ),
+    ("call", "(func $f)", "(call $f)"),
+    ("indirect call", "(table 1 funcref) (elem (i32.const 0) $f) (func $f)", "(call_indirect (i32.and (local.get $i) (i32.const 0)))"),
+    ("copy 8 bytes", "", "(memory.copy (i32.const 0) (i32.const 64) (i32.const 8))"),
+    ("copy 32 KiB", "", "(memory.copy (i32.const 0) (i32.const 32768) (i32.const 32768))"),
+    ("grow by nothing", "", "(drop (memory.grow (i32.const 0)))"),
+    ("fill a table", "(table 1000 funcref)", "(table.fill (i32.const 0) (ref.null func) (i32.const 1000))"),
+    (
+        "host call",
+        "",
+        "(drop (call $host (i32.const 0) (i32.const 0) (i32.const 0) (i32.const 0) (i32.const 0) (i32.const 0) (i32.const 64)))",
+    ),
+];
+
+/// A program that runs a workload so many times.
+pub fn repeated(items: &str, body: &str, times: u32) -> Code {
+    let count = format!("(br_if 0 (i32.ne (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const {times})))");
+    program(items, &format!("(loop {body} {count})"))
+}
