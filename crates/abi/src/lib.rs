@@ -71,7 +71,7 @@ pub enum Op {
     Take = 15,
     /// Moves the [`Money`] in `head` from the program's cash to that account's margin.
     Pay = 16,
-    /// Requires that the [`Money`] in `head` could leave that account.
+    /// Requires that that account has the [`Money`] in `head` as free margin.
     RequireMargin = 17,
     /// Takes a [`Liquidate`]. Replies as [`Op::Orders`] does, with one status.
     Liquidate = 18,

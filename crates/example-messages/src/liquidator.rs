@@ -7,7 +7,8 @@ messages! {
         Liquidate { holder: u32 },
         /// Owner: borrows margin, quotes for the holder's largest position at `price`, liquidates
         /// it, closes what the quote took on at `exit_price` or better, and repays. Reverts unless
-        /// the bot ends with its old position and at least `min_profit` more equity.
+        /// the bot ends with its old position and at least `min_profit` more equity. That may be
+        /// negative: the quote buys out a holder whom the book cannot take, and pays the difference.
         Backstop { holder: u32, lender: u32, loan: i128, price: u32, exit_price: u32, min_profit: i128 },
         /// Owner: moves the bot's margin to the owner's.
         Collect { amount: i128 },

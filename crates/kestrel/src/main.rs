@@ -31,6 +31,9 @@ enum Command {
     Show(show::ShowCommand),
     #[command(flatten)]
     Stream(stream::StreamCommand),
+    /// Write, deploy and call programs
+    #[command(subcommand)]
+    Program(program::ProgramCommand),
     /// Make, add, list and revoke keys
     Key(Connected<key::KeyCommand>),
     /// Run the venue: accounts, deposits, markets, prices and limits
@@ -73,6 +76,7 @@ fn run(command: Command) -> Result<()> {
         Command::Trade(command) => block_on(trade::run(command)),
         Command::Show(command) => block_on(show::run(command)),
         Command::Stream(command) => block_on(stream::run(command)),
+        Command::Program(command) => block_on(program::run(command)),
         Command::Key(args) => block_on(key::run(args.command, args.common)),
         Command::Admin(args) => block_on(admin::run(args.command, args.common)),
         Command::Status(common) => block_on(cluster::status(common)),

@@ -48,7 +48,7 @@ pub fn try_pay(to: AccountId, amount: Atoms) -> Result<(), Refusal> {
     money(Op::Pay as u32 | HANDLE_REFUSAL, to, amount)
 }
 
-/// Requires that `free` could leave the account now. The cheapest way to check collateral: the
+/// Requires this much equity beyond initial margin. The cheapest way to check collateral: the
 /// venue can foresee its reply, and so plan the rest of the call ahead.
 pub fn require_margin(account: AccountId, free: Atoms) {
     _ = money(Op::RequireMargin as u32, account, free);

@@ -37,7 +37,7 @@ pub const POSITION: u64 = 50;
 pub const ACTION: u64 = 1_000;
 /// Each operation in a batch of orders, with its undoing.
 pub const ORDER: u64 = 600;
-/// Each fill and each removed order that an action causes, on any account, with its undoing.
+/// Each resting order that an action meets or a cancel-all removes, with its undoing.
 pub const WORK: u64 = 400;
 
 /// Deploying, before the constructor runs.

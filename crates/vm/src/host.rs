@@ -34,7 +34,7 @@ pub enum HostCall {
     /// Action: moves a positive amount from the program's cash to an account's margin. Gives
     /// [`Reply::Acted`].
     Pay { to: AccountId, amount: Atoms },
-    /// Action: refused unless `free` could leave the account now. Gives [`Reply::Acted`].
+    /// Action: refused unless equity less initial margin is at least `free`. Gives [`Reply::Acted`].
     RequireMargin { account: AccountId, free: Atoms },
     /// Action: the real account, now. Gives [`Reply::Account`].
     CurrentAccount(AccountId),
@@ -105,7 +105,8 @@ pub struct Traded {
     pub results: Vec<OpResult>,
     /// The acting account's fills, in order.
     pub fills: Vec<Fill>,
-    /// How many `Filled` and `Removed` events it caused, over all accounts.
+    /// The resting orders that it met, even in a match that was undone, plus those that a
+    /// cancel-all removed.
     pub work: u64,
 }
 

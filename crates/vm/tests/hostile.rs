@@ -56,7 +56,9 @@ fn memory_stops_growing_at_its_limit() {
 
 #[test]
 fn code_outside_the_rules_is_refused_with_its_cause() {
-    let with = |item: &str| format!(r#"(module {item} (memory (export "memory") 1) (func (export "call")))"#);
+    let with = |item: &str| {
+        format!(r#"(module {item} (memory (export "memory") 1) (func (export "call")))"#)
+    };
     for (text, cause) in [
         (with("(func (drop (f64.const 1)))"), "floating-point"),
         (with("(func (drop (v128.const i64x2 0 0)))"), "SIMD"),
@@ -75,7 +77,9 @@ fn code_outside_the_rules_is_refused_with_its_cause() {
         let message = refusal(&text);
         assert!(message.contains(cause), "{message:?} should mention {cause:?}");
     }
-    assert!(Code::compile(vec![0; limits::CODE_MAX + 1].into()).unwrap_err().contains("bytes of code"));
+    assert!(
+        Code::compile(vec![0; limits::CODE_MAX + 1].into()).unwrap_err().contains("bytes of code")
+    );
     assert!(Code::compile("(module)".into()).unwrap_err().contains("not a WebAssembly binary"));
 }
 
@@ -110,7 +114,10 @@ fn bad_host_calls_trap_with_their_cause() {
         let message = trap(&program("", &body));
         assert!(message.contains(cause), "{message:?} should mention {cause:?}");
     }
-    assert_eq!(trap(&program(r#"(data (i32.const 65536) "x")"#, "")), "out of bounds memory access");
+    assert_eq!(
+        trap(&program(r#"(data (i32.const 65536) "x")"#, "")),
+        "out of bounds memory access"
+    );
 }
 
 #[test]
@@ -136,12 +143,16 @@ fn takes_from_the_sender_add_up_to_the_grant_and_no_more() {
     let code = program(&data(money.as_bytes()), &ask(Op::Take, 32, 0).repeat(2));
     let (mut run, step) = start(&code, &[]);
     assert_eq!(step, Step::Host(HostCall::Take { from: SENDER, amount: Atoms(60) }));
-    assert_eq!(run.resume(Reply::Acted(Ok(()))), Step::Done(Err(Revert::Refused(Reject::NotPermitted))));
+    assert_eq!(
+        run.resume(Reply::Acted(Ok(()))),
+        Step::Done(Err(Revert::Refused(Reject::NotPermitted)))
+    );
 }
 
 #[test]
 fn actions_without_the_right_never_reach_the_driver() {
-    let money = |amount, account| abi::Money { amount, account, reserved: [0; 3] }.as_bytes().to_vec();
+    let money =
+        |amount, account| abi::Money { amount, account, reserved: [0; 3] }.as_bytes().to_vec();
     for (op, head, reason) in [
         (Op::Take, money(1, 77), Reject::NotPermitted),
         (Op::Take, money(-1, SENDER.0), Reject::AmountOutOfRange),
@@ -164,7 +175,10 @@ fn calls_between_programs_cannot_reenter_or_go_too_deep() {
     let trapped = |text: &str| Step::Done(Err(Revert::Trapped(text.into())));
 
     let (mut run, _) = start(&calling(10), &[]);
-    assert_eq!(run.resume(Reply::Code(Some(calling(PROGRAM.0)))), trapped("program 2 is already running"));
+    assert_eq!(
+        run.resume(Reply::Code(Some(calling(PROGRAM.0)))),
+        trapped("program 2 is already running")
+    );
 
     let (mut run, mut step) = start(&calling(10), &[]);
     while let Step::Host(HostCall::Code(AccountId(callee))) = step {

@@ -5,6 +5,7 @@ pub mod cluster;
 pub mod gateway;
 pub mod init;
 pub mod key;
+pub mod program;
 pub mod show;
 pub mod stream;
 pub mod trade;

@@ -33,14 +33,16 @@ pub fn ask(op: kestrel_abi::Op, head: u32, tail: u32) -> String {
 }
 
 pub fn ask_raw(op: u32, head: u32, tail: u32) -> String {
-    let arguments = [op, 0, head, 0, tail, 1_024, 1_024].map(|value| format!("(i32.const {value})"));
+    let arguments =
+        [op, 0, head, 0, tail, 1_024, 1_024].map(|value| format!("(i32.const {value})"));
     format!("(drop (call $host {}))", arguments.concat())
 }
 
 /// Starts a call whose sender grants 100 atoms and no trading.
 pub fn start_with(code: &Code, input: &[u8], meter: Meter) -> (Run, Step) {
     let grant = Grant { spend: Atoms(100), trade: false };
-    let context = Context { program: PROGRAM, sender: SENDER, grant, boundary: Boundary(1), time: Millis(0) };
+    let context =
+        Context { program: PROGRAM, sender: SENDER, grant, boundary: Boundary(1), time: Millis(0) };
     Run::start(code, Entry::Call, context, input, meter)
 }
 
@@ -57,12 +59,19 @@ pub fn finish(code: &Code) -> (Result<Output, Revert>, Meter) {
 }
 
 /// A name, other items and a loop body, for each kind of work that is priced differently.
-pub const WORKLOADS: [(&str, &str, &str); 14] = [
+pub const WORKLOADS: [(&str, &str, &str); 15] = [
     ("empty loop", "", ""),
     ("add", "", "(local.set $a (i64.add (local.get $a) (i64.const 3)))"),
     ("multiply", "", "(local.set $a (i64.mul (i64.mul (local.get $a) (local.get $a)) (local.get $a)))"),
     ("divide", "", "(local.set $a (i64.div_u (i64.const -1) (i64.or (local.get $a) (i64.const 3))))"),
     ("load and store", "", "(i64.store (i32.const 8) (i64.load (i32.and (local.get $i) (i32.const 4095))))"),
+    (
+        "scattered loads",
+        "",
+        "(if (i32.eqz (local.get $i)) (then (drop (memory.grow (i32.const 31)))))
+         (local.set $a (i64.add (i64.mul (local.get $a) (i64.const 6364136223846793005))
+           (i64.add (i64.const 1) (i64.load8_u (i32.wrap_i64 (i64.shr_u (local.get $a) (i64.const 43)))))))",
+    ),
     ("global", "(global $g (mut i64) (i64.const 0))", "(global.set $g (i64.add (global.get $g) (local.get $a)))"),
     (
         "random branch",
@@ -86,6 +95,8 @@ pub const WORKLOADS: [(&str, &str, &str); 14] = [
 
 /// A program that runs a workload so many times.
 pub fn repeated(items: &str, body: &str, times: u32) -> Code {
-    let count = format!("(br_if 0 (i32.ne (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const {times})))");
+    let count = format!(
+        "(br_if 0 (i32.ne (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const {times})))"
+    );
     program(items, &format!("(loop {body} {count})"))
 }

@@ -1,0 +1,194 @@
+//! Turns words into a program's input, and its output back into text.
+
+use crate::output::money;
+use anyhow::{Context, Result, anyhow, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use clap::ValueEnum;
+use kestrel_examples::{compute, lender, liquidator, vault};
+use kestrel_types::Atoms;
+use serde::{Serialize, de::DeserializeOwned};
+
+#[derive(clap::Args)]
+pub struct Input {
+    /// The input, as TYPE:VALUE words such as `u8:0 money:12.5`, or as JSON with --example
+    ///
+    /// The types are u8, u16, u32, u64, i64, i128, bool, money, text and hex. They are encoded in
+    /// order as Borsh does, so an enum's variant is a u8 and a list starts with its length as a u32.
+    #[arg(value_name = "INPUT")]
+    words: Vec<String>,
+    /// The program is this example, so its input and output are JSON, with money in millionths
+    #[arg(long)]
+    pub example: Option<Example>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Example {
+    Vault,
+    Lender,
+    Liquidator,
+    Compute,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Kind {
+    U8,
+    U16,
+    U32,
+    U64,
+    I64,
+    I128,
+    Bool,
+    Money,
+    Text,
+    Hex,
+}
+
+impl Input {
+    pub fn for_constructor(&self) -> Result<Vec<u8>> {
+        match self.example {
+            None => self.typed(),
+            Some(Example::Vault) => encode(self.json::<vault::Terms>()?),
+            Some(Example::Lender) => encode(self.json::<lender::Terms>()?),
+            Some(Example::Liquidator | Example::Compute) => encode(self.json::<()>()?),
+        }
+    }
+
+    pub fn for_call(&self) -> Result<Vec<u8>> {
+        match self.example {
+            None => self.typed(),
+            Some(Example::Vault) => self.command::<vault::Command>(),
+            Some(Example::Lender) => self.command::<lender::Command>(),
+            Some(Example::Liquidator) => self.command::<liquidator::Command>(),
+            Some(Example::Compute) => self.command::<()>(),
+        }
+    }
+
+    fn command<C: DeserializeOwned + BorshSerialize>(&self) -> Result<Vec<u8>> {
+        encode(kestrel_examples::Input::from(self.json::<C>()?))
+    }
+
+    fn json<T: DeserializeOwned>(&self) -> Result<T> {
+        let text = match self.words.join(" ") {
+            text if text.is_empty() => "null".into(),
+            // A command without fields is a JSON string, whose quotes a shell would drop.
+            word if word.chars().all(char::is_alphabetic) => format!("\"{word}\""),
+            text => text,
+        };
+        serde_json::from_str(&text).context("the input is not what this example takes")
+    }
+
+    fn typed(&self) -> Result<Vec<u8>> {
+        let one = |word: &str| {
+            let (kind, value) = word.split_once(':').context("write it as TYPE:VALUE")?;
+            Kind::from_str(kind, true).map_err(|_| anyhow!("unknown type {kind:?}"))?.encode(value)
+        };
+        let parts =
+            self.words.iter().map(|word| one(word).with_context(|| format!("bad input {word:?}")));
+        Ok(parts.collect::<Result<Vec<_>>>()?.concat())
+    }
+}
+
+impl Example {
+    pub fn wasm(self) -> &'static [u8] {
+        match self {
+            Self::Vault => vault::WASM,
+            Self::Lender => lender::WASM,
+            Self::Liquidator => liquidator::WASM,
+            Self::Compute => compute::WASM,
+        }
+    }
+
+    pub fn describe_output(self, bytes: &[u8]) -> Result<String> {
+        fn json<T: BorshDeserialize + Serialize>(bytes: &[u8]) -> Result<String> {
+            Ok(serde_json::to_string(&borsh::from_slice::<T>(bytes)?)?)
+        }
+        match self {
+            Self::Vault => json::<vault::Outcome>(bytes),
+            Self::Lender => json::<lender::Outcome>(bytes),
+            Self::Liquidator => json::<liquidator::Outcome>(bytes),
+            Self::Compute => json::<(u64, u64)>(bytes),
+        }
+    }
+}
+
+impl Kind {
+    fn encode(self, text: &str) -> Result<Vec<u8>> {
+        let plain = text.trim().replace('_', "").to_lowercase();
+        match self {
+            Self::U8 => encode(plain.parse::<u8>()?),
+            Self::U16 => encode(plain.parse::<u16>()?),
+            Self::U32 => encode(plain.parse::<u32>()?),
+            Self::U64 => encode(plain.parse::<u64>()?),
+            Self::I64 => encode(plain.parse::<i64>()?),
+            Self::I128 => encode(plain.parse::<i128>()?),
+            Self::Bool => encode(plain.parse::<bool>()?),
+            Self::Money => encode(crate::commands::parse_money(text)?.0),
+            Self::Text => encode(text),
+            Self::Hex => Ok(hex::decode(plain.trim_start_matches("0x"))?),
+        }
+    }
+
+    fn decode(self, bytes: &mut &[u8]) -> Result<String> {
+        Ok(match self {
+            Self::U8 => u8::deserialize(bytes)?.to_string(),
+            Self::U16 => u16::deserialize(bytes)?.to_string(),
+            Self::U32 => u32::deserialize(bytes)?.to_string(),
+            Self::U64 => u64::deserialize(bytes)?.to_string(),
+            Self::I64 => i64::deserialize(bytes)?.to_string(),
+            Self::I128 => i128::deserialize(bytes)?.to_string(),
+            Self::Bool => bool::deserialize(bytes)?.to_string(),
+            Self::Money => money(Atoms(i128::deserialize(bytes)?)),
+            Self::Text => format!("{:?}", String::deserialize(bytes)?),
+            Self::Hex => hex::encode(std::mem::take(bytes)),
+        })
+    }
+}
+
+/// Shows bytes as values of these types, which must use all of them.
+pub fn describe(kinds: &[Kind], mut bytes: &[u8]) -> Result<String> {
+    let values = kinds.iter().map(|kind| kind.decode(&mut bytes)).collect::<Result<Vec<_>>>()?;
+    ensure!(bytes.is_empty(), "{} bytes are left over", bytes.len());
+    Ok(values.join(" "))
+}
+
+fn encode(value: impl BorshSerialize) -> Result<Vec<u8>> {
+    Ok(borsh::to_vec(&value)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn input(words: &[&str], example: Option<Example>) -> Result<Vec<u8>> {
+        Input { words: words.iter().map(|&word| word.into()).collect(), example }.for_call()
+    }
+
+    #[test]
+    fn typed_words_and_json_spell_the_same_deposit() {
+        let typed =
+            input(&["u8:0", "Money:1_000.5", "i128:7", "hex:0x00000000", "bool:false"], None);
+        let json = input(
+            &[r#"{"deposit": {"amount": 1000500000, "min_shares": 7}}"#],
+            Some(Example::Vault),
+        );
+        assert_eq!(typed.unwrap(), json.unwrap());
+        assert_eq!(input(&["repay"], Some(Example::Lender)).unwrap()[0], 3);
+    }
+
+    #[test]
+    fn a_bad_word_is_named() {
+        for (word, cause) in
+            [("5", "TYPE:VALUE"), ("f64:1", "unknown type"), ("u8:256", "too large")]
+        {
+            let message = format!("{:#}", input(&[word], None).unwrap_err());
+            assert!(message.contains(word) && message.contains(cause), "{message}");
+        }
+    }
+
+    #[test]
+    fn output_must_match_its_types_exactly() {
+        let bytes = encode((1_500_000i128, "a\n")).unwrap();
+        assert_eq!(describe(&[Kind::Money, Kind::Text], &bytes).unwrap(), r#"1.5 "a\n""#);
+        assert!(describe(&[Kind::Money], &bytes).is_err());
+    }
+}

@@ -1,0 +1,209 @@
+//! `kestrel program`: from an empty folder to a call's receipt.
+
+mod input;
+mod receipt;
+
+use super::{Plain, ask, parse_money};
+use crate::output::{facts, money};
+use anyhow::{Context, Result, anyhow, ensure};
+use input::{Example, Input};
+use kestrel_client::Client;
+use kestrel_types::*;
+use kestrel_vm::{Code, gas};
+use std::path::{Path, PathBuf};
+
+#[derive(clap::Subcommand)]
+pub enum ProgramCommand {
+    /// Create a crate with a small vault and its tests
+    New {
+        /// The folder to create, which also names the program
+        folder: PathBuf,
+        /// A checkout of Kestrel, or its git URL [default: the source of this binary]
+        #[arg(long, value_name = "SOURCE")]
+        kestrel: Option<String>,
+    },
+    /// Build a program to WebAssembly, and check it as the venue will
+    Build {
+        /// The program's crate
+        #[arg(default_value = ".")]
+        folder: PathBuf,
+    },
+    /// Deploy a program, and run its constructor
+    Deploy(DeployArgs),
+    /// Call a program, and wait for the receipt
+    Call(CallArgs),
+    /// Run a call alone on the current state, undo it, and show its receipt
+    DryRun(CallArgs),
+    /// Show a program's deployer, code size and cash
+    Show {
+        /// The program's account
+        program: AccountId,
+        #[command(flatten)]
+        common: Plain,
+    },
+    /// Show how many calls wait ahead of one
+    Place {
+        /// The call's number
+        call: CallId,
+        #[command(flatten)]
+        common: Plain,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct DeployArgs {
+    /// A .wasm file or a crate's folder [default: this folder, or the code of --example]
+    #[arg(long, value_name = "PATH")]
+    code: Option<PathBuf>,
+    /// Use the code of this deployed program
+    #[arg(long, value_name = "PROGRAM", conflicts_with = "code")]
+    copy: Option<AccountId>,
+    #[command(flatten)]
+    terms: Terms,
+}
+
+#[derive(clap::Args)]
+pub struct CallArgs {
+    /// The program's account
+    program: AccountId,
+    #[command(flatten)]
+    terms: Terms,
+}
+
+#[derive(clap::Args)]
+struct Terms {
+    #[command(flatten)]
+    input: Input,
+    /// Let the program take up to this much of your margin
+    #[arg(long, value_name = "MONEY", default_value = "0", value_parser = parse_money)]
+    spend: Atoms,
+    /// Let the program place and cancel your orders
+    #[arg(long)]
+    trade: bool,
+    /// The most gas to use, late gas included. You pay only for what is used
+    #[arg(long, default_value_t = Gas(50_000_000))]
+    gas: Gas,
+    /// The most late gas to use [default: all that is allowed]
+    #[arg(long, value_name = "GAS")]
+    late_gas: Option<Gas>,
+    /// Show the output as these types, such as `i128` or `money,u64` [default: hex]
+    #[arg(long, value_name = "TYPES", value_delimiter = ',', conflicts_with = "example")]
+    returns: Vec<input::Kind>,
+    #[command(flatten)]
+    common: Plain,
+}
+
+pub async fn run(command: ProgramCommand) -> Result<()> {
+    match command {
+        ProgramCommand::New { folder, kestrel } => {
+            kestrel_program_build::create(&folder, kestrel.as_deref())?;
+            let folder = folder.display();
+            println!(
+                "Created {folder}. Next:\n  cd {folder}\n  cargo test\n  kestrel program deploy"
+            );
+            Ok(())
+        }
+        ProgramCommand::Build { folder } => {
+            let path = kestrel_program_build::build(&folder)?;
+            let code = load(&path)?;
+            println!(
+                "{}: {} bytes, {} gas to start",
+                path.display(),
+                code.wasm().len(),
+                code.start_gas()
+            );
+            Ok(())
+        }
+        ProgramCommand::Deploy(args) => {
+            let call = args.terms.call(args.target()?, args.terms.input.for_constructor()?);
+            submit(call, &args.terms).await
+        }
+        ProgramCommand::Call(args) => submit(args.call()?, &args.terms).await,
+        ProgramCommand::DryRun(args) => {
+            let call = args.call()?;
+            let client = args.terms.common.connect.connect().await?;
+            let sender = super::account_or_own(None, &client)?;
+            let receipt =
+                ask!(client, Query::DryRun { sender, call }, Reply::DryRun(receipt) => receipt);
+            receipt::report(&client, &receipt, &args.terms, receipt::Of::DryRun).await
+        }
+        ProgramCommand::Show { program, common } => {
+            show(&common.connect.connect().await?, program, &common).await
+        }
+        ProgramCommand::Place { call, common } => {
+            let client = common.connect.connect().await?;
+            let ahead = ask!(client, Query::QueuePlace(call), Reply::QueuePlace(ahead) => ahead);
+            common.output.print(&ahead, || match ahead {
+                Some(ahead) => format!("call {call} waits behind {ahead} others"),
+                None => format!("call {call} is not in the queue"),
+            })
+        }
+    }
+}
+
+async fn submit(call: Call, terms: &Terms) -> Result<()> {
+    let of = if matches!(call.target, Target::Program(_)) {
+        receipt::Of::Call
+    } else {
+        receipt::Of::Deployment
+    };
+    let client = terms.common.connect.connect().await?;
+    let (ack, receipt) = client.queue_call(call).await?;
+    if let Some(Event::Queued { call, ahead }) = ack.update.events.first() {
+        eprintln!("call {call} is queued behind {ahead} others");
+    }
+    receipt::report(&client, &receipt.await?, terms, of).await
+}
+
+async fn show(client: &Client, program: AccountId, common: &Plain) -> Result<()> {
+    let info = ask!(client, Query::Program(program), Reply::Program(info) => info);
+    common.output.print(&info, || {
+        facts([
+            ("deployer", info.deployer.to_string()),
+            ("code", format!("{} bytes", info.code_bytes)),
+            ("cash", money(info.cash)),
+        ])
+    })
+}
+
+/// Checks code here, so that a mistake costs no fee.
+fn load(path: &Path) -> Result<Code> {
+    let wasm = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Code::compile(wasm.into())
+        .map_err(|cause| anyhow!("{} is not a valid program: {cause}", path.display()))
+}
+
+impl DeployArgs {
+    fn target(&self) -> Result<Target> {
+        let path = match (self.copy, &self.code, self.terms.input.example) {
+            (Some(program), ..) => return Ok(Target::DeployCopy(program)),
+            (None, None, Some(example)) => {
+                return Ok(Target::Deploy(Example::wasm(example).into()));
+            }
+            (None, path, _) => path.clone().unwrap_or(".".into()),
+        };
+        let path = if path.is_dir() { kestrel_program_build::build(&path)? } else { path };
+        let code = load(&path)?;
+        let needed = gas::deploy(code.wasm().len());
+        ensure!(self.terms.gas > needed, "this code costs {needed} gas to deploy; raise --gas");
+        Ok(Target::Deploy(code.wasm().clone()))
+    }
+}
+
+impl CallArgs {
+    fn call(&self) -> Result<Call> {
+        Ok(self.terms.call(Target::Program(self.program), self.terms.input.for_call()?))
+    }
+}
+
+impl Terms {
+    fn call(&self, target: Target, input: Vec<u8>) -> Call {
+        Call {
+            target,
+            input: input.into(),
+            gas_limit: self.gas,
+            late_gas_limit: self.late_gas.unwrap_or(gas::LATE_MAX.min(self.gas)),
+            grant: Grant { spend: self.spend, trade: self.trade },
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! What a test does to the venue, and asks of it.
+
+use crate::ledger::{Ledger, OPERATOR, ORACLE};
+use borsh::BorshSerialize;
+use kestrel_types::*;
+use kestrel_vm::gas;
+
+/// A whole venue in memory. Time moves only when the test says so.
+pub struct Venue {
+    ledger: Ledger,
+    marks: Vec<(MarketId, Ticks)>,
+    /// Makes keys and client ids unique.
+    serial: u64,
+}
+
+impl Default for Venue {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl Venue {
+    /// A venue without markets or accounts.
+    pub fn new() -> Self {
+        Self { ledger: Ledger::new(), marks: Vec::new(), serial: 0 }
+    }
+
+    /// Lists a market without trading fees, where a tick of one lot is one atom.
+    pub fn list_market(&mut self, mark: Ticks) -> MarketId {
+        let terms = MarketTerms { maker_fee: Ppm(0), taker_fee: Ppm(0), ..MarketTerms::default() };
+        let name = format!("M{}", self.marks.len());
+        self.list(MarketSpec { name, tick_value: 1, lot_decimals: 0, terms }, mark)
+    }
+
+    /// Lists any market.
+    pub fn list(&mut self, spec: MarketSpec, mark: Ticks) -> MarketId {
+        match self.admin(Admin::ListMarket { spec, mark }) {
+            Event::MarketListed(market) => {
+                self.marks.push((market, mark));
+                market
+            }
+            other => panic!("cannot list the market: {other:?}"),
+        }
+    }
+
+    /// Opens an account. Its deposit also pays for its calls' gas.
+    pub fn open_account(&mut self, deposit: Atoms) -> AccountId {
+        let mut key = [0xff; 32];
+        key[..8].copy_from_slice(&self.next_serial().to_le_bytes());
+        match self.admin(Admin::OpenAccount { owners: vec![PublicKey::Ed25519(key)], deposit }) {
+            Event::AccountOpened(account) => account,
+            other => panic!("cannot open the account: {other:?}"),
+        }
+    }
+
+    /// Runs an operator's action, and gives its result.
+    pub fn admin(&mut self, action: Admin) -> Event {
+        self.ledger.request(AccountId::VENUE, OPERATOR, Op::Admin(action.into())).swap_remove(0)
+    }
+
+    /// Sets a mark price, which is then kept fresh.
+    pub fn set_mark(&mut self, market: MarketId, mark: Ticks) {
+        self.marks[usize::from(market.0)].1 = mark;
+        self.refresh_marks();
+    }
+
+    /// Runs any operation in the fast lane, and gives its result and consequences.
+    pub fn send(&mut self, account: AccountId, op: Op) -> Vec<Event> {
+        self.ledger.request(account, KeyId(0), op)
+    }
+
+    /// Places a good-till-cancel order, which must be accepted.
+    #[track_caller]
+    pub fn place(
+        &mut self,
+        account: AccountId,
+        market: MarketId,
+        side: Side,
+        lots: u64,
+        price: u32,
+    ) -> ClientOrderId {
+        let client_id = ClientOrderId(self.next_serial());
+        let (price, lots, tif) = (Ticks(price), Lots(lots), TimeInForce::GoodTillCancel);
+        let order = Order { client_id, market, side, price, lots, tif, reduce_only: false };
+        let events = self.send(account, Op::place(order));
+        assert!(matches!(events[0], Event::Placed { .. }), "cannot place the order: {events:?}");
+        client_id
+    }
+
+    /// Deploys a program, whose constructor must succeed.
+    #[track_caller]
+    pub fn deploy(
+        &mut self,
+        sender: AccountId,
+        wasm: &[u8],
+        input: &impl BorshSerialize,
+    ) -> AccountId {
+        let receipt = self
+            .run(sender, full_gas(Target::Deploy(wasm.to_vec().into()), input, Grant::default()));
+        receipt.program.unwrap_or_else(|| panic!("the deployment failed: {:?}", receipt.outcome))
+    }
+
+    /// Calls a program with the most gas allowed, and runs the venue until the call has settled.
+    #[track_caller]
+    pub fn call(
+        &mut self,
+        sender: AccountId,
+        program: AccountId,
+        input: &impl BorshSerialize,
+        grant: Grant,
+    ) -> Receipt {
+        self.run(sender, full_gas(Target::Program(program), input, grant))
+    }
+
+    /// Queues any call, and runs the venue until it has settled.
+    #[track_caller]
+    pub fn run(&mut self, sender: AccountId, call: Call) -> Receipt {
+        let call = self.queue(sender, call);
+        self.settle(call)
+    }
+
+    /// Queues a call. To test what happens when its reads are stale, follow this with
+    /// [`Venue::next_boundary`], which it will read, then change the books, then [`Venue::settle`].
+    #[track_caller]
+    pub fn queue(&mut self, sender: AccountId, call: Call) -> CallId {
+        match self.send(sender, Op::Call(call.into())).swap_remove(0) {
+            Event::Queued { call, .. } => call,
+            other => panic!("the call was not queued: {other:?}"),
+        }
+    }
+
+    /// Runs the venue until a queued call has settled.
+    pub fn settle(&mut self, call: CallId) -> Receipt {
+        for _ in 0..3 {
+            let mut events = self.ledger.updates.iter().rev().flat_map(|update| &update.events);
+            match events
+                .find(|event| matches!(event, Event::Receipt(receipt) if receipt.call == call))
+            {
+                Some(Event::Receipt(receipt)) => return (**receipt).clone(),
+                _ => self.next_boundary(),
+            }
+        }
+        panic!("call {call} was never queued")
+    }
+
+    /// Runs the venue to its next boundary, which is at most a second away.
+    pub fn next_boundary(&mut self) {
+        while !self.ledger.close_block() {}
+        self.refresh_marks();
+    }
+
+    /// Lets time pass, all within the open block.
+    pub fn skip_time(&mut self, time: Millis) {
+        self.ledger.time += time;
+    }
+
+    /// Asks any question. Answers are of closed blocks, so this first closes the open one.
+    #[track_caller]
+    pub fn query(&mut self, query: &Query) -> Reply {
+        while !self.ledger.machine.at_rest() {
+            self.ledger.close_block();
+        }
+        self.ledger.machine.query(query).expect("the query has an answer").1
+    }
+
+    /// An account's money and positions.
+    pub fn account(&mut self, account: AccountId) -> AccountInfo {
+        let Reply::Account(info) = self.query(&Query::Account(account)) else { unreachable!() };
+        info
+    }
+
+    /// An account's live orders, oldest first.
+    pub fn orders(&mut self, account: AccountId) -> Vec<OrderInfo> {
+        let query = Query::Orders { account, after: OrderId(0), limit: PAGE_MAX };
+        let Reply::Orders(orders) = self.query(&query) else { unreachable!() };
+        orders
+    }
+
+    /// A program's cash.
+    pub fn cash(&mut self, program: AccountId) -> Atoms {
+        let Reply::Program(info) = self.query(&Query::Program(program)) else { unreachable!() };
+        info.cash
+    }
+
+    /// Every public trade so far.
+    pub fn trades(&self) -> &[Trade] {
+        &self.ledger.trades
+    }
+
+    fn refresh_marks(&mut self) {
+        if !self.marks.is_empty() {
+            self.ledger.request(AccountId::VENUE, ORACLE, Op::SetPrices(self.marks.clone()));
+        }
+    }
+
+    fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+}
+
+fn full_gas(target: Target, input: &impl BorshSerialize, grant: Grant) -> Call {
+    let input = borsh::to_vec(input).expect("a vector accepts every write").into();
+    Call { target, input, gas_limit: gas::CALL_MAX, late_gas_limit: gas::LATE_MAX, grant }
+}

@@ -1,0 +1,78 @@
+//! Gas is part of the replicated state. If a figure here changes, so must `gas::VERSION`.
+
+mod support;
+
+use kestrel_abi::Op;
+use kestrel_types::{AccountInfo, Atoms};
+use kestrel_vm::{HostCall, OpResult, Reply, Step, Traded, gas};
+use support::*;
+
+#[test]
+fn instructions_cost_what_this_version_says() {
+    let used = WORKLOADS.map(|(_, items, body)| finish(&repeated(items, body, 1_000)).1.used().0);
+    assert_eq!(
+        (gas::VERSION, used),
+        (
+            1,
+            [
+                15286, 17286, 18286, 23286, 18286, 278289, 18316, 25286, 31316, 42406, 36286,
+                4131286, 65286, 566286, 236286
+            ]
+        )
+    );
+}
+
+#[test]
+fn host_calls_cost_what_this_version_says() {
+    // As `Money` this is 2 atoms, and as an account it is the program's own.
+    let head = data(&[PROGRAM.0 as u8]);
+    let calls = [
+        (Op::Get, 8, 0),
+        (Op::Set, 8, 100),
+        (Op::Cash, 0, 0),
+        (Op::Emit, 0, 100),
+        (Op::Return, 0, 100),
+        (Op::CurrentAccount, 8, 0),
+        (Op::Pay, 32, 0),
+        (Op::Orders, 4, 24 * 10),
+    ];
+    let used = calls.map(|(op, head_length, tail_length)| {
+        let (mut run, mut step) = start(&program(&head, &ask(op, head_length, tail_length)), &[]);
+        if let Step::Host(call) = &step {
+            step = run.resume(answer(call));
+        }
+        assert!(matches!(step, Step::Done(Ok(_))), "{op:?}: {step:?}");
+        (run.meter().used().0, run.meter().late().0)
+    });
+    assert_eq!(
+        (gas::VERSION, used),
+        (
+            1,
+            [
+                (10932, 0),
+                (12612, 0),
+                (10834, 0),
+                (11692, 0),
+                (11532, 0),
+                (11542, 1010),
+                (11532, 1000),
+                (18735, 8203)
+            ]
+        )
+    );
+}
+
+fn answer(call: &HostCall) -> Reply {
+    match call {
+        HostCall::Get(_) => Reply::Value(Some(vec![0; 800].into())),
+        HostCall::Set { .. } => Reply::Stored,
+        HostCall::Cash => Reply::Cash(Atoms(1)),
+        HostCall::CurrentAccount(_) => Reply::Account(Some(AccountInfo::default())),
+        HostCall::Orders { ops, .. } => Reply::Traded(Traded {
+            results: vec![OpResult::Done; ops.len()],
+            fills: vec![],
+            work: 3,
+        }),
+        _ => Reply::Acted(Ok(())),
+    }
+}
