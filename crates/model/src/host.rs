@@ -123,9 +123,9 @@ impl<'a> Host<'a> {
             HostCall::CurrentAccount(who) => Reply::Account(exchange.account_info(who)),
             HostCall::RequireMargin { account, free } => {
                 let info = exchange.account_info(account).ok_or(Reject::UnknownAccount);
-                Reply::Acted(
-                    info.and_then(|info| need(info.withdrawable >= free, Reject::MarginShort)),
-                )
+                Reply::Acted(info.and_then(|info| {
+                    need(info.equity - info.initial_margin >= free, Reject::MarginShort)
+                }))
             }
             HostCall::Take { from, amount } => Reply::Acted(self.pay(id, from, -amount.0)),
             HostCall::Pay { to, amount } => Reply::Acted(self.pay(id, to, amount.0)),

@@ -105,7 +105,7 @@ impl World {
         let amount = Atoms(self.amount().0 / self.pick(&[1, 10]));
         match self.range(0..16) {
             0..7 => {
-                let ops: Vec<Op> = (0..self.range(0..6)).map(|_| self.program_op()).collect();
+                let ops: Vec<Op> = (0..self.range(0..6)).map(|_| self.program_op(own)).collect();
                 probe::orders(own, &ops)
             }
             7..9 => probe::take(own, amount),
@@ -132,9 +132,9 @@ impl World {
         holders.min().map(|(_, account, market)| (account, market))
     }
 
-    fn program_op(&mut self) -> Op {
+    fn program_op(&mut self, account: AccountId) -> Op {
         let order = self.order();
-        let Order { client_id, market, price, lots, .. } = order;
+        let Order { client_id, market, price, lots, .. } = self.amendment(account);
         match self.range(0..20) {
             0..13 => Op::place(order),
             13..15 => Op::cancel(client_id),

@@ -334,11 +334,13 @@ impl World {
             0..6 => Admin::Deposit { account: self.account(), amount: self.amount() },
             6..8 => Admin::FundInsurance(self.amount()),
             8..10 => self.listing(),
-            10..15 => Admin::SetStatus {
+            10..15 if self.chance(50) => Admin::SetStatus {
                 market,
                 status: self.pick(&[Open, Open, Open, CancelOnly, Halted, Settled]),
             },
-            15 => Admin::SettleMarket { market, price: self.near(mark, -200, 200) },
+            15 if self.chance(50) => {
+                Admin::SettleMarket { market, price: self.near(mark, -200, 200) }
+            }
             16..19 => Admin::SetTerms { market, terms: self.terms() },
             19..21 => {
                 let owners = (0..self.range(0..3)).map(|_| self.public_key()).collect();
@@ -346,7 +348,7 @@ impl World {
             }
             _ => Admin::SetLimits(Limits {
                 open_orders_max: self.pick(&[0, 4, 1_000, u32::MAX]),
-                ops_per_block_max: self.pick(&[3, 1_000, u32::MAX]),
+                ops_per_block_max: self.pick(&[3, 1_000, 1_000, 1_000, u32::MAX]),
                 price_age_max: Millis(self.pick(&[150, 5_000, u64::MAX])),
                 funding_interval: Millis(self.pick(&[999, 1_000, 1_700, u64::MAX])),
             }),

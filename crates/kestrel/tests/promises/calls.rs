@@ -1,0 +1,155 @@
+//! A call is all or nothing, reads its boundary, and does not hold up matching.
+
+use crate::user::*;
+use crate::venue::*;
+use futures_util::future::join_all;
+use kestrel_check::Record;
+use kestrel_examples::probe::{self, Seen, abi};
+use kestrel_net::NodeName;
+use kestrel_types::node_wire::Fault;
+use kestrel_types::*;
+
+/// Takes margin, sends 199 orders of which 20 trade, and stores what happened.
+fn rebalance(program: AccountId) -> Vec<probe::Step> {
+    let price = |id| if id % 10 == 1 { MARK + 5 } else { MARK - 10 };
+    let orders: Vec<Op> = (1..=199).map(|id| place(id, Side::Buy, price(id), 1)).collect();
+    let clear = probe::orders(program, &[Op::CancelAll { market: None }]);
+    vec![
+        clear,
+        probe::take(program, Atoms(5)),
+        probe::orders(program, &orders),
+        probe::store_digest(b"fills"),
+    ]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_that_aborts_after_199_orders_leaves_no_trace() {
+    let mut venue = Venue::open(&[RICH; 3]).await;
+    let program = venue.deploy_probe().await;
+    let [sender, first, second] = [0, 1, 2].map(|at| venue.traders[at].clone());
+    for (id, maker) in (1..).zip([&first, &second, &first]) {
+        maker.run(vec![place(id, Side::Sell, MARK, 8)]).await;
+    }
+    let state = async || {
+        let orders = |account| Query::Orders { account, after: OrderId(0), limit: PAGE_MAX };
+        let accounts = [first.account, second.account, program].into_iter();
+        let queries = accounts
+            .flat_map(|id| [Query::Account(id), orders(id), Query::StreamEnd(Stream::Account(id))]);
+        let storage = Query::Storage { program, key: "fills".into() };
+        let book = Query::Book { market: MARKET, depth: 100 };
+        let queries = queries.chain([Query::Markets, Query::Program(program), book, storage]);
+        join_all(queries.map(async |query| venue.operator.query(query).await.1)).await
+    };
+    let before = state().await;
+
+    let doomed = [rebalance(program), vec![probe::abort("changed my mind")]].concat();
+    let receipt = sender.call(probe::call(program, &doomed, Grant::default())).await;
+    assert_eq!(receipt.outcome, Err(Revert::Aborted("changed my mind".into())));
+    assert_eq!(state().await, before);
+
+    // Without the abort it does trade, and takes the numbers that the first call did not use up.
+    let receipt = sender.call(probe::call(program, &rebalance(program), Grant::default())).await;
+    let trades: Vec<u64> = receipt.fills.iter().map(|(_, fill)| fill.trade.0).collect();
+    assert_eq!(trades, (1..=20).collect::<Vec<_>>());
+    let left = venue.operator.client.orders(first.account).await.unwrap();
+    assert_eq!(
+        left.iter().map(|it| (it.order_id.0, it.order.lots.0)).collect::<Vec<_>>(),
+        [(3, 4)]
+    );
+    assert_eq!(venue.operator.client.orders(program).await.unwrap()[0].order_id, OrderId(5));
+    assert_eq!(venue.audit().await.calls_reverted, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_reads_its_boundary_and_not_what_matched_since() {
+    let mut venue = Venue::open(&[RICH; 2]).await;
+    let program = venue.deploy_probe().await;
+    let [taker, maker] = [0, 1].map(|at| venue.traders[at].clone());
+    maker.run(vec![place(1, Side::Sell, MARK, 100_000)]).await;
+    taker.run(vec![place(1, Side::Buy, MARK, 1)]).await;
+
+    // One lot trades in block after block, for as long as the call waits.
+    let script = [
+        probe::market(MARKET, 1),
+        probe::account(maker.account),
+        probe::current_account(maker.account),
+    ];
+    let call = taker.queue(probe::call(program, &script, Grant::default())).await;
+    let (waiting, mut takes) = (taker.clone(), Vec::new());
+    let mut receipt = std::pin::pin!(waiting.receipt(call));
+    let receipt = loop {
+        takes.push(taker.send(vec![place(2, Side::Buy, MARK, 1)]));
+        let pause = std::time::Duration::from_millis(30);
+        if let Ok(receipt) = tokio::time::timeout(pause, &mut receipt).await {
+            break receipt;
+        }
+    };
+    let blocks: Vec<_> =
+        join_all(takes).await.into_iter().flatten().map(|ack| ack.head.id.number).collect();
+    let sold_by =
+        |at: Boundary| 1 + blocks.iter().filter(|block| **block <= at.block()).count() as i64;
+    assert!(sold_by(receipt.settled) > sold_by(receipt.read), "nothing matched meanwhile");
+
+    let seen: Vec<Seen> = kestrel_examples::output(&receipt).unwrap();
+    let asks = probe::read_all::<abi::Level>(probe::read::<abi::Market>(&seen[0]).unwrap().1);
+    let position = |seen| {
+        probe::read_all::<abi::Position>(probe::read::<abi::Account>(seen).unwrap().1)[0].lots
+    };
+    assert_eq!(asks[0].lots as i64, 100_000 - sold_by(receipt.read));
+    assert_eq!(position(&seen[1]), -sold_by(receipt.read));
+    assert_eq!(position(&seen[2]), -sold_by(receipt.settled));
+    venue.audit().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn blocks_keep_closing_during_a_900_ms_slow_block() {
+    let mut venue = Venue::open(&[RICH]).await;
+    let program = venue.deploy_probe().await;
+    let sender = venue.traders[0].clone();
+    // Each call computes for 25 ms from the one before, so more cores do not shorten the block.
+    let rounds = (kestrel_examples::spins_per_microsecond() * 25_000.0) as u32;
+    let script = [probe::get(b"k"), probe::spin(rounds), probe::store_digest(b"k")];
+    let call =
+        Call { gas_limit: Gas(250_000_000), ..probe::call(program, &script, Grant::default()) };
+    let events = sender.run(vec![Op::Call(call.into()); 36]).await;
+    let (start, mut last) = (now(), None);
+    for event in events {
+        if let Event::Queued { call, .. } = event {
+            last = Some(sender.receipt(call).await);
+        }
+    }
+    assert!(last.unwrap().outcome.is_ok());
+
+    // Had the computing run in the fast lane, no block would have come for all of it.
+    let arrivals = venue.history.read(|all| {
+        let blocks =
+            all.iter().filter(|(at, record)| *at >= start && matches!(record, Record::Block(_)));
+        blocks.map(|(at, _)| at.0).collect::<Vec<_>>()
+    });
+    let longest = arrivals.windows(2).map(|pair| pair[1].saturating_sub(pair[0])).max().unwrap();
+    assert!(arrivals.len() >= 10 && longest < 800, "no block closed for {longest} ms");
+    assert_eq!(venue.audit().await.calls_reverted, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_settle_whole_and_in_order_when_the_leader_dies_while_settling() {
+    let mut venue = Venue::open(&[RICH; 2]).await;
+    let program = venue.deploy_probe().await;
+    let [sender, maker] = [0, 1].map(|at| venue.traders[at].clone());
+    maker.run((1..=900).map(|id| place(id, Side::Sell, MARK + id as u32 % 5, 3)).collect()).await;
+    let calls = (0..120).map(|number| {
+        let mut script =
+            [vec![probe::get(b"fills"), probe::account(maker.account)], rebalance(program)]
+                .concat();
+        script.extend((number % 3 == 0).then(|| probe::abort("a third abort")));
+        Op::Call(probe::call(program, &script, Grant::default()).into())
+    });
+    let leader = venue.cluster.leader().await.unwrap();
+    join_all(calls.collect::<Vec<_>>().chunks(60).map(|calls| sender.run(calls.into()))).await;
+    venue.inject(leader, Fault::AwaitMidSettle).await.unwrap();
+    venue.cluster.kill(NodeName::Replica(leader));
+
+    let coverage = venue.audit().await;
+    assert_eq!((coverage.calls_settled, coverage.calls_reverted), (1 + 120, 40));
+    assert!(coverage.trades >= 80 * 20);
+}

@@ -1,0 +1,10 @@
+//! The five promises, on real processes.
+//!
+//! Besides its own assertions, each test ends with an audit: all that its clients sent and got is
+//! checked against every promise, and replayed through the reference model.
+
+mod calls;
+mod chaos;
+mod orders;
+mod user;
+mod venue;

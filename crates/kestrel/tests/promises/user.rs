@@ -1,0 +1,136 @@
+//! Clients that write down everything that they send and get.
+
+use kestrel_check::Record;
+use kestrel_client::{Ack, Client, ClientError, Doubt, Options};
+use kestrel_net::{ClusterConfig, KeyFile};
+use kestrel_types::*;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+/// How long anything may take before a test gives up on it.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+pub fn now() -> Millis {
+    Millis(SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64)
+}
+
+#[derive(Clone, Default)]
+pub struct History(Arc<Mutex<Vec<(Millis, Record)>>>);
+
+impl History {
+    pub fn add(&self, record: Record) {
+        self.0.lock().unwrap().push((now(), record));
+    }
+
+    pub fn read<T>(&self, reader: impl FnOnce(&[(Millis, Record)]) -> T) -> T {
+        reader(&self.0.lock().unwrap())
+    }
+}
+
+#[derive(Clone)]
+pub struct User {
+    pub account: AccountId,
+    pub client: Client,
+    history: History,
+    last: Arc<Mutex<RequestId>>,
+}
+
+impl User {
+    pub async fn connect(cluster: &ClusterConfig, key: &KeyFile, history: &History) -> Self {
+        let options = Options { timeout: PATIENCE, ..Options::default() };
+        let client = Client::connect_with(cluster, Some(key), options).await.unwrap();
+        // The client picks its session, and only an answer names it.
+        let ops = vec![Op::cancel(ClientOrderId(0))];
+        let ack = loop {
+            match client.request(ops.clone()).await {
+                Err(ClientError::Refused(_)) => {
+                    tokio::time::sleep(Duration::from_millis(100)).await
+                }
+                answer => break answer.unwrap(),
+            }
+        };
+        let (account, id) = (key.account, ack.update.head.answer.unwrap().id);
+        history.add(Record::Sent(Request { account, id, expires: None, ops: ops.into() }));
+        history.add(Record::FirstAnswer { block: ack.head, update: ack.update });
+        Self { account, client, history: history.clone(), last: Arc::new(Mutex::new(id)) }
+    }
+
+    /// Sends a request at once. The future waits out any doubt, for an acknowledgement or a refusal.
+    pub fn send(&self, ops: Vec<Op>) -> impl Future<Output = Result<Ack, ClientError>> + use<> {
+        let (account, history) = (self.account, self.history.clone());
+        let mut last = self.last.lock().unwrap();
+        last.seq += 1;
+        let id = *last;
+        history.add(Record::Sent(Request { account, id, expires: None, ops: ops.clone().into() }));
+        let mut pending = self.client.submit(ops, None);
+        async move {
+            loop {
+                match pending.wait().await {
+                    Ok(ack) => {
+                        assert_eq!(ack.update.head.answer.map(|answer| answer.id), Some(id));
+                        history.add(Record::FirstAnswer {
+                            block: ack.head,
+                            update: ack.update.clone(),
+                        });
+                        return Ok(ack);
+                    }
+                    Err(refused @ ClientError::Refused(_)) => {
+                        history.add(Record::Refused { account, id });
+                        return Err(refused);
+                    }
+                    Err(ClientError::InDoubt(Doubt::NoMajority)) => {}
+                    Err(error) => {
+                        panic!("account {account} never got an answer to {id:?}: {error}")
+                    }
+                }
+            }
+        }
+    }
+
+    /// Sends operations until they are not refused, and gives their events. None may be rejected.
+    pub async fn run(&self, ops: Vec<Op>) -> Vec<Event> {
+        let events = until("an acknowledgement", async || self.send(ops.clone()).await.ok()).await;
+        let events = events.update.events.into_vec();
+        assert!(!events.iter().any(|event| matches!(event, Event::Rejected { .. })), "{events:?}");
+        events
+    }
+
+    pub async fn queue(&self, call: Call) -> CallId {
+        match self.run(vec![Op::Call(call.into())]).await[0] {
+            Event::Queued { call, .. } => call,
+            ref other => panic!("{other:?}"),
+        }
+    }
+
+    /// Waits for a receipt to appear in the history.
+    pub async fn receipt(&self, call: CallId) -> Receipt {
+        let find = |(_, record): &(Millis, Record)| match record {
+            Record::Update { update, .. } => match &update.events[..] {
+                [Event::Receipt(receipt)] if receipt.call == call => Some((**receipt).clone()),
+                _ => None,
+            },
+            _ => None,
+        };
+        until("a receipt", async || self.history.read(|all| all.iter().rev().find_map(find))).await
+    }
+
+    pub async fn call(&self, call: Call) -> Receipt {
+        self.receipt(self.queue(call).await).await
+    }
+
+    pub async fn query(&self, query: Query) -> (BlockHead, Reply) {
+        until("a reply", async || self.client.query(query.clone()).await.ok()).await
+    }
+}
+
+/// Tries until an attempt gives something.
+pub async fn until<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    let deadline = tokio::time::Instant::now() + PATIENCE;
+    loop {
+        if let Some(found) = attempt().await {
+            return found;
+        }
+        assert!(tokio::time::Instant::now() < deadline, "waited too long for {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}

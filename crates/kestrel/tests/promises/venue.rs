@@ -1,0 +1,235 @@
+//! Five replica processes with a market, traders and a probe, and the audit that ends each test.
+
+use crate::user::*;
+use futures_util::future::join_all;
+use kestrel_check::{Checker, Coverage, Record, Replay};
+use kestrel_examples::probe;
+use kestrel_local::{LocalCluster, Options};
+use kestrel_net::{KeyFile, NodeName};
+use kestrel_types::node_wire::{Control, Fault, ReplicaRole};
+use kestrel_types::*;
+use std::collections::BTreeMap;
+use tokio::sync::{Mutex, MutexGuard};
+use tokio::task::JoinSet;
+
+pub const MARKET: MarketId = MarketId(0);
+pub const MARK: u32 = 10_000;
+pub const RICH: Atoms = Atoms(1 << 50);
+
+/// Clusters take turns, so that the tests also pass on two cores.
+static TURN: Mutex<()> = Mutex::const_new(());
+
+pub struct Venue {
+    followers: JoinSet<()>,
+    pub cluster: LocalCluster,
+    pub history: History,
+    pub operator: User,
+    pub oracle: User,
+    pub traders: Vec<User>,
+    streams: Vec<Stream>,
+    _turn: MutexGuard<'static, ()>,
+}
+
+pub fn order(id: u64, side: Side, price: u32, lots: u64) -> Order {
+    let (client_id, price, lots) = (ClientOrderId(id), Ticks(price), Lots(lots));
+    let tif = TimeInForce::GoodTillCancel;
+    Order { client_id, market: MARKET, side, price, lots, tif, reduce_only: false }
+}
+
+pub fn place(id: u64, side: Side, price: u32, lots: u64) -> Op {
+    Op::place(order(id, side, price, lots))
+}
+
+pub fn admin(action: Admin) -> Op {
+    Op::Admin(action.into())
+}
+
+impl Venue {
+    /// Starts a cluster, with a trader for each deposit.
+    pub async fn open(deposits: &[Atoms]) -> Self {
+        let _turn = TURN.lock().await;
+        let options = Options::new(env!("CARGO_BIN_EXE_kestrel")).allowing_faults();
+        let mut cluster = LocalCluster::start(options).unwrap();
+        cluster.leader().await.unwrap();
+        let (config, history) = (cluster.config().clone(), History::default());
+        history.add(Record::Genesis(Genesis { keys: config.genesis_keys(), time: Millis(0) }));
+        let connect = async |key: KeyFile| User::connect(&config, &key, &history).await;
+        let operator = connect(KeyFile::load(&config.operator_key()).unwrap()).await;
+        let (mut followers, mut blocks) = (JoinSet::new(), operator.client.blocks());
+        history.add(Record::Block(blocks.next().await.unwrap()));
+        let heads = history.clone();
+        followers.spawn(async move {
+            loop {
+                heads.add(Record::Block(blocks.next().await.unwrap()));
+            }
+        });
+        let oracle = connect(KeyFile::load(&config.oracle_key()).unwrap()).await;
+
+        let terms = MarketTerms::default();
+        let spec = MarketSpec { name: "BTC".into(), tick_value: 1_000, lot_decimals: 3, terms };
+        let keys: Vec<_> =
+            (1..=deposits.len() as u32).map(|id| KeyFile::generate(AccountId(id))).collect();
+        let accounts = keys.iter().zip(deposits);
+        let accounts = accounts
+            .map(|(key, &deposit)| Admin::OpenAccount { owners: vec![key.public()], deposit });
+        let listing = Admin::ListMarket { spec, mark: Ticks(MARK) };
+        operator.run(accounts.chain([listing]).map(admin).collect()).await;
+        let traders = join_all(keys.into_iter().map(connect)).await;
+
+        let streams = Vec::new();
+        let mut venue =
+            Self { followers, cluster, history, operator, oracle, traders, streams, _turn };
+        let accounts = (0..=deposits.len() as u32).map(|id| Stream::Account(AccountId(id)));
+        accounts.for_each(|stream| venue.follow(stream));
+        venue.follow(Stream::Trades(MARKET));
+        venue.follow(Stream::Book(MARKET));
+        venue
+    }
+
+    /// Records a stream from its first item on.
+    fn follow(&mut self, stream: Stream) {
+        let (client, history) = (self.operator.client.clone(), self.history.clone());
+        self.streams.push(stream);
+        self.followers.spawn(async move {
+            let mut items = client.subscribe(stream, Some(0)).await.unwrap();
+            loop {
+                history.add(match items.next().await.unwrap() {
+                    (block, StreamItem::Update(update)) => Record::Update { block, update },
+                    (block, StreamItem::Trade(trade)) => Record::Trade { reader: 0, block, trade },
+                    (block, StreamItem::Book(delta)) => Record::Book { reader: 0, block, delta },
+                });
+            }
+        });
+    }
+
+    /// Has the first trader deploy a probe, and funds it.
+    pub async fn deploy_probe(&mut self) -> AccountId {
+        let account = self.traders[0].call(probe::deploy(&[])).await.program.unwrap();
+        self.operator.run(vec![admin(Admin::Deposit { account, amount: RICH })]).await;
+        self.follow(Stream::Account(account));
+        account
+    }
+
+    /// The leader, then the other replicas.
+    pub async fn replicas(&mut self) -> Vec<NodeId> {
+        let leader = self.cluster.leader().await.unwrap();
+        [leader].into_iter().chain((1..=5).map(NodeId).filter(|id| *id != leader)).collect()
+    }
+
+    pub async fn inject(&self, id: NodeId, fault: Fault) -> anyhow::Result<()> {
+        let replica = self.cluster.config().replica(id)?;
+        let control = self.cluster.linker().control(replica, Control::Fault(fault));
+        tokio::time::timeout(PATIENCE, control).await??;
+        Ok(())
+    }
+
+    pub async fn record_hashes(&self) {
+        for status in self.cluster.statuses().await {
+            for (boundary, hash) in status.hashes {
+                self.history.add(Record::Hash { node: status.id, boundary, hash });
+            }
+        }
+    }
+
+    /// Restarts whatever is down, and waits until all five have hashed a boundary yet to come.
+    pub async fn heal(&mut self) {
+        for node in
+            (1..=5).map(|id| NodeName::Replica(NodeId(id))).chain([1, 2].map(NodeName::Gateway))
+        {
+            if self.cluster.pid(node).is_none() {
+                self.cluster.restart(node).unwrap();
+            }
+        }
+        self.cluster.leader().await.unwrap();
+        let head = self.operator.query(Query::Venue).await.0.id.number;
+        let level = self.cluster.wait_for("five level replicas", PATIENCE, |statuses| {
+            let level = statuses.iter().filter(|status| {
+                matches!(status.role, ReplicaRole::Leader | ReplicaRole::Follower)
+                    && status.hashes.last().is_some_and(|(at, _)| at.block() > head)
+            });
+            (level.count() == 5).then_some(())
+        });
+        level.await.unwrap();
+        self.record_hashes().await;
+    }
+
+    pub async fn totals(&self) -> VenueInfo {
+        let Reply::Venue(totals) = self.operator.query(Query::Venue).await.1 else { panic!() };
+        totals
+    }
+
+    /// Heals the cluster, reads everything, and checks the history against every promise and
+    /// against the reference model.
+    pub async fn audit(mut self) -> Coverage {
+        self.heal().await;
+        let status = MarketStatus::Halted;
+        self.operator.run(vec![admin(Admin::SetStatus { market: MARKET, status })]).await;
+        until("the call queue", async || (self.totals().await.queued_calls == 0).then_some(()))
+            .await;
+        join_all(self.streams.iter().map(|stream| self.read_again(*stream))).await;
+        let totals = self.totals().await;
+        join_all((0..totals.accounts).map(|id| self.read_account(AccountId(id)))).await;
+        self.history.add(Record::ClosingVenue(totals));
+        while let Some(ended) = self.followers.try_join_next() {
+            ended.expect("streams go on through every fault");
+        }
+        self.cluster.check_alive().unwrap();
+
+        let (mut checker, mut replay) = (Checker::default(), Replay::default());
+        for (at, record) in self.history.read(<[_]>::to_vec) {
+            replay.observe(record.clone());
+            checker.observe(at, record);
+        }
+        let mut verdict = checker.finish();
+        let replayed = replay.finish(&mut verdict);
+        assert!(verdict.violations.is_empty(), "{:#?}", verdict.violations);
+        replayed.unwrap();
+        let coverage = verdict.coverage;
+        assert!(coverage.in_doubt == 0 && coverage.hashes_compared > 0, "{coverage}");
+        assert_eq!(coverage.trades, coverage.trades_seen_from_both_sides);
+        assert!(coverage.accounts_added_up > 0 && coverage.updates_replayed > 0, "{coverage}");
+        coverage
+    }
+
+    /// Waits for a stream's end. What the cluster now says of its past must be what it said then.
+    async fn read_again(&self, stream: Stream) {
+        let Reply::StreamEnd(end) = self.operator.query(Query::StreamEnd(stream)).await.1 else {
+            panic!()
+        };
+        let mut again = self.operator.client.subscribe(stream, Some(0)).await.unwrap();
+        let caught_up = async || Some(self.items(stream)).filter(|items| items.len() as u64 >= end);
+        for (seq, told) in until("a stream's end", caught_up).await {
+            let item = tokio::time::timeout(PATIENCE, again.next()).await.unwrap().unwrap();
+            assert_eq!(item, told, "item {seq} of {stream:?} has changed");
+        }
+        if let Stream::Account(account) = stream {
+            self.history.add(Record::StreamEnd { account, last: UpdateSeq(end) });
+        }
+    }
+
+    /// What was recorded of a stream.
+    pub fn items(&self, stream: Stream) -> BTreeMap<u64, (BlockHead, StreamItem)> {
+        let item = |(_, record): &(Millis, Record)| match record {
+            Record::Update { block, update } if stream == Stream::Account(update.head.account) => {
+                Some((*block, StreamItem::Update(update.clone())))
+            }
+            Record::Trade { block, trade, .. } => Some((*block, StreamItem::Trade(*trade))),
+            Record::Book { block, delta, .. } => Some((*block, StreamItem::Book(delta.clone()))),
+            _ => None,
+        };
+        self.history.read(|all| {
+            let items = all.iter().filter_map(item).filter(|(_, item)| item.place().0 == stream);
+            items.map(|found| (found.1.place().1, found)).collect()
+        })
+    }
+
+    async fn read_account(&self, account: AccountId) {
+        let (block, Reply::Account(info)) = self.operator.query(Query::Account(account)).await
+        else {
+            panic!()
+        };
+        let orders = self.operator.client.orders(account).await.unwrap();
+        self.history.add(Record::Orders { block, account, orders });
+        self.history.add(Record::ClosingAccount { block, info });
+    }
+}
