@@ -1,5 +1,6 @@
 //! Runs a gateway, with everything that it serves over HTTP.
 
+use kestrel_console::Messages;
 use kestrel_gateway::Handle;
 use kestrel_hyperliquid::AccountData;
 
@@ -24,5 +25,7 @@ fn routes(handle: Handle, public_accounts: bool) -> axum::Router {
         (false, true) => AccountData::Local,
         (false, false) => AccountData::Hidden,
     };
-    kestrel_hyperliquid::router(handle, account_data)
+    let messages = if public_accounts || on_loopback { Messages::Shown } else { Messages::Hidden };
+    kestrel_hyperliquid::router(handle.clone(), account_data)
+        .merge(kestrel_console::router(handle, messages))
 }

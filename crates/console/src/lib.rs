@@ -1,0 +1,48 @@
+//! What a gateway shows operators over HTTP: a live console, Prometheus metrics and health checks.
+//!
+//! Nothing here changes the venue or names a trader. However many people watch, the queries that
+//! reach a replica's matching thread stay few: see [`observer`] and [`market`].
+
+mod agreement;
+mod assets;
+mod market;
+mod metrics;
+mod observer;
+mod overview;
+
+use axum::{Json, Router, extract::State, http::StatusCode, routing::get};
+use kestrel_gateway::Handle;
+use observer::Observer;
+use std::sync::Arc;
+
+/// Whether receipts show the messages that programs abort with, which can reveal their callers' business.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Messages {
+    /// They do.
+    Shown,
+    /// They show only that the call reverted.
+    Hidden,
+}
+
+/// Serves `/`, `/console/*`, `/metrics`, `/healthz` and `/readyz`. Needs a Tokio runtime.
+pub fn router(handle: Handle, messages: Messages) -> Router {
+    let overview = move |State(observer): State<Arc<Observer>>| async move {
+        Json(overview::gather(&observer, messages))
+    };
+    Router::new()
+        .route("/console/overview", get(overview))
+        .route("/console/markets", get(market::list))
+        .route("/console/markets/{market}", get(market::one))
+        .route("/metrics", get(metrics::serve))
+        .route("/healthz", get(|| async { "alive\n" }))
+        .route("/readyz", get(ready))
+        .with_state(Observer::start(handle))
+        .merge(assets::router())
+}
+
+async fn ready(State(observer): State<Arc<Observer>>) -> (StatusCode, String) {
+    match observer.trouble() {
+        None => (StatusCode::OK, "ready\n".into()),
+        Some(trouble) => (StatusCode::SERVICE_UNAVAILABLE, format!("{trouble}\n")),
+    }
+}

@@ -1,0 +1,181 @@
+//! The JSON behind the console's page, but for its market. `web/types.d.ts` mirrors it.
+
+use crate::observer::{Observer, Second};
+use crate::{Messages, agreement};
+use kestrel_types::node_wire::{ReplicaRole, ReplicaStatus, SlowBlockCost};
+use kestrel_types::{decimal::Scale, *};
+use serde::Serialize;
+
+#[derive(Serialize)]
+pub struct Overview {
+    gateway: u32,
+    /// The other gateways' consoles.
+    others: Vec<String>,
+    trouble: Option<&'static str>,
+    replicas: Vec<Replica>,
+    blocks: Vec<Block>,
+    seconds: Vec<Second>,
+    venue: Option<Venue>,
+    /// The leader's queue, window and last slow block.
+    queued_calls: Option<u32>,
+    window_us: Option<u64>,
+    slow_block: Option<SlowBlockCost>,
+    /// Newest first.
+    receipts: Vec<PublicReceipt>,
+}
+
+#[derive(Serialize)]
+struct Replica {
+    id: NodeId,
+    /// None if it cannot be reached.
+    state: Option<ReplicaState>,
+}
+
+#[derive(Serialize)]
+struct ReplicaState {
+    role: ReplicaRole,
+    term: u64,
+    block: BlockNumber,
+    lag_ms: u32,
+    hash: Option<(Boundary, String)>,
+    differs: bool,
+    state_bytes: u64,
+    disk_free_bytes: u64,
+    waiting_for: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Block {
+    number: BlockNumber,
+    lane: Lane,
+    count: u32,
+    age_ms: u64,
+}
+
+#[derive(Serialize)]
+struct Venue {
+    accounts: u32,
+    open_orders: u64,
+    insurance: String,
+    oracle_age_ms: Option<u64>,
+}
+
+/// A receipt without its sender, output, events or the terms of its fills.
+#[derive(Serialize)]
+struct PublicReceipt {
+    call: CallId,
+    program: Option<AccountId>,
+    read: Boundary,
+    settled: Boundary,
+    gas: Gas,
+    late_gas: Gas,
+    fills: usize,
+    revert: Option<String>,
+}
+
+pub fn gather(observer: &Observer, messages: Messages) -> Overview {
+    let (handle, trouble) = (&observer.handle, observer.trouble());
+    let status = handle.status();
+    let all: Vec<_> = status.replicas.iter().filter_map(|(_, status)| status.as_ref()).collect();
+    let leader = all.iter().find(|replica| Some(replica.id) == status.leader);
+    let common = agreement::common_boundary(&all);
+    let replicas = status.replicas.iter().map(|(id, status)| Replica {
+        id: *id,
+        state: status.as_ref().map(|status| replica_state(status, &all, common)),
+    });
+    let others = handle.config().gateways.iter().filter(|gateway| gateway.id != handle.id());
+    let others = others.map(|gateway| {
+        let scheme = if gateway.http.is_loopback() { "http" } else { "https" };
+        format!("{scheme}://{}/", gateway.http)
+    });
+    let receipts = handle.recent_receipts();
+
+    let seen = observer.seen.lock();
+    let blocks = seen.blocks.iter().map(|(arrival, head)| Block {
+        number: head.id.number,
+        lane: head.id.lane,
+        count: head.count,
+        age_ms: arrival.elapsed().as_millis() as u64,
+    });
+    Overview {
+        gateway: handle.id(),
+        others: others.collect(),
+        trouble,
+        replicas: replicas.collect(),
+        blocks: blocks.collect(),
+        seconds: seen.seconds.iter().copied().collect(),
+        venue: seen.venue.as_ref().map(|(_, venue)| Venue {
+            accounts: venue.accounts,
+            open_orders: venue.open_orders,
+            insurance: Scale::MONEY.format(venue.insurance.0),
+            oracle_age_ms: seen.oracle_age().map(|age| age.as_millis() as u64),
+        }),
+        queued_calls: leader.map(|leader| leader.queued_calls),
+        window_us: leader.map(|leader| leader.window_us),
+        slow_block: leader.and_then(|leader| leader.slow_blocks.last().copied()),
+        receipts: receipts.iter().rev().map(|receipt| public(receipt, messages)).collect(),
+    }
+}
+
+fn replica_state(
+    status: &ReplicaStatus,
+    all: &[&ReplicaStatus],
+    common: Option<Boundary>,
+) -> ReplicaState {
+    // Hashes of one boundary can be compared by eye. A replica that is far behind shows its last.
+    let shared =
+        common.and_then(|boundary| Some((boundary, agreement::hash_at(status, boundary)?)));
+    let hash = shared.or(status.hashes.last().copied());
+    ReplicaState {
+        role: status.role,
+        term: status.pulse.term,
+        block: status.pulse.executed.number,
+        lag_ms: status.pulse.lag_ms,
+        hash: hash.map(|(boundary, hash)| (boundary, format!("{:032x}", hash.0))),
+        differs: agreement::differs(status, all),
+        state_bytes: status.state_bytes,
+        disk_free_bytes: status.disk_free_bytes,
+        waiting_for: status.waiting_for.clone(),
+    }
+}
+
+fn public(receipt: &Receipt, messages: Messages) -> PublicReceipt {
+    let Receipt { call, program, read, settled, gas, late_gas, .. } = *receipt;
+    let revert = receipt.outcome.as_ref().err().map(|revert| match messages {
+        Messages::Shown => revert.to_string(),
+        Messages::Hidden => "reverted".into(),
+    });
+    PublicReceipt {
+        call,
+        program,
+        read,
+        settled,
+        gas,
+        late_gas,
+        fills: receipt.fills.len(),
+        revert,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hidden_message_does_not_leave_the_gateway() {
+        let receipt = Receipt {
+            call: CallId(1),
+            program: None,
+            read: Boundary(1),
+            settled: Boundary(2),
+            gas: Gas(1),
+            late_gas: Gas(0),
+            fee: Atoms(1),
+            outcome: Err(Revert::Aborted("account 7 owes 500".into())),
+            fills: vec![],
+            events: vec![],
+        };
+        assert_eq!(public(&receipt, Messages::Hidden).revert.unwrap(), "reverted");
+        assert!(public(&receipt, Messages::Shown).revert.unwrap().ends_with("account 7 owes 500"));
+    }
+}

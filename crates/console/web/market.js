@@ -1,0 +1,70 @@
+// One market's book and trades.
+
+import { byId, html, table } from "./dom.js";
+
+const select = /** @type {HTMLSelectElement} */ (byId("market"));
+
+/** @type {Listing[]} */
+let listings = [];
+
+select.addEventListener("change", () => {
+  for (const id of ["book", "trades", "market-note"]) byId(id).replaceChildren();
+});
+
+export function chosenMarket() {
+  return listings.find(({ id }) => String(id) === select.value);
+}
+
+/** @param {Listing[]} latest */
+export function showListings(latest) {
+  listings = latest;
+  // Markets are only ever added, and replacing the options would close an open menu.
+  select.append(...latest.slice(select.length).map(({ id, name }) => new Option(name, String(id))));
+  if (latest.length === 0) byId("market-note").textContent = "none is listed yet";
+}
+
+/** @param {Error} error */
+export function showMarketTrouble(error) {
+  byId("market-note").textContent = `not updating: ${error.message}`;
+}
+
+/** @param {Listing} market @param {Activity} activity */
+export function showActivity(market, { bids, asks, trades }) {
+  if (market.id !== chosenMarket()?.id) return;
+  byId("market-note").textContent = `mark ${market.mark} · ${market.status.replace("_", " ")}`;
+
+  const largest = Math.max(...[...bids, ...asks].map(({ lots }) => lots));
+  /** @param {string} side @param {Level} level */
+  const level = (side, { price, lots }) => {
+    const size = html("span", `depth ${side}`, times(lots, market.lot));
+    size.style.setProperty("--share", `${(100 * lots) / largest}%`);
+    return [side === "buy" ? "bid" : "ask", html("span", side, times(price, market.tick)), size];
+  };
+  const levels = [
+    ...asks.toReversed().map((ask) => level("sell", ask)),
+    ...bids.map((bid) => level("buy", bid)),
+  ];
+  byId("book").replaceChildren(table(["Book", "Price", "Size"], levels, "The book is empty."));
+
+  const rows = trades.map(([time, { price, lots, taker_side }]) => [
+    new Date(time).toISOString().slice(11, 21),
+    taker_side,
+    html("span", taker_side, times(price, market.tick)),
+    times(lots, market.lot),
+  ]);
+  byId("trades").replaceChildren(
+    table(["Trade, UTC", "Taker", "Price", "Size"], rows, "No recent trades."),
+  );
+}
+
+/** An exact multiple of a decimal. @param {number} count @param {string} step */
+function times(count, step) {
+  const [units = "", fraction = ""] = step.split(".");
+  const digits = String(BigInt(count) * BigInt(units + fraction)).padStart(
+    fraction.length + 1,
+    "0",
+  );
+  return fraction
+    ? `${digits.slice(0, -fraction.length)}.${digits.slice(-fraction.length)}`
+    : digits;
+}
