@@ -48,15 +48,13 @@ pub(crate) struct Driver {
     questions: HashMap<u64, Question>,
     next_question: u64,
     receipts: HashMap<CallId, Answer<Receipt>>,
-    /// The last block that the client has seen. Queries are answered no earlier.
-    seen: BlockId,
     ended: Option<SessionError>,
 }
 
 impl Driver {
     pub fn new(link: Link<Waiter>) -> Self {
         let (questions, receipts) = (HashMap::new(), HashMap::new());
-        Self { link, questions, next_question: 0, receipts, seen: BlockId::default(), ended: None }
+        Self { link, questions, next_question: 0, receipts, ended: None }
     }
 
     /// Runs until every handle is dropped.
@@ -86,7 +84,7 @@ impl Driver {
             Command::Ask { mut message, deadline, answer } => {
                 self.next_question += 1;
                 if let ToGateway::Query { at_least, .. } = &mut message {
-                    *at_least = self.seen;
+                    *at_least = self.link.session.seen();
                 }
                 if let ToGateway::Query { id, .. }
                 | ToGateway::Control { id, .. }
@@ -106,7 +104,6 @@ impl Driver {
         match notice {
             Notice::Ready(_) => self.repeat_questions(),
             Notice::Item { head, item: StreamItem::Update(update), answers } => {
-                self.seen = self.seen.max(head.id);
                 for event in &update.events {
                     if let Event::Receipt(receipt) = event
                         && let Some(waiter) = self.receipts.remove(&receipt.call)
@@ -130,10 +127,7 @@ impl Driver {
                     Err(why @ ReadError::Query(QueryError::Busy | QueryError::Unavailable)),
                     Some(question),
                 ) => (question.sent, question.failure) = (false, Some(why.clone())),
-                _ => {
-                    self.seen = self.seen.max((*result).as_ref().map_or(self.seen, |at| at.0.id));
-                    self.answer(id, Notice::Reply { id, result });
-                }
+                _ => self.answer(id, Notice::Reply { id, result }),
             },
             Notice::Controlled { id, result } => self.answer(id, Notice::Controlled { id, result }),
             Notice::Status { id, status } => self.answer(id, Notice::Status { id, status }),
@@ -142,7 +136,6 @@ impl Driver {
     }
 
     fn acknowledge(&mut self, waiter: Waiter, ack: Ack) {
-        self.seen = self.seen.max(ack.head.id);
         if let (Some(receipt), Some(Event::Queued { call, .. })) =
             (waiter.receipt, ack.update.events.first())
         {

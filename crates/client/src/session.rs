@@ -93,6 +93,7 @@ pub struct Session<T = ()> {
     cursors: BTreeMap<Stream, Option<u64>>,
     watches_blocks: bool,
     marker: BlockHead,
+    seen: BlockId,
     input: PartialFrame,
     output: Vec<u8>,
 }
@@ -116,6 +117,7 @@ impl<T> Session<T> {
             cursors: BTreeMap::new(),
             watches_blocks: false,
             marker: BlockHead::default(),
+            seen: BlockId::default(),
             input: PartialFrame::default(),
             output: Vec::new(),
         }
@@ -129,6 +131,11 @@ impl<T> Session<T> {
     /// Whether the current connection is logged on.
     pub fn is_ready(&self) -> bool {
         self.welcome.is_some()
+    }
+
+    /// The last block that the session has heard of. A query as of it shows all that it was told.
+    pub fn seen(&self) -> BlockId {
+        self.seen
     }
 
     /// The requests without a final answer, oldest first.
@@ -229,6 +236,13 @@ impl<T> Session<T> {
 
     fn handle(&mut self, message: FromGateway) -> Result<Option<Notice<T>>, SessionError> {
         let head = self.marker;
+        self.seen = self.seen.max(match &message {
+            FromGateway::Block(head) | FromGateway::Closed(head) => head.id,
+            FromGateway::Reply { result, .. } => {
+                (**result).as_ref().map_or(self.seen, |it| it.0.id)
+            }
+            _ => self.seen,
+        });
         Ok(match message {
             FromGateway::Hello { version: CLIENT_PROTOCOL, challenge } => {
                 self.log_on(&challenge);
@@ -289,7 +303,10 @@ impl<T> Session<T> {
                 updates: self.updates,
             })
         });
-        frame::put(&ToGateway::Logon { version: CLIENT_PROTOCOL, credentials }, &mut self.output);
+        frame::put(
+            &ToGateway::Logon { version: CLIENT_PROTOCOL, seen: self.seen, credentials },
+            &mut self.output,
+        );
     }
 
     fn resume(&mut self, key: Option<KeyInfo>) {

@@ -26,7 +26,9 @@ pub const SUBSCRIPTIONS_MAX: usize = 4_096;
 #[allow(missing_docs, reason = "each variant's text covers its fields")]
 pub enum ToGateway {
     /// The first message. Without credentials, the connection may read only what is public.
-    Logon { version: u16, credentials: Option<Box<Credentials>> },
+    /// `seen` is the last block that the client has heard of, from any gateway. Nothing is judged
+    /// or answered as of an earlier one.
+    Logon { version: u16, seen: BlockId, credentials: Option<Box<Credentials>> },
     /// A request of the connection's session. `seq` must rise within a connection. `resend` must
     /// be set if the request may have reached any gateway before.
     Request { seq: u64, resend: bool, expires: Option<Millis>, ops: SmallVec<[Op; 1]> },

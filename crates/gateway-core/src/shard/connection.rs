@@ -47,6 +47,8 @@ pub(super) struct Connection {
     pub phase: Phase,
     /// Set for the gateway's own process, which checks its users' rights to read by itself.
     pub trusted: bool,
+    /// The last block that its client had heard of when it logged on.
+    pub seen: BlockId,
     pub input: PartialFrame,
     pub last_seq: u64,
     /// Its unanswered requests, by rising number.
@@ -66,6 +68,7 @@ impl Connection {
         Self {
             phase,
             trusted: false,
+            seen: BlockId::default(),
             input: PartialFrame::default(),
             last_seq: 0,
             pending: VecDeque::new(),

@@ -34,7 +34,8 @@ impl Shard {
             return Err(Goodbye::Version(CLIENT_PROTOCOL));
         }
         match decode(body).map_err(malformed)? {
-            ToGateway::Logon { credentials, .. } => {
+            ToGateway::Logon { seen, credentials, .. } => {
+                self.connections.all[conn].seen = seen;
                 self.log_on(conn, &challenge, credentials.map(|it| *it))
             }
             _ => Err(Goodbye::OutOfTurn),
@@ -49,8 +50,7 @@ impl Shard {
                 return self.request(conn, Incoming { seq, resend, ops: &ops, body });
             }
             ToGateway::Query { id, at_least, query } => {
-                // Even a client without a cursor reads whatever this gateway has acknowledged.
-                let at_least = at_least.max(self.closed);
+                let at_least = at_least.max(self.connections.all[conn].seen);
                 let why = if !self.connections.all[conn].may_ask(&query) {
                     ReadError::NotPermitted
                 } else if self.ask(conn, id, |token| ToUplink::Query { token, at_least, query }) {

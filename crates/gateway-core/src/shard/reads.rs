@@ -112,6 +112,7 @@ impl Shard {
             } else if let Some((at_least, query)) = self.query_for(conn, purpose) {
                 self.reads.last_token += 1;
                 let token = self.reads.last_token;
+                let at_least = at_least.max(self.connections.all[conn].seen);
                 self.reads.own.insert(token, (conn, purpose));
                 self.to_uplink.push(ToUplink::Query { token, at_least, query: Box::new(query) });
             }

@@ -29,14 +29,13 @@ impl Uplink {
         at_least: BlockId,
         query: Query,
     ) {
-        // A feed's source is known to be level, and spares the leader where it can.
+        // Even a client without a cursor reads whatever any gateway is known to have acknowledged.
+        let at_least = at_least.max(self.newest(now)).max(self.head.unwrap_or_default().id);
+        // A feed's source is watched for falling behind, and spares the leader where it can.
         let serving = self.links.iter().filter(|(_, link)| link.serves(now));
         let best = serving.max_by_key(|(_, link)| {
-            (
-                link.source.wanted,
-                link.pulse.executed.number.0 + 2 >= at_least.number.0,
-                !link.pulse.leads,
-            )
+            let is_level = link.pulse.executed.number.0 + 2 >= at_least.number.0;
+            (is_level, link.source.wanted, !link.pulse.leads)
         });
         let node = best.map(|(node, _)| *node);
         let ask = Ask { shard, token, is_control: false, node, deadline: now + QUERY_TIMEOUT };

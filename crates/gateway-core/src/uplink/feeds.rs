@@ -112,8 +112,7 @@ impl Uplink {
     }
 
     pub(super) fn tend_feeds(&mut self, now: Duration) {
-        let serving = self.links.values().filter(|link| link.serves(now));
-        let newest = serving.map(|link| link.pulse.executed).max().unwrap_or_default();
+        let newest = self.newest(now);
         let (mut unfit, mut late) = (Vec::new(), Vec::new());
         for (node, link) in self.links.iter_mut().filter(|(_, link)| link.source.wanted) {
             let (executed, chasing) = (link.pulse.executed, &mut link.source.chasing);

@@ -173,6 +173,12 @@ impl Uplink {
         leaders.max_by_key(|(_, link)| link.pulse.term).map(|(node, _)| *node)
     }
 
+    /// The last block that a serving replica says it has executed.
+    fn newest(&self, now: Duration) -> BlockId {
+        let serving = self.links.values().filter(|link| link.serves(now));
+        serving.map(|link| link.pulse.executed).max().unwrap_or_default()
+    }
+
     fn tend_route(&mut self, now: Duration) {
         let mut route = self.route;
         if let Some(node) = self.leader(now) {

@@ -98,7 +98,7 @@ fn a_logon_signed_for_another_challenge_fails() {
 #[test]
 fn each_breach_of_the_protocol_is_named() {
     let mut rig = Rig::new(1, Settings::default());
-    let logon = |version| ToGateway::Logon { version, credentials: None };
+    let logon = |version| ToGateway::Logon { version, seen: BlockId::FIRST, credentials: None };
     let request =
         |seq| ToGateway::Request { seq, resend: false, expires: None, ops: [order()].into() };
     for (bytes, expected) in [
@@ -109,7 +109,7 @@ fn each_breach_of_the_protocol_is_named() {
         (frames(&[logon(1), request(2), request(2)]), "must rise"),
         (b"GET / HTTP/1.1\r\n".into(), "over the limit of 4096"),
         (vec![1, 0, 0, 0, 99], "malformed message"),
-        (vec![4, 0, 0, 0, 0, 1, 0, 0], "1 bytes after its end"),
+        (vec![6, 0, 0, 0, 0, 1, 0, 0, 0, 0], "1 bytes after its end"),
     ] {
         let why = goodbye_for(&mut rig, &bytes, 0).unwrap().to_string();
         assert!(why.contains(expected), "{why}");
