@@ -14,7 +14,7 @@ use kestrel_types::{
 
 /// How far a client has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Progress {
+enum Progress {
     Opening,
     Trading,
     /// The storm is over, and one more request must be acknowledged.
@@ -27,13 +27,13 @@ pub(crate) struct Client {
     part: Part,
     session: Session<Request>,
     wire: Option<Wire>,
-    pub progress: Progress,
+    progress: Progress,
     /// The opening or parting request, while it is unanswered.
     awaited: Option<u64>,
     submitted: u64,
     orders: u64,
-    /// The last block that its streams have passed.
-    pub closed: BlockId,
+    /// The last update of its account that it has seen.
+    updated: u64,
 }
 
 impl Client {
@@ -49,17 +49,16 @@ impl Client {
             session.subscribe(Stream::Trades(MARKET), Some(0));
             session.subscribe(Stream::Book(MARKET), Some(0));
         }
-        let (progress, closed) = (Progress::Opening, BlockId::default());
         Self {
             number,
             part,
             session,
             wire: None,
-            progress,
+            progress: Progress::Opening,
             awaited: None,
             submitted: 0,
             orders: 0,
-            closed,
+            updated: 0,
         }
     }
 
@@ -72,6 +71,13 @@ impl Client {
                 self.part, self.progress
             )
         })
+    }
+
+    /// Whether it follows a stream and has not yet seen item `last` of it.
+    pub fn is_behind(&self, stream: Stream, last: u64) -> bool {
+        self.part != Part::Oracle
+            && stream == Stream::Account(self.part.account())
+            && self.updated < last
     }
 
     pub fn handle(&mut self, event: Event, env: &mut Env) {
@@ -154,7 +160,10 @@ impl Client {
             }
             Notice::Item { head: block, item, answers } => {
                 env.record(match item {
-                    StreamItem::Update(update) => Record::Update { block, update },
+                    StreamItem::Update(update) => {
+                        self.updated = update.head.seq.0;
+                        Record::Update { block, update }
+                    }
                     StreamItem::Trade(trade) => Record::Trade { reader, block, trade },
                     StreamItem::Book(delta) => Record::Book { reader, block, delta },
                 });
@@ -175,10 +184,7 @@ impl Client {
             Notice::Ended { stream, why } => {
                 env.violation(format!("{:?} lost {stream:?}: {why}", self.part));
             }
-            Notice::Closed(head) => {
-                self.closed = head.id;
-                env.record(Record::Block(head));
-            }
+            Notice::Closed(head) => env.record(Record::Block(head)),
             _ => {}
         }
     }

@@ -58,7 +58,7 @@ impl Closing {
                 if let Some(id) = members.iter().find(|id| self.archived[id] < *trades) {
                     return Err(format!("the archive of replica {id} lacks trades"));
                 }
-                if clients.iter().any(|client| client.closed < block.id) {
+                if clients.iter().any(|client| is_behind(client, first)) {
                     return Err("a client's streams are behind".to_owned());
                 }
                 record(*block, first, env);
@@ -109,6 +109,13 @@ impl Closing {
         let (blocks, replies): (Vec<_>, _) = have.into_iter().unzip();
         Ok((blocks.into_iter().max_by_key(|block| block.id).unwrap_or_default(), replies))
     }
+}
+
+fn is_behind(client: &Client, replies: &[Reply]) -> bool {
+    readings().zip(replies).any(|pair| match pair {
+        (Query::StreamEnd(stream), Reply::StreamEnd(last)) => client.is_behind(stream, *last),
+        _ => false,
+    })
 }
 
 fn record(block: BlockHead, replies: &[Reply], env: &mut Env) {

@@ -108,8 +108,9 @@ impl Host {
             Options { segment_bytes: env.pick(&[1_000, 8_000]), ..Options::new(id, seed) };
         let disk = Arc::new(self.disk.clone());
         let log = Log::open(disk.clone(), Witness::on(Arc::new(self.memory.clone())), options)?;
-        let rate = 1.0 + env.weather.drift * env.draw(-1.0..=1.0);
-        let clock = Clock { rate, wall_error_ms: 0 };
+        let drift = env.weather.drift;
+        let clock =
+            Clock { nanos_per_micro: env.draw(1_000 - drift..=1_000 + drift), wall_error_ms: 0 };
         let stages = kestrel_replica::open(config, disk, log, clock.read(env.now))?;
         self.process = Some(Process::new(id, clock, stages, env));
         env.network.listening.insert(Place::Replica(id));

@@ -11,15 +11,21 @@ use std::{
 /// A machine's clocks.
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
-    pub rate: f64,
+    /// How far it goes in a true microsecond.
+    pub nanos_per_micro: u64,
     pub wall_error_ms: i64,
 }
 
 impl Clock {
     pub fn read(self, true_time: Duration) -> Now {
-        let elapsed = true_time.mul_f64(self.rate);
+        let elapsed = Duration::from_nanos(true_time.as_micros() as u64 * self.nanos_per_micro);
         let wall = (EPOCH.0 + elapsed.as_millis() as u64).saturating_add_signed(self.wall_error_ms);
         Now { elapsed, wall: Millis(wall) }
+    }
+
+    /// The true time at which it reads `elapsed`.
+    fn when(self, elapsed: Duration) -> Duration {
+        Duration::from_micros((elapsed.as_nanos() as u64).div_ceil(self.nanos_per_micro))
     }
 }
 
@@ -91,7 +97,7 @@ impl Process {
         let world = &mut Surroundings { shell, env };
         inbox.into_iter().try_for_each(|input| stage.handle(input, world))?;
         if let Some(at) = stage.work(world)? {
-            let wait = at.saturating_sub(world.now().elapsed).div_f64(shell.clock.rate);
+            let wait = shell.clock.when(at).saturating_sub(env.now);
             shell.wake(id, wait, env);
         }
         Ok(Some(id.kind))

@@ -26,8 +26,8 @@ pub(crate) struct Weather {
     pub delay: Duration,
     pub sync: Duration,
     pub step: Duration,
-    /// How far a clock's rate may be off.
-    pub drift: f64,
+    /// How far a clock's rate may be off, in thousandths.
+    pub drift: u64,
     /// The longest time between one client's requests.
     pub think: Duration,
 }
@@ -48,7 +48,7 @@ impl Weather {
             delay: ms(one_of(random, &[1, 1, 5, 30])),
             sync: ms(one_of(random, &[1, 5, 20, 80])),
             step: Duration::from_micros(one_of(random, &[100, 1_000, 8_000])),
-            drift: one_of(random, &[0.0, 0.0, 0.01, 0.25]),
+            drift: one_of(random, &[0, 0, 10, 250]),
             think: ms(one_of(random, &[60, 200, 400])),
         }
     }

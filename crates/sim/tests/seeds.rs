@@ -12,6 +12,9 @@ use std::{
     thread,
 };
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const QUICK: Range<u64> = 0..200;
 /// A run of many seeds stops after this many failures.
 const FAILURES_MAX: usize = 20;
