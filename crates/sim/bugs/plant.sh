@@ -1,0 +1,26 @@
+#!/bin/sh
+# Shows that the simulator can fail: plants each bug in a copy of HEAD, and expects a violation.
+# Usage: crates/sim/bugs/plant.sh [PATCH...]    SEEDS defaults to 0..500.
+set -eu
+root=$(git rev-parse --show-toplevel)
+[ $# -gt 0 ] || set -- "$root"/crates/sim/bugs/*.patch
+copy="$root/target/planted/source"
+rm -rf "$copy"
+mkdir -p "$copy"
+git -C "$root" archive HEAD | tar -xm -C "$copy"
+git init -q "$copy"
+export CARGO_TARGET_DIR="$root/target/planted" SEEDS="${SEEDS:-0..500}"
+simulate() { (cd "$copy" && cargo test -q -p kestrel-sim --test seeds "$@"); }
+
+missed=0
+for patch in "$@"; do
+    git -C "$copy" apply --unidiff-zero < "$patch"
+    simulate --no-run 2> "$copy.log" || { cat "$copy.log"; exit 2; }
+    simulate -- --nocapture promises > "$copy.log" 2>&1 || true
+    failed=$(grep -c '^SEEDS=.* fails' "$copy.log" || true)
+    echo "$(basename "$patch" .patch): caught by $failed of $(sed -n 's/^ *\([0-9]* seeds\)$/\1/p' "$copy.log")"
+    grep -m 2 '^SEEDS=.* fails' "$copy.log" | cut -c 1-160 | sed 's/^/    /'
+    [ "$failed" -gt 0 ] || missed=1
+    git -C "$copy" apply --unidiff-zero --reverse < "$patch"
+done
+exit $missed
