@@ -159,6 +159,7 @@ impl Auditor {
             }
             return false;
         }
+        output.head.into_iter().for_each(|head| env.record(Record::Block(head)));
         self.blocks.insert(id, output);
         hosts.values_mut().for_each(|host| host.founds = false);
         // Reading every disk is slow, so fast blocks are sampled.

@@ -49,7 +49,7 @@ fn run_all(seeds: impl Iterator<Item = u64> + Send) -> Tally {
             let Outcome { violations, tally } = run_catching(seed);
             if let Some(first) = violations.first() {
                 failures.fetch_add(1, Ordering::Relaxed);
-                println!("SEEDS={seed} fails: {first:.600}");
+                println!("SEEDS={seed} fails: {first:.3000}");
             }
             let mut total = total.lock().unwrap();
             for (what, times) in tally.into_iter().chain([("seeds", 1)]) {
