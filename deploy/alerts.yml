@@ -1,0 +1,92 @@
+# Example Prometheus rules. Scrape /metrics on every gateway as the job `kestrel`.
+# docs/monitoring.md says what to do about each alert.
+groups:
+  - name: kestrel
+    rules:
+      - alert: KestrelGatewayDown
+        expr: up{job="kestrel"} == 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "Gateway {{ $labels.instance }} does not answer" }
+
+      - alert: KestrelNoLeader
+        expr: kestrel_has_leader == 0
+        for: 10s
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} sees no leader, and refuses orders" }
+
+      - alert: KestrelBlocksStalled
+        expr: kestrel_block_age_seconds > 2
+        for: 10s
+        labels: { severity: page }
+        annotations: { summary: "No blocks reach {{ $labels.instance }}" }
+
+      - alert: KestrelHashMismatch
+        expr: min by (replica) (kestrel_replica_hash_agrees) == 0
+        labels: { severity: page }
+        annotations: { summary: "The state of replica {{ $labels.replica }} differs" }
+
+      - alert: KestrelOracleStale
+        expr: max(kestrel_oracle_age_seconds) > min(kestrel_oracle_age_max_seconds)
+        for: 10s
+        labels: { severity: page }
+        annotations: { summary: "A mark price is too old to liquidate on" }
+
+      - alert: KestrelInsuranceFalling
+        expr: min(kestrel_insurance_fund) < 0 or min(kestrel_insurance_fund) < 0.75 * max(max_over_time(kestrel_insurance_fund[1h]))
+        labels: { severity: page }
+        annotations: { summary: "The insurance fund is negative, or lost a quarter in an hour" }
+
+      - alert: KestrelDiskLow
+        expr: min by (replica) (kestrel_replica_disk_free_bytes) < 5e9 + max by (replica) (kestrel_replica_state_bytes)
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Replica {{ $labels.replica }} is short of disk" }
+
+      - alert: KestrelReplicaDown
+        expr: max by (replica) (kestrel_replica_up) == 0
+        for: 30s
+        labels: { severity: warn }
+        annotations: { summary: "No gateway hears from replica {{ $labels.replica }}" }
+
+      - alert: KestrelReplicaLagging
+        expr: max by (replica) (kestrel_replica_lag_seconds) > 2
+        for: 1m
+        labels: { severity: warn }
+        annotations: { summary: "Replica {{ $labels.replica }} is too far behind to take over" }
+
+      - alert: KestrelLeaderFlapping
+        expr: max(delta(kestrel_replica_term[10m])) > 3
+        labels: { severity: warn }
+        annotations: { summary: "More than three elections in ten minutes" }
+
+      - alert: KestrelAcknowledgementsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(kestrel_gateway_stage_seconds_bucket{stage="acknowledge"}[2m]))) > 0.15
+        for: 2m
+        labels: { severity: warn }
+        annotations: { summary: "The slowest 1% of requests wait over 150 ms" }
+
+      - alert: KestrelOverloaded
+        expr: sum(rate(kestrel_gateway_refused_overloaded_total[2m])) > 0
+        for: 1m
+        labels: { severity: warn }
+        annotations: { summary: "Requests are refused for overload" }
+
+      - alert: KestrelLogSyncSlow
+        expr: max by (replica) (kestrel_replica_stage_p99_seconds{stage="log_sync"}) > 0.025
+        for: 5m
+        labels: { severity: warn }
+        annotations: { summary: "Replica {{ $labels.replica }} syncs its log slowly" }
+
+      # A call normally waits up to 2 s, so a few seconds' worth in the queue is no backlog.
+      - alert: KestrelCallBacklog
+        expr: max(kestrel_replica_queued_calls) > 100 + 5 * max(rate(kestrel_venue_calls_total[2m]))
+        for: 1m
+        labels: { severity: warn }
+        annotations: { summary: "Calls wait for more than five seconds" }
+
+      - alert: KestrelWindowFull
+        expr: max(avg_over_time(kestrel_replica_window_use_ratio[2m])) > 0.9
+        for: 2m
+        labels: { severity: warn }
+        annotations: { summary: "Settling fills its window, so calls slip" }
