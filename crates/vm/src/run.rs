@@ -53,7 +53,8 @@ pub enum Step {
 #[derive(Debug)]
 pub struct Run {
     meter: Meter,
-    /// The running program is last. Empty once the run is over.
+    /// The running program is last. Frames outlast the call's end, so that the driver can choose
+    /// the thread that pays for freeing them.
     frames: Vec<Frame>,
     waiting: Option<Waiting>,
     events: Vec<(AccountId, Bytes)>,
@@ -122,11 +123,8 @@ impl Run {
     }
 
     /// The program that made the last host call.
-    ///
-    /// # Panics
-    /// If the run is over.
     pub fn program(&self) -> AccountId {
-        self.frames.last().expect("the run is not over").context.program
+        self.frames.last().expect("a program has started").context.program
     }
 
     /// The gas so far.
@@ -158,7 +156,7 @@ impl Run {
     }
 
     fn top(&mut self) -> &mut Frame {
-        self.frames.last_mut().expect("the run is not over")
+        self.frames.last_mut().expect("a program has started")
     }
 
     fn enter(
@@ -176,7 +174,7 @@ impl Run {
 
     /// Hands the running program its answer, and runs it on.
     fn answer(&mut self, answer: Answer) -> Result<Stop, Revert> {
-        let frame = self.frames.last_mut().expect("the run is not over");
+        let frame = self.frames.last_mut().expect("a program has started");
         let status = match answer {
             Answer::Status(status) => status,
             Answer::Bytes(bytes) => {
@@ -197,10 +195,7 @@ impl Run {
             match stop.and_then(|stop| self.serve(stop)) {
                 Ok(Next::Continue(answer)) => stop = self.answer(answer),
                 Ok(Next::Stop(step)) => return step,
-                Err(revert) => {
-                    self.frames.clear();
-                    return Step::Done(Err(revert));
-                }
+                Err(revert) => return Step::Done(Err(revert)),
             }
         }
     }
@@ -227,8 +222,8 @@ impl Run {
     }
 
     fn leave(&mut self, output: Vec<u8>) -> Result<Next, Revert> {
-        self.frames.pop();
-        if !self.frames.is_empty() {
+        if self.frames.len() > 1 {
+            self.frames.pop();
             return Ok(Next::Continue(Answer::Bytes(output)));
         }
         self.meter.charge(gas::kept(output.len()))?;
