@@ -18,22 +18,43 @@ pub(crate) fn spawn(
     router: Router,
 ) -> io::Result<()> {
     listener.set_nonblocking(true)?;
-    let tcp = TcpListener::from_std(listener)?;
+    let tcp = PlainListener(TcpListener::from_std(listener)?);
     let service = router.into_make_service_with_connect_info::<SocketAddr>();
+    // Only a tapped listener gives its addresses to `ConnectInfo`.
     match tls {
-        None => tokio::spawn(axum::serve(tcp, service).into_future()),
+        None => tokio::spawn(axum::serve(tcp.tap_io(|_| {}), service).into_future()),
         Some(config) => {
             let listener = TlsListener { tcp, acceptor: config.into(), handshakes: JoinSet::new() };
-            // Only a tapped listener gives its addresses to `ConnectInfo`.
             tokio::spawn(axum::serve(listener.tap_io(|_| {}), service).into_future())
         }
     };
     Ok(())
 }
 
+/// Turns clients away before they take the process's last files.
+struct PlainListener(TcpListener);
+
+impl Listener for PlainListener {
+    type Io = TcpStream;
+    type Addr = SocketAddr;
+
+    async fn accept(&mut self) -> (Self::Io, Self::Addr) {
+        loop {
+            let accepted = Listener::accept(&mut self.0).await;
+            if crate::listener::has_room_for(&accepted.0) {
+                return accepted;
+            }
+        }
+    }
+
+    fn local_addr(&self) -> io::Result<Self::Addr> {
+        self.0.local_addr()
+    }
+}
+
 /// Shakes hands with many clients at once, so that a silent one delays nobody.
 struct TlsListener {
-    tcp: TcpListener,
+    tcp: PlainListener,
     acceptor: TlsAcceptor,
     handshakes: JoinSet<io::Result<(TlsStream<TcpStream>, SocketAddr)>>,
 }
@@ -45,7 +66,7 @@ impl Listener for TlsListener {
     async fn accept(&mut self) -> (Self::Io, Self::Addr) {
         loop {
             tokio::select! {
-                (tcp, peer) = Listener::accept(&mut self.tcp), if self.handshakes.len() < HANDSHAKES_MAX => {
+                (tcp, peer) = self.tcp.accept(), if self.handshakes.len() < HANDSHAKES_MAX => {
                     let handshake = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(tcp));
                     self.handshakes.spawn(async move { Ok((handshake.await??, peer)) });
                 }

@@ -3,14 +3,27 @@
 use crate::shard_thread::Mailbox;
 use anyhow::{Context, Result};
 use kestrel_net::Address;
+use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
-use std::{io, net::TcpListener, thread, time::Duration};
+use std::time::{Duration, Instant};
+use std::{io, net::TcpListener, os::fd::AsRawFd, sync::LazyLock, thread};
 
 /// Connections that may wait to be accepted. The kernel may allow fewer.
 const BACKLOG: i32 = 65_535;
 /// Clients need not send heartbeats: the kernel finds those that have vanished.
 const KEEPALIVE: Duration = Duration::from_secs(60);
+const WARN_EVERY: Duration = Duration::from_secs(10);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
+/// Open files that clients may not take, so that links to replicas can always be made again.
+const FILES_RESERVED: u64 = 128;
+
+/// Whether a client's socket may stay open. One that may not is closed, and tries another gateway.
+pub(crate) fn has_room_for(socket: &impl AsRawFd) -> bool {
+    static FILES_MAX: LazyLock<u64> =
+        LazyLock::new(|| getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX));
+    // A new file gets the lowest free number, so that number counts the files in use below it.
+    socket.as_raw_fd() as u64 + FILES_RESERVED < *FILES_MAX
+}
 
 pub(crate) fn bind(address: &Address) -> Result<TcpListener> {
     let bind = || -> io::Result<TcpListener> {
@@ -29,9 +42,15 @@ pub(crate) fn bind(address: &Address) -> Result<TcpListener> {
 
 pub(crate) fn spawn(listener: TcpListener, shards: Vec<Mailbox>) -> io::Result<()> {
     let accept = move || {
+        let mut warned: Option<Instant> = None;
         for (stream, shard) in listener.incoming().zip(shards.iter().cycle()) {
             match stream.and_then(|stream| stream.set_nonblocking(true).map(|()| stream)) {
-                Ok(stream) => shard.adopt(stream),
+                Ok(stream) if has_room_for(&stream) => shard.adopt(stream),
+                Ok(_) if warned.is_some_and(|at| at.elapsed() < WARN_EVERY) => {}
+                Ok(_) => {
+                    tracing::warn!("turning clients away: raise the limit on open files");
+                    warned = Some(Instant::now());
+                }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client");
                     thread::sleep(PAUSE_AFTER_ERROR);
