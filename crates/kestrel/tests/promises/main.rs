@@ -5,6 +5,9 @@
 
 mod calls;
 mod chaos;
+mod disks;
+mod operations;
 mod orders;
+mod traffic;
 mod user;
 mod venue;

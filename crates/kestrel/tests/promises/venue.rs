@@ -47,8 +47,12 @@ pub fn admin(action: Admin) -> Op {
 impl Venue {
     /// Starts a cluster, with a trader for each deposit.
     pub async fn open(deposits: &[Atoms]) -> Self {
-        let _turn = TURN.lock().await;
         let options = Options::new(env!("CARGO_BIN_EXE_kestrel")).allowing_faults();
+        Self::open_with(deposits, options).await
+    }
+
+    pub async fn open_with(deposits: &[Atoms], options: Options) -> Self {
+        let _turn = TURN.lock().await;
         let mut cluster = LocalCluster::start(options).unwrap();
         cluster.leader().await.unwrap();
         let (config, history) = (cluster.config().clone(), History::default());

@@ -1,0 +1,90 @@
+//! A cluster's life: restarts, catching up, changes of members, and a replica that goes wrong.
+
+use crate::traffic::*;
+use crate::venue::*;
+use kestrel_net::NodeName;
+use kestrel_types::node_wire::{Fault, ReplicaRole, ReplicaStatus};
+use kestrel_types::*;
+
+async fn cluster_command(venue: &Venue, command: &str, id: NodeId) -> Result<String, String> {
+    let file = venue.cluster.config().path();
+    kestrel(&["cluster", command, &id.to_string(), "--cluster", file.to_str().unwrap()]).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rolling_restart_under_load_refuses_nothing() {
+    let mut venue = forgetful_venue(0).await;
+    let traffic = Traffic::start(&venue);
+    for id in (1..=5).map(NodeId) {
+        if let [leader, successor, ..] = venue.replicas().await[..]
+            && leader == id
+        {
+            cluster_command(&venue, "hand-over", successor).await.unwrap();
+            assert_eq!(venue.replicas().await[0], successor);
+        }
+        venue.cluster.kill(NodeName::Replica(id));
+        venue.heal().await;
+    }
+    assert_eq!(traffic.stop().await, 0);
+    venue.audit().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_falls_behind_takes_recorded_changes_and_the_archive() {
+    let mut venue = Venue::open(&[RICH; 2]).await;
+    let traffic = Traffic::start(&venue);
+    let late = venue.replicas().await[1];
+    venue.inject(late, Fault::Stall { for_ms: 5_000 }).await.unwrap();
+    let adopted = |it: &ReplicaStatus| it.timings.iter().any(|it| it.stage == "adopt_boundary");
+    venue.status_when(late, "it to adopt a boundary", adopted).await;
+    venue.heal().await;
+    traffic.stop().await;
+    venue.assert_archive_is_whole(late).await;
+    venue.audit().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_observer_replaces_a_voter_and_then_counts_in_the_majority() {
+    let mut venue = forgetful_venue(1).await;
+    let (traffic, new) = (Traffic::start(&venue), NodeId(6));
+    let [leader, lost, third, fourth, _] = venue.replicas().await[..] else { panic!() };
+    venue.checkpoints_pass(leader, 3).await;
+    venue.cluster.wipe(lost).unwrap();
+    assert!(cluster_command(&venue, "promote", new).await.is_err());
+    cluster_command(&venue, "add-observer", new).await.unwrap();
+    venue.status_when(new, "a level observer", |it| it.role == ReplicaRole::Observer).await;
+    cluster_command(&venue, "remove", lost).await.unwrap();
+    cluster_command(&venue, "promote", new).await.unwrap();
+    let voters =
+        venue.status_when(new, "its vote", |it| it.role == ReplicaRole::Follower).await.voters;
+    assert!(voters.len() == 5 && !voters.contains(&lost), "{voters:?}");
+
+    [third, fourth].iter().for_each(|id| venue.cluster.kill(NodeName::Replica(*id)));
+    venue.traders[0].run(vec![place(1, Side::Sell, MARK + 1, 1)]).await;
+    traffic.stop().await;
+    venue.assert_archive_is_whole(new).await;
+    venue.audit().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_diverged_replica_stops_serving_and_a_restart_rebuilds_it() {
+    let mut venue = forgetful_venue(0).await;
+    let [leader, wrong, ..] = venue.replicas().await[..] else { panic!() };
+    venue.checkpoints_pass(leader, 2).await;
+    venue.traders[0].run(vec![place(1, Side::Sell, MARK, 5)]).await;
+    venue.traders[1].run(vec![place(1, Side::Buy, MARK, 1)]).await;
+    // Only a boundary reveals the fault, so until then clients must hear from the others first.
+    venue.inject(wrong, Fault::Stall { for_ms: 1_000 }).await.unwrap();
+    venue.inject(wrong, Fault::SkipRequests).await.unwrap();
+    venue.traders[1].run(vec![place(2, Side::Buy, MARK, 1)]).await;
+    let diverged = |it: &ReplicaStatus| it.role == ReplicaRole::Diverged && !it.pulse.serves;
+    venue.status_when(wrong, "it to notice", diverged).await;
+    let others = venue.cluster.statuses().await;
+    assert_eq!(others.iter().filter(|it| it.role == ReplicaRole::Diverged).count(), 1);
+
+    venue.traders[1].run(vec![place(3, Side::Buy, MARK, 1)]).await;
+    venue.cluster.kill(NodeName::Replica(wrong));
+    venue.heal().await;
+    venue.assert_archive_is_whole(wrong).await;
+    venue.audit().await;
+}
