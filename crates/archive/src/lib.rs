@@ -15,7 +15,7 @@ use kestrel_disk::{Disk, File};
 use kestrel_types::{BlockId, Chunk};
 use parking_lot::RwLock;
 use segment::Segment;
-use std::{collections::VecDeque, io, sync::Arc};
+use std::{collections::VecDeque, io, ops::Range, sync::Arc};
 
 const SEGMENT_BYTES_MAX: u64 = 32 << 20;
 /// Retention drops whole segments, so it is this fine.
@@ -31,6 +31,7 @@ pub struct Archive {
     /// The last segment and its file, unless it is sealed.
     open: Option<(Arc<Segment>, Arc<dyn File>)>,
     retention_bytes: u64,
+    scrubbed: Option<BlockId>,
 }
 
 impl Archive {
@@ -55,7 +56,13 @@ impl Archive {
             open = file.map(|file| (segment.clone(), file));
             segments.push_back(segment);
         }
-        Ok(Self { disk, segments: Arc::new(RwLock::new(segments)), open, retention_bytes })
+        Ok(Self {
+            disk,
+            segments: Arc::new(RwLock::new(segments)),
+            open,
+            retention_bytes,
+            scrubbed: None,
+        })
     }
 
     /// A handle for reading on any thread. It sees each block once `append` has returned.
@@ -99,6 +106,31 @@ impl Archive {
     /// Makes every appended block durable.
     pub fn sync(&self) -> io::Result<()> {
         self.open.as_ref().map_or(Ok(()), |(_, file)| file.sync())
+    }
+
+    /// Checks the segment after the one that was checked last, as a reader of all of it would.
+    pub fn scrub(&mut self) -> io::Result<()> {
+        let segments = self.segments.read().clone();
+        let next = segments.iter().find(|segment| Some(segment.first) > self.scrubbed);
+        let Some(segment) = next.or(segments.front()) else { return Ok(()) };
+        self.scrubbed = Some(segment.first);
+        segment.scrub(&*self.disk)
+    }
+
+    /// Rebuilds the indexes that were found damaged, and names each run of blocks that needs
+    /// [`Archive::repair`]. Damage is found by reading and by [`Archive::scrub`].
+    pub fn damaged(&mut self) -> io::Result<Vec<Range<BlockId>>> {
+        let segments = self.segments.read().clone();
+        segments.iter().try_for_each(|segment| segment.repair_index(&*self.disk))?;
+        Ok(segments.iter().filter_map(|segment| segment.damaged_blocks()).collect())
+    }
+
+    /// Writes a peer's copy of a damaged run of blocks over it. Returns false, and changes
+    /// nothing, if they are not what was there.
+    pub fn repair(&mut self, blocks: &[Vec<Chunk>]) -> io::Result<bool> {
+        let first = blocks.first().and_then(|block| block.first()).map(|chunk| chunk.block);
+        let holder = self.segments.read().iter().rfind(|it| Some(it.first) <= first).cloned();
+        holder.map_or(Ok(false), |segment| segment.repair_pages(&*self.disk, blocks))
     }
 
     /// Drops every block.

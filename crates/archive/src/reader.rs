@@ -77,7 +77,10 @@ impl ArchiveReader {
             other => other?,
         };
         while offset < pages.end && (blocks.is_empty() || !block.is_empty() || bytes < bytes_max) {
-            let (page, end) = pages.read(offset)?;
+            let (page, end) = match pages.read(offset) {
+                Err(_) if !blocks.is_empty() => break,
+                other => other?,
+            };
             if page.head.id >= from {
                 bytes += end - offset;
                 let closes = page.chunk.close.is_some();

@@ -3,11 +3,13 @@
 //! `.pages` is a frame with the format's version, then pages. `.index` is the bucket frames, a
 //! frame with the [`Table`], and that frame's offset as eight bytes.
 
+mod repair;
+
 use crate::index::{self, BUCKETS, Bucket};
 use crate::page::{self, Page, damaged, is_damage};
 use kestrel_disk::{Disk, File};
 use kestrel_types::{BlockId, BlockNumber, Lane, Stream};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use std::{io, sync::Arc};
 
@@ -18,6 +20,15 @@ const VERSION: u32 = 1;
 pub struct Segment {
     pub first: BlockId,
     state: RwLock<State>,
+    damage: Arc<Mutex<Damage>>,
+}
+
+/// What readers have found to be damaged.
+#[derive(Clone, Copy, Debug, Default)]
+struct Damage {
+    /// The offset of a page.
+    page: Option<u64>,
+    index: bool,
 }
 
 #[derive(Debug)]
@@ -52,6 +63,12 @@ fn place(first: BlockId, offset: u64) -> u64 {
     ordinal(first).rotate_left(32) ^ offset
 }
 
+fn header(first: BlockId) -> Vec<u8> {
+    let mut header = Vec::new();
+    page::put_frame(&VERSION, place(first, 0), &mut header);
+    header
+}
+
 /// The first block of each segment on the disk, in order.
 pub fn list(disk: &dyn Disk) -> io::Result<Vec<BlockId>> {
     let names = disk.list(FOLDER)?;
@@ -70,12 +87,12 @@ impl Segment {
         Self {
             first,
             state: RwLock::new(State { table, buckets: vec![Bucket::default(); BUCKETS] }),
+            damage: Arc::default(),
         }
     }
 
     pub fn create(disk: &dyn Disk, first: BlockId) -> io::Result<(Self, Arc<dyn File>)> {
-        let mut header = Vec::new();
-        page::put_frame(&VERSION, place(first, 0), &mut header);
+        let header = header(first);
         disk.remove(&name(first, "index"))?;
         let file = disk.create(&name(first, "pages"))?;
         file.write_at(0, &header)?;
@@ -97,7 +114,7 @@ impl Segment {
         match read_table(disk, first) {
             Ok(table) if table.pages_end == size => {
                 let state = RwLock::new(State { table, buckets: Vec::new() });
-                return Ok((Self { first, state }, None));
+                return Ok((Self { first, state, damage: Arc::default() }, None));
             }
             Err(e) if !is_damage(&e) && e.kind() != io::ErrorKind::NotFound => return Err(e),
             _ => disk.remove(&name(first, "index"))?,
@@ -185,7 +202,8 @@ impl Segment {
     /// Opens its pages as they are now.
     pub fn pages(&self, disk: &dyn Disk) -> io::Result<Pages> {
         let end = self.state.read().table.pages_end;
-        Ok(Pages { first: self.first, file: disk.open(&name(self.first, "pages"))?, end })
+        let file = disk.open(&name(self.first, "pages"))?;
+        Ok(Pages { first: self.first, file, end, damage: self.damage.clone() })
     }
 
     /// Where to start reading for a block. Its own pages are at or after that.
@@ -203,7 +221,8 @@ impl Segment {
         }
         let [start, end] = [bucket, bucket + 1].map(|n| state.table.bucket_offsets[n]);
         let file = disk.open(&name(self.first, "index"))?;
-        let (bucket, _) = page::read_frame::<Bucket>(&*file, place(self.first, start), start, end)?;
+        let (bucket, _) = page::read_frame::<Bucket>(&*file, place(self.first, start), start, end)
+            .inspect_err(|error| self.damage.lock().index |= is_damage(error))?;
         Ok(bucket.pages(owner))
     }
 }
@@ -222,11 +241,16 @@ pub struct Pages {
     first: BlockId,
     file: Arc<dyn File>,
     pub end: u64,
+    damage: Arc<Mutex<Damage>>,
 }
 
 impl Pages {
     /// The page at an offset, and the offset of the next.
     pub fn read(&self, offset: u64) -> io::Result<(Page, u64)> {
-        page::read_frame(&*self.file, place(self.first, offset), offset, self.end)
+        let read = page::read_frame(&*self.file, place(self.first, offset), offset, self.end);
+        if read.as_ref().is_err_and(is_damage) {
+            self.damage.lock().page.get_or_insert(offset);
+        }
+        read
     }
 }

@@ -151,3 +151,30 @@ fn a_flipped_bit_never_gives_a_wrong_history() {
     }
     assert!(noticed > 0);
 }
+
+#[test]
+fn rot_is_found_and_mended_in_place_from_a_peers_copy() {
+    let (all, other) = (blocks(7, 40), blocks(8, 40));
+    let files = |disk: &SimDisk| -> Vec<_> {
+        let names = disk.list("archive").unwrap();
+        names.iter().map(|name| disk.read(&format!("archive/{name}")).unwrap()).collect()
+    };
+    let from = |blocks: &[Vec<Chunk>], first| {
+        blocks.iter().skip_while(|block| block[0].block < first).cloned().collect::<Vec<_>>()
+    };
+    for seed in 0..20 {
+        let disk = Arc::new(SimDisk::new(seed));
+        let mut archive = filled(&disk, 1 << 20, &all);
+        archive.sync().unwrap();
+        let intact = files(&disk);
+        let flips: Vec<_> = (0..3).map(|_| disk.flip_bit("archive").unwrap()).collect();
+        for _ in 0..3 * intact.len() {
+            archive.scrub().unwrap();
+            for run in archive.damaged().unwrap() {
+                assert!(!archive.repair(&from(&other, run.start)).unwrap(), "seed {seed}");
+                assert!(archive.repair(&from(&all, run.start)).unwrap(), "seed {seed}");
+            }
+        }
+        assert!(files(&disk) == intact, "seed {seed}: {flips:?}");
+    }
+}

@@ -1,5 +1,7 @@
 //! Writes the archive, and fetches from peers the blocks that this replica did not execute.
 
+mod repair;
+
 use crate::{Config, Result, board::*, checkpointer::ToCheckpointer, peer::*, stage::*};
 use kestrel_archive::Archive;
 use kestrel_types::{BlockId, Boundary, Chunk};
@@ -22,6 +24,7 @@ pub(crate) struct Archivist {
     archive: Archive,
     board: Board,
     asker: Asker,
+    repairer: repair::Repairer,
     executed: VecDeque<Vec<Chunk>>,
     /// Every block before this one must come from a peer, unless it is here already.
     skipped_before: BlockId,
@@ -37,6 +40,7 @@ impl Archivist {
             archive,
             board: board.clone(),
             asker: Asker::new(board, config.consensus.seed),
+            repairer: repair::Repairer::new(config, board),
             executed: VecDeque::new(),
             skipped_before: BlockId::FIRST,
             lost_before: BlockId::FIRST,
@@ -60,8 +64,7 @@ impl Archivist {
         let best = facts.sound_peers(now).filter_map(|(_, note)| start(note)).min();
         let alone = facts.leader.is_none();
         drop(facts);
-        let empty = self.archive.reader().next().is_none();
-        if self.asker.choose(now, |note| start(note).is_some_and(|it| empty || Some(it) == best)) {
+        if self.asker.choose(now, |note| best.is_some() && start(note) == best) {
             self.asker.ask(Ask::Blocks(next), world);
         }
         if alone {
@@ -95,7 +98,9 @@ impl Logic for Archivist {
                 // Left unsynced, a long fetch would pile up in front of the log's syncs.
                 self.archive.sync()?;
             }
-            ToArchivist::Answer(..) => {}
+            ToArchivist::Answer(ticket, blocks) => {
+                self.repairer.receive(ticket, blocks, &mut self.archive, world)?;
+            }
         }
         Ok(())
     }
@@ -123,7 +128,7 @@ impl Logic for Archivist {
         }
         if !has_gap {
             self.sourceless_since = None;
-            return Ok(None);
+            return self.repairer.work(&mut self.archive, world);
         }
         self.fetch(world)?;
         Ok(Some(world.elapsed() + FETCH_POLL))
