@@ -60,6 +60,12 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
+    /// Makes room for about this many updates, since growing by copying costs more than matching.
+    pub fn reserve(&mut self, updates: usize) {
+        self.open.raw.events.reserve(updates);
+        self.open.updates.reserve(updates);
+    }
+
     /// Makes updates of the new events: first the answer to a request, then all others.
     pub fn number_answer(&mut self, account: AccountId, answer: Answer, streams: &mut Streams) {
         let events = &mut self.open.raw.events[self.numbered..];
@@ -74,6 +80,7 @@ impl Outbox {
 
     /// Makes an update of each new event.
     pub fn number_each(&mut self, streams: &mut Streams) {
+        self.open.updates.reserve(self.open.raw.events.len() - self.numbered);
         while let Some(&(account, _)) = self.open.raw.events.get(self.numbered) {
             self.add(UpdateHead { account, seq: streams.advance(account), answer: None }, 1);
         }

@@ -6,11 +6,14 @@ use std::hint::black_box;
 
 /// Requests are decoded this many at a time, so that their cache misses overlap.
 const LOOKAHEAD: usize = 32;
+/// Ordinary requests yield less than one event for this many of their bytes.
+const BYTES_PER_UPDATE: usize = 12;
 
 impl Machine {
     pub(crate) fn run_requests(&mut self, requests: &Packed<Request>) {
         let well_formed =
             |request: &Request| request.id.seq > 0 && request.ops.len() <= REQUEST_OPS_MAX;
+        self.outbox.reserve(requests.bytes().len() / BYTES_PER_UPDATE);
         let mut requests = requests.iter().flatten().filter(well_formed);
         let mut batch = Vec::with_capacity(LOOKAHEAD);
         loop {

@@ -177,7 +177,7 @@ impl Sessions {
     }
 
     pub fn take_edits(&mut self) -> Edits<SessionRow> {
-        let mut edits = Edits::default();
+        let mut edits = Edits::with_capacity(self.touched.len() + self.forgotten.len());
         for (slot, name, old) in self.touched.drain(..) {
             let session = &mut self.slots[slot.0 as usize];
             session.touched = false;

@@ -65,7 +65,7 @@ impl Streams {
     }
 
     pub fn take_edits(&mut self) -> Edits<StreamRow> {
-        let mut edits = Edits::default();
+        let mut edits = Edits::with_capacity(self.touched.len());
         for account in self.touched.drain(..) {
             let end = &mut self.ends[account.0 as usize];
             edits.note(account, row(end.at_boundary), row(end.now));

@@ -79,6 +79,11 @@ impl<R: Row> FromIterator<(R::Key, R)> for Edits<R> {
 }
 
 impl<R: Row> Edits<R> {
+    /// Has room for this many changes.
+    pub fn with_capacity(changes: usize) -> Self {
+        Self(Vec::with_capacity(changes))
+    }
+
     /// Notes that the row at `key` went from `old` to `new`.
     pub fn note(&mut self, key: R::Key, old: Option<R>, new: Option<R>) {
         self.0.push((key, old, new));
