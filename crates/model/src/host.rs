@@ -185,11 +185,12 @@ impl<'a> Host<'a> {
         let first = self.now.exchange.events.len();
         let (result, work) = self.now.exchange.act(action);
         for (to, event) in &self.now.exchange.events[first..] {
-            if let Event::Filled(fill) = event
-                && *to == who
-            {
+            let Event::Filled(fill) = event else { continue };
+            if *to == who {
                 traded.fills.push(**fill);
-                self.fills.push((who, **fill));
+            }
+            if *to == who || fill.kind == kestrel_types::FillKind::Liquidated {
+                self.fills.push((*to, **fill));
             }
         }
         traded.work += work;

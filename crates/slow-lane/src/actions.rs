@@ -35,7 +35,7 @@ impl Host<'_> {
                 _ => OpResult::Done,
             };
             traded.results.push(result);
-            self.collect_fills(account, first, &mut traded);
+            self.collect_fills(account, None, first, &mut traded);
             if strict && result.refusal().is_some() {
                 break;
             }
@@ -55,18 +55,26 @@ impl Host<'_> {
         let Ok((result, work)) = done else { return too_much(work_left) };
         let result = result.map_or_else(OpResult::Rejected, |_| OpResult::Done);
         let mut traded = Traded { results: vec![result], fills: Vec::new(), work: work - OWN_WORK };
-        self.collect_fills(program, first, &mut traded);
+        self.collect_fills(program, Some(target), first, &mut traded);
         traded
     }
 
-    /// Collects the acting account's fills among the events from `first` on.
-    fn collect_fills(&mut self, actor: AccountId, first: usize, traded: &mut Traded) {
+    /// Collects the acting account's fills among the events from `first` on. The receipt gets the
+    /// liquidated account's too, so that every trade of a slow block shows in some receipt.
+    fn collect_fills(
+        &mut self,
+        actor: AccountId,
+        liquidated: Option<AccountId>,
+        first: usize,
+        traded: &mut Traded,
+    ) {
         for (account, event) in &self.block.out.events[first..] {
-            if let Event::Filled(fill) = event
-                && *account == actor
-            {
+            let Event::Filled(fill) = event else { continue };
+            if *account == actor {
                 traded.fills.push(**fill);
-                self.fills.push((actor, **fill));
+            }
+            if *account == actor || Some(*account) == liquidated {
+                self.fills.push((*account, **fill));
             }
         }
     }

@@ -82,7 +82,7 @@ pub struct Receipt {
     pub fee: Atoms,
     /// The program's output, or why it had no effect.
     pub outcome: Result<bytes::Bytes, Revert>,
-    /// The fills of the orders that it sent. Empty after a revert.
+    /// The fills of the orders that it sent, and of the accounts that it liquidated. Empty after a revert.
     pub fills: Vec<(AccountId, Fill)>,
     /// What its programs emitted. Empty after a revert.
     pub events: Vec<(AccountId, bytes::Bytes)>,
