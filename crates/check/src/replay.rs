@@ -44,7 +44,9 @@ impl Replay {
     pub fn observe(&mut self, record: Record) {
         match record {
             Record::Genesis(genesis) => self.genesis = Some(genesis),
-            Record::Sent(request) => _ = self.sent.insert((request.account, request.id), request),
+            Record::Sent(request) => {
+                _ = self.sent.entry((request.account, request.id)).or_insert(request)
+            }
             Record::Block(block) => _ = self.seen(block),
             Record::Update { block, update } | Record::FirstAnswer { block, update } => {
                 let seen = self.seen(block);
@@ -74,8 +76,9 @@ impl Replay {
     /// differs, since all later ones would.
     pub fn finish(self, verdict: &mut Verdict) -> Result<(), Incomplete> {
         let mut model = Model::new(self.genesis.as_ref().ok_or(Incomplete::NoGenesis)?);
+        let mut guessed = None;
         for seen in self.blocks.values().filter(|seen| seen.head.id >= BlockId::FIRST) {
-            pass_unseen_blocks(&mut model, seen.head);
+            guessed = pass_unseen_blocks(&mut model, seen.head).or(guessed);
             let BlockHead { id, time, count } = seen.head;
             let block = match id.lane {
                 Lane::Fast => {
@@ -91,6 +94,10 @@ impl Replay {
             };
             seen.compare(block, &model, verdict);
             if verdict.broke(Rule::Model) {
+                if let Some(block) = guessed {
+                    let note = format_args!("nobody saw block {block}, so its time was a guess");
+                    verdict.flag(Rule::Model, note);
+                }
                 break;
             }
         }
@@ -103,8 +110,9 @@ impl Replay {
 }
 
 /// Blocks of which nobody saw anything are taken to be empty and on time. If they were not empty,
-/// the numbers in the next block will not match.
-fn pass_unseen_blocks(model: &mut Model, until: BlockHead) {
+/// the numbers in the next block will not match. Returns the last block whose time was guessed.
+fn pass_unseen_blocks(model: &mut Model, until: BlockHead) -> Option<BlockNumber> {
+    let mut guessed = None;
     while model.head().id.next() < until.id {
         let id = model.head().id.next();
         let early = (until.id.number.0 - id.number.0).saturating_mul(BLOCK_MS);
@@ -112,7 +120,9 @@ fn pass_unseen_blocks(model: &mut Model, until: BlockHead) {
             Lane::Fast => model.close(Millis(until.time.0.saturating_sub(early))),
             Lane::Slow => model.seal(0),
         };
+        guessed = (id.lane == Lane::Fast).then_some(id.number).or(guessed);
     }
+    guessed
 }
 
 impl Seen {

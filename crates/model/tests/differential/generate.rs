@@ -78,7 +78,7 @@ impl World {
         }
         self.traders = self.range(3..9);
         for _ in 0..self.traders {
-            let deposit = self.amount().0.clamp(1, 1 << 75) * self.pick(&[1, 4, 4, 100]);
+            let deposit = self.amount().0.clamp(1, 1 << 72) * self.pick(&[1, 4, 4, 100]);
             self.log.open_account(deposit);
         }
         if self.chance(50) {

@@ -1,4 +1,5 @@
-//! Histories that pass each bound on a block's work, which small random ones never reach.
+//! Histories that random ones seldom or never reach: past each bound on a block's work, and into
+//! the corners of liquidation by programs.
 
 use crate::compare;
 use crate::script::*;
@@ -143,4 +144,59 @@ fn the_call_queue_fills_and_its_price_rises() {
     (0..10).for_each(|_| _ = log.close(100, 0));
     let seen = log.agree();
     assert_eq!((seen["Committed"], seen["QueueFull"]), (1 + 999, 30 * 41 - 999));
+}
+
+#[test]
+fn a_huge_failing_position_goes_through_the_book_and_then_a_thousand_accounts_at_a_time() {
+    let mut log = venue(2_600);
+    log.open_account(2_600 * 5_100);
+    (1..=2_600).for_each(|id| log.ops(id, [Op::place(order(0, Side::Sell, 1_000, 1))]));
+    log.ops(2_601, (0..4).map(|id| Op::place(order(id, Side::Buy, 1_000, 650))));
+    log.ops(1, (1..=1_100).map(|id| Op::place(order(id, Side::Buy, 950, 1))));
+    log.mark(900);
+    let seen = log.agree();
+    assert!(seen["Maker"] == 2_600 + 1_100 && seen["Deleveraged"] > 1_000, "{seen:?}");
+}
+
+#[test]
+fn later_calls_read_what_a_bot_did() {
+    let mut log = venue(1);
+    log.admin(Admin::FundInsurance(Atoms(RICH)));
+    log.ops(1, [Op::Call(probe::deploy(&[]).into()), Op::place(order(0, Side::Sell, 1_000, 20))]);
+    (0..20).for_each(|_| _ = log.close(100, 1));
+    let (bot, holder) = (AccountId(2), AccountId(3));
+    log.open_account(RICH);
+    let mode = |mode| Op::SetLeverage { market: MARKET, leverage: 20, mode };
+    let fund = Op::AdjustIsolated { market: MARKET, amount: Atoms(52_000).into() };
+    log.ops(3, [mode(MarginMode::Isolated), fund, Op::place(order(0, Side::Buy, 1_000, 10))]);
+    log.mark(975);
+    // The second bid is within what the insurance fund would cover, but a bot has no cover.
+    log.ops(1, [Op::place(order(1, Side::Buy, 970, 2)), Op::place(order(2, Side::Buy, 940, 8))]);
+    let clear = probe::orders(AccountId(1), &[Op::CancelAll { market: None }]);
+    let read = [bot, holder, AccountId(1)].map(probe::account);
+    let grant = Grant { trade: true, ..Grant::default() };
+    let call = |script: &[_]| Op::Call(probe::call(bot, script, grant).into());
+    log.ops(1, [call(&[probe::liquidate(holder, MARKET), clear]), call(&read)]);
+    (0..10).for_each(|_| _ = log.close(100, 0));
+    // Orders that the boundary does not have, so that the reads would go below zero.
+    log.ops(1, (10..20).map(|id| Op::place(order(id, Side::Sell, 2_000, 9))));
+    (0..10).for_each(|_| _ = log.close(100, 2));
+    let seen = log.agree();
+    assert_eq!((seen["Liquidated"], seen["Program"]), (1, 1));
+}
+
+#[test]
+fn the_engine_stops_when_its_work_is_spent_even_on_accounts_that_it_cannot_price() {
+    let mut log = venue(1);
+    log.ops(1, [Op::place(order(0, Side::Sell, 1_000, 10_010))]);
+    for account in 2..10_012 {
+        log.open_account(5_100);
+        log.ops(account, [Op::place(order(0, Side::Buy, 1_000, 1))]);
+    }
+    log.ops(1, [Op::place(order(1, Side::Buy, 960, 7))]);
+    log.mark(960);
+    // The cursor moves while the price is stale, and decides who gets the few bids afterwards.
+    log.close(6_000, 0);
+    log.mark(960);
+    assert_eq!(log.agree()["Liquidated"], 7);
 }
