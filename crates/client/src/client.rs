@@ -273,12 +273,9 @@ async fn log_on(link: &mut Link<Waiter>) -> Result<Option<KeyInfo>> {
     loop {
         link.step().await?;
         match link.notices.pop_front() {
-            // This machine's clock is behind that of the key's other users.
             Some(Notice::Ready(Some(key))) if key.session_floor >= link.session.id() => {
-                let above = key.session_floor.0.saturating_add(rand::random_range(1..1 << 20));
-                link.session.renew(SessionId(above));
                 link.notices.clear();
-                link.reconnect();
+                link.renew_above(key.session_floor);
             }
             Some(Notice::Ready(key)) => return Ok(key),
             _ => {}

@@ -1,6 +1,6 @@
 //! The task behind a [`crate::Client`]: it matches answers to those who wait for them.
 
-use crate::{Ack, ClientError, Notice, SessionError, link::Link, new_session_id};
+use crate::{Ack, ClientError, Notice, SessionError, link::Link};
 use kestrel_types::{client_wire::*, *};
 use std::{cell::Cell, collections::HashMap, time::Duration};
 use tokio::sync::{mpsc, oneshot};
@@ -48,13 +48,21 @@ pub(crate) struct Driver {
     questions: HashMap<u64, Question>,
     next_question: u64,
     receipts: HashMap<CallId, Answer<Receipt>>,
+    session_floor: SessionId,
     ended: Option<SessionError>,
 }
 
 impl Driver {
     pub fn new(link: Link<Waiter>) -> Self {
         let (questions, receipts) = (HashMap::new(), HashMap::new());
-        Self { link, questions, next_question: 0, receipts, ended: None }
+        Self {
+            link,
+            questions,
+            next_question: 0,
+            receipts,
+            session_floor: SessionId(0),
+            ended: None,
+        }
     }
 
     /// Runs until every handle is dropped.
@@ -72,6 +80,9 @@ impl Driver {
             }
             while let Some(notice) = self.link.notices.pop_front() {
                 self.notice(notice);
+            }
+            if self.link.session.has_retired() {
+                self.link.renew_above(self.session_floor);
             }
         }
     }
@@ -102,7 +113,10 @@ impl Driver {
 
     fn notice(&mut self, notice: Notice<Waiter>) {
         match notice {
-            Notice::Ready(_) => self.repeat_questions(),
+            Notice::Ready(key) => {
+                self.session_floor = key.map_or(self.session_floor, |key| key.session_floor);
+                self.repeat_questions();
+            }
             Notice::Item { head, item: StreamItem::Update(update), answers } => {
                 for event in &update.events {
                     if let Event::Receipt(receipt) = event
@@ -146,13 +160,10 @@ impl Driver {
 
     fn give_up(&mut self, waiter: Waiter, error: ClientError) {
         // A key remembers only so many sessions. If this one was forgotten, it can run nothing.
-        let forgotten = matches!(
-            error,
-            ClientError::Refused(Refusal::Superseded) | ClientError::InDoubt(Doubt::TooOld)
-        );
-        if forgotten && self.link.session.unanswered().len() == 0 {
-            self.link.session.renew(new_session_id());
-            self.link.reconnect();
+        if let ClientError::Refused(Refusal::Superseded) | ClientError::InDoubt(Doubt::TooOld) =
+            error
+        {
+            self.link.session.retire();
         }
         _ = waiter.outcomes.send(Err(error));
     }

@@ -3,9 +3,9 @@
 //! It moves on to the next gateway when the connection fails, stays silent after a ping, or says
 //! that it has no leader.
 
-use crate::{Notice, Session, SessionError};
+use crate::{Notice, Session, SessionError, new_session_id};
 use kestrel_net::{GatewayConfig, NodeName, tokio_rustls::TlsConnector};
-use kestrel_types::client_wire::{Goodbye, ToGateway};
+use kestrel_types::{SessionId, client_wire::*};
 use std::{collections::VecDeque, io, pin::Pin, sync::Arc, time::Duration};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
@@ -139,8 +139,15 @@ impl<T> Link<T> {
         }
     }
 
+    /// Reconnects under a new session id, above `floor` even if this machine's clock is behind.
+    pub fn renew_above(&mut self, floor: SessionId) {
+        let above = SessionId(floor.0.saturating_add(rand::random_range(1..1 << 20)));
+        self.session.renew(new_session_id().max(above));
+        self.reconnect();
+    }
+
     /// Drops the connection, and tries the next gateway.
-    pub fn reconnect(&mut self) {
+    fn reconnect(&mut self) {
         self.session.disconnected();
         self.failures += 1;
         self.current = (self.current + 1) % self.gateways.list.len();

@@ -88,6 +88,8 @@ pub struct Session<T = ()> {
     /// Known once the logon on the current connection has succeeded.
     welcome: Option<Option<KeyId>>,
     next_seq: u64,
+    /// Set if new requests wait for a new id.
+    is_retiring: bool,
     unanswered: VecDeque<Unanswered<T>>,
     updates: Updates,
     cursors: BTreeMap<Stream, Option<u64>>,
@@ -112,6 +114,7 @@ impl<T> Session<T> {
             id: SessionId(0),
             welcome: None,
             next_seq: 1,
+            is_retiring: false,
             unanswered: VecDeque::new(),
             updates: Updates::AnswersOnly,
             cursors: BTreeMap::new(),
@@ -160,10 +163,20 @@ impl<T> Session<T> {
         self.output.clear();
     }
 
-    /// Goes on under a new id from the next connection, because the venue forgot the old one.
+    /// Sends nothing new under this id, because the venue has forgotten it.
+    pub(crate) fn retire(&mut self) {
+        self.is_retiring = true;
+    }
+
+    /// Whether it is retiring, and all that it sent under its id is settled.
+    pub(crate) fn has_retired(&self) -> bool {
+        self.is_retiring && self.unanswered.front().is_none_or(|oldest| !oldest.sent)
+    }
+
+    /// Goes on under a new id from the next connection.
     pub(crate) fn renew(&mut self, id: SessionId) {
         assert!(self.unanswered.iter().all(|request| !request.sent), "a resend keeps its identity");
-        self.id = id;
+        (self.id, self.is_retiring) = (id, false);
         self.disconnected();
     }
 
@@ -177,7 +190,7 @@ impl<T> Session<T> {
         let body = SmallVec::from_slice(&self.output[at..]);
         self.output.truncate(at);
         let mut request = Unanswered { seq, tag, sent: false, body };
-        if self.is_ready() {
+        if self.is_ready() && !self.is_retiring {
             request.send(&mut self.output);
         }
         self.unanswered.push_back(request);
@@ -314,7 +327,7 @@ impl<T> Session<T> {
         if let (Some(key), Updates::FromNow) = (key, self.updates) {
             self.updates = Updates::After(key.last_update);
         }
-        for request in &mut self.unanswered {
+        for request in self.unanswered.iter_mut().filter(|it| it.sent || !self.is_retiring) {
             request.send(&mut self.output);
         }
         for (&stream, &after) in &self.cursors {

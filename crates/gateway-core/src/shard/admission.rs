@@ -3,7 +3,9 @@
 //! While answers come promptly, everything is admitted. Once they are late, the operations in
 //! flight are held to what the venue has lately finished in a second. It then admits as fast as it
 //! answers, so the queue neither drains nor grows, and the excess is refused on arrival. Cancels
-//! count against the window of other operations, but only cancels count against theirs.
+//! count against the window of other operations, but only cancels count against theirs. And a
+//! connection within an equal share of the window is always admitted, so that one client's flood
+//! gets no quiet client refused.
 
 use crate::Settings;
 use std::time::Duration;
@@ -19,6 +21,8 @@ pub(super) struct Load {
     pub age: Duration,
     /// The operations in flight that count against the new request.
     pub ops: u64,
+    /// What would be in flight if every connection had as much as this one asks for.
+    pub ops_if_all_alike: u64,
 }
 
 #[derive(Debug, Default)]
@@ -50,6 +54,6 @@ impl Admission {
             return true;
         }
         let window = self.finished.into_iter().fold(settings.window_ops_min, u64::max);
-        load.ops < window
+        load.ops < window || load.ops_if_all_alike <= window
     }
 }

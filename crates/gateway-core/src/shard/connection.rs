@@ -53,6 +53,7 @@ pub(super) struct Connection {
     pub last_seq: u64,
     /// Its unanswered requests, by rising number.
     pub pending: VecDeque<(u64, Ticket)>,
+    pub ops_in_flight: u64,
     /// Where the answers to pending requests lie, if its stream has not come that far yet.
     pub deferred: Vec<NotRun>,
     pub streams: SmallVec<[Stream; 1]>,
@@ -72,6 +73,7 @@ impl Connection {
             input: PartialFrame::default(),
             last_seq: 0,
             pending: VecDeque::new(),
+            ops_in_flight: 0,
             deferred: Vec::new(),
             streams: SmallVec::new(),
             questions: 0,

@@ -57,6 +57,8 @@ pub(super) struct Staged {
     streams: Vec<Stream>,
     batches: Vec<Batch>,
     not_run: Vec<NotRun>,
+    /// Set if a stream's numbers jump, as when one of the merged feeds has diverged.
+    is_torn: bool,
 }
 
 impl Staged {
@@ -84,7 +86,7 @@ impl Staged {
             out.extend_from_slice(item);
         });
         batch.ends.push(batch.frames.len());
-        assert_eq!(batch.last(), place.1, "the feed skipped an item of {:?}", place.0);
+        self.is_torn |= batch.last() != place.1;
         batch
     }
 }
@@ -97,10 +99,9 @@ impl Shard {
             for conn in self.connections.all.keys().collect::<Vec<_>>() {
                 self.shut(conn, Goodbye::FeedLost);
             }
-            self.closed = BlockId::default();
         }
         // Whoever joined before the feed began has to read history up to its start.
-        self.closed = self.closed.max(block);
+        self.closed = block;
     }
 
     pub(super) fn stage(&mut self, chunk: Chunk) {
@@ -134,8 +135,10 @@ impl Shard {
             |it: &NotRun| self.streams.channels.contains_key(&Stream::Account(it.account));
         self.staged.not_run.extend(chunk.not_run.into_iter().filter(is_followed));
         sample.and_then(|(conn, account, id)| self.time_execution(conn, account, id));
-        if let Some(head) = chunk.close {
-            self.publish(head);
+        match chunk.close {
+            Some(head) if self.staged.is_torn => self.start_feed(head.id.next()),
+            Some(head) => self.publish(head),
+            None => {}
         }
     }
 

@@ -67,14 +67,17 @@ impl Shard {
         message: impl FnOnce(u64) -> ToUplink,
     ) -> bool {
         let connection = &mut self.connections.all[conn];
+        let message = message(self.reads.last_token + 1);
+        // A flood of queries must not keep out an operator who wants to see to it.
         let has_room = (connection.trusted || connection.questions < QUERIES_MAX)
-            && self.reads.clients.len() < CLIENTS_SENT_MAX;
+            && (self.reads.clients.len() < CLIENTS_SENT_MAX
+                || !matches!(message, ToUplink::Query { .. }));
         if has_room {
             connection.questions += 1;
             self.stats.counters.queries += 1;
             self.reads.last_token += 1;
             self.reads.clients.insert(self.reads.last_token, (conn, id));
-            self.to_uplink.push(message(self.reads.last_token));
+            self.to_uplink.push(message);
         }
         has_room
     }

@@ -31,6 +31,7 @@ impl Shard {
             ops.iter().all(|op| op.is_cancel() || matches!(op, Op::SetPrices(_) | Op::Admin(_)));
         let is_full =
             self.in_flight.bytes() > self.settings.in_flight_bytes_max || self.reads.is_full();
+        let own_ops = connection.ops_in_flight + ops.len() as u64;
         let admitted = match connection.caller() {
             // No gateway takes such a request, so even its resend cannot have run.
             _ if !(1..=REQUEST_OPS_MAX).contains(&ops.len()) => Err(Refusal::OpCount),
@@ -38,7 +39,7 @@ impl Shard {
             Some(_) if resend && is_full => return Err(Goodbye::Overloaded),
             Some(caller) if resend => Ok(caller),
             _ if self.route.leadership == Leadership::NoMajority => Err(Refusal::NoMajority),
-            _ if is_full || !self.has_room(urgent) => Err(Refusal::Overloaded),
+            _ if is_full || !self.has_room(urgent, own_ops) => Err(Refusal::Overloaded),
             Some(caller) => Ok(caller),
         };
         let caller = match admitted {
@@ -54,7 +55,9 @@ impl Shard {
         self.scratch.extend_from_slice(body);
         let (ops, bytes) = (ops.len() as u32, SmallVec::from_slice(&self.scratch));
         let flight = Flight { conn, seq, admitted: self.now, ops, urgent, exposed: resend, bytes };
-        self.connections.all[conn].pending.push_back((seq, self.in_flight.admit(flight)));
+        let connection = &mut self.connections.all[conn];
+        connection.pending.push_back((seq, self.in_flight.admit(flight)));
+        connection.ops_in_flight = own_ops;
         self.stats.counters.requests += 1;
         self.stats.counters.ops += u64::from(ops);
         if self.route.leadership == Leadership::NoMajority {
@@ -63,11 +66,14 @@ impl Shard {
         Ok(())
     }
 
-    fn has_room(&self, urgent: bool) -> bool {
+    fn has_room(&self, urgent: bool, own_ops: u64) -> bool {
         let oldest = self.in_flight.oldest().map_or(self.now, |flight| flight.admitted);
         let lag = Duration::from_millis(self.route.lag_ms.into());
-        let load =
-            Load { age: self.now.saturating_sub(oldest).max(lag), ops: self.in_flight.ops(urgent) };
+        let load = Load {
+            age: self.now.saturating_sub(oldest).max(lag),
+            ops: self.in_flight.ops(urgent),
+            ops_if_all_alike: own_ops * self.connections.all.len() as u64,
+        };
         self.route.leadership == Leadership::Electing
             || self.admission.admits(&self.settings, self.now, load)
     }
@@ -111,7 +117,7 @@ impl Shard {
                 self.doubt(conn, seq, Doubt::NoMajority);
                 continue;
             }
-            self.in_flight.release(ticket);
+            self.release(ticket);
             let pending = &mut self.connections.all[conn].pending;
             if let Ok(at) = pending.binary_search(&(seq, ticket)) {
                 pending.remove(at);
@@ -134,9 +140,15 @@ impl Shard {
         }
     }
 
+    fn release(&mut self, ticket: Ticket) -> Option<Flight> {
+        let flight = self.in_flight.release(ticket)?;
+        self.connections.all[flight.conn].ops_in_flight -= u64::from(flight.ops);
+        Some(flight)
+    }
+
     /// The log has shown a request's fate, so it needs no more forwarding. False if that is old news.
     pub(super) fn land(&mut self, ticket: Ticket) -> bool {
-        let Some(flight) = self.in_flight.release(ticket) else { return false };
+        let Some(flight) = self.release(ticket) else { return false };
         self.admission.finished(flight.ops);
         self.stats.acknowledge.record(self.now.saturating_sub(flight.admitted));
         true

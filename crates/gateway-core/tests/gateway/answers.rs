@@ -123,3 +123,18 @@ fn overload_keeps_throughput_bounds_the_queue_and_lets_cancels_through() {
     assert_eq!(rig.users[quoter].fates().len(), 30_000);
     assert_eq!(acknowledged(&rig, quoter).len() + cancels as usize, rig.venue.ran.len());
 }
+
+#[test]
+fn one_clients_flood_gets_no_quiet_client_refused() {
+    let mut rig = Rig::new(1, Settings { window_ops_min: 100, ..Settings::default() });
+    let [flooder, quiet] = [1, 2].map(|account| rig.log_on(account, 0, Updates::FromNow));
+    rig.capacity = 10;
+    for _ in 0..50 {
+        (0..300).for_each(|_| _ = rig.submit(flooder, order()));
+        rig.submit(quiet, order());
+        rig.run_ms(100);
+    }
+    rig.run_ms(2_000);
+    assert_eq!(acknowledged(&rig, quiet).len(), 50);
+    assert!(acknowledged(&rig, flooder).len() < 7_000);
+}
