@@ -12,6 +12,8 @@ use std::ops::{Deref, DerefMut};
 /// The start of an arena stays on small pages, so that a small venue stays small.
 const SMALL_PAGES_BYTES: usize = 2 << 20;
 
+const APPEND_AHEAD_BYTES: usize = 512;
+
 /// A vector of plain values with a fixed largest length.
 pub struct Arena<T> {
     map: MmapMut,
@@ -50,6 +52,12 @@ impl<T: Copy> Arena<T> {
         // SAFETY: the mapping is page-aligned, and has room for `capacity` items.
         unsafe { self.map.as_mut_ptr().cast::<T>().add(self.len).write(item) };
         self.len += 1;
+        // The processor does not foresee slow runs of stores, and each miss holds up all later ones.
+        self.prefetch_at(self.len, APPEND_AHEAD_BYTES);
+        if size_of::<T>() > 64 {
+            self.prefetch_at(self.len, APPEND_AHEAD_BYTES + 64);
+            self.prefetch_at(self.len, APPEND_AHEAD_BYTES + 128);
+        }
     }
 
     /// Removes the last item, if more than `keep` are held.
@@ -64,18 +72,18 @@ impl<T: Copy> Arena<T> {
         self.len = 0;
     }
 
-    /// Starts to load the cache line where an item begins. Any index is allowed.
+    /// Starts to load the cache line with one byte of an item. Any index is allowed.
     #[inline]
-    pub fn prefetch(&self, index: usize) {
-        prefetch(self.map.as_ptr().wrapping_add(index.wrapping_mul(size_of::<T>())));
+    pub fn prefetch_at(&self, index: usize, offset: usize) {
+        let item = self.map.as_ptr().cast::<T>().wrapping_add(index);
+        prefetch(item.cast::<u8>().wrapping_add(offset));
     }
 
     /// Starts to load the first and the last cache line of an item.
     #[inline]
     pub fn prefetch_whole(&self, index: usize) {
-        let start = self.map.as_ptr().wrapping_add(index.wrapping_mul(size_of::<T>()));
-        prefetch(start);
-        prefetch(start.wrapping_add(size_of::<T>() - 1));
+        self.prefetch_at(index, 0);
+        self.prefetch_at(index, size_of::<T>() - 1);
     }
 
     /// The memory that its items take.

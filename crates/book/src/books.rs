@@ -3,6 +3,8 @@
 //! Freed slots are reused last in, first out. So undoing changes in exactly reverse order puts
 //! each order back in its old slot, which keeps every older [`Place`] valid.
 
+mod hints;
+
 use crate::levels::{Key, Levels};
 use crate::order::*;
 use crate::{Arena, Index};
@@ -75,6 +77,7 @@ pub struct Books {
     len: usize,
     by_client_id: Index,
     levels: Levels,
+    hints: hints::Hints,
 }
 
 impl Default for Books {
@@ -93,7 +96,14 @@ impl Default for Books {
         };
         nodes.push(Node { order, links: Default::default() });
         let (by_client_id, levels) = (Index::default(), Levels::new());
-        Self { nodes: Nodes(nodes), free: Slot::NONE, len: 0, by_client_id, levels }
+        Self {
+            nodes: Nodes(nodes),
+            free: Slot::NONE,
+            len: 0,
+            by_client_id,
+            levels,
+            hints: Default::default(),
+        }
     }
 }
 
@@ -226,7 +236,7 @@ impl Books {
     pub fn levels(&self, market: MarketId, side: Side, depth: usize) -> Vec<Level> {
         let prices = self.levels.ladder(market, side).iter().take(depth);
         let mut levels: Vec<_> = prices.map(|price| Level { price, lots: Lots::ZERO }).collect();
-        levels.iter().for_each(|level| self.prefetch_level(market, side, level.price));
+        levels.iter().for_each(|level| self.levels.prefetch(Key::new(market, side, level.price)));
         for level in &mut levels {
             let queue = self.levels.get(Key::new(market, side, level.price));
             level.lots = Lots(queue.expect("a ladder lists live levels").lots);
@@ -258,53 +268,5 @@ impl Books {
     /// The memory in use, indexes included.
     pub fn bytes(&self) -> usize {
         self.nodes.0.bytes() + self.by_client_id.bytes() + self.levels.bytes()
-    }
-}
-
-/// Hints for operations that are about to run. Each `deeper` one reads what its partner loaded.
-impl Books {
-    /// Starts to load a client id's index entry.
-    #[inline]
-    pub fn prefetch_id(&self, account: AccountId, client_id: ClientOrderId) {
-        self.by_client_id.prefetch(client_key(account, client_id));
-    }
-
-    /// Starts to load the order that probably has this client id.
-    #[inline]
-    pub fn prefetch_id_deeper(&self, account: AccountId, id: ClientOrderId) -> Option<Slot> {
-        let slot = Slot(self.by_client_id.get(client_key(account, id), |_| true)?);
-        self.prefetch_order(slot);
-        Some(slot)
-    }
-
-    /// Starts to load an order.
-    #[inline]
-    pub fn prefetch_order(&self, slot: Slot) {
-        self.nodes.0.prefetch_whole(slot.0 as usize);
-    }
-
-    /// Starts to load what removing an order changes.
-    #[inline]
-    pub fn prefetch_order_deeper(&self, slot: Slot) {
-        let node = &self.nodes.0[slot.0 as usize];
-        self.levels.prefetch(Key::of(&node.order));
-        for Links { prev, next } in node.links {
-            self.prefetch_order(prev);
-            self.prefetch_order(next);
-        }
-    }
-
-    /// Starts to load a level.
-    #[inline]
-    pub fn prefetch_level(&self, market: MarketId, side: Side, price: Ticks) {
-        self.levels.prefetch(Key::new(market, side, price));
-    }
-
-    /// Starts to load a level's last order.
-    #[inline]
-    pub fn prefetch_level_deeper(&self, market: MarketId, side: Side, price: Ticks) {
-        if let Some(queue) = self.levels.get(Key::new(market, side, price)) {
-            self.prefetch_order(queue.chain.tail);
-        }
     }
 }

@@ -10,7 +10,7 @@ use bytemuck::Zeroable;
 use kestrel_types::*;
 
 /// Names a level. Keys sort by market, then bids before asks, then best price first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Zeroable)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Key(u64);
 
 impl Key {

@@ -6,6 +6,7 @@
 
 mod arena;
 mod books;
+mod delay;
 mod index;
 mod ladder;
 mod levels;
@@ -14,5 +15,6 @@ mod table;
 
 pub use arena::Arena;
 pub use books::{Books, ORDERS_MAX};
+pub use delay::{Delay, HINT_DISTANCE};
 pub use index::Index;
 pub use order::{Chain, Flags, Place, Resting, Slot};

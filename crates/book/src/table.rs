@@ -98,9 +98,9 @@ impl<E: Entry> Table<E> {
     #[inline]
     pub fn prefetch(&self, hash: u32) {
         let half = &self.halves[self.side(hash)];
-        half.slots.prefetch(half.home(hash));
+        half.slots.prefetch_at(half.home(hash), 0);
         // A probe or a removal often runs on into the next cache line.
-        half.slots.prefetch(half.home(hash) + 3);
+        half.slots.prefetch_at(half.home(hash), 31);
     }
 
     #[inline]

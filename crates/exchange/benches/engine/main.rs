@@ -1,23 +1,25 @@
 //! The engine on one core: `cargo bench -p kestrel-exchange -- [--resting N] [--alone]`.
 //!
 //! All engines run the same flow in turns, a block at a time, and must trade the same value.
+//! Times are the thread's CPU time, page faults included.
 
 mod flow;
 mod rivals;
 mod venue;
 
 use clap::Parser;
+use cpu_time::ThreadTime;
 use flow::{Flow, Item};
 use kestrel_exchange::Exchange;
 use kestrel_types::record::{ChangeSink, Records};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use venue::Venue;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Operations that are prefetched together.
-const BATCH: usize = 32;
+/// Operations between two looks at the clock, for finding pauses.
+const PIECE: usize = 2_000;
 
 trait Engine {
     /// Runs one block, and returns the time that the engine took.
@@ -81,7 +83,7 @@ fn main() {
         bytes / 1_000_000,
         bytes / args.resting.max(1) as u64
     );
-    println!("longest {} operations while growing: {:.1?}", BATCH * 16, venue.longest_batch);
+    println!("longest {PIECE} operations while growing: {:.1?}", venue.longest_piece);
 
     venue.longest_close = Duration::ZERO;
     let mut spent = Duration::ZERO;
@@ -107,7 +109,7 @@ fn main() {
 }
 
 fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
-    let start = Instant::now();
+    let start = ThreadTime::now();
     let result = work();
     println!("{what}: {:.1?}", start.elapsed());
     result

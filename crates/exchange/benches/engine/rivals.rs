@@ -1,11 +1,12 @@
 //! Books without accounts or margin: Kestrel's alone, and the `matchcore` crate.
 
+use crate::Engine;
 use crate::flow::{Item, number_in_market};
-use crate::{BATCH, Engine};
-use kestrel_book::{Books, Chain, Flags, Resting};
+use cpu_time::ThreadTime;
+use kestrel_book::{Books, Chain, Flags, HINT_DISTANCE, Resting};
 use kestrel_types::*;
 use matchcore as mc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// The book with the least matching around it. It finds orders by account and client id, and keeps
 /// each account's list and the changed levels, as it does in the exchange.
@@ -67,28 +68,28 @@ impl BookAlone {
         }
     }
 
-    fn prefetch(&self, batch: &[Item]) {
-        let id = |item: &Item| match item.op {
-            Op::Place { order, .. } => order.client_id,
-            Op::Cancel(OrderRef::Id(id)) | Op::Replace { order: OrderRef::Id(id), .. } => id,
+    fn expect(&mut self, item: &Item) {
+        match item.op {
+            Op::Place { ref order, .. } => {
+                self.books.expect_insert(item.account, order);
+                self.books.expect_in_group(&self.chains[item.account.0 as usize]);
+            }
+            Op::Cancel(OrderRef::Id(id)) | Op::Replace { order: OrderRef::Id(id), .. } => {
+                self.books.expect_removal(item.account, id);
+            }
             _ => unreachable!("the flow has nothing else"),
-        };
-        let mut ids = [(AccountId(0), ClientOrderId(0)); BATCH];
-        for (item, key) in batch.iter().zip(&mut ids) {
-            *key = (item.account, id(item));
-            self.books.prefetch_id(key.0, key.1);
         }
-        let slots = ids.map(|(account, id)| self.books.prefetch_id_deeper(account, id));
-        slots.into_iter().flatten().for_each(|slot| self.books.prefetch_order_deeper(slot));
     }
 }
 
 impl Engine for BookAlone {
     fn run_block(&mut self, items: &[Item]) -> Duration {
-        let start = Instant::now();
-        for batch in items.chunks(BATCH) {
-            self.prefetch(batch);
-            batch.iter().for_each(|item| self.apply(item));
+        let start = ThreadTime::now();
+        for (at, item) in items.iter().enumerate() {
+            if let Some(later) = items.get(at + HINT_DISTANCE) {
+                self.expect(later);
+            }
+            self.apply(item);
         }
         self.books.drain_changes(|_, _, level| _ = std::hint::black_box(level));
         self.traded +=
@@ -146,7 +147,7 @@ impl Engine for Matchcore {
     /// Translating the commands is not timed.
     fn run_block(&mut self, items: &[Item]) -> Duration {
         let commands: Vec<_> = items.iter().map(|item| (item.market, self.command(item))).collect();
-        let start = Instant::now();
+        let start = ThreadTime::now();
         for (market, command) in &commands {
             let outcome = self.books[usize::from(market.0)].0.execute(command);
             if let mc::CommandOutcome::Applied(mc::CommandReport::Submit(effects)) = outcome

@@ -1,10 +1,11 @@
 //! The whole exchange: margin, events, the journal, closes, and new marks at every boundary.
 
 use crate::flow::{Item, PRICE};
-use crate::{BATCH, Engine};
-use kestrel_exchange::{Changes, Exchange, Output};
+use crate::{Engine, PIECE};
+use cpu_time::ThreadTime;
+use kestrel_exchange::{Changes, Exchange, HINT_DISTANCE, Output};
 use kestrel_types::*;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 pub struct Venue {
     pub exchange: Exchange,
@@ -12,7 +13,7 @@ pub struct Venue {
     pub changes: Option<Changes>,
     pub prefetch: bool,
     pub longest_close: Duration,
-    pub longest_batch: Duration,
+    pub longest_piece: Duration,
     out: Output,
     blocks: u64,
     traded: u64,
@@ -38,7 +39,7 @@ impl Venue {
             changes: None,
             prefetch: true,
             longest_close: Duration::ZERO,
-            longest_batch: Duration::ZERO,
+            longest_piece: Duration::ZERO,
             out,
             blocks: 0,
             traded: 0,
@@ -60,20 +61,19 @@ impl Venue {
 
 impl Engine for Venue {
     fn run_block(&mut self, items: &[Item]) -> Duration {
-        let start = Instant::now();
-        let mut last = start;
-        for piece in items.chunks(BATCH * 16) {
-            for batch in piece.chunks(BATCH) {
-                if self.prefetch {
-                    self.exchange.prefetch(batch.iter().map(|item| (item.account, &item.op)));
+        let start = ThreadTime::now();
+        let (mut last, mut ahead) = (start, items.iter().skip(HINT_DISTANCE));
+        for piece in items.chunks(PIECE) {
+            for item in piece {
+                if let Some(later) = ahead.next().filter(|_| self.prefetch) {
+                    self.exchange.expect(later.account, &later.op);
                 }
-                batch
-                    .iter()
-                    .for_each(|item| self.exchange.apply(item.account, &item.op, &mut self.out));
+                self.exchange.apply(item.account, &item.op, &mut self.out);
                 self.out.events.clear();
             }
-            let now = Instant::now();
-            self.longest_batch = self.longest_batch.max(now - std::mem::replace(&mut last, now));
+            let now = ThreadTime::now();
+            self.longest_piece = self.longest_piece.max(now.duration_since(last));
+            last = now;
         }
         self.traded += self
             .out

@@ -3,7 +3,7 @@
 use super::records::{Key, Value, stored};
 use super::view::Quote;
 use crate::Exchange;
-use crate::state::{Journal, SmallTables};
+use crate::state::{Journal, SmallTables, Spares};
 use kestrel_book::Resting;
 use kestrel_types::record::ChangeSink;
 use kestrel_types::*;
@@ -12,7 +12,9 @@ use std::sync::Arc;
 
 /// What happened between two boundaries. Share it between the hash and the [`crate::View`].
 pub struct Changes {
-    pub(super) journal: Journal,
+    /// None only while it is being dropped.
+    journal: Option<Journal>,
+    spares: Spares,
     before: Arc<SmallTables>,
     pub(super) after: Arc<SmallTables>,
     pub(super) quotes: Vec<Quote>,
@@ -23,13 +25,13 @@ impl Exchange {
     pub fn take_changes(&mut self) -> Changes {
         let after = self.small_tables();
         let before = std::mem::replace(&mut self.sealed, after.clone());
-        let journal = std::mem::replace(&mut self.journal, Journal::new());
+        let journal = Some(std::mem::replace(&mut self.journal, self.spare_journals.take()));
         let moved = |id: &MarketId| {
             let was = before.markets.get(usize::from(id.0));
             was.is_none_or(|was| was.book_seq != self.market_row(*id).book_seq)
         };
         let quotes = self.market_ids().filter(moved).map(|id| self.quote(id)).collect();
-        Changes { journal, before, after, quotes }
+        Changes { journal, spares: self.spare_journals.clone(), before, after, quotes }
     }
 
     pub(super) fn small_tables(&self) -> Arc<SmallTables> {
@@ -37,7 +39,17 @@ impl Exchange {
     }
 }
 
+impl Drop for Changes {
+    fn drop(&mut self) {
+        self.journal.take().into_iter().for_each(|journal| self.spares.give(journal));
+    }
+}
+
 impl Changes {
+    pub(super) fn journal(&self) -> &Journal {
+        self.journal.as_ref().expect("changes hold their journal until they are dropped")
+    }
+
     /// Gives each record's net change, in key order.
     pub fn net(&self, sink: &mut dyn ChangeSink) {
         let mut writer = Writer { sink, buffers: Default::default() };
@@ -45,7 +57,7 @@ impl Changes {
         for (at, market) in self.after.markets.iter().enumerate() {
             writer.put(Key::Market(MarketId(at as u16)), self.before.markets.get(at), Some(market));
         }
-        let Journal { accounts, positions, dooms, orders, extras, .. } = &self.journal;
+        let Journal { accounts, positions, dooms, orders, extras, .. } = self.journal();
         let stake = |(account, market): (AccountId, MarketId)| {
             u64::from(account.0) << 16 | u64::from(market.0)
         };

@@ -3,13 +3,12 @@
 use super::records::{Key, read_order, read_venue};
 use crate::Exchange;
 use crate::limits::{MARKETS_MAX, check_size, check_spec};
-use crate::rules::PREFETCH_BATCH;
 use crate::state::{Market, StakeId};
-use kestrel_book::{Flags, ORDERS_MAX, Resting};
+use kestrel_book::{Flags, HINT_DISTANCE, ORDERS_MAX, Resting};
 use kestrel_types::codec::decode;
 use kestrel_types::record::Change;
 use kestrel_types::*;
-use smallvec::SmallVec;
+use std::collections::VecDeque;
 
 /// A record that no exchange of this version wrote. The state is then partly changed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -33,7 +32,7 @@ impl Exchange {
         records: impl Iterator<Item = Change<'a>>,
     ) -> Result<(), BadRecord> {
         self.books.note_changes(false);
-        let applied = self.apply_in_batches(records);
+        let applied = self.apply_each(records);
         self.books.note_changes(true);
         applied
     }
@@ -53,13 +52,13 @@ impl Exchange {
         Ok(())
     }
 
-    fn apply_in_batches<'a>(
+    fn apply_each<'a>(
         &mut self,
         records: impl Iterator<Item = Change<'a>>,
     ) -> Result<(), BadRecord> {
         // Markets change together, so that only the largest price move counts as drift.
         let mut markets = Vec::new();
-        let mut orders = Vec::with_capacity(PREFETCH_BATCH);
+        let mut orders = VecDeque::with_capacity(HINT_DISTANCE);
         for (bytes, value) in records {
             let bad = || BadRecord(bytes.to_vec());
             let key = Key::read(bytes).ok_or_else(bad)?;
@@ -68,22 +67,19 @@ impl Exchange {
             }
             if let Key::Order(id, account, client_id) = key {
                 let value = value.map(|value| read_order(client_id, value).ok_or_else(bad));
-                orders.push(OrderRecord {
-                    key: bytes,
-                    id,
-                    account,
-                    client_id,
-                    value: value.transpose()?,
-                });
-                if orders.len() == PREFETCH_BATCH {
-                    self.apply_orders(&mut orders)?;
+                let value = value.transpose()?;
+                match &value {
+                    Some((order, _)) => self.expect_insert(account, order),
+                    None => self.expect_removal(account, client_id),
                 }
+                orders.push_back(OrderRecord { key: bytes, id, account, client_id, value });
+                self.apply_orders(&mut orders, HINT_DISTANCE - 1)?;
             } else {
                 self.apply_row(key, value, &mut markets).ok_or_else(bad)?;
             }
         }
         self.update_markets(&mut markets);
-        self.apply_orders(&mut orders)
+        self.apply_orders(&mut orders, 0)
     }
 
     fn apply_row(
@@ -119,7 +115,7 @@ impl Exchange {
                 self.checked_stake(account, market)?;
                 self.set_doom((account, market), value.map(decode).transpose().ok()?);
             }
-            Key::Order(..) => unreachable!("orders are applied in batches"),
+            Key::Order(..) => unreachable!("orders are applied apart"),
         }
         Some(())
     }
@@ -142,20 +138,18 @@ impl Exchange {
         });
     }
 
-    fn apply_orders(&mut self, records: &mut Vec<OrderRecord>) -> Result<(), BadRecord> {
-        let mut places = SmallVec::<[_; PREFETCH_BATCH]>::new();
-        let mut removals = SmallVec::<[_; PREFETCH_BATCH]>::new();
-        for record in records.iter() {
-            match &record.value {
-                Some((order, _)) => places.push((record.account, order)),
-                None => removals.push((record.account, record.client_id)),
-            }
+    #[inline]
+    fn apply_orders(
+        &mut self,
+        records: &mut VecDeque<OrderRecord>,
+        keep: usize,
+    ) -> Result<(), BadRecord> {
+        while records.len() > keep
+            && let Some(record) = records.pop_front()
+        {
+            self.apply_order(&record).ok_or_else(|| BadRecord(record.key.to_vec()))?;
         }
-        self.prefetch_orders(&places, &removals);
-        drop(places);
-        records.drain(..).try_for_each(|record| {
-            self.apply_order(&record).ok_or_else(|| BadRecord(record.key.to_vec()))
-        })
+        Ok(())
     }
 
     /// New orders have the highest ids and come last, so appending keeps every queue in order.

@@ -120,7 +120,7 @@ impl Exchange {
 impl View {
     /// Moves on to the boundary at which `changes` end.
     pub fn advance(&mut self, changes: &Changes) {
-        let journal = &changes.journal;
+        let journal = changes.journal();
         for &(account, _, row) in journal.accounts.iter() {
             if account.0 == self.account_count() {
                 self.accounts.push(Mirror::default());

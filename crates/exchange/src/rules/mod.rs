@@ -9,12 +9,10 @@ mod funds;
 mod liquidation;
 mod matching;
 mod orders;
-mod prefetch;
 mod sweep;
 mod trade;
 
 pub use actions::{Liquidated, OutOfWork};
-pub(crate) use prefetch::BATCH as PREFETCH_BATCH;
 
 use crate::limits::check;
 use crate::{Exchange, Output};

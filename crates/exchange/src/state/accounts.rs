@@ -60,7 +60,7 @@ pub enum Pool {
 }
 
 #[inline]
-fn stake_key(account: AccountId, market: MarketId) -> (u64, u64) {
+pub(super) fn stake_key(account: AccountId, market: MarketId) -> (u64, u64) {
     (account.0.into(), market.0.into())
 }
 
@@ -110,25 +110,6 @@ impl Exchange {
         let list = &mut self.stakes_of[account.0 as usize];
         list.insert(list.partition_point(|&(other, _)| other < market), (market, id));
         id
-    }
-
-    /// Starts to load an account, and the index entry of its stake.
-    #[inline]
-    pub(crate) fn prefetch_stake(&self, account: AccountId, market: MarketId) {
-        self.accounts.prefetch(account.0 as usize);
-        self.stake_index.prefetch(stake_key(account, market));
-    }
-
-    /// Starts to load the stake that this entry probably names.
-    #[inline]
-    pub(crate) fn prefetch_stake_deeper(
-        &self,
-        account: AccountId,
-        market: MarketId,
-    ) -> Option<StakeId> {
-        let id = StakeId(self.stake_index.get(stake_key(account, market), |_| true)?);
-        self.stakes.prefetch_whole(id.index());
-        Some(id)
     }
 
     /// An account's stakes, in market order.

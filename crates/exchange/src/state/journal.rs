@@ -7,6 +7,8 @@
 use super::{AccountRow, Doom, Exchange, Position, Venue, counted_lots};
 use kestrel_book::{Arena, Place, Resting};
 use kestrel_types::*;
+use parking_lot::Mutex;
+use std::sync::Arc;
 
 /// Address space for each large log: far more than a boundary's blocks can fill.
 const ENTRIES_RESERVED: usize = 1 << 28;
@@ -98,6 +100,27 @@ impl Journal {
         self.dooms.clear();
         self.trades.clear();
         self.effects.clear();
+    }
+}
+
+/// Journals that their readers are done with. Fresh memory costs more than the matching that
+/// fills it, so they go round.
+#[derive(Clone, Default)]
+pub struct Spares(Arc<Mutex<Vec<Journal>>>);
+
+impl Spares {
+    const KEPT_MAX: usize = 2;
+
+    pub fn take(&self) -> Journal {
+        self.0.lock().pop().unwrap_or_else(Journal::new)
+    }
+
+    pub fn give(&self, mut journal: Journal) {
+        journal.clear();
+        let mut kept = self.0.lock();
+        if kept.len() < Self::KEPT_MAX {
+            kept.push(journal);
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod headroom;
+mod hints;
 mod journal;
 mod market;
 mod orders;
@@ -10,7 +11,7 @@ mod stake;
 mod watch;
 
 pub use accounts::{AccountRow, Pool, StakeId};
-pub use journal::{Effect, Journal, OrderChange, OrderStep, Savepoint};
+pub use journal::{Effect, Journal, OrderChange, OrderStep, Savepoint, Spares};
 pub use market::Market;
 pub use orders::{Doom, counted_lots};
 pub use stake::{Position, Stake, Standing};
@@ -85,10 +86,12 @@ pub struct Exchange {
     drift: headroom::Drift,
     pub(crate) watch: watch::Watch,
     ranking: ranking::Ranking,
+    hints: hints::Hints,
 
     pub(crate) block: BlockUse,
     pub(crate) action: Option<Action>,
     pub(crate) journal: Journal,
+    pub(crate) spare_journals: Spares,
     /// As of the last boundary.
     pub(crate) sealed: Arc<SmallTables>,
 }
@@ -112,9 +115,11 @@ impl Exchange {
             drift: headroom::Drift::default(),
             watch: watch::Watch::default(),
             ranking: ranking::Ranking::default(),
+            hints: hints::Hints::default(),
             block: BlockUse::default(),
             action: None,
             journal: Journal::new(),
+            spare_journals: Spares::default(),
             sealed: Arc::default(),
         };
         exchange.add_account();

@@ -145,7 +145,7 @@ fn play(exchange: &mut Exchange, dice: &mut Dice) -> Output {
     for _ in 0..3 {
         for _ in 0..dice.below(60) {
             let (account, op) = (dice.account(exchange), dice.op(exchange));
-            exchange.prefetch([(account, &op)].into_iter());
+            exchange.expect(account, &op);
             exchange.apply(account, &op, &mut out);
         }
         exchange.close_block(exchange.time() + Millis(dice.below(400).into()), &mut out);
