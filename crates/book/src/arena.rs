@@ -46,7 +46,7 @@ impl<T: Copy> Arena<T> {
     }
 
     /// Appends an item. Panics at the capacity.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, item: T) {
         assert!(self.len < self.capacity, "an arena is full");
         // SAFETY: the mapping is page-aligned, and has room for `capacity` items.
@@ -76,7 +76,7 @@ impl<T: Copy> Arena<T> {
     #[inline]
     pub fn prefetch_at(&self, index: usize, offset: usize) {
         let item = self.map.as_ptr().cast::<T>().wrapping_add(index);
-        prefetch(item.cast::<u8>().wrapping_add(offset));
+        prefetch_line(item.cast::<u8>().wrapping_add(offset));
     }
 
     /// Starts to load the first and the last cache line of an item.
@@ -92,8 +92,10 @@ impl<T: Copy> Arena<T> {
     }
 }
 
+/// Starts to load the cache line at an address, which need not be valid.
 #[inline]
-fn prefetch(address: *const u8) {
+#[allow(clippy::not_unsafe_ptr_arg_deref, reason = "nothing is dereferenced")]
+pub fn prefetch_line(address: *const u8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch never faults, whatever the address, and every x86-64 has the instruction.
     unsafe {

@@ -40,7 +40,7 @@ impl Nodes {
     }
 
     /// Puts `slot` behind `prev`, or at the end. Appending reads no other order.
-    #[inline]
+    #[inline(always)]
     fn link(&mut self, list: usize, chain: &mut Chain, slot: Slot, prev: Option<Slot>) {
         let (prev, next) = match prev {
             None => (chain.tail, Slot::NONE),
@@ -52,7 +52,7 @@ impl Nodes {
     }
 
     /// Takes `slot` out, and returns what it stood behind.
-    #[inline]
+    #[inline(always)]
     fn unlink(&mut self, list: usize, chain: &mut Chain, slot: Slot) -> Slot {
         let links = *self.links(list, slot);
         self.join(list, chain, links, links);
@@ -60,7 +60,7 @@ impl Nodes {
     }
 
     /// Points the orders `around` a place, or the chain's ends, at new neighbours.
-    #[inline]
+    #[inline(always)]
     fn join(&mut self, list: usize, chain: &mut Chain, around: Links, to: Links) {
         use std::hint::select_unpredictable as select;
         self.links(list, around.prev).next = to.next;
@@ -129,7 +129,7 @@ impl Books {
 
     /// Adds an order to the end of its queue and its group, or back at the place it was removed
     /// from. Its client id must be unused, and its size above zero.
-    #[inline]
+    #[inline(always)]
     pub fn insert(&mut self, order: Resting, group: &mut Chain, place: Option<Place>) -> Slot {
         let node = Node { order, links: Default::default() };
         let slot = if let Some(slot) = self.free.some() {
@@ -154,7 +154,7 @@ impl Books {
     }
 
     /// Removes an order from the books and from its group.
-    #[inline]
+    #[inline(always)]
     pub fn remove(&mut self, slot: Slot, group: &mut Chain) -> Place {
         let order = self[slot];
         self.by_client_id.remove(client_key(order.account, order.client_id), slot.0);

@@ -107,7 +107,7 @@ impl Levels {
     }
 
     /// Changes a level, which exists for as long as it has orders.
-    #[inline]
+    #[inline(always)]
     pub fn update<R>(&mut self, key: Key, change: impl FnOnce(&mut Queue) -> R) -> R {
         let hash = self.hash(key);
         let mut fresh = Queue { tagged_key: key.0 | Queue::LIVE, ..Queue::zeroed() };

@@ -15,7 +15,7 @@ mod rules;
 mod state;
 
 pub use export::{BadRecord, Changes, Mirror, Money, TABLES, VIEW_DEPTH, View};
-pub use kestrel_book::HINT_DISTANCE;
+pub use kestrel_book::{HINT_DISTANCE, prefetch_line};
 pub use limits::{ACCOUNTS_MAX, AMOUNT_MAX, LOT_VALUE_MAX, MARKETS_MAX, ORDER_LOTS_MAX};
 pub use rules::{Liquidated, OutOfWork};
 pub use state::{Effect, Exchange, Savepoint};

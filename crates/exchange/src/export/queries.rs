@@ -155,7 +155,7 @@ impl Exchange {
             insurance: self.venue.insurance,
             fees: self.venue.fees,
             funding: self.venue.funding,
-            liquidations_pending: self.watch.suspect_count(),
+            liquidations_pending: self.watch.pending,
             oldest_mark: open.map(|market| market.mark_time).min(),
             limits: self.venue.limits,
             ..VenueInfo::default()

@@ -111,10 +111,14 @@ impl Exchange {
         Ok(())
     }
 
-    /// Succeeds if cross equity less initial margin is at least `amount`.
+    /// Succeeds if at least `amount` is withdrawable.
     pub fn require_free_margin(&mut self, account: AccountId, amount: Atoms) -> Result<(), Reject> {
         self.check_account(account)?;
-        check(self.has_free(Pool::Cross(account), amount), Reject::MarginShort)
+        if amount > Atoms::ZERO {
+            self.check_withdrawable(Pool::Cross(account), amount)
+        } else {
+            Ok(())
+        }
     }
 
     fn report_cash(

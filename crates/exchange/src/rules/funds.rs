@@ -6,9 +6,14 @@ use crate::{Exchange, Output};
 use kestrel_types::*;
 
 impl Exchange {
+    /// Checks that a positive amount could leave a pool.
+    pub(super) fn check_withdrawable(&mut self, pool: Pool, amount: Atoms) -> Result<(), Reject> {
+        check(self.collateral(pool) >= amount && self.has_free(pool, amount), Reject::MarginShort)
+    }
+
     /// Takes a positive amount from a pool, if that much is withdrawable.
     pub(super) fn draw(&mut self, pool: Pool, amount: Atoms) -> Result<(), Reject> {
-        check(self.collateral(pool) >= amount && self.has_free(pool, amount), Reject::MarginShort)?;
+        self.check_withdrawable(pool, amount)?;
         self.add_collateral(pool, -amount);
         Ok(())
     }

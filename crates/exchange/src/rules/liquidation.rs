@@ -50,6 +50,7 @@ impl Exchange {
             rest.start = account.0 + 1;
             self.acquit_if_healthy(account);
         }
+        self.watch.count_pending();
     }
 
     fn liquidate_pool(&mut self, account: AccountId, pool: Pool, work: &mut u64, out: &mut Output) {

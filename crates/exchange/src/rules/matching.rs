@@ -112,7 +112,7 @@ impl Exchange {
             return;
         }
         match maker.lots_left {
-            Lots::ZERO => _ = self.remove_order(slot),
+            Lots::ZERO => self.remove_order(slot),
             left => self.resize_order(slot, left),
         }
         matched.value += self.trade(&deal, &maker, &incoming, out);
@@ -124,7 +124,8 @@ impl Exchange {
 
     /// Removes an order that no cancel named, and tells its owner why.
     pub(super) fn evict(&mut self, slot: Slot, reason: RemoveReason, out: &mut Output) {
-        let order = self.remove_order(slot);
+        let order = &self.books[slot];
         out.removed(order.account, &order.order(), reason);
+        self.remove_order(slot);
     }
 }

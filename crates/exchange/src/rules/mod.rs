@@ -90,6 +90,13 @@ impl Exchange {
 }
 
 impl Output {
+    /// Builds an event in place. Building it on the stack and copying it stalls the processor,
+    /// which cannot forward narrow stores to a wide load.
+    #[inline(always)]
+    fn emit(&mut self, account: AccountId, event: impl FnOnce() -> Event) {
+        self.events.extend(std::iter::once_with(|| (account, event())));
+    }
+
     fn done(&mut self, account: AccountId) {
         self.events.push((account, Event::Done));
     }
@@ -102,7 +109,7 @@ impl Output {
 
     fn removed(&mut self, account: AccountId, order: &Order, reason: RemoveReason) {
         let Order { client_id, market, lots, .. } = *order;
-        self.events.push((account, Event::Removed { client_id, market, lots, reason }));
+        self.emit(account, || Event::Removed { client_id, market, lots, reason });
     }
 }
 

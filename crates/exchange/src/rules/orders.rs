@@ -55,14 +55,12 @@ impl Exchange {
 
     #[inline]
     pub(super) fn cancel(&mut self, account: AccountId, order: &OrderRef, out: &mut Output) {
-        let event = match self.find_order(account, order) {
-            Some(slot) => {
-                let Resting { client_id, market, lots, .. } = self.remove_order(slot);
-                Event::Cancelled { client_id, market, lots }
-            }
-            None => Event::Gone(order.clone()),
+        let Some(slot) = self.find_order(account, order) else {
+            return out.emit(account, || Event::Gone(order.clone()));
         };
-        out.events.push((account, event));
+        let Resting { client_id, market, lots, .. } = self.books[slot];
+        out.emit(account, || Event::Cancelled { client_id, market, lots });
+        self.remove_order(slot);
     }
 
     pub(super) fn replace(
@@ -108,7 +106,6 @@ impl Exchange {
             self.check_entry(incoming, crosses)?;
             trades = crosses || is_immediate(order);
         }
-        let result = result(OrderId(self.venue.last_order.0 + 1));
         if trades {
             return self.accept_and_match(incoming, result, out);
         }
@@ -117,7 +114,7 @@ impl Exchange {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn check_entry(&mut self, incoming: &Incoming, crosses: bool) -> Result<(), Reject> {
         let Incoming { stake: id, order, replaces, .. } = *incoming;
         let (stake, market) = (&self.slot(id).stake, self.market_row(order.market));
@@ -139,16 +136,21 @@ impl Exchange {
         check(self.has_free(self.pool_of(id), needed) || after <= before, Reject::MarginShort)
     }
 
-    #[inline]
-    fn accept(&mut self, incoming: &Incoming, result: Event, out: &mut Output) {
+    #[inline(always)]
+    fn accept(
+        &mut self,
+        incoming: &Incoming,
+        result: impl FnOnce(OrderId) -> Event,
+        out: &mut Output,
+    ) {
         self.venue.last_order.0 += 1;
-        out.events.push((incoming.account, result));
+        out.emit(incoming.account, || result(self.venue.last_order));
         if let Some(slot) = incoming.replaces {
             self.remove_order(slot);
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn rest(&mut self, incoming: &Incoming, lots: Lots) {
         let Incoming { account, stake, order, extras, .. } = *incoming;
         let flags = Flags::new(order, extras);
@@ -160,7 +162,7 @@ impl Exchange {
     fn accept_and_match(
         &mut self,
         incoming: &Incoming,
-        result: Event,
+        result: impl FnOnce(OrderId) -> Event,
         out: &mut Output,
     ) -> Result<(), Reject> {
         let order = incoming.order;

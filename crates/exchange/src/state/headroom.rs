@@ -119,7 +119,7 @@ impl Exchange {
     }
 
     /// Changes the size that one side of a stake has open.
-    #[inline]
+    #[inline(always)]
     pub(super) fn add_open(&mut self, id: StakeId, side: Side, lots: i64) {
         let slot = &self.stakes[id.index()];
         let (account, stake) = (slot.account, &slot.stake);

@@ -2,7 +2,7 @@
 
 use super::accounts::{StakeSlot, stake_key};
 use super::{Exchange, Position, Stake};
-use kestrel_book::Delay;
+use kestrel_book::{Delay, prefetch_line};
 use kestrel_types::*;
 use std::mem::offset_of;
 
@@ -13,7 +13,7 @@ const STAKE_HOT_END: usize =
 #[derive(Default)]
 pub struct Hints {
     keys: Delay<(AccountId, MarketId)>,
-    stakes: Delay<u32>,
+    stakes: Delay<(AccountId, Option<u32>)>,
 }
 
 impl Exchange {
@@ -30,6 +30,12 @@ impl Exchange {
         }
     }
 
+    /// Starts to load what moving an account's margin touches. Any number is allowed.
+    #[inline]
+    pub fn prefetch_account(&self, account: AccountId) {
+        self.accounts.prefetch_whole(account.0 as usize);
+    }
+
     /// Gives several hints at once.
     pub fn prefetch<'a>(&mut self, ops: impl Iterator<Item = (AccountId, &'a Op)>) {
         ops.take(64).for_each(|(account, op)| self.expect(account, op));
@@ -42,12 +48,25 @@ impl Exchange {
         self.stake_index.prefetch(stake_key(account, order.market));
 
         let (account, market) = self.hints.keys.swap((account, order.market));
-        let likely = self.stake_index.get(stake_key(account, market), |_| true).unwrap_or_default();
-        self.prefetch_stake(likely);
-
-        if let Some(slot) = self.stakes.get(self.hints.stakes.swap(likely) as usize) {
-            self.books.expect_in_group(&slot.orders);
+        let likely = self.stake_index.get(stake_key(account, market), |_| true);
+        match likely {
+            Some(stake) => self.prefetch_stake(stake),
+            None => prefetch_line(self.stakes_of.as_ptr().wrapping_add(account.0 as usize).cast()),
         }
+
+        match self.hints.stakes.swap((account, likely)) {
+            (_, Some(stake)) => self.books.expect_in_group(&self.stakes[stake as usize].orders),
+            (account, None) => self.prefetch_stake_list(account),
+        }
+    }
+
+    /// A first order in a market files a new stake in its account's list.
+    #[inline(never)]
+    fn prefetch_stake_list(&self, account: AccountId) {
+        const PER_LINE: usize = 8;
+        let list = self.stakes_of.get(account.0 as usize).map_or(&[][..], Vec::as_slice);
+        let lines = (0..list.len().min(8 * PER_LINE) + PER_LINE).step_by(PER_LINE);
+        lines.for_each(|at| prefetch_line(list.as_ptr().wrapping_add(at).cast()));
     }
 
     #[inline]

@@ -91,18 +91,18 @@ impl Exchange {
         self.journal.dooms.push((key, old, new));
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn add_order(&mut self, order: Resting, extras: &OrderExtras) {
         self.put_order(order, extras, None);
-        self.log_order(OrderChange { order, step: OrderStep::Added }, extras);
+        self.log_order(OrderChange { order, step: OrderStep::Added }, Some(extras));
     }
 
     #[inline]
-    pub(crate) fn remove_order(&mut self, slot: Slot) -> Resting {
-        let (order, extras) = (self.books[slot], self.extras_of(slot));
+    pub(crate) fn remove_order(&mut self, slot: Slot) {
+        let order = self.books[slot];
+        let extras = order.flags.has_extras().then(|| self.extras_of(slot));
         let place = self.take_order(slot);
-        self.log_order(OrderChange { order, step: OrderStep::Removed(place) }, &extras);
-        order
+        self.log_order(OrderChange { order, step: OrderStep::Removed(place) }, extras.as_ref());
     }
 
     /// Gives an order a size above zero, and keeps its place.
@@ -110,14 +110,14 @@ impl Exchange {
     pub(crate) fn resize_order(&mut self, slot: Slot, lots: Lots) {
         let step = OrderStep::Resized { from: self.books[slot].lots };
         self.size_order(slot, lots);
-        self.log_order(OrderChange { order: self.books[slot], step }, &self.extras_of(slot));
+        self.log_order(OrderChange { order: self.books[slot], step }, Some(&self.extras_of(slot)));
     }
 
-    #[inline]
-    fn log_order(&mut self, change: OrderChange, extras: &OrderExtras) {
+    #[inline(always)]
+    fn log_order(&mut self, change: OrderChange, extras: Option<&OrderExtras>) {
         self.journal.orders.push(change);
         if change.order.flags.has_extras() {
-            self.journal.extras.push((change.order.id, *extras));
+            self.journal.extras.extend(extras.map(|extras| (change.order.id, *extras)));
         }
         if self.action.is_some() {
             let Resting { account, market, side, .. } = change.order;
@@ -126,7 +126,7 @@ impl Exchange {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn put_order(&mut self, order: Resting, extras: &OrderExtras, place: Option<Place>) {
         let stake = StakeId(order.group);
         self.add_open(stake, order.side, counted_lots(&order));
@@ -137,7 +137,7 @@ impl Exchange {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn take_order(&mut self, slot: Slot) -> Place {
         let order = self.books[slot];
         let stake = StakeId(order.group);

@@ -20,6 +20,8 @@ pub struct Watch {
     alarm_of: Vec<Drift>,
     alarms: BTreeMap<Drift, Vec<AccountId>>,
     rung_at: Drift,
+    /// The suspects that the last close left: failing, or not reached.
+    pub pending: u32,
 }
 
 impl Watch {
@@ -37,8 +39,8 @@ impl Watch {
         self.suspects[account.0 as usize / 64] &= !(1 << (account.0 % 64));
     }
 
-    pub fn suspect_count(&self) -> u32 {
-        self.suspects.iter().map(|word| word.count_ones()).sum()
+    pub fn count_pending(&mut self) {
+        self.pending = self.suspects.iter().map(|word| word.count_ones()).sum();
     }
 
     /// The first suspect in a range of account numbers.
