@@ -18,6 +18,8 @@ use segment::Segment;
 use std::{collections::VecDeque, io, ops::Range, sync::Arc};
 
 const SEGMENT_BYTES_MAX: u64 = 32 << 20;
+/// Syncing this often keeps the log's syncs from queueing behind a burst of writes.
+const SYNC_BYTES: u64 = 1 << 20;
 /// Retention drops whole segments, so it is this fine.
 const SEGMENTS_MIN: u64 = 8;
 
@@ -91,7 +93,11 @@ impl Archive {
                 (segment, file)
             }
         };
+        let before = segment.bytes();
         segment.append(&file, &page::cut(head, block))?;
+        if segment.bytes() / SYNC_BYTES > before / SYNC_BYTES {
+            file.sync()?;
+        }
         if segment.bytes() < SEGMENT_BYTES_MAX.min(self.retention_bytes / SEGMENTS_MIN) {
             self.open = Some((segment, file));
             return Ok(());
