@@ -83,6 +83,24 @@ async fn all_five_return_from_a_power_loss_without_an_operator() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn after_three_disks_are_lost_the_operator_can_go_on_from_the_survivors() {
+    let mut venue = forgetful_venue(0).await;
+    let traffic = Traffic::start(&venue);
+    let replicas = venue.replicas().await;
+    venue.checkpoints_pass(replicas[0], 3).await;
+    traffic.stop().await;
+    // The survivors must have every order, or the audit would rightly miss some.
+    venue.heal().await;
+    replicas[..3].iter().for_each(|id| venue.cluster.wipe(*id).unwrap());
+    for id in &replicas[2..] {
+        venue.cluster.start_with(NodeName::Replica(*id), &["--trust-disk"]).unwrap();
+    }
+    assert!(replicas[3..].contains(&venue.cluster.leader().await.unwrap()));
+    venue.traders[0].run(vec![place(1, Side::Sell, MARK + 1, 1)]).await;
+    venue.audit().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_replica_that_cannot_write_stops_and_says_why() {
     let mut venue = forgetful_venue(0).await;
     let traffic = Traffic::start(&venue);
