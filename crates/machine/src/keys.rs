@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// The most live keys of one account.
-const LIVE_KEYS_MAX: usize = 64;
+const LIVE_KEYS_MAX: u32 = 64;
 /// The most keys that one account can ever have had.
-const KEYS_MAX: usize = 4_096;
+const KEYS_MAX: u32 = 4_096;
 
 /// One key of one account.
 pub(crate) type KeyRef = (AccountId, KeyId);
@@ -60,11 +60,20 @@ fn manages_keys(role: Option<Role>) -> bool {
     matches!(role, Some(Role::Owner | Role::Operator))
 }
 
+/// How many keys an account has. Key changes are not rate limited, so none may scan its keys.
+#[derive(Clone, Copy, Default)]
+struct Counts {
+    ever: u32,
+    live: u32,
+    managers: u32,
+}
+
 /// Every key that any account has had.
 #[derive(Default)]
 pub(crate) struct Keys {
     rows: BTreeMap<KeyRef, KeyRow>,
-    addresses: BTreeMap<[u8; 20], AccountId>,
+    by_public: BTreeMap<(PublicKey, AccountId), KeyId>,
+    counts: BTreeMap<AccountId, Counts>,
     edits: Edits<KeyRow>,
 }
 
@@ -73,27 +82,31 @@ impl Keys {
         self.rows.get(&key).copied()
     }
 
-    /// An account's keys, revoked ones included.
-    pub fn of(&self, account: AccountId) -> impl DoubleEndedIterator<Item = (KeyId, &KeyRow)> {
-        let range = (account, KeyId(0))..=(account, KeyId(u32::MAX));
-        self.rows.range(range).map(|((_, id), row)| (*id, row))
+    /// An account's live keys.
+    pub fn live(&self, account: AccountId) -> impl Iterator<Item = (KeyId, KeyGrant)> {
+        let rows = self.rows.range((account, KeyId(0))..=(account, KeyId(u32::MAX)));
+        rows.filter(|(_, row)| !row.revoked).map(|((_, id), row)| (*id, row.grant))
     }
 
     /// The live key with this public half. An address needs no account.
     pub fn find(&self, account: Option<AccountId>, key: PublicKey) -> Option<(KeyRef, KeyRow)> {
         let account = account.or_else(|| self.address_holder(key))?;
-        let (id, row) = self.of(account).find(|(_, row)| !row.revoked && row.grant.key == key)?;
-        Some(((account, id), *row))
+        let found = (account, *self.by_public.get(&(key, account))?);
+        Some((found, self.get(found).filter(|row| !row.revoked)?))
     }
 
     fn address_holder(&self, key: PublicKey) -> Option<AccountId> {
-        let PublicKey::Address(address) = key else { return None };
-        self.addresses.get(&address).copied()
+        let ((found, holder), _) = self.by_public.range((key, AccountId(0))..).next()?;
+        (*found == key && matches!(key, PublicKey::Address(_))).then_some(*holder)
+    }
+
+    fn counts(&self, account: AccountId) -> Counts {
+        self.counts.get(&account).copied().unwrap_or_default()
     }
 
     /// Checks the first keys of an account that is about to be opened.
     pub fn check_owners(&self, owners: &[PublicKey]) -> Result<(), Reject> {
-        if !(1..=LIVE_KEYS_MAX).contains(&owners.len()) {
+        if !(1..=LIVE_KEYS_MAX as usize).contains(&owners.len()) {
             return Err(Reject::SettingOutOfRange);
         }
         let taken = |(at, key): (usize, &PublicKey)| {
@@ -107,27 +120,26 @@ impl Keys {
             return Err(Reject::NotPermitted);
         }
         if self.address_holder(grant.key).is_some()
-            || self.of(account).any(|(_, row)| row.grant.key == grant.key)
+            || self.by_public.contains_key(&(grant.key, account))
         {
             return Err(Reject::AlreadyInUse);
         }
-        let live = self.of(account).filter(|(_, row)| !row.revoked).count();
-        if live >= LIVE_KEYS_MAX || self.of(account).count() >= KEYS_MAX {
+        let Counts { ever, live, .. } = self.counts(account);
+        if live >= LIVE_KEYS_MAX || ever >= KEYS_MAX {
             return Err(Reject::TableFull);
         }
         Ok(self.add_unchecked(account, grant))
     }
 
     pub fn add_unchecked(&mut self, account: AccountId, grant: KeyGrant) -> KeyId {
-        let id = self.of(account).next_back().map_or(KeyId(0), |(last, _)| KeyId(last.0 + 1));
+        let id = KeyId(self.counts(account).ever);
         self.put((account, id), KeyRow { grant, revoked: false, floor: SessionId(0) });
         id
     }
 
     pub fn revoke(&mut self, key: KeyRef) -> Result<(), Reject> {
         let row = self.get(key).filter(|row| !row.revoked).ok_or(Reject::UnknownKey)?;
-        let managers = self.of(key.0).filter(|(_, row)| manages_keys(row.role())).count();
-        if manages_keys(row.role()) && managers == 1 {
+        if manages_keys(row.role()) && self.counts(key.0).managers == 1 {
             return Err(Reject::LastKey);
         }
         self.put(key, KeyRow { revoked: true, ..row });
@@ -141,10 +153,15 @@ impl Keys {
 
     /// Sets a row without noting the change, and returns the old one.
     pub fn load(&mut self, key: KeyRef, row: KeyRow) -> Option<KeyRow> {
-        if let PublicKey::Address(address) = row.grant.key {
-            self.addresses.insert(address, key.0);
-        }
-        self.rows.insert(key, row)
+        let old = self.rows.insert(key, row);
+        self.by_public.entry((row.grant.key, key.0)).or_insert(key.1);
+        let (was, is) = (old.and_then(|old| old.role()), row.role());
+        let counts = self.counts.entry(key.0).or_default();
+        counts.ever += u32::from(old.is_none());
+        counts.live = counts.live + u32::from(is.is_some()) - u32::from(was.is_some());
+        counts.managers =
+            counts.managers + u32::from(manages_keys(is)) - u32::from(manages_keys(was));
+        old
     }
 
     pub fn take_edits(&mut self) -> Edits<KeyRow> {
@@ -156,7 +173,7 @@ impl Keys {
     }
 
     pub fn bytes(&self) -> usize {
-        self.rows.len() * size_of::<(KeyRef, KeyRow)>()
-            + self.addresses.len() * size_of::<([u8; 20], AccountId)>()
+        self.rows.len() * size_of::<(KeyRef, KeyRow, PublicKey, KeyRef)>()
+            + self.counts.len() * size_of::<(AccountId, Counts)>()
     }
 }

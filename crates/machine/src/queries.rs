@@ -45,10 +45,7 @@ impl Machine {
         let program = |id| self.slow.program(id).ok_or(Reject::UnknownProgram);
         Ok(match query {
             Query::Key { account, key } => Reply::Key(self.key_info(*account, *key)?),
-            Query::Keys(account) => {
-                let live = self.keys.of(self.known(*account)?).filter(|(_, row)| !row.revoked);
-                Reply::Keys(live.map(|(id, row)| (id, row.grant)).collect())
-            }
+            Query::Keys(account) => Reply::Keys(self.keys.live(self.known(*account)?).collect()),
             Query::Account(account) => Reply::Account(self.exchange.account(*account)?),
             Query::Orders { account, after, limit } => {
                 Reply::Orders(self.exchange.orders(*account, *after, PAGE_MAX.min(*limit))?)

@@ -1,11 +1,13 @@
 //! Runs a fast block's requests. See `docs/requests.md`.
 
 use crate::{Machine, keys::permits, sessions::Admission};
+use kestrel_exchange::HINT_DISTANCE;
 use kestrel_types::{codec::Packed, *};
-use std::hint::black_box;
 
-/// Requests are decoded this many at a time, so that their cache misses overlap.
-const LOOKAHEAD: usize = 32;
+/// Requests are decoded this many at a time, which is how far ahead their cache misses can start.
+const BATCH: usize = 512;
+/// Requests between the stages of loading a session.
+const STAGE: usize = 8;
 /// Ordinary requests yield less than one event for this many of their bytes.
 const BYTES_PER_UPDATE: usize = 12;
 
@@ -15,25 +17,39 @@ impl Machine {
             |request: &Request| request.id.seq > 0 && request.ops.len() <= REQUEST_OPS_MAX;
         self.outbox.reserve(requests.bytes().len() / BYTES_PER_UPDATE);
         let mut requests = requests.iter().flatten().filter(well_formed);
-        let mut batch = Vec::with_capacity(LOOKAHEAD);
+        let mut batch = Vec::with_capacity(BATCH);
         loop {
             batch.clear();
-            batch.extend(requests.by_ref().take(LOOKAHEAD));
+            batch.extend(requests.by_ref().take(BATCH));
             if batch.is_empty() {
                 return;
             }
-            for request in &batch {
-                self.sessions.warm(request.account);
-                black_box(self.streams.last(request.account));
-            }
-            let ops =
-                batch.iter().flat_map(|request| request.ops.iter().map(|op| (request.account, op)));
-            self.exchange.prefetch(ops);
-            batch.iter().for_each(|request| self.run_request(request));
+            self.run_batch(&batch);
         }
     }
 
-    fn run_request(&mut self, request: &Request) {
+    fn run_batch(&mut self, batch: &[Request]) {
+        let mut ahead = batch.iter().flat_map(|it| it.ops.iter().map(|op| (it.account, op)));
+        ahead
+            .by_ref()
+            .take(HINT_DISTANCE)
+            .for_each(|(account, op)| self.exchange.expect(account, op));
+        for (at, request) in batch.iter().enumerate() {
+            if let Some(far) = batch.get(at + 2 * STAGE) {
+                self.sessions.prefetch_hint(far.account);
+                self.streams.prefetch(far.account);
+                self.sessions.prefetch(batch[at + STAGE].account);
+            }
+            self.run_request(request, &mut ahead);
+        }
+    }
+
+    /// `ahead` gives the operations that will run [`HINT_DISTANCE`] later.
+    fn run_request<'a>(
+        &mut self,
+        request: &Request,
+        ahead: &mut impl Iterator<Item = (AccountId, &'a Op)>,
+    ) {
         let account = request.account;
         let answer = UpdateSeq(self.streams.last(account).0 + 1);
         let session = match self.sessions.admit(request, answer, &mut self.keys) {
@@ -43,6 +59,9 @@ impl Machine {
         };
         let expired = request.expires.is_some_and(|expires| self.head.time > expires);
         for op in &request.ops {
+            if let Some((account, op)) = ahead.next() {
+                self.exchange.expect(account, op);
+            }
             let result = if expired {
                 Err(Reject::Expired)
             } else if permits(self.sessions.role(session), op) {

@@ -5,12 +5,13 @@
 //! copies of the keys' roles are not replicated state, and no result depends on them.
 
 use crate::keys::{KeyRef, KeyRow, Keys};
+use kestrel_exchange::prefetch_line;
 use kestrel_types::{
     table::{Edits, Row},
     *,
 };
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, hint::black_box};
+use std::collections::BTreeMap;
 
 /// The most sessions that one key remembers.
 const SESSIONS_MAX: usize = 128;
@@ -67,9 +68,16 @@ pub(crate) struct Sessions {
 }
 
 impl Sessions {
-    /// Starts loading what [`Sessions::admit`] will need.
-    pub fn warm(&self, account: AccountId) {
-        black_box(self.hinted(account).map(|(_, session)| session.touched));
+    /// Starts to load what [`Sessions::prefetch`] reads.
+    pub fn prefetch_hint(&self, account: AccountId) {
+        prefetch_line(self.hints.as_ptr().wrapping_add(account.0 as usize).cast());
+    }
+
+    /// Starts to load the session that the account's next request is likely to use.
+    pub fn prefetch(&self, account: AccountId) {
+        if let Some((_, session)) = self.hinted(account) {
+            prefetch_line(std::ptr::from_ref(session).cast());
+        }
     }
 
     fn hinted(&self, account: AccountId) -> Option<(Slot, &Session)> {

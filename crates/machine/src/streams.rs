@@ -39,6 +39,10 @@ impl Streams {
         self.ends.get(account.0 as usize).map_or(UpdateSeq(0), |end| end.now)
     }
 
+    pub fn prefetch(&self, account: AccountId) {
+        kestrel_exchange::prefetch_line(self.ends.as_ptr().wrapping_add(account.0 as usize).cast());
+    }
+
     fn end(&mut self, account: AccountId) -> &mut End {
         let at = account.0 as usize;
         if self.ends.len() <= at {

@@ -1,14 +1,12 @@
 //! Actions: a program's messages to the fast lane.
 
 use crate::host::Host;
+use kestrel_exchange::HINT_DISTANCE;
 use kestrel_types::*;
 use kestrel_vm::{OpResult, Traded};
 
 /// What the exchange counts for an operation itself, which the host call's fixed gas has paid for.
 const OWN_WORK: u64 = 1;
-
-/// Operations whose cache misses overlap.
-const LOOKAHEAD: usize = 32;
 
 impl Host<'_> {
     pub fn orders(
@@ -19,9 +17,10 @@ impl Host<'_> {
         work_left: u64,
     ) -> Traded {
         let mut traded = Traded { results: Vec::with_capacity(ops.len()), ..Traded::default() };
+        ops.iter().take(HINT_DISTANCE).for_each(|op| self.exchange.expect(account, op));
         for (at, op) in ops.iter().enumerate() {
-            if at % LOOKAHEAD == 0 {
-                self.exchange.prefetch(ops[at..].iter().take(LOOKAHEAD).map(|op| (account, op)));
+            if let Some(ahead) = ops.get(at + HINT_DISTANCE) {
+                self.exchange.expect(account, ahead);
             }
             let first = self.block.out.events.len();
             let bound = OWN_WORK + work_left - traded.work;

@@ -81,7 +81,11 @@ impl<'a> Host<'a> {
                 let written = self.block.storage.get(key);
                 let same = match (written.and_then(|written| written.value.as_ref()), &*value) {
                     (None, Assumed::Unwritten) => true,
-                    (Some(real), Assumed::Written(assumed)) => real == assumed,
+                    // As a rule they share their bytes, which are not in this core's cache.
+                    (Some(Some(real)), Assumed::Written(Some(assumed))) => {
+                        std::ptr::eq(&real[..], &assumed[..]) || real == assumed
+                    }
+                    (Some(None), Assumed::Written(None)) => true,
                     _ => false,
                 };
                 same && late.is_none_or(|late| late == written.is_some_and(|written| written.late))

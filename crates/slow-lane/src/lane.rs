@@ -161,6 +161,7 @@ impl SlowLane {
         let started = (self.stopwatch)();
         let block = self.block.get_or_insert_with(|| Block::new(exchange, self.plan.calls().len()));
         let index = block.calls.len();
+        self.plan.prefetch_after(index, exchange);
         let (trace, planning) = &mut *self.plan.claim(index);
         let host = Host::new(&self.snapshot, exchange, block, allowance == Allowance::Unlimited);
         let mut attempt = Attempt::new(host, &self.plan.calls()[index], allowance);
@@ -181,6 +182,7 @@ impl SlowLane {
     pub fn settle_at_least(&mut self, exchange: &mut Exchange, count: usize) {
         assert!(count <= self.plan.calls().len(), "the log settles calls that are not due");
         while self.settled() < count {
+            self.plan.help_until(self.settled());
             assert!(self.settle_next(exchange, Allowance::Unlimited));
         }
     }
@@ -194,7 +196,11 @@ impl SlowLane {
 
         let mut out = std::mem::take(&mut block.out);
         let mut programs = self.snapshot.programs.write();
-        for (call, queued) in block.calls.drain(..).zip(self.plan.calls()) {
+        for (at, (call, queued)) in block.calls.drain(..).zip(self.plan.calls()).enumerate() {
+            if let Some(far) = self.plan.calls().get(at + 16) {
+                prefetch(&**far);
+                exchange.prefetch_account(self.plan.calls()[at + 8].sender);
+            }
             if let Some((program, code)) = call.deployed {
                 programs.deploy(program, code, queued.sender, &queued.call.target);
             }

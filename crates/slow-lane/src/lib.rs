@@ -25,5 +25,12 @@ pub use plan::Plan;
 pub use settle::Allowance;
 pub use snapshot::ViewSource;
 
+/// Starts to load each cache line of a value.
+fn prefetch<T>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    let ends = (0..size_of::<T>()).step_by(64).chain([size_of::<T>() - 1]);
+    ends.for_each(|offset| kestrel_exchange::prefetch_line(start.wrapping_add(offset)));
+}
+
 /// A monotonic clock, used only to report what slow blocks cost.
 pub type Stopwatch = fn() -> std::time::Duration;

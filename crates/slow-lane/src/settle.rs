@@ -4,6 +4,9 @@ use crate::{block::Settled, host::Host, queue::Queued, trace::*};
 use kestrel_types::*;
 use kestrel_vm::{Code, Meter, Run, Step};
 
+/// About what it costs to confirm one planned host call.
+const GAS_PER_STOP: u64 = 200;
+
 /// How far settling may go for a call that planning has not finished.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Allowance {
@@ -68,13 +71,16 @@ impl<'a> Attempt<'a> {
     }
 
     fn run(&mut self, trace: &mut Trace) -> Option<Ended> {
+        if let Allowance::Trial(more) = self.allowance
+            && trace.stops.len() as u64 * GAS_PER_STOP > more.0
+        {
+            return None;
+        }
         let Some(standing) = trace.standing.take() else { return self.run_afresh() };
         self.missed = trace.stops.iter_mut().position(|stop| !self.host.confirm(stop));
         if self.missed.is_some() {
             self.host.rollback();
-            // The planned gas is the best guess at what running it again would take.
-            let fits = standing.meter().used() <= self.cap(Gas::ZERO);
-            return fits.then(|| self.run_afresh())?;
+            return self.run_afresh();
         }
         match standing {
             Standing::Ended(ended) => Some(ended),

@@ -140,6 +140,18 @@ fn a_revoked_key_loses_its_rights_at_once_and_for_good() {
 }
 
 #[test]
+fn an_account_has_room_for_64_live_keys() {
+    let mut venue = Venue::new(1);
+    let events = venue.send(ALICE, (100..164).map(|number| add_key(key(number), Role::Trader)));
+    assert_eq!(
+        (&events[62], rejection(&events[63..])),
+        (&Event::KeyAdded(KeyId(63)), Some(Reject::TableFull))
+    );
+    let events = venue.send(ALICE, [Op::RevokeKey(KeyId(5)), add_key(key(163), Role::Trader)]);
+    assert_eq!(events[1], Event::KeyAdded(KeyId(64)));
+}
+
+#[test]
 fn an_address_belongs_to_one_account() {
     let (mut venue, address) = (Venue::new(2), PublicKey::Address([7; 20]));
     venue.send(BOB, [add_key(address, Role::Trader)]);

@@ -16,8 +16,6 @@ use std::{collections::BTreeMap, time::Duration};
 const LIGHT: Gas = Gas(20_000);
 /// The most work that is staked on a likely answer.
 const STAKE_MAX: Gas = Gas(250_000);
-/// The most stops of one trace. Confirming them is work on the matching thread.
-const STOPS_MAX: usize = 10_000;
 
 /// What a call took from the forecast.
 pub(super) struct Read {
@@ -97,7 +95,6 @@ impl Ahead<'_> {
             HostCall::GetAtBoundary(_) | HostCall::Market { .. } | HostCall::Code(_) => {
                 return snapshot.read(program, call, true).map(Response::from);
             }
-            _ if self.planned.trace.stops.len() >= STOPS_MAX => return None,
             HostCall::Get(ref key) => self.get(StorageKey::new(program, key), meter)?,
             HostCall::Set { ref key, ref value } => {
                 let key = StorageKey::new(program, key);

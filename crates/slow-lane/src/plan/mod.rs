@@ -9,9 +9,10 @@ mod forecast;
 mod lessons;
 mod schedule;
 
-use crate::{Stopwatch, queue::Queued, snapshot::Snapshot, trace::*};
+use crate::{Stopwatch, prefetch, queue::Queued, snapshot::Snapshot, trace::*};
 use ahead::Basis;
 use forecast::{Forecast, Verdict};
+use kestrel_exchange::Exchange;
 use kestrel_types::Target;
 use lessons::Lessons;
 use parking_lot::{Mutex, MutexGuard, RwLock};
@@ -19,7 +20,7 @@ use schedule::Schedule;
 use std::{
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -36,6 +37,8 @@ struct Shared {
     calls: Vec<Arc<Queued>>,
     /// Settling has reached this many calls, so planning them is of no use any more.
     claimed: AtomicUsize,
+    /// Whether any thread has come to plan.
+    attended: AtomicBool,
     /// Made by the first thread that needs it, which as a rule is not the matching thread.
     work: OnceLock<Work>,
     lessons: Arc<RwLock<Lessons>>,
@@ -56,7 +59,15 @@ impl Plan {
         stopwatch: Stopwatch,
     ) -> Self {
         let (claimed, work) = (AtomicUsize::new(0), OnceLock::new());
-        Self(Arc::new(Shared { snapshot, calls, claimed, work, lessons, stopwatch }))
+        Self(Arc::new(Shared {
+            snapshot,
+            calls,
+            claimed,
+            attended: false.into(),
+            work,
+            lessons,
+            stopwatch,
+        }))
     }
 
     pub(crate) fn calls(&self) -> &[Arc<Queued>] {
@@ -94,6 +105,33 @@ impl Plan {
         self.work().cells[index].lock()
     }
 
+    /// Joins the threads that are planning, if there are any, until a call is planned. A replica
+    /// that is behind would otherwise run calls alone that they are about to run as well.
+    pub(crate) fn help_until(&self, index: usize) {
+        let planned = || self.work().cells[index].lock().0.standing.is_some();
+        while self.0.attended.load(Relaxed)
+            && self.0.claimed.load(Relaxed) <= index
+            && !planned()
+            && self.step()
+        {}
+    }
+
+    /// Starts to load what settling will soon need. Other cores wrote it, up to a second ago.
+    ///
+    /// Each stage reads what the one before it loaded, some calls earlier.
+    pub(crate) fn prefetch_after(&self, index: usize, exchange: &Exchange) {
+        const STAGE: usize = 4;
+        let cell = |ahead: usize| self.work().cells.get(index + ahead * STAGE);
+        cell(3).into_iter().for_each(prefetch);
+        if let Some(cell) = cell(2).and_then(Mutex::try_lock) {
+            prefetch(&*self.calls()[index + 2 * STAGE]);
+            cell.0.stops.iter().take(8).for_each(prefetch);
+        }
+        if cell(1).is_some() {
+            exchange.prefetch_account(self.calls()[index + STAGE].sender);
+        }
+    }
+
     /// Ends planning, because the boundary that it reads is about to change.
     pub(crate) fn close(&self) {
         self.0.claimed.store(usize::MAX, Relaxed);
@@ -106,6 +144,7 @@ impl Plan {
         if claimed.load(Relaxed) >= calls.len() {
             return false;
         }
+        self.0.attended.store(true, Relaxed);
         let work = self.work();
         let Some(index) = work.schedule.lock().take() else { return false };
         let started = stopwatch();
