@@ -31,6 +31,8 @@ impl Exchange {
         &mut self,
         records: impl Iterator<Item = Change<'a>>,
     ) -> Result<(), BadRecord> {
+        // An undone action leaves its levels noted with sizes that these records may outdate.
+        self.books.drain_changes(|_, _, _| {});
         self.books.note_changes(false);
         let applied = self.apply_each(records);
         self.books.note_changes(true);
