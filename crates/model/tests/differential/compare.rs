@@ -1,8 +1,9 @@
-//! Runs a history on the model and on two engines, and compares all that comes out.
+//! Runs a history on the model and on the engine, and compares all that comes out.
 //!
-//! One engine only applies the log. The other does all that a busy replica may: it plans at random
-//! moments, settles on trial further than the log will say, serves dry runs, and is sometimes
-//! rebuilt from its records. None of that may change a result or a hash.
+//! A plain engine only applies the log. A busy one does all that a replica may: it plans at random
+//! moments and on other threads, settles on trial further than the log will say, and serves dry
+//! runs. Now and then it is replaced by one loaded from its records, or by one that has caught up
+//! by applying each boundary's changes. None of that may change a result or a hash.
 
 use crate::script::{self, Step};
 use kestrel_machine::{Machine, Trial};
@@ -20,10 +21,10 @@ pub type Tally = BTreeMap<String, u64>;
 
 /// Gives the first difference.
 pub fn run(steps: &[Step], seed: u64) -> Result<Tally, String> {
-    let mut trio = Trio::new(seed);
-    let run = || steps.iter().try_for_each(|step| trio.step(step));
+    let mut all = Comparison::new(seed);
+    let run = || steps.iter().try_for_each(|step| all.step(step));
     catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| Err("a panic".into()))?;
-    Ok(trio.tally)
+    Ok(all.tally)
 }
 
 /// Drops whatever a failing history can do without, and describes what is left.
@@ -65,29 +66,32 @@ fn same_items<T: PartialEq + Debug>(
     (0..engine.len().max(model.len())).try_for_each(|at| same(&what, engine.get(at), model.get(at)))
 }
 
-struct Trio {
+struct Comparison {
     model: Model,
     plain: Machine,
     busy: Machine,
+    /// Executes nothing, and takes each boundary's changes.
+    lagging: Machine,
     random: ChaCha8Rng,
     last_call: Option<(AccountId, Call)>,
     queued_in: BTreeMap<CallId, BlockNumber>,
     tally: Tally,
 }
 
-impl Trio {
+impl Comparison {
     fn new(seed: u64) -> Self {
-        let mut trio = Self {
+        let mut all = Self {
             model: Model::new(&script::genesis()),
             plain: Machine::new(),
             busy: Machine::new(),
+            lagging: Machine::new(),
             random: ChaCha8Rng::seed_from_u64(seed),
             last_call: None,
             queued_in: BTreeMap::new(),
             tally: Tally::new(),
         };
-        trio.apply(&Entry::Genesis(script::genesis()));
-        trio
+        all.apply(&Entry::Genesis(script::genesis()));
+        all
     }
 
     fn apply(&mut self, entry: &Entry) {
@@ -113,7 +117,13 @@ impl Trio {
                 let plan = self.busy.plan();
                 let steps = [0, 0, 0, 1, 3, 1_000][self.random.random_range(0..6)];
                 (0..steps).take_while(|_| plan.step()).for_each(drop);
-                id.number.boundary().map_or(Ok(()), |boundary| self.seal(boundary, calls))
+                let Some(boundary) = id.number.boundary() else { return Ok(()) };
+                std::thread::scope(|scope| {
+                    for _ in 0..[0, 0, 0, 2][self.random.random_range(0..4)] {
+                        scope.spawn(|| while plan.step() {});
+                    }
+                    self.seal(boundary, calls)
+                })
             }
         }
     }
@@ -141,11 +151,15 @@ impl Trio {
         same("the busy engine's hash", busy.hash, plain.hash)?;
         same("the hash from scratch", self.plain.hash_from_scratch(), plain.hash)?;
         self.plain.check_conservation()?;
-        if self.random.random_ratio(1, 4) {
-            let records = self.busy.all_records();
-            self.busy = Machine::new();
-            self.busy.apply_records(&records).map_err(|error| error.to_string())?;
-            self.busy.finish_records(busy.hash);
+        same("the busy engine's changes", &busy.changes, &plain.changes)?;
+        load(&mut self.lagging, &plain.changes, plain.hash)?;
+        match self.random.random_range(0..6) {
+            0 => {
+                let records = std::mem::replace(&mut self.busy, Machine::new()).all_records();
+                load(&mut self.busy, &records, busy.hash)?;
+            }
+            1 => std::mem::swap(&mut self.busy, &mut self.lagging),
+            _ => {}
         }
         Ok(())
     }
@@ -210,6 +224,12 @@ impl Trio {
         }
         names.into_iter().for_each(|name| *self.tally.entry(name).or_default() += 1);
     }
+}
+
+fn load(machine: &mut Machine, records: &record::Records, hash: StateHash) -> Result<(), String> {
+    machine.apply_records(records).map_err(|error| error.to_string())?;
+    machine.finish_records(hash);
+    same("the hash after a load", machine.hash_from_scratch(), hash)
 }
 
 fn receipts(block: &Block) -> Vec<&Event> {

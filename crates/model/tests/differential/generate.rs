@@ -12,6 +12,8 @@ use rand_chacha::ChaCha8Rng;
 /// How often the rarer things happen, each in percent.
 #[derive(Clone, Copy)]
 pub struct Mix {
+    /// Multiplies the numbers of requests, accounts, client ids and price levels.
+    pub size: u32,
     pub admin: u32,
     pub extreme: u32,
     pub calls: u32,
@@ -33,7 +35,7 @@ pub fn history(seed: u64, mix: Mix) -> Vec<Step> {
         World { random, mix, log: Writer::new(), traders: 0, programs: vec![], scale: 1 };
     world.set_up();
     for _ in 0..world.range(30..70) {
-        for _ in 0..world.range(0..24) {
+        for _ in 0..world.range(0..24 * mix.size) {
             world.request();
         }
         if world.chance(60) {
@@ -76,9 +78,11 @@ impl World {
             let listing = self.listing();
             self.log.admin(listing);
         }
-        self.traders = self.range(3..9);
+        self.traders = self.range(3..8 + self.mix.size * 2 - 1);
         for _ in 0..self.traders {
-            let deposit = self.amount().0.clamp(1, 1 << 72) * self.pick(&[1, 4, 4, 100]);
+            let deposit = self.amount().0.clamp(1, 1 << 72)
+                * self.pick(&[1, 4, 4, 100])
+                * i128::from(self.mix.size);
             self.log.open_account(deposit);
         }
         if self.chance(50) {
@@ -160,7 +164,7 @@ impl World {
 
     /// A price within some thousandths of `mark`, on a grid so that orders share levels.
     fn near(&mut self, mark: u32, from: i64, to: i64) -> Ticks {
-        let grid = i64::from(mark / 200).max(1);
+        let grid = i64::from(mark / 200 / self.mix.size).max(1);
         let price = (i64::from(mark) * (1_000 + self.range(from..=to)) + 500) / 1_000 / grid * grid;
         Ticks(self.or_extreme(price.clamp(1, u32::MAX.into()) as u32, &[0, 1, 100_001, u32::MAX]))
     }
@@ -193,7 +197,8 @@ impl World {
         use TimeInForce::*;
         let (market, mark) = self.market();
         let side = self.pick(&[Side::Buy, Side::Sell]);
-        let (through, behind) = self.pick(&[(10, 30), (10, 30), (30, 10), (100, 100)]);
+        let deep = 30 * i64::from(self.mix.size);
+        let (through, behind) = self.pick(&[(10, deep), (10, deep), (30, 10), (100, 100)]);
         let (from, to) = if side == Side::Buy { (-behind, through) } else { (-through, behind) };
         let tifs = [
             GoodTillCancel,
@@ -204,7 +209,7 @@ impl World {
             FillOrKill,
         ];
         Order {
-            client_id: ClientOrderId(self.range(0..24)),
+            client_id: ClientOrderId(self.range(0..24 * self.mix.size).into()),
             market,
             side,
             price: self.near(mark, from, to),
@@ -247,8 +252,10 @@ impl World {
             0..60 => Op::Place { order, extras: self.extras(order.price) },
             60..68 => Op::Cancel(name),
             68..84 => Op::Replace { order: name, price, lots },
-            84..86 => Op::CancelAll { market: self.chance(60).then_some(market) },
-            86..88 => {
+            84..86 if self.range(0..self.mix.size) == 0 => {
+                Op::CancelAll { market: self.chance(60).then_some(market) }
+            }
+            86..88 if self.range(0..self.mix.size) == 0 => {
                 let at = Millis(self.log.model.head().time.0 + self.range(0..8) * 100);
                 Op::SetDeadMan {
                     at: self.chance(80).then(|| self.or_extreme(at, &[Millis(u64::MAX)])),

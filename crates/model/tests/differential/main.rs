@@ -58,7 +58,7 @@ fn orders_through_price_crashes() {
     let must_see = "Maker Taker Liquidated Deleveraged Triggered Replaced Gone Funding Insurance
         Removed:SelfTrade Removed:MarginShort Removed:ReduceOnly Removed:DeadMan
         Removed:Liquidation WouldCross CannotFill WouldIncrease MarginShort NotRun";
-    agree(Mix { admin: 1, extreme: 0, calls: 0 }, 0..120, must_see);
+    agree(Mix { size: 1, admin: 1, extreme: 0, calls: 0 }, 0..120, must_see);
 }
 
 #[test]
@@ -66,17 +66,22 @@ fn operators_keys_and_extreme_values() {
     let must_see = "Settled Removed:MarketSettled Expired NotPermitted PriceOutOfRange RateLimit
         SizeOutOfRange AmountOutOfRange SettingOutOfRange OpenOrderLimit PositionLimit LastKey
         AlreadyInUse MarginMode KeyRevoked";
-    agree(Mix { admin: 6, extreme: 4, calls: 0 }, 0..120, must_see);
+    agree(Mix { size: 1, admin: 6, extreme: 4, calls: 0 }, 0..120, must_see);
 }
 
 #[test]
 fn calls_against_moving_books() {
     let must_see = "Committed CallTraded Slipped Aborted Trapped OutOfGas OutOfLateGas Refused
         BadProgram Program";
-    agree(Mix { admin: 1, extreme: 0, calls: 15 }, 0..120, must_see);
+    agree(Mix { size: 1, admin: 1, extreme: 0, calls: 15 }, 0..120, must_see);
 }
 
 #[test]
 fn everything_at_once() {
-    agree(Mix { admin: 4, extreme: 2, calls: 10 }, 0..60, "Committed GasOutOfRange");
+    agree(Mix { size: 1, admin: 4, extreme: 2, calls: 10 }, 0..60, "Committed GasOutOfRange");
+}
+
+#[test]
+fn deep_books() {
+    agree(Mix { size: 15, admin: 0, extreme: 0, calls: 2 }, 0..6, "CallTraded Liquidated");
 }
