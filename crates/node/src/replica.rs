@@ -33,7 +33,7 @@ pub struct ReplicaArgs {
     /// How much of the fill and receipt archive to keep, in MiB
     #[arg(long, default_value_t = 1024, value_parser = clap::value_parser!(u64).range(1..=1 << 30))]
     archive_mib: u64,
-    /// Threads that run calls ahead of settling [default: one for each 8 cores, from 1 to 4]
+    /// Threads that run calls ahead of settling [default: half the cores, from 2 to 4]
     #[arg(long, value_parser = clap::value_parser!(u8).range(0..=64))]
     planners: Option<u8>,
     /// Boundaries from one checkpoint to the next
@@ -62,7 +62,7 @@ impl ReplicaArgs {
             consensus.limits.retain_entries = entries;
         }
         Config {
-            planners: self.planners.map_or((cores() / 8).clamp(1, 4), usize::from),
+            planners: self.planners.map_or((cores() / 2).clamp(2, 4), usize::from),
             load_threads: load_threads(),
             checkpoint_boundaries: self.checkpoint_every,
             archive_bytes: self.archive_mib << 20,
