@@ -8,10 +8,14 @@ use kestrel_types::*;
 use kestrel_vm::{
     Code, Context, Entry, HostCall, MarketView, Meter, OpResult, Reply, Run, Step, Traded,
 };
-use std::{collections::BTreeMap, time::Instant};
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 const PROGRAM: AccountId = AccountId(2);
 const LOT: i128 = 1_000_000_000;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 struct Stub {
     code: Code,
@@ -35,20 +39,33 @@ impl Stub {
         stub
     }
 
-    fn run(&mut self, entry: Entry, call: &Call) -> (Meter, usize) {
+    /// Runs a call up to its first action, as planning would.
+    fn plan(&mut self, entry: Entry, call: &Call) -> (Run, Step) {
         self.time += 1_000;
         let (grant, time) = (call.grant, Millis(self.time));
         let context =
             Context { program: PROGRAM, sender: AccountId(1), grant, boundary: Boundary(1), time };
         let meter = Meter::new(call.gas_limit, call.late_gas_limit);
         let (mut run, mut step) = Run::start(&self.code, entry, context, &call.input, meter);
-        let mut memory = 0;
+        loop {
+            step = match step {
+                Step::Host(asked) if !asked.is_action() => run.resume(self.answer(asked)),
+                other => return (run, other),
+            }
+        }
+    }
+
+    fn settle(&mut self, (mut run, mut step): (Run, Step)) -> Run {
         while let Step::Host(asked) = step {
-            memory = run.memory_bytes();
             step = run.resume(self.answer(asked));
         }
         assert!(matches!(step, Step::Done(Ok(_))), "{step:?}");
-        (*run.meter(), memory)
+        run
+    }
+
+    fn run(&mut self, entry: Entry, call: &Call) {
+        let parked = self.plan(entry, call);
+        self.settle(parked);
     }
 
     fn answer(&mut self, asked: HostCall) -> Reply {
@@ -85,18 +102,28 @@ impl Stub {
         }
     }
 
-    fn time(&mut self, name: &str, call: &Call) {
-        let batch = |_| {
+    /// Parks so many calls and then resumes them. Gives the best of many tries, for each call.
+    fn phases(&mut self, call: &Call, count: u32) -> (Duration, Duration) {
+        let mut best = (Duration::MAX, Duration::MAX);
+        for _ in 0..(2_000 / count).max(10) {
             let start = Instant::now();
-            (0..20).for_each(|_| _ = self.run(Entry::Call, call));
-            start.elapsed() / 20
-        };
-        let fastest = (0..500).map(batch).min().unwrap();
-        let (meter, memory) = self.run(Entry::Call, call);
+            let parked: Vec<_> = (0..count).map(|_| self.plan(Entry::Call, call)).collect();
+            let planned = Instant::now();
+            let _freed_later: Vec<_> =
+                parked.into_iter().map(|parked| self.settle(parked)).collect();
+            best = (best.0.min((planned - start) / count), best.1.min(planned.elapsed() / count));
+        }
+        best
+    }
+
+    fn time(&mut self, name: &str, call: &Call) {
+        let ((early, warm), (_, cold)) = (self.phases(call, 1), self.phases(call, 15_000));
+        let parked = self.plan(Entry::Call, call);
+        let run = self.settle(parked);
+        let (gas, late, memory) = (run.meter().used(), run.meter().late(), run.memory_bytes());
+        println!("  {name}: {gas} gas, {late} late, {memory} bytes");
         println!(
-            "  {name}: {fastest:?}, {} gas, {} late, {memory} bytes",
-            meter.used(),
-            meter.late()
+            "    {early:.1?} to its first action, then {warm:.1?}, or {cold:.1?} among 15,000 parked"
         );
     }
 }
@@ -106,7 +133,6 @@ fn main() {
     println!("{:.0} spins a microsecond", kestrel_examples::spins_per_microsecond());
     let mut stub = Stub::deploy(&compute::deploy());
     stub.time("compute nothing", &compute::call(PROGRAM, none));
-    stub.time("compute 10,000 spins", &compute::call(PROGRAM, Load { spin: 10_000, abort: false }));
 
     let mut stub = Stub::deploy(&lender::deploy(&lender::open_terms(Atoms(LOT))));
     stub.run(
