@@ -16,8 +16,10 @@
 #![no_std]
 
 mod messages;
+mod mul_div;
 
 pub use messages::*;
+pub use mul_div::MulDiv;
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 const _: () = assert!(cfg!(target_endian = "little"), "messages are read in place");
@@ -75,6 +77,8 @@ pub enum Op {
     RequireMargin = 17,
     /// Takes a [`Liquidate`]. Replies as [`Op::Orders`] does, with one status.
     Liquidate = 18,
+    /// Replies with the result of the [`MulDiv`] in `head`, an `i128`, or none if it has none.
+    MulDiv = 19,
 }
 
 /// Why an action was refused.

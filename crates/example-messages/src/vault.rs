@@ -94,11 +94,9 @@ messages! {
         pub lots: u64,
     }
 
-    /// What the vault emits.
-    pub enum Event {
-        /// Shares were issued.
-        Deposited { account: u32, amount: i128, shares: i128 },
-        /// Shares were redeemed.
-        Redeemed { account: u32, amount: i128, shares: i128 },
+    /// The event of `Serve`.
+    pub struct Served {
+        /// Whose redemption was paid.
+        pub holder: u32,
     }
 }

@@ -12,6 +12,7 @@ const VIRTUAL_SHARES: i128 = 1_000_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SharePrice {
     assets: Atoms,
+    cash: Atoms,
     shares: i128,
 }
 
@@ -21,17 +22,23 @@ impl SharePrice {
     /// This is an action. Ask before taking a deposit, and after any trading.
     pub fn current(context: &Context, shares: i128) -> Self {
         let equity = act::current_account(context.program).equity;
-        Self::of_ledger(equity + read::cash(), shares)
+        let cash = read::cash();
+        Self { assets: equity + cash, cash, shares }
     }
 
     /// The price for a program that counts its assets in its own storage.
     pub fn of_ledger(assets: Atoms, shares: i128) -> Self {
-        Self { assets, shares }
+        Self { assets, cash: 0, shares }
     }
 
     /// What the pool is worth.
     pub fn assets(self) -> Atoms {
         self.assets
+    }
+
+    /// The part of that which [`SharePrice::current`] found as cash.
+    pub fn cash(self) -> Atoms {
+        self.cash
     }
 
     /// The shares that a deposit buys. Aborts if the pool is insolvent, or if rounding would cost
@@ -40,8 +47,11 @@ impl SharePrice {
         require(deposit > 0, "a deposit must be positive");
         require(self.assets > 0 || (self.assets, self.shares) == (0, 0), "the pool is insolvent");
         let shares = self.shares_worth(deposit, Round::Down);
-        let after = Self { assets: self.assets + deposit, shares: self.shares + shares };
-        let fair = shares > 0 && after.value(shares) >= deposit - 1 - deposit / MILLION;
+        // Rounding loses less than one share, which matters only if the deposit buys few.
+        let fair = shares >= MILLION || {
+            let after = Self::of_ledger(self.assets + deposit, self.shares + shares);
+            shares > 0 && after.value(shares) >= deposit - 1 - deposit / MILLION
+        };
         require(fair, "the deposit is too small for the price of a share");
         shares
     }

@@ -108,8 +108,17 @@ impl<K: BorshSerialize, V: BorshSerialize + BorshDeserialize> Map<K, V> {
 }
 
 fn load<T: BorshDeserialize>(op: Op, key: &[u8]) -> Option<T> {
-    let bytes = host::ask(op as u32, key, &[]).ok()?;
-    Some(decode(&bytes, "a stored value has another type"))
+    let mut small = [0; 128];
+    let length = usize::try_from(host::call(op as u32, key, &[], &mut small)).ok()?;
+    let large;
+    let bytes = match small.get(..length) {
+        Some(bytes) => bytes,
+        None => {
+            large = host::fetch(length);
+            &large
+        }
+    };
+    Some(decode(bytes, "a stored value has another type"))
 }
 
 fn store(key: &[u8], value: &impl BorshSerialize) {

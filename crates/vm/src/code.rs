@@ -27,6 +27,7 @@ struct Shape {
     memory_bytes: u64,
     data_bytes: u64,
     locals_max: u64,
+    function_bytes_max: usize,
 }
 
 impl Code {
@@ -43,7 +44,7 @@ impl Code {
         within("locals in one function", shape.locals_max, LOCALS_MAX)?;
         // An engine never frees code, so each program has its own, which goes when it does.
         let module =
-            Module::new(&Engine::new(&config()), &wasm).map_err(|error| error.to_string())?;
+            Module::new(&Engine::new(&config(&shape)), &wasm).map_err(|error| error.to_string())?;
         check_interface(&module)?;
         Ok(Self(Arc::new(Compiled { wasm, module, shape })))
     }
@@ -86,7 +87,10 @@ fn within(what: &str, count: u64, limit: u64) -> Result<(), String> {
     Ok(())
 }
 
-fn config() -> Config {
+fn config(shape: &Shape) -> Config {
+    // A function's gas, but for its loops and `if`s, is charged when it is entered. Without this
+    // bound, a deep stack of long functions could pay early for work that it does after an action.
+    let depth = RECURSION_MAX.min(PREPAID_CODE_MAX / shape.function_bytes_max.max(1));
     let mut config = Config::default();
     config
         .floats(false)
@@ -102,7 +106,7 @@ fn config() -> Config {
         .consume_fuel(true)
         .operator_cost(gas::instructions())
         .fuel_cost(gas::bulk())
-        .set_max_recursion_depth(RECURSION_MAX)
+        .set_max_recursion_depth(depth)
         .set_max_stack_height(STACK_MAX)
         .set_max_cached_stacks(0);
     config
@@ -185,6 +189,7 @@ impl Shape {
                     locals += u64::from(group?.0);
                 }
                 self.locals_max = self.locals_max.max(locals);
+                self.function_bytes_max = self.function_bytes_max.max(body.range().len());
             }
             _ => {}
         }

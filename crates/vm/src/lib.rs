@@ -40,6 +40,8 @@ pub mod limits {
     pub const STACK_MAX: usize = 256 << 10;
     /// Nested function calls within one program.
     pub const RECURSION_MAX: usize = 256;
+    /// That depth, times the bytes of the program's largest function.
+    pub const PREPAID_CODE_MAX: usize = 1 << 20;
     /// Functions, globals, exports and segments of one program, together.
     pub const ITEMS_MAX: u64 = 4_096;
     /// Entries of its function table. At deployment, their initial values count too.

@@ -1,6 +1,7 @@
 //! Lays a driver's reply out as the program reads it, or turns a refusal into a revert.
 
 use crate::{Context, MarketView, OpResult, Reply, Traded};
+use bytes::Bytes;
 use kestrel_abi::{self as abi, Refusal};
 use kestrel_types::*;
 use zerocopy::IntoBytes;
@@ -8,30 +9,30 @@ use zerocopy::IntoBytes;
 /// What the host function gives back.
 pub enum Answer {
     Status(i32),
-    Bytes(Vec<u8>),
+    Number(i128),
+    Bytes(Bytes),
 }
 
 impl Answer {
     pub const DONE: Self = Self::Status(0);
+    pub const NONE: Self = Self::Status(abi::NONE);
 }
 
 pub fn encode(reply: Reply, handles_refusal: bool, positions: bool) -> Result<Answer, Revert> {
-    Ok(Answer::Bytes(match reply {
-        Reply::Value(None) | Reply::Market(None) | Reply::Account(None) => {
-            return Ok(Answer::Status(abi::NONE));
-        }
-        Reply::Stored | Reply::Acted(Ok(())) => return Ok(Answer::DONE),
-        Reply::Acted(Err(reason)) => return refuse(reason, handles_refusal),
-        Reply::Value(Some(value)) => value.into(),
-        Reply::Cash(cash) => cash.0.as_bytes().to_vec(),
-        Reply::Market(Some(view)) => market(&view),
-        Reply::Account(Some(info)) => account(&info, positions),
+    Ok(match reply {
+        Reply::Value(None) | Reply::Market(None) | Reply::Account(None) => Answer::NONE,
+        Reply::Stored | Reply::Acted(Ok(())) => Answer::DONE,
+        Reply::Acted(Err(reason)) => refuse(reason, handles_refusal)?,
+        Reply::Value(Some(value)) => Answer::Bytes(value),
+        Reply::Cash(cash) => Answer::Number(cash.0),
+        Reply::Market(Some(view)) => Answer::Bytes(market(&view).into()),
+        Reply::Account(Some(info)) => Answer::Bytes(account(&info, positions).into()),
         Reply::Traded(reply) => match reply.results.iter().find_map(|result| result.refusal()) {
             Some(reason) if !handles_refusal => return Err(Revert::Refused(reason)),
-            _ => traded(&reply),
+            _ => Answer::Bytes(traded(&reply).into()),
         },
         Reply::Code(_) => panic!("the driver gave code that nobody asked for"),
-    }))
+    })
 }
 
 pub fn refuse(reason: Reject, handles_refusal: bool) -> Result<Answer, Revert> {
@@ -51,7 +52,7 @@ pub fn context(context: &Context, input_len: usize) -> Answer {
         input_len: input_len as u32,
         trade: context.grant.trade.into(),
     };
-    Answer::Bytes(context.as_bytes().to_vec())
+    Answer::Bytes(Bytes::copy_from_slice(context.as_bytes()))
 }
 
 fn market(view: &MarketView) -> Vec<u8> {

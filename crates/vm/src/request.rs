@@ -10,6 +10,7 @@ use zerocopy::{FromBytes, TryFromBytes};
 pub enum Request {
     Context,
     Fetch,
+    MulDiv(abi::MulDiv),
     Return(Vec<u8>),
     Abort(String),
     Emit(Bytes),
@@ -35,6 +36,7 @@ pub fn decode(raw: &RawRequest, memory: &[u8]) -> Result<Request, Revert> {
     let call = match op {
         abi::Op::Context => return Ok(Request::Context),
         abi::Op::Fetch => return Ok(Request::Fetch),
+        abi::Op::MulDiv => return read(head).map(Request::MulDiv),
         abi::Op::Return => return bounded("the output", tail, INPUT_MAX).map(Request::Return),
         abi::Op::Abort => return Ok(Request::Abort(message(tail))),
         abi::Op::Emit => return Ok(Request::Emit(bounded("an event", tail, EVENTS_MAX)?.into())),

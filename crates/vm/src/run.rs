@@ -6,6 +6,7 @@ use crate::request::Request;
 use crate::*;
 use bytes::Bytes;
 use kestrel_types::{AccountId, Atoms, Boundary, Gas, Grant, Millis, Reject, Revert};
+use zerocopy::IntoBytes;
 
 /// Which of a program's two functions runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -175,18 +176,16 @@ impl Run {
     /// Hands the running program its answer, and runs it on.
     fn answer(&mut self, answer: Answer) -> Result<Stop, Revert> {
         let frame = self.frames.last_mut().expect("a program has started");
-        let status = match answer {
-            Answer::Status(status) => status,
-            Answer::Bytes(bytes) => {
-                self.meter.charge(gas::copy(bytes.len()))?;
-                let length = bytes.len() as i32;
-                if !frame.instance.write_reply(&bytes)? {
-                    frame.unfetched = bytes;
-                }
-                length
-            }
+        let bytes = match &answer {
+            Answer::Status(status) => return frame.instance.resume(*status, &mut self.meter),
+            Answer::Number(number) => number.as_bytes(),
+            Answer::Bytes(bytes) => bytes,
         };
-        frame.instance.resume(status, &mut self.meter)
+        self.meter.charge(gas::copy(bytes.len()))?;
+        if !frame.instance.write_reply(bytes)? {
+            frame.unfetched = bytes.to_vec();
+        }
+        frame.instance.resume(bytes.len() as i32, &mut self.meter)
     }
 
     /// Serves the requests that need no driver, until one does or the call ends.
@@ -209,7 +208,10 @@ impl Run {
                 Ok(Next::Continue(reply::context(&frame.context, frame.unfetched.len())))
             }
             Request::Fetch => {
-                Ok(Next::Continue(Answer::Bytes(std::mem::take(&mut self.top().unfetched))))
+                Ok(Next::Continue(Answer::Bytes(std::mem::take(&mut self.top().unfetched).into())))
+            }
+            Request::MulDiv(sum) => {
+                Ok(Next::Continue(sum.result().map_or(Answer::NONE, Answer::Number)))
             }
             Request::Return(output) => self.leave(output),
             Request::Abort(message) => Err(Revert::Aborted(message)),
@@ -224,7 +226,7 @@ impl Run {
     fn leave(&mut self, output: Vec<u8>) -> Result<Next, Revert> {
         if self.frames.len() > 1 {
             self.frames.pop();
-            return Ok(Next::Continue(Answer::Bytes(output)));
+            return Ok(Next::Continue(Answer::Bytes(output.into())));
         }
         self.meter.charge(gas::kept(output.len()))?;
         let events = std::mem::take(&mut self.events);

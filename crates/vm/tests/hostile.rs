@@ -194,3 +194,20 @@ fn a_loop_after_an_action_stops_at_the_late_limit() {
     assert_eq!(run.resume(Reply::Account(None)), Step::Done(Err(Revert::OutOfLateGas)));
     assert_eq!(run.meter().late(), Gas(5_000));
 }
+
+#[test]
+fn recursion_cannot_prepay_much_work_that_follows_an_action() {
+    // Each level is charged for its long tail on the way down, and runs it on the way back up.
+    let tail = "i64.popcnt ".repeat(60_000);
+    let outcome = |depth: u32| {
+        let function = format!(
+            "(func $f (param $n i32) (local $x i64)
+               (if (local.get $n) (then (call $f (i32.sub (local.get $n) (i32.const 1)))) (else {}))
+               local.get $x {tail} local.set $x)",
+            ask(Op::CurrentAccount, 8, 0)
+        );
+        start(&program(&function, &format!("(call $f (i32.const {depth}))")), &[]).1
+    };
+    assert!(matches!(outcome(10), Step::Host(HostCall::CurrentAccount(_))));
+    assert_eq!(outcome(250), Step::Done(Err(Revert::Trapped("call stack exhausted".into()))));
+}

@@ -71,15 +71,17 @@ impl Lender<'_> {
         let unsecured = (debt.owed + amount - secured).max(0);
         require(unsecured <= self.credit_limit(borrower), "not enough collateral or credit");
         // Earlier loans sit in the same margin, and must not count as cover for this one.
-        act::require_margin(borrower, if unsecured > 0 { unsecured + debt.owed } else { 0 });
-        self.pool.lend(debt, amount)
+        let cover = if unsecured > 0 { unsecured + debt.owed } else { 0 };
+        self.pool.lend(debt, amount, || {
+            act::require_margin(borrower, cover);
+            act::pay(borrower, amount);
+        })
     }
 
     fn repay(&self, debt: pool::Debt) -> Outcome {
         let amount = debt.owed.min(self.context.spend);
         require(amount > 0, "nothing is owed, or the call grants nothing");
-        act::take(self.context.sender, amount);
-        self.pool.recover(debt, amount, 0)
+        self.pool.recover(debt, amount, 0, || act::take(self.context.sender, amount))
     }
 
     fn release(&self) -> Outcome {
@@ -101,10 +103,12 @@ impl Lender<'_> {
                 .amount;
         let with_reward = MILLION + i128::from(collateral.reward_ppm);
         let recovered = mul_div(seized, MILLION, with_reward, Round::Down).min(debt.owed);
-        act::take(self.context.program, seized);
-        act::pay(self.context.sender, seized - recovered);
         // Suppliers bear a loss at once, so that none can leave ahead of it at the old price.
-        self.pool.recover(debt, recovered, (debt.owed - recovered - credit).max(0))
+        let loss = (debt.owed - recovered - credit).max(0);
+        self.pool.recover(debt, recovered, loss, || {
+            act::take(self.context.program, seized);
+            act::pay(self.context.sender, seized - recovered);
+        })
     }
 
     fn collateral(&self) -> &Collateral {

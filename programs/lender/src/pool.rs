@@ -103,32 +103,38 @@ impl Pool {
         Outcome { shares, amount, debt: 0 }
     }
 
-    /// Pays out a loan whose collateral the caller has checked.
-    pub fn lend(self, debt: Debt, amount: Atoms) -> Outcome {
+    /// Books a loan, which `pay` checks and pays out.
+    pub fn lend(self, debt: Debt, amount: Atoms, pay: impl FnOnce()) -> Outcome {
         let units = debt.units + self.units(amount, Round::Up);
+        Outcome { shares: 0, amount, debt: self.book(debt, units, -amount, pay) }
+    }
+
+    /// Books a loss, and an amount that `collect` brings into the pool's cash, against a debt.
+    pub fn recover(
+        self,
+        debt: Debt,
+        amount: Atoms,
+        loss: Atoms,
+        collect: impl FnOnce(),
+    ) -> Outcome {
+        let units = self.units(debt.owed - amount - loss, Round::Up).min(debt.units);
+        Outcome { shares: 0, amount, debt: self.book(debt, units, amount, collect) }
+    }
+
+    /// Changes a debt, and gives what is then owed. A call is atomic, so the order of its steps is
+    /// free: the actions and the totals, which every loan writes, come last, as they make gas late.
+    fn book(self, debt: Debt, units: i128, cash_in: Atoms, actions: impl FnOnce()) -> Atoms {
         let owed = self.atoms(units, Round::Up);
-        act::pay(debt.account, amount);
-        self.book(debt, units, -amount);
-        Outcome { shares: 0, amount, debt: owed }
-    }
-
-    /// Books an amount that has reached the pool's cash, and a loss, against a debt.
-    pub fn recover(self, debt: Debt, amount: Atoms, written_off: Atoms) -> Outcome {
-        let units = self.units(debt.owed - amount - written_off, Round::Up).min(debt.units);
-        self.book(debt, units, amount);
-        Outcome { shares: 0, amount, debt: self.atoms(units, Round::Up) }
-    }
-
-    /// Every loan writes the totals, so they are read last, with the least work left to redo.
-    fn book(self, debt: Debt, units: i128, cash_in: Atoms) {
         match units {
             0 => DEBT_UNITS.remove(&debt.account),
             _ => DEBT_UNITS.set(&debt.account, &units),
         }
+        actions();
         self.change(|totals| {
             totals.debt_units += units - debt.units;
             totals.idle += cash_in;
         });
+        owed
     }
 
     fn change(self, change: impl FnOnce(&mut Totals)) {

@@ -10,10 +10,11 @@ extern crate alloc;
 mod ledger;
 mod trading;
 
-use kestrel_example_messages::vault::{Command, Outcome, Take, Terms};
+use kestrel_example_messages::vault::{Command, Outcome, Served, Take, Terms};
 use kestrel_example_messages::{Input, Load};
-use kestrel_program::{Atoms, Context, act, math::MILLION, require, storage::Constant};
-use trading::Manager;
+use kestrel_program::{Atoms, Context, act, emit, math::MILLION, require, storage::Constant};
+use ledger::{Totals, with_totals};
+use trading::{Manager, traded};
 
 const TERMS: Constant<Terms> = Constant::new(b't');
 
@@ -38,24 +39,28 @@ fn run(context: &Context, command: Command, load: Load) -> Outcome {
     }
     match command {
         Command::Deposit { amount, min_shares } => {
-            let bought = ledger::issue(context, amount);
+            let bought = with_totals(|totals| totals.issue(context, amount));
             require(bought.shares >= min_shares, "the deposit buys too few shares");
             ledger::credit(sender, bought.shares);
             bought
         }
         Command::Redeem { shares, min_amount } => {
             ledger::debit(sender, shares);
-            let paid = ledger::redeem(context, sender, shares);
+            let paid = with_totals(|totals| totals.redeem(context, sender, shares));
             require(paid.amount >= min_amount, "the shares are worth too little");
             paid
         }
         Command::Balance { account } => ledger::appraise(context, ledger::balance(account)),
         Command::Queue { shares } => {
             ledger::debit(sender, shares);
-            ledger::enqueue(sender, shares);
-            Outcome { shares, ..Outcome::default() }
+            with_totals(|totals| {
+                totals.enqueue(sender, shares);
+                Outcome { shares, ..Outcome::default() }
+            })
         }
-        Command::DepositAndQueue { amount } => deposit_and_queue(context, amount),
+        Command::DepositAndQueue { amount } => {
+            with_totals(|totals| deposit_and_queue(context, totals, amount))
+        }
         Command::Serve { take, otherwise_deposit } => serve(context, take, otherwise_deposit),
         Command::Rebalance(plan) => Manager::check(context).rebalance(&plan, load),
         Command::Trade(orders) => Manager::check(context).trade(&orders),
@@ -72,18 +77,21 @@ fn run(context: &Context, command: Command, load: Load) -> Outcome {
     }
 }
 
-fn deposit_and_queue(context: &Context, amount: Atoms) -> Outcome {
-    let bought = ledger::issue(context, amount);
-    ledger::enqueue(context.sender, bought.shares);
+fn deposit_and_queue(context: &Context, totals: &mut Totals, amount: Atoms) -> Outcome {
+    let bought = totals.issue(context, amount);
+    totals.enqueue(context.sender, bought.shares);
     bought
 }
 
 fn serve(context: &Context, take: Option<Take>, otherwise_deposit: Atoms) -> Outcome {
-    let take = take.map(|take| (Manager::check(context), take));
-    let Some((holder, shares)) = ledger::dequeue() else {
-        require(otherwise_deposit != 0, "no redemption is queued");
-        return deposit_and_queue(context, otherwise_deposit);
-    };
-    let lots = take.map_or(0, |(manager, take)| manager.take(&take));
-    Outcome { lots, ..ledger::redeem(context, holder, shares) }
+    let order = take.map(|take| Manager::check(context).take(&take));
+    with_totals(|totals| {
+        let Some((holder, shares)) = totals.dequeue() else {
+            require(otherwise_deposit != 0, "no redemption is queued");
+            return deposit_and_queue(context, totals, otherwise_deposit);
+        };
+        let lots = order.map_or(0, |order| traded(&act::orders(context.program, &[order]).fills));
+        emit(&Served { holder });
+        Outcome { lots, ..totals.redeem(context, holder, shares) }
+    })
 }

@@ -70,9 +70,8 @@ impl Manager {
         Outcome::default()
     }
 
-    pub fn take(&self, take: &Take) -> Lots {
-        let order = self.take_order(u64::MAX, take, read::market(take.market).mark);
-        traded(&act::orders(self.vault, &[order]).fills)
+    pub fn take(&self, take: &Take) -> Order {
+        self.take_order(u64::MAX, take, read::market(take.market).mark)
     }
 
     fn take_order(&self, client_id: u64, take: &Take, mark: Ticks) -> Order {
@@ -142,6 +141,6 @@ fn through(mark: Ticks, side: Side, ppm: u32) -> Ticks {
     }
 }
 
-fn traded(fills: &[Fill]) -> Lots {
+pub fn traded(fills: &[Fill]) -> Lots {
     fills.iter().map(|fill| fill.lots.unsigned_abs()).sum()
 }
