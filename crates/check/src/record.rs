@@ -48,4 +48,6 @@ pub enum Record {
     Genesis(Genesis),
     /// A block that was seen. Only a replay needs it, for blocks with no recorded item.
     Block(BlockHead),
+    /// The reply to a query at any moment. Only a replay can judge it.
+    Reply { block: BlockHead, query: Box<Query>, reply: Box<Reply> },
 }

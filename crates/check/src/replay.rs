@@ -68,6 +68,9 @@ impl Replay {
                 let query = Query::Orders { account, after: OrderId(0), limit: u32::MAX };
                 self.seen(block).readings.push((query, Reply::Orders(orders)));
             }
+            Record::Reply { block, query, reply } => {
+                self.seen(block).readings.push((*query, *reply))
+            }
             _ => {}
         }
     }
@@ -144,6 +147,7 @@ impl Seen {
             );
         }
         for (query, got) in &self.readings {
+            verdict.coverage.readings_replayed += 1;
             let due = model.query(query);
             let same = due.as_ref() == Some(got);
             require!(verdict, Model, same, "{head:?}: read {got:?}; the model gives {due:?}");

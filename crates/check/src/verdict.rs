@@ -101,6 +101,8 @@ coverage! {
     outages,
     /// Updates that were compared with the reference model's.
     updates_replayed,
+    /// Replies to queries that were compared with the reference model's.
+    readings_replayed,
 }
 
 /// The outcome of a check.

@@ -106,6 +106,7 @@ fn a_faultless_history_passes_and_exercises_every_check() {
         hashes_compared: 1,
         outages: 1,
         updates_replayed: 0,
+        readings_replayed: 0,
     };
     for verdict in Story::faultless().verdicts() {
         assert_eq!((verdict.violations, verdict.coverage), (vec![], expected.clone()));

@@ -1,9 +1,10 @@
-//! Nodes fail at random while traders, an oracle and programs keep working.
+//! Nodes fail at random while traders on both protocols, an oracle and programs keep working.
 //!
 //! `KESTREL_CHAOS=SEED,SECONDS` picks another seed, or a longer run.
 
 use crate::user::*;
 use crate::venue::*;
+use crate::wallet::HttpTrader;
 use kestrel_check::Record;
 use kestrel_examples::probe;
 use kestrel_net::NodeName;
@@ -29,11 +30,16 @@ async fn every_promise_holds_while_nodes_fail_at_random() {
     let load = Load { random: ChaCha8Rng::from_rng(&mut random), mark: MARK, program };
     let users = [venue.operator.clone(), venue.oracle.clone()];
     let load = tokio::spawn(load.run(users, venue.traders.clone(), end));
-    while Instant::now() < end {
-        strike(&mut venue, &mut random).await;
-        venue.heal().await;
-    }
+    let wallet = HttpTrader::for_user(&venue.traders[2], &venue).await;
+    let (outcomes, ()) =
+        tokio::join!(wallet.trade(ChaCha8Rng::from_rng(&mut random), end), async {
+            while Instant::now() < end {
+                strike(&mut venue, &mut random).await;
+                venue.heal().await;
+            }
+        });
     load.await.unwrap();
+    wallet.check(outcomes, &venue).await;
     let coverage = venue.audit().await;
     println!("{coverage}");
     assert!(coverage.trades > 0 && coverage.calls_settled > coverage.calls_reverted, "{coverage}");
@@ -100,7 +106,7 @@ struct Load {
 impl Load {
     /// Sends about 400 requests a second until `end`, and then waits for every answer.
     async fn run(mut self, [operator, oracle]: [User; 2], traders: Vec<User>, end: Instant) {
-        let mut answers = JoinSet::new();
+        let (mut answers, mut readings) = (JoinSet::new(), JoinSet::new());
         while Instant::now() < end {
             let trader = traders.choose(&mut self.random).unwrap();
             answers.spawn(match self.random.random_range(0..100) {
@@ -118,9 +124,27 @@ impl Load {
                 12 => trader.send(vec![Op::Withdraw(Atoms(1_000_000).into())]),
                 _ => trader.send(self.ops()),
             });
+            if self.random.random_ratio(1, 10) {
+                readings.spawn(trader.clone().look(self.question(trader.account)));
+            }
             sleep(Duration::from_millis(1)).await;
         }
         answers.join_all().await;
+        readings.join_all().await;
+    }
+
+    /// A question whose reply would show a half-settled or abandoned slow block.
+    fn question(&mut self, account: AccountId) -> Query {
+        let questions = [
+            Query::Account(account),
+            Query::Account(self.program),
+            Query::Orders { account, after: OrderId(0), limit: PAGE_MAX },
+            Query::Book { market: MARKET, depth: 5 },
+            Query::Markets,
+            Query::Program(self.program),
+            Query::Storage { program: self.program, key: "digest".into() },
+        ];
+        questions.choose(&mut self.random).unwrap().clone()
     }
 
     fn ops(&mut self) -> Vec<Op> {

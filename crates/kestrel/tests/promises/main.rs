@@ -11,3 +11,4 @@ mod orders;
 mod traffic;
 mod user;
 mod venue;
+mod wallet;

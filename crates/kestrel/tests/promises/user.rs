@@ -118,6 +118,25 @@ impl User {
         self.receipt(self.queue(call).await).await
     }
 
+    /// Asks once. The reply may not be older than an answer that came before the question, and
+    /// the replay checks it against the model.
+    pub async fn look(self, query: Query) {
+        let told = |(_, record): &(Millis, Record)| match record {
+            Record::FirstAnswer { block, update } if update.head.account == self.account => {
+                Some(block.id)
+            }
+            _ => None,
+        };
+        let told = self.history.read(|all| all.iter().rev().find_map(told));
+        if let Ok((block, reply)) = self.client.query(query.clone()).await {
+            assert!(
+                Some(block.id) >= told,
+                "{query:?} was answered as of {block:?}, after {told:?}"
+            );
+            self.history.add(Record::Reply { block, query: query.into(), reply: reply.into() });
+        }
+    }
+
     pub async fn query(&self, query: Query) -> (BlockHead, Reply) {
         until("a reply", async || self.client.query(query.clone()).await.ok()).await
     }

@@ -195,19 +195,22 @@ impl Venue {
         coverage
     }
 
-    /// Waits for a stream's end. What the cluster now says of its past must be what it said then.
-    async fn read_again(&self, stream: Stream) {
+    /// Waits until a stream is recorded up to its present end.
+    pub async fn whole_stream(&self, stream: Stream) -> BTreeMap<u64, (BlockHead, StreamItem)> {
         let Reply::StreamEnd(end) = self.operator.query(Query::StreamEnd(stream)).await.1 else {
             panic!()
         };
-        let mut again = self.operator.client.subscribe(stream, Some(0)).await.unwrap();
         let caught_up = async || Some(self.items(stream)).filter(|items| items.len() as u64 >= end);
-        for (seq, told) in until("a stream's end", caught_up).await {
+        until("a stream's end", caught_up).await
+    }
+
+    /// What the cluster now says of a stream's past must be what it said then.
+    async fn read_again(&self, stream: Stream) {
+        let told = self.whole_stream(stream).await;
+        let mut again = self.operator.client.subscribe(stream, Some(0)).await.unwrap();
+        for (seq, told) in told {
             let item = tokio::time::timeout(PATIENCE, again.next()).await.unwrap().unwrap();
             assert_eq!(item, told, "item {seq} of {stream:?} has changed");
-        }
-        if let Stream::Account(account) = stream {
-            self.history.add(Record::StreamEnd { account, last: UpdateSeq(end) });
         }
     }
 
@@ -233,6 +236,9 @@ impl Venue {
             panic!()
         };
         let orders = self.operator.client.orders(account).await.unwrap();
+        let end = self.operator.query(Query::StreamEnd(Stream::Account(account))).await;
+        let Reply::StreamEnd(last) = end.1 else { panic!() };
+        self.history.add(Record::StreamEnd { account, last: UpdateSeq(last) });
         self.history.add(Record::Orders { block, account, orders });
         self.history.add(Record::ClosingAccount { block, info });
     }
