@@ -109,11 +109,8 @@ impl Plan {
     /// that is behind would otherwise run calls alone that they are about to run as well.
     pub(crate) fn help_until(&self, index: usize) {
         let planned = || self.work().cells[index].lock().0.standing.is_some();
-        while self.0.attended.load(Relaxed)
-            && self.0.claimed.load(Relaxed) <= index
-            && !planned()
-            && self.step()
-        {}
+        let wanted = self.0.attended.load(Relaxed) && self.0.claimed.load(Relaxed) <= index;
+        while wanted && !planned() && self.step() {}
     }
 
     /// Starts to load what settling will soon need. Other cores wrote it, up to a second ago.
