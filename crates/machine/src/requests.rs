@@ -108,6 +108,10 @@ impl Machine {
                     }
                 }
             }
+            Op::Withdraw(_) => {
+                self.exchange.apply(account, op, out);
+                self.slow.note_withdrawal(account);
+            }
             _ => self.exchange.apply(account, op, out),
         }
         Ok(())

@@ -137,6 +137,14 @@ impl SlowLane {
         Ok(())
     }
 
+    /// Warns the planner that an account moves its money out. This changes no result.
+    pub fn note_withdrawal(&self, account: AccountId) {
+        // Matching does not wait for a planner.
+        if let Some(mut lessons) = self.plan.lessons().try_write() {
+            lessons.doubt(account);
+        }
+    }
+
     /// The work of running the next slow block ahead.
     pub fn plan(&self) -> &Plan {
         &self.plan

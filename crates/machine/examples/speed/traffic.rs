@@ -19,9 +19,9 @@ const COMPUTE_US: f64 = 60.0;
 /// Which calls are sent.
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Mix {
-    /// 1% rebalances, 49% loans, 50% computing.
+    /// 1% rebalances, 9% deposits and redemptions, 40% loans, 50% computing.
     Peak,
-    /// Deposits and redemptions too, mostly to a few programs; some revert, and some fail late.
+    /// Twice the rebalances and thrice the deposits, mostly to a few programs, and more failures.
     Hot,
     /// Rebalances only.
     Rebalance,
@@ -76,7 +76,7 @@ impl Traffic {
                 MarketSpec { name: format!("M{market}"), tick_value: 1, lot_decimals: 0, terms };
             traffic.admin(Admin::ListMarket { spec, mark: Ticks(MARK) });
         }
-        // The last account has only enough for its fees, so its loans fail when they settle.
+        // The last account has only enough for its fees, so its large loans fail when they settle.
         for deposit in (0..MAKERS).map(|_| FUNDS).chain([Atoms(1 << 26)]) {
             traffic.admin(Admin::OpenAccount { owners: vec![key], deposit });
         }
@@ -145,6 +145,7 @@ impl Traffic {
             let op = self.op(maker);
             self.push(maker, op);
         }
+        self.push(AccountId(MAKERS + 1), Op::Withdraw(Atoms(1).into()));
         for _ in 0..calls {
             let (sender, call) = self.call(mix);
             self.push(sender, Op::Call(call.into()));
@@ -215,8 +216,9 @@ impl Traffic {
 
     fn call(&mut self, mix: Mix) -> (AccountId, Call) {
         let hot = mix == Mix::Hot;
+        let (revert_share, flaky_share) = if hot { (0.1, 0.02) } else { (0.02, 0.002) };
         let mut sender = AccountId(self.random.random_range(1..=MAKERS));
-        let load = Load { spin: self.spin, abort: hot && self.random.random_bool(0.1) };
+        let load = Load { spin: self.spin, abort: self.random.random_bool(revert_share) };
         let rank = match mix {
             Mix::OneLender | Mix::OneCounter => 0,
             _ => self.random.sample(&self.programs[usize::from(hot)]),
@@ -238,10 +240,10 @@ impl Traffic {
                 };
                 vault::call(vault, vault::Command::Rebalance(plan), load)
             }
-            (Mix::Hot, 2..22) => {
+            (Mix::Peak, 1..7) | (Mix::Hot, 2..22) => {
                 vault::call(vault, vault::Command::DepositAndQueue { amount: LOT_VALUE }, load)
             }
-            (Mix::Hot, 22..32) => {
+            (Mix::Peak, 7..10) | (Mix::Hot, 22..32) => {
                 let take = Some(vault::Take { market, sell: self.random.random(), lots: 5 });
                 vault::call(
                     vault,
@@ -249,10 +251,11 @@ impl Traffic {
                     load,
                 )
             }
-            (Mix::OneLender, _) | (Mix::Peak, 1..50) | (Mix::Hot, 32..77) => {
+            (Mix::OneLender, _) | (Mix::Peak, 10..50) | (Mix::Hot, 32..77) => {
                 let mut amount = LOT_VALUE;
-                if hot && self.random.random_bool(0.01) {
-                    (sender, amount) = (AccountId(MAKERS + 1), 1 << 30);
+                if self.random.random_bool(flaky_share) {
+                    sender = AccountId(MAKERS + 1);
+                    amount <<= self.random.random_range(0..2) * 20;
                 }
                 lender::call(pool, lender::Command::BorrowOrRepay { amount }, load)
             }

@@ -130,12 +130,27 @@ impl Ahead<'_> {
         if trust == Some(Trust::None) { LIGHT } else { STAKE_MAX }
     }
 
-    /// Guesses that an action succeeds.
+    /// Guesses that an action succeeds, if that is likely.
     fn act(&mut self, action: Stop, meter: &Meter) -> Option<(Stop, Response)> {
-        (meter.used() <= self.stake()).then(|| {
-            self.acted = true;
-            (action, Reply::Acted(Ok(())).into())
-        })
+        let likely = match action {
+            Stop::Take { from: account, amount, .. }
+            | Stop::RequireMargin { account, free: amount } => {
+                meter.used() <= self.stake() && self.has_margin_to_spare(account, amount)
+            }
+            _ => meter.used() <= self.stake(),
+        };
+        self.acted |= likely;
+        likely.then(|| (action, Reply::Acted(Ok(())).into()))
+    }
+
+    fn has_margin_to_spare(&self, account: AccountId, amount: Atoms) -> bool {
+        let Basis { snapshot, lessons, .. } = self.basis;
+        let shaky = lessons.read().is_shaky(account);
+        !shaky
+            && snapshot.views.view(snapshot.boundary, true).is_some_and(|view| {
+                account.0 < view.account_count()
+                    && view.account(account, []).withdrawable.0 / 2 >= amount.0
+            })
     }
 
     fn get(&mut self, key: StorageKey, meter: &Meter) -> Option<(Stop, Response)> {

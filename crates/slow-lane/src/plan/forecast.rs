@@ -32,12 +32,15 @@ pub(super) struct Forecast {
     values: HashMap<StorageKey, (usize, Expected)>,
     /// The first call of each program whose gas is late, or that is parked.
     first_unsure: HashMap<AccountId, usize>,
+    /// The first call of each program that is parked.
+    first_parked: HashMap<AccountId, usize>,
     trust: HashMap<AccountId, Trust>,
 }
 
 impl Forecast {
     pub fn new(trust: HashMap<AccountId, Trust>) -> Self {
-        Self { values: HashMap::default(), first_unsure: HashMap::default(), trust }
+        let (values, first_unsure, first_parked) = Default::default();
+        Self { values, first_unsure, first_parked, trust }
     }
 
     pub fn trust(&self, program: AccountId) -> Trust {
@@ -51,9 +54,11 @@ impl Forecast {
     /// What call `index` is expected to read, apart from its own writes.
     pub fn read(&self, lessons: &Lessons, index: usize, key: &StorageKey) -> Expected {
         let mut expected = self.before(index, key).map(|(_, it)| it.clone()).unwrap_or_default();
-        expected.doubtful |= self.is_unsure(index, key.program)
-            && lessons.is_contested(key)
-            && self.trust(key.program) != Trust::AllGuesses;
+        let builds_on_guesses = self.trust(key.program) == Trust::AllGuesses
+            && self.first_parked.get(&key.program).is_none_or(|first| *first >= index);
+        if !builds_on_guesses && self.is_unsure(index, key.program) {
+            expected.doubtful |= expected.late || lessons.is_contested(key);
+        }
         expected
     }
 
@@ -88,15 +93,15 @@ impl Forecast {
         let late = standing.meter().is_late();
         let parked = matches!(standing, Standing::Parked(..));
         let reverts = matches!(standing, Standing::Ended(Ended { outcome: Err(_), .. }));
-        let doubtful = parked || (late && self.trust(program) != Trust::AllGuesses);
         if late || parked {
             self.first_unsure.entry(program).or_insert(index);
         }
         for (key, value) in planned.writes.iter().filter(|_| late || !reverts) {
-            self.update(index, key.clone(), (!reverts).then_some(value), late, doubtful);
+            self.update(index, key.clone(), (!reverts).then_some(value), late, parked);
         }
         // A parked call is likely to write what it has read, or is about to.
         if let Standing::Parked(run, call) = standing {
+            self.first_parked.entry(program).or_insert(index);
             let next = if let HostCall::Get(key) = call {
                 Some(StorageKey::new(run.program(), key))
             } else {

@@ -1,12 +1,14 @@
-//! What earlier blocks have taught the planner about each program.
+//! What earlier blocks have taught the planner about programs and accounts.
 
-use crate::storage::StorageKey;
+use crate::{storage::StorageKey, trace::Stop};
 use foldhash::{HashMap, HashSet};
 use kestrel_types::{AccountId, Gas};
 
 /// Past this many, the contested keys are forgotten and learnt again.
 const CONTESTED_MAX: usize = 4_096;
-/// A program is trusted once this many blocks' worth of its calls were planned without a miss.
+/// The same for the accounts whose margin is in doubt.
+const SHAKY_MAX: usize = 65_536;
+/// After a miss, a program is trusted again once this many blocks' worth of its calls had none.
 const CLEAN_BLOCKS: u64 = 2;
 /// A trusted program's calls are planned one at a time, which must take well under a second.
 const TRUSTED_GAS_MAX: Gas = Gas(400_000_000);
@@ -20,14 +22,14 @@ pub(super) enum Trust {
     None,
     /// Some fail. A call may guess at its own actions, but not build on other calls' guesses.
     OwnGuesses,
-    /// None has failed lately. Plan each call to its end.
+    /// None has failed lately. Plan each call to its end, until one has to park.
     AllGuesses,
 }
 
 #[derive(Default)]
 struct History {
-    /// Calls planned since the last miss.
-    clean: u64,
+    /// Calls planned since the last miss, if there has been one.
+    clean: Option<u64>,
     /// Halves with each block.
     misses: u64,
     /// Of the block being planned, or the one before.
@@ -39,22 +41,36 @@ pub(crate) struct Lessons {
     programs: HashMap<AccountId, History>,
     /// Keys that calls were found to write after they had parked.
     contested: HashSet<StorageKey>,
+    /// Accounts that have withdrawn money, or lacked the margin that a plan assumed.
+    shaky: HashSet<AccountId>,
 }
 
 impl Lessons {
-    /// Notes that a call had to run again, and the read that was wrong, if it was one.
-    pub fn missed(&mut self, program: AccountId, read: Option<&StorageKey>) {
+    /// Notes that a call had to run again, because of this stop.
+    pub fn missed(&mut self, program: AccountId, stop: &Stop) {
         let history = self.programs.entry(program).or_default();
-        (history.clean, history.misses) = (0, history.misses + 1);
-        if self.contested.len() == CONTESTED_MAX {
-            self.contested.clear();
+        (history.clean, history.misses) = (Some(0), history.misses + 1);
+        match stop {
+            Stop::Get { key, .. } => remember(&mut self.contested, key.clone(), CONTESTED_MAX),
+            Stop::Take { from: account, .. } | Stop::RequireMargin { account, .. } => {
+                self.doubt(*account)
+            }
+            _ => {}
         }
-        self.contested.extend(read.cloned());
+    }
+
+    /// Notes that an account's margin may be gone by the time that a call settles.
+    pub fn doubt(&mut self, account: AccountId) {
+        remember(&mut self.shaky, account, SHAKY_MAX);
+    }
+
+    pub(super) fn is_shaky(&self, account: AccountId) -> bool {
+        self.shaky.contains(&account)
     }
 
     pub(super) fn planned(&mut self, program: AccountId, gas: Gas) {
         let history = self.programs.entry(program).or_default();
-        history.clean += 1;
+        history.clean = history.clean.map(|clean| clean + 1);
         history.gas += gas;
     }
 
@@ -69,10 +85,18 @@ impl Lessons {
         *history = History { clean, misses: misses / 2, gas: Gas::ZERO };
         if misses * CALLS_PER_MISS_MIN > calls {
             Trust::None
-        } else if clean >= CLEAN_BLOCKS * calls && gas <= TRUSTED_GAS_MAX {
+        } else if clean.is_none_or(|clean| clean >= CLEAN_BLOCKS * calls) && gas <= TRUSTED_GAS_MAX
+        {
             Trust::AllGuesses
         } else {
             Trust::OwnGuesses
         }
     }
+}
+
+fn remember<T: Eq + std::hash::Hash>(set: &mut HashSet<T>, item: T, most: usize) {
+    if set.len() == most {
+        set.clear();
+    }
+    set.insert(item);
 }

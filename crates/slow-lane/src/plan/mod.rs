@@ -94,8 +94,7 @@ impl Plan {
     /// Learns that a call's plan was wrong at this stop.
     pub(crate) fn missed(&self, index: usize, stop: &Stop) {
         if let Target::Program(program) = self.calls()[index].call.target {
-            let read = if let Stop::Get { key, .. } = stop { Some(key) } else { None };
-            self.0.lessons.write().missed(program, read);
+            self.0.lessons.write().missed(program, stop);
         }
     }
 
