@@ -15,7 +15,7 @@ use std::{io, sync::Arc};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Bytes written between syncs. A sync of the log may have to wait for this much.
-pub(crate) const SYNC_BYTES: usize = 1 << 20;
+const SYNC_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 struct PageEntry {

@@ -4,16 +4,14 @@
 //! piece per request, so a transfer never has more than one piece in front of live traffic. When a
 //! source dies or merges a file away, the transfer goes on from the same key with a fresh manifest.
 
-use crate::{
-    Error, FileName, Manifest, Result, Stamp,
-    manifest::ShardEntry,
-    table::{SYNC_BYTES, Table},
-};
+use crate::{Error, FileName, Manifest, Result, Stamp, manifest::ShardEntry, table::Table};
 use bytes::Bytes;
 use kestrel_disk::{Disk, File};
 use kestrel_types::Boundary;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
+
+const PIECE_BYTES: u64 = 2 << 20;
 
 /// What a replica asks of a source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +40,7 @@ pub fn answer(disk: &dyn Disk, request: Request) -> Reply {
     let piece = |file: FileName, offset: u64| {
         let file = disk.open(&file.path()).ok()?;
         let rest = file.size().ok()?.checked_sub(offset)?;
-        let mut bytes = vec![0; rest.min(SYNC_BYTES as u64) as usize];
+        let mut bytes = vec![0; rest.min(PIECE_BYTES) as usize];
         file.read_at(offset, &mut bytes).ok()?;
         Some(Reply::Piece { last: bytes.len() as u64 == rest, bytes: bytes.into() })
     };
@@ -69,13 +67,15 @@ pub enum Progress<T> {
 pub struct Download {
     name: FileName,
     file: Option<Arc<dyn File>>,
+    /// The bytes received so far, of which the last may not be written yet.
     offset: u64,
+    unwritten: Bytes,
 }
 
 impl Download {
     /// Starts on a file.
     pub fn new(name: FileName) -> Self {
-        Self { name, file: None, offset: 0 }
+        Self { name, file: None, offset: 0, unwritten: Bytes::new() }
     }
 
     /// What to ask for next.
@@ -86,23 +86,38 @@ impl Download {
     /// Takes the reply to [`Download::request`]. A file is done only once every checksum holds.
     pub fn receive(&mut self, disk: &dyn Disk, reply: Reply) -> Result<Progress<()>> {
         let Reply::Piece { bytes, last } = reply else { return Ok(Progress::Stuck) };
-        let draft = format!("{}.part", self.name.path());
-        let file = match &self.file {
-            Some(file) => file,
-            None => self.file.insert(disk.create(&draft)?),
-        };
-        file.write_at(self.offset, &bytes)?;
-        file.sync()?;
+        self.save(disk)?;
         self.offset += bytes.len() as u64;
+        self.unwritten = bytes;
         if !last {
             return Ok(Progress::More);
         }
-        match Table::verify(&**file, self.name) {
-            Ok(()) => disk.rename(&draft, &self.name.path())?,
+        match Table::verify(&*self.write(disk)?, self.name) {
+            Ok(()) => disk.rename(&self.draft(), &self.name.path())?,
             Err(Error::Damaged(_)) => return Ok(Progress::Stuck),
             Err(error) => return Err(error),
         }
         Ok(Progress::Done(()))
+    }
+
+    /// Writes the last piece. Call it once the next is asked for, so that the two overlap.
+    pub fn save(&mut self, disk: &dyn Disk) -> Result<()> {
+        if !self.unwritten.is_empty() {
+            self.write(disk)?;
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, disk: &dyn Disk) -> Result<Arc<dyn File>> {
+        let file = self.file.clone().map_or_else(|| disk.create(&self.draft()), Ok)?;
+        let bytes = std::mem::take(&mut self.unwritten);
+        file.write_at(self.offset - bytes.len() as u64, &bytes)?;
+        file.sync()?;
+        Ok(self.file.insert(file).clone())
+    }
+
+    fn draft(&self) -> String {
+        format!("{}.part", self.name.path())
     }
 }
 
@@ -123,6 +138,11 @@ impl Transfer {
     /// What to ask the current source for next.
     pub fn request(&self) -> Request {
         self.download.as_ref().map_or(Request::Manifest, Download::request)
+    }
+
+    /// See [`Download::save`].
+    pub fn save(&mut self, disk: &dyn Disk) -> Result<()> {
+        self.download.as_mut().map_or(Ok(()), |download| download.save(disk))
     }
 
     /// Prepares for another source. Every complete file is kept.

@@ -158,7 +158,10 @@ impl Checkpointer {
         let Some(mut state) = self.recovering.take() else { return Ok(()) };
         match &mut state.fetch {
             Some(Fetch::Run(download)) => match download.receive(&*self.disk, reply)? {
-                Progress::More => self.asker.ask(Ask::State(download.request()), world),
+                Progress::More => {
+                    self.asker.ask(Ask::State(download.request()), world);
+                    download.save(&*self.disk)?;
+                }
                 Progress::Stuck => self.asker.drop_source(world.elapsed()),
                 Progress::Done(()) => {
                     state.fetch = None;
@@ -173,7 +176,10 @@ impl Checkpointer {
                     world.send(ToArchivist::Skipped(manifest.stamp.boundary));
                 }
                 match transfer.receive(&*self.disk, reply)? {
-                    Progress::More => self.asker.ask(Ask::State(transfer.request()), world),
+                    Progress::More => {
+                        self.asker.ask(Ask::State(transfer.request()), world);
+                        transfer.save(&*self.disk)?;
+                    }
                     Progress::Stuck => self.asker.drop_source(world.elapsed()),
                     Progress::Done(manifest) => {
                         let tuning = self.config.checkpoint_tuning;
