@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use kestrel_net::*;
 use kestrel_types::NodeId;
-use std::path::PathBuf;
+use std::{io::Write, path::PathBuf};
 
 const REPLICA_PORT: u16 = 7100;
 const GATEWAY_PORT: u16 = 7200;
@@ -36,6 +36,7 @@ pub fn run(args: InitArgs) -> Result<()> {
     };
     let replicas = config.replicas.iter().map(|it| (NodeName::Replica(it.id), &it.address));
     let gateways = config.gateways.iter().map(|it| (NodeName::Gateway(it.id), &it.address));
+    let mut advice = String::new();
     for (node, address) in replicas.chain(gateways) {
         // A host gets the cluster file and its own nodes' keys, and no other secret.
         let host =
@@ -43,10 +44,14 @@ pub fn run(args: InitArgs) -> Result<()> {
         std::fs::create_dir_all(host.keys_dir())?;
         host.save()?;
         std::fs::copy(node.identity_path(&config), node.identity_path(&host))?;
-        println!("{node} at {address}: copy {} to that host", host.dir.display());
+        advice += &format!("{node} at {address}: copy {} to that host\n", host.dir.display());
     }
-    println!("Clients need {}, and a key of their own.", config.path().display());
-    Ok(())
+    let file = config.path();
+    Ok(writeln!(
+        std::io::stdout(),
+        "{advice}Clients need {}, and a key of their own.",
+        file.display()
+    )?)
 }
 
 fn found(args: &InitArgs) -> Result<ClusterConfig> {
