@@ -92,6 +92,14 @@ impl<T: Copy> Arena<T> {
     }
 }
 
+/// Starts to load the first and the last cache line of a value.
+#[inline]
+pub fn prefetch<T>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    prefetch_line(start);
+    prefetch_line(start.wrapping_add(size_of::<T>()).wrapping_sub(1));
+}
+
 /// Starts to load the cache line at an address, which need not be valid.
 #[inline]
 #[allow(clippy::not_unsafe_ptr_arg_deref, reason = "nothing is dereferenced")]

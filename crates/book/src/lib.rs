@@ -13,7 +13,7 @@ mod levels;
 mod order;
 mod table;
 
-pub use arena::{Arena, prefetch_line};
+pub use arena::{Arena, prefetch, prefetch_line};
 pub use books::{Books, ORDERS_MAX};
 pub use delay::{Delay, HINT_DISTANCE};
 pub use index::Index;

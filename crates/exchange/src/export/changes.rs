@@ -1,10 +1,9 @@
 //! What happened between two boundaries: handed over in one move, and netted on another thread.
 
 use super::records::{Key, Value, stored};
-use super::view::Quote;
 use crate::Exchange;
 use crate::state::{Journal, SmallTables, Spares};
-use kestrel_book::Resting;
+use kestrel_book::{Resting, prefetch};
 use kestrel_types::record::ChangeSink;
 use kestrel_types::*;
 use std::collections::BTreeMap;
@@ -17,7 +16,8 @@ pub struct Changes {
     spares: Spares,
     before: Arc<SmallTables>,
     pub(super) after: Arc<SmallTables>,
-    pub(super) quotes: Vec<Quote>,
+    /// The top of each book that changed.
+    pub(super) quotes: Vec<BookLevels>,
 }
 
 impl Exchange {
@@ -70,16 +70,16 @@ impl Changes {
         );
         by_key(
             positions,
-            |change| stake(change.0),
+            |change| stake(change.key),
             |first, last| {
-                writer.put(Key::Position(first.0), stored(&first.1), stored(&last.2));
+                writer.put(Key::Position(first.key), stored(&first.old), stored(&last.new));
             },
         );
         by_key(
             dooms,
-            |change| stake(change.0),
+            |change| stake(change.key),
             |first, last| {
-                writer.put(Key::Doom(first.0), first.1.as_ref(), last.2.as_ref());
+                writer.put(Key::Doom(first.key), first.old.as_ref(), last.new.as_ref());
             },
         );
         let extras: BTreeMap<OrderId, OrderExtras> = extras.iter().copied().collect();
@@ -100,9 +100,12 @@ impl Changes {
 
 /// Gives the first and the last entry of each key, in key order.
 fn by_key<T>(log: &[T], key: impl Fn(&T) -> u64, mut each: impl FnMut(&T, &T)) {
+    const LOOK_AHEAD: usize = 16;
     let mut sorted: Vec<(u64, usize)> = log.iter().map(key).zip(0..).collect();
-    sorted.sort_by_key(|&(key, _)| key);
+    radsort::sort_by_key(&mut sorted, |&(key, _)| key);
+    let mut ahead = sorted.iter().skip(LOOK_AHEAD);
     for run in sorted.chunk_by(|a, b| a.0 == b.0) {
+        ahead.by_ref().take(run.len()).for_each(|&(_, at)| prefetch(&log[at]));
         each(&log[run[0].1], &log[run[run.len() - 1].1]);
     }
 }

@@ -2,12 +2,14 @@
 
 mod changes;
 mod load;
+mod mirror;
 mod queries;
 mod records;
 mod view;
 
 pub use changes::Changes;
 pub use load::BadRecord;
+pub use mirror::Mirror;
 pub use queries::Money;
 pub use records::TABLES;
-pub use view::{Mirror, VIEW_DEPTH, View};
+pub use view::{VIEW_DEPTH, View};

@@ -23,11 +23,11 @@ impl Exchange {
     }
 
     fn sweep_account(&mut self, account: AccountId, reason: RemoveReason, out: &mut Output) {
-        for at in 0..self.stakes_of[account.0 as usize].len() {
+        for at in 0..self.stakes_of[account.0 as usize].0.len() {
             if self.accounts[account.0 as usize].open_orders == 0 {
                 break;
             }
-            self.sweep_stake(self.stakes_of[account.0 as usize][at].1, reason, out);
+            self.sweep_stake(self.stakes_of[account.0 as usize].0[at].1, reason, out);
         }
     }
 

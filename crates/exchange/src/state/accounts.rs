@@ -3,7 +3,7 @@
 //! Each `set_` primitive journals and then calls its `put_`, which undoing calls directly.
 
 use super::headroom::Headroom;
-use super::{Exchange, Market, Position, Stake, Standing};
+use super::{Exchange, Market, Position, Stake, StakeChange, Standing};
 use crate::limits::check;
 use kestrel_book::Chain;
 use kestrel_types::*;
@@ -50,6 +50,16 @@ pub struct StakeSlot {
     /// Its live orders, by order id.
     pub orders: Chain,
     pub stake: Stake,
+}
+
+/// An account's stakes, in market order.
+#[derive(Clone, Default)]
+pub struct StakeList(pub Vec<(MarketId, StakeId)>);
+
+impl StakeList {
+    pub fn add(&mut self, market: MarketId, id: StakeId) {
+        self.0.insert(self.0.partition_point(|&(other, _)| other < market), (market, id));
+    }
 }
 
 /// Collateral, and the stakes that it backs.
@@ -107,14 +117,14 @@ impl Exchange {
         self.stakes.push(StakeSlot { account, market, unranked: false, orders, stake });
         self.stake_index.insert(stake_key(account, market), id.0);
         // The list outlives an account whose opening is undone, as its empty stakes do.
-        let list = &mut self.stakes_of[account.0 as usize];
-        list.insert(list.partition_point(|&(other, _)| other < market), (market, id));
+        self.stakes_of[account.0 as usize].add(market, id);
+        self.journal.stakes.push((id, account, market));
         id
     }
 
     /// An account's stakes, in market order.
     pub(crate) fn stake_ids(&self, account: AccountId) -> impl Iterator<Item = StakeId> {
-        self.stakes_of[account.0 as usize].iter().map(|&(_, id)| id)
+        self.stakes_of[account.0 as usize].0.iter().map(|&(_, id)| id)
     }
 
     pub(super) fn cross_stakes(
@@ -165,7 +175,7 @@ impl Exchange {
         let id = AccountId(self.account_count());
         self.accounts.push(Account::default());
         if self.stakes_of.len() < self.accounts.len() {
-            self.stakes_of.push(Vec::new());
+            self.stakes_of.push(StakeList::default());
             self.watch.cover(self.accounts.len());
         }
         self.journal.accounts.push((id, None, AccountRow::default()));
@@ -202,8 +212,8 @@ impl Exchange {
     #[inline]
     pub(crate) fn set_position(&mut self, id: StakeId, new: Position) {
         let slot = self.slot(id);
-        let change = ((slot.account, slot.market), slot.stake.position, new);
-        self.journal.positions.push(change);
+        let (key, old) = ((slot.account, slot.market), slot.stake.position);
+        self.journal.positions.push(StakeChange { id, key, old, new });
         self.put_position(id, new);
     }
 

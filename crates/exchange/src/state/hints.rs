@@ -36,11 +36,6 @@ impl Exchange {
         self.accounts.prefetch_whole(account.0 as usize);
     }
 
-    /// Gives several hints at once.
-    pub fn prefetch<'a>(&mut self, ops: impl Iterator<Item = (AccountId, &'a Op)>) {
-        ops.take(64).for_each(|(account, op)| self.expect(account, op));
-    }
-
     #[inline]
     pub(crate) fn expect_insert(&mut self, account: AccountId, order: &Order) {
         self.books.expect_insert(account, order);
@@ -64,7 +59,7 @@ impl Exchange {
     #[inline(never)]
     fn prefetch_stake_list(&self, account: AccountId) {
         const PER_LINE: usize = 8;
-        let list = self.stakes_of.get(account.0 as usize).map_or(&[][..], Vec::as_slice);
+        let list = self.stakes_of.get(account.0 as usize).map_or(&[][..], |list| &list.0);
         let lines = (0..list.len().min(8 * PER_LINE) + PER_LINE).step_by(PER_LINE);
         lines.for_each(|at| prefetch_line(list.as_ptr().wrapping_add(at).cast()));
     }

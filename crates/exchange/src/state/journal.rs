@@ -4,7 +4,7 @@
 //! holds no derived data, so placing or cancelling an order appends a single entry. Tables are
 //! independent of one another, so each has its own log, and a savepoint is their lengths.
 
-use super::{AccountRow, Doom, Exchange, Position, Venue, counted_lots};
+use super::{AccountRow, Doom, Exchange, Position, StakeId, Venue, counted_lots};
 use kestrel_book::{Arena, Place, Resting};
 use kestrel_types::*;
 use parking_lot::Mutex;
@@ -63,8 +63,13 @@ pub enum Effect {
     Charge { market: MarketId, amount: Atoms },
 }
 
-/// A stake, and a value before and after.
-type StakeChange<T> = ((AccountId, MarketId), T, T);
+#[derive(Clone, Copy)]
+pub struct StakeChange<T> {
+    pub id: StakeId,
+    pub key: (AccountId, MarketId),
+    pub old: T,
+    pub new: T,
+}
 
 pub struct Journal {
     pub orders: Arena<OrderChange>,
@@ -76,6 +81,8 @@ pub struct Journal {
     /// The market of each trade, which took a number there.
     pub trades: Vec<MarketId>,
     pub effects: Vec<(AccountId, Effect)>,
+    /// Stakes that were given room, for the view to do likewise. Undoing keeps them.
+    pub stakes: Vec<(StakeId, AccountId, MarketId)>,
 }
 
 impl Journal {
@@ -88,6 +95,7 @@ impl Journal {
             dooms: Vec::new(),
             trades: Vec::new(),
             effects: Vec::new(),
+            stakes: Vec::new(),
         }
     }
 
@@ -100,6 +108,7 @@ impl Journal {
         self.dooms.clear();
         self.trades.clear();
         self.effects.clear();
+        self.stakes.clear();
     }
 }
 
@@ -156,10 +165,8 @@ impl Exchange {
         while let Some(change) = self.journal.orders.pop_above(to.orders) {
             self.undo_order(change);
         }
-        while let Some(((account, market), old, _)) = self.journal.positions.pop_above(to.positions)
-        {
-            let id = self.stake_id(account, market);
-            self.put_position(id, old);
+        while let Some(change) = self.journal.positions.pop_above(to.positions) {
+            self.put_position(change.id, change.old);
         }
         // Last, because it may drop the owner of the others.
         while let Some((account, old, _)) = self.journal.accounts.pop_above(to.accounts) {

@@ -10,8 +10,8 @@ mod ranking;
 mod stake;
 mod watch;
 
-pub use accounts::{AccountRow, Pool, StakeId};
-pub use journal::{Effect, Journal, OrderChange, OrderStep, Savepoint, Spares};
+pub use accounts::{AccountRow, Pool, StakeId, StakeList};
+pub use journal::{Effect, Journal, OrderChange, OrderStep, Savepoint, Spares, StakeChange};
 pub use market::Market;
 pub use orders::{Doom, counted_lots};
 pub use stake::{Position, Stake, Standing};
@@ -25,7 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// Address space for stakes. Memory runs out long before it does.
-const STAKES_RESERVED: usize = 1 << 30;
+pub const STAKES_RESERVED: usize = 1 << 30;
 
 /// The venue-wide part of the replicated state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,8 +77,7 @@ pub struct Exchange {
     pub(crate) dooms: BTreeMap<(AccountId, MarketId), Doom>,
 
     stake_index: Index,
-    /// Each account's stakes, in market order.
-    pub(crate) stakes_of: Vec<Vec<(MarketId, StakeId)>>,
+    pub(crate) stakes_of: Vec<StakeList>,
     pub(crate) tags: BTreeMap<(AccountId, OrderTag), Slot>,
     /// Waiting orders, in firing order.
     waiting: BTreeMap<orders::WaitingKey, Slot>,

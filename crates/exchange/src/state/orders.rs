@@ -2,7 +2,7 @@
 //!
 //! Each journals and then calls its unjournalled half, which undoing calls directly.
 
-use super::{Effect, Exchange, OrderChange, OrderStep, StakeId};
+use super::{Effect, Exchange, OrderChange, OrderStep, StakeChange, StakeId};
 use kestrel_book::{Place, Resting, Slot};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
@@ -88,7 +88,8 @@ impl Exchange {
             Some(doom) => self.dooms.insert(key, doom),
             None => self.dooms.remove(&key),
         };
-        self.journal.dooms.push((key, old, new));
+        let id = self.stake_id(key.0, key.1);
+        self.journal.dooms.push(StakeChange { id, key, old, new });
     }
 
     #[inline(always)]

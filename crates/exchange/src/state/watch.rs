@@ -115,7 +115,7 @@ impl Exchange {
             let standing = self.standing(pool);
             let buffer = standing.equity - standing.backstop;
             // Each position's backstop is rounded up, and so can move one atom more than its share.
-            let rounding = Atoms(self.stakes_of[account.0 as usize].len() as i128);
+            let rounding = Atoms(self.stakes_of[account.0 as usize].0.len() as i128);
             let moving = standing.notional + standing.backstop;
             (buffer >= Atoms::ZERO)
                 .then(|| Drift::within((buffer - rounding).max(Atoms::ZERO), moving))
