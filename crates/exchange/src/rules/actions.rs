@@ -111,14 +111,10 @@ impl Exchange {
         Ok(())
     }
 
-    /// Succeeds if at least `amount` is withdrawable.
+    /// Succeeds if cross equity less initial margin is at least `amount`.
     pub fn require_free_margin(&mut self, account: AccountId, amount: Atoms) -> Result<(), Reject> {
         self.check_account(account)?;
-        if amount > Atoms::ZERO {
-            self.check_withdrawable(Pool::Cross(account), amount)
-        } else {
-            Ok(())
-        }
+        check(self.has_free(Pool::Cross(account), amount), Reject::MarginShort)
     }
 
     fn report_cash(

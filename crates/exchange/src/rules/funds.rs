@@ -6,14 +6,9 @@ use crate::{Exchange, Output};
 use kestrel_types::*;
 
 impl Exchange {
-    /// Checks that a positive amount could leave a pool.
-    pub(super) fn check_withdrawable(&mut self, pool: Pool, amount: Atoms) -> Result<(), Reject> {
-        check(self.collateral(pool) >= amount && self.has_free(pool, amount), Reject::MarginShort)
-    }
-
     /// Takes a positive amount from a pool, if that much is withdrawable.
     pub(super) fn draw(&mut self, pool: Pool, amount: Atoms) -> Result<(), Reject> {
-        self.check_withdrawable(pool, amount)?;
+        check(self.collateral(pool) >= amount && self.has_free(pool, amount), Reject::MarginShort)?;
         self.add_collateral(pool, -amount);
         Ok(())
     }
