@@ -20,7 +20,6 @@ const WRITES: u64 = 8 * SEGMENT_WRITES;
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Segments {
     Grown,
-    Prepared,
     Recycled,
 }
 
@@ -31,9 +30,6 @@ fn time_writes(segments: Segments) -> Vec<Duration> {
     let options = Options { segment_bytes, ..Options::new(NodeId(1), 0) };
     let disk = Arc::new(RealDisk::new(folder.path()).unwrap());
     let (mut log, _) = Log::open(disk, witness(), options).unwrap();
-    if segments == Segments::Prepared {
-        log.spawn_preparer();
-    }
     let body = Body::Venue(Entry::Requests(Packed::from_bytes(vec![7; PIECE_BYTES].into())));
     let times = (1..=WRITES).map(|index| {
         let entries = vec![LogEntry { index, term: 1, body: body.clone() }];
@@ -51,7 +47,7 @@ fn time_writes(segments: Segments) -> Vec<Duration> {
 }
 
 fn main() {
-    for segments in [Segments::Grown, Segments::Prepared, Segments::Recycled] {
+    for segments in [Segments::Grown, Segments::Recycled] {
         let logs: Vec<_> = (0..5).map(|_| thread::spawn(move || time_writes(segments))).collect();
         let mut times: Vec<_> = logs.into_iter().flat_map(|log| log.join().unwrap()).collect();
         times.sort();

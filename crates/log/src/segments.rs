@@ -1,7 +1,7 @@
 //! Segment files: their names, their birth and their reuse.
 //!
-//! Syncing a write inside a file is cheaper than syncing one that extends it. So a new segment
-//! is, if possible, the *spare*: a trimmed segment, or a file of zeros written in the background.
+//! Syncing a write inside a file is a little cheaper than syncing one that extends it. So one
+//! trimmed segment is kept as the *spare*, and becomes the next new one.
 
 use crate::format::{SegmentHead, VERSION};
 use kestrel_disk::{Disk, File};
@@ -10,7 +10,6 @@ use std::{io, sync::Arc};
 
 const FOLDER: &str = "log";
 const SPARE: &str = "log/spare";
-const SPARE_DRAFT: &str = "log/spare.tmp";
 const DRAFT: &str = "log/next.tmp";
 
 #[derive(Debug)]
@@ -52,19 +51,4 @@ pub(crate) fn retire(disk: &dyn Disk, segment: &Segment, full_bytes: u64) -> io:
     } else {
         disk.remove(&name(segment.number))
     }
-}
-
-/// Writes a spare unless there is one.
-pub(crate) fn prepare_spare(disk: &dyn Disk, bytes: u64) -> io::Result<()> {
-    // Syncing in small steps keeps the log's own syncs from queueing behind one large one.
-    const STEP_BYTES: usize = 512 << 10;
-    if disk.open(SPARE).is_ok() {
-        return Ok(());
-    }
-    let (file, zeros) = (disk.create(SPARE_DRAFT)?, vec![0; STEP_BYTES]);
-    for offset in (0..bytes).step_by(STEP_BYTES) {
-        file.write_at(offset, &zeros)?;
-        file.sync()?;
-    }
-    disk.rename(SPARE_DRAFT, SPARE)
 }

@@ -14,13 +14,7 @@ use crate::{
 };
 use kestrel_disk::Disk;
 use kestrel_types::NodeId;
-use std::{
-    borrow::Cow,
-    collections::VecDeque,
-    io,
-    ops::Range,
-    sync::{Arc, mpsc},
-};
+use std::{borrow::Cow, collections::VecDeque, io, ops::Range, sync::Arc};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// How to keep a log.
@@ -63,7 +57,6 @@ pub struct Log {
     base: Position,
     reader: LogReader,
     buffer: Vec<u8>,
-    preparer: Option<mpsc::SyncSender<()>>,
 }
 
 impl Log {
@@ -91,7 +84,6 @@ impl Log {
             base: scan.recovered.base.clone(),
             reader: LogReader::new(scan.places),
             buffer: Vec::new(),
-            preparer: None,
         };
         let Recovered { state, base, entries, .. } = &scan.recovered;
         let reset = entries.is_empty().then(|| base.clone().into());
@@ -110,20 +102,6 @@ impl Log {
         self.reader.clone()
     }
 
-    /// Starts a thread that writes the next segment's file ahead of need. It ends with the log.
-    pub fn spawn_preparer(&mut self) {
-        let (wake, wakes) = mpsc::sync_channel(1);
-        let (disk, bytes) = (self.disk.clone(), self.options.segment_bytes);
-        self.preparer = Some(wake);
-        std::thread::spawn(move || {
-            while wakes.recv().is_ok() {
-                if let Err(error) = segments::prepare_spare(&*disk, bytes) {
-                    tracing::warn!(%error, "cannot prepare a log segment");
-                }
-            }
-        });
-    }
-
     /// Makes all of `writes` durable, as one batch with one sync.
     pub fn write(&mut self, writes: &[Write]) -> io::Result<()> {
         let Some(Write { state, .. }) = writes.last() else { return Ok(()) };
@@ -139,14 +117,7 @@ impl Log {
         self.witness.note(Mark { salt: self.current.salt, batch: self.last_batch })?;
         self.publish(writes, spans);
 
-        let (start, half) = (self.offset as u64, self.options.segment_bytes / 2);
         self.offset += self.buffer.len();
-        if let Some(preparer) = &self.preparer
-            && (start..self.offset as u64).contains(&half)
-        {
-            // A full channel means that the preparer is about to run anyway.
-            let _ = preparer.try_send(());
-        }
         // One at a time: removing a file is slow, and the next batch is waiting.
         match self.older.pop_front_if(|segment| segment.highest <= self.base.index) {
             Some(old) => segments::retire(&*self.disk, &old, self.options.segment_bytes),

@@ -75,9 +75,7 @@ impl ReplicaArgs {
     fn open(&self, cluster: &ClusterConfig) -> Result<Vec<Stage>> {
         let disk = Arc::new(RealDisk::new(&self.data)?);
         let options = kestrel_log::Options::new(self.id, rand::random());
-        let (mut log, recovered) =
-            Log::open(disk.clone(), Witness::for_folder(&self.data)?, options)?;
-        log.spawn_preparer();
+        let (log, recovered) = Log::open(disk.clone(), Witness::for_folder(&self.data)?, options)?;
         Ok(kestrel_replica::open(self.config(cluster), disk, (log, recovered), now())?)
     }
 }
