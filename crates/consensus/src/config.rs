@@ -52,8 +52,10 @@ pub struct Timing {
     pub election: Duration,
     /// Between the turns of successive followers to stand.
     pub stagger: Duration,
-    /// The longest that a forward waits for others to share its entry.
-    pub piece: Duration,
+    /// Between a block's last pieces, and between reports of settling.
+    pub piece_min: Duration,
+    /// Between a block's first pieces.
+    pub piece_max: Duration,
     /// From a tenth block's close to the end of the leader's trial. However late that close
     /// commits, the trial gets a third of this.
     pub settle_window: Duration,
@@ -70,7 +72,8 @@ impl Default for Timing {
             heartbeat: ms(20),
             election: ms(300),
             stagger: ms(15),
-            piece: ms(5),
+            piece_min: ms(4),
+            piece_max: ms(20),
             settle_window: ms(60),
             seal_grace: ms(10),
             level: ms(300),

@@ -109,7 +109,7 @@ impl Sequencer {
             if due(self.seal_at) {
                 Entry::Seal { boundary, calls }
             } else if calls > logged && due(self.piece_at) {
-                self.piece_at = now.elapsed + self.timing.piece;
+                self.piece_at = now.elapsed + self.timing.piece_min;
                 Entry::Settle { boundary, calls }
             } else {
                 return None;
@@ -136,7 +136,10 @@ impl Sequencer {
             piece.append(&forward);
         }
         self.waiting_bytes -= piece.size() as u64;
-        self.piece_at = now + self.timing.piece;
+        // Each piece costs a sync on every replica, but only what is unmatched at the close delays
+        // anyone. So pieces start long and get shorter.
+        let Timing { piece_min, piece_max, .. } = self.timing;
+        self.piece_at = now + (self.close_at.saturating_sub(now) / 3).clamp(piece_min, piece_max);
         Entry::Requests(piece.take())
     }
 
@@ -144,6 +147,7 @@ impl Sequencer {
         // After a pause, skip the grid's missed points instead of closing a burst of blocks.
         let missed = (now.elapsed - self.close_at).as_millis() / BLOCK.as_millis();
         self.close_at += BLOCK * (missed as u32 + 1);
+        self.piece_at = now.elapsed + self.timing.piece_min;
         (self.closed_at, self.seal_at, self.tried) = (now.elapsed, Duration::MAX, 0);
         let block = BlockNumber(self.cursor.block.0 + 1);
         Entry::Close { block, time: self.cursor.time.max(now.wall) }
