@@ -82,6 +82,12 @@ impl Books {
         let Seat { account, key, .. } = self.seats[client];
         let (notice, at) = match heard {
             Heard::Notice(notice, at) => (notice, at),
+            Heard::Resent(seq) => {
+                // The checker still has the operations.
+                let id = RequestId { key: key.unwrap_or_default(), session, seq };
+                let request = Request { account, id, expires: None, ops: Ops::new() };
+                return self.witness.see(Record::Sent(request));
+            }
             Heard::Dropped(why) => {
                 self.questions.ask_again(client);
                 return tell(News::Dropped(&why));

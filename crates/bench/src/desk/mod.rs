@@ -128,6 +128,11 @@ impl<T> Desk<T> {
         self.books.witness.see(Record::Sent(request));
     }
 
+    /// See [`Swarm::hold`].
+    pub fn hold_decoding(&mut self, hold: Duration) {
+        self.swarm.hold = hold;
+    }
+
     pub fn flush(&mut self) {
         self.swarm.flush();
     }
@@ -142,6 +147,7 @@ impl<T> Desk<T> {
         let busy = self.start_chores();
         self.swarm.flush();
         self.swarm.poll(if busy { Duration::ZERO } else { patience })?;
+        self.books.witness.tick();
         self.swarm.deliver(|client, session, heard| {
             self.books.hear(client, session, heard, &mut tell);
         });

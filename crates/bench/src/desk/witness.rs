@@ -16,6 +16,7 @@ pub struct Witness {
     checker: Checker,
     history: Option<HistoryWriter>,
     trouble: Option<std::io::Error>,
+    now: Millis,
 }
 
 impl Witness {
@@ -23,11 +24,22 @@ impl Witness {
     pub fn new(history: Option<&Path>, exact_orders: usize) -> Result<Self> {
         let history = history.map(HistoryWriter::append_to).transpose();
         let history = history.context("cannot open the history")?;
-        Ok(Self { checker: Checker::with_exact_orders_max(exact_orders), history, trouble: None })
+        Ok(Self {
+            checker: Checker::with_exact_orders_max(exact_orders),
+            history,
+            trouble: None,
+            now: wall_clock(),
+        })
+    }
+
+    /// Reads the clock for the records that follow. Called between reading sockets and decoding,
+    /// it never dates an answer too early, nor a request too late.
+    pub fn tick(&mut self) {
+        self.now = wall_clock();
     }
 
     pub fn see(&mut self, record: Record) {
-        let now = wall_clock();
+        let now = self.now;
         if let Some(Err(error)) = self.history.as_mut().map(|history| history.write(now, &record)) {
             (self.history, self.trouble) = (None, Some(error));
         }

@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 
 /// The shortest sleep. Requests that fall due within one share a wake-up.
 const TICK: Duration = Duration::from_micros(150);
+/// Longer than a block's answers take to arrive.
+const DECODE_HOLD: Duration = Duration::from_millis(20);
 /// Operations sent before the thread looks at its sockets again.
 const OPS_PER_TURN: usize = 128;
 /// After the run, what is still waiting is unanswered once nothing was answered for this long.
@@ -66,6 +68,7 @@ impl Shard<'_> {
         while Instant::now() < zero {
             self.turn(zero.saturating_duration_since(Instant::now()).min(IDLE_WAIT))?;
         }
+        self.desk.hold_decoding(DECODE_HOLD);
         let mut meter = Meter::new(zero);
         let mut dues = Vec::new();
         let mut last_change = (0, Duration::ZERO);

@@ -33,6 +33,8 @@ const INBOX_BYTES_MAX: usize = 64 << 20;
 pub enum Heard<T> {
     /// Its session has news, which reached this machine at that time.
     Notice(Notice<T>, Instant),
+    /// Its connection ended with this request unanswered, so the next will carry it again.
+    Resent(u64),
     /// Its connection ended, and it will reconnect.
     Dropped(String),
     /// Its session cannot go on, and it stays disconnected.
@@ -77,6 +79,10 @@ pub struct Swarm<T> {
     inbox: Vec<u8>,
     arrivals: VecDeque<Arrival>,
     patrol: (Instant, usize),
+    /// How long the first bytes of a burst wait to be decoded. A block's answers come together,
+    /// and decoding early would take cores from the gateways that are still writing them.
+    pub hold: Duration,
+    decode_from: Instant,
 }
 
 impl<T> Swarm<T> {
@@ -94,6 +100,8 @@ impl<T> Swarm<T> {
             inbox: Vec::new(),
             arrivals: VecDeque::new(),
             patrol: (Instant::now(), 0),
+            hold: Duration::ZERO,
+            decode_from: Instant::now(),
         })
     }
 
@@ -150,11 +158,6 @@ impl<T> Swarm<T> {
         self.read(client, true);
     }
 
-    /// Whether bytes wait for [`Swarm::deliver`].
-    pub fn has_input(&self) -> bool {
-        !self.arrivals.is_empty()
-    }
-
     /// Writes what sessions have to say.
     pub fn flush(&mut self) {
         for index in 0..self.dirty.len() {
@@ -179,12 +182,13 @@ impl<T> Swarm<T> {
         let now = Instant::now();
         self.dial(now);
         self.patrol(now);
-        if !self.has_input() {
+        if self.arrivals.is_empty() {
             self.inbox.clear();
         } else if self.inbox.len() > INBOX_BYTES_MAX {
             return Ok(());
         }
-        let patience = if self.has_input() { Duration::ZERO } else { patience };
+        let patience =
+            if self.arrivals.is_empty() { patience } else { patience.min(self.decode_from - now) };
         // The poll's own timeout counts whole milliseconds, which would make sending late.
         let whole = Duration::from_millis(patience.as_millis() as u64);
         match self.poll.poll(&mut self.events, Some(whole)) {
@@ -212,7 +216,7 @@ impl<T> Swarm<T> {
 
     /// Decodes some of what was read.
     pub fn deliver(&mut self, mut hear: impl FnMut(usize, SessionId, Heard<T>)) {
-        let mut budget = DELIVERY_BYTES;
+        let mut budget = if Instant::now() < self.decode_from { 0 } else { DELIVERY_BYTES };
         while budget > 0
             && let Some(Arrival { client: number, epoch, at, what }) = self.arrivals.pop_front()
         {
@@ -244,6 +248,12 @@ impl<T> Swarm<T> {
                     }
                 }
             };
+            if client.session.is_ready() {
+                client
+                    .session
+                    .unanswered()
+                    .for_each(|(seq, _)| hear(number, id, Heard::Resent(seq)));
+            }
             match trouble {
                 Heard::Broken(_) => self.disconnect(number),
                 _ => self.redial(number),
@@ -262,7 +272,13 @@ impl<T> Swarm<T> {
             self.dialling -= usize::from(!std::mem::replace(&mut client.greeted, true));
             client.silences = 0;
             let (epoch, what) = (client.epoch, Ok(start..self.inbox.len()));
-            self.arrivals.push_back(Arrival { client: number, epoch, at: Instant::now(), what });
+            let at = Instant::now();
+            if !client.session.is_ready() {
+                self.decode_from = at;
+            } else if self.arrivals.is_empty() {
+                self.decode_from = at + self.hold;
+            }
+            self.arrivals.push_back(Arrival { client: number, epoch, at, what });
         }
         if let Err(error) = result {
             self.fail(number, error.kind().to_string());
