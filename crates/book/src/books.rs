@@ -3,6 +3,7 @@
 //! Freed slots are reused last in, first out. So undoing changes in exactly reverse order puts
 //! each order back in its old slot, which keeps every older [`Place`] valid.
 
+pub mod bulk;
 mod hints;
 
 use crate::levels::{Key, Levels};
@@ -37,6 +38,12 @@ impl Nodes {
     #[inline]
     fn links(&mut self, list: usize, slot: Slot) -> &mut Links {
         &mut self.0[slot.0 as usize].links[list]
+    }
+
+    #[inline]
+    fn prefetch_links(&self, list: usize, slot: Slot) {
+        let offset = std::mem::offset_of!(Node, links) + list * size_of::<Links>();
+        self.0.prefetch_at(slot.0 as usize, offset);
     }
 
     /// Puts `slot` behind `prev`, or at the end. Appending reads no other order.

@@ -14,7 +14,7 @@ mod order;
 mod table;
 
 pub use arena::{Arena, prefetch, prefetch_line};
-pub use books::{Books, ORDERS_MAX};
+pub use books::{Books, ORDERS_MAX, bulk};
 pub use delay::{Delay, HINT_DISTANCE};
 pub use index::Index;
 pub use order::{Chain, Flags, Place, Resting, Slot};

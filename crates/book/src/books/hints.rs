@@ -4,12 +4,11 @@
 //! own chain, and the next link of a few hints ago, whose last link has arrived by now. A stale
 //! hint only wastes a load.
 
-use super::{Books, GROUP, Links, Node, QUEUE, client_key};
+use super::{Books, GROUP, Links, QUEUE, client_key};
 use crate::Delay;
 use crate::levels::Key;
 use crate::order::*;
 use kestrel_types::*;
-use std::mem::offset_of;
 
 #[derive(Default)]
 pub(super) struct Hints {
@@ -33,8 +32,8 @@ impl Books {
         let node = &self.nodes.0[self.hints.slots.swap(slot).0 as usize];
         self.levels.prefetch(Key::of(&node.order));
         for (list, Links { prev, next }) in node.links.into_iter().enumerate() {
-            self.prefetch_links(list, prev);
-            self.prefetch_links(list, next);
+            self.nodes.prefetch_links(list, prev);
+            self.nodes.prefetch_links(list, next);
         }
         node.order.group
     }
@@ -48,19 +47,13 @@ impl Books {
 
         let key = self.hints.levels.swap(key);
         if let Some(queue) = self.levels.get(key) {
-            self.prefetch_links(QUEUE, queue.chain.tail);
+            self.nodes.prefetch_links(QUEUE, queue.chain.tail);
         }
     }
 
     /// Says that an order will soon join this group.
     #[inline]
     pub fn expect_in_group(&self, group: &Chain) {
-        self.prefetch_links(GROUP, group.tail);
-    }
-
-    #[inline]
-    fn prefetch_links(&self, list: usize, slot: Slot) {
-        let offset = offset_of!(Node, links) + list * size_of::<Links>();
-        self.nodes.0.prefetch_at(slot.0 as usize, offset);
+        self.nodes.prefetch_links(GROUP, group.tail);
     }
 }

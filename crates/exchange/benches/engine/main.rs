@@ -12,7 +12,7 @@ use cpu_time::ThreadTime;
 use flow::{Flow, Item};
 use kestrel_exchange::Exchange;
 use kestrel_types::record::{ChangeSink, Records};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use venue::Venue;
 
 #[global_allocator]
@@ -144,10 +144,18 @@ fn time_boundary(venue: &mut Venue, flow: &mut Flow, block: usize) {
 }
 
 fn time_loading(venue: Venue) {
-    let mut records = Records::default();
-    venue.exchange.dump(&mut |key, value| records.push(key, Some(value)));
+    /// As a replica loads them.
+    const PIECE_BYTES: usize = 32 << 20;
+    let (mut pieces, mut piece) = (Vec::new(), Records::default());
+    venue.exchange.dump(&mut |key, value| {
+        piece.push(key, Some(value));
+        pieces.extend((piece.bytes().len() >= PIECE_BYTES).then(|| std::mem::take(&mut piece)));
+    });
+    pieces.push(piece);
     drop(venue);
-    let what = format!("loading {} MB of records", records.bytes().len() / 1_000_000);
-    let mut exchange = Exchange::new(Default::default());
-    timed(&what, || exchange.load_records(records.iter())).expect("the records are whole");
+    let (start, mut exchange) = (Instant::now(), Exchange::new(Default::default()));
+    for piece in &pieces {
+        exchange.load_records(piece.iter()).expect("the records are whole");
+    }
+    println!("loading {} pieces of records, by the wall clock: {:.1?}", pieces.len(), start.elapsed());
 }

@@ -1,179 +1,106 @@
-//! Rebuilding or advancing the state from records, through the same primitives as execution.
+//! Loading a checkpoint into a new exchange.
+//!
+//! Nearly all of it is orders, and adding one waits on six cache misses. They are shared among
+//! a pipeline of threads. Each stage sees every order in turn, so the result is that of one thread.
 
-use super::records::{Key, read_order, read_venue};
+use super::BadRecord;
+use super::records::{Key, is_order, read_order};
 use crate::Exchange;
-use crate::limits::{MARKETS_MAX, check_size, check_spec};
-use crate::state::{Market, StakeId};
-use kestrel_book::{Flags, HINT_DISTANCE, ORDERS_MAX, Resting};
-use kestrel_types::codec::decode;
+use crate::limits::check_size;
+use kestrel_book::bulk::{Draft, Stage};
+use kestrel_book::{Flags, Resting};
 use kestrel_types::record::Change;
-use kestrel_types::*;
-use std::collections::VecDeque;
+use std::sync::mpsc;
 
-/// A record that no exchange of this version wrote. The state is then partly changed.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the exchange record with key {0:02x?} is damaged, or from another version")]
-pub struct BadRecord(Vec<u8>);
-
-/// An order's record, decoded and waiting for its cache lines.
-struct OrderRecord<'a> {
-    key: &'a [u8],
-    id: OrderId,
-    account: AccountId,
-    client_id: ClientOrderId,
-    value: Option<(Order, OrderExtras)>,
-}
+/// Small enough that a piece of a checkpoint fills the pipeline.
+const BATCH: usize = 1_024;
+const BATCHES_IN_FLIGHT: usize = 64;
 
 impl Exchange {
-    /// Applies one boundary's changes, in key order, to the boundary before. They are journalled,
-    /// so [`Self::take_changes`] then gives them with their old values.
-    pub fn apply_records<'a>(
-        &mut self,
-        records: impl Iterator<Item = Change<'a>>,
-    ) -> Result<(), BadRecord> {
-        // An undone action leaves its levels noted with sizes that these records may outdate.
-        self.books.drain_changes(|_, _, _| {});
-        self.books.note_changes(false);
-        let applied = self.apply_each(records);
-        self.books.note_changes(true);
-        applied
-    }
-
-    /// The same without the journal, for pieces of a checkpoint. Take a new view afterwards.
+    /// Loads one piece of a checkpoint, in key order, into an exchange that holds only the pieces
+    /// before it. Nothing is journalled: take a new view afterwards.
     pub fn load_records<'a>(
         &mut self,
         records: impl Iterator<Item = Change<'a>>,
     ) -> Result<(), BadRecord> {
-        const JOURNALLED_MAX: usize = 4_096;
         let mut records = records.peekable();
-        while records.peek().is_some() {
-            self.apply_records(records.by_ref().take(JOURNALLED_MAX))?;
+        while records.peek().is_some_and(|(key, _)| !is_order(key)) {
+            let rows = std::iter::from_fn(|| records.next_if(|(key, _)| !is_order(key)));
+            self.apply_records(rows.take(BATCH))?;
             self.journal.clear();
         }
+        let loaded = self.load_orders(records.filter_map(|(key, value)| Some((key, value?))));
+        self.journal.clear();
         self.sealed = self.small_tables();
-        Ok(())
+        loaded
     }
 
-    fn apply_each<'a>(
+    fn load_orders<'a>(
         &mut self,
-        records: impl Iterator<Item = Change<'a>>,
+        records: impl Iterator<Item = (&'a [u8], &'a [u8])>,
     ) -> Result<(), BadRecord> {
-        // Markets change together, so that only the largest price move counts as drift.
-        let mut markets = Vec::new();
-        let mut orders = VecDeque::with_capacity(HINT_DISTANCE);
-        for (bytes, value) in records {
-            let bad = || BadRecord(bytes.to_vec());
-            let key = Key::read(bytes).ok_or_else(bad)?;
-            if !matches!(key, Key::Market(_)) {
-                self.update_markets(&mut markets);
-            }
-            if let Key::Order(id, account, client_id) = key {
-                let value = value.map(|value| read_order(client_id, value).ok_or_else(bad));
-                let value = value.transpose()?;
-                match &value {
-                    Some((order, _)) => self.expect_insert(account, order),
-                    None => self.expect_removal(account, client_id),
-                }
-                orders.push_back(OrderRecord { key: bytes, id, account, client_id, value });
-                self.apply_orders(&mut orders, HINT_DISTANCE - 1)?;
-            } else {
-                self.apply_row(key, value, &mut markets).ok_or_else(bad)?;
-            }
-        }
-        self.update_markets(&mut markets);
-        self.apply_orders(&mut orders, 0)
-    }
-
-    fn apply_row(
-        &mut self,
-        key: Key,
-        value: Option<&[u8]>,
-        markets: &mut Vec<(MarketId, Market)>,
-    ) -> Option<()> {
-        match key {
-            Key::Venue => self.venue = read_venue(value?)?,
-            Key::Market(id) => {
-                let market: Market = decode(value?).ok()?;
-                check_spec(&market.spec).and_then(|()| market.check_price(market.mark)).ok()?;
-                if usize::from(id.0) == self.markets.len() && self.markets.len() < MARKETS_MAX {
-                    self.add_market(market);
-                } else {
-                    self.known_market(id).ok()?;
-                    markets.push((id, market));
-                }
-            }
-            Key::Account(id) => {
-                if id.0 == self.account_count() {
-                    self.open_account().ok()?;
-                }
-                self.check_account(id).ok()?;
-                self.set_account(id, decode(value?).ok()?);
-            }
-            Key::Position((account, market)) => {
-                let id = self.checked_stake(account, market)?;
-                self.set_position(id, value.map(decode).transpose().ok()?.unwrap_or_default());
-            }
-            Key::Doom((account, market)) => {
-                self.checked_stake(account, market)?;
-                self.set_doom((account, market), value.map(decode).transpose().ok()?);
-            }
-            Key::Order(..) => unreachable!("orders are applied apart"),
-        }
-        Some(())
-    }
-
-    fn checked_stake(&mut self, account: AccountId, market: MarketId) -> Option<StakeId> {
-        self.check_account(account).and(self.known_market(market)).ok()?;
-        Some(self.stake_id(account, market))
-    }
-
-    #[inline]
-    fn update_markets(&mut self, updates: &mut Vec<(MarketId, Market)>) {
-        if updates.is_empty() {
-            return;
-        }
-        self.revalue(|markets| {
-            for (id, new) in updates.drain(..) {
-                let market = markets.market(id);
-                *market = Market { open_interest: market.open_interest, ..new };
-            }
-        });
-    }
-
-    #[inline]
-    fn apply_orders(
-        &mut self,
-        records: &mut VecDeque<OrderRecord>,
-        keep: usize,
-    ) -> Result<(), BadRecord> {
-        while records.len() > keep
-            && let Some(record) = records.pop_front()
-        {
-            self.apply_order(&record).ok_or_else(|| BadRecord(record.key.to_vec()))?;
-        }
-        Ok(())
-    }
-
-    /// New orders have the highest ids and come last, so appending keeps every queue in order.
-    fn apply_order(&mut self, record: &OrderRecord) -> Option<()> {
-        let live = self.books.find(record.account, record.client_id);
-        let same = live.filter(|&slot| self.books[slot].id == record.id);
-        let Some((order, extras)) = &record.value else {
-            // Merged changes may delete an order that came and went within them.
-            if let Some(slot) = same {
-                self.remove_order(slot);
-            }
-            return Some(());
+        let (accounts, markets) = (self.account_count(), self.markets.len());
+        let read = |key, value| {
+            let Key::Order(id, account, client_id) = Key::read(key)? else { return None };
+            let (order, extras) = read_order(client_id, value)?;
+            let known = account.0 < accounts && usize::from(order.market.0) < markets;
+            let resting = Resting::new(id, account, 0, &order, Flags::new(&order, &extras));
+            (known && check_size(order.lots).is_ok()).then_some((resting, extras))
         };
-        check_size(order.lots).ok()?;
-        if live.is_some() {
-            self.resize_order(same?, order.lots);
-        } else {
-            let stake = self.checked_stake(record.account, order.market)?;
-            (self.books.order_count() < ORDERS_MAX).then_some(())?;
-            let flags = Flags::new(order, extras);
-            self.add_order(Resting::new(record.id, record.account, stake.0, order, flags), extras);
-        }
-        Some(())
+        let mut books = std::mem::take(&mut self.books);
+        books.note_changes(false);
+        let (mut drafter, book_stages) = books.bulk();
+        let (mut extras, mut loaded) = (Vec::new(), Ok(()));
+        let drafts = records.map_while(|(key, value)| {
+            let draft = read(key, value).and_then(|(order, extra)| {
+                let draft = drafter.draft(order)?;
+                extras.extend(order.flags.has_extras().then_some((draft.slot(), extra)));
+                Some(draft)
+            });
+            if draft.is_none() {
+                loaded = Err(BadRecord(key.to_vec()));
+            }
+            draft
+        });
+        let mut drafts = drafts.fuse();
+        let batches = std::iter::from_fn(|| {
+            let mut batch = Vec::with_capacity(BATCH);
+            batch.extend(drafts.by_ref().take(BATCH));
+            (!batch.is_empty()).then_some(batch)
+        });
+        let own: Stage = Box::new(|drafts| self.adopt_drafts(drafts));
+        pipeline(batches, [own].into_iter().chain(book_stages));
+        books.note_changes(true);
+        self.books = books;
+        extras.iter().for_each(|(slot, extras)| self.file_extras(*slot, extras));
+        loaded
     }
+}
+
+/// Passes each batch through each stage. A lone short batch is not worth a thread.
+fn pipeline<'a>(
+    batches: impl Iterator<Item = Vec<Draft>>,
+    stages: impl Iterator<Item = Stage<'a>>,
+) {
+    let mut batches = batches.peekable();
+    if batches.peek().is_none_or(|first| first.len() < BATCH) {
+        let mut batch = batches.next().unwrap_or_default();
+        return stages.for_each(|mut stage| stage(&mut batch));
+    }
+    std::thread::scope(|scope| {
+        let (first, mut input) = mpsc::sync_channel::<Vec<Draft>>(BATCHES_IN_FLIGHT);
+        for mut stage in stages {
+            let (output, next) = mpsc::sync_channel(BATCHES_IN_FLIGHT);
+            let input = std::mem::replace(&mut input, next);
+            scope.spawn(move || {
+                for mut batch in input {
+                    stage(&mut batch);
+                    // Nobody listens to the last stage.
+                    let _ = output.send(batch);
+                }
+            });
+        }
+        drop(input);
+        batches.for_each(|batch| first.send(batch).expect("the stages outlive their input"));
+    });
 }

@@ -1,5 +1,6 @@
 //! The state as others see it: answers to queries, records, and the view that programs read.
 
+mod apply;
 mod changes;
 mod load;
 mod mirror;
@@ -7,8 +8,8 @@ mod queries;
 mod records;
 mod view;
 
+pub use apply::BadRecord;
 pub use changes::Changes;
-pub use load::BadRecord;
 pub use mirror::Mirror;
 pub use queries::Money;
 pub use records::TABLES;

@@ -86,6 +86,10 @@ impl Key {
     }
 }
 
+pub fn is_order(key: &[u8]) -> bool {
+    key.first() == Some(&ORDER)
+}
+
 /// A record's value.
 pub trait Value {
     fn write(&self, out: &mut Vec<u8>);

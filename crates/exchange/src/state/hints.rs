@@ -39,20 +39,33 @@ impl Exchange {
     #[inline]
     pub(crate) fn expect_insert(&mut self, account: AccountId, order: &Order) {
         self.books.expect_insert(account, order);
-        self.accounts.prefetch_at(account.0 as usize, 0);
-        self.stake_index.prefetch(stake_key(account, order.market));
+        self.prefetch_stake_entry((account, order.market));
+        let key @ (account, _) = self.hints.keys.swap((account, order.market));
+        let likely = self.prefetch_likely_stake(key);
+        match self.hints.stakes.swap((account, likely)) {
+            (_, Some(stake)) => self.books.expect_in_group(&self.stakes[stake as usize].orders),
+            (account, None) => self.prefetch_stake_list(account),
+        }
+    }
 
-        let (account, market) = self.hints.keys.swap((account, order.market));
+    #[inline]
+    pub(super) fn prefetch_stake_entry(&self, (account, market): (AccountId, MarketId)) {
+        self.accounts.prefetch_at(account.0 as usize, 0);
+        self.stake_index.prefetch(stake_key(account, market));
+    }
+
+    /// Reads the index entry, and starts to load the stake that it probably names.
+    #[inline]
+    pub(super) fn prefetch_likely_stake(
+        &self,
+        (account, market): (AccountId, MarketId),
+    ) -> Option<u32> {
         let likely = self.stake_index.get(stake_key(account, market), |_| true);
         match likely {
             Some(stake) => self.prefetch_stake(stake),
             None => prefetch_line(self.stakes_of.as_ptr().wrapping_add(account.0 as usize).cast()),
         }
-
-        match self.hints.stakes.swap((account, likely)) {
-            (_, Some(stake)) => self.books.expect_in_group(&self.stakes[stake as usize].orders),
-            (account, None) => self.prefetch_stake_list(account),
-        }
+        likely
     }
 
     /// A first order in a market files a new stake in its account's list.

@@ -3,7 +3,8 @@
 //! Each journals and then calls its unjournalled half, which undoing calls directly.
 
 use super::{Effect, Exchange, OrderChange, OrderStep, StakeChange, StakeId};
-use kestrel_book::{Place, Resting, Slot};
+use kestrel_book::bulk::Draft;
+use kestrel_book::{HINT_DISTANCE, Place, Resting, Slot};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
 
@@ -130,11 +131,31 @@ impl Exchange {
     #[inline(always)]
     pub(super) fn put_order(&mut self, order: Resting, extras: &OrderExtras, place: Option<Place>) {
         let stake = StakeId(order.group);
-        self.add_open(stake, order.side, counted_lots(&order));
-        self.accounts[order.account.0 as usize].open_orders += 1;
+        self.count_in(&order);
         let slot = self.books.insert(order, &mut self.stakes[stake.index()].orders, place);
         if order.flags.has_extras() {
             self.file_extras(slot, extras);
+        }
+    }
+
+    #[inline(always)]
+    fn count_in(&mut self, order: &Resting) {
+        self.add_open(StakeId(order.group), order.side, counted_lots(order));
+        self.accounts[order.account.0 as usize].open_orders += 1;
+    }
+
+    /// The accounts' part in adding orders in bulk. It leaves the books alone.
+    pub(crate) fn adopt_drafts(&mut self, drafts: &mut [Draft]) {
+        for group in drafts.chunks_mut(HINT_DISTANCE) {
+            let keys = group.iter().map(|draft| (draft.order.account, draft.order.market));
+            keys.clone().for_each(|key| self.prefetch_stake_entry(key));
+            keys.for_each(|key| _ = self.prefetch_likely_stake(key));
+            for draft in group {
+                let stake = self.stake_id(draft.order.account, draft.order.market);
+                draft.order.group = stake.0;
+                self.count_in(&draft.order);
+                draft.join_group(&mut self.stakes[stake.index()].orders);
+            }
         }
     }
 
@@ -159,7 +180,7 @@ impl Exchange {
     }
 
     #[inline(never)]
-    fn file_extras(&mut self, slot: Slot, extras: &OrderExtras) {
+    pub(crate) fn file_extras(&mut self, slot: Slot, extras: &OrderExtras) {
         let order = &self.books[slot];
         self.extras.insert(slot, *extras);
         self.tags.extend(extras.tag.map(|tag| ((order.account, tag), slot)));

@@ -239,3 +239,25 @@ fn a_damaged_record_is_an_error() {
         assert!(Exchange::new(Millis(0)).load_records(damaged).is_err(), "record {cut}");
     }
 }
+
+#[test]
+fn a_checkpoint_large_enough_for_threads_loads_with_its_queues_in_order() {
+    let mut desk = Desk::new(FREE, &[100; 2], &[RICH; 4]);
+    let order =
+        |id: u32| format!("sell {}@{} m{} #{id} tag={id}", 1 + id % 3, 101 + id % 5, id % 2);
+    desk.bulk((0..9_000).map(|id| (1 + id % 7 % 3, order(id))));
+    desk.close(100);
+    let mut copy = Desk::new(FREE, &[], &[]);
+    for piece in dump(&desk.exchange).chunks(4_000) {
+        let records = piece.iter().map(|(key, value)| (&key[..], Some(&value[..])));
+        copy.exchange.load_records(records).unwrap();
+    }
+    for (account, text) in
+        [(1, "cancel tag=7"), (4, "buy 1500@102"), (2, "cancel-all"), (4, "buy 999@105 m1")]
+    {
+        assert_eq!(copy.apply(account, op(text)), desk.apply(account, op(text)));
+        assert_eq!(copy.account(account), desk.account(account));
+    }
+    assert_eq!((copy.close(100), &copy.out), (desk.close(100), &desk.out));
+    assert_eq!(dump(&copy.exchange), dump(&desk.exchange));
+}

@@ -1,0 +1,164 @@
+//! Advancing the state by records, through the same primitives as execution.
+
+use super::records::{Key, read_order, read_venue};
+use crate::Exchange;
+use crate::limits::{MARKETS_MAX, check_size, check_spec};
+use crate::state::{Market, StakeId};
+use kestrel_book::{Flags, HINT_DISTANCE, ORDERS_MAX, Resting};
+use kestrel_types::codec::decode;
+use kestrel_types::record::Change;
+use kestrel_types::*;
+use std::collections::VecDeque;
+
+/// A record that no exchange of this version wrote. The state is then partly changed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the exchange record with key {0:02x?} is damaged, or from another version")]
+pub struct BadRecord(pub(super) Vec<u8>);
+
+/// An order's record, decoded and waiting for its cache lines.
+struct OrderRecord<'a> {
+    key: &'a [u8],
+    id: OrderId,
+    account: AccountId,
+    client_id: ClientOrderId,
+    value: Option<(Order, OrderExtras)>,
+}
+
+impl Exchange {
+    /// Applies one boundary's changes, in key order, to the boundary before. They are journalled,
+    /// so [`Self::take_changes`] then gives them with their old values.
+    pub fn apply_records<'a>(
+        &mut self,
+        records: impl Iterator<Item = Change<'a>>,
+    ) -> Result<(), BadRecord> {
+        // An undone action leaves its levels noted with sizes that these records may outdate.
+        self.books.drain_changes(|_, _, _| {});
+        self.books.note_changes(false);
+        let applied = self.apply_each(records);
+        self.books.note_changes(true);
+        applied
+    }
+
+    fn apply_each<'a>(
+        &mut self,
+        records: impl Iterator<Item = Change<'a>>,
+    ) -> Result<(), BadRecord> {
+        // Markets change together, so that only the largest price move counts as drift.
+        let mut markets = Vec::new();
+        let mut orders = VecDeque::with_capacity(HINT_DISTANCE);
+        for (bytes, value) in records {
+            let bad = || BadRecord(bytes.to_vec());
+            let key = Key::read(bytes).ok_or_else(bad)?;
+            if !matches!(key, Key::Market(_)) {
+                self.update_markets(&mut markets);
+            }
+            if let Key::Order(id, account, client_id) = key {
+                let value = value.map(|value| read_order(client_id, value).ok_or_else(bad));
+                let value = value.transpose()?;
+                match &value {
+                    Some((order, _)) => self.expect_insert(account, order),
+                    None => self.expect_removal(account, client_id),
+                }
+                orders.push_back(OrderRecord { key: bytes, id, account, client_id, value });
+                self.apply_orders(&mut orders, HINT_DISTANCE - 1)?;
+            } else {
+                self.apply_row(key, value, &mut markets).ok_or_else(bad)?;
+            }
+        }
+        self.update_markets(&mut markets);
+        self.apply_orders(&mut orders, 0)
+    }
+
+    fn apply_row(
+        &mut self,
+        key: Key,
+        value: Option<&[u8]>,
+        markets: &mut Vec<(MarketId, Market)>,
+    ) -> Option<()> {
+        match key {
+            Key::Venue => self.venue = read_venue(value?)?,
+            Key::Market(id) => {
+                let market: Market = decode(value?).ok()?;
+                check_spec(&market.spec).and_then(|()| market.check_price(market.mark)).ok()?;
+                if usize::from(id.0) == self.markets.len() && self.markets.len() < MARKETS_MAX {
+                    self.add_market(market);
+                } else {
+                    self.known_market(id).ok()?;
+                    markets.push((id, market));
+                }
+            }
+            Key::Account(id) => {
+                if id.0 == self.account_count() {
+                    self.open_account().ok()?;
+                }
+                self.check_account(id).ok()?;
+                self.set_account(id, decode(value?).ok()?);
+            }
+            Key::Position((account, market)) => {
+                let id = self.checked_stake(account, market)?;
+                self.set_position(id, value.map(decode).transpose().ok()?.unwrap_or_default());
+            }
+            Key::Doom((account, market)) => {
+                self.checked_stake(account, market)?;
+                self.set_doom((account, market), value.map(decode).transpose().ok()?);
+            }
+            Key::Order(..) => unreachable!("orders are applied apart"),
+        }
+        Some(())
+    }
+
+    fn checked_stake(&mut self, account: AccountId, market: MarketId) -> Option<StakeId> {
+        self.check_account(account).and(self.known_market(market)).ok()?;
+        Some(self.stake_id(account, market))
+    }
+
+    #[inline]
+    fn update_markets(&mut self, updates: &mut Vec<(MarketId, Market)>) {
+        if updates.is_empty() {
+            return;
+        }
+        self.revalue(|markets| {
+            for (id, new) in updates.drain(..) {
+                let market = markets.market(id);
+                *market = Market { open_interest: market.open_interest, ..new };
+            }
+        });
+    }
+
+    #[inline]
+    fn apply_orders(
+        &mut self,
+        records: &mut VecDeque<OrderRecord>,
+        keep: usize,
+    ) -> Result<(), BadRecord> {
+        while records.len() > keep
+            && let Some(record) = records.pop_front()
+        {
+            self.apply_order(&record).ok_or_else(|| BadRecord(record.key.to_vec()))?;
+        }
+        Ok(())
+    }
+
+    /// New orders have the highest ids and come last, so appending keeps every queue in order.
+    fn apply_order(&mut self, record: &OrderRecord) -> Option<()> {
+        let live = self.books.find(record.account, record.client_id);
+        let same = live.filter(|&slot| self.books[slot].id == record.id);
+        let Some((order, extras)) = &record.value else {
+            // Merged changes may delete an order that came and went within them.
+            if let Some(slot) = same {
+                self.remove_order(slot);
+            }
+            return Some(());
+        };
+        check_size(order.lots).ok()?;
+        if live.is_some() {
+            self.resize_order(same?, order.lots);
+        } else {
+            let stake = self.checked_stake(record.account, order.market)?;
+            (self.books.order_count() < ORDERS_MAX).then_some(())?;
+            let flags = Flags::new(order, extras);
+            self.add_order(Resting::new(record.id, record.account, stake.0, order, flags), extras);
+        }
+        Some(())
+    }
+}
