@@ -1,10 +1,14 @@
 //! A page: the unit in which sorted changes are compressed, checksummed and read.
 //!
 //! Each change is three varints (bytes shared with the previous key, further key bytes, value
-//! length plus one or zero for a deletion), then those bytes. The whole is compressed with LZ4.
+//! length plus one or zero for a deletion), then those bytes. The whole is compressed with zstd.
 
 use kestrel_types::codec::{decode_prefix, encode_into};
 use std::ops::Range;
+
+const LEVEL: i32 = 1;
+/// A page ends with the record that fills it, and no record comes near this.
+const RAW_BYTES_MAX: usize = 64 << 20;
 
 /// Builds one page from changes in rising key order.
 #[derive(Default)]
@@ -31,7 +35,7 @@ impl PageWriter {
 
     /// Returns the compressed page, and starts the next.
     pub fn take(&mut self) -> Vec<u8> {
-        let page = lz4_flex::compress_prepend_size(&self.raw);
+        let page = zstd::bulk::compress(&self.raw, LEVEL).expect("any bytes can be compressed");
         self.raw.clear();
         self.last_key.clear();
         page
@@ -49,13 +53,9 @@ pub(crate) struct PageReader {
 
 impl PageReader {
     pub fn new(page: &[u8]) -> Option<Self> {
-        // LZ4 cannot expand by more than this, so a larger claim must not be allocated.
-        const EXPANSION_MAX: usize = 256;
-        let (size, compressed) = lz4_flex::block::uncompressed_size(page).ok()?;
-        if size > compressed.len().saturating_mul(EXPANSION_MAX) {
-            return None;
-        }
-        Some(Self { raw: lz4_flex::decompress(compressed, size).ok()?, ..Self::default() })
+        let size = zstd::zstd_safe::get_frame_content_size(page).ok()??;
+        let size = usize::try_from(size).ok().filter(|size| *size <= RAW_BYTES_MAX)?;
+        Some(Self { raw: zstd::bulk::decompress(page, size).ok()?, ..Self::default() })
     }
 
     pub fn is_done(&self) -> bool {
