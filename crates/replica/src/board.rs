@@ -62,7 +62,7 @@ pub(crate) struct Facts {
     pub loaded: (Duration, BlockNumber),
 
     // From the monitor.
-    /// Whether it has caught up since it last got a machine.
+    /// Whether it has caught up since it last skipped blocks.
     pub level: bool,
     pub diverged: bool,
     pub peers: BTreeMap<NodeId, (Duration, Note)>,

@@ -46,7 +46,7 @@ impl Config {
             merge_bytes_per_s: 48 << 20,
             catch_up_boundaries: 2,
             archive_bytes: 1 << 30,
-            feed_blocks: 110,
+            feed_blocks: 66,
             allow_faults: false,
             stopwatch: None,
         }

@@ -10,14 +10,17 @@
 use super::{Checkpointer, open_store, position_at};
 use crate::{
     Result, archivist::ToArchivist, executor::ToExecutor, monitor::ToMonitor, orderer::ToOrderer,
-    peer::*, stage::*,
+    peer::*, publisher::ToPublisher, stage::*,
 };
 use kestrel_checkpoint::*;
 use kestrel_machine::{Machine, record_hash};
 use kestrel_types::Boundary;
+use std::time::Duration;
 
 /// Further behind than this with no runs on offer, a transfer beats executing the log.
 const EXECUTED_BOUNDARIES_MAX: u64 = 120;
+/// After this many failed tries, a run counts as damaged wherever it is on offer.
+const SETBACKS_MAX: u32 = 8;
 
 /// The executor's request for a machine.
 pub(crate) struct Handback {
@@ -32,15 +35,25 @@ enum Fetch {
     Checkpoint(Box<Transfer>),
 }
 
+enum Move {
+    Wait,
+    Ask(Request),
+    StartTransfer,
+    Load,
+    Finish(Box<Machine>),
+}
+
 pub(super) struct Recovering {
     machine: Option<Box<Machine>>,
     needs: u64,
     fetch: Option<Fetch>,
+    /// Failed tries at the next run.
+    setbacks: u32,
 }
 
 impl From<Handback> for Recovering {
     fn from(Handback { machine, needs }: Handback) -> Self {
-        Self { machine, needs, fetch: None }
+        Self { machine, needs, fetch: None, setbacks: 0 }
     }
 }
 
@@ -68,38 +81,27 @@ pub(crate) fn load(snapshot: &Snapshot, threads: usize) -> Result<Box<Machine>> 
 impl Checkpointer {
     /// Takes the next step, and keeps `state` unless the executor has its machine again.
     pub(super) fn recover(&mut self, mut state: Recovering, world: &mut dyn World) -> Result<Wake> {
-        let now = world.elapsed();
         let (tip, position) = (self.store.tip().boundary, position_at(self.store.tip())?);
         let cut_off = position.index < state.needs;
-        let has_checkpoint = |note: &Note| note.checkpoint > tip;
+        if state.machine.is_none() || cut_off {
+            self.break_feed(world);
+        }
+        let now = world.elapsed();
         let mut wake = Some(now + FETCH_POLL);
-
-        if self.asker.is_waiting(now) {
-        } else if let Some(Fetch::Checkpoint(transfer)) = &mut state.fetch {
-            transfer.change_source();
-            if self.asker.choose(now, has_checkpoint) {
-                self.asker.ask(Ask::State(transfer.request()), world);
+        match self.next_move(&mut state, cut_off, now) {
+            Move::Wait => {}
+            Move::Ask(request) => self.asker.ask(Ask::State(request), world),
+            Move::StartTransfer => {
+                tracing::info!(%tip, "fetching a checkpoint from peers");
+                (state.machine, state.setbacks) = (None, 0);
+                (state.fetch, wake) = (Some(Fetch::Checkpoint(Box::default())), AGAIN);
             }
-        } else if self.needs_transfer(cut_off, world) {
-            tracing::info!(%tip, "fetching a checkpoint from peers");
-            (state.machine, state.fetch) = (None, Some(Fetch::Checkpoint(Box::default())));
-            wake = AGAIN;
-        } else if state.machine.is_none() {
-            state.fetch = None;
-            if !cut_off || self.asker.choose(now, |note| note.has_run_after(tip)) {
-                state.machine = self.load(world)?;
-                wake = AGAIN;
+            Move::Load => (state.machine, wake) = (self.load(world)?, AGAIN),
+            Move::Finish(machine) => {
+                self.board.lock().state_waits_for = None;
+                world.send(ToExecutor::Machine(machine, Box::new(position)));
+                return Ok(AGAIN);
             }
-        } else if self.asker.choose(now, |note| note.has_run_after(tip)) {
-            let download = Download::new(FileName::Run(Boundary(tip.0 + 1)));
-            self.asker.ask(Ask::State(download.request()), world);
-            state.fetch = Some(Fetch::Run(download));
-        } else if let Some(machine) = state.machine.take_if(|_| !cut_off) {
-            self.board.lock().state_waits_for = None;
-            world.send(ToExecutor::Machine(machine, Box::new(position)));
-            return Ok(AGAIN);
-        } else {
-            state.fetch = None;
         }
         self.board.lock().state_waits_for = Some(match &state.fetch {
             Some(Fetch::Checkpoint(transfer)) => {
@@ -112,13 +114,50 @@ impl Checkpointer {
         Ok(wake)
     }
 
-    fn needs_transfer(&self, cut_off: bool, world: &mut dyn World) -> bool {
-        let (tip, facts) = (self.store.tip().boundary, self.board.lock());
-        let notes = facts.sound_peers(world.elapsed()).map(|(_, note)| note);
-        let ahead = notes.clone().map(|note| note.checkpoint.0.saturating_sub(tip.0)).max();
+    /// `cut_off` says that the log does not reach back to the store's tip.
+    fn next_move(&mut self, state: &mut Recovering, cut_off: bool, now: Duration) -> Move {
+        let tip = self.store.tip().boundary;
+        if self.asker.is_waiting(now) {
+            return Move::Wait;
+        }
+        if let Some(Fetch::Checkpoint(transfer)) = &mut state.fetch {
+            transfer.change_source();
+            let found = self.asker.choose(now, |note| note.checkpoint > tip);
+            return if found { Move::Ask(transfer.request()) } else { Move::Wait };
+        }
+        // A run that is still under way has lost its source.
+        state.setbacks += u32::from(state.fetch.take().is_some());
+        let gave_up = state.setbacks >= SETBACKS_MAX;
+        let (on_offer, ahead) = self.offers(now);
         // From nothing, a checkpoint is less to fetch than all the runs that led to it.
-        let joins = tip.0 > 0 && notes.clone().any(|note| note.has_run_after(tip));
-        !joins && ahead > Some(if cut_off { 0 } else { EXECUTED_BOUNDARIES_MAX })
+        let joins = on_offer && tip.0 > 0 && !(gave_up && cut_off);
+        if !joins && ahead > if cut_off { 0 } else { EXECUTED_BOUNDARIES_MAX } {
+            return Move::StartTransfer;
+        }
+        if state.machine.is_none() {
+            return if !cut_off || on_offer { Move::Load } else { Move::Wait };
+        }
+        if (cut_off || !gave_up) && self.asker.choose(now, |note| note.has_run_after(tip)) {
+            let download = Download::new(FileName::Run(Boundary(tip.0 + 1)));
+            let request = download.request();
+            state.fetch = Some(Fetch::Run(download));
+            return Move::Ask(request);
+        }
+        state.machine.take_if(|_| !cut_off).map_or(Move::Wait, Move::Finish)
+    }
+
+    /// Whether a peer has the next run, and by how much the newest checkpoint is ahead of the tip.
+    fn offers(&self, now: Duration) -> (bool, u64) {
+        let (tip, facts) = (self.store.tip().boundary, self.board.lock());
+        let mut notes = facts.sound_peers(now).map(|(_, note)| note);
+        let ahead = notes.clone().map(|note| note.checkpoint.0.saturating_sub(tip.0)).max();
+        (notes.any(|note| note.has_run_after(tip)), ahead.unwrap_or(0))
+    }
+
+    /// Output will not go on where it stopped. Until that is certain, feeds are left alone.
+    fn break_feed(&self, world: &mut dyn World) {
+        self.board.lock().level = false;
+        world.send(ToPublisher::Suspend);
     }
 
     /// Loads the committed checkpoint. Gives `None` after discarding one that is damaged.
@@ -164,11 +203,10 @@ impl Checkpointer {
                 }
                 Progress::Stuck => self.asker.drop_source(world.elapsed()),
                 Progress::Done(()) => {
-                    state.fetch = None;
-                    self.adopt(
-                        state.machine.as_mut().expect("runs are fetched for a machine"),
-                        world,
-                    )?;
+                    let machine = state.machine.as_mut().expect("runs are fetched for a machine");
+                    if self.adopt(machine, world)? {
+                        (state.fetch, state.setbacks) = (None, 0);
+                    }
                 }
             },
             Some(Fetch::Checkpoint(transfer)) => {
@@ -197,25 +235,28 @@ impl Checkpointer {
         Ok(())
     }
 
-    fn adopt(&mut self, machine: &mut Machine, world: &mut dyn World) -> Result<()> {
+    /// Applies the run that was just fetched, unless it starts from another state.
+    fn adopt(&mut self, machine: &mut Machine, world: &mut dyn World) -> Result<bool> {
         let started = world.elapsed();
         match self.store.adopt_run()? {
             Adoption::Taken(changes) => {
                 let Stamp { boundary, hash, .. } = *self.store.tip();
+                self.break_feed(world);
                 world.send(ToArchivist::Skipped(boundary));
                 machine.apply_records(&changes)?;
                 machine.finish_records(hash);
                 self.board.lock().hashes.add(boundary, hash);
                 self.board.time("adopt_boundary", world.elapsed() - started);
                 self.advanced(world);
+                Ok(true)
             }
             Adoption::Foreign(hash) => {
                 if let Some(peer) = self.asker.source() {
                     world.send(ToMonitor::PeerHash(peer, self.store.tip().boundary, hash));
                 }
                 self.asker.drop_source(started);
+                Ok(false)
             }
         }
-        Ok(())
     }
 }

@@ -88,10 +88,7 @@ impl Executor {
     }
 
     fn stop(&mut self, world: &mut dyn World) -> Option<Running> {
-        let mut facts = self.board.lock();
-        (facts.executing, facts.level) = (false, false);
-        drop(facts);
-        world.send(ToPublisher::Suspend);
+        self.board.lock().executing = false;
         self.plan(None, world);
         self.running.take()
     }
@@ -203,7 +200,10 @@ impl Logic for Executor {
                 self.queries.computed(caller, run, world.elapsed())
             }
             ToExecutor::Fault(caller, fault) => self.inject(caller, fault, world),
-            ToExecutor::Diverged => drop(self.stop(world)),
+            ToExecutor::Diverged => {
+                world.send(ToPublisher::Suspend);
+                self.stop(world);
+            }
         }
         Ok(())
     }
