@@ -85,14 +85,17 @@ pub mod vault {
 
     /// Runs a command, and grants what it deposits. The output is an [`Outcome`].
     pub fn call(vault: AccountId, what: Command, load: Load) -> Call {
-        // Each order may fill, and a rebalance cancels as many as an earlier one placed.
-        let orders = |count: usize| TRADING_GAS + count as u64 * (gas::ORDER + 2 * gas::WORK);
+        // A rebalance cancels as many as an earlier one placed, and each lot may be a fill.
+        let orders = |count: usize| TRADING_GAS + count as u64 * (gas::ORDER + gas::WORK);
         let (gas, spend) = match &what {
             Command::Deposit { amount, .. } | Command::DepositAndQueue { amount } => {
                 (PLAIN_GAS, *amount)
             }
             Command::Serve { otherwise_deposit, .. } => (TRADING_GAS, *otherwise_deposit),
-            Command::Rebalance(plan) => (orders(plan.orders.into()), 0),
+            Command::Rebalance(plan) => {
+                let lots_taken = u64::from(plan.orders / 10) * plan.take_lots.min(1_000);
+                (orders(plan.orders.into()) + lots_taken * gas::WORK, 0)
+            }
             Command::Trade(list) => (orders(list.len()), 0),
             Command::Cancel { .. } => (gas::LATE_MAX.0, 0),
             _ => (PLAIN_GAS, 0),

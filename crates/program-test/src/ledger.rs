@@ -2,6 +2,7 @@
 
 use kestrel_machine::Machine;
 use kestrel_types::*;
+use std::time::{Duration, Instant};
 
 const START: Millis = Millis(1_700_000_000_000);
 pub const OPERATOR: KeyId = KeyId(0);
@@ -14,6 +15,8 @@ pub struct Ledger {
     /// Every public trade so far.
     pub trades: Vec<Trade>,
     pub time: Millis,
+    /// How long the machine took over the last seal.
+    pub settling: Duration,
     requests: u64,
     /// The calls that were queued by the last boundary, and so settle at the next.
     due: u32,
@@ -24,8 +27,15 @@ impl Ledger {
         let grant = |number, role| KeyGrant { key: PublicKey::Ed25519([number; 32]), role };
         let keys = vec![grant(0, Role::Operator), grant(1, Role::Oracle)];
         let machine = Machine::new();
-        let mut ledger =
-            Self { machine, updates: vec![], trades: vec![], time: START, requests: 0, due: 0 };
+        let mut ledger = Self {
+            machine,
+            updates: vec![],
+            trades: vec![],
+            time: START,
+            settling: Duration::ZERO,
+            requests: 0,
+            due: 0,
+        };
         ledger.apply(&Entry::Genesis(Genesis { keys, time: START }));
         ledger
     }
@@ -54,7 +64,9 @@ impl Ledger {
     }
 
     fn apply(&mut self, entry: &Entry) {
+        let start = Instant::now();
         if let Some(job) = self.machine.apply(entry) {
+            self.settling = start.elapsed();
             job.run();
         }
         while let Some(output) = self.machine.take_output() {

@@ -187,6 +187,11 @@ impl Venue {
         &self.ledger.trades
     }
 
+    /// How long the last slow block's calls took to run on this machine, with nothing planned ahead.
+    pub fn settling_time(&self) -> std::time::Duration {
+        self.ledger.settling
+    }
+
     fn refresh_marks(&mut self) {
         if !self.marks.is_empty() {
             self.ledger.request(AccountId::VENUE, ORACLE, Op::SetPrices(self.marks.clone()));

@@ -36,9 +36,9 @@ pub const POSITION: u64 = 50;
 /// Any action.
 pub const ACTION: u64 = 1_000;
 /// Each operation in a batch of orders, with its undoing.
-pub const ORDER: u64 = 600;
+pub const ORDER: u64 = 400;
 /// Each resting order that an action meets or a cancel-all removes, with its undoing.
-pub const WORK: u64 = 400;
+pub const WORK: u64 = 700;
 
 /// Deploying, before the constructor runs.
 pub fn deploy(code_bytes: usize) -> Gas {
