@@ -1,5 +1,6 @@
 //! The `kestrel` command: every node, and every tool for users and operators.
 
+mod allocator;
 mod commands;
 mod markets;
 mod output;
@@ -10,10 +11,6 @@ use clap::Parser;
 use commands::*;
 use std::{io::IsTerminal, process::ExitCode};
 use tracing_subscriber::EnvFilter;
-
-// Buffers are allocated on one thread and freed on another all day, which this handles well.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A replicated perpetuals venue whose programs trade atomically against its books.
 ///
@@ -57,6 +54,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    allocator::keep_freed_memory_a_while();
     kestrel_local::exit_with_parent_if_asked();
     start_logging();
     match run(Command::parse()) {
