@@ -5,6 +5,8 @@
 
 mod error;
 mod exchange;
+#[cfg(fuzzing)]
+mod fuzzing;
 mod hex_text;
 mod info;
 mod ledger;
@@ -13,6 +15,8 @@ mod signing;
 mod venue;
 mod ws;
 
+#[cfg(fuzzing)]
+pub use fuzzing::fuzz_signed;
 pub use hex_text::Hex;
 pub use signing::Wallet;
 
