@@ -8,7 +8,8 @@ use std::time::Instant;
 
 /// Rounds of [`Load::spin`] in a microsecond of one core. Takes about 100 ms.
 ///
-/// It takes the fastest of many short runs, so that a busy machine does not lighten the load.
+/// It takes the median of many short runs: the fastest had its core to itself, which calls under
+/// load do not, and the mean would count time off the core.
 pub fn spins_per_microsecond() -> f64 {
     const SPINS: u32 = 200_000;
     let code = Code::compile(Bytes::from_static(compute::WASM)).expect("the example is valid");
@@ -35,6 +36,7 @@ pub fn spins_per_microsecond() -> f64 {
         assert!(matches!(step, Step::Done(Ok(_))), "the computing program failed: {step:?}");
         start.elapsed()
     };
-    let fastest = (0..100).map(time_one).min().expect("there are runs");
-    f64::from(SPINS) / (fastest.as_secs_f64() * 1e6)
+    let mut times: Vec<_> = (0..101).map(time_one).collect();
+    times.sort();
+    f64::from(SPINS) / (times[times.len() / 2].as_secs_f64() * 1e6)
 }
