@@ -43,8 +43,11 @@ impl Code {
         within("bytes of memory", shape.memory_bytes, MEMORY_MAX as u64)?;
         within("locals in one function", shape.locals_max, LOCALS_MAX)?;
         // An engine never frees code, so each program has its own, which goes when it does.
-        let module =
-            Module::new(&Engine::new(&config(&shape)), &wasm).map_err(|error| error.to_string())?;
+        let engine = Engine::new(&config(&shape));
+        // Compiling validates too, but only as it goes, and it trusts what it has not yet checked.
+        let module = Module::validate(&engine, &wasm)
+            .and_then(|()| Module::new(&engine, &wasm))
+            .map_err(|error| error.to_string())?;
         check_interface(&module)?;
         Ok(Self(Arc::new(Compiled { wasm, module, shape })))
     }
@@ -59,6 +62,12 @@ impl Code {
         let Shape { items, table_entries, memory_bytes, data_bytes, .. } = self.0.shape;
         Gas(gas::START + gas::START_ITEM * (items + table_entries))
             + gas::copy((memory_bytes + data_bytes) as usize)
+    }
+
+    /// Roughly what an instance needs for its functions, globals and table.
+    pub(crate) fn tables_bytes(&self) -> usize {
+        let Shape { items, table_entries, .. } = self.0.shape;
+        (32 * items + 8 * table_entries) as usize
     }
 
     pub(crate) fn module(&self) -> &Module {
@@ -95,6 +104,8 @@ fn config(shape: &Shape) -> Config {
     config
         .floats(false)
         .wasm_multi_memory(false)
+        // One branch could otherwise copy dozens of values for one gas.
+        .wasm_multi_value(false)
         .wasm_tail_call(false)
         .wasm_extended_const(false)
         // One-byte pages let a small program start with, and park with, a few KiB.

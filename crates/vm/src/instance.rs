@@ -42,6 +42,7 @@ pub struct Instance {
     store: Store<Host>,
     exports: wasmi::Instance,
     memory: Memory,
+    tables_bytes: usize,
     suspended: Option<TypedResumableCallHostTrap<()>>,
 }
 
@@ -70,7 +71,7 @@ impl Instance {
         let exports = wasmi::Instance::new(&mut store, module, &import[..module.imports().len()])
             .map_err(|error| trapped(&error))?;
         let memory = exports.get_memory(&store, "memory").expect("checked when compiled");
-        Ok(Self { store, exports, memory, suspended: None })
+        Ok(Self { store, exports, memory, tables_bytes: code.tables_bytes(), suspended: None })
     }
 
     pub fn start(&mut self, entry: Entry, meter: &mut Meter) -> Result<Stop, Revert> {
@@ -106,8 +107,8 @@ impl Instance {
     }
 
     pub fn size(&self) -> usize {
-        const STORE_AND_STACK: usize = 4 << 10;
-        self.memory().len() + STORE_AND_STACK
+        // The interpreter does not tell its stack's size, which is usually far below this.
+        self.memory().len() + self.tables_bytes + limits::STACK_MAX / 4
     }
 
     fn metered(

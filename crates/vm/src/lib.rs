@@ -36,8 +36,8 @@ pub mod limits {
     pub const DEPTH_MAX: u32 = 32;
     /// Bytes of one program's memory.
     pub const MEMORY_MAX: usize = 2 << 20;
-    /// Bytes of one program's interpreter stack.
-    pub const STACK_MAX: usize = 256 << 10;
+    /// Bytes of one program's locals and operands, over all its nested function calls.
+    pub const STACK_MAX: usize = 32 << 10;
     /// Nested function calls within one program.
     pub const RECURSION_MAX: usize = 256;
     /// That depth, times the bytes of the program's largest function.

@@ -21,6 +21,8 @@ fn trap(code: &Code) -> String {
 
 #[test]
 fn endless_loops_use_exactly_their_gas() {
+    let items =
+        r#"(table 1 funcref) (func $nothing) (elem $items func $nothing) (data $bytes "x")"#;
     for body in [
         "",
         "(drop (memory.grow (i32.const 0)))",
@@ -28,9 +30,15 @@ fn endless_loops_use_exactly_their_gas() {
         "(memory.fill (i32.const 0) (i32.const 1) (i32.const 65536))",
         "(drop (table.grow (ref.null func) (i32.const 1)))",
         "(call $nothing)",
+        "(memory.copy (i32.const 0) (local.get $i) (local.get $i))",
+        "(memory.init $bytes (i32.const 0) (local.get $i) (local.get $i)) (data.drop $bytes)",
+        "(table.init $items (i32.const 0) (local.get $i) (local.get $i)) (elem.drop $items)",
+        "(table.copy (i32.const 0) (local.get $i) (local.get $i))",
+        "(table.fill (i32.const 0) (table.get (local.get $i)) (table.size))",
+        "(table.set (local.get $i) (ref.func $nothing)) (call_indirect (local.get $i))",
         &ask(Op::Context, 0, 0),
     ] {
-        let code = program("(table 0 funcref) (func $nothing)", &format!("(loop {body} (br 0))"));
+        let code = program(items, &format!("(loop {body} (br 0))"));
         let (outcome, meter) = finish(&code);
         assert_eq!((outcome, meter.used()), (Err(Revert::OutOfGas), GAS), "{body}");
     }
@@ -210,4 +218,12 @@ fn recursion_cannot_prepay_much_work_that_follows_an_action() {
     };
     assert!(matches!(outcome(10), Step::Host(HostCall::CurrentAccount(_))));
     assert_eq!(outcome(250), Step::Done(Err(Revert::Trapped("call stack exhausted".into()))));
+}
+
+#[test]
+fn instructions_after_a_functions_end_never_reach_the_compiler() {
+    // One function, whose body is `end`, `block`, `end`.
+    let wasm =
+        b"\0asm\x01\0\0\0\x01\x04\x01\x60\0\0\x03\x02\x01\0\x0a\x07\x01\x05\0\x0b\x02\x40\x0b";
+    assert!(Code::compile(wasm[..].into()).unwrap_err().contains("operators remaining"));
 }

@@ -1,0 +1,68 @@
+//! A panic in the interpreter would stop every replica, so run it on many random, valid programs.
+//!
+//! `KESTREL_SEEDS` sets how many.
+
+mod support;
+
+use kestrel_types::Gas;
+use kestrel_vm::{Code, Meter, Step};
+use rand::{RngCore, SeedableRng};
+
+/// The generator can export only functions by name, so one stands in for the memory.
+const INTERFACE: &str = r#"(module (func (export "memory")) (func (export "call")))"#;
+
+fn generate(seed: u64) -> Option<Vec<u8>> {
+    let config = wasm_smith::Config {
+        exports: Some(wat::parse_str(INTERFACE).unwrap()),
+        allow_floats: false,
+        allow_start_export: false,
+        disallow_traps: seed.is_multiple_of(2),
+        max_imports: 0,
+        min_memories: 1,
+        max_memories: 1,
+        max_memory32_bytes: 1 << 17,
+        multi_value_enabled: false,
+        max_table_elements: 100,
+        max_instructions: 2_000,
+        min_funcs: 1,
+        max_funcs: 12,
+        exceptions_enabled: false,
+        extended_const_enabled: false,
+        gc_enabled: false,
+        memory64_enabled: false,
+        relaxed_simd_enabled: false,
+        simd_enabled: false,
+        tail_call_enabled: false,
+        threads_enabled: false,
+        wide_arithmetic_enabled: false,
+        ..Default::default()
+    };
+    let mut entropy = vec![0; 500 << (seed % 6)];
+    rand_chacha::ChaCha8Rng::seed_from_u64(seed).fill_bytes(&mut entropy);
+    let module = wasm_smith::Module::new(config, &mut arbitrary::Unstructured::new(&entropy));
+    let mut wasm = module.ok()?.to_bytes();
+    let name = wasm.windows(7).position(|bytes| bytes == b"\x06memory")?;
+    wasm[name + 7..name + 9].copy_from_slice(&[2, 0]);
+    Some(wasm)
+}
+
+#[test]
+fn a_random_program_ends_the_same_way_with_any_limit_that_is_enough() {
+    let seeds = std::env::var("KESTREL_SEEDS").map_or(2_000, |count| count.parse().unwrap());
+    let mut finished = 0;
+    for seed in 0..seeds {
+        let Some(wasm) = generate(seed) else { continue };
+        let agree = std::panic::catch_unwind(|| {
+            let run = |limit| {
+                let code = Code::compile(wasm.clone().into()).ok()?;
+                let (run, step) = support::start_with(&code, &[], Meter::new(limit, limit));
+                Some((step, run.meter().used()))
+            };
+            let (step, used) = run(Gas(200_000))?;
+            assert_eq!(run(used), Some((step.clone(), used)));
+            matches!(step, Step::Done(Ok(_))).then_some(())
+        });
+        finished += agree.unwrap_or_else(|_| panic!("seed {seed}")).map_or(0, |()| 1);
+    }
+    assert!(finished > seeds / 10, "only {finished} programs ran to their end");
+}
