@@ -6,7 +6,12 @@
 
 use crate::format::{open_words, seal_words};
 use kestrel_disk::{Disk, File, RealDisk};
-use std::{io, os::unix::fs::MetadataExt, path::Path, sync::Arc};
+use std::{
+    fs, io,
+    os::unix::fs::{DirBuilderExt, MetadataExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 use xxhash_rust::xxh3::xxh3_128;
 
 const VERSION: u64 = 1;
@@ -31,9 +36,7 @@ impl Witness {
     /// systems without that in the temporary folder.
     pub fn for_folder(data: &Path) -> io::Result<Self> {
         let data = data.canonicalize()?;
-        let memory = Path::new("/dev/shm");
-        let parent = if memory.is_dir() { memory.to_owned() } else { std::env::temp_dir() };
-        let disk = RealDisk::new(parent.join(format!("kestrel-{}", data.metadata()?.uid())))?;
+        let disk = RealDisk::new(private_folder()?)?;
         let name = format!("{:032x}", xxh3_128(data.as_os_str().as_encoded_bytes()));
         Ok(Self { disk: Arc::new(disk), name, file: None })
     }
@@ -67,4 +70,20 @@ impl Witness {
         // Free in memory. Anywhere else, a stale mark must not outlive a power loss.
         file.sync()
     }
+}
+
+/// This user's folder of witnesses. Its parent is open to all, so another user may have made it.
+fn private_folder() -> io::Result<PathBuf> {
+    let (memory, user) = (Path::new("/dev/shm"), rustix::process::geteuid().as_raw());
+    let parent = if memory.is_dir() { memory.to_owned() } else { std::env::temp_dir() };
+    let folder = parent.join(format!("kestrel-{user}"));
+    let explain = |kind, why: &dyn std::fmt::Display| {
+        io::Error::new(kind, format!("cannot use {}: {why}", folder.display()))
+    };
+    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder);
+    let found = made.and_then(|()| folder.symlink_metadata()).map_err(|e| explain(e.kind(), &e))?;
+    if !found.is_dir() || found.uid() != user || found.mode() & 0o022 != 0 {
+        return Err(explain(io::ErrorKind::PermissionDenied, &"another user can write to it"));
+    }
+    Ok(folder)
 }
