@@ -5,15 +5,13 @@
 
 use crate::{
     env::{Env, Event, Place, Wire, ms},
-    host::{Harm, Host},
+    host::{Harm, Host, MAJORITY},
 };
 use kestrel_check::Record;
 use kestrel_log::Log;
 use kestrel_types::{node_wire::*, *};
 use std::{collections::BTreeMap, sync::Arc};
 
-/// The smallest majority of any membership in a run.
-const MAJORITY: usize = 3;
 /// Marks the answers to controls that only cause trouble.
 const IGNORED: u64 = u64::MAX;
 

@@ -3,7 +3,7 @@
 use crate::{
     env::{Env, Event, Place, Wire, ms},
     gateway::GATEWAYS,
-    workload::{MARKET, PARTS, Part},
+    workload::{MARKET, PARTS, Part, deposit_batch},
 };
 use kestrel_check::Record;
 use kestrel_client::{Identity, Notice, Session, SessionError};
@@ -16,6 +16,8 @@ use kestrel_types::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Progress {
     Opening,
+    /// So many batches of deposits have been acknowledged.
+    Depositing(u32),
     Trading,
     /// The storm is over, and one more request must be acknowledged.
     Parting,
@@ -28,7 +30,7 @@ pub(crate) struct Client {
     session: Session<Request>,
     wire: Option<Wire>,
     progress: Progress,
-    /// The opening or parting request, while it is unanswered.
+    /// A request that must be acknowledged before the next, while it is unanswered.
     awaited: Option<u64>,
     submitted: u64,
     orders: u64,
@@ -116,6 +118,12 @@ impl Client {
         match self.progress {
             _ if self.awaited.is_some() => {}
             Progress::Opening => self.awaited = self.submit(self.part.opening(), None, env),
+            Progress::Depositing(done)
+                if self.part == Part::Operator && done < env.weather.deposit_batches =>
+            {
+                self.awaited = self.submit(deposit_batch(), None, env);
+            }
+            Progress::Depositing(_) => self.progress = Progress::Trading,
             Progress::Parting => self.awaited = self.submit(self.part.parting(), None, env),
             Progress::Trading => {
                 let expires = env.chance(0.2).then(|| env.wall() + Millis(300));
@@ -191,8 +199,11 @@ impl Client {
 
     fn acknowledged(&mut self, seq: u64) {
         if self.awaited.take_if(|awaited| *awaited == seq).is_some() {
-            let opened = self.progress == Progress::Opening;
-            self.progress = if opened { Progress::Trading } else { Progress::Done };
+            self.progress = match self.progress {
+                Progress::Opening => Progress::Depositing(0),
+                Progress::Depositing(done) => Progress::Depositing(done + 1),
+                _ => Progress::Done,
+            };
         }
     }
 }

@@ -8,7 +8,7 @@ use crate::{
     auditor::Auditor,
     client::Client,
     env::Env,
-    workload::{MARKET, PROBE},
+    workload::{FIRST_DEPOSITS, MARKET, PROBE},
 };
 use kestrel_check::Record;
 use kestrel_types::*;
@@ -119,6 +119,10 @@ fn is_behind(client: &Client, replies: &[Reply]) -> bool {
 }
 
 fn record(block: BlockHead, replies: &[Reply], env: &mut Env) {
+    if let [Reply::Venue(venue), ..] = replies {
+        let since_opening = venue.net_deposits.0 - FIRST_DEPOSITS.iter().sum::<i128>();
+        env.add("atoms deposited", since_opening as u64);
+    }
     for pair in readings().zip(replies.iter().cloned()) {
         env.record(match pair {
             (_, Reply::Venue(venue)) => Record::ClosingVenue(venue),

@@ -149,6 +149,7 @@ impl Env {
             ("requests acknowledged", coverage.acknowledged),
             ("requests refused", coverage.refused),
             ("requests resent", coverage.resent),
+            ("outages", coverage.outages),
             ("trades", coverage.trades),
             ("calls settled", coverage.calls_settled),
             ("calls reverted", coverage.calls_reverted),

@@ -16,6 +16,8 @@ use kestrel_types::{NodeId, node_wire::Control};
 use rand::{Rng, seq::SliceRandom};
 use std::time::Duration;
 
+/// The kinds in [`draw`] that end a process at a chosen step of a stage or of its disk.
+pub(crate) const MIDWAY_DEATHS: u32 = 0b11_1100;
 const HARMED_MAX: usize = 2;
 const STAGES: [Kind; 8] = [
     Kind::Orderer,

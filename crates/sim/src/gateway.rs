@@ -39,7 +39,7 @@ impl GatewayHost {
             env.after(ms(20), place, Event::Tick);
             if self.running.is_none() && env.now >= self.starts_at {
                 self.running = Some(Running::new(self.number, env));
-                env.network.listening.insert(place);
+                env.plug(place);
             }
         }
         if let Some(running) = &mut self.running {

@@ -15,6 +15,8 @@ use std::{sync::Arc, time::Duration};
 
 /// The first voters.
 pub(crate) const FOUNDERS: [NodeId; 5] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4), NodeId(5)];
+/// The smallest majority of any membership in a run.
+pub(crate) const MAJORITY: usize = 3;
 /// A machine that may join later.
 pub(crate) const SPARE: NodeId = NodeId(6);
 
@@ -113,7 +115,7 @@ impl Host {
             Clock { nanos_per_micro: env.draw(1_000 - drift..=1_000 + drift), wall_error_ms: 0 };
         let stages = kestrel_replica::open(config, disk, log, clock.read(env.now))?;
         self.process = Some(Process::new(id, clock, stages, env));
-        env.network.listening.insert(Place::Replica(id));
+        env.plug(Place::Replica(id));
         env.count("starts");
         Ok(())
     }

@@ -40,5 +40,13 @@ pub struct Outcome {
 /// # Panics
 /// If the code under test does.
 pub fn run(seed: u64) -> Outcome {
-    simulation::Simulation::new(seed).run()
+    simulation::Simulation::new(env::Env::new(seed)).run()
+}
+
+/// Runs a seed in which the operator makes 10,000 deposits of one atom, while replicas keep dying
+/// partway through executing, checkpointing and writing. See the tally of `atoms deposited`.
+pub fn run_deposits(seed: u64) -> Outcome {
+    let mut env = env::Env::new(seed);
+    env.weather = env.weather.for_deposits();
+    simulation::Simulation::new(env).run()
 }

@@ -1,9 +1,13 @@
 //! The network. Messages between replicas are lost, repeated and reordered one by one. All else
 //! travels on connections, which deliver a prefix in order and then close.
 
-use crate::env::{Env, Event, Place, Wire};
+use crate::{
+    env::{Env, Event, Place, Wire},
+    host::MAJORITY,
+};
+use kestrel_check::Record;
 use kestrel_replica::PeerMessage;
-use kestrel_types::NodeId;
+use kestrel_types::{Millis, NodeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -14,9 +18,11 @@ pub(crate) struct Network {
     /// Nothing gets from the first place to the second until this time.
     pub cuts: BTreeMap<(Place, Place), Duration>,
     /// The places that accept connections.
-    pub listening: BTreeSet<Place>,
+    listening: BTreeSet<Place>,
     wires: BTreeMap<Wire, [End; 2]>,
     dialled: u64,
+    /// Since when too few replicas have been running to make a majority.
+    outage: Option<Millis>,
 }
 
 struct End {
@@ -86,9 +92,27 @@ impl Env {
         wires.filter(|(_, ends)| ends.iter().any(|e| e.place == place)).map(|(id, _)| *id).collect()
     }
 
+    fn has_majority(&self) -> bool {
+        let replicas = self.network.listening.iter().filter(|it| matches!(it, Place::Replica(_)));
+        replicas.count() >= MAJORITY
+    }
+
+    pub fn plug(&mut self, place: Place) {
+        self.network.listening.insert(place);
+        if self.has_majority()
+            && let Some(from) = self.network.outage.take()
+        {
+            self.record(Record::NoMajority { from, until: self.wall() });
+        }
+    }
+
     /// Takes a process off the network. Others notice within `delay`.
     pub fn unplug(&mut self, place: Place, delay: Duration) {
         self.network.listening.remove(&place);
+        if !self.has_majority() {
+            // The wall clock rounds down.
+            self.network.outage = self.network.outage.or(Some(self.wall() + Millis(1)));
+        }
         self.wires_of(place).into_iter().for_each(|wire| self.close(wire, delay));
     }
 }

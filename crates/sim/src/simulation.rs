@@ -33,8 +33,7 @@ pub(crate) struct Simulation {
 }
 
 impl Simulation {
-    pub fn new(seed: u64) -> Self {
-        let mut env = Env::new(seed);
+    pub fn new(mut env: Env) -> Self {
         env.record(Record::Genesis(workload::genesis()));
         let ids = FOUNDERS.into_iter().chain([SPARE]);
         let mut hosts: BTreeMap<_, _> = ids.map(|id| (id, Host::new(id, &mut env))).collect();

@@ -3,7 +3,7 @@
 //! Most seeds turn most troubles off. That reaches deep states which a little of everything
 //! never would, because the cluster gets far enough between faults.
 
-use crate::env::ms;
+use crate::{env::ms, faults};
 use kestrel_checkpoint::Tuning;
 use kestrel_consensus::Limits;
 use kestrel_replica::Config;
@@ -30,6 +30,8 @@ pub(crate) struct Weather {
     pub drift: u64,
     /// The longest time between one client's requests.
     pub think: Duration,
+    /// The operator's requests of 500 deposits, each sent until it is acknowledged.
+    pub deposit_batches: u32,
 }
 
 fn one_of<T: Copy>(random: &mut impl Rng, choices: &[T]) -> T {
@@ -50,7 +52,13 @@ impl Weather {
             step: Duration::from_micros(one_of(random, &[100, 1_000, 8_000])),
             drift: one_of(random, &[0, 0, 10, 250]),
             think: ms(one_of(random, &[60, 200, 400])),
+            deposit_batches: 0,
         }
+    }
+
+    pub fn for_deposits(self) -> Self {
+        let (storm, fault_gap, fault_kinds) = (ms(8_000), ms(100), faults::MIDWAY_DEATHS);
+        Self { storm, fault_gap, fault_kinds, deposit_batches: 20, ..self }
     }
 
     /// Ends the network's troubles and the slowest disks.

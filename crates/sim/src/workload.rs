@@ -12,6 +12,8 @@ const TRADERS: [AccountId; 3] = [AccountId(1), AccountId(2), AccountId(3)];
 /// The account that the first trader's deployment opens.
 pub(crate) const PROBE: AccountId = AccountId(4);
 const MARK: u32 = 1_000;
+/// The last trader is thin enough to be liquidated.
+pub(crate) const FIRST_DEPOSITS: [i128; 3] = [1 << 50, 1 << 50, 1 << 30];
 
 /// A client's part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,8 +61,7 @@ impl Part {
                 let spec =
                     MarketSpec { name: "X".into(), tick_value: 1_000_000, lot_decimals: 0, terms };
                 let list = Admin::ListMarket { spec, mark: Ticks(MARK) };
-                // The last trader is thin enough to be liquidated.
-                let accounts = TRADERS.into_iter().zip([1 << 50, 1 << 50, 1 << 30]);
+                let accounts = TRADERS.into_iter().zip(FIRST_DEPOSITS);
                 let open = accounts.map(|(account, deposit)| Admin::OpenAccount {
                     owners: vec![Self::Trader(account).public_key()],
                     deposit: Atoms(deposit),
@@ -77,7 +78,7 @@ impl Part {
     /// The request that shows the venue to work again after the storm.
     pub fn parting(self) -> Vec<Op> {
         match self {
-            Self::Operator => vec![deposit(TRADERS[0])],
+            Self::Operator => vec![Op::Admin(Admin::SetLimits(Limits::default()).into())],
             Self::Oracle => vec![Op::SetPrices(vec![(MARKET, Ticks(MARK))])],
             Self::Trader(_) => vec![Op::cancel(ClientOrderId(0))],
         }
@@ -86,7 +87,9 @@ impl Part {
     /// Any other request, or nothing. `orders` counts this client's order ids.
     pub fn routine(self, orders: &mut u64, env: &mut Env) -> Vec<Op> {
         match self {
-            Self::Operator if env.chance(0.2) => vec![deposit(env.pick(&TRADERS))],
+            Self::Operator if env.weather.deposit_batches == 0 && env.chance(0.2) => {
+                vec![deposit(env.pick(&TRADERS))]
+            }
             Self::Oracle if env.chance(0.3) => {
                 let swing = env.pick(&[2, 2, 2, 80]);
                 vec![Op::SetPrices(vec![(MARKET, Ticks(env.draw(MARK - swing..=MARK + swing)))])]
@@ -96,6 +99,10 @@ impl Part {
             Self::Trader(_) => (0..env.draw(1..=3)).map(|_| trade(orders, env)).collect(),
         }
     }
+}
+
+pub(crate) fn deposit_batch() -> Vec<Op> {
+    vec![deposit(TRADERS[1]); 500]
 }
 
 fn deposit(account: AccountId) -> Op {

@@ -88,3 +88,13 @@ fn a_seed_repeats_exactly() {
         assert_eq!(kestrel_sim::run(seed), kestrel_sim::run(seed), "SEEDS={seed}");
     }
 }
+
+/// etcd 13766: the applied position must be saved atomically with the state.
+#[test]
+fn ten_thousand_deposits_arrive_exactly_once_on_every_replica() {
+    for seed in 0..4 {
+        let Outcome { violations, tally } = kestrel_sim::run_deposits(seed);
+        assert_eq!((violations, tally["atoms deposited"]), (vec![], 10_000), "seed {seed}");
+        assert!(tally["starts"] > 15, "seed {seed} had few crashes");
+    }
+}
