@@ -17,6 +17,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The version of this format, and of the entries in it.
 pub(crate) const VERSION: u64 = 1;
+/// No log gets this far, so a higher index or batch number is damage, and sums cannot overflow.
+const NUMBER_MAX: u64 = 1 << 62;
 const MAGIC: u64 = u64::from_le_bytes(*b"KSTRLLOG");
 pub(crate) const SEGMENT_HEAD_BYTES: usize = 48;
 pub(crate) const BATCH_HEAD_BYTES: usize = 32;
@@ -50,7 +52,12 @@ impl SegmentHead {
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let [magic, version, node, number, salt] = open_words(bytes, 0)?;
-        (magic == MAGIC).then_some(Self { version, node: NodeId(node), number, salt })
+        (magic == MAGIC && number < NUMBER_MAX).then_some(Self {
+            version,
+            node: NodeId(node),
+            number,
+            salt,
+        })
     }
 }
 
@@ -87,7 +94,16 @@ impl Record<'_> {
         if xxh3_64_with_seed(body, salt) != u64::from_le_bytes(*checksum) {
             return None;
         }
-        Some((codec::decode(body).ok()?, RECORD_HEAD_BYTES + body.len()))
+        let record = codec::decode(body).ok().filter(Record::is_possible)?;
+        Some((record, RECORD_HEAD_BYTES + body.len()))
+    }
+
+    fn is_possible(&self) -> bool {
+        match self {
+            Self::Reset(base) | Self::Trim(base) => base.index < NUMBER_MAX,
+            Self::Entry(entry) => (1..NUMBER_MAX).contains(&entry.index),
+            Self::State { state, last } => state.term.max(*last) < NUMBER_MAX,
+        }
     }
 }
 
@@ -117,7 +133,7 @@ impl Batch {
             records.push((record, at..at + size));
             at += size;
         }
-        Some(Self { number, records, end })
+        (number < NUMBER_MAX).then_some(Self { number, records, end })
     }
 }
 
