@@ -56,8 +56,7 @@ pub struct Timing {
     pub piece_min: Duration,
     /// Between a block's first pieces.
     pub piece_max: Duration,
-    /// From a tenth block's close to the end of the leader's trial. However late that close
-    /// commits, the trial gets a third of this.
+    /// From a tenth block's close to the end of the leader's trial.
     pub settle_window: Duration,
     /// From the end of the trial to the seal, if the executor does not report.
     pub seal_grace: Duration,

@@ -13,7 +13,7 @@ use crate::{
     store::{Store, stub},
 };
 use kestrel_log::{Body, Doubt, HardState, LogEntry, Membership, Position, Recovered};
-use kestrel_types::NodeId;
+use kestrel_types::{BlockNumber, NodeId};
 use raft::{
     ProgressState, Raft, StateRole, Storage,
     eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, MessageType},
@@ -26,6 +26,8 @@ pub(crate) struct Engine {
     doubt: Doubt,
     /// This replica's, for its answers to heartbeats.
     pub health: Health,
+    /// The last fast block that this replica has executed.
+    pub executed: BlockNumber,
     /// An index that a majority's checkpoints have reached.
     pub covered: u64,
     pub limits: Limits,
@@ -67,7 +69,16 @@ impl Engine {
         let HardState { term, vote, commit, doubt } = state;
         raft.load_state(&eraftpb::HardState { term, vote, commit, ..Default::default() });
         let health = Health { lag: None, checkpoint: checkpoint.index };
-        let mut engine = Self { raft, outbox, committed, doubt, health, covered: 0, limits };
+        let mut engine = Self {
+            raft,
+            outbox,
+            committed,
+            doubt,
+            health,
+            executed: BlockNumber(0),
+            covered: 0,
+            limits,
+        };
         engine.enforce_members();
         engine.absorb(Bodies::None);
         engine

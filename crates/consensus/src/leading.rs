@@ -44,7 +44,7 @@ impl Leading {
         engine.store().range(tail.index + 1..=last).for_each(|entry| tail.advance(entry));
         Self {
             term: engine.term(),
-            sequencer: Sequencer::new(config, tail.cursor, clock.elapsed),
+            sequencer: Sequencer::new(config, tail.cursor, engine.executed, clock.elapsed),
             timing: config.timing,
             followers: BTreeMap::new(),
             elected_at: clock.now,
@@ -162,8 +162,10 @@ impl Leading {
         {
             engine.append(Body::Venue(entry));
         }
-        let committed = engine.committed().cursor;
-        if let Some((boundary, deadline)) = self.sequencer.open_trial(now.elapsed, committed) {
+        let (committed, executed) = (engine.committed().cursor.block, engine.executed);
+        if let Some((boundary, deadline)) =
+            self.sequencer.open_trial(now.elapsed, committed, executed)
+        {
             engine.outbox.effects.push_back(Effect::Trial { term: self.term, boundary, deadline });
         }
         engine.broadcast();

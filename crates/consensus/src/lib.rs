@@ -19,6 +19,7 @@ mod outbox;
 mod rejoin;
 mod sequencer;
 mod store;
+mod window;
 
 pub use config::{Config, Limits, Start, Timing};
 pub use members::{Change, ChangeError};

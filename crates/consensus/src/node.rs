@@ -9,7 +9,9 @@ use crate::{
     rejoin::{Cover, Nonce, Rejoin, Report},
 };
 use kestrel_log::{Doubt, LogEntry, Position, Recovered};
-use kestrel_types::{Boundary, NodeId, Request, codec::Packed, node_wire::ReplicaRole};
+use kestrel_types::{
+    BlockNumber, Boundary, NodeId, Request, codec::Packed, node_wire::ReplicaRole,
+};
 use std::time::Duration;
 
 /// One replica's part in ordering the log.
@@ -202,6 +204,11 @@ impl Consensus {
     /// Reports how far execution is behind the log, or `None` while there is no usable state.
     pub fn set_lag(&mut self, lag: Option<Duration>) {
         self.engine.health.lag = lag;
+    }
+
+    /// Reports the last fast block that has been executed.
+    pub fn set_executed(&mut self, block: BlockNumber) {
+        self.engine.executed = block;
     }
 
     /// Reports the index of the newest durable checkpoint, behind which the log may be trimmed.

@@ -1,9 +1,9 @@
 //! Decides what a leader logs next: it cuts forwards into blocks and seals boundaries.
 //!
 //! Forwards are logged whole, in their order of arrival, and only ever dropped all together when
-//! leadership ends. Blocks close on a fixed grid whatever the executor does.
+//! leadership ends. Blocks close on a fixed grid, and a stuck executor does not stop them.
 
-use crate::{Config, Limits, Now, Overflow, Timing};
+use crate::{Config, Limits, Now, Overflow, Timing, window::Window};
 use kestrel_log::Cursor;
 use kestrel_types::{
     BLOCK_MS, BlockNumber, Boundary, Entry, Genesis, Request,
@@ -24,10 +24,7 @@ pub(crate) struct Sequencer {
     /// The earliest time for another `Requests` or `Settle` that is not full.
     piece_at: Duration,
     close_at: Duration,
-    /// When the last block was closed.
-    closed_at: Duration,
-    /// Unknown until the boundary's close is committed.
-    seal_at: Duration,
+    window: Window,
     /// The calls that the executor has settled in its trial of the open boundary.
     tried: u32,
 }
@@ -35,7 +32,7 @@ pub(crate) struct Sequencer {
 impl Sequencer {
     /// Takes over a log. An open boundary is sealed at once at the count that the log gives,
     /// since this replica has tried no more, and the open block is closed.
-    pub fn new(config: &Config, cursor: Cursor, now: Duration) -> Self {
+    pub fn new(config: &Config, cursor: Cursor, executed: BlockNumber, now: Duration) -> Self {
         Self {
             timing: config.timing,
             limits: config.limits,
@@ -45,8 +42,7 @@ impl Sequencer {
             waiting_bytes: 0,
             piece_at: now,
             close_at: now,
-            closed_at: now,
-            seal_at: now,
+            window: Window::new(&config.timing, executed),
             tried: 0,
         }
     }
@@ -66,34 +62,30 @@ impl Sequencer {
         Ok(())
     }
 
-    /// Once the close that opens a boundary is `committed`, gives the boundary and its trial's end.
-    ///
-    /// The window counts from the close, to keep the grid. But a trial cannot start before the
-    /// commit, so a slow commit still leaves it a share: calls must not starve on slow links.
-    pub fn open_trial(&mut self, now: Duration, committed: Cursor) -> Option<(Boundary, Duration)> {
-        let (boundary, _) = self.cursor.settling.filter(|_| self.seal_at == Duration::MAX)?;
-        let window = self.timing.settle_window;
-        (committed.block == self.cursor.block).then(|| {
-            let deadline = (self.closed_at + window).max(now + window / 3);
-            self.seal_at = deadline + self.timing.seal_grace;
-            (boundary, deadline)
-        })
+    /// The open boundary and the end of its trial, if that starts now.
+    pub fn open_trial(
+        &mut self,
+        now: Duration,
+        committed: BlockNumber,
+        executed: BlockNumber,
+    ) -> Option<(Boundary, Duration)> {
+        self.window.executed(now, executed);
+        let (boundary, _) = self.cursor.settling.filter(|_| committed == self.cursor.block)?;
+        Some((boundary, self.window.open(now, committed)?))
     }
 
     pub fn settled(&mut self, now: Duration, boundary: Boundary, calls: u32, done: bool) {
         if self.cursor.settling.is_some_and(|(open, _)| open == boundary) {
             self.tried = self.tried.max(calls);
-            if done {
-                self.seal_at = now;
-            }
+            self.window.heard(now, done);
         }
     }
 
     /// When [`Sequencer::next`] will have an entry, if no input comes.
     pub fn deadline(&self, takes_requests: bool) -> Duration {
         match self.cursor.settling {
-            Some((_, logged)) if self.tried > logged => self.seal_at.min(self.piece_at),
-            Some(_) => self.seal_at,
+            Some((_, logged)) if self.tried > logged => self.window.deadline().min(self.piece_at),
+            Some(_) => self.window.deadline(),
             None if takes_requests && !self.waiting.is_empty() => self.close_at.min(self.piece_at),
             None => self.close_at,
         }
@@ -106,7 +98,7 @@ impl Sequencer {
             Entry::Genesis(self.genesis.clone())
         } else if let Some((boundary, logged)) = self.cursor.settling {
             let calls = self.tried.max(logged);
-            if due(self.seal_at) {
+            if self.window.is_over(now.elapsed) {
                 Entry::Seal { boundary, calls }
             } else if calls > logged && due(self.piece_at) {
                 self.piece_at = now.elapsed + self.timing.piece_min;
@@ -148,7 +140,8 @@ impl Sequencer {
         let missed = (now.elapsed - self.close_at).as_millis() / BLOCK.as_millis();
         self.close_at += BLOCK * (missed as u32 + 1);
         self.piece_at = now.elapsed + self.timing.piece_min;
-        (self.closed_at, self.seal_at, self.tried) = (now.elapsed, Duration::MAX, 0);
+        self.window.closed(now.elapsed);
+        self.tried = 0;
         let block = BlockNumber(self.cursor.block.0 + 1);
         Entry::Close { block, time: self.cursor.time.max(now.wall) }
     }

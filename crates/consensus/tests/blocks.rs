@@ -4,7 +4,8 @@ mod cluster;
 
 use cluster::Cluster;
 use kestrel_consensus::{Effect, Overflow};
-use kestrel_types::{Boundary, Entry, codec::Packer};
+use kestrel_types::{BlockNumber, Boundary, Entry, codec::Packer};
+use std::collections::VecDeque;
 
 /// Runs until the leader asks for a trial, and returns the leader and its term.
 fn until_trial(cluster: &mut Cluster) -> (u64, u64) {
@@ -68,6 +69,29 @@ fn calls_settle_although_a_commit_takes_longer_than_the_window() {
     report(&mut cluster, trial, 2, true);
     cluster.run(300);
     assert_eq!(after_tenth_close(&cluster)[0], "seal 2");
+}
+
+#[test]
+fn an_executor_that_matching_keeps_behind_gets_every_third_window_whole() {
+    let mut cluster = Cluster::new(6);
+    let leader = cluster.leader().unwrap();
+    let (mut commits, mut trials) = (VecDeque::from([BlockNumber(0); 250]), Vec::new());
+    for _ in 0..7_000 {
+        cluster.run(1);
+        let (now, process) = (cluster.now(), cluster.process(leader));
+        // It executes each block 250 ms after its commit.
+        commits.push_back(process.executed.cursor.block);
+        let executed = commits.pop_front().unwrap();
+        process.consensus.set_executed(executed);
+        if let Some(&Effect::Trial { term, boundary, deadline }) = process.trials.last()
+            && executed >= boundary.block()
+        {
+            process.trials.clear();
+            trials.push(deadline.saturating_sub(now.elapsed).as_millis());
+            process.consensus.settled(now, term, boundary, 0, true);
+        }
+    }
+    assert_eq!(trials, [0, 0, 60, 0, 0, 60]);
 }
 
 #[test]

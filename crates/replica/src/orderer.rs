@@ -10,8 +10,6 @@ use std::{collections::BTreeSet, time::Duration};
 
 /// While no follower is within this of taking over, slow blocks shrink.
 const FAILOVER_LAG_MAX: Duration = Duration::from_secs(5);
-/// After this many trials in a row that matching left no time for, calls go before new orders.
-const STARVED_TRIALS_MAX: u32 = 2;
 const CONTROL_PATIENCE: Duration = Duration::from_secs(5);
 
 pub(crate) enum ToOrderer {
@@ -49,7 +47,6 @@ pub(crate) struct Orderer {
     consensus: Consensus,
     board: Board,
     wanted: Option<u64>,
-    starved_trials: u32,
     /// Links that have lost a forward, and so must lose all later ones.
     broken_links: BTreeSet<LinkId>,
     commands: Vec<(Caller, Outcome, Duration)>,
@@ -64,7 +61,6 @@ impl Orderer {
             consensus,
             board: board.clone(),
             wanted: None,
-            starved_trials: 0,
             broken_links: BTreeSet::new(),
             commands: Vec::new(),
             pulse: Pulse::default(),
@@ -85,8 +81,6 @@ impl Orderer {
                 let shrink =
                     self.consensus.failover_lag().is_some_and(|lag| lag > FAILOVER_LAG_MAX);
                 world.send(ToExecutor::Trial(TrialOrder { term, boundary, deadline, shrink }));
-                // Counted as starved until the executor reports that it has begun in time.
-                self.starved_trials += 1;
             }
         }
     }
@@ -123,6 +117,7 @@ impl Orderer {
         if new_members {
             committed.membership.addresses.iter().for_each(|(id, at)| world.introduce(*id, at));
         }
+        self.consensus.set_executed(pulse.executed.number);
         self.consensus.set_lag(usable.then(|| Duration::from_millis(lag_ms.into())));
         let news = (term, leads, serves) != (self.pulse.term, self.pulse.leads, self.pulse.serves);
         if news || now.elapsed >= self.next_pulse {
@@ -184,11 +179,8 @@ impl Logic for Orderer {
             ToOrderer::Written(number) => self.consensus.written(now, number),
             ToOrderer::Fetched(peer, entries) => self.consensus.fetched(now, peer, entries),
             ToOrderer::Want(from) => self.wanted = Some(from),
-            ToOrderer::Tried(TrialReport { term, boundary, calls, done, in_time }) => {
+            ToOrderer::Tried(TrialReport { term, boundary, calls, done }) => {
                 self.consensus.settled(now, term, boundary, calls, done);
-                if in_time {
-                    self.starved_trials = 0;
-                }
             }
             ToOrderer::Checkpointed(index) => self.consensus.set_checkpoint(index),
             ToOrderer::HandOver(caller, to) => {
@@ -218,12 +210,7 @@ impl Logic for Orderer {
         let status = self.consensus.status(now);
         self.report(now, &status, world);
         self.finish_commands(&status, world);
-        if !status.leads {
-            self.starved_trials = 0;
-        }
-        // Admitting orders only while the executor is idle leaves it the next window in full.
-        let calls_first = self.starved_trials >= STARVED_TRIALS_MAX && self.wanted.is_none();
-        world.hold_forwards(!self.consensus.has_room() || (calls_first && self.pulse.serves));
+        world.hold_forwards(!self.consensus.has_room());
         Ok(Some(self.consensus.deadline().min(self.next_pulse)))
     }
 }

@@ -26,8 +26,6 @@ pub(crate) struct TrialReport {
     pub boundary: Boundary,
     pub calls: u32,
     pub done: bool,
-    /// Whether any of the window was left for this step.
-    pub in_time: bool,
 }
 
 impl TrialOrder {
@@ -45,9 +43,8 @@ impl TrialOrder {
                 break;
             }
         }
-        let Self { term, boundary, deadline, .. } = self;
-        let (calls, in_time) = (machine.settled(), started < deadline);
-        let report = TrialReport { term, boundary, calls, done, in_time };
+        let Self { term, boundary, .. } = self;
+        let report = TrialReport { term, boundary, calls: machine.settled(), done };
         world.send(ToOrderer::Tried(report));
         report
     }
