@@ -13,10 +13,11 @@ use std::{ops::ControlFlow, sync::Arc};
 /// One record's term of the state hash, which is the wrapping sum of all terms.
 pub type RecordHash = fn(key: &[u8], value: &[u8]) -> u128;
 
-/// The size of the pieces in which a state is handed over.
-const PIECE_BYTES: usize = 1 << 20;
-/// How many pieces each reading thread may be ahead: about one shard.
-const PIECES_AHEAD: usize = 64;
+/// The largest piece in which a state is handed over. The machine spreads each over its own
+/// threads, which pays only for large ones.
+const PIECE_BYTES: usize = 48 << 20;
+/// How many finished pieces each reading thread may be ahead. Most shards make one.
+const PIECES_AHEAD: usize = 1;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Shard {
