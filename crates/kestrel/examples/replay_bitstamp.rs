@@ -64,7 +64,14 @@ impl Replay {
         }
         self.batches[order.side as usize].push(Op::place(order));
         self.recent[order.side as usize].insert((order.price, order.client_id.0));
-        if crosses(&self.recent) { self.flush().await } else { Ok(()) }
+        if crosses(&self.recent) {
+            self.flush().await?;
+            // Whatever is better than the real best price has been filled.
+            let book = self.clients[0].book(order.market, 1).await?;
+            self.recent[0].retain(|bid| book.bids.first().is_some_and(|best| bid.0 <= best.price));
+            self.recent[1].retain(|ask| book.asks.first().is_some_and(|best| ask.0 >= best.price));
+        }
+        Ok(())
     }
 
     async fn flush(&mut self) -> Result<()> {
