@@ -4,37 +4,36 @@
 //! is touched. Growing therefore copies nothing, and large arenas sit on huge pages.
 #![allow(unsafe_code, reason = "a typed slice over a mapping, and the prefetch instruction")]
 
+use crate::pages::{self, PAGE_BYTES};
 use bytemuck::Zeroable;
-use memmap2::{MmapMut, MmapOptions};
-use std::marker::PhantomData;
+use memmap2::MmapRaw;
 use std::ops::{Deref, DerefMut};
-
-/// The start of an arena stays on small pages, so that a small venue stays small.
-const SMALL_PAGES_BYTES: usize = 2 << 20;
+use std::sync::Arc;
 
 const APPEND_AHEAD_BYTES: usize = 512;
 
 /// A vector of plain values with a fixed largest length.
 pub struct Arena<T> {
-    map: MmapMut,
+    start: *mut T,
     len: usize,
+    /// The first item of a page that has not been reached, or else the capacity.
+    horizon: usize,
     capacity: usize,
-    item: PhantomData<T>,
+    map: Arc<MmapRaw>,
 }
+
+// SAFETY: an arena owns its items, as a vector does. Others that hold the mapping only advise.
+unsafe impl<T: Send> Send for Arena<T> {}
+// SAFETY: a shared arena gives only shared access to its items.
+unsafe impl<T: Sync> Sync for Arena<T> {}
 
 impl<T: Copy> Arena<T> {
     /// An empty arena that can grow to `capacity` items.
     pub fn new(capacity: usize) -> Self {
         const { assert!(size_of::<T>() > 0 && align_of::<T>() <= 4096) };
         let bytes = capacity.checked_mul(size_of::<T>()).expect("an arena fits the address space");
-        let map = MmapOptions::new().len(bytes).no_reserve_swap().map_anon();
-        let map = map.expect("address space must not be limited (ulimit -v, strict overcommit)");
-        #[cfg(target_os = "linux")]
-        if let Some(rest @ 1..) = bytes.checked_sub(SMALL_PAGES_BYTES) {
-            // Only advice: without huge pages the arena is slower, and as right.
-            let _ = map.advise_range(memmap2::Advice::HugePage, SMALL_PAGES_BYTES, rest);
-        }
-        Self { map, len: 0, capacity, item: PhantomData }
+        let map = pages::reserve(bytes);
+        Self { start: map.as_mut_ptr().cast(), len: 0, horizon: 0, capacity, map }
     }
 
     /// `len` zeroed items, which cost nothing until they are written.
@@ -48,9 +47,9 @@ impl<T: Copy> Arena<T> {
     /// Appends an item. Panics at the capacity.
     #[inline(always)]
     pub fn push(&mut self, item: T) {
-        assert!(self.len < self.capacity, "an arena is full");
-        // SAFETY: the mapping is page-aligned, and has room for `capacity` items.
-        unsafe { self.map.as_mut_ptr().cast::<T>().add(self.len).write(item) };
+        self.will_write(self.len);
+        // SAFETY: the mapping is page-aligned, and `will_write` has checked that it has room.
+        unsafe { self.start.add(self.len).write(item) };
         self.len += 1;
         // The processor does not foresee slow runs of stores, and each miss holds up all later ones.
         self.prefetch_at(self.len, APPEND_AHEAD_BYTES);
@@ -58,6 +57,23 @@ impl<T: Copy> Arena<T> {
             self.prefetch_at(self.len, APPEND_AHEAD_BYTES + 64);
             self.prefetch_at(self.len, APPEND_AHEAD_BYTES + 128);
         }
+    }
+
+    /// Says that writing has come this far, so that the pages after it are made ready. Panics at
+    /// the capacity.
+    #[inline(always)]
+    pub(crate) fn will_write(&mut self, index: usize) {
+        if index >= self.horizon {
+            self.pass_horizon(index);
+        }
+    }
+
+    #[cold]
+    fn pass_horizon(&mut self, index: usize) {
+        assert!(index < self.capacity, "an arena is full");
+        let page = index * size_of::<T>() / PAGE_BYTES;
+        pages::reached(&self.map, page);
+        self.horizon = ((page + 1) * PAGE_BYTES).div_ceil(size_of::<T>()).min(self.capacity);
     }
 
     /// Removes the last item, if more than `keep` are held.
@@ -75,7 +91,7 @@ impl<T: Copy> Arena<T> {
     /// Starts to load the cache line with one byte of an item. Any index is allowed.
     #[inline]
     pub fn prefetch_at(&self, index: usize, offset: usize) {
-        let item = self.map.as_ptr().cast::<T>().wrapping_add(index);
+        let item = self.start.wrapping_add(index);
         prefetch_line(item.cast::<u8>().wrapping_add(offset));
     }
 
@@ -119,7 +135,7 @@ impl<T> Deref for Arena<T> {
     #[inline]
     fn deref(&self) -> &[T] {
         // SAFETY: the first `len` items were written by `push`, or are zeroes of a `Zeroable` type.
-        unsafe { std::slice::from_raw_parts(self.map.as_ptr().cast(), self.len) }
+        unsafe { std::slice::from_raw_parts(self.start, self.len) }
     }
 }
 
@@ -127,6 +143,6 @@ impl<T> DerefMut for Arena<T> {
     #[inline]
     fn deref_mut(&mut self) -> &mut [T] {
         // SAFETY: as in `deref`, and the mapping is private to this arena.
-        unsafe { std::slice::from_raw_parts_mut(self.map.as_mut_ptr().cast(), self.len) }
+        unsafe { std::slice::from_raw_parts_mut(self.start, self.len) }
     }
 }

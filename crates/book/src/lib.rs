@@ -11,6 +11,7 @@ mod index;
 mod ladder;
 mod levels;
 mod order;
+mod pages;
 mod table;
 
 pub use arena::{Arena, prefetch, prefetch_line};

@@ -154,6 +154,7 @@ impl<E: Entry> Table<E> {
         // Stop only at an empty slot: everything after it has its home after it too.
         let mut at = old.home(self.split as u32);
         let enough = at + MOVE_SLOTS;
+        new.slots.will_write(2 * at);
         while at < enough || !old.slots[at].is_empty() {
             if !old.slots[at].is_empty() {
                 new.insert(old.slots[at].hash(self.seed), old.slots[at]);

@@ -157,5 +157,9 @@ fn time_loading(venue: Venue) {
     for piece in &pieces {
         exchange.load_records(piece.iter()).expect("the records are whole");
     }
-    println!("loading {} pieces of records, by the wall clock: {:.1?}", pieces.len(), start.elapsed());
+    println!(
+        "loading {} pieces of records, by the wall clock: {:.1?}",
+        pieces.len(),
+        start.elapsed()
+    );
 }

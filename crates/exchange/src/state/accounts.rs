@@ -45,8 +45,8 @@ impl StakeId {
 pub struct StakeSlot {
     pub account: AccountId,
     pub market: MarketId,
-    /// Whether it is in the ranking's backlog.
-    pub unranked: bool,
+    /// Whether it is among its market's holders, for ranking.
+    pub holder: bool,
     /// Its live orders, by order id.
     pub orders: Chain,
     pub stake: Stake,
@@ -114,7 +114,7 @@ impl Exchange {
     fn add_stake(&mut self, account: AccountId, market: MarketId) -> StakeId {
         let id = StakeId(self.stakes.len() as u32);
         let (orders, stake) = Default::default();
-        self.stakes.push(StakeSlot { account, market, unranked: false, orders, stake });
+        self.stakes.push(StakeSlot { account, market, holder: false, orders, stake });
         self.stake_index.insert(stake_key(account, market), id.0);
         // The list outlives an account whose opening is undone, as its empty stakes do.
         self.stakes_of[account.0 as usize].add(market, id);
@@ -237,7 +237,7 @@ impl Exchange {
         let isolated = &mut self.accounts[account.0 as usize].isolated_stakes;
         *isolated = *isolated + u32::from(new.isolated) - u32::from(old.isolated);
         self.watch.suspect(account);
-        self.rank_later(id, &old);
+        self.rerank(id);
     }
 
     #[inline]

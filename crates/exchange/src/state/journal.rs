@@ -118,7 +118,7 @@ impl Journal {
 pub struct Spares(Arc<Mutex<Vec<Journal>>>);
 
 impl Spares {
-    const KEPT_MAX: usize = 2;
+    const KEPT_MAX: usize = 4;
 
     pub fn take(&self) -> Journal {
         self.0.lock().pop().unwrap_or_else(Journal::new)

@@ -100,7 +100,7 @@ impl Exchange {
     pub(crate) fn add_market(&mut self, market: Market) -> MarketId {
         self.markets.push(market);
         self.books.add_market();
-        self.ranking.add_market();
+        self.rankings.push(Default::default());
         MarketId(self.markets.len() as u16 - 1)
     }
 

@@ -84,7 +84,8 @@ pub struct Exchange {
     pub(crate) dead_men: BTreeSet<(Millis, AccountId)>,
     drift: headroom::Drift,
     pub(crate) watch: watch::Watch,
-    ranking: ranking::Ranking,
+    /// By market.
+    rankings: Vec<ranking::Ranking>,
     hints: hints::Hints,
 
     pub(crate) block: BlockUse,
@@ -113,7 +114,7 @@ impl Exchange {
             dead_men: BTreeSet::new(),
             drift: headroom::Drift::default(),
             watch: watch::Watch::default(),
-            ranking: ranking::Ranking::default(),
+            rankings: Vec::new(),
             hints: hints::Hints::default(),
             block: BlockUse::default(),
             action: None,
@@ -147,7 +148,7 @@ impl Exchange {
             + size_of_val(&self.stakes_of[..])
             + self.stakes.len() * size_of::<(MarketId, StakeId)>()
             + size_of_val(&self.markets[..])
-            + self.ranking.bytes()
+            + self.rankings.iter().map(ranking::Ranking::bytes).sum::<usize>()
             + (trees + self.dead_men.len()) * TREE_ENTRY;
         bytes as u64
     }

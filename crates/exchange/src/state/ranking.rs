@@ -1,40 +1,38 @@
-//! Each market's positions in deleveraging order, kept up lazily.
+//! Each market's positions in deleveraging order, built when they are first needed.
 //!
-//! Deleveraging is rare and fills are not. A changed stake joins a backlog once, however often it
-//! trades, and is ranked again when it leaves: when the backlog is full, or the ranking is needed.
+//! Deleveraging is rare and fills are not, so in calm times a fill costs the ranking nothing. The
+//! first deleveraging of a market passes once over its positions to make a heap. From then on each
+//! change adds an entry, and outdated ones are skipped, until so many have come that building the
+//! heap again would be cheaper.
 
 use super::{Exchange, Position, StakeId};
 use crate::math;
 use kestrel_types::*;
-use std::collections::{BTreeSet, VecDeque};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
-/// Bounds the pause of a deleveraging that follows a quiet spell.
-const BACKLOG_MAX: usize = 1 << 15;
+/// Changes that even the smallest heaps outlast.
+const CHANGES_MIN: usize = 64;
 
-/// The side that opened a position, and its rank there.
-type Rank = (Side, u64);
+type Entry = Reverse<(u64, AccountId, u32)>;
 
 #[derive(Default)]
 pub struct Ranking {
-    /// By market and side.
-    ranked: Vec<[BTreeSet<(u64, AccountId)>; 2]>,
-    /// Stakes that changed, with the rank that they are still filed under.
-    backlog: VecDeque<(StakeId, Option<Rank>)>,
+    /// Every stake with a position, and some that had one.
+    holders: Vec<StakeId>,
+    /// Longs and shorts, while `changes_left` is above zero.
+    heaps: [BinaryHeap<Entry>; 2],
+    changes_left: usize,
 }
 
 impl Ranking {
-    pub fn add_market(&mut self) {
-        self.ranked.push(Default::default());
-    }
-
-    /// The memory in use, taking tree nodes as half full.
     pub fn bytes(&self) -> usize {
-        let ranked: usize = self.ranked.iter().flatten().map(BTreeSet::len).sum();
-        ranked * 2 * size_of::<(u64, AccountId)>()
+        size_of_val(&self.holders[..])
     }
 }
 
-fn rank(position: &Position) -> Option<Rank> {
+/// The side that opened a position, and its rank there.
+fn rank(position: &Position) -> Option<(Side, u64)> {
     let entry = |lots: i64| math::floor(position.cost.0.abs(), lots) as u64;
     match position.lots {
         0 => None,
@@ -44,34 +42,57 @@ fn rank(position: &Position) -> Option<Rank> {
 }
 
 impl Exchange {
-    /// Notes that a stake's position, which was `old`, has changed.
+    /// Notes that a stake's position has changed.
     #[inline]
-    pub(super) fn rank_later(&mut self, id: StakeId, old: &Position) {
-        if !std::mem::replace(&mut self.stakes[id.index()].unranked, true) {
-            self.ranking.backlog.push_back((id, rank(old)));
-            self.rank_backlog(BACKLOG_MAX);
+    pub(super) fn rerank(&mut self, id: StakeId) {
+        let slot = &mut self.stakes[id.index()];
+        let ranking = &mut self.rankings[usize::from(slot.market.0)];
+        if !std::mem::replace(&mut slot.holder, true) {
+            ranking.holders.push(id);
         }
-    }
-
-    fn rank_backlog(&mut self, keep: usize) {
-        while self.ranking.backlog.len() > keep {
-            let (id, old) = self.ranking.backlog.pop_front().expect("the backlog is not empty");
-            let slot = &mut self.stakes[id.index()];
-            slot.unranked = false;
-            let sides = &mut self.ranking.ranked[usize::from(slot.market.0)];
-            if let Some((side, rank)) = old {
-                sides[side as usize].remove(&(rank, slot.account));
-            }
-            if let Some((side, rank)) = rank(&slot.stake.position) {
-                sides[side as usize].insert((rank, slot.account));
+        if ranking.changes_left > 0
+            && let Some((side, rank)) = rank(&slot.stake.position)
+        {
+            ranking.heaps[side as usize].push(Reverse((rank, slot.account, id.0)));
+            ranking.changes_left -= 1;
+            if ranking.changes_left == 0 {
+                ranking.heaps = Default::default();
             }
         }
     }
 
     /// The first-ranked position that was opened by this side.
     pub(crate) fn first_ranked(&mut self, market: MarketId, side: Side) -> Option<StakeId> {
-        self.rank_backlog(0);
-        let &(_, account) = self.ranking.ranked[usize::from(market.0)][side as usize].first()?;
-        self.find_stake(account, market)
+        if self.rankings[usize::from(market.0)].changes_left == 0 {
+            self.build_ranking(market);
+        }
+        let heap = &mut self.rankings[usize::from(market.0)].heaps[side as usize];
+        loop {
+            let &Reverse((filed, _, id)) = heap.peek()?;
+            if rank(&self.stakes[id as usize].stake.position) == Some((side, filed)) {
+                return Some(StakeId(id));
+            }
+            heap.pop();
+        }
+    }
+
+    fn build_ranking(&mut self, market: MarketId) {
+        const LOOK_AHEAD: usize = 32;
+        let ranking = &mut self.rankings[usize::from(market.0)];
+        let mut entries = [Vec::new(), Vec::new()];
+        for group in std::mem::take(&mut ranking.holders).chunks(LOOK_AHEAD) {
+            group.iter().for_each(|id| self.stakes.prefetch_whole(id.index()));
+            for &id in group {
+                let slot = &mut self.stakes[id.index()];
+                let Some((side, rank)) = rank(&slot.stake.position) else {
+                    slot.holder = false;
+                    continue;
+                };
+                entries[side as usize].push(Reverse((rank, slot.account, id.0)));
+                ranking.holders.push(id);
+            }
+        }
+        ranking.heaps = entries.map(BinaryHeap::from);
+        ranking.changes_left = ranking.holders.len() + CHANGES_MIN;
     }
 }
