@@ -19,7 +19,9 @@ pub struct Settings {
     pub backlog_bytes_max: usize,
     /// The most output that all connections may leave unread. The worst are dropped first.
     pub all_backlog_bytes_max: usize,
-    /// The most items in one page of history.
+    /// The most of the feed that is kept for clients to resume from. Shards share it.
+    pub recent_bytes_max: usize,
+    /// The most items in one page of the archive's history.
     pub history_page: u32,
 }
 
@@ -33,7 +35,8 @@ impl Default for Settings {
             in_flight_bytes_max: 128 << 20,
             backlog_bytes_max: 32 << 20,
             all_backlog_bytes_max: 256 << 20,
-            history_page: 2_000,
+            recent_bytes_max: 128 << 20,
+            history_page: kestrel_types::PAGE_MAX,
         }
     }
 }

@@ -7,6 +7,7 @@ mod inbound;
 mod logon;
 mod publish;
 mod reads;
+mod recent;
 mod requests;
 mod streams;
 
@@ -48,6 +49,7 @@ pub struct Shard {
     closed: BlockId,
     streams: streams::Streams,
     staged: publish::Staged,
+    recent: recent::Recent,
     reads: reads::Reads,
     to_uplink: Vec<ToUplink>,
     scratch: Vec<u8>,

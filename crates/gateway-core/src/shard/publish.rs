@@ -3,7 +3,7 @@
 //! Streams are published in the order of their first item in the block. So the connections that
 //! have waited longest are written first, and a long fan-out delays those with time to spare.
 
-use super::{ConnId, Shard, connection::Phase, reads::Purpose, streams::*};
+use super::{ConnId, Shard, connection::Phase, reads::Purpose, recent::*, streams::*};
 use kestrel_types::{client_wire::*, codec::*, *};
 use std::ops::Range;
 
@@ -94,7 +94,7 @@ impl Staged {
 impl Shard {
     pub(super) fn start_feed(&mut self, block: BlockId) {
         if self.open.replace(block).is_some() {
-            self.staged = Staged::default();
+            (self.staged, self.recent) = Default::default();
             self.streams.channels.clear();
             for conn in self.connections.all.keys().collect::<Vec<_>>() {
                 self.shut(conn, Goodbye::FeedLost);
@@ -105,7 +105,7 @@ impl Shard {
     }
 
     pub(super) fn stage(&mut self, chunk: Chunk) {
-        const FEED: &str = "a replica's feed is well formed";
+        self.recent.add(&chunk, self.settings.recent_bytes_max);
         let mut sample = None;
         for item in chunk.updates.raw() {
             let stream = Stream::Account(decode_prefix(item).expect(FEED).0);
@@ -123,12 +123,11 @@ impl Shard {
                 }
             }
         }
-        let trades = chunk.trades.raw().map(|item| (1, Stream::Trades as fn(_) -> _, item));
-        let books = chunk.books.raw().map(|item| (2, Stream::Book as fn(_) -> _, item));
-        for (kind, stream_of, item) in trades.chain(books) {
-            let ((market, seq), _) = decode_prefix::<(MarketId, u64)>(item).expect(FEED);
-            if let Some(channel) = self.streams.channels.get_mut(&stream_of(market)) {
-                self.staged.add(channel, (stream_of(market), seq), kind, item);
+        let books = chunk.books.raw().map(|item| (2, item));
+        for (kind, item) in chunk.trades.raw().map(|item| (1, item)).chain(books) {
+            let place = place_of(kind, item);
+            if let Some(channel) = self.streams.channels.get_mut(&place.0) {
+                self.staged.add(channel, place, kind, item);
             }
         }
         let is_followed =

@@ -13,6 +13,8 @@ const OWN_SENT_MAX: usize = 1_024;
 const CLIENTS_SENT_MAX: usize = 1_024;
 /// With this many waiting their turn, no more requests are taken.
 const WAITING_MAX: usize = 250_000;
+/// The work on recent blocks in one poll, in items indexed: a millisecond or two.
+const RECALL_BUDGET: usize = 40_000;
 
 /// Why the shard asks.
 #[derive(Clone, Copy, Debug)]
@@ -35,6 +37,8 @@ pub(super) enum Purpose {
 
 #[derive(Debug, Default)]
 pub(super) struct Reads {
+    /// What is left of this poll's [`RECALL_BUDGET`].
+    pub budget: usize,
     last_token: u64,
     /// Never iterated, so its order does not matter.
     own: FxHashMap<u64, (ConnId, Purpose)>,
@@ -101,7 +105,9 @@ impl Shard {
     }
 
     pub(super) fn send_reads(&mut self) {
+        self.reads.budget = RECALL_BUDGET;
         while self.reads.own.len() < OWN_SENT_MAX
+            && self.reads.budget > 0
             && let Some((conn, purpose)) = self.reads.waiting.pop_front()
         {
             if !self.is_live(conn) {

@@ -3,13 +3,13 @@
 //! A follower is sent an item only if it is the one after its cursor, be it from history or from
 //! the feed. So the two can overlap freely, and any gap just leads back to history.
 
-use super::{ConnId, Shard, reads::Purpose};
+use super::{ConnId, Shard, reads::Purpose, recent::Recalled};
 use kestrel_types::{client_wire::*, *};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 /// A connection with this much unwritten gets no more history yet.
-const PACE_BYTES: usize = 256 << 10;
+const PACE_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Position {
@@ -170,20 +170,33 @@ impl Shard {
         self.start_at(conn, stream, after, false);
     }
 
+    /// Goes on with a follower's history from recent blocks, or returns the query for the archive.
     pub(super) fn next_page(
         &mut self,
         conn: ConnId,
         stream: Stream,
         round: u64,
     ) -> Option<(BlockId, Query)> {
-        let follower = *self.streams.in_round(stream, conn, round)?;
-        let Position::At { cursor, .. } = follower.position else { return None };
-        if self.connections.all[conn].unwritten().len() > PACE_BYTES {
+        let Follower { position, joined, .. } = *self.streams.in_round(stream, conn, round)?;
+        let Position::At { cursor, .. } = position else { return None };
+        if self.connections.all[conn].unwritten().len()
+            > PACE_BYTES.min(self.settings.backlog_bytes_max / 4)
+        {
             self.reads.rest(conn, Purpose::History { stream, round });
             return None;
         }
-        let query = Query::History { stream, after: cursor, limit: self.settings.history_page };
-        Some((follower.joined.max(self.closed), query))
+        match self.recent.recall(stream, cursor, &mut self.reads.budget) {
+            Recalled::Later => self.read(conn, Purpose::History { stream, round }),
+            Recalled::Page(page) if !page.is_empty() || joined <= self.closed => {
+                self.send_page(conn, stream, cursor, page);
+            }
+            Recalled::Page(_) | Recalled::Unknown => {
+                let query =
+                    Query::History { stream, after: cursor, limit: self.settings.history_page };
+                return Some((joined.max(self.closed), query));
+            }
+        }
+        None
     }
 
     pub(super) fn page_found(
@@ -194,10 +207,20 @@ impl Shard {
         result: QueryResult,
     ) {
         let position = self.streams.in_round(stream, conn, round).map(|follower| follower.position);
-        let Some(Position::At { mut cursor, .. }) = position else { return };
-        let Ok((_, Reply::History(page))) = result else {
-            return self.end_stream(conn, stream, result);
-        };
+        let Some(Position::At { cursor, .. }) = position else { return };
+        match result {
+            Ok((_, Reply::History(page))) => self.send_page(conn, stream, cursor, page),
+            other => self.end_stream(conn, stream, other),
+        }
+    }
+
+    fn send_page(
+        &mut self,
+        conn: ConnId,
+        stream: Stream,
+        mut cursor: u64,
+        page: Vec<(BlockHead, StreamItem)>,
+    ) {
         let (was_end, mut last) = (page.is_empty(), 0);
         for (head, item) in page {
             last = item.place().1;

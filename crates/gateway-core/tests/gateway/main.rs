@@ -48,8 +48,12 @@ fn heal(rig: &mut Rig) {
 fn every_answer_is_true_and_every_stream_whole_whatever_fails() {
     for seed in 0..200 {
         println!("seed {seed}");
-        let settings =
-            Settings { feeds: seed as usize % 3 + 1, history_page: 5, ..Settings::default() };
+        let settings = Settings {
+            feeds: seed as usize % 3 + 1,
+            history_page: 5,
+            recent_bytes_max: [0, 500, 1 << 20][seed as usize / 3 % 3],
+            ..Settings::default()
+        };
         let mut rig = Rig::new(seed, settings);
         for account in 1..=USERS as u32 {
             let updates =

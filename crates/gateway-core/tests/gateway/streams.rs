@@ -16,7 +16,8 @@ fn emit_for_ms(rig: &mut Rig, ms: u64) {
 
 #[test]
 fn a_stream_resumes_through_history_into_the_feed() {
-    let mut rig = Rig::new(1, Settings { history_page: 7, ..Settings::default() });
+    let mut rig =
+        Rig::new(1, Settings { history_page: 7, recent_bytes_max: 1_000, ..Settings::default() });
     emit_for_ms(&mut rig, 1_000);
     let user = rig.add(session(1, 0, Updates::After(UpdateSeq(3))));
     emit_for_ms(&mut rig, 2_000);
@@ -35,7 +36,7 @@ fn an_item_of_the_open_block_that_passed_before_the_logon_is_not_lost() {
 
 #[test]
 fn a_cursor_outside_the_archive_gets_a_named_error() {
-    let mut rig = Rig::new(1, Settings::default());
+    let mut rig = Rig::new(1, Settings { recent_bytes_max: 0, ..Settings::default() });
     emit_for_ms(&mut rig, 200);
     rig.venue.archive_floor = 5;
     for (after, why) in [(4, QueryError::TooOld), (21, QueryError::BeyondEnd)] {
@@ -106,4 +107,15 @@ fn a_cursor_from_a_gateway_that_is_further_on_is_waited_for() {
     behind.run_ms(200);
     assert_eq!(behind.users[moved].error, None);
     assert_eq!(behind.users[moved].updates().last(), behind.venue.history(ACCOUNT).last());
+}
+
+#[test]
+fn a_recent_cursor_needs_no_archive() {
+    let mut rig = Rig::new(1, Settings::default());
+    rig.venue.archive_floor = u64::MAX;
+    emit_for_ms(&mut rig, 5_000);
+    let user = rig.add(session(1, 0, Updates::After(UpdateSeq(3))));
+    emit_for_ms(&mut rig, 300);
+    rig.run_ms(200);
+    assert_eq!(rig.users[user].updates(), rig.venue.history(ACCOUNT)[3..]);
 }
