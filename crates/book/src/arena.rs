@@ -1,6 +1,6 @@
-//! A vector that never moves.
+//! A vector that grows without moving.
 //!
-//! It reserves address space for its largest size at once, and the kernel supplies memory as it
+//! It reserves address space for its largest likely size, and the kernel supplies memory as it
 //! is touched. Growing therefore copies nothing, and large arenas sit on huge pages.
 #![allow(unsafe_code, reason = "a typed slice over a mapping, and the prefetch instruction")]
 
@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 const APPEND_AHEAD_BYTES: usize = 512;
 
-/// A vector of plain values with a fixed largest length.
+/// A vector of plain values.
 pub struct Arena<T> {
     start: *mut T,
     len: usize,
@@ -28,7 +28,7 @@ unsafe impl<T: Send> Send for Arena<T> {}
 unsafe impl<T: Sync> Sync for Arena<T> {}
 
 impl<T: Copy> Arena<T> {
-    /// An empty arena that can grow to `capacity` items.
+    /// An empty arena with address space for `capacity` items. Past that it moves, as a vector does.
     pub fn new(capacity: usize) -> Self {
         const { assert!(size_of::<T>() > 0 && align_of::<T>() <= 4096) };
         let bytes = capacity.checked_mul(size_of::<T>()).expect("an arena fits the address space");
@@ -44,11 +44,11 @@ impl<T: Copy> Arena<T> {
         Self { len, ..Self::new(len) }
     }
 
-    /// Appends an item. Panics at the capacity.
+    /// Appends an item.
     #[inline(always)]
     pub fn push(&mut self, item: T) {
         self.will_write(self.len);
-        // SAFETY: the mapping is page-aligned, and `will_write` has checked that it has room.
+        // SAFETY: the mapping is page-aligned, and `will_write` has made room.
         unsafe { self.start.add(self.len).write(item) };
         self.len += 1;
         // The processor does not foresee slow runs of stores, and each miss holds up all later ones.
@@ -59,8 +59,7 @@ impl<T: Copy> Arena<T> {
         }
     }
 
-    /// Says that writing has come this far, so that the pages after it are made ready. Panics at
-    /// the capacity.
+    /// Says that writing has come this far, so that the pages after it are made ready.
     #[inline(always)]
     pub(crate) fn will_write(&mut self, index: usize) {
         if index >= self.horizon {
@@ -70,7 +69,11 @@ impl<T: Copy> Arena<T> {
 
     #[cold]
     fn pass_horizon(&mut self, index: usize) {
-        assert!(index < self.capacity, "an arena is full");
+        if index >= self.capacity {
+            let mut larger = Self::new(2 * index);
+            self.iter().for_each(|&item| larger.push(item));
+            *self = larger;
+        }
         let page = index * size_of::<T>() / PAGE_BYTES;
         pages::reached(&self.map, page);
         self.horizon = ((page + 1) * PAGE_BYTES).div_ceil(size_of::<T>()).min(self.capacity);
@@ -144,5 +147,21 @@ impl<T> DerefMut for Arena<T> {
     fn deref_mut(&mut self) -> &mut [T] {
         // SAFETY: as in `deref`, and the mapping is private to this arena.
         unsafe { std::slice::from_raw_parts_mut(self.start, self.len) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn items_survive_helpers_and_outgrowing_the_reservation() {
+        let mut arena = Arena::new(3);
+        (0..3_000_000u64).for_each(|item| arena.push([item; 3]));
+        assert!(arena.iter().copied().eq((0..3_000_000).map(|item| [item; 3])));
+        assert_eq!(
+            (arena.pop_above(2_999_999), arena.pop_above(2_999_999)),
+            (Some([2_999_999; 3]), None)
+        );
     }
 }

@@ -223,22 +223,6 @@ impl Books {
         self.nodes.0[slot.0 as usize].links[GROUP].next.some()
     }
 
-    /// A group's oldest order with an id above `after`. It walks in from both ends.
-    pub fn first_after(&self, group: &Chain, after: OrderId) -> Option<Slot> {
-        let (mut front, mut back) = (group.first()?, group.last()?);
-        if self[back].id <= after {
-            return None;
-        }
-        while self[front].id <= after {
-            let before = self.nodes.0[back.0 as usize].links[GROUP].prev;
-            if self[before].id <= after {
-                return Some(back);
-            }
-            (front, back) = (self.next_in_group(front)?, before);
-        }
-        Some(front)
-    }
-
     /// One side's best levels.
     pub fn levels(&self, market: MarketId, side: Side, depth: usize) -> Vec<Level> {
         let prices = self.levels.ladder(market, side).iter().take(depth);

@@ -11,6 +11,12 @@ impl Slot {
     /// Ends a list. It is a real, unused slot, so that links to it can be written blindly.
     pub(crate) const NONE: Self = Self(0);
 
+    /// True of one slot in 128. Clients cannot see slots, so they cannot avoid these.
+    #[inline]
+    pub fn is_sample(self) -> bool {
+        self.0.wrapping_mul(0x9e37_79b9) >> 25 == 0
+    }
+
     #[inline]
     pub(crate) fn some(self) -> Option<Self> {
         (self != Self::NONE).then_some(self)
@@ -29,12 +35,6 @@ impl Chain {
     #[inline]
     pub fn first(&self) -> Option<Slot> {
         self.head.some()
-    }
-
-    /// The newest order.
-    #[inline]
-    pub fn last(&self) -> Option<Slot> {
-        self.tail.some()
     }
 }
 

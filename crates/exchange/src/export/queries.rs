@@ -105,9 +105,7 @@ impl Exchange {
     ) -> Result<Vec<OrderInfo>, Reject> {
         self.check_account(id)?;
         let entry = |slot: Slot| Reverse((self.books[slot].id, slot));
-        let starts = self
-            .stake_ids(id)
-            .filter_map(|id| self.books.first_after(&self.slot(id).orders, after));
+        let starts = self.stake_ids(id).filter_map(|id| self.first_order_after(id, after));
         let mut next: BinaryHeap<_> = starts.map(entry).collect();
         let merged = std::iter::from_fn(|| {
             let Reverse((_, slot)) = next.pop()?;

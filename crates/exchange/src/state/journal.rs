@@ -10,8 +10,8 @@ use kestrel_types::*;
 use parking_lot::Mutex;
 use std::sync::Arc;
 
-/// Address space for each large log: far more than a boundary's blocks can fill.
-const ENTRIES_RESERVED: usize = 1 << 28;
+/// Address space for each large log: several times what a boundary's blocks can fill.
+const ENTRIES_RESERVED: usize = 1 << 24;
 
 #[derive(Clone, Copy, Debug)]
 pub enum OrderStep {

@@ -1,6 +1,7 @@
 //! The exchange's data, and the only code that changes it.
 
 mod accounts;
+mod bookmarks;
 mod headroom;
 mod hints;
 mod journal;
@@ -24,8 +25,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// Address space for stakes. Memory runs out long before it does.
-pub const STAKES_RESERVED: usize = 1 << 30;
+/// Address space for stakes: 100,000 accounts that each use 1,000 markets.
+pub const STAKES_RESERVED: usize = 1 << 27;
 
 /// The venue-wide part of the replicated state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +80,8 @@ pub struct Exchange {
     stake_index: Index,
     pub(crate) stakes_of: Vec<StakeList>,
     pub(crate) tags: BTreeMap<(AccountId, OrderTag), Slot>,
+    /// By stake and order id.
+    bookmarks: BTreeMap<(u32, OrderId), Slot>,
     /// Waiting orders, in firing order.
     waiting: BTreeMap<orders::WaitingKey, Slot>,
     pub(crate) dead_men: BTreeSet<(Millis, AccountId)>,
@@ -110,6 +113,7 @@ impl Exchange {
             stake_index: Index::default(),
             stakes_of: Vec::new(),
             tags: BTreeMap::new(),
+            bookmarks: BTreeMap::new(),
             waiting: BTreeMap::new(),
             dead_men: BTreeSet::new(),
             drift: headroom::Drift::default(),
@@ -149,7 +153,7 @@ impl Exchange {
             + self.stakes.len() * size_of::<(MarketId, StakeId)>()
             + size_of_val(&self.markets[..])
             + self.rankings.iter().map(ranking::Ranking::bytes).sum::<usize>()
-            + (trees + self.dead_men.len()) * TREE_ENTRY;
+            + (trees + self.dead_men.len() + self.bookmarks.len()) * TREE_ENTRY;
         bytes as u64
     }
 }

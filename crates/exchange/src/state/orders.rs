@@ -133,6 +133,7 @@ impl Exchange {
         let stake = StakeId(order.group);
         self.count_in(&order);
         let slot = self.books.insert(order, &mut self.stakes[stake.index()].orders, place);
+        self.add_bookmark(&order, slot);
         if order.flags.has_extras() {
             self.file_extras(slot, extras);
         }
@@ -154,6 +155,7 @@ impl Exchange {
                 let stake = self.stake_id(draft.order.account, draft.order.market);
                 draft.order.group = stake.0;
                 self.count_in(&draft.order);
+                self.add_bookmark(&draft.order, draft.slot());
                 draft.join_group(&mut self.stakes[stake.index()].orders);
             }
         }
@@ -165,6 +167,7 @@ impl Exchange {
         let stake = StakeId(order.group);
         self.add_open(stake, order.side, -counted_lots(&order));
         self.accounts[order.account.0 as usize].open_orders -= 1;
+        self.remove_bookmark(&order, slot);
         if order.flags.has_extras() {
             self.unfile_extras(slot);
         }

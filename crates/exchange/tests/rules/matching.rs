@@ -196,9 +196,11 @@ fn a_delta_has_only_the_levels_that_differ() {
 #[test]
 fn pages_of_orders_join_up_across_markets() {
     let mut desk = desk();
-    desk.bulk((1..=50).map(|id| (1, format!("buy 1@90 m{} #{id}", id % 3 % 2))));
-    for after in 0..=50 {
-        let page = desk.exchange.orders(AccountId(1), OrderId(after), 7).unwrap();
-        assert!(page.iter().map(|order| order.order_id.0).eq((after + 1..=50).take(7)));
+    desk.bulk((1..=20_000).map(|id| (1, format!("buy 1@90 m{} #{id}", id % 3 % 2))));
+    desk.bulk((1..=20_000).step_by(2).map(|id| (1, format!("cancel #{id}"))));
+    for after in (0..=20_020).step_by(7) {
+        let page = desk.exchange.orders(AccountId(1), OrderId(after), 9).unwrap();
+        let expected = (after + 1..=20_000).filter(|id| id % 2 == 0).take(9);
+        assert!(page.iter().map(|order| order.order_id.0).eq(expected), "after {after}");
     }
 }
