@@ -15,6 +15,9 @@ use kestrel_types::{node_wire::SlowBlockCost, *};
 use kestrel_vm::gas;
 use std::{sync::Arc, time::Duration};
 
+/// Room for the updates of a usual call.
+const BYTES_PER_CALL: usize = 320;
+
 /// The whole replicated state, and the rules that change it.
 pub struct Machine {
     pub(crate) exchange: Exchange,
@@ -127,19 +130,21 @@ impl Machine {
         let id = self.head.id.next();
         assert_eq!(number, id.number, "fast block gap");
         let time = time.max(self.head.time);
-        self.exchange.close_block(time, &mut self.outbox.open.raw);
+        self.exchange.close_block(time, &mut self.outbox.raw);
         self.head = BlockHead { id, time, count: std::mem::take(&mut self.ordinal) };
         self.outbox.number_each(&mut self.streams);
         self.outbox.close(self.head);
     }
 
     fn seal(&mut self, boundary: Boundary, calls: u32) -> BoundaryJob {
-        let (mut out, slow_changes, work) = self.slow.seal(&mut self.exchange, calls as usize);
-        self.exchange.publish_books(&mut out);
+        self.outbox.reserve(calls as usize * BYTES_PER_CALL);
+        let (trades, slow_changes, work) =
+            self.slow.seal(&mut self.exchange, calls as usize, |event| {
+                self.outbox.number_encoded(event, &mut self.streams);
+            });
+        self.outbox.raw.trades = trades;
+        self.exchange.publish_books(&mut self.outbox.raw);
         self.head = BlockHead { id: self.head.id.next(), count: calls, ..self.head };
-        // The fast block's close emptied the open piece.
-        self.outbox.open.raw = out;
-        self.outbox.number_each(&mut self.streams);
         self.outbox.close(self.head);
 
         let own = self.take_own_changes();

@@ -1,49 +1,43 @@
-//! Numbers events as updates on the matching thread, and encodes them away from it.
+//! Numbers events as updates, and collects them into pieces of a block's output.
+//!
+//! Updates are encoded at once, while their events are in the cache. Handing the events to another
+//! thread instead costs the matching thread more, in cold memory, than the encoding does.
 
 use crate::streams::Streams;
+use kestrel_slow_lane::EncodedEvent;
 use kestrel_types::{codec::*, *};
-use std::collections::VecDeque;
+use std::{collections::VecDeque, mem::take};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-/// A piece of a block's output, not yet encoded.
-#[derive(Default)]
+/// A piece of a block's output, not yet fully encoded.
 pub struct Output {
-    block: BlockId,
-    /// The events, trades and book deltas.
-    pub(crate) raw: kestrel_exchange::Output,
-    /// Each update's head and how many events it has. The events are in the same order.
-    updates: Vec<(UpdateHead, u32)>,
-    pub(crate) not_run: Vec<NotRun>,
-    close: Option<BlockHead>,
+    chunk: Chunk,
+    trades: Vec<Trade>,
+    books: Vec<BookLevels>,
 }
 
 impl Output {
     /// Set on a block's last piece.
     pub fn close(&self) -> Option<BlockHead> {
-        self.close
+        self.chunk.close
     }
 
-    /// Encodes it, on any thread.
+    /// Encodes the rest of it, on any thread.
     pub fn encode(self) -> Chunk {
-        let mut updates = Packer::default();
-        let mut events = self.raw.events.iter();
-        for (head, count) in &self.updates {
-            // The same bytes as an `Update`, without gathering its events first.
-            updates.push_with(|out| {
-                encode_into(&(head, count), out);
-                events
-                    .by_ref()
-                    .take(*count as usize)
-                    .for_each(|(_, event)| encode_into(event, out));
-            });
-        }
-        Chunk {
-            block: self.block,
-            updates: updates.take(),
-            trades: self.raw.trades.iter().collect(),
-            books: self.raw.books.iter().collect(),
-            not_run: self.not_run,
-            close: self.close,
-        }
+        let (trades, books) = (self.trades.iter().collect(), self.books.iter().collect());
+        Chunk { trades, books, ..self.chunk }
+    }
+}
+
+/// The running hash of all fills and receipts.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Digest(pub u128);
+
+impl Digest {
+    fn add(&mut self, account: AccountId, event: &[u8]) {
+        // Multiplying by an odd number loses nothing, and makes the order count.
+        const ODD: u128 = 0x2360_ed05_1fc6_5da4_4385_df64_9fcc_f645;
+        self.0 = self.0.wrapping_mul(ODD).wrapping_add(xxh3_128_with_seed(event, account.0.into()));
     }
 }
 
@@ -51,58 +45,58 @@ impl Output {
 #[derive(Default)]
 pub(crate) struct Outbox {
     closed: VecDeque<Output>,
-    pub open: Output,
-    /// How many of the open piece's events belong to an update.
-    numbered: usize,
-    /// The running hash of all fills and receipts.
-    pub digest: u128,
-    scratch: Vec<u8>,
+    /// Events that are not yet updates, and the open piece's trades and book deltas.
+    pub raw: kestrel_exchange::Output,
+    updates: Packer<Update>,
+    pub not_run: Vec<NotRun>,
+    pub digest: Digest,
 }
 
 impl Outbox {
-    /// Makes room for about this many updates, since growing by copying costs more than matching.
-    pub fn reserve(&mut self, updates: usize) {
-        self.open.raw.events.reserve(updates);
-        self.open.updates.reserve(updates);
+    /// Makes room for about this many bytes of updates.
+    pub fn reserve(&mut self, bytes: usize) {
+        self.updates.reserve(bytes);
     }
 
     /// Makes updates of the new events: first the answer to a request, then all others.
     pub fn number_answer(&mut self, account: AccountId, answer: Answer, streams: &mut Streams) {
-        let events = &mut self.open.raw.events[self.numbered..];
-        let own = events.iter().filter(|(owner, _)| *owner == account).count();
-        if own < events.len() {
-            events.sort_by_key(|(owner, _)| *owner != account);
-        }
         let head = UpdateHead { account, seq: streams.advance(account), answer: Some(answer) };
-        self.add(head, own);
-        self.number_each(streams);
+        let own = self.raw.events.iter().filter(|(owner, _)| *owner == account);
+        write_update(&mut self.updates, &mut self.digest, head, own.map(|(_, event)| event));
+        self.number_all_but(Some(account), streams);
     }
 
     /// Makes an update of each new event.
     pub fn number_each(&mut self, streams: &mut Streams) {
-        self.open.updates.reserve(self.open.raw.events.len() - self.numbered);
-        while let Some(&(account, _)) = self.open.raw.events.get(self.numbered) {
-            self.add(UpdateHead { account, seq: streams.advance(account), answer: None }, 1);
-        }
+        self.number_all_but(None, streams);
     }
 
-    fn add(&mut self, head: UpdateHead, count: usize) {
-        for item in &self.open.raw.events[self.numbered..][..count] {
-            if matches!(item.1, Event::Filled(_) | Event::Receipt(_)) {
-                self.scratch.clear();
-                self.scratch.extend_from_slice(&self.digest.to_le_bytes());
-                encode_into(item, &mut self.scratch);
-                self.digest = xxhash_rust::xxh3::xxh3_128(&self.scratch);
-            }
+    fn number_all_but(&mut self, answered: Option<AccountId>, streams: &mut Streams) {
+        for (account, event) in self.raw.events.iter().filter(|it| Some(it.0) != answered) {
+            let head =
+                UpdateHead { account: *account, seq: streams.advance(*account), answer: None };
+            write_update(&mut self.updates, &mut self.digest, head, std::iter::once(event));
         }
-        self.numbered += count;
-        self.open.updates.push((head, count as u32));
+        self.raw.events.clear();
+    }
+
+    /// Makes an update of one event of a slow block.
+    pub fn number_encoded(&mut self, event: EncodedEvent, streams: &mut Streams) {
+        let EncodedEvent { account, bytes, is_fill_or_receipt } = event;
+        let head = UpdateHead { account, seq: streams.advance(account), answer: None };
+        self.updates.push_with(|out| {
+            encode_into(&(head, 1_usize), out);
+            out.extend_from_slice(bytes);
+        });
+        if is_fill_or_receipt {
+            self.digest.add(account, bytes);
+        }
     }
 
     fn cut(&mut self, block: BlockId, close: Option<BlockHead>) -> Output {
-        debug_assert_eq!(self.numbered, self.open.raw.events.len());
-        self.numbered = 0;
-        Output { block, close, ..std::mem::take(&mut self.open) }
+        let (updates, not_run) = (self.updates.take(), take(&mut self.not_run));
+        let chunk = Chunk { block, updates, not_run, close, ..Chunk::default() };
+        Output { chunk, trades: take(&mut self.raw.trades), books: take(&mut self.raw.books) }
     }
 
     pub fn close(&mut self, head: BlockHead) {
@@ -113,8 +107,26 @@ impl Outbox {
     /// The oldest piece. What is not yet closed belongs to the block `open`.
     pub fn take(&mut self, open: BlockId) -> Option<Output> {
         self.closed.pop_front().or_else(|| {
-            let empty = self.open.updates.is_empty() && self.open.not_run.is_empty();
-            (!empty).then(|| self.cut(open, None))
+            (self.updates.size() > 0 || !self.not_run.is_empty()).then(|| self.cut(open, None))
         })
     }
+}
+
+/// Writes the same bytes as an [`Update`] would, without gathering its events first.
+fn write_update<'a>(
+    updates: &mut Packer<Update>,
+    digest: &mut Digest,
+    head: UpdateHead,
+    events: impl Iterator<Item = &'a Event> + Clone,
+) {
+    updates.push_with(|out| {
+        encode_into(&(head, events.clone().count()), out);
+        for event in events {
+            let start = out.len();
+            encode_into(event, out);
+            if let Event::Filled(_) = event {
+                digest.add(head.account, &out[start..]);
+            }
+        }
+    });
 }

@@ -50,7 +50,7 @@ impl OwnChanges {
 
 impl Machine {
     fn clock(&self) -> ClockRow {
-        ClockRow { version: FORMAT_VERSION, head: self.head, digest: self.outbox.digest }
+        ClockRow { version: FORMAT_VERSION, head: self.head, digest: self.outbox.digest.0 }
     }
 
     pub(crate) fn take_own_changes(&mut self) -> OwnChanges {
@@ -122,7 +122,7 @@ impl Machine {
             ClockRow::TABLE => {
                 let row =
                     ClockRow::decode(key, value)?.1.filter(|row| row.version == FORMAT_VERSION)?;
-                (self.head, self.outbox.digest) = (row.head, row.digest);
+                (self.head, self.outbox.digest.0) = (row.head, row.digest);
                 self.clock_at_boundary = Some(row);
             }
             StreamRow::TABLE => {

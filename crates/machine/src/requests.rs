@@ -8,14 +8,14 @@ use kestrel_types::{codec::Packed, *};
 const BATCH: usize = 512;
 /// Requests between the stages of loading a session.
 const STAGE: usize = 8;
-/// Ordinary requests yield less than one event for this many of their bytes.
-const BYTES_PER_UPDATE: usize = 12;
+/// Ordinary requests yield fewer bytes of updates than this for each of their own.
+const UPDATE_BYTES_PER_BYTE: usize = 2;
 
 impl Machine {
     pub(crate) fn run_requests(&mut self, requests: &Packed<Request>) {
         let well_formed =
             |request: &Request| request.id.seq > 0 && request.ops.len() <= REQUEST_OPS_MAX;
-        self.outbox.reserve(requests.bytes().len() / BYTES_PER_UPDATE);
+        self.outbox.reserve(requests.bytes().len() * UPDATE_BYTES_PER_BYTE);
         let mut requests = requests.iter().flatten().filter(well_formed);
         let mut batch = Vec::with_capacity(BATCH);
         loop {
@@ -54,7 +54,7 @@ impl Machine {
         let answer = UpdateSeq(self.streams.last(account).0 + 1);
         let session = match self.sessions.admit(request, answer, &mut self.keys) {
             Admission::Run(session) => session,
-            Admission::NotRun(not_run) => return self.outbox.open.not_run.push(not_run),
+            Admission::NotRun(not_run) => return self.outbox.not_run.push(not_run),
             Admission::Skip => return,
         };
         let expired = request.expires.is_some_and(|expires| self.head.time > expires);
@@ -79,12 +79,12 @@ impl Machine {
     }
 
     fn emit(&mut self, account: AccountId, event: Event) {
-        self.outbox.open.raw.events.push((account, event));
+        self.outbox.raw.events.push((account, event));
     }
 
     /// Puts out the operation's events, or gives the reason for a rejection that is still to tell.
     fn run_op(&mut self, account: AccountId, op: &Op) -> Result<(), Reject> {
-        let out = &mut self.outbox.open.raw;
+        let out = &mut self.outbox.raw;
         match op {
             Op::Call(call) => {
                 self.slow.admit(account, (**call).clone(), &mut self.exchange, out)?

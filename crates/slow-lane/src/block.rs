@@ -3,7 +3,7 @@
 //! This is the one undo journal over both lanes. Actions change the real books at once, behind a
 //! savepoint; storage, cash, new programs and output stay here.
 
-use crate::{draft::Draft, storage::StorageKey, touched::*};
+use crate::{draft::Draft, encoded::EncodedEvents, storage::StorageKey, touched::*, trace::Ended};
 use bytes::Bytes;
 use kestrel_exchange::{Exchange, Output, Savepoint};
 use kestrel_types::*;
@@ -13,7 +13,7 @@ use kestrel_vm::{Code, Run};
 #[derive(Clone, Copy)]
 pub(crate) struct Mark {
     books: Savepoint,
-    pub events: usize,
+    events: usize,
     trades: usize,
     storage: usize,
     cash: usize,
@@ -23,7 +23,7 @@ pub(crate) struct Mark {
 pub(crate) struct Settled {
     pub before: Mark,
     pub deployed: Option<(AccountId, Code)>,
-    pub receipt: Box<Receipt>,
+    pub ended: Ended,
 }
 
 /// The calls settled so far at one boundary.
@@ -33,7 +33,10 @@ pub(crate) struct Block {
     pub gas: Gas,
     pub storage: Draft<StorageKey, Option<Bytes>>,
     pub cash: Draft<AccountId, Atoms>,
+    /// The block's trades, and the events of the call that is running.
     pub out: Output,
+    /// The events of the calls before it.
+    pub events: EncodedEvents,
     pub touched: Touched,
     /// Finished runs, which take microseconds each to free.
     pub spent: Vec<Run>,
@@ -48,7 +51,8 @@ impl Block {
             gas: Gas::ZERO,
             storage: Draft::with_capacity(2 * calls),
             cash: Draft::with_capacity(calls),
-            out: Output { events: Vec::with_capacity(16 * calls), ..Output::default() },
+            out: Output { trades: Vec::with_capacity(calls), ..Output::default() },
+            events: EncodedEvents::with_capacity(8 * calls),
             touched: Touched::default(),
             spent: Vec::with_capacity(calls),
         }
@@ -57,7 +61,7 @@ impl Block {
     pub fn mark(&self, exchange: &Exchange) -> Mark {
         Mark {
             books: exchange.savepoint(),
-            events: self.out.events.len(),
+            events: self.events.items().len(),
             trades: self.out.trades.len(),
             storage: self.storage.mark(),
             cash: self.cash.mark(),
@@ -68,7 +72,9 @@ impl Block {
     pub fn end_call(&mut self, exchange: &mut Exchange, before: Mark, committed: bool, late: bool) {
         self.storage.end_call(before.storage, committed, late);
         self.cash.end_call(before.cash, committed, late);
-        if !committed {
+        if committed {
+            self.events.append(&mut self.out.events);
+        } else {
             self.undo_actions(exchange, before);
         }
     }
@@ -82,7 +88,8 @@ impl Block {
 
     fn undo_actions(&mut self, exchange: &mut Exchange, mark: Mark) {
         exchange.rollback(mark.books);
-        self.out.events.truncate(mark.events);
+        self.out.events.clear();
+        self.events.truncate(mark.events);
         self.out.trades.truncate(mark.trades);
         self.touched.truncate(mark.events, exchange.effects_since(self.start).len());
     }

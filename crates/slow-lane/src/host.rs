@@ -97,7 +97,7 @@ impl<'a> Host<'a> {
             Stop::CashUnmoved(program) => {
                 self.block.cash.get(program).is_none_or(|it| it.value.is_none() && !it.late)
             }
-            Stop::Untouched(account) => self.first_event(*account).is_none(),
+            Stop::Untouched(account) => !self.is_touched(*account),
             Stop::Take { program, from, amount } => self.take(*program, *from, *amount).is_ok(),
             Stop::Pay { program, to, amount } => self.pay(*program, *to, *amount).is_ok(),
             Stop::RequireMargin { account, free } => {
@@ -118,12 +118,13 @@ impl<'a> Host<'a> {
         written.unwrap_or_else(|| self.snapshot.programs.read().cash(program))
     }
 
-    fn first_event(&mut self, account: AccountId) -> Option<usize> {
-        self.block.touched.first_event(&self.block.out.events, account)
+    /// Whether an earlier call has committed with an event on the account.
+    fn is_touched(&mut self, account: AccountId) -> bool {
+        self.block.touched.has_event(&self.block.events, account)
     }
 
     fn account(&mut self, account: AccountId) -> Option<Response> {
-        let late = self.first_event(account).is_some_and(|at| at < self.before.events);
+        let late = self.is_touched(account);
         let effects = self.exchange.effects_since(self.block.start);
         let describe = |view: &_| self.block.touched.account(view, effects, account);
         Some(Response { reply: self.snapshot.account(account, self.wait, describe)?, late })

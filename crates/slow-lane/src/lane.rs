@@ -1,8 +1,8 @@
 //! The slow lane as the state machine drives it: admit, settle, seal.
 
 use crate::{
-    block::*, host::Host, programs::*, queue::*, settle::*, snapshot::*, storage::*, trace::Trace,
-    *,
+    block::*, encoded::*, host::Host, programs::*, queue::*, settle::*, snapshot::*, storage::*,
+    trace::Trace, *,
 };
 use bytes::Bytes;
 use kestrel_exchange::{Exchange, Output};
@@ -181,7 +181,7 @@ impl SlowLane {
         }
         let Some(settled) = settled else { return false };
         self.work.cpu += std::mem::take(planning) + (self.stopwatch)().saturating_sub(started);
-        block.gas += settled.receipt.gas;
+        block.gas += settled.ended.meter.used();
         block.calls.push(settled);
         true
     }
@@ -195,29 +195,27 @@ impl SlowLane {
         }
     }
 
-    /// Makes exactly `count` calls final, and puts out what they did. [`SlowLane::open`] follows.
-    pub fn seal(&mut self, exchange: &mut Exchange, count: usize) -> (Output, Changes, BlockWork) {
+    /// Makes exactly `count` calls final, gives their events to `emit`, and returns their trades.
+    /// [`SlowLane::open`] follows.
+    pub fn seal(
+        &mut self,
+        exchange: &mut Exchange,
+        count: usize,
+        mut emit: impl FnMut(EncodedEvent),
+    ) -> (Vec<Trade>, Changes, BlockWork) {
         self.settle_at_least(exchange, count);
         self.plan.close();
         let mut block = self.block.take().unwrap_or_else(|| Block::new(exchange, 0));
         block.truncate(exchange, count);
 
-        let mut out = std::mem::take(&mut block.out);
+        block.events.iter().for_each(&mut emit);
+        self.pay_out(exchange, &block.calls, emit);
+
         let mut programs = self.snapshot.programs.write();
-        for (at, (call, queued)) in block.calls.drain(..).zip(self.plan.calls()).enumerate() {
-            if let Some(far) = self.plan.calls().get(at + 16) {
-                prefetch(&**far);
-                exchange.prefetch_account(self.plan.calls()[at + 8].sender);
-            }
-            if let Some((program, code)) = call.deployed {
+        for (call, queued) in block.calls.iter_mut().zip(self.plan.calls()) {
+            if let Some((program, code)) = call.deployed.take() {
                 programs.deploy(program, code, queued.sender, &queued.call.target);
             }
-            self.row.fees += call.receipt.fee;
-            let unused = queued.escrow() - call.receipt.fee;
-            let refund = exchange.credit(queued.sender, unused, TransferReason::Gas, &mut out);
-            refund.expect("an account can take back its own escrow");
-            out.events.push((queued.sender, Event::Receipt(call.receipt)));
-            self.queue.pop();
         }
         for (program, written) in block.cash.take() {
             written.value.into_iter().for_each(|cash| programs.set_cash(program, cash));
@@ -226,6 +224,7 @@ impl SlowLane {
 
         let (storage, mut lane) = (self.snapshot.storage.clone(), Edits::default());
         lane.note((), self.row_at_boundary.replace(self.row), Some(self.row));
+        let trades = std::mem::take(&mut block.out.trades);
         let changes = Changes {
             lane,
             programs: programs.take_edits(),
@@ -233,7 +232,35 @@ impl SlowLane {
             queue: self.queue.take_edits(),
             _spent: Some((self.plan.clone(), block)),
         };
-        (out, changes, std::mem::take(&mut self.work))
+        (trades, changes, std::mem::take(&mut self.work))
+    }
+
+    /// Takes each call off the queue, and gives its sender the unused escrow and the receipt.
+    fn pay_out(
+        &mut self,
+        exchange: &mut Exchange,
+        calls: &[Settled],
+        mut emit: impl FnMut(EncodedEvent),
+    ) {
+        const STAGE: usize = 8;
+        let (mut out, mut refund) = (Output::default(), EncodedEvents::default());
+        let queued = self.plan.calls();
+        for (at, Settled { ended, .. }) in calls.iter().enumerate() {
+            if let Some(far) = calls.get(at + 2 * STAGE) {
+                prefetch(&*queued[at + 2 * STAGE]);
+                prefetch(&far.ended.receipt[..]);
+                exchange.prefetch_account(queued[at + STAGE].sender);
+            }
+            let (account, unused) = (queued[at].sender, queued[at].escrow() - ended.fee);
+            let credited = exchange.credit(account, unused, TransferReason::Gas, &mut out);
+            credited.expect("an account can take back its own escrow");
+            refund.append(&mut out.events);
+            refund.iter().for_each(&mut emit);
+            refund.truncate(0);
+            emit(EncodedEvent { account, bytes: &ended.receipt, is_fill_or_receipt: true });
+            self.row.fees += ended.fee;
+            self.queue.pop();
+        }
     }
 
     /// Starts the slow block that reads `boundary`, from the calls queued now.
@@ -262,7 +289,10 @@ impl SlowLane {
         let mut attempt = Attempt::new(host, &run.queued, allowance);
         let settled = attempt.settle(&mut run.trace);
         block.rollback(exchange, before);
-        settled.map(|settled| *settled.receipt)
+        let Ok(Event::Receipt(receipt)) = codec::decode(&settled?.ended.receipt) else {
+            unreachable!("a call ends with its receipt")
+        };
+        Some(*receipt)
     }
 
     /// A deployed program.

@@ -8,6 +8,7 @@ mod actions;
 mod block;
 mod draft;
 mod dry_run;
+mod encoded;
 mod host;
 mod lane;
 mod plan;
@@ -20,16 +21,17 @@ mod touched;
 mod trace;
 
 pub use dry_run::DryRun;
+pub use encoded::EncodedEvent;
 pub use lane::{BlockWork, Changes, SlowLane, TABLES};
 pub use plan::Plan;
 pub use settle::Allowance;
 pub use snapshot::ViewSource;
 
-/// Starts to load each cache line of a value.
-fn prefetch<T>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
-    let ends = (0..size_of::<T>()).step_by(64).chain([size_of::<T>() - 1]);
-    ends.for_each(|offset| kestrel_exchange::prefetch_line(start.wrapping_add(offset)));
+/// Starts to load a value, or the start of a large one.
+fn prefetch<T: ?Sized>(value: &T) {
+    let (start, size) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value).min(512));
+    let lines = (0..size).step_by(64).chain([size.saturating_sub(1)]);
+    lines.for_each(|offset| kestrel_exchange::prefetch_line(start.wrapping_add(offset)));
 }
 
 /// A monotonic clock, used only to report what slow blocks cost.

@@ -2,7 +2,7 @@
 
 use crate::{block::Settled, host::Host, queue::Queued, trace::*};
 use kestrel_types::*;
-use kestrel_vm::{Code, Meter, Run, Step};
+use kestrel_vm::{Code, Meter, Output, Run, Step};
 
 /// About what it costs to confirm one planned host call.
 const GAS_PER_STOP: u64 = 200;
@@ -33,41 +33,20 @@ impl<'a> Attempt<'a> {
 
     /// Settles the call, or leaves no trace of it if the allowance is too small.
     pub fn settle(&mut self, trace: &mut Trace) -> Option<Settled> {
-        let Some(Ended { outcome, meter }) = self.run(trace) else {
+        let Some(ended) = self.run(trace) else {
             self.host.rollback();
             return None;
         };
         let Host { block, exchange, before, .. } = &mut self.host;
-        block.end_call(exchange, *before, outcome.is_ok(), meter.is_late());
-        if outcome.is_err() {
-            self.host.fills.clear();
-            self.deployed = None;
-        }
-        let (outcome, events) = match outcome {
-            Ok(output) => (Ok(output.output), output.events),
-            Err(revert) => (Err(revert), Vec::new()),
-        };
-        let read = self.host.snapshot.boundary;
-        let receipt = Receipt {
-            call: self.queued.id,
-            program: match self.queued.call.target {
-                Target::Program(program) => Some(program),
-                _ => self.deployed.as_ref().map(|(program, _)| *program),
-            },
-            read,
-            settled: Boundary(read.0 + 1),
-            gas: meter.used(),
-            late_gas: meter.late(),
-            fee: self.queued.fee(meter.used(), meter.late()),
-            outcome,
-            fills: std::mem::take(&mut self.host.fills),
-            events,
-        };
-        Some(Settled {
-            before: self.host.before,
-            deployed: self.deployed.take(),
-            receipt: Box::new(receipt),
-        })
+        block.end_call(exchange, *before, ended.committed, ended.meter.is_late());
+        let deployed = self.deployed.take().filter(|_| ended.committed);
+        Some(Settled { before: *before, deployed, ended })
+    }
+
+    fn end(&mut self, outcome: Result<Output, Revert>, meter: Meter) -> Ended {
+        let deployed = self.deployed.as_ref().map(|(program, _)| *program);
+        let fills = std::mem::take(&mut self.host.fills);
+        Ended::new((self.queued, self.host.snapshot.boundary), (outcome, meter), deployed, fills)
     }
 
     fn run(&mut self, trace: &mut Trace) -> Option<Ended> {
@@ -114,7 +93,7 @@ impl<'a> Attempt<'a> {
         let mut meter = Meter::new(cap, self.queued.call.late_gas_limit);
         let ended = match self.host.snapshot.prepare(&self.queued.call, &mut meter) {
             Ok(code) => self.start(code, meter)?,
-            Err(revert) => Ended { outcome: Err(revert), meter },
+            Err(revert) => self.end(Err(revert), meter),
         };
         self.within(cap, ended)
     }
@@ -126,7 +105,7 @@ impl<'a> Attempt<'a> {
                 meter.mark_late();
                 match self.host.exchange.open_account() {
                     Ok(program) => self.deployed.insert((program, code.clone())).0,
-                    Err(full) => return Some(Ended { outcome: Err(Revert::Refused(full)), meter }),
+                    Err(full) => return Some(self.end(Err(Revert::Refused(full)), meter)),
                 }
             }
         };
@@ -144,7 +123,7 @@ impl<'a> Attempt<'a> {
                 Step::Done(outcome) => {
                     let meter = *run.meter();
                     self.host.block.spent.push(run);
-                    return Some(Ended { outcome, meter });
+                    return Some(self.end(outcome, meter));
                 }
             }
         }

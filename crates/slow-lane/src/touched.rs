@@ -2,6 +2,7 @@
 //!
 //! Nothing is indexed until a program asks, since most blocks' calls read no account.
 
+use crate::encoded::EncodedEvents;
 use foldhash::HashMap;
 use kestrel_exchange::{Effect, Mirror, View};
 use kestrel_types::*;
@@ -47,13 +48,9 @@ pub(crate) struct Touched {
 }
 
 impl Touched {
-    /// Where in the block's events the account's first one is.
-    pub fn first_event(
-        &mut self,
-        events: &[(AccountId, Event)],
-        account: AccountId,
-    ) -> Option<usize> {
-        self.events.find(events, account).first().copied()
+    /// Whether any of the block's events is the account's.
+    pub fn has_event(&mut self, events: &EncodedEvents, account: AccountId) -> bool {
+        !self.events.find(events.items(), account).is_empty()
     }
 
     /// The account at the boundary, with the block's effects laid over it.

@@ -1,9 +1,12 @@
 //! What planning leaves for settling: the answers that it assumed, and how far they took the call.
 
-use crate::storage::StorageKey;
+use crate::{queue::Queued, storage::StorageKey};
 use bytes::Bytes;
-use kestrel_types::{AccountId, Atoms, Revert};
+use kestrel_types::*;
 use kestrel_vm::{Code, HostCall, Meter, Output, Reply, Run, Step};
+
+/// Room for a usual receipt.
+const RECEIPT_BYTES: usize = 128;
 
 /// The answer to a host call.
 pub(crate) struct Response {
@@ -74,8 +77,44 @@ pub(crate) enum Stop {
 
 /// A call that is over.
 pub(crate) struct Ended {
-    pub outcome: Result<Output, Revert>,
+    pub committed: bool,
     pub meter: Meter,
+    pub fee: Atoms,
+    /// The encoded [`Event::Receipt`]. For most calls a planner has made it.
+    pub receipt: Vec<u8>,
+}
+
+impl Ended {
+    /// `deployed` is the account that a deployment opened, and `fills` those of its actions.
+    pub fn new(
+        (queued, read): (&Queued, Boundary),
+        (outcome, meter): (Result<Output, Revert>, Meter),
+        deployed: Option<AccountId>,
+        fills: Vec<(AccountId, Fill)>,
+    ) -> Self {
+        let (committed, fee) = (outcome.is_ok(), queued.fee(meter.used(), meter.late()));
+        let (outcome, events, fills, deployed) = match outcome {
+            Ok(output) => (Ok(output.output), output.events, fills, deployed),
+            Err(revert) => (Err(revert), Vec::new(), Vec::new(), None),
+        };
+        let called =
+            if let Target::Program(program) = queued.call.target { Some(program) } else { None };
+        let receipt = Receipt {
+            call: queued.id,
+            program: called.or(deployed),
+            read,
+            settled: Boundary(read.0 + 1),
+            gas: meter.used(),
+            late_gas: meter.late(),
+            fee,
+            outcome,
+            fills,
+            events,
+        };
+        let mut encoded = Vec::with_capacity(RECEIPT_BYTES);
+        codec::encode_into(&Event::Receipt(receipt.into()), &mut encoded);
+        Self { committed, meter, fee, receipt: encoded }
+    }
 }
 
 /// Where a call stands after its stops.

@@ -152,6 +152,11 @@ impl<T> Packer<T> {
         self.bytes.extend_from_slice(run.bytes());
     }
 
+    /// Makes room for this many more bytes.
+    pub fn reserve(&mut self, bytes: usize) {
+        self.bytes.reserve(bytes);
+    }
+
     /// The bytes so far.
     pub fn size(&self) -> usize {
         self.bytes.len()

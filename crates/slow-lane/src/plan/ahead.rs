@@ -8,7 +8,7 @@ use super::{forecast::*, lessons::*};
 use crate::{queue::Queued, snapshot::*, storage::StorageKey, trace::*};
 use bytes::Bytes;
 use kestrel_types::*;
-use kestrel_vm::{HostCall, Meter, Reply, Run, Step};
+use kestrel_vm::{HostCall, Meter, Output, Reply, Run, Step};
 use parking_lot::RwLock;
 use std::{collections::BTreeMap, time::Duration};
 
@@ -47,6 +47,7 @@ pub(super) struct Basis<'a> {
 
 struct Ahead<'a> {
     basis: Basis<'a>,
+    queued: &'a Queued,
     index: usize,
     planned: Planned,
     acted: bool,
@@ -54,10 +55,10 @@ struct Ahead<'a> {
 
 /// Runs the block's call number `index` as far as is worth it.
 pub(super) fn run(basis: Basis, queued: &Queued, index: usize) -> Planned {
-    let mut ahead = Ahead { basis, index, planned: Planned::default(), acted: false };
+    let mut ahead = Ahead { basis, queued, index, planned: Planned::default(), acted: false };
     let mut meter = Meter::new(queued.call.gas_limit, queued.call.late_gas_limit);
     let standing = match (basis.snapshot.prepare(&queued.call, &mut meter), &queued.call.target) {
-        (Err(revert), _) => Standing::Ended(Ended { outcome: Err(revert), meter }),
+        (Err(revert), _) => ahead.end(Err(revert), meter),
         (Ok(code), Target::Program(program)) => {
             ahead.planned.program = Some(*program);
             let (run, step) = basis.snapshot.start(queued, *program, &code, meter);
@@ -75,7 +76,7 @@ impl Ahead<'_> {
         loop {
             step = match step {
                 Step::Done(outcome) => {
-                    return Standing::Ended(Ended { outcome, meter: *run.meter() });
+                    return self.end(outcome, *run.meter());
                 }
                 Step::Host(call) => match self.assume(&run, &call) {
                     Some(response) => response.give_to(&mut run),
@@ -86,6 +87,13 @@ impl Ahead<'_> {
                 },
             };
         }
+    }
+
+    fn end(&mut self, outcome: Result<Output, Revert>, meter: Meter) -> Standing {
+        let call = (self.queued, self.basis.snapshot.boundary);
+        let ended = Ended::new(call, (outcome, meter), None, Vec::new());
+        self.planned.bytes += ended.receipt.len();
+        Standing::Ended(ended)
     }
 
     /// The answer to go on with, or `None` to park.

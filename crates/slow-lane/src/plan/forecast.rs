@@ -92,7 +92,7 @@ impl Forecast {
     fn expect(&mut self, index: usize, program: AccountId, planned: &Planned, standing: &Standing) {
         let late = standing.meter().is_late();
         let parked = matches!(standing, Standing::Parked(..));
-        let reverts = matches!(standing, Standing::Ended(Ended { outcome: Err(_), .. }));
+        let reverts = matches!(standing, Standing::Ended(Ended { committed: false, .. }));
         if late || parked {
             self.first_unsure.entry(program).or_insert(index);
         }

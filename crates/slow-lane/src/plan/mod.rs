@@ -121,7 +121,7 @@ impl Plan {
         cell(3).into_iter().for_each(prefetch);
         if let Some(cell) = cell(2).and_then(Mutex::try_lock) {
             prefetch(&*self.calls()[index + 2 * STAGE]);
-            cell.0.stops.iter().take(8).for_each(prefetch);
+            prefetch(&cell.0.stops[..]);
         }
         if cell(1).is_some() {
             exchange.prefetch_account(self.calls()[index + STAGE].sender);
