@@ -1,21 +1,11 @@
-//! The work that follows each seal, away from the matching thread: the view of the boundary that
-//! programs read, the list of changed records, and the state hash.
-//!
-//! Each boundary's view is advanced once and in order, by whichever thread first needs it, and so
-//! is its hash. The two are separate, so that planning waits only for the view.
+//! The work that follows each seal, away from the matching thread: the list of changed records,
+//! and the state hash. Boundaries are hashed once and in order, by whichever thread first asks.
 
-use crate::records::OwnChanges;
+use crate::{backlog::Backlog, records::OwnChanges, views::Views};
 use kestrel_exchange::View;
-use kestrel_slow_lane::ViewSource;
 use kestrel_types::{record::*, *};
-use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-use std::{
-    collections::VecDeque,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicU64, Ordering},
-    },
-};
+use parking_lot::Mutex;
+use std::sync::{Arc, Weak};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 /// Past this many boundaries that wait for their jobs, the matching thread does the oldest.
@@ -83,31 +73,10 @@ enum Unhashed {
     Loaded(StateHash),
 }
 
-/// Work for each of some boundaries, oldest first.
-struct Backlog<T>(Mutex<VecDeque<(Boundary, T)>>);
-
-impl<T> Default for Backlog<T> {
-    fn default() -> Self {
-        Self(Mutex::default())
-    }
-}
-
-impl<T> Backlog<T> {
-    fn push(&self, boundary: Boundary, work: T) {
-        self.0.lock().push_back((boundary, work));
-    }
-
-    fn pop_up_to(&self, last: Boundary) -> Option<(Boundary, T)> {
-        self.0.lock().pop_front_if(|(boundary, _)| *boundary <= last)
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Keeper {
-    view: RwLock<View>,
-    /// The boundary of `view`.
-    viewed: AtomicU64,
-    unviewed: Backlog<Arc<kestrel_exchange::Changes>>,
+    /// Apart from the rest, so that planning waits only for the view.
+    pub views: Arc<Views>,
     hash: Mutex<u128>,
     unhashed: Backlog<Unhashed>,
 }
@@ -123,7 +92,7 @@ impl Keeper {
     ) -> BoundaryJob {
         let job = BoundaryJob { keeper: self.clone(), boundary, result: Arc::default() };
         let (exchange, result) = (Arc::new(exchange), Arc::downgrade(&job.result));
-        self.unviewed.push(boundary, exchange.clone());
+        self.views.push(boundary, exchange.clone());
         self.queue(
             boundary,
             Unhashed::Sealed { own: own.into(), exchange, slow: slow.into(), result },
@@ -138,41 +107,25 @@ impl Keeper {
         exchange: kestrel_exchange::Changes,
         hash: StateHash,
     ) {
-        self.unviewed.push(boundary, Arc::new(exchange));
+        self.views.push(boundary, Arc::new(exchange));
         self.queue(boundary, Unhashed::Loaded(hash));
     }
 
     /// Starts from a boundary that was loaded whole.
     pub fn restored(&self, boundary: Boundary, view: View, hash: StateHash) {
-        *self.view.write() = view;
-        self.viewed.store(boundary.0, Ordering::Release);
+        self.views.restore(boundary, view);
         *self.hash.lock() = hash.0;
     }
 
     fn queue(&self, boundary: Boundary, work: Unhashed) {
         self.unhashed.push(boundary, work);
-        if self.unhashed.0.lock().len() > BACKLOG_MAX {
+        if self.unhashed.len() > BACKLOG_MAX {
             self.catch_up(Boundary(boundary.0 - BACKLOG_MAX as u64));
         }
     }
 
-    fn has_view(&self, boundary: Boundary) -> bool {
-        self.viewed.load(Ordering::Acquire) >= boundary.0
-    }
-
-    fn advance_view(&self, last: Boundary) {
-        if self.has_view(last) {
-            return;
-        }
-        let mut view = self.view.write();
-        while let Some((boundary, changes)) = self.unviewed.pop_up_to(last) {
-            view.advance(&changes);
-            self.viewed.store(boundary.0, Ordering::Release);
-        }
-    }
-
     fn catch_up(&self, last: Boundary) {
-        self.advance_view(last);
+        self.views.advance(last);
         let mut hash = self.hash.lock();
         while let Some((boundary, work)) = self.unhashed.pop_up_to(last) {
             match work {
@@ -190,14 +143,5 @@ impl Keeper {
                 }
             }
         }
-    }
-}
-
-impl ViewSource for Keeper {
-    fn view(&self, boundary: Boundary, wait: bool) -> Option<RwLockReadGuard<'_, View>> {
-        if wait {
-            self.advance_view(boundary);
-        }
-        self.has_view(boundary).then(|| self.view.read())
     }
 }

@@ -5,6 +5,7 @@
 //! by the time it is needed, the machine does itself. One thread that only calls
 //! [`Machine::apply`] therefore gets the same results as any other schedule.
 
+mod backlog;
 mod keeper;
 mod keys;
 mod machine;
@@ -14,6 +15,7 @@ mod records;
 mod requests;
 mod sessions;
 mod streams;
+mod views;
 
 pub use keeper::{BoundaryJob, Sealed, record_hash};
 pub use kestrel_slow_lane::{DryRun, Plan, Stopwatch};

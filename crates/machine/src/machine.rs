@@ -60,7 +60,7 @@ impl Machine {
         let keeper = Arc::new(Keeper::default());
         Self {
             exchange: Exchange::new(Millis(0)),
-            slow: SlowLane::new(keeper.clone()),
+            slow: SlowLane::new(keeper.views.clone()),
             keys: Keys::default(),
             sessions: Sessions::default(),
             streams: Streams::default(),
