@@ -205,6 +205,7 @@ impl SlowLane {
     ) -> (Vec<Trade>, Changes, BlockWork) {
         self.settle_at_least(exchange, count);
         self.plan.close();
+        self.plan.lessons().write().sealed(count, self.plan.calls().len());
         let mut block = self.block.take().unwrap_or_else(|| Block::new(exchange, 0));
         block.truncate(exchange, count);
 

@@ -15,6 +15,10 @@ const TRUSTED_GAS_MAX: Gas = Gas(400_000_000);
 /// Guessing stops when more than one call in this many has lately had to run again.
 const CALLS_PER_MISS_MIN: u64 = 16;
 
+/// The blocks whose sizes say how many calls are worth planning.
+const BLOCKS_REMEMBERED: usize = 4;
+const HORIZON_MIN: usize = 4_096;
+
 /// How far to rely on guesses for one program's calls.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Trust {
@@ -43,6 +47,10 @@ pub(crate) struct Lessons {
     contested: HashSet<StorageKey>,
     /// Accounts that have withdrawn money, or lacked the margin that a plan assumed.
     shaky: HashSet<AccountId>,
+    /// The calls of the last slow blocks, newest first.
+    settled: [usize; BLOCKS_REMEMBERED],
+    /// Whether any call slipped from the newest.
+    slipped: bool,
 }
 
 impl Lessons {
@@ -57,6 +65,19 @@ impl Lessons {
             }
             _ => {}
         }
+    }
+
+    /// Notes how many of a block's calls settled.
+    pub fn sealed(&mut self, settled: usize, due: usize) {
+        self.settled.rotate_right(1);
+        (self.settled[0], self.slipped) = (settled, settled < due);
+    }
+
+    /// How many calls to plan. A call that slips must be planned again, so planning a long queue
+    /// to its end would burn cores each second for nothing.
+    pub(super) fn horizon(&self) -> usize {
+        let most = self.settled.into_iter().fold(0, usize::max);
+        if self.slipped { HORIZON_MIN.max(most + most / 2) } else { usize::MAX }
     }
 
     /// Notes that an account's margin may be gone by the time that a call settles.

@@ -80,8 +80,9 @@ impl Plan {
 
     fn work(&self) -> &Work {
         self.0.work.get_or_init(|| {
-            let schedule = Schedule::new(self.calls());
             let mut lessons = self.0.lessons.write();
+            let schedule =
+                Schedule::new(&self.calls()[..lessons.horizon().min(self.calls().len())]);
             let trust = schedule.programs().map(|(id, calls)| (id, lessons.trust(id, calls)));
             Work {
                 forecast: RwLock::new(Forecast::new(trust.collect())),
