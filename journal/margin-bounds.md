@@ -1,0 +1,47 @@
+# Exact margin in constant time, and finding failing accounts
+
+**Problem.** Every order needs its account's free margin, a sum over up to 250 markets whose marks all
+move every second. With 100,000,000 orders there are up to 10,000,000 stakes. And each close must find
+every failing account among 440,000, in an order that a plain scan reproduces.
+
+## Free margin
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Sum the stakes for each order | 150 stakes × 180,000 orders a second for the largest maker alone | Reasoned only: most of a core. |
+| Cache the sum until a mark moves | Every active account's stakes, every second | Reasoned only: up to 10,000,000 cold stakes a second. |
+| Push each mark into its holders | The same, and inside one operation | Reasoned only: a pause. |
+| Keep a bound, and widen it by *drift* | A multiplication on an account's first touch after a move | Kept. |
+
+Drift is one venue-wide number: the sum, over price updates, of the largest relative move of any
+market. An account keeps a lower bound on its free margin and an upper bound on its exposure. A check
+that the bound passes is right. One that it fails is made again exactly. So the answer never depends
+on the cache, and replicas that loaded at different times agree. A test runs every random boundary
+on a live exchange and on a freshly loaded one, and compares all events and records.
+
+Its weak case is an oracle that sends one operation for each market: their moves add up instead of
+sharing a maximum. Answers stay right, and exact sums become more frequent.
+
+## Failing accounts
+
+A liquidation price for each position is exact only for accounts with one position. Drift serves all:
+an examination says how much drift the account survives, and sets an alarm there. Alarms and changed
+accounts set bits, and the close walks the bits from a replicated cursor. The rule itself is "go round
+all accounts", which the reference model does literally.
+
+## Deleveraging order
+
+1. **A tree for each market, updated through a backlog of 32,768 changed stakes** (commit `a67e3f8`).
+   The guess was that busy stakes would repeat within the backlog and cost little. At 2,000,000
+   operations a second the tree took about 7% of the matching thread, with nobody deleveraged.
+2. **A heap built on first need** (kept). Calm fills cost nothing. The price is one pass over a
+   market's positions in the close that first deleverages it, and again after as many fills as it
+   has positions.
+
+Ranking is by entry price and not by profit times leverage, because the second changes with every
+mark and with every other market of the account, so no order would outlive a block.
+
+## What is not bounded by a constant
+
+An account short of margin is summed exactly for each fill that shrinks its position, and a
+cancel-all visits each market that the account has used. Both grow with its markets, 4,096 at most.
