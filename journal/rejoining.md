@@ -1,0 +1,58 @@
+# Rejoining with an empty, old or damaged disk
+
+## The problem
+
+Two tests pull against each other.
+
+- (a) Commit on A, B and C. Cut off A and B, give C an old copy of its disk, and let C, D and E talk.
+  Nothing acknowledged may be lost.
+- (b) Kill A, B and C, and restart C. Service should resume.
+
+To C, D and E these look the same. All five must also return from a power loss with no operator.
+
+## Options
+
+| Rule at start | (a) | (b) | Power loss on all |
+|---|---|---|---|
+| Trust any valid disk, as plain Raft does | Loses the order | Resumes | Resumes |
+| Always catch up from a leader first | Safe | Stuck | Stuck |
+| Always hear from three of the other four | Safe, unless one of them is also old | Stuck | Resumes |
+| Trust a witness; otherwise a barrier or a roll call | Safe | Resumes | Resumes |
+
+The first row is `crates/sim/bugs/trusted-old-disk.patch`, and the test
+`trusting_an_old_disk_loses_the_order`. The middle two we only reasoned about.
+
+The witness is a 24-byte file in memory-backed storage, so it adds no sync. It must name the segment's
+random salt as well as the batch's number: after one rollback, numbers are used twice, and a longer copy
+from the abandoned history would pass.
+
+## Wrong guesses, all found on paper
+
+**Asking three of four for their logs is enough.** It covers what was committed when they answered, but
+not promises still in flight. The silent fourth may be a leader that holds our old acknowledgement, or a
+candidate that holds our old vote, and may complete its majority later.
+
+**Then wait out any campaign.** That would make safety depend on clocks, and does nothing about the
+leader. Forcing a new term would do, but every returning replica would then cause a gap.
+
+What works is a *barrier*: the leader commits, without us, an entry that it made after we started. Our
+old acknowledgements are below it. A candidate that has our old vote lacks the entry, and needs a vote
+from someone who has it. Blocks close even when idle, so this costs at most 100 ms and no new entry.
+
+**With no leader, one answer from everyone is enough.** Y answers; Y then takes an entry, which L
+commits with our old acknowledgement; L loses its disk, and then answers. Nobody has mentioned the
+entry. A second roll call, begun after the first has ended, hears of it from Y.
+
+**The bound can be fixed once found.** The highest entry may have been on one disk only. If that disk
+then dies, nobody can ever reach the bound. So the roll call repeats while there is no leader, and the
+bound may fall.
+
+**Creating a cluster is a separate, trusted path.** Operators leave flags in service files, and a wiped
+replica would then found the cluster afresh, with a vote. Founders now call the roll like anyone else.
+The price is that all five must be up once.
+
+## What it costs
+
+After a power loss on all five, four survivors wait for the fifth. They could go on if at most one disk
+were ever old, but the promise is two: with two old disks among the four, the absent replica may be the
+only one that remembers. We chose to wait, to say for whom, and to give the operator `--trust-disk`.
