@@ -2,11 +2,14 @@
 //!
 //! `KESTREL_CHAOS=SEED,SECONDS` picks another seed, or a longer run.
 
+use crate::disks::copy_folder;
 use crate::user::*;
 use crate::venue::*;
 use crate::wallet::HttpTrader;
 use kestrel_check::Record;
 use kestrel_examples::probe;
+use kestrel_local::Options;
+use kestrel_log::Witness;
 use kestrel_net::NodeName;
 use kestrel_types::node_wire::{Control, Fault};
 use kestrel_types::*;
@@ -25,7 +28,14 @@ async fn every_promise_holds_while_nodes_fail_at_random() {
     let end = Instant::now() + Duration::from_secs(seconds.parse().unwrap());
 
     // Half of the traders are thinly funded, so that price moves liquidate them.
-    let mut venue = Venue::open(&[RICH, Atoms(20_000_000)].repeat(4)).await;
+    let deposits = [RICH, Atoms(20_000_000)].repeat(4);
+    let mut options = Options::new(env!("CARGO_BIN_EXE_kestrel")).allowing_faults();
+    if random.random() {
+        options
+            .replica_args
+            .extend(["--checkpoint-every=1", "--retain-entries=10"].map(Into::into));
+    }
+    let mut venue = Venue::open_with(&deposits, options).await;
     let program = venue.deploy_probe().await;
     let load = Load { random: ChaCha8Rng::from_rng(&mut random), mark: MARK, program };
     let users = [venue.operator.clone(), venue.oracle.clone()];
@@ -35,6 +45,7 @@ async fn every_promise_holds_while_nodes_fail_at_random() {
         tokio::join!(wallet.trade(ChaCha8Rng::from_rng(&mut random), end), async {
             while Instant::now() < end {
                 strike(&mut venue, &mut random).await;
+                disturb_recovery(&mut venue, &mut random).await;
                 venue.heal().await;
             }
         });
@@ -94,6 +105,38 @@ async fn strike(venue: &mut Venue, random: &mut ChaCha8Rng) {
     paused.iter().for_each(|node| venue.cluster.resume(*node).unwrap());
     if let Some(from) = outage {
         venue.history.add(Record::NoMajority { from, until: now() });
+    }
+}
+
+/// Crashes and reboots replicas again while they recover. One may come back on an old disk.
+async fn disturb_recovery(venue: &mut Venue, random: &mut ChaCha8Rng) {
+    let mut replicas = [1, 2, 3, 4, 5].map(NodeId);
+    let (images, unlucky) = (tempfile::tempdir().unwrap(), *replicas.choose(random).unwrap());
+    let image = images.path().join("old");
+    for _ in 0..*[0, 0, 1, 2, 5].choose(random).unwrap() {
+        venue.restart_whatever_is_down();
+        sleep(Duration::from_millis(random.random_range(0..600))).await;
+        venue.cluster.check_alive().unwrap();
+        replicas.shuffle(random);
+        let victims = &replicas[..random.random_range(1..=5)];
+        println!("{}: {victims:?} crash again", now());
+        victims.iter().for_each(|id| venue.cluster.kill(NodeName::Replica(*id)));
+        for id in victims {
+            let (folder, reboots) = (venue.cluster.data_dir(*id), random.random());
+            if !folder.exists() {
+                continue;
+            }
+            if reboots {
+                // A replica that died early has left no witness.
+                _ = Witness::for_folder(&folder).unwrap().forget();
+            }
+            if *id == unlucky && image.exists() {
+                std::fs::remove_dir_all(&folder).unwrap();
+                copy_folder(&image, &folder);
+            } else if *id == unlucky {
+                copy_folder(&folder, &image);
+            }
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use kestrel_net::{KeyFile, NodeName};
 use kestrel_types::*;
 use std::{fs, path::Path};
 
-fn copy_folder(from: &Path, to: &Path) {
+pub fn copy_folder(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
         let copy = to.join(entry.file_name());

@@ -135,8 +135,7 @@ impl Venue {
         }
     }
 
-    /// Restarts whatever is down, and waits until all five have hashed a boundary yet to come.
-    pub async fn heal(&mut self) {
+    pub fn restart_whatever_is_down(&mut self) {
         for node in
             (1..=5).map(|id| NodeName::Replica(NodeId(id))).chain([1, 2].map(NodeName::Gateway))
         {
@@ -144,6 +143,11 @@ impl Venue {
                 self.cluster.restart(node).unwrap();
             }
         }
+    }
+
+    /// Restarts whatever is down, and waits until all five have hashed a boundary yet to come.
+    pub async fn heal(&mut self) {
+        self.restart_whatever_is_down();
         self.cluster.leader().await.unwrap();
         let head = self.operator.query(Query::Venue).await.0.id.number;
         let level = self.cluster.wait_for("five level replicas", PATIENCE, |statuses| {
