@@ -9,15 +9,18 @@ use kestrel_net::{KeyFile, NodeName};
 use kestrel_types::node_wire::{Control, Fault, ReplicaRole};
 use kestrel_types::*;
 use std::collections::BTreeMap;
-use tokio::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, LazyLock};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinSet;
 
 pub const MARKET: MarketId = MarketId(0);
 pub const MARK: u32 = 10_000;
 pub const RICH: Atoms = Atoms(1 << 50);
 
-/// Clusters take turns, so that the tests also pass on two cores.
-static TURN: Mutex<()> = Mutex::const_new(());
+/// One cluster runs for every eight cores, so that the tests also pass on two.
+static TURN: LazyLock<Semaphore> = LazyLock::new(|| {
+    Semaphore::new(std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(8)))
+});
 
 pub struct Venue {
     followers: JoinSet<()>,
@@ -27,7 +30,7 @@ pub struct Venue {
     pub oracle: User,
     pub traders: Vec<User>,
     streams: Vec<Stream>,
-    _turn: MutexGuard<'static, ()>,
+    _turn: SemaphorePermit<'static>,
 }
 
 pub fn order(id: u64, side: Side, price: u32, lots: u64) -> Order {
@@ -52,7 +55,7 @@ impl Venue {
     }
 
     pub async fn open_with(deposits: &[Atoms], options: Options) -> Self {
-        let _turn = TURN.lock().await;
+        let _turn = TURN.acquire().await.unwrap();
         let mut cluster = LocalCluster::start(options).unwrap();
         cluster.leader().await.unwrap();
         let (config, history) = (cluster.config().clone(), History::default());
@@ -182,6 +185,7 @@ impl Venue {
             ended.expect("streams go on through every fault");
         }
         self.cluster.check_alive().unwrap();
+        self.record_archived_heads().await;
 
         let (mut checker, mut replay) = (Checker::default(), Replay::default());
         for (at, record) in self.history.read(<[_]>::to_vec) {
@@ -197,6 +201,25 @@ impl Venue {
         assert_eq!(coverage.trades, coverage.trades_seen_from_both_sides);
         assert!(coverage.accounts_added_up > 0 && coverage.updates_replayed > 0, "{coverage}");
         coverage
+    }
+
+    /// Clients miss the empty blocks that close while they reconnect, and the replay needs their
+    /// times. So stop the leader and take every block's head from its archive.
+    async fn record_archived_heads(&mut self) {
+        let leader = self.cluster.leader().await.unwrap();
+        self.followers.shutdown().await;
+        self.cluster.kill(NodeName::Replica(leader));
+        let disk = kestrel_disk::RealDisk::new(self.cluster.data_dir(leader)).unwrap();
+        let archive = kestrel_archive::Archive::open(Arc::new(disk), u64::MAX).unwrap().reader();
+        let mut next = archive.first().unwrap();
+        while Some(next) != archive.next() {
+            for chunk in archive.blocks(next, u64::MAX).unwrap().into_iter().flatten() {
+                if let Some(head) = chunk.close {
+                    self.history.add(Record::Block(head));
+                    next = head.id.next();
+                }
+            }
+        }
     }
 
     /// Waits until a stream is recorded up to its present end.
