@@ -29,6 +29,12 @@ an examination says how much drift the account survives, and sets an alarm there
 accounts set bits, and the close walks the bits from a replicated cursor. The rule itself is "go round
 all accounts", which the reference model does literally.
 
+`cargo bench -p kestrel-exchange -- --crash` has 400,000 holders lose a third in 20 s, with 120,220
+liquidations. On a busy machine the median close took 27 µs, the 95th percentile 6.6 ms and the
+longest 26 ms; with no bids, so that all are deleveraged, 8.3 and 46 ms. Liquidating is bounded for
+each close, but examining accounts that turn out healthy is not: that would make results depend on
+the alarms. Holders with the same leverage share an alarm, so they come due together.
+
 ## Deleveraging order
 
 1. **A tree for each market, updated through a backlog of 32,768 changed stakes** (commit `a67e3f8`).

@@ -1,8 +1,9 @@
-//! The engine on one core: `cargo bench -p kestrel-exchange -- [--resting N] [--alone]`.
+//! The engine on one core: `cargo bench -p kestrel-exchange -- [--resting N] [--alone] [--crash]`.
 //!
 //! All engines run the same flow in turns, a block at a time, and must trade the same value.
 //! Times are the thread's CPU time, page faults included.
 
+mod crash;
 mod flow;
 mod rivals;
 mod venue;
@@ -51,6 +52,9 @@ struct Args {
     /// Run only the exchange, and also time boundaries and loading.
     #[arg(long)]
     alone: bool,
+    /// Time the closes of a crash instead, with bids and without.
+    #[arg(long)]
+    crash: bool,
     /// Give the exchange no hints.
     #[arg(long)]
     no_prefetch: bool,
@@ -61,6 +65,9 @@ struct Args {
 
 fn main() {
     let args = Args::parse();
+    if args.crash {
+        return [true, false].into_iter().for_each(|bids| crash::crash(args.markets, bids));
+    }
     let mut flow = Flow::new(args.markets, args.makers, args.depth);
     let mut venue = Venue::new(args.markets, args.makers + 2);
     venue.prefetch = !args.no_prefetch;

@@ -7,6 +7,8 @@ use kestrel_exchange::{Changes, Exchange, HINT_DISTANCE, Output};
 use kestrel_types::*;
 use std::time::Duration;
 
+pub const TICK_VALUE: u32 = 1_000;
+
 pub struct Venue {
     pub exchange: Exchange,
     /// The last boundary's, which the caller may take.
@@ -26,8 +28,12 @@ impl Venue {
             |admin: Admin| exchange.apply(AccountId::VENUE, &Op::Admin(admin.into()), &mut out);
         for at in 0..markets {
             let terms = MarketTerms::default();
-            let spec =
-                MarketSpec { name: format!("M{at}"), tick_value: 1_000, lot_decimals: 0, terms };
+            let spec = MarketSpec {
+                name: format!("M{at}"),
+                tick_value: TICK_VALUE,
+                lot_decimals: 0,
+                terms,
+            };
             admin(Admin::ListMarket { spec, mark: Ticks(PRICE) });
         }
         (1..accounts).for_each(|_| {

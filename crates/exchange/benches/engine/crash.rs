@@ -1,0 +1,70 @@
+//! A crash: 400,000 holders at 2 to 10 times leverage, and marks that fall a third in 20 seconds.
+
+use crate::flow::PRICE;
+use crate::venue::{TICK_VALUE, Venue};
+use cpu_time::ThreadTime;
+use kestrel_exchange::{Exchange, Output};
+use kestrel_types::*;
+use rand::prelude::*;
+
+const PAIRS: u32 = 200_000;
+const LOTS: u64 = 10;
+const SECONDS: u32 = 20;
+const BIDDER: AccountId = AccountId(1);
+
+fn run(exchange: &mut Exchange, account: AccountId, op: Op) {
+    exchange.apply(account, &op, &mut Output::default());
+}
+
+fn order(market: MarketId, side: Side, price: u32, lots: u64) -> Op {
+    let (client_id, tif) = (ClientOrderId(market.0.into()), TimeInForce::GoodTillCancel);
+    let (price, lots) = (Ticks(price), Lots(lots));
+    Op::place(Order { client_id, market, side, price, lots, tif, reduce_only: false })
+}
+
+fn open_holders(exchange: &mut Exchange, markets: u16) {
+    let mut rng = SmallRng::seed_from_u64(1);
+    for _ in 0..PAIRS {
+        let market = MarketId(if rng.random_bool(0.6) { 0 } else { rng.random_range(0..markets) });
+        for side in [Side::Sell, Side::Buy] {
+            let leverage = *[2, 2, 5, 5, 10].choose(&mut rng).expect("there are choices");
+            let deposit = Atoms((LOTS * u64::from(PRICE * TICK_VALUE) / leverage).into());
+            let holder = AccountId(exchange.account_count());
+            let open = Admin::OpenAccount { owners: Vec::new(), deposit };
+            run(exchange, AccountId::VENUE, Op::Admin(open.into()));
+            run(exchange, holder, order(market, side, PRICE, LOTS));
+        }
+    }
+}
+
+/// Without `bids`, every failing long is deleveraged.
+pub fn crash(markets: u16, bids: bool) {
+    let mut exchange = Venue::new(markets, 2).exchange;
+    open_holders(&mut exchange, markets);
+    let (mut closes, mut trades, mut busy_max) = (Vec::new(), 0, 0);
+    exchange.close_block(Millis(0), &mut Output::default());
+    for second in 1..=SECONDS {
+        let mark = PRICE - PRICE / 3 * second / SECONDS;
+        let ids = (0..markets).map(MarketId);
+        run(
+            &mut exchange,
+            AccountId::VENUE,
+            Op::SetPrices(ids.clone().map(|id| (id, Ticks(mark))).collect()),
+        );
+        run(&mut exchange, BIDDER, Op::CancelAll { market: None });
+        ids.filter(|_| bids)
+            .for_each(|id| run(&mut exchange, BIDDER, order(id, Side::Buy, mark - 1, 2_000_000)));
+        for _ in 0..BLOCKS_PER_BOUNDARY {
+            let (mut out, start) = (Output::default(), ThreadTime::now());
+            exchange.close_block(exchange.time() + Millis(BLOCK_MS), &mut out);
+            closes.push(start.elapsed());
+            trades += out.trades.len();
+            busy_max = busy_max.max(out.trades.len());
+        }
+        exchange.take_changes();
+    }
+    closes.sort();
+    let [median, p95, worst] = [100, 190, 199].map(|rank| closes[rank]);
+    println!("{trades} liquidation trades, at most {busy_max} in a close");
+    println!("close: median {median:.1?}, 95% {p95:.1?}, longest {worst:.1?}");
+}
