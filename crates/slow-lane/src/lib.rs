@@ -19,6 +19,7 @@ mod snapshot;
 mod storage;
 mod touched;
 mod trace;
+mod validate;
 
 pub use dry_run::DryRun;
 pub use encoded::EncodedEvent;
