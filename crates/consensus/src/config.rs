@@ -73,12 +73,7 @@ impl Default for Timing {
             stagger: ms(15),
             piece_min: ms(4),
             piece_max: ms(20),
-            settle_window: match kestrel_types::rival::rival() {
-                kestrel_types::rival::Rival::Inline => ms(5_000),
-                kestrel_types::rival::Rival::SingleSeal => ms(40),
-                kestrel_types::rival::Rival::WideWindow => ms(80),
-                _ => ms(60),
-            },
+            settle_window: ms(60),
             seal_grace: ms(10),
             level: ms(300),
         }

@@ -84,9 +84,7 @@ impl Sequencer {
     /// When [`Sequencer::next`] will have an entry, if no input comes.
     pub fn deadline(&self, takes_requests: bool) -> Duration {
         match self.cursor.settling {
-            Some((_, logged)) if self.tried > logged && in_pieces() => {
-                self.window.deadline().min(self.piece_at)
-            }
+            Some((_, logged)) if self.tried > logged => self.window.deadline().min(self.piece_at),
             Some(_) => self.window.deadline(),
             None if takes_requests && !self.waiting.is_empty() => self.close_at.min(self.piece_at),
             None => self.close_at,
@@ -102,7 +100,7 @@ impl Sequencer {
             let calls = self.tried.max(logged);
             if self.window.is_over(now.elapsed) {
                 Entry::Seal { boundary, calls }
-            } else if calls > logged && in_pieces() && due(self.piece_at) {
+            } else if calls > logged && due(self.piece_at) {
                 self.piece_at = now.elapsed + self.timing.piece_min;
                 Entry::Settle { boundary, calls }
             } else {
@@ -147,8 +145,4 @@ impl Sequencer {
         let block = BlockNumber(self.cursor.block.0 + 1);
         Entry::Close { block, time: self.cursor.time.max(now.wall) }
     }
-}
-
-fn in_pieces() -> bool {
-    kestrel_types::rival::rival() != kestrel_types::rival::Rival::SingleSeal
 }

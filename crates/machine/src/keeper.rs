@@ -13,28 +13,7 @@ const BACKLOG_MAX: usize = 8;
 
 /// One record's share of the state hash, which is the wrapping sum of them all.
 pub fn record_hash(key: &[u8], value: &[u8]) -> u128 {
-    if rival::rival() == rival::Rival::Blake3Sum {
-        return u128::from_le_bytes(
-            *blake3_of(key, value).finalize().as_bytes().first_chunk().unwrap(),
-        );
-    }
     xxh3_128_with_seed(value, xxh3_64(key))
-}
-
-fn blake3_of(key: &[u8], value: &[u8]) -> blake3::Hasher {
-    let mut hasher = blake3::Hasher::new();
-    hasher.update(&(key.len() as u32).to_le_bytes()).update(key).update(value);
-    hasher
-}
-
-/// Adds a record to a lattice hash, or takes it out with a `sign` of minus one.
-fn lattice_add(lanes: &mut Vec<u16>, sign: u16, key: &[u8], value: &[u8]) {
-    let mut bytes = [0; 2_048];
-    blake3_of(key, value).finalize_xof().fill(&mut bytes);
-    lanes.resize(1_024, 0);
-    for (lane, pair) in lanes.iter_mut().zip(bytes.as_chunks().0) {
-        *lane = lane.wrapping_add(u16::from_le_bytes(*pair).wrapping_mul(sign));
-    }
 }
 
 /// A sealed boundary.
@@ -52,16 +31,11 @@ pub struct Sealed {
 #[derive(Default)]
 pub(crate) struct Tally {
     pub hash: u128,
-    pub lanes: Vec<u16>,
     pub changes: Records,
 }
 
 impl ChangeSink for Tally {
     fn change(&mut self, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) {
-        if rival::rival() == rival::Rival::Lattice {
-            old.into_iter().for_each(|old| lattice_add(&mut self.lanes, u16::MAX, key, old));
-            new.into_iter().for_each(|new| lattice_add(&mut self.lanes, 1, key, new));
-        }
         let share = |value: Option<&[u8]>| value.map_or(0, |value| record_hash(key, value));
         self.hash = self.hash.wrapping_sub(share(old)).wrapping_add(share(new));
         self.changes.push(key, new);
@@ -157,14 +131,13 @@ impl Keeper {
             match work {
                 Unhashed::Loaded(loaded) => *hash = loaded.0,
                 Unhashed::Sealed { own, exchange, slow, result } => {
-                    let mut tally = Tally { hash: *hash, ..Tally::default() };
+                    let mut tally = Tally { hash: *hash, changes: Records::default() };
                     own.net(&mut tally);
                     exchange.net(&mut tally);
                     slow.net(&mut tally);
                     *hash = tally.hash;
                     if let Some(result) = result.upgrade() {
-                        let Tally { hash, changes, lanes } = tally;
-                        std::hint::black_box(lanes);
+                        let Tally { hash, changes } = tally;
                         *result.lock() = Some(Sealed { boundary, hash: StateHash(hash), changes });
                     }
                 }

@@ -19,7 +19,6 @@ mod snapshot;
 mod storage;
 mod touched;
 mod trace;
-mod validate;
 
 pub use dry_run::DryRun;
 pub use encoded::EncodedEvent;

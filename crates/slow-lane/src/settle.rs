@@ -117,15 +117,7 @@ impl<'a> Attempt<'a> {
         loop {
             match step {
                 Step::Host(call) => {
-                    let checked = (rival::rival() == rival::Rival::Validate).then(|| call.clone());
                     let answer = self.host.answer(run.program(), call, run.work_left())?;
-                    if checked.is_some_and(|call| {
-                        !self.host.snapshot_agrees(run.program(), &call, &answer.reply)
-                    }) {
-                        return Some(
-                            self.end(Err(Revert::Aborted("conflict".into())), *run.meter()),
-                        );
-                    }
                     step = answer.give_to(&mut run);
                 }
                 Step::Done(outcome) => {

@@ -18,7 +18,6 @@ pub mod op;
 pub mod query;
 pub mod record;
 pub mod request;
-pub mod rival;
 pub mod table;
 pub mod units;
 

@@ -13,7 +13,7 @@ use crate::{Stopwatch, prefetch, queue::Queued, snapshot::Snapshot, trace::*};
 use ahead::Basis;
 use forecast::{Forecast, Verdict};
 use kestrel_exchange::Exchange;
-use kestrel_types::{Target, rival::*};
+use kestrel_types::Target;
 use lessons::Lessons;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use schedule::Schedule;
@@ -138,7 +138,7 @@ impl Plan {
     /// threads that are still inside a step, so each should go on until it gets false.
     pub fn step(&self) -> bool {
         let Shared { snapshot, calls, claimed, lessons, stopwatch, .. } = &*self.0;
-        if claimed.load(Relaxed) >= calls.len() || rival() == Rival::Inline {
+        if claimed.load(Relaxed) >= calls.len() {
             return false;
         }
         self.0.attended.store(true, Relaxed);
