@@ -1,0 +1,64 @@
+# A reference model written from the docs
+
+## The problem
+
+The engine is fast because it caches margin, finds failing accounts without scanning, plans calls
+ahead and undoes through a journal. Each of those can give a wrong answer that all five replicas
+agree on, so hashes prove nothing about them. Tests with expected values cover only the cases that
+their author thought of, and their author also wrote the engine.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Invariants only: conservation, no crossed book | A fill at the wrong queue place, or a read from a later block, breaks none. |
+| Compare the engine with itself under other schedules | Kept, since it is cheap. It cannot see a rule that is wrong under every schedule. |
+| A model that reuses the exchange and checks only the slow lane | Half the size, but margin and liquidation are where the caching is. |
+| **A whole venue, written from the docs without reading the engine's rules** | Chosen. It also tests that the docs fix every result. |
+
+The model takes a snapshot by cloning everything, and reverts by putting a clone back. It finds
+failing accounts by looking at all of them. It keeps one index, each book's order, because the
+bounds on a block's work need histories of 70,000 orders. It shares the interpreter: a second
+WebAssembly engine would only have tested `wasmi`.
+
+## What it found
+
+The fast lane agreed on the first run, and on 3,000 seeds after it. The finds were at the seams.
+
+| Found by | Fault |
+|---|---|
+| Reading two docs side by side | A program's work was priced by counting its fills and removals. A fill-or-kill order that fails walks up to 1,000 orders and leaves no event. One call could have bought 16 million steps on the matching thread of every replica. Work is now counted in steps. |
+| Seed 58 | `RequireMargin` was documented as withdrawable margin and built as free margin. The docs changed. |
+| Seed 22, once the test also caught up by applying changes | A dry run left a level marked as changed. After a catch-up from a peer's changes, the next block put out a book delta that no other replica did, so the replica diverged. It needed a dry run, a catch-up and the same level, in that order. |
+| The checker, on a cluster | Trades made by a program's liquidation were in no receipt, so a client could not tell them from the remains of a reverted call. Weakening the check was the easy fix; receipts list them instead. |
+
+## Does agreement mean anything?
+
+Agreeing at once was suspicious. So 46 small changes were planted in the model, one at a time: a
+rounding, `<` for `<=`, a read from the wrong state. Each should make it disagree with the engine.
+
+| Tests | Caught |
+|---|---|
+| Random histories, and the first scripted ones | 38 |
+| With three more scripted histories | 44 |
+
+The wrong guess was that random histories would reach the corners of liquidation. They had
+thousands of liquidations, but hardly any by a program that a later call then read, and none large
+enough to meet a bound. Of the two left, one changes a count that programs cannot read. The other is
+the ban on changing the margin mode of a flat pool in debt, which the engine's next close normally
+clears first. It remains unchecked.
+
+Each random test also fails if a listed kind of event never came up, so that a change to the
+generator cannot quietly empty it. The first generator wasted most of its cancels: 343,000 were
+`Gone` and 13,000 hit. It now looks at the model's live orders.
+
+## Replaying a real cluster
+
+An answer carries its request's number within the block. With block heads, that rebuilds the log
+from what clients saw, without trusting any replica's files, so the same model judges real processes
+under faults. A 75 s run with 111,000 requests and 4,400 calls is checked and replayed in 1.4 s.
+
+One thing was missed: requests run at the time of the *previous* close, and a client that reconnects
+may never see an empty block. Guessing that time gave a false alarm in one of six runs with
+overlapping crashes. The process tests now take those times from an archive. `kestrel check` still
+guesses, and says so beside any difference.
