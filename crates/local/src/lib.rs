@@ -6,6 +6,7 @@ mod ports;
 mod process;
 
 use anyhow::{Context, Result, bail};
+use kestrel_log::Witness;
 use kestrel_net::*;
 use kestrel_types::{NodeId, node_wire::ReplicaStatus};
 use ports::PortLease;
@@ -63,8 +64,7 @@ pub struct LocalCluster {
     linker: Linker,
     resumed: bool,
     _ports: Option<PortLease>,
-    // Last, so that it is removed after the processes have died.
-    _temporary: Option<tempfile::TempDir>,
+    temporary: Option<tempfile::TempDir>,
 }
 
 impl LocalCluster {
@@ -87,15 +87,8 @@ impl LocalCluster {
         };
         let linker = Linker::new(&config, NodeName::Tool)?;
         let processes = HashMap::new();
-        let mut cluster = Self {
-            processes,
-            options,
-            config,
-            linker,
-            resumed,
-            _ports: ports,
-            _temporary: temporary,
-        };
+        let mut cluster =
+            Self { processes, options, config, linker, resumed, _ports: ports, temporary };
         for replica in cluster.config.replicas.clone() {
             let create: &[&str] = if resumed { &[] } else { &["--create"] };
             cluster.start_with(NodeName::Replica(replica.id), create)?;
@@ -239,6 +232,18 @@ impl LocalCluster {
             leaders.max_by_key(|status| status.pulse.term).map(|status| status.id)
         })
         .await
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        self.processes.clear();
+        if self.temporary.is_some() {
+            // Each replica keeps a witness outside its folder, which would outlive the cluster.
+            for replica in &self.config.replicas {
+                _ = Witness::for_folder(&self.data_dir(replica.id)).and_then(Witness::forget);
+            }
+        }
     }
 }
 
