@@ -1,12 +1,15 @@
 //! Joins consensus to the log's disk, the peers, the gateways and the executor.
 
+mod admission;
+
 use crate::{
     Config, Now, Result, board::Board, executor::*, helpers::FetchEntries, peer::*, stage::*,
 };
+use admission::{Admission, Forward};
 use kestrel_consensus::{Change, Committed, Consensus, Effect, Status};
 use kestrel_log::LogEntry;
 use kestrel_types::{codec::Packed, node_wire::*, *};
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 /// While no follower is within this of taking over, slow blocks shrink.
 const FAILOVER_LAG_MAX: Duration = Duration::from_secs(5);
@@ -16,15 +19,15 @@ pub(crate) enum ToOrderer {
     Peer(NodeId, kestrel_consensus::PeerMessage),
     PeerLost(NodeId),
     Forward {
-        link: LinkId,
         term: u64,
         requests: Packed<Request>,
     },
-    LinkClosed(LinkId),
     Written(u64),
     Fetched(NodeId, Vec<LogEntry>),
     /// The executor wants committed entries from this index on, as soon as there are any.
     Want(u64),
+    /// The executor has taken on this many more bytes of requests, or `None` if it has skipped some.
+    Executed(Option<u64>),
     Tried(TrialReport),
     /// The index of the newest checkpoint that is durable, with the archive up to it.
     Checkpointed(u64),
@@ -47,8 +50,7 @@ pub(crate) struct Orderer {
     consensus: Consensus,
     board: Board,
     wanted: Option<u64>,
-    /// Links that have lost a forward, and so must lose all later ones.
-    broken_links: BTreeSet<LinkId>,
+    admission: Admission,
     commands: Vec<(Caller, Outcome, Duration)>,
     pulse: Pulse,
     next_pulse: Duration,
@@ -61,7 +63,7 @@ impl Orderer {
             consensus,
             board: board.clone(),
             wanted: None,
-            broken_links: BTreeSet::new(),
+            admission: Admission::default(),
             commands: Vec::new(),
             pulse: Pulse::default(),
             next_pulse: Duration::ZERO,
@@ -82,6 +84,16 @@ impl Orderer {
                     self.consensus.failover_lag().is_some_and(|lag| lag > FAILOVER_LAG_MAX);
                 world.send(ToExecutor::Trial(TrialOrder { term, boundary, deadline, shrink }));
             }
+        }
+    }
+
+    fn admit(&mut self, now: Now) {
+        let status = self.consensus.status(now);
+        self.admission.lead((status.leader == Some(self.id)).then_some(status.term));
+        while self.consensus.has_room()
+            && let Some(Forward { term, requests, .. }) = self.admission.pop()
+        {
+            self.consensus.forward(now, term, requests).expect("consensus has room");
         }
     }
 
@@ -107,7 +119,10 @@ impl Orderer {
         }
         // The block that has only just committed is no lag.
         let behind = committed.cursor.block.0.saturating_sub(facts.executed.number.0 + 1);
-        let lag_ms = u32::try_from(behind * BLOCK_MS).unwrap_or(u32::MAX);
+        let lag = Duration::from_millis(behind * BLOCK_MS);
+        self.admission.note_lag(lag);
+        let lag_ms =
+            (lag + self.admission.delay(now.elapsed)).as_millis().try_into().unwrap_or(u32::MAX);
         let (term, leads, serves) = (status.term, status.leads, facts.serves());
         let pulse = Pulse { term, leads, serves, executed: facts.executed, lag_ms };
         facts.pulse = pulse;
@@ -118,7 +133,7 @@ impl Orderer {
             committed.membership.addresses.iter().for_each(|(id, at)| world.introduce(*id, at));
         }
         self.consensus.set_executed(pulse.executed.number);
-        self.consensus.set_lag(usable.then(|| Duration::from_millis(lag_ms.into())));
+        self.consensus.set_lag(usable.then_some(lag));
         let news = (term, leads, serves) != (self.pulse.term, self.pulse.leads, self.pulse.serves);
         if news || now.elapsed >= self.next_pulse {
             (self.pulse, self.next_pulse) = (pulse, now.elapsed + Duration::from_millis(PULSE_MS));
@@ -168,17 +183,14 @@ impl Logic for Orderer {
         match mail {
             ToOrderer::Peer(from, message) => self.consensus.receive(now, from, message),
             ToOrderer::PeerLost(peer) => self.consensus.peer_closed(now, peer),
-            ToOrderer::Forward { link, .. } if self.broken_links.contains(&link) => {}
-            ToOrderer::Forward { link, term, requests } => {
-                if self.consensus.forward(now, term, requests).is_err() {
-                    self.broken_links.insert(link);
-                    world.close_link(link);
-                }
+            ToOrderer::Forward { term, requests } => {
+                self.admission.push(Forward { term, requests, arrived: now.elapsed });
             }
-            ToOrderer::LinkClosed(link) => drop(self.broken_links.remove(&link)),
             ToOrderer::Written(number) => self.consensus.written(now, number),
             ToOrderer::Fetched(peer, entries) => self.consensus.fetched(now, peer, entries),
             ToOrderer::Want(from) => self.wanted = Some(from),
+            ToOrderer::Executed(Some(bytes)) => self.admission.executed(bytes),
+            ToOrderer::Executed(None) => self.admission.forget_unexecuted(),
             ToOrderer::Tried(TrialReport { term, boundary, calls, done }) => {
                 self.consensus.settled(now, term, boundary, calls, done);
             }
@@ -202,6 +214,7 @@ impl Logic for Orderer {
 
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
         let now = world.now();
+        self.admit(now);
         self.consensus.tick(now);
         self.feed_executor(world);
         while let Some(effect) = self.consensus.poll() {
@@ -210,7 +223,7 @@ impl Logic for Orderer {
         let status = self.consensus.status(now);
         self.report(now, &status, world);
         self.finish_commands(&status, world);
-        world.hold_forwards(!self.consensus.has_room());
+        world.hold_forwards(!self.admission.has_room());
         Ok(Some(self.consensus.deadline().min(self.next_pulse)))
     }
 }

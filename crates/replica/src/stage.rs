@@ -215,9 +215,7 @@ impl Input {
     /// A message from a gateway or a tool.
     pub fn from_link(link: LinkId, message: ToReplica) -> Self {
         match message {
-            ToReplica::Forward { term, requests } => {
-                ToOrderer::Forward { link, term, requests }.into()
-            }
+            ToReplica::Forward { term, requests } => ToOrderer::Forward { term, requests }.into(),
             ToReplica::Follow { from } => ToPublisher::Follow(link, from).into(),
             ToReplica::Unfollow => ToPublisher::Unfollow(link).into(),
             ToReplica::Query { id, at_least, query } => {
@@ -230,7 +228,7 @@ impl Input {
     }
 
     /// A gateway's or a tool's link has ended, after its last message.
-    pub fn link_closed(link: LinkId) -> [Self; 2] {
-        [ToOrderer::LinkClosed(link).into(), ToPublisher::Unfollow(link).into()]
+    pub fn link_closed(link: LinkId) -> [Self; 1] {
+        [ToPublisher::Unfollow(link).into()]
     }
 }

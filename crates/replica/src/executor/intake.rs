@@ -2,7 +2,8 @@
 
 use crate::{Result, orderer::ToOrderer, stage::World};
 use kestrel_consensus::Committed;
-use kestrel_log::{LogEntry, LogReader};
+use kestrel_log::{Body, LogEntry, LogReader};
+use kestrel_types::Entry;
 use std::collections::VecDeque;
 
 /// The size of a batch.
@@ -16,6 +17,7 @@ pub(super) struct Intake {
 
 impl Intake {
     pub fn after(index: u64, world: &mut dyn World) -> Self {
+        world.send(ToOrderer::Executed(None));
         world.send(ToOrderer::Want(index + 1));
         Self { entries: VecDeque::new(), wanted: index + 1 }
     }
@@ -48,6 +50,9 @@ impl Intake {
 
     pub fn next(&mut self, world: &mut dyn World) -> Option<LogEntry> {
         let entry = self.entries.pop_front()?;
+        if let Body::Venue(Entry::Requests(requests)) = &entry.body {
+            world.send(ToOrderer::Executed(Some(requests.bytes().len() as u64)));
+        }
         if self.entries.is_empty() {
             world.send(ToOrderer::Want(self.wanted));
         }
