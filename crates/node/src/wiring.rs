@@ -63,10 +63,6 @@ impl World for &Wiring {
         self.links.send_to_all(&message);
     }
 
-    fn close_link(&mut self, link: LinkId) {
-        self.links.close(link);
-    }
-
     fn hold_forwards(&mut self, hold: bool) {
         self.holds_forwards.store(hold, Relaxed);
     }

@@ -29,8 +29,6 @@ pub trait World {
     fn to_link(&mut self, link: LinkId, message: FromReplica);
     /// Sends on every link.
     fn to_all_links(&mut self, message: FromReplica);
-    /// Closes a link. [`Input::link_closed`] must follow.
-    fn close_link(&mut self, link: LinkId);
     /// Says whether forwards should be left waiting on their links.
     fn hold_forwards(&mut self, _hold: bool) {}
     /// Says where a member can be reached.

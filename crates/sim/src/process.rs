@@ -1,6 +1,6 @@
 //! One life of a replica's process: its stages, scheduled as threads might be.
 
-use crate::env::{EPOCH, Env, Event, Place, Wire, ms};
+use crate::env::{EPOCH, Env, Event, Place, Wire};
 use kestrel_replica::{Input, Kind, LinkId, Now, PeerMessage, Stage, StageId, World};
 use kestrel_types::{Millis, NodeId, node_wire::FromReplica};
 use std::{
@@ -160,10 +160,5 @@ impl World for Surroundings<'_> {
     fn to_all_links(&mut self, message: FromReplica) {
         let links: Vec<_> = self.shell.links.iter().copied().collect();
         links.into_iter().for_each(|wire| self.send(wire, message.clone()));
-    }
-
-    fn close_link(&mut self, link: LinkId) {
-        self.env.count("links closed by a replica");
-        self.env.close(Wire(link.0), ms(1));
     }
 }
