@@ -23,6 +23,7 @@ pub(crate) struct Closing {
     from: Option<BlockId>,
     /// The trades that each member's archive has given.
     archived: BTreeMap<NodeId, u64>,
+    earlier: Option<(BlockNumber, Vec<Reply>)>,
 }
 
 fn readings() -> impl Iterator<Item = Query> {
@@ -53,7 +54,12 @@ impl Closing {
         let problem = match &first[..] {
             _ if all.iter().any(|(_, other)| other != first) => "members give different readings",
             [Reply::Venue(venue), ..] if venue.queued_calls > 0 => "calls are still queued",
-            [Reply::Venue(venue), ..] if venue.liquidations_pending > 0 => "liquidations go on",
+            // An account that finds no buyer may stay pending, so look for rest and not for zero.
+            [Reply::Venue(venue), ..]
+                if venue.liquidations_pending > 0 && !self.is_at_rest(*block, first) =>
+            {
+                "liquidations go on"
+            }
             [_, Reply::StreamEnd(trades), ..] => {
                 if let Some(id) = members.iter().find(|id| self.archived[id] < *trades) {
                     return Err(format!("the archive of replica {id} lacks trades"));
@@ -68,6 +74,12 @@ impl Closing {
         };
         auditor.watches.values_mut().for_each(|watch| watch.replies.clear());
         Err(problem.to_owned())
+    }
+
+    /// Whether the same readings were taken at an earlier fast block.
+    fn is_at_rest(&mut self, block: BlockHead, replies: &[Reply]) -> bool {
+        self.earlier.take_if(|(_, earlier)| earlier != replies);
+        self.earlier.get_or_insert_with(|| (block.id.number, replies.to_vec())).0 < block.id.number
     }
 
     /// One member's readings with the last of their blocks. It asks for those that are missing.

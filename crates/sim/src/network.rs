@@ -21,7 +21,7 @@ pub(crate) struct Network {
     listening: BTreeSet<Place>,
     wires: BTreeMap<Wire, [End; 2]>,
     dialled: u64,
-    /// Since when too few replicas have been running to make a majority.
+    /// Since when too few replicas have run, and none has started.
     outage: Option<Millis>,
 }
 
@@ -92,27 +92,29 @@ impl Env {
         wires.filter(|(_, ends)| ends.iter().any(|e| e.place == place)).map(|(id, _)| *id).collect()
     }
 
-    fn has_majority(&self) -> bool {
+    fn note_outage(&mut self) {
         let replicas = self.network.listening.iter().filter(|it| matches!(it, Place::Replica(_)));
-        replicas.count() >= MAJORITY
+        if replicas.count() < MAJORITY {
+            // The wall clock rounds down.
+            self.network.outage = self.network.outage.or(Some(self.wall() + Millis(1)));
+        }
     }
 
     pub fn plug(&mut self, place: Place) {
         self.network.listening.insert(place);
-        if self.has_majority()
+        // Any start ends an outage: three disks can sync an entry although no three run at once.
+        if matches!(place, Place::Replica(_))
             && let Some(from) = self.network.outage.take()
         {
             self.record(Record::NoMajority { from, until: self.wall() });
         }
+        self.note_outage();
     }
 
     /// Takes a process off the network. Others notice within `delay`.
     pub fn unplug(&mut self, place: Place, delay: Duration) {
         self.network.listening.remove(&place);
-        if !self.has_majority() {
-            // The wall clock rounds down.
-            self.network.outage = self.network.outage.or(Some(self.wall() + Millis(1)));
-        }
+        self.note_outage();
         self.wires_of(place).into_iter().for_each(|wire| self.close(wire, delay));
     }
 }
