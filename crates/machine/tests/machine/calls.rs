@@ -231,3 +231,21 @@ fn a_dry_run_foretells_the_receipt_and_changes_nothing() {
     let real = venue.settle().remove(0);
     assert_eq!(Receipt { read: real.read, settled: real.settled, ..dry }, real);
 }
+
+#[test]
+fn reads_of_a_busy_account_forget_what_reverted() {
+    let (mut venue, program) = with_probe();
+    venue.send(BOB, [limit(1, Side::Sell, MARK, 10_000)]);
+    let buy = |times| orders(program, &vec![immediate(Side::Buy, MARK, 1); times]);
+    for script in [
+        &[buy(100), account(BOB)][..],
+        &[buy(300), account(BOB), abort("no")],
+        &[account(BOB)],
+        &[orders(program, &vec![immediate(Side::Buy, MARK, 2); 400]), account(BOB)],
+    ] {
+        venue.queue_script(ALICE, program, script);
+    }
+    let receipts = venue.settle();
+    let read = |at: usize| position(seen(&receipts[at]).last().unwrap());
+    assert_eq!([0, 2, 3].map(read), [-100, -100, -900]);
+}

@@ -9,10 +9,12 @@ use std::time::Duration;
 /// Far more gas than a trial with no time left will compute.
 const HEAVY: u32 = 2_500_000;
 
-fn plan_next_block(venue: &mut Venue) {
+/// Plans the queued calls, and lets `meanwhile` happen before they are due.
+fn plan_next_block_then(venue: &mut Venue, meanwhile: impl FnOnce(&mut Venue)) {
     venue.seal_all();
     let plan = venue.machine.plan();
     while plan.step() {}
+    meanwhile(venue);
     venue.reach_boundary();
 }
 
@@ -51,8 +53,9 @@ fn a_failure_at_settling_does_not_cost_the_computing_before_it() {
         ];
         venue.queue_script(sender, program, &script);
     }
-    venue.send(CAROL, [Op::Withdraw((FUNDS - Atoms(3_000_000)).into())]);
-    plan_next_block(&mut venue);
+    plan_next_block_then(&mut venue, |venue| {
+        venue.send(CAROL, [Op::Withdraw((FUNDS - Atoms(3_000_000)).into())]);
+    });
     assert_eq!(try_all(&mut venue), 6);
     let committed: Vec<_> = venue.seal_all().iter().map(|it| it.outcome.is_ok()).collect();
     assert_eq!(committed, [true, true, false, true, false, true]);
@@ -108,4 +111,21 @@ fn numbered_calls_to_three_programs_settle_once_each_and_in_order() {
             (&previous, u64::from(number) + 1)
         );
     }
+}
+
+#[test]
+fn an_account_that_withdraws_does_not_break_the_guesses_behind_it() {
+    let mut venue = Venue::new(3);
+    let program = venue.deploy(deploy(&[]));
+    venue.send(CAROL, [Op::Withdraw(Atoms(1).into())]);
+    for sender in [BOB, BOB, CAROL, BOB, BOB, BOB] {
+        let script = [spin(10_000), take(sender, Atoms(10_000_000)), get(b"t"), store_digest(b"t")];
+        venue.queue_script(sender, program, &script);
+    }
+    plan_next_block_then(&mut venue, |venue| {
+        venue.send(CAROL, [Op::Withdraw((FUNDS - Atoms(3_000_000)).into())]);
+    });
+    let committed: Vec<_> = venue.seal_all().iter().map(|it| it.outcome.is_ok()).collect();
+    assert_eq!(committed, [true, true, false, true, true, true]);
+    assert_eq!(venue.machine.last_slow_block().reruns, 0);
 }
