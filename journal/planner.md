@@ -1,0 +1,77 @@
+# What the planner guesses
+
+## The problem
+
+A slow block's computing takes 900 ms, and settling has about 60. The planner runs calls ahead, but
+whatever follows an answer that only settling can give is left for the matching thread. A suspended
+`wasmi` run cannot be copied. So at each doubtful host call there is a choice: *park*, and pay a
+resume and the rest of the call in the window, or *guess*, and pay the whole call again if wrong.
+
+No choice can change a result. Settling makes every host call for real, and uses a plan only as far
+as its answers were the real ones. So the planner is free to be a heap of heuristics.
+
+## Options
+
+Times are settling alone, for one block of 15,000 calls, from
+`cargo run --release -p kestrel-machine --example speed`. The machine was shared and busy, so they
+are ranges over the seconds of one run. The mix was 1% rebalances, 49% loans and 50% computing.
+
+| Policy | Commit | Settling |
+|---|---|---|
+| After heavy work, park at any read of a program that has acted in this block | 56afeac | 100 to 148 ms |
+| Doubt keys, not programs: guess the borrower's debt and the two actions, park at the pool's totals | 367b222, first blocks | 79 to 85 ms |
+| Guess to the end while none of the program's guesses has failed lately | 367b222, later blocks | 51 to 62 ms |
+
+The first row also paid for storage in a B-tree and for memory that the allocator had given back, so
+not all of the first step is the policy's.
+
+Guessing to the end makes each loan's plan rest on all earlier loans of its pool. One failure then
+spoils the rest of the chain, at 70 µs a call. `peak` has about six such failures a block, which
+would be enough to lose the whole gain. The planner therefore tries to see them coming (67384da). It
+parks a call whose sender has ever withdrawn, has failed before, or had less than twice the amount
+to spare at the boundary. From there on, that pool's calls park at the totals. On the real `peak`
+mix, 12 blocks then had 2 or 3 reruns in all.
+
+A miss that it did not foresee still costs the rest of that chain for one block, and the calls that
+no longer fit slip. The program is then not trusted for two blocks' worth of calls.
+
+## Which calls run side by side
+
+Each program's calls form a chain. They start in parallel, are adopted in order, and one whose
+reads no longer hold is planned again. A chain whose calls keep reading their neighbours' writes
+runs one at a time. A program that used over 400 million gas in the last block is not guessed to
+the end, since that would make its chain serial and too long. So one dominant lender plans in
+parallel. One dominant counter cannot: its 900 ms are serial by the rules.
+
+Calls between programs are planned in no fixed order with the callee's own. After heavy work they
+park at the callee's first read.
+
+## Wrong guesses
+
+- **That parking is nearly free.** A resume takes about a microsecond when warm. In the window, the
+  run was last touched by another core up to a second ago, and a loan's tail took about 10 µs.
+- **That planning the whole queue is harmless.** A call that slips is planned again. With a long
+  queue, each replica burnt 2.3 cores for 0.9 of useful work, which on a shared machine slowed the
+  settling that was the bottleneck. After a slip, the planner now stops at one and a half times the
+  largest recent block.
+- **That a trial should refuse a rerun whose planned gas does not fit.** A rerun often ends much
+  sooner, at its late gas limit. It now starts with its limit lowered to the time left, and is
+  undone if it hits that. A program cannot see its limit, so a run that ends below it is the real one.
+
+## Two refinements of the late gas rule
+
+A value counts as late even if the call that wrote it reverted. That keeps every wrong guess about
+storage or cash on the late side of the meter. For *accounts*, only committed events count. The
+planner always assumes the boundary's account, so a reverted touch misleads nobody, and what a
+reverted sweep touched before it ran out of gas would have had to become part of the rules.
+
+Unused escrow returns after the block's last call, not after each. Otherwise every sender's account
+would be late for all later calls, and a program could observe other calls' gas.
+
+## What is left
+
+A sender can make a call that no planner gets right: read a key that an earlier parked call may
+write, then compute for 200 ms. It does not fit the window, so the block stops there, and the call
+settles first in the next. Each such call delays the queue by a second. The bound per sender and the
+rising price limit this, but do not remove it. Matching is not held up. Copying suspended runs would
+shrink the gap, but not close it, since the heavy work can truly depend on what settling decides.
