@@ -121,6 +121,13 @@ impl Replicas {
         median(all.values().map(|seen| seen.status.state_bytes)).unwrap_or(0)
     }
 
+    /// The bytes of state in memory and the bytes on disk, over all replicas.
+    pub fn sizes(&self) -> (u64, u64) {
+        self.0.lock().values().fold((0, 0), |(state, disk), seen| {
+            (state + seen.status.state_bytes, disk + seen.status.disk_bytes)
+        })
+    }
+
     /// How each replica has fared since time zero, with the slow blocks that settled `during`.
     pub fn report(&self, during: RangeInclusive<Boundary>) -> Vec<ReplicaReport> {
         let report = |(&id, seen): (&NodeId, &Seen)| {

@@ -4,7 +4,7 @@ use super::Lead;
 use super::faults::Saboteur;
 use super::usage::Usage;
 use crate::link::Cue;
-use crate::measure::{Observed, show_ms};
+use crate::measure::{Levels, Observed, show_ms};
 use crate::programs::Programs;
 use anyhow::{Context, Result};
 use kestrel_check::Record;
@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 /// Time for the cue to reach every load thread.
 const NOTICE: Duration = Duration::from_millis(150);
+const LEVELS_EVERY_S: u64 = 30;
 /// How long the engine may go on liquidating after the last price.
 const LIQUIDATION_PATIENCE: Duration = Duration::from_secs(10);
 const QUEUE_PATIENCE: Duration = Duration::from_secs(60);
@@ -47,11 +48,15 @@ impl Lead<'_> {
         let (length, mut usage) =
             (Duration::from_secs_f64(scenario.duration_s()), Usage::default());
         usage.sample(&self.processes());
+        let mut levels = Vec::new();
         for second in 1..=scenario.duration_s().ceil() as u64 {
             let until = zero + Duration::from_secs(second).min(length);
             self.wait_timing_liquidations(Duration::MAX, |_| Instant::now() >= until)?;
             usage.sample(&self.processes());
             self.show_second(second);
+            if second.is_multiple_of(LEVELS_EVERY_S) {
+                levels.push(self.levels(second, &usage));
+            }
         }
         // The first slow block with the run's calls settles two boundaries in.
         let replicas = self.replicas.report(Boundary(first.0 + 2)..=Boundary(u64::MAX));
@@ -75,6 +80,7 @@ impl Lead<'_> {
             elections,
             faults: caused,
             processes,
+            levels,
             machine_cores: usage.machine_cores(),
             liquidation_waits,
         })
@@ -156,6 +162,21 @@ impl Lead<'_> {
             tally.calls.committed,
             tally.calls.reverted,
         ));
+    }
+
+    fn levels(&self, at_s: u64, usage: &Usage) -> Levels {
+        let (state_bytes, disk_bytes) = self.replicas.sizes();
+        let (replica_memory_bytes, replica_files) = usage.totals("replica");
+        let (gateway_memory_bytes, gateway_files) = usage.totals("gateway");
+        let open_files = replica_files + gateway_files;
+        Levels {
+            at_s,
+            state_bytes,
+            disk_bytes,
+            replica_memory_bytes,
+            gateway_memory_bytes,
+            open_files,
+        }
     }
 
     /// The names and ids of the run's processes on this machine.

@@ -43,6 +43,16 @@ impl Usage {
         }
     }
 
+    /// The memory and the open files of the processes at the last look whose names start so.
+    pub fn totals(&self, kind: &str) -> (u64, u64) {
+        let of_kind = self.used.iter().filter(|(name, _)| name.starts_with(kind));
+        let processes =
+            of_kind.filter_map(|(_, used)| self.system.process(Pid::from_u32(used.last?.0)));
+        processes.fold((0, 0), |(memory, files), process| {
+            (memory + process.memory(), files + process.open_files().unwrap_or(0) as u64)
+        })
+    }
+
     /// The mean number of busy cores, whoever used them.
     pub fn machine_cores(&self) -> f64 {
         let between_looks = self.busy_cores.get(1..).unwrap_or_default();

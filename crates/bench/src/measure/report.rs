@@ -20,6 +20,7 @@ pub struct Observed {
     pub faults: Vec<FaultReport>,
     pub processes: Vec<ProcessReport>,
     pub machine_cores: f64,
+    pub levels: Vec<Levels>,
     pub liquidation_waits: Waits,
 }
 
@@ -48,6 +49,7 @@ pub struct Report {
     pub replicas: Vec<ReplicaReport>,
     pub processes: Vec<ProcessReport>,
     pub machine_cores: f64,
+    pub levels: Vec<Levels>,
     pub seconds: Vec<SecondReport>,
 }
 
@@ -101,6 +103,17 @@ pub struct ProcessReport {
     pub name: String,
     pub cores: f64,
     pub memory_bytes_max: u64,
+}
+
+/// What should stay level in a long run. Each is a sum over nodes.
+#[derive(Debug, Serialize)]
+pub struct Levels {
+    pub at_s: u64,
+    pub state_bytes: u64,
+    pub disk_bytes: u64,
+    pub replica_memory_bytes: u64,
+    pub gateway_memory_bytes: u64,
+    pub open_files: u64,
 }
 
 /// The middle value, or the upper of the two in the middle.
@@ -175,6 +188,7 @@ impl Report {
             replicas,
             processes,
             machine_cores: observed.machine_cores,
+            levels: observed.levels,
             seconds: seconds.map(|n| tally.seconds.get(&n).unwrap_or(&empty).into()).collect(),
         }
     }
