@@ -21,7 +21,6 @@ export function showCalls({ queued_calls, slow_block, window_us, receipts }) {
   const headings = ["Call", "Program", "Read", "Settled", "Gas", "Late", "Fills", "Outcome"];
   const rows = receipts.map(({ call, program, read, settled, gas, late_gas, fills, revert }) => {
     const outcome = html("span", revert === null ? "good" : "bad", revert ?? "committed");
-    outcome.title = revert ?? "";
     return [
       ...[call, program, read, settled, gas, late_gas, fills].map((value) => whole(value)),
       outcome,

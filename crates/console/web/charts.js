@@ -2,7 +2,7 @@
 
 import { byId, html, svg, whole } from "./dom.js";
 
-const SECONDS = 120;
+const SECONDS_MIN = 30;
 const HEIGHT = 78;
 const LEFT = 52;
 const MARGIN = 7;
@@ -40,7 +40,11 @@ function chart(id, all) {
   const lines = all.map(({ tone, values }) => {
     const steps = values.map((value, index) => {
       if (value === null) return "";
-      const x = width - 2 - ((width - 2 - LEFT) * (values.length - 1 - index)) / (SECONDS - 1);
+      const x =
+        width -
+        2 -
+        ((width - 2 - LEFT) * (values.length - 1 - index)) /
+          Math.max(SECONDS_MIN, values.length - 1);
       // A second without a measurement breaks the line, and one alone is a dot.
       return typeof values[index - 1] === "number" ? `L${x},${y(value)}` : `M${x},${y(value)}h0`;
     });

@@ -17,7 +17,7 @@ export function showCluster({ gateway, trouble, replicas, venue }) {
       Gateway: String(gateway),
       Accounts: whole(venue?.accounts),
       "Open orders": whole(venue?.open_orders),
-      "Insurance fund": venue?.insurance ?? UNKNOWN,
+      "Insurance fund": venue?.insurance.replace(/(?<!\.\d*)\B(?=(\d{3})+\b)/g, ",") ?? UNKNOWN,
       "Oldest mark": whole(venue?.oracle_age_ms, " ms"),
     }),
   );

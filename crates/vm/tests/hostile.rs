@@ -221,7 +221,7 @@ fn recursion_cannot_prepay_much_work_that_follows_an_action() {
 }
 
 #[test]
-fn instructions_after_a_functions_end_never_reach_the_compiler() {
+fn instructions_after_a_functions_end_are_refused() {
     // One function, whose body is `end`, `block`, `end`.
     let wasm =
         b"\0asm\x01\0\0\0\x01\x04\x01\x60\0\0\x03\x02\x01\0\x0a\x07\x01\x05\0\x0b\x02\x40\x0b";
