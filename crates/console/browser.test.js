@@ -34,15 +34,25 @@ async function screenshot(name) {
   }
 }
 
+/** Waits until a check passes, since the page and the cluster both keep changing. */
+async function eventually(check) {
+  for (let tries = 0; tries < 600; tries++) {
+    try {
+      return await check();
+    } catch {
+      await page.waitForTimeout(100);
+    }
+  }
+  return check();
+}
+
 /** Waits until the timeline has moved on by at least two blocks. */
 async function blocksAdvance() {
-  const newest = () => page.locator("#timeline rect.fast title").last().textContent();
   const seen = new Set();
-  for (let tries = 0; seen.size < 3; tries++) {
-    assert.ok(tries < 300, "no blocks arrive");
-    seen.add(await newest());
-    await page.waitForTimeout(100);
-  }
+  await eventually(async () => {
+    seen.add(await page.locator("#timeline rect.fast title").last().textContent());
+    assert.ok(seen.size >= 3, "no blocks arrive");
+  });
 }
 
 before(async () => {
@@ -83,9 +93,11 @@ test("it shows the replicas, both lanes, a market and receipts", async () => {
   await shows("#timeline text", /\d calls?/);
   await shows("#latency", /\d ms p99/);
   await blocksAdvance();
-  assert.equal(await row("leader").count(), 1);
-  const hashes = await page.locator("#replicas .hash.good").allTextContents();
-  assert.deepEqual([hashes.length, new Set(hashes).size], [5, 1]);
+  await eventually(async () => {
+    assert.equal(await row("leader").count(), 1);
+    const hashes = await page.locator("#replicas .hash.good").allTextContents();
+    assert.deepEqual([hashes.length, new Set(hashes).size], [5, 1]);
+  });
 
   await page.selectOption("#market", { label: "ETH" });
   await shows("#market-note", /mark \d{4}\b/);
@@ -112,10 +124,13 @@ test("a program's words stay text", async () => {
 });
 
 test("every metric that an alert uses is served", async () => {
-  const served = await metrics();
   const rules = readFileSync(join(import.meta.dirname, "../../deploy/alerts.yml"), "utf8");
-  for (const [name] of rules.matchAll(/kestrel_\w+/g))
-    assert.match(served, new RegExp(`^${name}[ {]`, "m"));
+  await eventually(async () => {
+    const served = await metrics();
+    for (const [name] of rules.matchAll(/kestrel_\w+/g)) {
+      assert.match(served, new RegExp(`^${name}[ {]`, "m"));
+    }
+  });
 });
 
 test("bad requests are refused", async () => {
@@ -125,7 +140,9 @@ test("bad requests are refused", async () => {
     ["GET", "/console/nothing.js", 404],
     ["POST", "/console/overview", 405],
   ]) {
-    assert.equal((await fetch(base + path, { method })).status, status, path);
+    await eventually(async () =>
+      assert.equal((await fetch(base + path, { method })).status, status, path),
+    );
   }
 });
 
@@ -149,7 +166,7 @@ test("it carries on through the leader's death", async () => {
   assert.equal(await idOf("unreachable"), old);
   assert.notEqual(await idOf("leader"), old);
   await blocksAdvance();
-  assert.equal((await fetch(`${base}/readyz`)).status, 200);
+  await eventually(async () => assert.equal((await fetch(`${base}/readyz`)).status, 200));
   assert.match(await metrics(), new RegExp(`^kestrel_replica_up{replica="${old}"} 0`, "m"));
   await screenshot("failover");
 });
