@@ -1,7 +1,7 @@
 //! What a gateway shows operators over HTTP: a live console, Prometheus metrics and health checks.
 //!
 //! Nothing here changes the venue or names a trader. However many people watch, the queries that
-//! reach a replica's matching thread stay few: see [`observer`] and [`market`].
+//! reach a replica's matching thread stay few: see the modules `observer` and `market`.
 
 mod agreement;
 mod assets;
