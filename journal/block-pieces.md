@@ -22,6 +22,14 @@ matter for the wait, each now lasts a third of the time to the close, between 4 
 about 9 a block, and the executor keeps up with them while it is under two thirds busy. We chose this
 from the table, and did not measure it alone.
 
+## Compressing pieces
+
+We did not. With the benchmark's default mix, 8,000 makers and no calls, the log took about 23 bytes an
+operation (6.6 MB for 290,000, preloading included). `zstd -1` shrank its 64 KiB blocks 2.2 times, at
+166 MB/s on one busy core. At 300,000 operations/s the leader sends 28 MB/s in all, so there is nothing
+to gain. At 2,000,000 it would send 184 MB/s, which is near a modest machine's limit; but matching is
+the ceiling well before that. If it stops being so, compress each piece once, where it is cut.
+
 ## The window
 
 We first counted the 60 ms window from the moment that the close was logged, to protect the grid. It
@@ -36,4 +44,4 @@ at the commit, and gets at least 20 ms.
 `headroom.toml` settled no call at all. After two lost windows the log now waits for the executor, and
 gives it a whole one. The wait costs no throughput, since the executor is busy throughout, and
 acknowledgements were already waiting for it. It applies only while the executor finishes blocks, so a
-stuck one cannot stop the log.
+stuck one cannot stop the log. It is now the backstop to [rationing](overload.md), which keeps the grid.

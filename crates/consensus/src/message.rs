@@ -11,18 +11,6 @@ use std::time::Duration;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerMessage(pub(crate) Message);
 
-impl PeerMessage {
-    /// Roughly its encoded size, for bounding queues.
-    pub fn size(&self) -> u64 {
-        match &self.0 {
-            Message::Raft { says: Says::Append { entries, .. }, .. } => {
-                entries.iter().map(LogEntry::size).sum::<u64>() + 32
-            }
-            _ => 32,
-        }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Message {
     Raft {
