@@ -48,13 +48,14 @@ impl Witness {
 
     /// What was gathered since the last call. Fails if the history is no longer being written.
     pub fn summarise(&mut self) -> Result<Summary> {
+        // Flushed each time, so that a run that is killed leaves a history that can be checked.
         let written = self.trouble.take().map_or(Ok(()), Err);
+        let written = written.and(self.history.as_mut().map_or(Ok(()), HistoryWriter::flush));
         written.context("cannot write the history")?;
         Ok(self.checker.take_summary())
     }
 
     pub fn finish(mut self) -> Result<Summary> {
-        self.trouble = self.trouble.or_else(|| self.history.as_mut()?.flush().err());
         let mut summary = self.summarise()?;
         summary.merge(self.checker.into_summary());
         Ok(summary)

@@ -5,6 +5,8 @@
 //! never counted as another's wait, and never holds up what is due to be sent.
 
 mod socket;
+#[cfg(test)]
+mod tests;
 
 pub use socket::Gateway;
 
@@ -21,6 +23,8 @@ const DIALS_MAX: usize = 64;
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 /// A gateway that owes an answer is pinged after one such silence, and left after a second.
 const SILENCE: Duration = Duration::from_secs(2);
+/// A gateway that owes nothing is pinged after this many.
+const IDLE_SILENCES: u8 = 4;
 /// Sockets read in one poll, which bounds how long a poll can delay sending.
 const READS_PER_POLL: usize = 128;
 /// Bytes decoded in one delivery, for the same reason.
@@ -53,8 +57,10 @@ struct Client<T> {
     greeted: bool,
     failed: bool,
     dirty: bool,
-    /// Patrols in a row that found it waiting on a silent gateway.
+    /// Patrols since it last heard anything.
     silences: u8,
+    /// Whether the last patrol pinged its gateway.
+    pinged: bool,
 }
 
 /// Bytes in the inbox, or the failure that follows them.
@@ -118,6 +124,7 @@ impl<T> Swarm<T> {
             failed: false,
             dirty: false,
             silences: 0,
+            pinged: false,
         });
         self.connect(self.clients.len() - 1);
         self.clients.len() - 1
@@ -344,11 +351,12 @@ impl<T> Swarm<T> {
             let client = &mut self.clients[number];
             let waits = !client.session.is_ready() || client.session.unanswered().len() > 0;
             let listens = client.socket.is_some() && client.reads && !client.failed;
-            client.silences = if waits && listens { client.silences + 1 } else { 0 };
-            match client.silences {
-                2 => self.session(number).send(&ToGateway::Ping),
-                3 => self.fail(number, "the gateway went silent".into()),
-                _ => {}
+            client.silences = if listens { client.silences + 1 } else { 0 };
+            if std::mem::take(&mut client.pinged) && client.silences > 1 {
+                self.fail(number, "the gateway went silent".into());
+            } else if client.silences > if waits { 1 } else { IDLE_SILENCES } {
+                client.pinged = true;
+                self.session(number).send(&ToGateway::Ping);
             }
         }
     }

@@ -1,0 +1,35 @@
+use super::*;
+use kestrel_net::{Address, GatewayConfig, found_cluster};
+use kestrel_types::{client_wire::*, frame};
+use std::io::Write;
+use std::net::TcpListener;
+
+#[test]
+fn an_idle_client_leaves_a_gateway_that_vanished_without_a_word() {
+    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let gateways = (1..).zip(&listeners).map(|(id, listener)| {
+        let address = Address::loopback(listener.local_addr().unwrap().port());
+        GatewayConfig { id, http: address.clone(), address }
+    });
+    let dir = tempfile::tempdir().unwrap();
+    let config = found_cluster(dir.path(), Vec::new(), gateways.collect()).unwrap();
+    let mut swarm = Swarm::<()>::new(Gateway::all(&config).unwrap()).unwrap();
+    swarm.add(Session::guest(), 0);
+    swarm.poll(Duration::ZERO).unwrap();
+
+    let mut greeting = Vec::new();
+    frame::put(&FromGateway::Hello { version: CLIENT_PROTOCOL, challenge: [0; 32] }, &mut greeting);
+    frame::put(&FromGateway::Welcome(None), &mut greeting);
+    let mut mute = listeners[0].accept().unwrap().0;
+    mute.write_all(&greeting).unwrap();
+
+    listeners[1].set_nonblocking(true).unwrap();
+    let (began, mut heard) = (Instant::now(), Vec::new());
+    while listeners[1].accept().is_err() {
+        assert!(began.elapsed() < Duration::from_secs(120), "it stayed, and heard {heard:?}");
+        swarm.flush();
+        swarm.poll(Duration::from_millis(5)).unwrap();
+        swarm.deliver(|_, _, news| heard.push(news));
+    }
+    assert!(matches!(heard[..], [Heard::Notice(Notice::Ready(None), _), Heard::Dropped(_)]));
+}
