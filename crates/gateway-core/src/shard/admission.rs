@@ -11,8 +11,10 @@ use crate::Settings;
 use std::time::Duration;
 
 const PERIOD: Duration = Duration::from_secs(1);
-/// A new leader may have a backlog to work off. For this long, lateness is not overload.
+/// A new leader may have a backlog to work off. For this long, the window is this many times
+/// what it was when the leader changed.
 const GRACE: Duration = Duration::from_secs(5);
+const GRACE_WINDOWS: u64 = 4;
 
 /// What is waiting.
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +33,7 @@ pub(super) struct Admission {
     finished: [u64; 3],
     period_end: Duration,
     grace_end: Duration,
+    grace_window: u64,
 }
 
 impl Admission {
@@ -38,8 +41,14 @@ impl Admission {
         self.finished[0] += u64::from(ops);
     }
 
-    pub fn leader_changed(&mut self, now: Duration) {
+    pub fn leader_changed(&mut self, settings: &Settings, now: Duration) {
+        let earlier = if now < self.grace_end { self.grace_window } else { 0 };
+        self.grace_window = earlier.max(self.usual_window(settings) * GRACE_WINDOWS);
         self.grace_end = now + GRACE;
+    }
+
+    fn usual_window(&self, settings: &Settings) -> u64 {
+        self.finished.into_iter().fold(settings.window_ops_min, u64::max)
     }
 
     pub fn tick(&mut self, now: Duration) {
@@ -50,10 +59,11 @@ impl Admission {
     }
 
     pub fn admits(&self, settings: &Settings, now: Duration, load: Load) -> bool {
-        if load.age < settings.healthy_age || now < self.grace_end {
+        if load.age < settings.healthy_age {
             return true;
         }
-        let window = self.finished.into_iter().fold(settings.window_ops_min, u64::max);
+        let grace = if now < self.grace_end { self.grace_window } else { 0 };
+        let window = self.usual_window(settings).max(grace);
         load.ops < window || load.ops_if_all_alike <= window
     }
 }

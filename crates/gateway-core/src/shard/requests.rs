@@ -74,8 +74,7 @@ impl Shard {
             ops: self.in_flight.ops(urgent),
             ops_if_all_alike: own_ops * self.connections.all.len() as u64,
         };
-        self.route.leadership == Leadership::Electing
-            || self.admission.admits(&self.settings, self.now, load)
+        self.admission.admits(&self.settings, self.now, load)
     }
 
     fn refuse(&mut self, conn: ConnId, seq: u64, why: Refusal) {
@@ -97,7 +96,7 @@ impl Shard {
         if route.epoch != old.epoch {
             self.stats.counters.resent += self.in_flight.rewind();
             if old.epoch > 0 {
-                self.admission.leader_changed(self.now);
+                self.admission.leader_changed(&self.settings, self.now);
             }
         }
         if (route.epoch, route.leadership) != (old.epoch, old.leadership) {

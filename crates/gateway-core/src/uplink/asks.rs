@@ -3,10 +3,12 @@
 use super::{Uplink, UplinkEffect};
 use crate::ToShard;
 use kestrel_types::{node_wire::*, *};
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(60);
+/// For this long after a replica could not answer, queries go to others first.
+const PASS_OVER: Duration = Duration::from_secs(1);
 const STATUS_EVERY: Duration = Duration::from_millis(250);
 /// The id of the uplink's own requests for a replica's status. Others count from 1.
 const STATUS_ID: u64 = 0;
@@ -35,7 +37,8 @@ impl Uplink {
         let serving = self.links.iter().filter(|(_, link)| link.serves(now));
         let best = serving.max_by_key(|(_, link)| {
             let is_level = link.pulse.executed.number.0 + 2 >= at_least.number.0;
-            (is_level, link.source.wanted, !link.pulse.leads)
+            let trouble = link.failed_query_at.filter(|at| now < *at + PASS_OVER);
+            (is_level, Reverse(trouble), link.source.wanted, !link.pulse.leads)
         });
         let node = best.map(|(node, _)| *node);
         let ask = Ask { shard, token, is_control: false, node, deadline: now + QUERY_TIMEOUT };
@@ -70,7 +73,12 @@ impl Uplink {
         self.effects.push_back(UplinkEffect::Shard(shard, message));
     }
 
-    pub(super) fn replied(&mut self, id: u64, result: QueryResult) {
+    pub(super) fn replied(&mut self, now: Duration, node: NodeId, id: u64, result: QueryResult) {
+        if let (Err(QueryError::Busy | QueryError::Unavailable), Some(link)) =
+            (&result, self.links.get_mut(&node))
+        {
+            link.failed_query_at = Some(now);
+        }
         if let Some(Ask { shard, token, .. }) = self.asks.remove(&id) {
             let message = ToShard::Reply { token, result: Box::new(result) };
             self.effects.push_back(UplinkEffect::Shard(shard, message));

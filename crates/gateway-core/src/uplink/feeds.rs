@@ -21,8 +21,9 @@ pub(super) struct Source {
     place: Option<Place>,
     /// A block that another replica has closed and this one has not, and since when.
     chasing: Option<(BlockId, Duration)>,
-    /// The block that it last could not give, and when.
-    failed: Option<(Option<BlockId>, Duration)>,
+    /// The block that it last could not give, and since when.
+    lacks: Option<(Option<BlockId>, Duration)>,
+    shunned_until: Duration,
 }
 
 impl Uplink {
@@ -45,7 +46,7 @@ impl Uplink {
         }
         match start {
             Ok(block) if open.is_none_or(|open| block <= open) => {
-                source.place = Some(Place::start_of(block));
+                (source.place, source.lacks) = (Some(Place::start_of(block)), None);
                 if open.is_none() {
                     self.merged = source.place;
                     self.effects.push_back(UplinkEffect::Broadcast(ToShard::FeedStart(block)));
@@ -71,7 +72,9 @@ impl Uplink {
         self.unfollow(node);
         let open = self.open_block();
         if let Some(link) = self.links.get_mut(&node) {
-            link.source.failed = Some((open, now));
+            link.source.lacks.take_if(|(block, _)| *block != open);
+            link.source.lacks.get_or_insert((open, now));
+            link.source.shunned_until = now + SHUN;
         }
     }
 
@@ -94,8 +97,7 @@ impl Uplink {
     /// order, so that gateways spread over the replicas.
     fn spare_source(&self, now: Duration) -> Option<(NodeId, BlockId)> {
         let spare = self.links.iter().filter(|(_, link)| {
-            let shunned = link.source.failed.is_some_and(|(_, at)| now < at + SHUN);
-            link.serves(now) && !link.source.wanted && !shunned
+            link.serves(now) && !link.source.wanted && now >= link.source.shunned_until
         });
         let newest = spare.clone().map(|(_, link)| link.pulse.executed.number.0).max()?;
         let replicas = self.replicas.len().max(1) as u64;
@@ -132,9 +134,15 @@ impl Uplink {
             }
         }
         self.skip_ahead_if_lost(now, newest);
-        if std::env::var("X_LEADER").is_ok() && self.merged.is_some() && let Some(leader) = self.leader(now) && self.spare_source(now).is_some_and(|it| it.0 == leader) {
+        if std::env::var("X_LEADER").is_ok()
+            && self.merged.is_some()
+            && let Some(leader) = self.leader(now)
+            && self.spare_source(now).is_some_and(|it| it.0 == leader)
+        {
             let last = self.sources().nth(self.settings.feeds - 1);
-            if let Some(last) = last { self.unfollow(last); }
+            if let Some(last) = last {
+                self.unfollow(last);
+            }
             self.follow(leader);
         }
         // The first feed decides where the merged one starts.
@@ -150,10 +158,12 @@ impl Uplink {
         let Some(open) = self.open_block().filter(|open| *open <= newest) else { return };
         let mut past = self.links.values().filter(|it| it.serves(now) && it.pulse.executed >= open);
         let has_failed = |(block, at)| block == Some(open) && now >= at + LOST_AFTER;
-        if past.all(|link| link.source.failed.is_some_and(has_failed)) {
+        if past.all(|link| link.source.lacks.is_some_and(has_failed)) {
             let sources = self.sources().collect::<Vec<_>>();
             sources.into_iter().for_each(|node| self.unfollow(node));
-            self.links.values_mut().for_each(|link| link.source.failed = None);
+            self.links
+                .values_mut()
+                .for_each(|link| (link.source.lacks, link.source.shunned_until) = (None, now));
             self.merged = None;
         }
     }

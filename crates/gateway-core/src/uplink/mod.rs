@@ -29,6 +29,7 @@ struct Link {
     pulse: Pulse,
     heard: Duration,
     source: feeds::Source,
+    failed_query_at: Option<Duration>,
     status: Option<ReplicaStatus>,
     status_due: Duration,
     awaits_status: bool,
@@ -114,7 +115,7 @@ impl Uplink {
             }
             FromReplica::Feed(start) => self.feed_started(now, node, start),
             FromReplica::Chunk(chunk) => self.chunk(now, node, chunk),
-            FromReplica::Reply { id, result } => self.replied(id, result),
+            FromReplica::Reply { id, result } => self.replied(now, node, id, result),
             FromReplica::Controlled { id, result } => self.controlled(node, id, result),
         }
     }

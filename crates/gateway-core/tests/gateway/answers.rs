@@ -138,3 +138,22 @@ fn one_clients_flood_gets_no_quiet_client_refused() {
     assert_eq!(acknowledged(&rig, quiet).len(), 50);
     assert!(acknowledged(&rig, flooder).len() < 7_000);
 }
+
+#[test]
+fn a_new_leader_gets_time_for_a_backlog_but_not_an_endless_one() {
+    let mut rig = Rig::new(1, Settings { window_ops_min: 100, ..Settings::default() });
+    let user = rig.log_on(1, 0, Updates::FromNow);
+    let offer = |rig: &mut Rig, per_step, ms| {
+        for _ in 0..ms / 10 {
+            (0..per_step).for_each(|_| _ = rig.submit(user, order()));
+            rig.run_ms(10);
+        }
+    };
+    offer(&mut rig, 10, 2_000);
+    rig.capacity = 0;
+    rig.elect(Some(NODES[1]));
+    offer(&mut rig, 10, 3_000);
+    assert!(rig.users[user].fates().values().all(|fate| matches!(fate, Fate::Acknowledged(..))));
+    offer(&mut rig, 100, 1_000);
+    assert!(rig.venue.queue.len() < 4_500);
+}

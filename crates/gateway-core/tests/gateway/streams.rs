@@ -69,7 +69,11 @@ fn a_gateway_that_missed_blocks_has_its_clients_resume() {
     rig.replicas.values_mut().for_each(|replica| replica.is_frozen = true);
     emit_for_ms(&mut rig, 500);
     rig.venue.feed_floor = rig.venue.open_id();
-    NODES.into_iter().for_each(|node| rig.relink(node));
+    // They come back one by one, so that one of them has always just failed.
+    for node in NODES {
+        rig.relink(node);
+        rig.run_ms(170);
+    }
     rig.run_ms(1_000);
     assert_eq!(rig.users[user].error, Some(Goodbye::FeedLost.into()));
     rig.reconnect(user);
@@ -118,4 +122,16 @@ fn a_recent_cursor_needs_no_archive() {
     emit_for_ms(&mut rig, 300);
     rig.run_ms(200);
     assert_eq!(rig.users[user].updates(), rig.venue.history(ACCOUNT)[3..]);
+}
+
+#[test]
+fn a_read_that_one_replica_fails_goes_to_another() {
+    for sound in NODES {
+        let mut rig = Rig::new(1, Settings { recent_bytes_max: 0, ..Settings::default() });
+        rig.replicas.iter_mut().for_each(|(node, replica)| replica.fails_queries = *node != sound);
+        emit_for_ms(&mut rig, 200);
+        let user = rig.add(session(1, 0, Updates::After(UpdateSeq(0))));
+        rig.run_ms(2_000);
+        assert_eq!(rig.users[user].updates().len(), 20);
+    }
 }

@@ -143,6 +143,7 @@ impl Venue {
 #[derive(Default)]
 pub struct Replica {
     pub is_frozen: bool,
+    pub fails_queries: bool,
     pub inbox: VecDeque<ToReplica>,
     pub outbox: VecDeque<FromReplica>,
     /// The block, and how many of its updates and of its requests not run have been sent.
@@ -173,7 +174,11 @@ impl Replica {
         }
         let head = venue.head();
         for (id, _, query) in self.queries.extract_if(.., |(_, at_least, _)| *at_least <= head.id) {
-            let result = venue.answer(query).map(|reply| (head, reply));
+            let result = if self.fails_queries {
+                Err(QueryError::Unavailable)
+            } else {
+                venue.answer(query).map(|reply| (head, reply))
+            };
             self.outbox.push_back(FromReplica::Reply { id, result });
         }
         while self.send_piece(venue, rng) {}
