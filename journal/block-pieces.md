@@ -27,8 +27,8 @@ from the table, and did not measure it alone.
 We did not. With the benchmark's default mix, 8,000 makers and no calls, the log took about 23 bytes an
 operation (6.6 MB for 290,000, preloading included). `zstd -1` shrank its 64 KiB blocks 2.2 times, at
 166 MB/s on one busy core. At 300,000 operations/s the leader sends 28 MB/s in all, so there is nothing
-to gain. At 2,000,000 it would send 184 MB/s, which is near a modest machine's limit; but matching is
-the ceiling well before that. If it stops being so, compress each piece once, where it is cut.
+to gain. At 2,000,000 it would send 184 MB/s, which is near a modest machine's limit; but matching was
+the ceiling first. If it stops being so, compress each piece once, where it is cut.
 
 ## The window
 
