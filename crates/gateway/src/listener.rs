@@ -31,7 +31,7 @@ pub(crate) fn bind(address: &Address) -> Result<TcpListener> {
         let socket = Socket::new(Domain::for_address(local), Type::STREAM, None)?;
         socket.set_reuse_address(true)?;
         // Accepted sockets inherit these two.
-        socket.set_tcp_nodelay(true)?;if let Ok(cc) = std::env::var("X_CLIENT") { socket2::SockRef::from(&socket).set_tcp_congestion(cc.as_bytes())?; }
+        socket.set_tcp_nodelay(true)?;
         socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
         socket.bind(&local.into())?;
         socket.listen(BACKLOG)?;

@@ -158,9 +158,7 @@ impl Connections {
 
     pub fn next_dirty(&mut self) -> Option<ConnId> {
         loop {
-            static L: std::sync::LazyLock<bool> =
-                std::sync::LazyLock::new(|| std::env::var("X_LIFO").is_ok());
-            let conn = if *L { self.dirty.pop_back()? } else { self.dirty.pop_front()? };
+            let conn = self.dirty.pop_front()?;
             if let Some(connection) = self.all.get_mut(conn) {
                 connection.is_dirty = false;
                 return Some(conn);

@@ -106,7 +106,7 @@ impl Uplink {
             let is_level = link.pulse.executed.number.0 + 1 >= newest;
             (
                 is_level,
-                link.pulse.leads == std::env::var("X_LEADER").is_ok(),
+                !link.pulse.leads,
                 Reverse((node.0 % replicas + replicas - offset) % replicas),
             )
         });
@@ -134,17 +134,6 @@ impl Uplink {
             }
         }
         self.skip_ahead_if_lost(now, newest);
-        if std::env::var("X_LEADER").is_ok()
-            && self.merged.is_some()
-            && let Some(leader) = self.leader(now)
-            && self.spare_source(now).is_some_and(|it| it.0 == leader)
-        {
-            let last = self.sources().nth(self.settings.feeds - 1);
-            if let Some(last) = last {
-                self.unfollow(last);
-            }
-            self.follow(leader);
-        }
         // The first feed decides where the merged one starts.
         let wanted = if self.merged.is_some() { self.settings.feeds } else { 1 };
         while self.links.values().filter(|link| link.source.wanted).count() < wanted {
