@@ -32,7 +32,7 @@ struct Args {
 #[derive(Clone)]
 enum Request {
     Http(reqwest::Client, String, String),
-    Native(Client, Order),
+    Native(Box<Client>, Order),
 }
 
 impl Request {
@@ -81,7 +81,7 @@ async fn prepare(args: &Args) -> Result<Vec<Request>> {
         let (client_id, tif) = (ClientOrderId(n as u64), TimeInForce::GoodTillCancel);
         let (market, side, price, lots) = (MarketId(1), Side::Buy, Ticks(200_000), Lots(100));
         Request::Native(
-            clients[n % SIGNERS].clone(),
+            clients[n % SIGNERS].clone().into(),
             Order { client_id, market, side, price, lots, tif, reduce_only: false },
         )
     };
