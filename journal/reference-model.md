@@ -49,8 +49,8 @@ the ban on changing the margin mode of a flat pool in debt, which the engine's n
 clears first. It remains unchecked.
 
 Each random test also fails if a listed kind of event never came up, so that a change to the
-generator cannot quietly empty it. The first generator wasted most of its cancels: 343,000 were
-`Gone` and 13,000 hit. It now looks at the model's live orders.
+generator cannot quietly empty it. The first generator wasted most of its cancels and replaces:
+343,000 were `Gone` and 35,000 hit. It now looks at the model's live orders.
 
 ## Replaying a real cluster
 
