@@ -25,7 +25,6 @@ async fn every_promise_holds_while_nodes_fail_at_random() {
     let setting = std::env::var("KESTREL_CHAOS").unwrap_or("1,15".into());
     let (seed, seconds) = setting.split_once(',').expect("KESTREL_CHAOS is SEED,SECONDS");
     let mut random = ChaCha8Rng::seed_from_u64(seed.parse().unwrap());
-    let end = Instant::now() + Duration::from_secs(seconds.parse().unwrap());
 
     // Half of the traders are thinly funded, so that price moves liquidate them.
     let deposits = [RICH, Atoms(20_000_000)].repeat(4);
@@ -37,10 +36,11 @@ async fn every_promise_holds_while_nodes_fail_at_random() {
     }
     let mut venue = Venue::open_with(&deposits, options).await;
     let program = venue.deploy_probe().await;
+    let wallet = HttpTrader::for_user(&venue.traders[2], &venue).await;
+    let end = Instant::now() + Duration::from_secs(seconds.parse().unwrap());
     let load = Load { random: ChaCha8Rng::from_rng(&mut random), mark: MARK, program };
     let users = [venue.operator.clone(), venue.oracle.clone()];
     let load = tokio::spawn(load.run(users, venue.traders.clone(), end));
-    let wallet = HttpTrader::for_user(&venue.traders[2], &venue).await;
     let (outcomes, ()) =
         tokio::join!(wallet.trade(ChaCha8Rng::from_rng(&mut random), end), async {
             while Instant::now() < end {

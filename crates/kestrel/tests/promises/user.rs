@@ -137,6 +137,10 @@ impl User {
         }
     }
 
+    pub async fn orders(&self, account: AccountId) -> Vec<OrderInfo> {
+        until("a list of orders", async || self.client.orders(account).await.ok()).await
+    }
+
     pub async fn query(&self, query: Query) -> (BlockHead, Reply) {
         until("a reply", async || self.client.query(query.clone()).await.ok()).await
     }

@@ -173,10 +173,10 @@ impl Venue {
     /// against the reference model.
     pub async fn audit(mut self) -> Coverage {
         self.heal().await;
-        let status = MarketStatus::Halted;
-        self.operator.run(vec![admin(Admin::SetStatus { market: MARKET, status })]).await;
         until("the call queue", async || (self.totals().await.queued_calls == 0).then_some(()))
             .await;
+        let status = MarketStatus::Halted;
+        self.operator.run(vec![admin(Admin::SetStatus { market: MARKET, status })]).await;
         join_all(self.streams.iter().map(|stream| self.read_again(*stream))).await;
         let totals = self.totals().await;
         join_all((0..totals.accounts).map(|id| self.read_account(AccountId(id)))).await;
@@ -262,7 +262,7 @@ impl Venue {
         else {
             panic!()
         };
-        let orders = self.operator.client.orders(account).await.unwrap();
+        let orders = self.operator.orders(account).await;
         let end = self.operator.query(Query::StreamEnd(Stream::Account(account))).await;
         let Reply::StreamEnd(last) = end.1 else { panic!() };
         self.history.add(Record::StreamEnd { account, last: UpdateSeq(last) });
