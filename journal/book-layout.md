@@ -69,6 +69,11 @@ bytes whatever it holds. While growing to 100,000,000, the slowest 2,000 operati
   `matchcore`'s time against 0.47, inside the noise.
 - **Huge pages from an arena's first byte would help the busiest accounts.** No gain that the noise
   let through, so small venues keep small pages.
+- **Loading a maker's stake, account and neighbours together would speed up fills.** Three paired busy
+  runs could not tell the two apart (317–338 against 320–358 ns), so it is not in.
+- **Address space is free.** Reserving every arena's largest possible size came to 700 GB an exchange,
+  and tests that run 200 at once ran out. Arenas now reserve a likely size, about 70 GB in all, and
+  move if they outgrow it. A replica still cannot run under `ulimit -v` or strict overcommit.
 - **150 ns an operation was in reach.** What is left stalls on the prefetch instructions themselves,
   which points to page walks: six or seven scattered pages an operation. Fewer needs another layout,
   or a second core.

@@ -121,3 +121,21 @@ fn funding_counts_at_once_and_is_collected_at_the_next_fill() {
     assert_eq!([1, 2].map(|id| desk.account(id).equity.0 - RICH), [-125, 124]);
     desk.script("1 sell 1@10101 => 1 placed 4, 3 Maker 1@10101, 1 Funding -125, 1 Taker 1@10101");
 }
+
+#[test]
+fn the_largest_values_overflow_nothing() {
+    let mut desk = Desk::new(FREE, &[], &[10i128.pow(24); 2]);
+    let terms =
+        MarketTerms { leverage_max: u16::MAX, maintenance: Ppm(15), backstop: Ppm(1), ..FREE };
+    let spec = MarketSpec { name: "HUGE".into(), tick_value: 25_000, lot_decimals: 0, terms };
+    desk.admin(Admin::ListMarket { spec, mark: Ticks(4_000_000_000) });
+    desk.admin(Admin::SetLimits(Limits { funding_interval: Millis(1_000), ..Limits::default() }));
+    for _ in 0..16 {
+        desk.script("1 sell 68719476735@4000000000\n 2 buy 68719476735@4000000000");
+    }
+    desk.script("1 sell 1@4000000001 => 1 PriceOutOfRange\n 1 sell 1@2000000000");
+    desk.close(1_000);
+    assert_eq!(desk.exchange.markets()[0].funding_rate, Ppm(-5_000));
+    desk.script("mark 0 1\n close\n close");
+    assert_eq!(desk.open_interest(), 0);
+}

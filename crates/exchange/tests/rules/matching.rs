@@ -204,3 +204,26 @@ fn pages_of_orders_join_up_across_markets() {
         assert!(page.iter().map(|order| order.order_id.0).eq(expected), "after {after}");
     }
 }
+
+#[test]
+fn failed_fill_or_kill_orders_use_up_the_steps_of_their_block() {
+    let mut desk = desk();
+    desk.bulk((0..1_000).map(|id| (1, format!("sell 1@101 #{id}"))));
+    desk.bulk((0..100).map(|_| (2, "buy 1001@101 fok".into())));
+    assert!(desk.apply(3, op("buy 20@101 ioc")).ends_with("3 removed 4 WorkLimit"));
+    desk.close(100);
+    assert!(desk.apply(3, op("buy 20@101 ioc")).ends_with("3 Taker 1@101"));
+}
+
+#[test]
+fn triggers_and_dead_men_past_the_bound_wait_for_the_next_close_in_order() {
+    let mut desk = Desk::new(FREE, &[100], &[RICH; 1_200]);
+    desk.bulk((0..6_000).map(|id| (1 + id % 1_200, format!("buy 1@90 stop=100 #{id}"))));
+    assert!(desk.close(100).ends_with("200 triggered 11000"));
+    assert!(desk.close(100).starts_with("201 triggered 11001"));
+    for account in 1..=1_200 {
+        desk.apply(account, Op::SetDeadMan { at: Some(Millis(250)) });
+    }
+    assert!(desk.close(100).ends_with(" 1000 removed 1 DeadMan"));
+    assert!(desk.close(100).starts_with("1001 removed 1 DeadMan"));
+}
