@@ -17,7 +17,8 @@ Drift is one venue-wide number: the sum, over price updates, of the largest rela
 market. An account keeps a lower bound on its free margin and an upper bound on its exposure. A check
 that the bound passes is right. One that it fails is made again exactly. So the answer never depends
 on the cache, and replicas that loaded at different times agree. A test runs every random boundary
-on a live exchange and on a freshly loaded one, and compares all events and records.
+on a live exchange and on a freshly loaded one, and compares all events and records. It fails when the
+bound is widened by too little, and when alarms are set too late: both were planted.
 
 Its weak case is an oracle that sends one operation for each market: their moves add up instead of
 sharing a maximum. Answers stay right, and exact sums become more frequent.
