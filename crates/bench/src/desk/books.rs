@@ -1,6 +1,7 @@
 //! What a desk makes of each thing that its clients hear.
 
 use super::chores::{Errands, Questions};
+use super::tape::{Sighting, Tape};
 use super::{News, Witness};
 use crate::swarm::Heard;
 use crate::workload::Ops;
@@ -8,6 +9,7 @@ use kestrel_check::Record;
 use kestrel_client::Notice;
 use kestrel_types::client_wire::ReadError;
 use kestrel_types::*;
+use rustc_hash::FxHashMap;
 use std::time::{Duration, Instant};
 
 /// The pause after a refusal of untimed work.
@@ -40,6 +42,7 @@ pub struct Books {
     pub seats: Vec<Seat>,
     pub unseated: usize,
     pub witness: Witness,
+    tapes: FxHashMap<MarketId, Tape>,
     pub errands: Errands,
     pub questions: Questions,
     /// What no correct venue does to a client, whatever the checker says.
@@ -57,6 +60,7 @@ impl Books {
             seats: Vec::new(),
             unseated: 0,
             witness,
+            tapes: FxHashMap::default(),
             errands: Errands::default(),
             questions: Questions::default(),
             wrongs: Vec::new(),
@@ -106,7 +110,7 @@ impl Books {
                 self.witness.see(Record::Update { block: head, update });
             }
             Notice::Item { head, item: StreamItem::Trade(trade), .. } => {
-                self.witness.see(Record::Trade { reader: account.0, block: head, trade });
+                self.traded(client, head, trade);
             }
             Notice::Answered { tag, head, update, .. } => {
                 self.answered(tag, at, head, &update, tell);
@@ -125,8 +129,12 @@ impl Books {
                 }
             }
             Notice::Ready(key) => self.logged_on(client, key),
-            Notice::Subscribed { stream, after } if self.take_seat(client) => {
-                self.witness.see(Record::Follow { reader: account.0, stream, after });
+            Notice::Subscribed { stream: stream @ Stream::Trades(market), after } => {
+                self.take_seat(client);
+                self.tapes.entry(market).or_insert_with(|| {
+                    self.witness.see(Record::Follow { reader: account.0, stream, after });
+                    Tape::new(account.0, after)
+                });
             }
             Notice::Ended { stream, why } => self.wrong(client, format!("lost {stream:?}: {why}")),
             Notice::Closed(head) => {
@@ -136,6 +144,17 @@ impl Books {
             }
             Notice::Reply { id, result } => self.replied(client, id, *result, at),
             _ => {}
+        }
+    }
+
+    fn traded(&mut self, client: usize, block: BlockHead, trade: Trade) {
+        let Some(tape) = self.tapes.get_mut(&trade.market) else { return };
+        match tape.see(block, trade) {
+            Sighting::First => {
+                self.witness.see(Record::Trade { reader: tape.reader, block, trade })
+            }
+            Sighting::Again => {}
+            Sighting::Different => self.wrong(client, format!("alone got {trade:?} in {block:?}")),
         }
     }
 

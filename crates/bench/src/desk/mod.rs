@@ -2,6 +2,7 @@
 
 mod books;
 mod chores;
+mod tape;
 mod witness;
 
 pub use witness::{Witness, wall_clock};

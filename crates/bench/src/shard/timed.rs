@@ -9,8 +9,6 @@ use crate::workload::Seconds;
 use anyhow::{Result, bail};
 use std::time::{Duration, Instant};
 
-/// The shortest sleep. Requests that fall due within one share a wake-up.
-const TICK: Duration = Duration::from_micros(150);
 /// Longer than a block's answers take to arrive.
 const DECODE_HOLD: Duration = Duration::from_millis(20);
 /// Operations sent before the thread looks at its sockets again.
@@ -122,11 +120,6 @@ impl Shard<'_> {
 
 /// How long the thread may wait for its sockets.
 fn patience(next_due: Option<Seconds>, now: Duration) -> Duration {
-    let Some(next_due) = next_due else { return IDLE_WAIT };
-    match Duration::from_secs_f64(next_due).checked_sub(now) {
-        None => Duration::ZERO,
-        // Too short for the poll's timeout, so the thread sleeps, and must wake soon to read.
-        Some(left) if left < Duration::from_millis(1) => TICK,
-        Some(left) => left.min(IDLE_WAIT),
-    }
+    let left = |due| Duration::from_secs_f64(due).saturating_sub(now);
+    next_due.map_or(IDLE_WAIT, left).min(IDLE_WAIT)
 }

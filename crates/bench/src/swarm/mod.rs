@@ -185,6 +185,8 @@ impl<T> Swarm<T> {
     }
 
     /// Reads the sockets that are ready, waiting up to `patience` if there is nothing else to do.
+    ///
+    /// The wait is rounded up to a millisecond, so requests that fall due in one share a wake-up.
     pub fn poll(&mut self, patience: Duration) -> Result<()> {
         let now = Instant::now();
         self.dial(now);
@@ -196,14 +198,9 @@ impl<T> Swarm<T> {
         }
         let patience =
             if self.arrivals.is_empty() { patience } else { patience.min(self.decode_from - now) };
-        // The poll's own timeout counts whole milliseconds, which would make sending late.
-        let whole = Duration::from_millis(patience.as_millis() as u64);
-        match self.poll.poll(&mut self.events, Some(whole)) {
+        match self.poll.poll(&mut self.events, Some(patience)) {
             Err(error) if error.kind() == std::io::ErrorKind::Interrupted => return Ok(()),
             other => other?,
-        }
-        if self.events.is_empty() && whole.is_zero() && !patience.is_zero() {
-            std::thread::sleep(patience);
         }
         let events = std::mem::replace(&mut self.events, Events::with_capacity(0));
         for event in &events {
