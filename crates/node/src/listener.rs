@@ -1,6 +1,6 @@
 //! Accepts links, and passes what arrives on them to the stages.
 
-use crate::wiring::Wiring;
+use crate::{peers::ping, wiring::Wiring};
 use kestrel_net::{LinkReader, LinkWriter, Linker, NodeName};
 use kestrel_replica::Input;
 use kestrel_types::node_wire::{FromReplica, ToReplica};
@@ -30,8 +30,12 @@ async fn serve(tcp: TcpStream, linker: Linker, wiring: Arc<Wiring>) {
     };
     let ended = match name {
         NodeName::Replica(peer) => {
+            wiring.peers.link_accepted(peer);
+            // Only reading ends the link, so that every message that did arrive is heard.
+            let pings = tokio::spawn(ping(writer));
             let ended = hear_peer(peer, reader, &wiring).await;
-            if !wiring.peers.is_isolated() {
+            pings.abort();
+            if wiring.peers.link_ended(peer) && !wiring.peers.is_isolated() {
                 Input::peer_lost(peer).into_iter().for_each(|input| wiring.post(input));
             }
             ended

@@ -4,7 +4,7 @@
 //! large frames never sit in front of the log's.
 
 use crate::outbox::{Drain, Outbox, outbox};
-use kestrel_net::{Address, Linker};
+use kestrel_net::{Address, LinkReader, LinkWriter, Linker};
 use kestrel_replica::PeerMessage;
 use kestrel_types::NodeId;
 use parking_lot::{Mutex, RwLock};
@@ -14,6 +14,10 @@ use tokio::runtime::Handle;
 
 /// What may wait for one link. Beyond it, messages are dropped.
 const QUEUE_BYTES_MAX: usize = 64 << 20;
+/// The far end of a link says that it is there this often.
+const PING_EVERY: Duration = Duration::from_millis(500);
+/// TCP alone would back off for minutes in a long partition, and stay silent well past its end.
+const SILENCE_MAX: Duration = Duration::from_secs(3);
 const REDIAL: Duration = Duration::from_millis(50);
 
 struct Peer {
@@ -26,12 +30,15 @@ pub(crate) struct Peers {
     linker: Linker,
     runtime: Handle,
     peers: RwLock<HashMap<NodeId, Peer>>,
+    /// How many links each peer has to this replica.
+    inbound: Mutex<HashMap<NodeId, usize>>,
     isolated_until: Mutex<Option<Instant>>,
 }
 
 impl Peers {
     pub fn new(linker: Linker, runtime: Handle) -> Self {
-        Self { linker, runtime, peers: RwLock::default(), isolated_until: Mutex::default() }
+        let (peers, inbound, isolated_until) = Default::default();
+        Self { linker, runtime, peers, inbound, isolated_until }
     }
 
     /// Starts dialling a peer, unless its address is known already.
@@ -55,6 +62,18 @@ impl Peers {
         }
     }
 
+    pub fn link_accepted(&self, from: NodeId) {
+        *self.inbound.lock().entry(from).or_default() += 1;
+    }
+
+    /// Says whether it was the peer's last. An old link may end long after a new one has begun.
+    pub fn link_ended(&self, from: NodeId) -> bool {
+        let mut inbound = self.inbound.lock();
+        let links = inbound.entry(from).or_insert(1);
+        *links -= 1;
+        *links == 0
+    }
+
     pub fn isolate(&self, time: Duration) {
         *self.isolated_until.lock() = Instant::now().checked_add(time);
     }
@@ -64,13 +83,24 @@ impl Peers {
     }
 }
 
+/// Keeps a link that a peer dialled alive, until it fails.
+pub(crate) async fn ping(mut writer: LinkWriter) -> std::io::Result<()> {
+    loop {
+        writer.send(&()).await?;
+        tokio::time::sleep(PING_EVERY).await;
+    }
+}
+
+async fn until_silent(reader: &mut LinkReader) {
+    while let Ok(Ok(_)) = tokio::time::timeout(SILENCE_MAX, reader.next_frame()).await {}
+}
+
 async fn dial(linker: Linker, id: NodeId, address: Address, mut drain: Drain) {
     loop {
         match linker.connect(id, &address).await {
             Ok((mut reader, writer)) => tokio::select! {
                 _ = drain.write_to(writer) => {}
-                // Nothing is ever sent back, so this is the link's end.
-                _ = reader.next_frame() => {}
+                () = until_silent(&mut reader) => {}
             },
             Err(error) => tracing::debug!(peer = %id, %address, %error, "cannot connect"),
         }
