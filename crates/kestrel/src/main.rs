@@ -47,6 +47,7 @@ enum Command {
     Bench(kestrel_bench::BenchArgs),
     Replica(kestrel_node::ReplicaArgs),
     Verify(kestrel_node::VerifyArgs),
+    Log(kestrel_node::LogArgs),
     Backup(kestrel_node::BackupArgs),
     Restore(kestrel_node::RestoreArgs),
     /// Check a recorded history against each promise
@@ -84,6 +85,7 @@ fn run(command: Command) -> Result<()> {
         Command::Bench(args) => kestrel_bench::run(args),
         Command::Replica(args) => kestrel_node::run_replica(args),
         Command::Verify(args) => kestrel_node::run_verify(args),
+        Command::Log(args) => kestrel_node::run_log(args),
         Command::Backup(args) => kestrel_node::run_backup(args),
         Command::Restore(args) => kestrel_node::run_restore(args),
         Command::Check(args) => kestrel_check::run(args),

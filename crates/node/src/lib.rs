@@ -1,5 +1,6 @@
 //! Runs a replica's stages on threads, joins them to sockets, and has its offline commands.
 
+mod dump;
 mod folder;
 mod links;
 mod listener;
@@ -10,5 +11,6 @@ mod replica;
 mod threads;
 mod wiring;
 
+pub use dump::{LogArgs, run_log};
 pub use offline::{BackupArgs, RestoreArgs, VerifyArgs, run_backup, run_restore, run_verify};
 pub use replica::{ReplicaArgs, run_replica};

@@ -102,7 +102,7 @@ pub enum ControlReply {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReplicaRole {
-    /// Loading its state or catching up. It neither votes nor answers.
+    /// Loading its state or catching up. It does not answer, nor vote while its log is in doubt.
     #[default]
     Rejoining,
     /// Votes and follows.

@@ -142,6 +142,11 @@ async fn verify_replays_a_folder_to_the_hashes_that_the_cluster_had() {
     assert!(printed.lines().count() >= 3, "{printed}");
     assert!(expected.join("\n").contains(printed.trim()), "{printed}");
 
+    let entries = kestrel(&["log", text(&folder), "--from", "2"]).await.unwrap();
+    assert!(entries.starts_with(r#"{"index":2,"#), "{entries}");
+    let kinds = [r#""entry":{"Requests":[{"account":"#, r#""entry":{"Seal":{"boundary":1,"#];
+    assert!(kinds.iter().all(|kind| entries.contains(kind)), "{entries}");
+
     rot(&folder.join("checkpoint"));
     let refusal = kestrel(&["verify", text(&folder)]).await.unwrap_err();
     assert!(refusal.contains("the checkpoint is damaged"), "{refusal}");
