@@ -25,7 +25,9 @@ impl Loaders {
         let layout = args.layout(scenario);
         let spawn = |number: u32| {
             let mut command = Command::new(std::env::current_exe()?);
-            command.arg("bench").arg("--cluster").arg(config.path());
+            // An existing cluster's file may have any name.
+            let cluster = args.cluster.clone().unwrap_or_else(|| config.path());
+            command.arg("bench").arg("--cluster").arg(cluster);
             command.args(["--part", &args.own_part().to_string(), "--lead", &lead.to_string()]);
             command.args(["--load-threads", &layout.threads().to_string()]);
             command.args(["--load-process", &number.to_string()]);

@@ -66,9 +66,10 @@ fn two_parts_offer_an_existing_cluster_the_load_of_one() {
 
     let options = Options { dir: Some(dir.join("venue")), ..Options::new(KESTREL) };
     let cluster = LocalCluster::start(options).unwrap();
+    std::fs::copy(cluster.config().path(), dir.join("venue/copy.toml")).unwrap();
     // The cluster holds a run of ports, and uses only the first few.
     let lead = format!("127.0.0.1:{}", cluster.config().gateways[0].address.port + 50);
-    let bench = format!("bench small.toml --cluster venue/cluster.toml --lead {lead} --part");
+    let bench = format!("bench small.toml --cluster venue/copy.toml --lead {lead} --part");
     let second = kestrel(dir, &format!("{bench} 2/2 --load-threads 3")).spawn().unwrap();
     succeed(&mut kestrel(dir, &format!("{bench} 1/2 --report report.json")));
     assert!(second.wait_with_output().unwrap().status.success());
