@@ -43,35 +43,27 @@ type Match = (u64, u64, u32, u64);
 
 /// The feed names no accounts, so one account makes every bid and another every ask.
 ///
-/// Two sessions have no order between them. That matters only to an order that could meet one of
-/// the other side, so such an order is sent alone, and the rest in large batches.
+/// Two sessions have no order between them. That matters only where a bid and an ask could meet, so
+/// operations gather until the next one could meet a gathered one of the other side.
 struct Replay {
     clients: [Client; 2],
     batches: [Vec<Op>; 2],
-    /// Each side's orders that were live at some time since the last flush.
-    recent: [BTreeSet<(Ticks, u64)>; 2],
-    deleted: Vec<(usize, (Ticks, u64))>,
+    /// The highest bid and the lowest ask that the batches place or cancel.
+    reach: [Option<Ticks>; 2],
     rejected: BTreeMap<String, usize>,
 }
 
 impl Replay {
-    async fn place(&mut self, order: Order) -> Result<()> {
-        let crosses = |recent: &[BTreeSet<(Ticks, u64)>; 2]| match order.side {
-            Side::Buy => recent[1].first().is_some_and(|ask| ask.0 <= order.price),
-            Side::Sell => recent[0].last().is_some_and(|bid| bid.0 >= order.price),
-        };
-        if crosses(&self.recent) {
+    async fn send(&mut self, side: Side, price: Ticks, op: Op) -> Result<()> {
+        let reaches =
+            |other: Ticks| if side == Side::Buy { price >= other } else { price <= other };
+        if self.reach[side.opposite() as usize].is_some_and(reaches) {
             self.flush().await?;
         }
-        self.batches[order.side as usize].push(Op::place(order));
-        self.recent[order.side as usize].insert((order.price, order.client_id.0));
-        if crosses(&self.recent) {
-            self.flush().await?;
-            // Whatever is better than the real best price has been filled.
-            let book = self.clients[0].book(order.market, 1).await?;
-            self.recent[0].retain(|bid| book.bids.first().is_some_and(|best| bid.0 <= best.price));
-            self.recent[1].retain(|ask| book.asks.first().is_some_and(|best| ask.0 >= best.price));
+        if self.reach[side as usize].is_none_or(reaches) {
+            self.reach[side as usize] = Some(price);
         }
+        self.batches[side as usize].push(op);
         Ok(())
     }
 
@@ -89,7 +81,7 @@ impl Replay {
                 }
             }
         }
-        self.deleted.drain(..).for_each(|(side, order)| _ = self.recent[side].remove(&order));
+        self.reach = [None; 2];
         Ok(())
     }
 
@@ -114,13 +106,12 @@ impl Replay {
                 let client_id = ClientOrderId(row.id);
                 let lots = Lots(satoshis(row.volume));
                 prices.insert(row.id, price);
-                self.place(Order { client_id, market, side, price, lots, tif, reduce_only: false })
-                    .await?;
+                let order = Order { client_id, market, side, price, lots, tif, reduce_only: false };
+                self.send(side, price, Op::place(order)).await?;
             } else if row.action == "deleted"
                 && let Some(price) = prices.remove(&row.id)
             {
-                self.batches[side as usize].push(Op::cancel(ClientOrderId(row.id)));
-                self.deleted.push((side as usize, (price, row.id)));
+                self.send(side, price, Op::cancel(ClientOrderId(row.id))).await?;
             }
         }
         self.flush().await
@@ -173,9 +164,8 @@ async fn main() -> Result<()> {
         key.account = account;
         Client::connect(&config, Some(&key)).await
     };
-    let (batches, recent, deleted, rejected) = Default::default();
-    let mut replay =
-        Replay { clients: [open().await?, open().await?], batches, recent, deleted, rejected };
+    let (batches, reach, rejected) = Default::default();
+    let mut replay = Replay { clients: [open().await?, open().await?], batches, reach, rejected };
     replay.run(market, read(&args.orders)?).await?;
 
     let (buys, sells) = (fills(&replay.clients[0]).await?, fills(&replay.clients[1]).await?);
