@@ -88,22 +88,17 @@ impl Replay {
     async fn run(&mut self, market: MarketId, rows: Vec<OrderRow>) -> Result<()> {
         let mut prices = HashMap::new();
         // The feed gives no order types. An order that is deleted whole in the millisecond of its
-        // creation is taken for post-only, since those that cross leave no trade.
+        // creation neither traded nor rested, like a refused post-only one, so it is left out.
         let stamp = |row: &OrderRow| (row.id, row.exchange_timestamp, satoshis(row.volume));
         let deletions =
             BTreeSet::from_iter(rows.iter().filter(|it| it.action == "deleted").map(stamp));
         for row in rows {
             let side = if row.direction == "bid" { Side::Buy } else { Side::Sell };
             // A `changed` row reports a fill, which is for the matcher to reproduce.
-            if row.action == "created" {
+            if row.action == "created" && !deletions.contains(&stamp(&row)) {
                 // A sell at price zero is a market order.
                 let price = Ticks((row.price as u32).max((side == Side::Sell).into()));
-                let tif = if deletions.contains(&stamp(&row)) {
-                    TimeInForce::PostOnly
-                } else {
-                    TimeInForce::GoodTillCancel
-                };
-                let client_id = ClientOrderId(row.id);
+                let (client_id, tif) = (ClientOrderId(row.id), TimeInForce::GoodTillCancel);
                 let lots = Lots(satoshis(row.volume));
                 prices.insert(row.id, price);
                 let order = Order { client_id, market, side, price, lots, tif, reduce_only: false };
