@@ -17,11 +17,12 @@ Profiles of a follower's matching thread under `peak`, on separate 8-core machin
 
 | Milliseconds a second | Hand over | Encode at once |
 |---|---|---|
-| Allocator | 84 | under 15 |
-| `memmove` | 79 | about 30 |
+| The allocator's largest entry | 58 | 4 |
+| `memmove`, in the 40 largest entries | 79 | 23 |
 | The whole thread | about 500 | 422 |
 
-The two runs were of different builds of a moving tree, so the last row is only a hint.
+The first profile is by function and the second by function and caller, and they are of different
+builds of a moving tree. They show the direction, not the size, of the gain.
 
 ## Why
 
@@ -30,8 +31,8 @@ In a replica, each box was freed by another core, so the allocator's free lists 
 memory and every allocation was a cache miss. Encoded at once, the same few boxes are reused from
 the first-level cache, and an update leaves the thread as about 25 bytes instead of over 100.
 
-Encoding is now about an eighth of the matching thread at 2,000,000 operations a second. Half of that
-was `memcpy` calls for numbers of one to four bytes, which `codec::Append` avoids.
+Encoding was then about a fifth of the matching thread at 2,000,000 operations a second, half of it
+`memcpy` calls for numbers of a few bytes. `codec::Append` avoids those, and brings it to about 15%.
 
 The same lesson holds for the slow lane: finished runs, plans and undo logs are freed by the thread
 that hashes the boundary, in bulk, and the seal only hands storage writes over.

@@ -49,7 +49,7 @@ park at the callee's first read.
 ## Wrong guesses
 
 - **That parking is nearly free.** A resume takes about a microsecond when warm. In the window, the
-  run was last touched by another core up to a second ago, and a loan's tail took about 10 µs.
+  run was last touched by another core up to a second ago, and the average tail took about 10 µs.
 - **That planning the whole queue is harmless.** A call that slips is planned again. With a long
   queue, each replica burnt 2.3 cores for 0.9 of useful work, which on a shared machine slowed the
   settling that was the bottleneck. After a slip, the planner now stops at one and a half times the
