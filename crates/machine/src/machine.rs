@@ -10,13 +10,13 @@ use crate::{
     streams::Streams,
 };
 use kestrel_exchange::Exchange;
-use kestrel_slow_lane::{Allowance, SlowLane};
+use kestrel_slow_lane::{Allowance, SealedBlock, SlowLane};
 use kestrel_types::{node_wire::SlowBlockCost, *};
 use kestrel_vm::gas;
 use std::{sync::Arc, time::Duration};
 
-/// Room for the updates of a usual call.
-const BYTES_PER_CALL: usize = 320;
+/// Room for the updates of a usual request.
+const UPDATE_BYTES_PER_REQUEST: usize = 48;
 
 /// The whole replicated state, and the rules that change it.
 pub struct Machine {
@@ -95,7 +95,9 @@ impl Machine {
         assert_eq!(for_boundary, self.open_boundary(), "entry out of place after {:?}", self.head);
         match entry {
             Entry::Genesis(genesis) => self.found(genesis),
-            Entry::Requests(requests) => self.run_requests(requests),
+            Entry::Requests(requests) => {
+                self.apply_requests(&requests.iter().flatten().collect::<Vec<_>>())
+            }
             Entry::Close { block, time } => self.close(*block, *time),
             Entry::Settle { calls, .. } => self.timed(|machine| {
                 machine.slow.settle_at_least(&mut machine.exchange, *calls as usize);
@@ -108,6 +110,21 @@ impl Machine {
             }
         }
         None
+    }
+
+    /// Executes a committed [`Entry::Requests`] whose requests another thread has decoded, leaving
+    /// out those that do not decode.
+    ///
+    /// # Panics
+    /// As [`Machine::apply`] does.
+    pub fn apply_requests(&mut self, requests: &[Request]) {
+        assert!(
+            self.started && self.open_boundary().is_none(),
+            "entry out of place after {:?}",
+            self.head
+        );
+        self.outbox.reserve(requests.len() * UPDATE_BYTES_PER_REQUEST);
+        self.run_requests(requests);
     }
 
     fn timed<T>(&mut self, settle: impl FnOnce(&mut Self) -> T) -> T {
@@ -137,18 +154,15 @@ impl Machine {
     }
 
     fn seal(&mut self, boundary: Boundary, calls: u32) -> BoundaryJob {
-        self.outbox.reserve(calls as usize * BYTES_PER_CALL);
-        let (trades, slow_changes, work) =
-            self.slow.seal(&mut self.exchange, calls as usize, |event| {
-                self.outbox.number_encoded(event, &mut self.streams);
-            });
+        let SealedBlock { output, trades, changes, work } =
+            self.slow.seal(&mut self.exchange, calls as usize);
         self.outbox.raw.trades = trades;
         self.exchange.publish_books(&mut self.outbox.raw);
         self.head = BlockHead { id: self.head.id.next(), count: calls, ..self.head };
-        self.outbox.close(self.head);
+        self.outbox.close_slow(self.head, output, &mut self.streams);
 
         let own = self.take_own_changes();
-        let job = self.keeper.sealed(boundary, own, self.exchange.take_changes(), slow_changes);
+        let job = self.keeper.sealed(boundary, own, self.exchange.take_changes(), changes);
         self.slow.open(boundary, self.head.time);
         let (cpu_us, reruns) = (work.cpu.as_micros() as u64, work.reruns);
         self.last_slow_block = SlowBlockCost { boundary, calls, cpu_us, settle_us: 0, reruns };

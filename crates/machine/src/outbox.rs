@@ -1,19 +1,20 @@
 //! Numbers events as updates, and collects them into pieces of a block's output.
 //!
-//! Updates are encoded at once, while their events are in the cache. Handing the events to another
+//! A fast block's updates are encoded at once, while their events are in the cache. Handing the events to another
 //! thread instead costs the matching thread more, in cold memory, than the encoding does.
 
 use crate::streams::Streams;
-use kestrel_slow_lane::EncodedEvent;
+use kestrel_slow_lane::{BlockOutput, Digest};
 use kestrel_types::{codec::*, *};
 use std::{collections::VecDeque, mem::take};
-use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 /// A piece of a block's output, not yet fully encoded.
 pub struct Output {
     chunk: Chunk,
     trades: Vec<Trade>,
     books: Vec<BookLevels>,
+    /// A slow block's events, and the number of each.
+    slow: Option<(BlockOutput, Vec<UpdateSeq>)>,
 }
 
 impl Output {
@@ -23,21 +24,20 @@ impl Output {
     }
 
     /// Encodes the rest of it, on any thread.
-    pub fn encode(self) -> Chunk {
+    pub fn encode(mut self) -> Chunk {
+        if let Some((events, numbers)) = self.slow {
+            let (mut updates, mut numbers) = (Packer::default(), numbers.into_iter());
+            events.for_each(|account, event| {
+                let seq = numbers.next().expect("each event has a number");
+                updates.push_with(|out| {
+                    encode_into(&(UpdateHead { account, seq, answer: None }, 1_usize), out);
+                    out.extend_from_slice(event);
+                });
+            });
+            self.chunk.updates = updates.take();
+        }
         let (trades, books) = (self.trades.iter().collect(), self.books.iter().collect());
         Chunk { trades, books, ..self.chunk }
-    }
-}
-
-/// The running hash of all fills and receipts.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Digest(pub u128);
-
-impl Digest {
-    fn add(&mut self, account: AccountId, event: &[u8]) {
-        // Multiplying by an odd number loses nothing, and makes the order count.
-        const ODD: u128 = 0x2360_ed05_1fc6_5da4_4385_df64_9fcc_f645;
-        self.0 = self.0.wrapping_mul(ODD).wrapping_add(xxh3_128_with_seed(event, account.0.into()));
     }
 }
 
@@ -49,6 +49,7 @@ pub(crate) struct Outbox {
     pub raw: kestrel_exchange::Output,
     updates: Packer<Update>,
     pub not_run: Vec<NotRun>,
+    /// Of all fills and receipts.
     pub digest: Digest,
 }
 
@@ -80,23 +81,29 @@ impl Outbox {
         self.raw.events.clear();
     }
 
-    /// Makes an update of one event of a slow block.
-    pub fn number_encoded(&mut self, event: EncodedEvent, streams: &mut Streams) {
-        let EncodedEvent { account, bytes, is_fill_or_receipt } = event;
-        let head = UpdateHead { account, seq: streams.advance(account), answer: None };
-        self.updates.push_with(|out| {
-            encode_into(&(head, 1_usize), out);
-            out.extend_from_slice(bytes);
-        });
-        if is_fill_or_receipt {
-            self.digest.add(account, bytes);
-        }
+    /// Makes an update of each event of a slow block, and closes it.
+    pub fn close_slow(&mut self, head: BlockHead, events: BlockOutput, streams: &mut Streams) {
+        const AHEAD: usize = 48;
+        let accounts = events.accounts();
+        let number = |(at, account): (usize, &AccountId)| {
+            accounts.get(at + AHEAD).into_iter().for_each(|ahead| streams.prefetch(*ahead));
+            streams.advance(*account)
+        };
+        let numbers = accounts.iter().enumerate().map(number).collect();
+        self.digest.add(events.digest());
+        let piece = Output { slow: Some((events, numbers)), ..self.cut(head.id, Some(head)) };
+        self.closed.push_back(piece);
     }
 
     fn cut(&mut self, block: BlockId, close: Option<BlockHead>) -> Output {
         let (updates, not_run) = (self.updates.take(), take(&mut self.not_run));
         let chunk = Chunk { block, updates, not_run, close, ..Chunk::default() };
-        Output { chunk, trades: take(&mut self.raw.trades), books: take(&mut self.raw.books) }
+        Output {
+            chunk,
+            trades: take(&mut self.raw.trades),
+            books: take(&mut self.raw.books),
+            slow: None,
+        }
     }
 
     pub fn close(&mut self, head: BlockHead) {
@@ -125,7 +132,7 @@ fn write_update<'a>(
             let start = out.len();
             encode_into(event, out);
             if let Event::Filled(_) = event {
-                digest.add(head.account, &out[start..]);
+                digest.add(Digest::of(head.account, &out[start..]));
             }
         }
     });

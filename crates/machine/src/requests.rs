@@ -2,33 +2,13 @@
 
 use crate::{Machine, keys::permits, sessions::Admission};
 use kestrel_exchange::HINT_DISTANCE;
-use kestrel_types::{codec::Packed, *};
+use kestrel_types::*;
 
-/// Requests are decoded this many at a time, which is how far ahead their cache misses can start.
-const BATCH: usize = 512;
 /// Requests between the stages of loading a session.
 const STAGE: usize = 8;
-/// Ordinary requests yield fewer bytes of updates than this for each of their own.
-const UPDATE_BYTES_PER_BYTE: usize = 2;
 
 impl Machine {
-    pub(crate) fn run_requests(&mut self, requests: &Packed<Request>) {
-        let well_formed =
-            |request: &Request| request.id.seq > 0 && request.ops.len() <= REQUEST_OPS_MAX;
-        self.outbox.reserve(requests.bytes().len() * UPDATE_BYTES_PER_BYTE);
-        let mut requests = requests.iter().flatten().filter(well_formed);
-        let mut batch = Vec::with_capacity(BATCH);
-        loop {
-            batch.clear();
-            batch.extend(requests.by_ref().take(BATCH));
-            if batch.is_empty() {
-                return;
-            }
-            self.run_batch(&batch);
-        }
-    }
-
-    fn run_batch(&mut self, batch: &[Request]) {
+    pub(crate) fn run_requests(&mut self, batch: &[Request]) {
         let mut ahead = batch.iter().flat_map(|it| it.ops.iter().map(|op| (it.account, op)));
         ahead
             .by_ref()
@@ -40,7 +20,9 @@ impl Machine {
                 self.streams.prefetch(far.account);
                 self.sessions.prefetch(batch[at + STAGE].account);
             }
-            self.run_request(request, &mut ahead);
+            if request.id.seq > 0 && request.ops.len() <= REQUEST_OPS_MAX {
+                self.run_request(request, &mut ahead);
+            }
         }
     }
 

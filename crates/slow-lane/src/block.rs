@@ -3,7 +3,7 @@
 //! This is the one undo journal over both lanes. Actions change the real books at once, behind a
 //! savepoint; storage, cash, new programs and output stay here.
 
-use crate::{draft::Draft, encoded::EncodedEvents, storage::StorageKey, touched::*, trace::Ended};
+use crate::{draft::Draft, output::*, storage::StorageKey, touched::*, trace::Ended};
 use bytes::Bytes;
 use kestrel_exchange::{Exchange, Output, Savepoint};
 use kestrel_types::*;
@@ -13,30 +13,34 @@ use kestrel_vm::{Code, Run};
 #[derive(Clone, Copy)]
 pub(crate) struct Mark {
     books: Savepoint,
-    events: usize,
+    output: OutputMark,
+    deployed: usize,
     trades: usize,
     storage: usize,
     cash: usize,
 }
 
-/// What one call did.
-pub(crate) struct Settled {
-    pub before: Mark,
-    pub deployed: Option<(AccountId, Code)>,
-    pub ended: Ended,
+/// A program that a call has deployed.
+pub(crate) struct Deployed {
+    /// The call's place in the block.
+    pub call: usize,
+    pub program: AccountId,
+    pub code: Code,
 }
 
 /// The calls settled so far at one boundary.
 pub(crate) struct Block {
     pub start: Savepoint,
-    pub calls: Vec<Settled>,
+    /// The point before each call.
+    pub calls: Vec<Mark>,
+    pub deployed: Vec<Deployed>,
     pub gas: Gas,
     pub storage: Draft<StorageKey, Option<Bytes>>,
     pub cash: Draft<AccountId, Atoms>,
     /// The block's trades, and the events of the call that is running.
     pub out: Output,
-    /// The events of the calls before it.
-    pub events: EncodedEvents,
+    /// What the calls before it put out.
+    pub output: BlockOutput,
     pub touched: Touched,
     /// Finished runs, which take microseconds each to free.
     pub spent: Vec<Run>,
@@ -52,7 +56,8 @@ impl Block {
             storage: Draft::with_capacity(2 * calls),
             cash: Draft::with_capacity(calls),
             out: Output { trades: Vec::with_capacity(calls), ..Output::default() },
-            events: EncodedEvents::with_capacity(8 * calls),
+            output: BlockOutput::with_capacity(calls),
+            deployed: Vec::new(),
             touched: Touched::default(),
             spent: Vec::with_capacity(calls),
         }
@@ -61,7 +66,8 @@ impl Block {
     pub fn mark(&self, exchange: &Exchange) -> Mark {
         Mark {
             books: exchange.savepoint(),
-            events: self.events.items().len(),
+            output: self.output.mark(),
+            deployed: self.deployed.len(),
             trades: self.out.trades.len(),
             storage: self.storage.mark(),
             cash: self.cash.mark(),
@@ -69,14 +75,16 @@ impl Block {
     }
 
     /// Commits or reverts the call that began at `before`.
-    pub fn end_call(&mut self, exchange: &mut Exchange, before: Mark, committed: bool, late: bool) {
-        self.storage.end_call(before.storage, committed, late);
-        self.cash.end_call(before.cash, committed, late);
-        if committed {
-            self.events.append(&mut self.out.events);
-        } else {
+    pub fn end_call(&mut self, exchange: &mut Exchange, before: Mark, ended: Ended) {
+        let Ended { committed, meter, payout, digest } = ended;
+        self.storage.end_call(before.storage, committed, meter.is_late());
+        self.cash.end_call(before.cash, committed, meter.is_late());
+        if !committed {
             self.undo_actions(exchange, before);
         }
+        self.output.push(&mut self.out.events, payout, digest);
+        self.gas += meter.used();
+        self.calls.push(before);
     }
 
     /// Leaves no trace of anything since `mark`.
@@ -89,15 +97,16 @@ impl Block {
     fn undo_actions(&mut self, exchange: &mut Exchange, mark: Mark) {
         exchange.rollback(mark.books);
         self.out.events.clear();
-        self.events.truncate(mark.events);
+        self.output.rollback(mark.output);
+        self.deployed.truncate(mark.deployed);
         self.out.trades.truncate(mark.trades);
-        self.touched.truncate(mark.events, exchange.effects_since(self.start).len());
+        self.touched.truncate(mark.output.events, exchange.effects_since(self.start).len());
     }
 
     /// Undoes all but the first `count` calls, as a seal's last step.
     pub fn truncate(&mut self, exchange: &mut Exchange, count: usize) {
         if let Some(first_undone) = self.calls.get(count) {
-            self.rollback(exchange, first_undone.before);
+            self.rollback(exchange, *first_undone);
             self.calls.truncate(count);
         }
     }

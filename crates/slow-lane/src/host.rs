@@ -120,7 +120,7 @@ impl<'a> Host<'a> {
 
     /// Whether an earlier call has committed with an event on the account.
     fn is_touched(&mut self, account: AccountId) -> bool {
-        self.block.touched.has_event(&self.block.events, account)
+        self.block.touched.has_event(&self.block.output, account)
     }
 
     fn account(&mut self, account: AccountId) -> Option<Response> {

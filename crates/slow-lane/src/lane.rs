@@ -1,8 +1,8 @@
 //! The slow lane as the state machine drives it: admit, settle, seal.
 
 use crate::{
-    block::*, encoded::*, host::Host, programs::*, queue::*, settle::*, snapshot::*, storage::*,
-    trace::Trace, *,
+    block::*, host::Host, output::*, programs::*, queue::*, settle::*, snapshot::*, storage::*,
+    trace::*, *,
 };
 use bytes::Bytes;
 use kestrel_exchange::{Exchange, Output};
@@ -61,6 +61,18 @@ pub struct BlockWork {
     pub cpu: Duration,
     /// The calls whose plan was wrong.
     pub reruns: u32,
+}
+
+/// What a seal hands over.
+pub struct SealedBlock {
+    /// Its events.
+    pub output: BlockOutput,
+    /// Its trades.
+    pub trades: Vec<Trade>,
+    /// What changed in the slow lane since the boundary before.
+    pub changes: Changes,
+    /// What it took.
+    pub work: BlockWork,
 }
 
 /// The call queue and the programs.
@@ -166,24 +178,23 @@ impl SlowLane {
     /// # Panics
     /// If no call is left that was queued at the last boundary.
     pub fn settle_next(&mut self, exchange: &mut Exchange, allowance: Allowance) -> bool {
-        let started = (self.stopwatch)();
         let block = self.block.get_or_insert_with(|| Block::new(exchange, self.plan.calls().len()));
         let index = block.calls.len();
         self.plan.prefetch_after(index, exchange);
         let (trace, planning) = &mut *self.plan.claim(index);
+        // Confirming a finished call is too quick to be worth two readings of the clock.
+        let finished = matches!(trace.standing, Some(Standing::Ended(_)));
+        let started = (!finished).then(self.stopwatch);
         let host = Host::new(&self.snapshot, exchange, block, allowance == Allowance::Unlimited);
         let mut attempt = Attempt::new(host, &self.plan.calls()[index], allowance);
         let settled = attempt.settle(trace);
         if let Some(stop) = attempt.missed {
             self.plan.missed(index, &trace.stops[stop]);
             self.work.reruns += 1;
-            *planning = Duration::ZERO;
         }
-        let Some(settled) = settled else { return false };
-        self.work.cpu += std::mem::take(planning) + (self.stopwatch)().saturating_sub(started);
-        block.gas += settled.ended.meter.used();
-        block.calls.push(settled);
-        true
+        let took = started.map(|started| (self.stopwatch)().saturating_sub(started));
+        self.work.cpu += std::mem::take(planning) + took.unwrap_or_default();
+        settled
     }
 
     /// Settles calls until there are at least `count`.
@@ -195,28 +206,20 @@ impl SlowLane {
         }
     }
 
-    /// Makes exactly `count` calls final, gives their events to `emit`, and returns their trades.
-    /// [`SlowLane::open`] follows.
-    pub fn seal(
-        &mut self,
-        exchange: &mut Exchange,
-        count: usize,
-        mut emit: impl FnMut(EncodedEvent),
-    ) -> (Vec<Trade>, Changes, BlockWork) {
+    /// Makes exactly `count` calls final. [`SlowLane::open`] follows.
+    pub fn seal(&mut self, exchange: &mut Exchange, count: usize) -> SealedBlock {
         self.settle_at_least(exchange, count);
         self.plan.close();
         self.plan.lessons().write().sealed(count, self.plan.calls().len());
         let mut block = self.block.take().unwrap_or_else(|| Block::new(exchange, 0));
         block.truncate(exchange, count);
 
-        block.events.iter().for_each(&mut emit);
-        self.pay_out(exchange, &block.calls, emit);
+        self.pay_out(exchange, block.output.payouts());
 
         let mut programs = self.snapshot.programs.write();
-        for (call, queued) in block.calls.iter_mut().zip(self.plan.calls()) {
-            if let Some((program, code)) = call.deployed.take() {
-                programs.deploy(program, code, queued.sender, &queued.call.target);
-            }
+        for Deployed { call, program, code } in block.deployed.drain(..) {
+            let queued = &self.plan.calls()[call];
+            programs.deploy(program, code, queued.sender, &queued.call.target);
         }
         for (program, written) in block.cash.take() {
             written.value.into_iter().for_each(|cash| programs.set_cash(program, cash));
@@ -225,7 +228,8 @@ impl SlowLane {
 
         let (storage, mut lane) = (self.snapshot.storage.clone(), Edits::default());
         lane.note((), self.row_at_boundary.replace(self.row), Some(self.row));
-        let trades = std::mem::take(&mut block.out.trades);
+        let (trades, output) =
+            (std::mem::take(&mut block.out.trades), std::mem::take(&mut block.output));
         let changes = Changes {
             lane,
             programs: programs.take_edits(),
@@ -233,35 +237,29 @@ impl SlowLane {
             queue: self.queue.take_edits(),
             _spent: Some((self.plan.clone(), block)),
         };
-        (trades, changes, std::mem::take(&mut self.work))
+        SealedBlock { output, trades, changes, work: std::mem::take(&mut self.work) }
     }
 
-    /// Takes each call off the queue, and gives its sender the unused escrow and the receipt.
-    fn pay_out(
-        &mut self,
-        exchange: &mut Exchange,
-        calls: &[Settled],
-        mut emit: impl FnMut(EncodedEvent),
-    ) {
-        const STAGE: usize = 8;
-        let (mut out, mut refund) = (Output::default(), EncodedEvents::default());
-        let queued = self.plan.calls();
-        for (at, Settled { ended, .. }) in calls.iter().enumerate() {
-            if let Some(far) = calls.get(at + 2 * STAGE) {
-                prefetch(&*queued[at + 2 * STAGE]);
-                prefetch(&far.ended.receipt[..]);
-                exchange.prefetch_account(queued[at + STAGE].sender);
+    /// Takes each call off the queue, and returns its unused escrow.
+    fn pay_out(&mut self, exchange: &mut Exchange, payouts: &[Payout]) {
+        const AHEAD: usize = 12;
+        let (escrow, mut refunded) = (self.queue.escrow(), Atoms::ZERO);
+        // The block's output makes these events itself, on another thread.
+        let mut unused = Output::default();
+        for (at, Payout { sender, unused_escrow, .. }) in payouts.iter().enumerate() {
+            if let Some(ahead) = payouts.get(at + AHEAD) {
+                prefetch(&*self.plan.calls()[at + AHEAD]);
+                self.queue.prefetch(ahead.sender);
+                exchange.prefetch_account(ahead.sender);
             }
-            let (account, unused) = (queued[at].sender, queued[at].escrow() - ended.fee);
-            let credited = exchange.credit(account, unused, TransferReason::Gas, &mut out);
+            let credited =
+                exchange.credit(*sender, *unused_escrow, TransferReason::Gas, &mut unused);
             credited.expect("an account can take back its own escrow");
-            refund.append(&mut out.events);
-            refund.iter().for_each(&mut emit);
-            refund.truncate(0);
-            emit(EncodedEvent { account, bytes: &ended.receipt, is_fill_or_receipt: true });
-            self.row.fees += ended.fee;
+            unused.events.clear();
+            refunded += *unused_escrow;
             self.queue.pop();
         }
+        self.row.fees += escrow - self.queue.escrow() - refunded;
     }
 
     /// Starts the slow block that reads `boundary`, from the calls queued now.
@@ -288,9 +286,10 @@ impl SlowLane {
         // More than the late limit, so that a call that passes that gets its revert.
         let allowance = Allowance::Trial(gas::LATE_MAX + gas::LATE_MAX);
         let mut attempt = Attempt::new(host, &run.queued, allowance);
-        let settled = attempt.settle(&mut run.trace);
+        attempt.settle(&mut run.trace);
+        let receipt = block.output.payouts().first().map(|payout| codec::decode(&payout.receipt));
         block.rollback(exchange, before);
-        let Ok(Event::Receipt(receipt)) = codec::decode(&settled?.ended.receipt) else {
+        let Ok(Event::Receipt(receipt)) = receipt? else {
             unreachable!("a call ends with its receipt")
         };
         Some(*receipt)

@@ -1,6 +1,6 @@
 //! The one call queue, its bounds, and the price of gas.
 
-use foldhash::HashMap;
+use crate::prefetch;
 use kestrel_types::{
     table::{Edits, Row},
     *,
@@ -105,7 +105,8 @@ pub(crate) struct Queue {
     calls: VecDeque<Arc<Queued>>,
     // Sums over `calls`.
     load: Load,
-    by_sender: HashMap<AccountId, Load>,
+    /// By account.
+    by_sender: Vec<Load>,
     escrow: Atoms,
     bytes: u64,
     edits: Edits<QueueRow>,
@@ -130,9 +131,22 @@ impl Queue {
     }
 
     pub fn has_room_for(&self, call: &Queued) -> bool {
-        let own = self.by_sender.get(&call.sender).copied().unwrap_or_default();
+        let own = self.by_sender.get(call.sender.0 as usize).copied().unwrap_or_default();
         own.plus(call.load()).within(SENDER_LOAD_MAX)
             && self.load.plus(call.load()).within(LOAD_MAX)
+    }
+
+    /// Starts to load what queueing or removing one of this sender's calls needs.
+    pub fn prefetch(&self, sender: AccountId) {
+        self.by_sender.get(sender.0 as usize).into_iter().for_each(prefetch);
+    }
+
+    fn load_of(&mut self, sender: AccountId) -> &mut Load {
+        let at = sender.0 as usize;
+        if self.by_sender.len() <= at {
+            self.by_sender.resize(at + 1, Load::default());
+        }
+        &mut self.by_sender[at]
     }
 
     pub fn push(&mut self, call: Arc<Queued>) {
@@ -141,7 +155,7 @@ impl Queue {
     }
 
     pub fn push_unnoted(&mut self, call: Arc<Queued>) {
-        let own = self.by_sender.entry(call.sender).or_default();
+        let own = self.load_of(call.sender);
         *own = own.plus(call.load());
         self.load = self.load.plus(call.load());
         self.escrow += call.escrow();
@@ -156,7 +170,7 @@ impl Queue {
 
     pub fn pop_unnoted(&mut self) -> Option<Arc<Queued>> {
         let call = self.calls.pop_front()?;
-        let own = self.by_sender.entry(call.sender).or_default();
+        let own = self.load_of(call.sender);
         *own = own.minus(call.load());
         self.load = self.load.minus(call.load());
         self.escrow -= call.escrow();

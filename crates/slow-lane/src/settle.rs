@@ -1,6 +1,6 @@
 //! Settles one call: confirms what was planned, runs the rest, and commits or reverts it.
 
-use crate::{block::Settled, host::Host, queue::Queued, trace::*};
+use crate::{block::Deployed, host::Host, queue::Queued, trace::*};
 use kestrel_types::*;
 use kestrel_vm::{Code, Meter, Output, Run, Step};
 
@@ -21,30 +21,29 @@ pub(crate) struct Attempt<'a> {
     host: Host<'a>,
     queued: &'a Queued,
     allowance: Allowance,
-    deployed: Option<(AccountId, Code)>,
     /// The stop at which the plan was wrong, so that the call had to run again.
     pub missed: Option<usize>,
 }
 
 impl<'a> Attempt<'a> {
     pub fn new(host: Host<'a>, queued: &'a Queued, allowance: Allowance) -> Self {
-        Self { host, queued, allowance, deployed: None, missed: None }
+        Self { host, queued, allowance, missed: None }
     }
 
-    /// Settles the call, or leaves no trace of it if the allowance is too small.
-    pub fn settle(&mut self, trace: &mut Trace) -> Option<Settled> {
+    /// Settles the call, or gives false and leaves no trace of it if the allowance is too small.
+    pub fn settle(&mut self, trace: &mut Trace) -> bool {
         let Some(ended) = self.run(trace) else {
             self.host.rollback();
-            return None;
+            return false;
         };
-        let Host { block, exchange, before, .. } = &mut self.host;
-        block.end_call(exchange, *before, ended.committed, ended.meter.is_late());
-        let deployed = self.deployed.take().filter(|_| ended.committed);
-        Some(Settled { before: *before, deployed, ended })
+        self.host.block.end_call(self.host.exchange, self.host.before, ended);
+        true
     }
 
     fn end(&mut self, outcome: Result<Output, Revert>, meter: Meter) -> Ended {
-        let deployed = self.deployed.as_ref().map(|(program, _)| *program);
+        let block = &self.host.block;
+        let deployed =
+            block.deployed.last().filter(|it| it.call == block.calls.len()).map(|it| it.program);
         let fills = std::mem::take(&mut self.host.fills);
         Ended::new((self.queued, self.host.snapshot.boundary), (outcome, meter), deployed, fills)
     }
@@ -103,10 +102,13 @@ impl<'a> Attempt<'a> {
             Target::Program(program) => program,
             Target::Deploy(_) | Target::DeployCopy(_) => {
                 meter.mark_late();
-                match self.host.exchange.open_account() {
-                    Ok(program) => self.deployed.insert((program, code.clone())).0,
+                let program = match self.host.exchange.open_account() {
+                    Ok(program) => program,
                     Err(full) => return Some(self.end(Err(Revert::Refused(full)), meter)),
-                }
+                };
+                let call = self.host.block.calls.len();
+                self.host.block.deployed.push(Deployed { call, program, code: code.clone() });
+                program
             }
         };
         let (run, step) = self.host.snapshot.start(self.queued, program, &code, meter);

@@ -2,7 +2,7 @@
 //!
 //! Nothing is indexed until a program asks, since most blocks' calls read no account.
 
-use crate::encoded::EncodedEvents;
+use crate::output::BlockOutput;
 use foldhash::HashMap;
 use kestrel_exchange::{Effect, Mirror, View};
 use kestrel_types::*;
@@ -49,8 +49,8 @@ pub(crate) struct Touched {
 
 impl Touched {
     /// Whether any of the block's events is the account's.
-    pub fn has_event(&mut self, events: &EncodedEvents, account: AccountId) -> bool {
-        !self.events.find(events.items(), account).is_empty()
+    pub fn has_event(&mut self, output: &BlockOutput, account: AccountId) -> bool {
+        !self.events.find(output.events(), account).is_empty()
     }
 
     /// The account at the boundary, with the block's effects laid over it.

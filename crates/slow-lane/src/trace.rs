@@ -1,6 +1,6 @@
 //! What planning leaves for settling: the answers that it assumed, and how far they took the call.
 
-use crate::{queue::Queued, storage::StorageKey};
+use crate::{output::*, queue::Queued, storage::StorageKey};
 use bytes::Bytes;
 use kestrel_types::*;
 use kestrel_vm::{Code, HostCall, Meter, Output, Reply, Run, Step};
@@ -79,9 +79,9 @@ pub(crate) enum Stop {
 pub(crate) struct Ended {
     pub committed: bool,
     pub meter: Meter,
-    pub fee: Atoms,
-    /// The encoded [`Event::Receipt`]. For most calls a planner has made it.
-    pub receipt: Vec<u8>,
+    /// For most calls, a planner has made these.
+    pub payout: Payout,
+    pub digest: Digest,
 }
 
 impl Ended {
@@ -113,7 +113,9 @@ impl Ended {
         };
         let mut encoded = Vec::with_capacity(RECEIPT_BYTES);
         codec::encode_into(&Event::Receipt(receipt.into()), &mut encoded);
-        Self { committed, meter, fee, receipt: encoded }
+        let (sender, digest) = (queued.sender, Digest::of(queued.sender, &encoded));
+        let payout = Payout { sender, unused_escrow: queued.escrow() - fee, receipt: encoded };
+        Self { committed, meter, payout, digest }
     }
 }
 
