@@ -1,106 +1,31 @@
-//! A load process, and the life of each of its threads: set up, run, read back.
+//! The life of one load thread: set up, run, read back.
 
 mod closing;
 mod meter;
+mod process;
 mod schedule;
 mod timed;
 
-use crate::desk::{Desk, Witness};
+pub use process::{JOIN_PATIENCE, run_process};
+
+use crate::desk::Desk;
 use crate::layout::Share;
-use crate::link::{self, Cue, LINK_VERSION, Progress, ToLead};
+use crate::link::{Cue, Progress, ToLead};
 use crate::measure::Tally;
 use crate::roster::Roster;
-use crate::swarm::Gateway;
 use crate::workload::{Holder, Maker, Workload};
 use anyhow::{Context, Result, bail};
 use crossbeam_channel::{Receiver, TryRecvError};
-use kestrel_net::{Address, ClusterConfig, Linker, NodeName};
 use kestrel_types::{Op, client_wire::Updates};
 use meter::Offer;
 use schedule::Schedule;
 use smallvec::smallvec;
-use std::path::Path;
 use std::time::{Duration, Instant};
 use tokio::sync::mpsc::UnboundedSender;
 
 /// The longest that a thread waits for its sockets.
 const IDLE_WAIT: Duration = Duration::from_millis(5);
 const REPORT_EVERY: Duration = Duration::from_millis(500);
-/// How long the lead may take to appear. On another machine, someone has to start it.
-pub const JOIN_PATIENCE: Duration = Duration::from_secs(600);
-/// Unanswered preloading operations over all threads. More would be refused as overload.
-const PRELOAD_WINDOW: u32 = 400_000;
-/// Holders connected at once, in one process.
-const HOLDER_WAVE: usize = 8_000;
-/// Up to this many resting orders, the checker follows each one. Beyond, it keeps digests.
-const EXACT_ORDERS_MAX: u64 = 4_000_000;
-
-/// Runs one load process's threads to the end of the run.
-pub fn run_process(
-    workload: &Workload,
-    config: &ClusterConfig,
-    lead: &Address,
-    shares: &[Share],
-    history: Option<&Path>,
-) -> Result<()> {
-    let (roster, gateways) = (Roster::new(workload, config)?, Gateway::all(config)?);
-    let linker = Linker::new(config, NodeName::Tool)?;
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-    let run_thread = |share: Share| {
-        let (cue_sender, cues) = crossbeam_channel::unbounded();
-        let mut cue_sender = Some(cue_sender);
-        let (to_lead, writing) = runtime.block_on(async {
-            let (reader, mut writer) = reach(&linker, lead).await?;
-            let scenario = workload.scenario.fingerprint();
-            writer.send(&link::Hello { version: LINK_VERSION, scenario, share }).await?;
-            anyhow::Ok(link::carry((reader, writer), move |cue| match cue {
-                Some(cue) => drop(cue_sender.as_ref().map(|sender| sender.send(cue))),
-                None => cue_sender = None,
-            }))
-        })?;
-        let threads = share.threads * share.part.of;
-        let exact = workload.scenario.resting_orders <= EXACT_ORDERS_MAX;
-        let exact_orders = if exact { EXACT_ORDERS_MAX as usize / threads as usize } else { 0 };
-        let live = || {
-            let (witness, window) =
-                (Witness::new(history, exact_orders)?, PRELOAD_WINDOW / threads);
-            let desk = Desk::new(gateways.clone(), witness, window as usize)?;
-            let (roster, tally, reported) = (&roster, Tally::default(), Instant::now());
-            let shard =
-                Shard { workload, roster, share, desk, to_lead: &to_lead, cues, tally, reported };
-            shard.live(HOLDER_WAVE / shares.len())
-        };
-        let outcome =
-            live().inspect_err(|error| drop(to_lead.send(ToLead::Failed(format!("{error:#}")))));
-        drop(to_lead);
-        runtime.block_on(writing)?;
-        outcome
-    };
-    std::thread::scope(|scope| {
-        let spawn = |&share: &Share| {
-            let named = std::thread::Builder::new().name(format!("load-{}", share.thread));
-            named.spawn_scoped(scope, move || run_thread(share))
-        };
-        let threads: Vec<_> = shares.iter().map(spawn).collect::<Result<_, _>>()?;
-        threads
-            .into_iter()
-            .try_for_each(|thread| thread.join().ok().context("a load thread panicked")?)
-    })
-}
-
-async fn reach(
-    linker: &Linker,
-    lead: &Address,
-) -> Result<(kestrel_net::LinkReader, kestrel_net::LinkWriter)> {
-    let deadline = Instant::now() + JOIN_PATIENCE;
-    loop {
-        match linker.connect_to(NodeName::Tool, lead).await {
-            Err(_) if Instant::now() < deadline => tokio::time::sleep(REPORT_EVERY).await,
-            outcome => return outcome.with_context(|| format!("cannot reach the lead at {lead}")),
-        }
-    }
-}
 
 /// One load thread. Its first clients are its senders, in order.
 struct Shard<'a> {
