@@ -47,6 +47,10 @@ counters! {
     queries,
     /// Connections dropped for not reading.
     slow_readers,
+    /// Connections dropped because an answer or history did not come.
+    stuck,
+    /// The gateway's own queries that a replica failed, and that were tried again.
+    reads_retried,
     /// Connections dropped for breaking the protocol or failing to log on.
     bad_clients,
 }

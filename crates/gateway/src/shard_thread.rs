@@ -187,7 +187,11 @@ impl ShardThread {
 
     fn write(&mut self, conn: ConnId) {
         let Some(socket) = self.sockets.get_mut(conn) else { return };
-        match socket.write(self.shard.output(conn)) {
+        let written = socket.write(self.shard.output(conn));
+        if socket.has_hidden_input() && !std::mem::replace(&mut socket.is_listed, true) {
+            self.readable.push_back(conn);
+        }
+        match written {
             Ok(count) if !self.shard.is_closing(conn) => self.shard.wrote(conn, count),
             _ => self.close(conn),
         }

@@ -48,6 +48,11 @@ impl Socket {
         }
     }
 
+    /// Whether TLS holds input that no event will announce: a blocked write may read.
+    pub fn has_hidden_input(&self) -> bool {
+        matches!(&self.transport, Transport::Tls(tls) if !tls.conn.wants_read() && !tls.conn.is_handshaking())
+    }
+
     /// Writes as much as the socket takes, and returns the count.
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let stream: &mut dyn Write = match &mut self.transport {

@@ -1,7 +1,7 @@
 //! Runs the uplink between the links and the shards.
 
 use crate::{links, local_shard::LocalInput, shard_thread::Mailbox, shared::Shared};
-use kestrel_gateway_core::{ToShard, ToUplink, Uplink, UplinkEffect};
+use kestrel_gateway_core::{Counters, ToShard, ToUplink, Uplink, UplinkEffect};
 use kestrel_net::{ClusterConfig, Linker, ReplicaConfig};
 use kestrel_types::{Chunk, Lane, NodeId, node_wire::*};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -151,6 +151,10 @@ async fn log_stages(shared: Arc<Shared>) {
     loop {
         sleep(LOG_EVERY).await;
         let stats = std::mem::take(&mut shared.stats.lock().1);
+        let Counters { stuck, reads_retried, .. } = stats.counters;
+        if stuck > 0 {
+            tracing::warn!(stuck, reads_retried, "dropped clients that replicas did not serve");
+        }
         let stages = stats.stages().map(|(name, times)| {
             format!(
                 "{name} {:.1}/{:.1}/{:.1}",

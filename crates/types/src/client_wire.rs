@@ -200,13 +200,15 @@ pub enum Goodbye {
     NoMajority,
     #[error("the gateway lost its place in the feed")]
     FeedLost,
+    #[error("the gateway could not get an answer or a stream's history")]
+    Stuck,
 }
 
 impl Goodbye {
     /// Whether connecting again with the same key and cursor may help.
     pub fn is_transient(&self) -> bool {
         use Goodbye::*;
-        matches!(self, LogonTimeout | SlowReader | Overloaded | NoMajority | FeedLost)
+        matches!(self, LogonTimeout | SlowReader | Overloaded | NoMajority | FeedLost | Stuck)
     }
 }
 

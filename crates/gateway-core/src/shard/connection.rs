@@ -1,6 +1,6 @@
 //! One client's state, and the bytes that wait to be written to it.
 
-use super::in_flight::Ticket;
+use super::{in_flight::Ticket, watchdog::Awaited};
 use kestrel_types::{client_wire::*, *};
 use slotmap::SlotMap;
 use smallvec::SmallVec;
@@ -58,6 +58,8 @@ pub(super) struct Connection {
     pub deferred: Vec<NotRun>,
     pub streams: SmallVec<[Stream; 1]>,
     pub questions: usize,
+    /// As of the watchdog's last round.
+    pub awaited: Awaited,
     output: Vec<u8>,
     written: usize,
     marker: Option<BlockId>,
@@ -77,6 +79,7 @@ impl Connection {
             deferred: Vec::new(),
             streams: SmallVec::new(),
             questions: 0,
+            awaited: Awaited::default(),
             output: Vec::new(),
             written: 0,
             marker: None,

@@ -10,6 +10,7 @@ mod reads;
 mod recent;
 mod requests;
 mod streams;
+mod watchdog;
 
 pub use connection::ConnId;
 
@@ -40,13 +41,13 @@ pub struct Shard {
     backlogged: BTreeSet<ConnId>,
     block_watchers: BTreeSet<ConnId>,
     route: Route,
-    route_since: Duration,
     in_flight: in_flight::InFlight,
     admission: admission::Admission,
     /// The block whose pieces are arriving, once there is a feed.
     open: Option<BlockId>,
     /// The block that history must reach to meet the feed.
     closed: BlockId,
+    blocks_published: u64,
     streams: streams::Streams,
     staged: publish::Staged,
     recent: recent::Recent,
@@ -191,6 +192,7 @@ impl Shard {
             return;
         }
         self.stats.counters.slow_readers += u64::from(why == Goodbye::SlowReader);
+        self.stats.counters.stuck += u64::from(why == Goodbye::Stuck);
         self.stats.counters.bad_clients += u64::from(!why.is_transient());
         self.connections.send(conn, &FromGateway::Bye(why));
         self.detach(conn);

@@ -171,6 +171,7 @@ impl Shard {
         revoked.into_iter().for_each(|conn| self.shut(conn, Goodbye::Revoked));
         staged.not_run.drain(..).for_each(|lead| self.not_run(lead));
         self.staged = staged;
+        self.watch();
         for conn in &self.block_watchers {
             self.connections.send(*conn, &FromGateway::Closed(head));
         }

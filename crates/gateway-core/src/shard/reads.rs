@@ -151,6 +151,7 @@ impl Shard {
         match purpose {
             _ if !self.is_live(conn) => {}
             _ if matches!(result, Err(QueryError::Busy | QueryError::Unavailable)) => {
+                self.stats.counters.reads_retried += 1;
                 self.reads.rest(conn, purpose);
             }
             Purpose::Key { .. } => {

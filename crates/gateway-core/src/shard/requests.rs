@@ -6,10 +6,6 @@ use kestrel_types::{client_wire::*, *};
 use smallvec::SmallVec;
 use std::time::Duration;
 
-/// A request that a live leader leaves unanswered for this long costs its client the connection,
-/// so that it is sent again.
-const STUCK_AFTER: Duration = Duration::from_secs(30);
-
 /// A decoded [`ToGateway::Request`].
 pub(super) struct Incoming<'a> {
     pub seq: u64,
@@ -99,11 +95,8 @@ impl Shard {
                 self.admission.leader_changed(&self.settings, self.now);
             }
         }
-        if (route.epoch, route.leadership) != (old.epoch, old.leadership) {
-            self.route_since = self.now;
-            if route.leadership == Leadership::NoMajority {
-                self.give_up_holding();
-            }
+        if route.leadership == Leadership::NoMajority && old.leadership != route.leadership {
+            self.give_up_holding();
         }
     }
 
@@ -128,11 +121,6 @@ impl Shard {
     pub(super) fn forward(&mut self) {
         if self.route.leadership != Leadership::Led {
             return;
-        }
-        if let Some(oldest) = self.in_flight.oldest()
-            && self.now > oldest.admitted.max(self.route_since) + STUCK_AFTER
-        {
-            self.shut(oldest.conn, Goodbye::Overloaded);
         }
         while let Some(requests) = self.in_flight.next_forward() {
             self.to_uplink.push(ToUplink::Forward { epoch: self.route.epoch, requests });

@@ -62,6 +62,15 @@ impl Streams {
         matches!(position, Some(Position::At { catching_up: true, .. }))
     }
 
+    /// A follower's cursor, if it waits for a replica.
+    pub fn lagging_at(&mut self, stream: Stream, conn: ConnId) -> Option<u64> {
+        match self.follower(stream, conn)?.position {
+            Position::Starting => Some(0),
+            Position::At { cursor, catching_up } => catching_up.then_some(cursor),
+            Position::Aside => None,
+        }
+    }
+
     pub fn leave(&mut self, stream: Stream, conn: ConnId) {
         let Some(channel) = self.channels.get_mut(&stream) else { return };
         channel.followers.retain(|follower| follower.conn != conn);

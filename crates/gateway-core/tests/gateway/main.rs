@@ -23,14 +23,17 @@ fn disturb(rig: &mut Rig) {
         7..12 => rig.reconnect(user),
         12..16 => rig.users[user].reads ^= true,
         16..20 => rig.capacity = rig.rng.random_range(0..3),
-        20..50 => rig.venue.emit(AccountId(user as u32 + 1), None, vec![Event::Done]),
+        20..22 => rig.replicas.get_mut(&node).unwrap().fails_queries ^= true,
+        22..50 => rig.venue.emit(AccountId(user as u32 + 1), None, vec![Event::Done]),
         _ => _ = rig.submit(user, order()),
     }
 }
 
 fn heal(rig: &mut Rig) {
     rig.capacity = usize::MAX;
-    rig.replicas.values_mut().for_each(|replica| replica.is_frozen = false);
+    rig.replicas
+        .values_mut()
+        .for_each(|replica| (replica.is_frozen, replica.fails_queries) = (false, false));
     rig.users.iter_mut().for_each(|user| user.reads = true);
     if rig.leader.is_none() {
         rig.elect(Some(NODES[0]));

@@ -3,7 +3,7 @@
 use crate::{rig::*, venue::secret};
 use kestrel_client::{Identity, Notice, Session};
 use kestrel_gateway_core::Settings;
-use kestrel_types::{client_wire::*, node_wire::Control, *};
+use kestrel_types::{client_wire::*, node_wire::*, *};
 use rand::Rng;
 
 #[test]
@@ -56,6 +56,29 @@ fn a_revoked_key_sees_nothing_after_its_revocation_and_cannot_log_on() {
     rig.reconnect(trader);
     rig.run_ms(300);
     assert_eq!(rig.users[trader].error, Some(Goodbye::UnknownKey.into()));
+}
+
+#[test]
+fn a_key_revoked_while_its_look_up_is_under_way_does_not_log_on() {
+    let mut rig = Rig::new(1, Settings::default());
+    let owner = rig.log_on(1, 0, Updates::FromNow);
+    let trader = rig.add(session(1, 1, Updates::FromNow));
+    let is_reply = |message: &FromReplica| matches!(message, FromReplica::Reply { .. });
+    let (node, reply) = loop {
+        rig.run_ms(10);
+        let mut outboxes =
+            rig.replicas.iter_mut().map(|(node, replica)| (*node, &mut replica.outbox));
+        if let Some(held) =
+            outboxes.find_map(|(node, it)| Some((node, it.remove(it.iter().position(is_reply)?)?)))
+        {
+            break held;
+        }
+    };
+    rig.submit(owner, Op::RevokeKey(KeyId(1)));
+    rig.run_ms(200);
+    rig.gateway.uplink.receive(rig.now, node, reply);
+    rig.run_ms(10);
+    assert_eq!(rig.users[trader].error, Some(Goodbye::Revoked.into()));
 }
 
 #[test]

@@ -135,3 +135,37 @@ fn a_read_that_one_replica_fails_goes_to_another() {
         assert_eq!(rig.users[user].updates().len(), 20);
     }
 }
+
+#[test]
+fn a_client_whose_history_never_comes_is_sent_on_and_no_other() {
+    let mut rig = Rig::new(1, Settings { recent_bytes_max: 0, ..Settings::default() });
+    let [healthy, _idle] = [1, 2].map(|account| rig.log_on(account, 0, Updates::FromNow));
+    let waiting = rig.log_on(0, 0, Updates::FromNow);
+    rig.replicas.values_mut().for_each(|replica| replica.fails_queries = true);
+    emit_for_ms(&mut rig, 200);
+    rig.users[waiting].session.subscribe(Stream::Account(ACCOUNT), Some(0));
+    for _ in 0..2_500 {
+        rig.submit(healthy, order());
+        rig.run_ms(10);
+    }
+    let errors: Vec<_> = rig.users.iter().map(|user| user.error.clone()).collect();
+    assert_eq!(errors, [None, None, Some(Goodbye::Stuck.into())]);
+}
+
+#[test]
+fn an_item_of_the_open_block_that_passed_before_a_subscription_is_not_lost() {
+    for recent_bytes_max in [0, 1 << 20] {
+        let mut rig = Rig::new(1, Settings { recent_bytes_max, ..Settings::default() });
+        emit_for_ms(&mut rig, 50);
+        let operator = rig.log_on(0, 0, Updates::FromNow);
+        emit_for_ms(&mut rig, 10);
+        rig.elect(None);
+        rig.run_ms(200);
+        rig.users[operator].session.subscribe(Stream::Account(ACCOUNT), Some(5));
+        rig.run_ms(200);
+        rig.elect(Some(NODES[0]));
+        rig.run_ms(300);
+        assert_eq!(rig.users[operator].updates(), rig.venue.history(ACCOUNT)[5..]);
+        assert_eq!(rig.users[operator].updates().len(), 1);
+    }
+}

@@ -1,0 +1,43 @@
+//! Ends connections that wait in vain, so that their clients resend and resume elsewhere.
+//!
+//! It looks only at outcomes, so it covers a replica that never answers as well as a fault here.
+//! Its time is counted in blocks, which stand still whenever the whole cluster does.
+
+use super::{ConnId, Shard};
+use kestrel_types::client_wire::Goodbye;
+
+/// The blocks between rounds. A connection goes if it has not moved for a whole such period.
+const ROUND_BLOCKS: u64 = 110;
+
+/// What a connection waits for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Awaited {
+    oldest_request: Option<u64>,
+    /// The sum of the cursors of its streams that are starting or catching up.
+    cursors: Option<u64>,
+}
+
+impl Shard {
+    /// Called once for each block.
+    pub(super) fn watch(&mut self) {
+        self.blocks_published += 1;
+        if !self.blocks_published.is_multiple_of(ROUND_BLOCKS) {
+            return;
+        }
+        let mut stuck: Vec<ConnId> = Vec::new();
+        for (conn, connection) in &mut self.connections.all {
+            let lags =
+                connection.streams.iter().filter_map(|it| self.streams.lagging_at(*it, conn));
+            let awaited = Awaited {
+                oldest_request: connection.pending.front().map(|(seq, _)| *seq),
+                cursors: lags.reduce(u64::wrapping_add),
+            };
+            if std::mem::replace(&mut connection.awaited, awaited) == awaited
+                && awaited != Awaited::default()
+            {
+                stuck.push(conn);
+            }
+        }
+        stuck.into_iter().for_each(|conn| self.shut(conn, Goodbye::Stuck));
+    }
+}
