@@ -4,7 +4,7 @@
 //! own chain, and the next link of a few hints ago, whose last link has arrived by now. A stale
 //! hint only wastes a load.
 
-use super::{Books, GROUP, Links, QUEUE, client_key};
+use super::{Books, GROUP, Links, Node, QUEUE, client_key};
 use crate::Delay;
 use crate::levels::Key;
 use crate::order::*;
@@ -36,6 +36,19 @@ impl Books {
             self.nodes.prefetch_links(list, next);
         }
         node.order.group
+    }
+
+    /// Says that a group's orders are being removed from its front, and that this one's turn is
+    /// near. Returns the one after it.
+    #[inline]
+    pub fn expect_sweep(&self, slot: Slot) -> Option<Slot> {
+        let Node { order, links } = &self.nodes.0[slot.0 as usize];
+        self.nodes.0.prefetch_whole(links[GROUP].next.0 as usize);
+        self.by_client_id.prefetch(client_key(order.account, order.client_id));
+        self.levels.prefetch(Key::of(order));
+        self.nodes.prefetch_links(QUEUE, links[QUEUE].prev);
+        self.nodes.prefetch_links(QUEUE, links[QUEUE].next);
+        self.next_in_group(slot)
     }
 
     /// Says that an order will soon be inserted.

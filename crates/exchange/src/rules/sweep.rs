@@ -5,6 +5,9 @@ use crate::state::{AccountRow, Doom, StakeId};
 use crate::{Exchange, Output};
 use kestrel_types::*;
 
+/// How many orders ahead of a sweep their cache misses start.
+const SCOUT_LEAD: usize = 6;
+
 impl Exchange {
     pub(super) fn cancel_all(
         &mut self,
@@ -33,7 +36,12 @@ impl Exchange {
 
     /// Removes a stake's orders while the block has removals left, and dooms the rest.
     pub(super) fn sweep_stake(&mut self, stake: StakeId, reason: RemoveReason, out: &mut Output) {
+        let mut scout = self.slot(stake).orders.first();
+        for _ in 0..SCOUT_LEAD {
+            scout = scout.and_then(|ahead| self.books.expect_sweep(ahead));
+        }
         while let Some(slot) = self.slot(stake).orders.first() {
+            scout = scout.and_then(|ahead| self.books.expect_sweep(ahead));
             if !self.spend_work() {
                 return;
             }
