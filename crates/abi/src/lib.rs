@@ -105,7 +105,6 @@ pub enum Refusal {
     OpenOrderLimit = 17,
     RateLimit = 18,
     StalePrice = 19,
-    Liquidating = 20,
     NotLiquidatable = 21,
 }
 

@@ -145,8 +145,6 @@ pub enum Reject {
     MarginMode,
     #[error("the mark price is stale")]
     StalePrice,
-    #[error("the account is being liquidated")]
-    Liquidating,
     #[error("the account is healthy or has no such position")]
     NotLiquidatable,
     #[error("the account's last owner or operator key cannot be revoked")]

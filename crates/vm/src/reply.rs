@@ -143,6 +143,6 @@ fn refusal(reason: Reject) -> Refusal {
     same_name!(
         NotPermitted UnknownMarket UnknownAccount MarketNotOpen PriceOutOfRange SizeOutOfRange
         AmountOutOfRange DuplicateClientId WouldCross CannotFill WouldIncrease MarginShort
-        CashShort PositionLimit OpenOrderLimit RateLimit StalePrice Liquidating NotLiquidatable
+        CashShort PositionLimit OpenOrderLimit RateLimit StalePrice NotLiquidatable
     )
 }
