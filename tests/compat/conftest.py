@@ -3,10 +3,12 @@
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
@@ -34,7 +36,8 @@ class Venue:
     dir: Path
     urls: list[str]
     wallets: list[dict[str, str]]
-    pids: dict[int, int]
+    output: Path
+    up: int
 
     @property
     def url(self) -> str:
@@ -51,27 +54,39 @@ class Venue:
     def exchange(self, wallet: int) -> Any:
         return Exchange(Account.from_key(self.wallets[wallet]["private_key"]), self.url)
 
+    def command(self, *words: str | Path) -> None:
+        subprocess.run([BINARY, *words, "--cluster", self.dir / "cluster.toml"], check=True)
+
+    def pid(self, node: str) -> int:
+        """The id of the newest process of a node such as `replica-3`, as `up` printed it."""
+        return int(re.findall(rf"{node} (\d+)", self.output.read_text())[-1])
+
     def kill_leader(self) -> None:
         leader = eventually(lambda: self.info(type="kestrelBoundaries")["leader"])
-        os.kill(self.pids.pop(leader), signal.SIGKILL)
+        os.kill(self.pid(f"replica-{leader}"), signal.SIGKILL)
 
 
-@pytest.fixture(scope="module")
-def venue(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Venue]:
-    scratch = tmp_path_factory.mktemp("venue")
+@contextmanager
+def running(scratch: Path, *flags: str) -> Iterator[Venue]:
     folder, output = scratch / "data", scratch / "output"
     with output.open("w") as file:
-        up = subprocess.Popen([BINARY, "up", "--dir", folder], stdout=file)
+        up = subprocess.Popen([BINARY, "up", "--dir", folder, *flags], stdout=file)
     try:
         eventually(lambda: "Ctrl-C" in output.read_text() or up.poll() is not None, 120)
-        pids = re.findall(r"replica-(\d+) (\d+)", output.read_text())
         yield Venue(
             folder,
             json.loads((folder / "endpoints.json").read_text())["all_http"],
             json.loads((folder / "accounts.json").read_text()),
-            {int(replica): int(pid) for replica, pid in pids},
+            output,
+            up.pid,
         )
     finally:
         up.send_signal(signal.SIGINT)
         assert up.wait(30) == 0
-        subprocess.run(["rm", "-rf", folder], check=True)
+        shutil.rmtree(folder)
+
+
+@pytest.fixture(scope="module")
+def venue(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Venue]:
+    with running(tmp_path_factory.mktemp("venue")) as venue:
+        yield venue

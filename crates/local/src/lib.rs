@@ -16,6 +16,9 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+/// Exists until a new cluster has had a leader, so that an interrupted first start can be repeated.
+const FOUNDING_FILE_NAME: &str = "founding";
+
 /// The shape of a local cluster.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -89,8 +92,9 @@ impl LocalCluster {
         let processes = HashMap::new();
         let mut cluster =
             Self { processes, options, config, linker, resumed, _ports: ports, temporary };
+        let create: &[&str] =
+            if dir.join(FOUNDING_FILE_NAME).exists() { &["--create"] } else { &[] };
         for replica in cluster.config.replicas.clone() {
-            let create: &[&str] = if resumed { &[] } else { &["--create"] };
             cluster.start_with(NodeName::Replica(replica.id), create)?;
         }
         for gateway in cluster.config.gateways.clone() {
@@ -214,6 +218,9 @@ impl LocalCluster {
         loop {
             self.check_alive()?;
             let statuses = self.statuses().await;
+            if statuses.iter().any(|status| status.pulse.leads) {
+                _ = std::fs::remove_file(self.config.dir.join(FOUNDING_FILE_NAME));
+            }
             if let Some(found) = check(&statuses) {
                 return Ok(found);
             }
@@ -258,5 +265,7 @@ fn found(dir: &Path, options: &Options, ports: &PortLease) -> Result<ClusterConf
             Ok(ReplicaConfig { id: NodeId(id), address: address()?, voter: id <= options.voters })
         })
         .collect::<Result<_>>()?;
-    found_cluster(dir, replicas, gateways)
+    let config = found_cluster(dir, replicas, gateways)?;
+    std::fs::write(dir.join(FOUNDING_FILE_NAME), "")?;
+    Ok(config)
 }

@@ -5,7 +5,7 @@ use anyhow::{Context, Result};
 use kestrel_net::{ClusterConfig, DEFAULT_DIR, NodeName};
 use serde_json::json;
 use std::os::unix::fs::DirBuilderExt;
-use std::{fs::File, path::PathBuf, time::Duration};
+use std::{fs::File, io::Write, path::PathBuf, time::Duration};
 
 #[derive(clap::Args)]
 pub struct UpArgs {
@@ -64,16 +64,32 @@ async fn serve(args: &UpArgs, endpoints: &std::path::Path) -> Result<()> {
 async fn supervise(sandbox: &mut Sandbox) -> Result<()> {
     loop {
         tokio::time::sleep(Duration::from_millis(250)).await;
-        if let Err(death) = sandbox.cluster.check_alive() {
-            eprintln!("{death}\nStarting it again in 5 s.");
-            tokio::time::sleep(Duration::from_secs(5)).await;
-            for node in nodes(sandbox.cluster.config()) {
-                if sandbox.cluster.pid(node).is_none() {
-                    sandbox.cluster.restart(node)?;
-                }
+        if !report_deaths(sandbox) {
+            continue;
+        }
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        report_deaths(sandbox);
+        for node in nodes(sandbox.cluster.config()) {
+            if sandbox.cluster.pid(node).is_none() {
+                sandbox.cluster.restart(node)?;
+                let pid = sandbox.cluster.pid(node).context("a node that started has no id")?;
+                // A reader that has gone is no reason to stop the venue.
+                _ = writeln!(std::io::stdout(), "Started again: {node} {pid}");
             }
         }
     }
+}
+
+/// Says which nodes have stopped since the last look, and returns whether any has.
+fn report_deaths(sandbox: &mut Sandbox) -> bool {
+    let (logs, mut any) = (sandbox.cluster.config().dir.join("logs"), false);
+    while let Err(death) = sandbox.cluster.check_alive() {
+        let death = death.to_string();
+        let cause = death.lines().next().unwrap_or_default();
+        eprintln!("{cause}. Its log is in {}. Starting it again within 5 s.", logs.display());
+        any = true;
+    }
+    any
 }
 
 fn nodes(config: &ClusterConfig) -> Vec<NodeName> {

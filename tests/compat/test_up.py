@@ -1,0 +1,49 @@
+"""`kestrel up`, and what its gateways show to whom."""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import requests
+from conftest import BINARY, eventually, running
+
+
+def test_a_first_start_that_is_interrupted_can_be_repeated(tmp_path: Path) -> None:
+    with subprocess.Popen([BINARY, "up", "--dir", tmp_path / "data"]) as first:
+        while not (tmp_path / "data/cluster.toml").exists():
+            assert first.poll() is None
+        first.send_signal(signal.SIGINT)
+    with running(tmp_path) as venue:
+        assert len(venue.info(type="allMids")) == 3
+
+
+def test_abort_messages_and_accounts_can_be_hidden_from_a_proxy(tmp_path: Path) -> None:
+    with running(tmp_path, "--traffic") as venue:
+
+        def overview(**headers: str) -> str:
+            return requests.get(venue.url + "/console/overview", headers=headers, timeout=30).text
+
+        eventually(lambda: "asked to abort" in overview(), 120)
+        assert "asked to abort" not in overview(Via="proxy")
+
+        # A gateway with other flags takes the place of the first, while `up` cannot restart it.
+        files = ["--cluster", str(venue.dir / "cluster.toml")]
+        os.kill(venue.up, signal.SIGSTOP)
+        os.kill(venue.pid("gateway-1"), signal.SIGKILL)
+        eventually(lambda: not is_ready(venue.url))
+        with subprocess.Popen([BINARY, "gateway", "--id", "1", "--hide-accounts", *files]) as other:
+            try:
+                eventually(lambda: is_ready(venue.url))
+                question = {"type": "openOrders", "user": venue.wallets[0]["address"]}
+                assert venue.post("/info", question).status_code == 403
+            finally:
+                other.kill()
+                os.kill(venue.up, signal.SIGCONT)
+
+
+def is_ready(url: str) -> bool:
+    try:
+        return requests.get(url + "/readyz", timeout=30).ok
+    except requests.ConnectionError:
+        return False
