@@ -1,11 +1,13 @@
 """Signatures, nonces, privacy and bad input, and the requests that are Kestrel's own."""
 
 import json
+import ssl
 import subprocess
 import sys
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import Any
 
 import requests
@@ -99,7 +101,7 @@ def test_account_data_is_hidden_from_other_sites_and_proxies(venue: Venue) -> No
         {"type": "clearinghouseState", "user": user},
         {"type": "kestrelHistory", "stream": {"account": 1}, "after": 0},
     ]
-    for name in ("Origin", "Host", "X-Forwarded-For"):
+    for name in ("Origin", "Host", "X-Forwarded-For", "X-Real-IP"):
         headers = {name: "venue.example"}
         assert [venue.post("/info", it, headers=headers).status_code for it in private] == [403] * 2
         assert venue.post("/info", {"type": "meta"}, headers=headers).ok
@@ -119,3 +121,17 @@ def test_the_vault_example_runs_and_a_stream_resumes_on_another_gateway(venue: V
         socket.send(json.dumps({"method": "subscribe", "subscription": subscription}))
         assert json.loads(socket.recv())["channel"] == "subscriptionResponse"
         assert [json.loads(socket.recv())["data"] for _ in history[1:]] == history[1:]
+
+
+def test_a_strict_tls_client_accepts_a_gateways_certificate(venue: Venue) -> None:
+    authority = tomllib.loads((venue.dir / "cluster.toml").read_text())["authority"]
+    client = ssl.create_default_context(cadata=authority)
+    client.verify_flags |= ssl.VERIFY_X509_STRICT
+    server = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    server.load_cert_chain(venue.dir / "keys/gateway-1.pem")
+    up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
+    caller = client.wrap_bio(down, up, server_hostname="127.0.0.1")
+    for end in (caller, server.wrap_bio(up, down, server_side=True)):
+        with suppress(ssl.SSLWantReadError):
+            end.do_handshake()
+    caller.do_handshake()

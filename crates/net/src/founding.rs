@@ -3,7 +3,7 @@
 use crate::*;
 use anyhow::{Context, Result, ensure};
 use kestrel_types::AccountId;
-use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
@@ -54,7 +54,9 @@ pub fn issue_missing_certificates(config: &ClusterConfig) -> Result<Vec<PathBuf>
         if !path.exists() {
             hosts.push(name.dns_name());
             let key = KeyPair::generate()?;
-            let certificate = CertificateParams::new(hosts)?.signed_by(&key, &issuer)?;
+            let mut params = CertificateParams::new(hosts)?;
+            params.use_authority_key_identifier_extension = true;
+            let certificate = params.signed_by(&key, &issuer)?;
             write_secret(&path, &(certificate.pem() + &key.serialize_pem()))?;
             issued.push(path);
         }
@@ -69,6 +71,8 @@ fn authority_key_path(config: &ClusterConfig) -> PathBuf {
 fn authority_params() -> CertificateParams {
     let mut params = CertificateParams::default();
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    // Strict clients, such as Python from 3.13, need this, and its key id in what it signs.
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     params.distinguished_name.push(DnType::CommonName, "Kestrel cluster authority");
     params
 }
