@@ -10,7 +10,7 @@ mod metrics;
 mod observer;
 mod overview;
 
-use axum::{Json, Router, extract::State, http::StatusCode, routing::get};
+use axum::{Json, Router, extract::State, http::HeaderMap, http::StatusCode, routing::get};
 use kestrel_gateway::Handle;
 use observer::Observer;
 use std::sync::Arc;
@@ -25,9 +25,14 @@ pub enum Messages {
 }
 
 /// Serves `/`, `/console/*`, `/metrics`, `/healthz` and `/readyz`. Needs a Tokio runtime.
-pub fn router(handle: Handle, messages: Messages) -> Router {
-    let overview = move |State(observer): State<Arc<Observer>>| async move {
-        Json(overview::gather(&observer, messages))
+///
+/// `messages` says what the sender of a request with given headers may see.
+pub fn router(
+    handle: Handle,
+    messages: impl Fn(&HeaderMap) -> Messages + Copy + Send + Sync + 'static,
+) -> Router {
+    let overview = move |State(observer): State<Arc<Observer>>, headers: HeaderMap| async move {
+        Json(overview::gather(&observer, messages(&headers)))
     };
     Router::new()
         .route("/console/overview", get(overview))

@@ -6,12 +6,14 @@ use kestrel_client::{ClientError, ReadError};
 use kestrel_types::{QueryError, decimal::DecimalError};
 use serde_json::json;
 
+const MESSAGE_CHARS_MAX: usize = 400;
+
 pub type Result<T> = std::result::Result<T, ApiError>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ApiError {
     #[error("Failed to deserialize the JSON body: {0}")]
-    Malformed(#[from] serde_json::Error),
+    Malformed(String),
     /// Well formed, but it cannot be done. It had no effect.
     #[error("{0}")]
     Invalid(String),
@@ -24,12 +26,23 @@ pub enum ApiError {
 }
 
 pub fn invalid<T>(message: impl Into<String>) -> Result<T> {
-    Err(ApiError::Invalid(message.into()))
+    Err(ApiError::Invalid(brief(&message.into())))
+}
+
+/// Messages quote the request, which may be huge.
+fn brief(text: &impl ToString) -> String {
+    text.to_string().chars().take(MESSAGE_CHARS_MAX).collect()
+}
+
+impl From<serde_json::Error> for ApiError {
+    fn from(error: serde_json::Error) -> Self {
+        Self::Malformed(brief(&error))
+    }
 }
 
 impl From<DecimalError> for ApiError {
     fn from(error: DecimalError) -> Self {
-        Self::Invalid(error.to_string())
+        Self::Invalid(brief(&error))
     }
 }
 

@@ -50,7 +50,8 @@ pub struct Ledger {
     /// These three are oldest first.
     pub closed: VecDeque<Tracked>,
     pub fills: VecDeque<Filled>,
-    pub receipts: VecDeque<Receipt>,
+    /// A receipt can hold thousands of fills, so this says only which update has it.
+    pub receipts: VecDeque<(CallId, UpdateHead)>,
 }
 
 fn keep<T>(recent: &mut VecDeque<T>, item: T) {
@@ -76,6 +77,11 @@ impl Ledger {
         Changes { orders: orders.copied().collect(), fills: fills.copied().collect() }
     }
 
+    /// Keeps only the live orders, which is all that following the stream needs.
+    pub fn forget_past(&mut self) {
+        (self.closed, self.fills, self.receipts) = Default::default();
+    }
+
     pub fn apply(&mut self, head: BlockHead, update: &Update) -> Changes {
         let mut changes = Changes::default();
         for event in &update.events {
@@ -90,7 +96,7 @@ impl Ledger {
                     keep(&mut self.fills, filled);
                     changes.fills.push(filled);
                 }
-                Event::Receipt(receipt) => keep(&mut self.receipts, (**receipt).clone()),
+                Event::Receipt(receipt) => keep(&mut self.receipts, (receipt.call, update.head)),
                 _ => {}
             }
             changes.orders.extend(self.follow(event, head.time));

@@ -38,6 +38,8 @@ const REQUEST_BYTES_MAX: usize = 2 * kestrel_types::REQUEST_BYTES_MAX + (4 << 10
 const READS_MAX: usize = 512;
 const ACTIONS_MAX: usize = 8_192;
 const SOCKETS_MAX: usize = 4_096;
+const FEEDS_MAX: usize = 32_768;
+const PROXY_HEADERS: [&str; 4] = ["forwarded", "via", "x-forwarded-for", "x-real-ip"];
 
 /// Who may read an account's orders, fills and balances. This API's reads carry no signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +52,17 @@ pub enum AccountData {
     Public,
 }
 
+impl AccountData {
+    /// Whether the sender of a request with these headers may read it.
+    pub fn is_shown_to(self, headers: &HeaderMap) -> bool {
+        match self {
+            Self::Hidden => false,
+            Self::Local => is_local(headers),
+            Self::Public => true,
+        }
+    }
+}
+
 struct Api {
     venue: Venue,
     ledgers: ledger::Ledgers,
@@ -57,6 +70,7 @@ struct Api {
     reads: Semaphore,
     actions: Semaphore,
     sockets: Arc<Semaphore>,
+    feeds: Semaphore,
 }
 
 /// The API as one caller may use it.
@@ -75,6 +89,7 @@ pub fn router(handle: Handle, account_data: AccountData) -> Router {
         reads: Semaphore::new(READS_MAX),
         actions: Semaphore::new(ACTIONS_MAX),
         sockets: Arc::new(Semaphore::new(SOCKETS_MAX)),
+        feeds: Semaphore::new(FEEDS_MAX),
     };
     Router::new()
         .route("/info", post(post_info))
@@ -111,12 +126,7 @@ async fn open_socket(
 
 impl Caller {
     fn new(api: Arc<Api>, headers: &HeaderMap) -> Self {
-        let sees_accounts = match api.account_data {
-            AccountData::Hidden => false,
-            AccountData::Local => is_local(headers),
-            AccountData::Public => true,
-        };
-        Self { api, sees_accounts }
+        Self { sees_accounts: api.account_data.is_shown_to(headers), api }
     }
 
     fn check_sees_accounts(&self) -> Result<()> {
@@ -146,8 +156,7 @@ fn is_local(headers: &HeaderMap) -> bool {
         let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
         host == "localhost" || host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback())
     };
-    let proxied =
-        headers.contains_key(header::FORWARDED) || headers.contains_key("x-forwarded-for");
+    let proxied = PROXY_HEADERS.iter().any(|name| headers.contains_key(*name));
     !proxied
         && [header::HOST, header::ORIGIN].iter().flat_map(|it| headers.get(it)).all(names_loopback)
 }

@@ -7,9 +7,12 @@ use kestrel_gateway::Handle;
 use kestrel_types::*;
 use lru::LruCache;
 use parking_lot::{Mutex, RwLock};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use std::{num::NonZero, sync::Arc};
 
 const SIGNERS_MAX: NonZero<usize> = NonZero::new(1 << 17).unwrap();
+const PATIENCE: Duration = Duration::from_millis(1_500);
+const RETRY_GAP: Duration = Duration::from_millis(100);
 
 /// Asks a query, and takes the reply apart with a pattern. Gives the block too.
 macro_rules! ask {
@@ -35,19 +38,58 @@ impl Markets {
 
 pub struct Venue {
     pub handle: Handle,
+    /// The block of the newest reply, so that reads never go back, whichever replica answers.
+    newest: Mutex<BlockId>,
     markets: RwLock<Markets>,
+    /// When [`Venue::markets_within`] last read them.
+    markets_read: tokio::sync::Mutex<Option<Instant>>,
     /// An address keeps its account and key id for ever. The engine checks revocation itself.
     signers: Mutex<LruCache<Hex<20>, KeyInfo>>,
 }
 
 impl Venue {
     pub fn new(handle: Handle) -> Self {
-        Self { handle, markets: RwLock::default(), signers: Mutex::new(LruCache::new(SIGNERS_MAX)) }
+        Self {
+            handle,
+            newest: Mutex::default(),
+            markets: RwLock::default(),
+            markets_read: None.into(),
+            signers: Mutex::new(LruCache::new(SIGNERS_MAX)),
+        }
     }
 
+    /// Asks again for a moment if its replica has just failed, or if its cursor comes from a
+    /// gateway that is ahead of this one. Third-party clients do not try again by themselves.
     pub async fn query(&self, query: Query) -> Result<(BlockHead, Reply)> {
-        let reply = self.handle.query(BlockId::default(), query).await;
-        Ok(reply.map_err(|error| ClientError::Read(error.into()))?)
+        let (start, at_least) = (Instant::now(), *self.newest.lock());
+        loop {
+            match self.handle.query(at_least, query.clone()).await {
+                Ok((head, reply)) => {
+                    let mut newest = self.newest.lock();
+                    *newest = head.id.max(*newest);
+                    return Ok((head, reply));
+                }
+                Err(QueryError::Unavailable | QueryError::BeyondEnd)
+                    if start.elapsed() < PATIENCE => {}
+                Err(error) => return Err(ClientError::Read(error.into()).into()),
+            }
+            tokio::time::sleep(RETRY_GAP).await;
+        }
+    }
+
+    /// The venue's time, or this machine's while a new gateway has not heard of a block.
+    pub fn time(&self) -> Millis {
+        self.handle.status().head.map_or_else(wall_clock, |head| head.time)
+    }
+
+    /// The markets as they were at most `age` ago. Any number of callers cost one query per `age`.
+    pub async fn markets_within(&self, age: Duration) -> Result<Markets> {
+        let mut read = self.markets_read.lock().await;
+        if read.is_none_or(|at| at.elapsed() > age) {
+            self.markets().await?;
+            *read = Some(Instant::now());
+        }
+        Ok(self.markets.read().clone())
     }
 
     /// The markets as they are now.
@@ -119,4 +161,8 @@ impl Venue {
     ) -> Result<Vec<(BlockHead, StreamItem)>> {
         Ok(ask!(self, Query::History { stream, after, limit }, Reply::History(it) => it)?.1)
     }
+}
+
+pub fn wall_clock() -> Millis {
+    Millis(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
 }

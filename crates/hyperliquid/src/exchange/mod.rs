@@ -10,14 +10,13 @@ mod statuses;
 
 use crate::error::{ApiError, Result, invalid};
 use crate::signing::{SOURCES, Signed};
-use crate::{Api, venue::Venue};
+use crate::{Api, venue::Venue, venue::wall_clock};
 use action::Action;
 use items::Batch;
 use kestrel_client::{ClientError, Refusal};
 use kestrel_types::*;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::time::{SystemTime, UNIX_EPOCH};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1_000;
 /// One operation of a request is kept for the mark.
@@ -66,7 +65,7 @@ pub async fn answer(api: &Api, signed: Signed) -> Result<Value> {
     }
 }
 
-async fn run(venue: &Venue, signed: Signed) -> Result<Value> {
+async fn run(venue: &Venue, mut signed: Signed) -> Result<Value> {
     let action = Action::deserialize(&signed.action)?;
     if matches!(action, Action::Unsupported) {
         return invalid(format!("Unsupported action {}.", signed.action["type"]));
@@ -74,13 +73,15 @@ async fn run(venue: &Venue, signed: Signed) -> Result<Value> {
     if signed.vault_address.is_some() {
         return invalid("vaultAddress is not supported: a vault is a program, so call it.");
     }
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+    let now = wall_clock().0;
     if !(now.saturating_sub(2 * DAY_MS)..now + DAY_MS).contains(&signed.nonce) {
         return invalid(
             "Invalid nonce: it must be a time within the last two days or the next one.",
         );
     }
     let hash = signed.hash();
+    // Parsed JSON can be many times its text, and the signer is not known yet.
+    signed.action = Value::Null;
     let (key, ids) = (signer(venue, &signed, &hash).await?, Ids::of(&hash));
     let batch = Batch::of(venue, key.account, action, ids).await?;
     let mut ops = batch.ops();

@@ -30,7 +30,7 @@ impl Summary {
 pub async fn state(venue: &Venue, account: Option<AccountId>) -> Result<Value> {
     let (head, account) = match account {
         Some(account) => ask!(venue, Query::Account(account), Reply::Account(it) => it)?,
-        None => (venue.handle.status().head.unwrap_or_default(), AccountInfo::default()),
+        None => (BlockHead { time: venue.time(), ..BlockHead::default() }, AccountInfo::default()),
     };
     let markets = venue.listings(account.positions.iter().map(|it| it.market)).await?;
     let mut cross =

@@ -71,7 +71,10 @@ enum Info {
 pub async fn answer(caller: &Caller, request: Value) -> Result<Value> {
     let _permit = caller.api.reads.try_acquire().map_err(|_| ApiError::Busy)?;
     let venue = &caller.api.venue;
-    Ok(match Info::deserialize(&request)? {
+    let (info, kind) = (Info::deserialize(&request)?, request["type"].to_string());
+    // Parsed JSON can be many times its text, so it does not wait with the read.
+    drop(request);
+    Ok(match info {
         Info::Meta => market::meta(&venue.markets().await?),
         Info::MetaAndAssetCtxs => market::meta_and_contexts(&venue.markets().await?),
         Info::AllMids => shapes::mids(&venue.markets().await?),
@@ -128,7 +131,7 @@ pub async fn answer(caller: &Caller, request: Value) -> Result<Value> {
             items.iter().map(|(head, item)| shapes::stream_item(*head, item)).collect()
         }
         Info::Unsupported => {
-            return invalid(format!("Unsupported info request {}.", request["type"]));
+            return invalid(format!("Unsupported info request {kind}."));
         }
     })
 }
@@ -147,9 +150,16 @@ async fn receipt(caller: &Caller, user: Hex<20>, call: CallId) -> Result<Value> 
     if let Some(ahead) = place {
         return Ok(json!({"call": call, "status": "queued", "ahead": ahead}));
     }
-    let find =
-        |ledger: &Ledger| ledger.receipts.iter().find(|it| it.call == call).map(shapes::receipt);
-    Ok(read(caller, user, find)
-        .await?
-        .unwrap_or_else(|| json!({"call": call, "status": "unknown"})))
+    let find = |ledger: &Ledger| ledger.receipts.iter().find(|it| it.0 == call).map(|it| it.1);
+    let mut found = None;
+    if let Some(UpdateHead { account, seq, .. }) = read(caller, user, find).await? {
+        let items = caller.api.venue.history(Stream::Account(account), seq.0 - 1, 1).await?;
+        if let Some((_, StreamItem::Update(update))) = items.first() {
+            found = update.events.iter().find_map(|event| match event {
+                Event::Receipt(receipt) if receipt.call == call => Some(shapes::receipt(receipt)),
+                _ => None,
+            });
+        }
+    }
+    Ok(found.unwrap_or_else(|| json!({"call": call, "status": "unknown"})))
 }

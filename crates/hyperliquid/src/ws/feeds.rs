@@ -1,7 +1,7 @@
 //! What each subscription sends.
 
 use super::Outbox;
-use crate::error::{Result, invalid};
+use crate::error::{ApiError, Result, invalid};
 use crate::ledger::{Changes, Ledger};
 use crate::venue::Venue;
 use crate::{Caller, Hex, shapes};
@@ -33,17 +33,23 @@ impl Feed {
         caller: &Caller,
         subscription: Value,
         outbox: &Outbox,
+        confirmed: &mut bool,
     ) -> Result<Infallible> {
+        let _permit = caller.api.feeds.try_acquire().map_err(|_| ApiError::Busy)?;
         let venue = &caller.api.venue;
         let echo = json!({"method": "subscribe", "subscription": subscription});
-        let confirm = outbox.send("subscriptionResponse", echo);
+        let confirm = async {
+            *confirmed = true;
+            outbox.send("subscriptionResponse", echo).await;
+        };
         match self {
             Self::AllMids => {
                 confirm.await;
                 loop {
-                    outbox
-                        .send("allMids", json!({"mids": shapes::mids(&venue.markets().await?)}))
-                        .await;
+                    // Each message stands alone, so an outage is no reason to close the socket.
+                    if let Ok(markets) = venue.markets_within(REPEAT / 5).await {
+                        outbox.send("allMids", json!({"mids": shapes::mids(&markets)})).await;
+                    }
                     tokio::time::sleep(REPEAT).await;
                 }
             }
@@ -67,7 +73,7 @@ impl Feed {
                 }
             }
             Self::UserEvents { user } | Self::UserFills { user } | Self::OrderUpdates { user } => {
-                let asked = venue.handle.status().head.unwrap_or_default().time;
+                let asked = venue.time();
                 let Some(account) = caller.account(user).await? else {
                     return invalid(format!("User {user} does not exist."));
                 };
@@ -78,6 +84,10 @@ impl Feed {
             }
             Self::KestrelStream { stream, after } => {
                 caller.check_may_read(stream)?;
+                if let Some(after) = after {
+                    // A subscription would find a bad cursor only after it was confirmed.
+                    venue.history(stream, after, 1).await?;
+                }
                 let mut items = venue.handle.subscribe(stream, after).await?;
                 confirm.await;
                 loop {
@@ -106,6 +116,7 @@ impl Feed {
             self.send_changes(venue, ledger.changes_after(asked), outbox).await?;
         }
         loop {
+            ledger.forget_past();
             let (head, StreamItem::Update(update)) = items.next().await? else { continue };
             self.send_changes(venue, ledger.apply(head, &update), outbox).await?;
             if matches!(self, Self::UserEvents { .. }) {

@@ -12,13 +12,17 @@ use feeds::Feed;
 use futures_util::{SinkExt, StreamExt};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::{collections::HashMap, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::{sync::mpsc, time::timeout};
+use tokio::{sync::Semaphore, sync::mpsc, time::timeout};
 
 const QUEUED_MESSAGES_MAX: usize = 64;
 /// Subscriptions and unanswered posts of one socket, together.
 const TASKS_MAX: usize = 1_000;
+/// Posted reads of one socket that run or wait to be sent, since their replies can be large.
+const READS_MAX: usize = 16;
+/// A subscription is kept for as long as it lasts, and echoed.
+const SUBSCRIBE_BYTES_MAX: usize = 1 << 10;
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Clients ping at least once a minute.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -45,8 +49,10 @@ struct Outbox(mpsc::Sender<Option<String>>);
 
 impl Outbox {
     async fn send(&self, channel: &str, data: Value) {
+        let text = format!(r#"{{"channel":"{channel}","data":{data}}}"#);
+        drop(data);
         // It fails only once the socket is gone, and then this task is about to be aborted.
-        _ = self.0.send(Some(json!({"channel": channel, "data": data}).to_string())).await;
+        _ = self.0.send(Some(text)).await;
     }
 
     async fn fail(&self, error: &ApiError) {
@@ -59,13 +65,19 @@ struct Socket {
     outbox: Outbox,
     tasks: JoinSet<()>,
     feeds: HashMap<Feed, AbortHandle>,
+    reads: Arc<Semaphore>,
 }
 
 pub async fn serve(caller: Caller, socket: WebSocket) {
     let (mut sink, mut source) = socket.split();
     let (outbox, mut queue) = mpsc::channel(QUEUED_MESSAGES_MAX);
-    let mut socket =
-        Socket { caller, outbox: Outbox(outbox), tasks: JoinSet::new(), feeds: HashMap::new() };
+    let mut socket = Socket {
+        caller,
+        outbox: Outbox(outbox),
+        tasks: JoinSet::new(),
+        feeds: HashMap::new(),
+        reads: Arc::new(Semaphore::new(READS_MAX)),
+    };
     let write = async {
         while let Some(Some(text)) = queue.recv().await {
             if !matches!(timeout(STALL_TIMEOUT, sink.send(Message::text(text))).await, Ok(Ok(()))) {
@@ -93,6 +105,11 @@ impl Socket {
         let (caller, outbox) = (self.caller.clone(), self.outbox.clone());
         match serde_json::from_str(text)? {
             Method::Ping => outbox.send("pong", Value::Null).await,
+            Method::Subscribe { .. } | Method::Unsubscribe { .. }
+                if text.len() > SUBSCRIBE_BYTES_MAX =>
+            {
+                return invalid(format!("A subscription has at most {SUBSCRIBE_BYTES_MAX} bytes."));
+            }
             Method::Unsubscribe { subscription } => {
                 let Some(task) = self.feeds.remove(&Feed::deserialize(&subscription)?) else {
                     return invalid(format!("Already unsubscribed: {subscription}"));
@@ -111,11 +128,16 @@ impl Socket {
                 self.feeds.insert(feed, task);
             }
             Method::Post { id, request } => {
+                let turn = match request {
+                    Post::Info(_) => self.reads.clone().acquire_owned().await.ok(),
+                    Post::Action(_) => None,
+                };
                 self.tasks.spawn(async move {
                     let response = post(&caller, request).await.unwrap_or_else(|error| {
                         json!({"type": "error", "payload": format!("{}: {error}", error.status())})
                     });
                     outbox.send("post", json!({"id": id, "response": response})).await;
+                    drop(turn);
                 });
             }
         }
@@ -124,11 +146,12 @@ impl Socket {
 }
 
 async fn follow(caller: Caller, feed: Feed, subscription: Value, outbox: Outbox) {
-    let Err(error) = feed.run(&caller, subscription, &outbox).await;
+    let mut confirmed = false;
+    let Err(error) = feed.run(&caller, subscription, &outbox, &mut confirmed).await;
     outbox.fail(&error).await;
     // A feed that broke has missed items. Clients reconnect and reload when a socket closes, but
     // would take an open, silent one for a quiet market.
-    if error.status().is_server_error() {
+    if confirmed || error.status().is_server_error() {
         _ = outbox.0.send(None).await;
     }
 }

@@ -12,20 +12,31 @@ pub struct GatewayArgs {
     /// Hyperliquid does. Otherwise they are shown only on loopback
     #[arg(long)]
     public_accounts: bool,
+    /// Show them to nobody, even on loopback. For a gateway behind a proxy or a tunnel
+    #[arg(long, conflicts_with = "public_accounts")]
+    hide_accounts: bool,
 }
 
-pub fn run(args: GatewayArgs) -> anyhow::Result<()> {
-    kestrel_gateway::run(args.gateway, |handle| routes(handle, args.public_accounts))
+pub fn run(
+    GatewayArgs { gateway, public_accounts, hide_accounts }: GatewayArgs,
+) -> anyhow::Result<()> {
+    kestrel_gateway::run(gateway, |handle| {
+        let own = handle.config().gateway(handle.id());
+        let account_data = if public_accounts {
+            AccountData::Public
+        } else if !hide_accounts && own.is_ok_and(|own| own.http.is_loopback()) {
+            AccountData::Local
+        } else {
+            AccountData::Hidden
+        };
+        routes(handle, account_data)
+    })
 }
 
-fn routes(handle: Handle, public_accounts: bool) -> axum::Router {
-    let on_loopback = handle.config().gateway(handle.id()).is_ok_and(|own| own.http.is_loopback());
-    let account_data = match (public_accounts, on_loopback) {
-        (true, _) => AccountData::Public,
-        (false, true) => AccountData::Local,
-        (false, false) => AccountData::Hidden,
+fn routes(handle: Handle, account_data: AccountData) -> axum::Router {
+    let messages = move |headers: &_| {
+        if account_data.is_shown_to(headers) { Messages::Shown } else { Messages::Hidden }
     };
-    let messages = if public_accounts || on_loopback { Messages::Shown } else { Messages::Hidden };
     kestrel_hyperliquid::router(handle.clone(), account_data)
         .merge(kestrel_console::router(handle, messages))
 }

@@ -64,10 +64,10 @@ pub struct OrderArgs {
     /// Only shrink the position
     #[arg(long)]
     reduce_only: bool,
-    /// Wait until the mark moves against the order's side to this price
+    /// Wait until the mark rises to this price for a buy, or falls to it for a sell
     #[arg(long, value_name = "PRICE", group = "trigger")]
     stop: Option<String>,
-    /// Wait until the mark moves in the order's favour to this price
+    /// Wait until the mark falls to this price for a buy, or rises to it for a sell
     #[arg(long, value_name = "PRICE", group = "trigger")]
     take_profit: Option<String>,
     /// How far past the mark, or the trigger, a market order may trade, in percent
