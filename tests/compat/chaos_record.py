@@ -1,0 +1,77 @@
+"""What HTTP and WebSocket clients sent and got during a run, and what the venue held after it."""
+
+from dataclasses import dataclass, field
+from typing import Any
+
+LOST = 0
+"""The status of an attempt that got no response."""
+REFUSED = (429, 503)
+
+
+@dataclass
+class Attempt:
+    sent: float
+    ended: float
+    status: int
+    body: Any
+
+
+@dataclass
+class Action:
+    """One signed body, and each time that it was sent."""
+
+    account: int
+    signed: dict[str, Any]
+    attempts: list[Attempt] = field(default_factory=list)
+
+    @property
+    def nonce(self) -> int:
+        return int(self.signed["nonce"])
+
+    @property
+    def answers(self) -> list[Any]:
+        return [it.body for it in self.attempts if it.status == 200]
+
+    @property
+    def acknowledged(self) -> bool:
+        return any(it["status"] == "ok" for it in self.answers)
+
+    @property
+    def refused(self) -> bool:
+        return all(it.status in REFUSED for it in self.attempts)
+
+
+@dataclass
+class Record:
+    actions: list[Action] = field(default_factory=list)
+    outages: list[tuple[float, float]] = field(default_factory=list)
+    """Times between which three replicas were certainly not running."""
+    reads: list[tuple[str, Any]] = field(default_factory=list)
+    """The status of an order or call, read from the gateway that had just acknowledged it."""
+    hashes: set[tuple[int, str]] = field(default_factory=set)
+    followed: dict[str, list[Any]] = field(default_factory=dict)
+    """The items of each native stream, over all the sockets that resumed it."""
+    heard_fills: list[tuple[int, list[Any]]] = field(default_factory=list)
+    """For each socket with a subscription to fills: the account, and the fills in order."""
+    socket_errors: list[str] = field(default_factory=list)
+    histories: list[dict[str, list[Any]]] = field(default_factory=list)
+    """Afterwards, from each gateway: every stream in full."""
+    holdings: list[tuple[int, list[Any], Any]] = field(default_factory=list)
+    """Afterwards, from each gateway: an account, its `openOrders` and `clearinghouseState`."""
+
+    def history(self, kind: str, owner: int) -> list[Any]:
+        return self.histories[0][f"{kind} {owner}"]
+
+    def updates(self, account: int) -> list[Any]:
+        return [it["item"]["update"] for it in self.history("account", account)]
+
+    def events(self, account: int, kind: str) -> list[Any]:
+        return [it for update in self.updates(account) for it in of_kind(update, kind)]
+
+    @property
+    def accounts(self) -> set[int]:
+        return {it.account for it in self.actions}
+
+
+def of_kind(update: Any, kind: str) -> list[Any]:
+    return [it[kind] for it in update["events"] if isinstance(it, dict) and kind in it]

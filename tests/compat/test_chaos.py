@@ -1,0 +1,253 @@
+"""The promises as HTTP and WebSocket clients see them, while nodes fail beside native traffic.
+
+KESTREL_CHAOS_SECONDS sets a longer run, and KESTREL_CHAOS_SEED the choice of actions and faults.
+Faults wait for outcomes, not for times, so a slow machine only makes the run longer.
+"""
+
+import copy
+import os
+import signal
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from random import Random
+from threading import Event
+from typing import Any
+
+import chaos_clients as clients
+import chaos_rules as rules
+import pytest
+from chaos_record import Action, Attempt, Record, of_kind
+from conftest import Venue, eventually, running
+
+SECONDS = float(os.environ.get("KESTREL_CHAOS_SECONDS", 15))
+SEED = int(os.environ.get("KESTREL_CHAOS_SEED", 1))
+REPLICAS = [f"replica-{it}" for it in range(1, 6)]
+GATEWAYS = ["gateway-1", "gateway-2"]
+Rule = Callable[[Record], Iterator[str]]
+
+
+def ask(url: str, **question: Any) -> Any:
+    def answered() -> list[Any]:
+        status, body = clients.over_http(url, "/info", question)
+        return [body] if status == 200 else []
+
+    return eventually(answered, 60)[0]
+
+
+def has_halted(pid: int) -> bool:
+    try:
+        stats = [it.read_text() for it in Path(f"/proc/{pid}/task").glob("*/stat")]
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    return all(it.rpartition(") ")[2][0] in "TZX" for it in stats)
+
+
+class Faults:
+    def __init__(self, venue: Venue, record: Record, random: Random) -> None:
+        self.venue, self.record, self.random = venue, record, random
+        self.killed: dict[str, int] = {}
+        self.count = self.kills = 0
+
+    def run(self) -> None:
+        deadline, kinds = time.monotonic() + SECONDS, [self.leader, self.gateway, self.majority]
+        while time.monotonic() < deadline:
+            for kind in self.random.sample(kinds, len(kinds)):
+                self.wait_for(lambda action: action.acknowledged, 40)
+                kind()
+                self.count += 1
+        self.wait_for_restarts()
+        self.wait_for(lambda action: action.acknowledged, 40)
+
+    def wait_for(self, wanted: Callable[[Action], bool], count: int) -> None:
+        start = len(self.record.actions)
+        eventually(lambda: sum(map(wanted, self.record.actions[start:])) >= count, 120)
+
+    def wait_for_restarts(self) -> None:
+        eventually(lambda: all(self.venue.pid(n) != pid for n, pid in self.killed.items()), 60)
+
+    @contextmanager
+    def down(self, nodes: list[str]) -> Iterator[None]:
+        """Kills or pauses each node. `up` starts the killed ones again within five seconds."""
+        pids = {it: self.venue.pid(it) for it in nodes if self.venue.pid(it) != self.killed.get(it)}
+        self.killed |= {node: pid for node, pid in pids.items() if self.random.random() < 0.5}
+        paused = [pid for node, pid in pids.items() if self.killed.get(node) != pid]
+        self.kills += len(pids) - len(paused)
+        for pid in pids.values():
+            os.kill(pid, signal.SIGSTOP if pid in paused else signal.SIGKILL)
+        try:
+            yield
+        finally:
+            for pid in paused:
+                os.kill(pid, signal.SIGCONT)
+
+    def leader(self) -> None:
+        url = self.random.choice(self.venue.urls)
+        leader = eventually(lambda: ask(url, type="kestrelBoundaries")["leader"], 60)
+        with self.down([f"replica-{leader}", self.random.choice(REPLICAS)]):
+            time.sleep(self.random.uniform(0.1, 2))
+
+    def gateway(self) -> None:
+        with self.down([self.random.choice(GATEWAYS)]):
+            time.sleep(self.random.uniform(0.1, 3))
+
+    def majority(self) -> None:
+        """Pauses three replicas until orders are refused, and then may kill them and others."""
+        self.wait_for_restarts()
+        nodes = self.random.sample(REPLICAS, self.random.randint(3, 5))
+        pids = [self.venue.pid(it) for it in nodes[:3]]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            eventually(lambda: all(map(has_halted, pids)))
+            start = time.monotonic()
+            self.wait_for(lambda action: action.refused, 10)
+            self.record.outages.append((start, time.monotonic()))
+            with self.down(nodes):
+                pass
+        finally:
+            for node, pid in zip(nodes, pids, strict=False):
+                if self.killed.get(node) != pid:
+                    os.kill(pid, signal.SIGCONT)
+
+
+def whole_history(url: str, name: str) -> list[Any]:
+    kind, owner = name.split()
+    items: list[Any] = []
+    while page := ask(url, type="kestrelHistory", stream={kind: int(owner)}, after=len(items)):
+        items += page
+    return items
+
+
+def wind_down(venue: Venue, record: Record, wallets: list[Any]) -> None:
+    """Halts the market, so that nothing more can fill, and reads what the venue ended with."""
+    venue.command("admin", "halt", "ETH")
+    calls = (it for it in record.actions if it.signed["action"]["type"] == "kestrelCall")
+    newest = max(it.answers[0]["response"]["data"]["call"] for it in calls if it.acknowledged)
+    question = {"type": "kestrelReceipt", "user": wallets[0]["address"], "call": newest}
+    eventually(lambda: all(ask(url, **question)["status"] != "queued" for url in venue.urls), 60)
+    names = [f"trades {clients.ETH}", *(f"account {it['account']}" for it in wallets)]
+    for url in venue.urls:
+        record.histories.append({name: whole_history(url, name) for name in names})
+        for wallet in wallets:
+            orders = ask(url, type="openOrders", user=wallet["address"])
+            state = ask(url, type="clearinghouseState", user=wallet["address"])
+            record.holdings.append((wallet["account"], orders, state))
+
+
+@pytest.fixture(scope="module")
+def record(tmp_path_factory: pytest.TempPathFactory) -> Record:
+    record, stop, random = Record(), Event(), Random(SEED)
+    with running(tmp_path_factory.mktemp("chaos"), "--traffic") as venue:
+        wallets, faults = venue.wallets[1:], Faults(venue, record, random)
+        traders = [clients.Trader(venue, record, it, Random(random.random())) for it in wallets]
+        with ThreadPoolExecutor(16) as pool:
+            jobs = [pool.submit(it.run, stop) for it in traders]
+            jobs.append(pool.submit(clients.collect_hashes, venue, record, stop))
+            for name in (f"trades {clients.ETH}", "account 2", "account 3"):
+                jobs.append(pool.submit(clients.follow_stream, venue, record, name, stop))
+            for wallet, kind in zip(wallets, ["userFills", "userEvents"] * 2, strict=False):
+                jobs.append(pool.submit(clients.follow_fills, venue, record, wallet, kind, stop))
+            try:
+                faults.run()
+            finally:
+                stop.set()
+                for job in jobs:
+                    job.result()
+            list(pool.map(clients.Trader.settle_doubts, traders))
+        wind_down(venue, record, wallets)
+        # A node that stopped by itself would have been started again too.
+        assert venue.output.read_text().count("Started again") == faults.kills
+    statuses = Counter(it.status for action in record.actions for it in action.attempts)
+    print(f"\n{faults.count} faults, {len(record.actions)} actions, attempts by status: {statuses}")
+    return record
+
+
+@pytest.mark.parametrize("rule", rules.RULES)
+def test_the_promise_holds(record: Record, rule: Rule) -> None:
+    assert list(rule(record))[:5] == []
+
+
+def test_the_run_gave_every_rule_something_to_judge(record: Record) -> None:
+    acknowledged = [it for it in record.actions if it.acknowledged]
+    kinds = {it.signed["action"]["type"] for it in acknowledged}
+    assert kinds == {"order", "modify", "cancel", "kestrelCall"}
+    assert any(len(it.answers) > 1 for it in acknowledged)
+    receipts = [it for account in record.accounts for it in record.events(account, "receipt")]
+    assert {outcome for it in receipts for outcome in it["outcome"]} == {"Ok", "Err"}
+    assert record.outages and record.reads and record.hashes and all(record.followed.values())
+    assert any(fills for _, fills in record.heard_fills)
+
+
+def first_order(record: Record) -> Action:
+    return next(it for it in record.actions if "'resting'" in str(it.answers))
+
+
+def update_of(record: Record, action: Action) -> Any:
+    return dict(rules.answers(record))[action.account, action.nonce]
+
+
+def lose_an_order(record: Record) -> None:
+    update_of(record, first_order(record))["events"].clear()
+
+
+def run_an_order_twice(record: Record) -> None:
+    action = first_order(record)
+    record.history("account", action.account).append(
+        {"item": {"update": update_of(record, action)}}
+    )
+
+
+def refuse_what_ran(record: Record) -> None:
+    first_order(record).attempts = [Attempt(0, 0, 503, None)]
+
+
+def acknowledge_in_an_outage(record: Record) -> None:
+    action, middle = first_order(record), sum(record.outages[0]) / 2
+    action.attempts = [Attempt(middle, middle, 200, action.answers[0])]
+
+
+def split_a_hash(record: Record) -> None:
+    record.hashes.add((min(record.hashes)[0], "0x0"))
+
+
+def keep_a_reverted_calls_money(record: Record) -> None:
+    updates = (it for account in record.accounts for it in record.updates(account))
+    receipts = (it for update in updates for it in of_kind(update, "receipt"))
+    next(it for it in receipts if "Ok" in it["outcome"])["outcome"] = {"Err": "aborted"}
+
+
+def skip_an_item(record: Record) -> None:
+    del record.followed["account 2"][1]
+
+
+def repeat_a_fill(record: Record) -> None:
+    heard = next(fills for _, fills in record.heard_fills if fills)
+    heard.append(heard[-1])
+
+
+def show_a_dead_order(record: Record) -> None:
+    record.holdings[0][1].append({"oid": 1, "limitPx": "1", "sz": "1"})
+
+
+@pytest.mark.parametrize(
+    ("rule", "spoil"),
+    [
+        (rules.durable, lose_an_order),
+        (rules.at_most_once, run_an_order_twice),
+        (rules.refusals, refuse_what_ran),
+        (rules.majority, acknowledge_in_an_outage),
+        (rules.agreement, split_a_hash),
+        (rules.calls, keep_a_reverted_calls_money),
+        (rules.streams, skip_an_item),
+        (rules.fills, repeat_a_fill),
+        (rules.reads, show_a_dead_order),
+    ],
+)
+def test_the_rule_can_fail(record: Record, rule: Rule, spoil: Callable[[Record], None]) -> None:
+    spoiled = copy.deepcopy(record)
+    spoil(spoiled)
+    assert any(rule(spoiled))
