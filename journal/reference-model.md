@@ -40,13 +40,11 @@ rounding, `<` for `<=`, a read from the wrong state. Each should make it disagre
 | Tests | Caught |
 |---|---|
 | Random histories, and the first scripted ones | 38 |
-| With three more scripted histories | 44 |
+| With four more scripted histories | 45 |
 
 The wrong guess was that random histories would reach the corners of liquidation. They had
 thousands of liquidations, but hardly any by a program that a later call then read, and none large
-enough to meet a bound. Of the two left, one changes a count that programs cannot read. The other is
-the ban on changing the margin mode of a flat pool in debt, which the engine's next close normally
-clears first. It remains unchecked.
+enough to meet a bound. The one left changes a count that programs cannot read.
 
 Each random test also fails if a listed kind of event never came up, so that a change to the
 generator cannot quietly empty it. The first generator wasted most of its cancels and replaces:

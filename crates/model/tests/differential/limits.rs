@@ -200,3 +200,26 @@ fn the_engine_stops_when_its_work_is_spent_even_on_accounts_that_it_cannot_price
     log.mark(960);
     assert_eq!(log.agree()["Liquidated"], 7);
 }
+
+#[test]
+fn a_flat_pool_in_debt_keeps_its_margin_mode_until_the_fund_has_paid() {
+    let mut log = venue(2);
+    log.open_account(10_100);
+    let mode = |mode| Op::SetLeverage { market: MARKET, leverage: 20, mode };
+    let fund = Op::AdjustIsolated { market: MARKET, amount: Atoms(6_000).into() };
+    log.ops(1, [mode(MarginMode::Isolated), fund, Op::place(order(0, Side::Sell, 1_000, 1))]);
+    log.ops(
+        2,
+        [Op::place(order(0, Side::Buy, 1_000, 1)), Op::place(order(1, Side::Sell, 2_000, 1))],
+    );
+    log.mark(2_000);
+    log.ops(3, [Op::place(order(0, Side::Buy, 2_000, 1))]);
+    log.mark(1_000);
+    // Account 3 is deleveraged against account 1, which the engine has already passed.
+    for _ in 0..2 {
+        log.close(100, 0);
+        log.ops(1, [mode(MarginMode::Cross)]);
+    }
+    let seen = log.agree();
+    assert_eq!((seen["Deleveraged"], seen["MarginMode"], seen["Insurance"]), (1, 1, 1));
+}
