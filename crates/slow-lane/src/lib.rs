@@ -7,7 +7,6 @@
 mod actions;
 mod block;
 mod draft;
-mod dry_run;
 mod host;
 mod lane;
 mod output;
@@ -20,8 +19,7 @@ mod storage;
 mod touched;
 mod trace;
 
-pub use dry_run::DryRun;
-pub use lane::{BlockWork, Changes, SealedBlock, SlowLane, TABLES};
+pub use lane::{BlockWork, Changes, DryRun, SealedBlock, SlowLane, TABLES};
 pub use output::{BlockOutput, Digest};
 pub use plan::Plan;
 pub use settle::Allowance;

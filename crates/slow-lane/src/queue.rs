@@ -179,9 +179,7 @@ impl Queue {
     }
 
     pub fn take_edits(&mut self) -> Edits<QueueRow> {
-        // As a rule, about as many calls are queued and settled by the next boundary as wait now.
-        let next = Edits::with_capacity(3 * self.calls.len());
-        std::mem::replace(&mut self.edits, next)
+        self.edits.take()
     }
 
     pub fn all(&self) -> Edits<QueueRow> {

@@ -84,6 +84,12 @@ impl<R: Row> Edits<R> {
         Self(Vec::with_capacity(changes))
     }
 
+    /// Takes the changes so far, and leaves room for about as many again.
+    pub fn take(&mut self) -> Self {
+        let next = Self::with_capacity(self.0.len() + self.0.len() / 4);
+        std::mem::replace(self, next)
+    }
+
     /// Notes that the row at `key` went from `old` to `new`.
     pub fn note(&mut self, key: R::Key, old: Option<R>, new: Option<R>) {
         self.0.push((key, old, new));

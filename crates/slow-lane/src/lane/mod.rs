@@ -1,58 +1,24 @@
 //! The slow lane as the state machine drives it: admit, settle, seal.
 
+mod dry_run;
+mod records;
+
 use crate::{
-    block::*, host::Host, output::*, programs::*, queue::*, settle::*, snapshot::*, storage::*,
-    trace::*, *,
+    block::*, host::Host, output::*, queue::*, settle::*, snapshot::*, storage::*, trace::*, *,
 };
 use bytes::Bytes;
 use kestrel_exchange::{Exchange, Output};
-use kestrel_types::{
-    record::ChangeSink,
-    table::{Edits, Row},
-    *,
-};
-use kestrel_vm::gas;
-use serde::{Deserialize, Serialize};
-use std::{ops::RangeFrom, sync::Arc, time::Duration};
+use kestrel_types::*;
+use records::LaneRow;
+use std::{sync::Arc, time::Duration};
 
-/// The first bytes of the slow lane's record keys.
-pub const TABLES: RangeFrom<u8> = 0x80..;
+pub use dry_run::DryRun;
+pub use records::{Changes, TABLES};
+
+/// The most calls of one slow block. However long the queue, a seal looks at no more of it.
+const BLOCK_CALLS_MAX: usize = 65_536;
 /// A trial starts no call once its block has used this much.
 pub(crate) const BLOCK_GAS_MAX: Gas = Gas(4_000_000_000);
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct LaneRow {
-    /// Replicas that price gas differently differ in their first hash, before any receipt does.
-    gas_version: u32,
-    last_call: CallId,
-    fees: Atoms,
-}
-
-impl Row for LaneRow {
-    const TABLE: u8 = 0x80;
-    type Key = ();
-}
-
-/// What changed in the slow lane between two boundaries.
-pub struct Changes {
-    lane: Edits<LaneRow>,
-    programs: ProgramEdits,
-    /// Listing storage's changes applies them, so it is left to the thread that hashes.
-    storage: Box<dyn FnOnce() -> Edits<StorageRow> + Send>,
-    queue: Edits<QueueRow>,
-    /// These take milliseconds to free.
-    _spent: Option<(Plan, Block)>,
-}
-
-impl Changes {
-    /// Reports each record's net change, in key order.
-    pub fn net(self, sink: &mut dyn ChangeSink) {
-        self.lane.net(sink);
-        self.programs.net(sink);
-        (self.storage)().net(sink);
-        self.queue.net(sink);
-    }
-}
 
 /// What a slow block took, on this replica.
 #[derive(Clone, Copy, Debug, Default)]
@@ -101,7 +67,7 @@ impl SlowLane {
             views,
         };
         Self {
-            row: LaneRow { gas_version: gas::VERSION, last_call: CallId(0), fees: Atoms::ZERO },
+            row: LaneRow::default(),
             row_at_boundary: None,
             queue: Queue::default(),
             plan: Plan::new(snapshot.clone(), Vec::new(), Arc::default(), stopwatch),
@@ -226,17 +192,10 @@ impl SlowLane {
         }
         self.snapshot.storage = self.snapshot.storage.after(block.storage.take());
 
-        let (storage, mut lane) = (self.snapshot.storage.clone(), Edits::default());
-        lane.note((), self.row_at_boundary.replace(self.row), Some(self.row));
         let (trades, output) =
             (std::mem::take(&mut block.out.trades), std::mem::take(&mut block.output));
-        let changes = Changes {
-            lane,
-            programs: programs.take_edits(),
-            storage: Box::new(move || storage.take_edits()),
-            queue: self.queue.take_edits(),
-            _spent: Some((self.plan.clone(), block)),
-        };
+        drop(programs);
+        let changes = self.take_changes(block);
         SealedBlock { output, trades, changes, work: std::mem::take(&mut self.work) }
     }
 
@@ -266,33 +225,9 @@ impl SlowLane {
     pub fn open(&mut self, boundary: Boundary, time: Millis) {
         self.plan.close();
         (self.snapshot.boundary, self.snapshot.time) = (boundary, time);
-        let calls = self.queue.calls().iter().cloned().collect();
+        let calls = self.queue.calls().iter().take(BLOCK_CALLS_MAX).cloned().collect();
         self.plan =
             Plan::new(self.snapshot.clone(), calls, self.plan.lessons().clone(), self.stopwatch);
-    }
-
-    /// Checks a call as admission would, but for the queue's bounds and the escrow.
-    pub fn start_dry_run(&self, sender: AccountId, call: Call) -> Result<DryRun, Reject> {
-        let queued = self.check(sender, call)?;
-        Ok(DryRun { snapshot: self.snapshot.clone(), queued, trace: Trace::default() })
-    }
-
-    /// Settles a dry run and undoes it, or gives `None` if that would hold up matching.
-    pub fn finish_dry_run(&self, mut run: DryRun, exchange: &mut Exchange) -> Option<Receipt> {
-        let mut block = Block::new(exchange, 1);
-        let before = block.mark(exchange);
-        let wait = run.snapshot.boundary == self.snapshot.boundary;
-        let host = Host::new(&run.snapshot, exchange, &mut block, wait);
-        // More than the late limit, so that a call that passes that gets its revert.
-        let allowance = Allowance::Trial(gas::LATE_MAX + gas::LATE_MAX);
-        let mut attempt = Attempt::new(host, &run.queued, allowance);
-        attempt.settle(&mut run.trace);
-        let receipt = block.output.payouts().first().map(|payout| codec::decode(&payout.receipt));
-        block.rollback(exchange, before);
-        let Ok(Event::Receipt(receipt)) = receipt? else {
-            unreachable!("a call ends with its receipt")
-        };
-        Some(*receipt)
     }
 
     /// A deployed program.
@@ -328,47 +263,5 @@ impl SlowLane {
     pub fn state_bytes(&self) -> u64 {
         self.queue.bytes()
             + (self.snapshot.programs.read().bytes() + self.snapshot.storage.bytes()) as u64
-    }
-
-    /// The changes that would create its state from nothing.
-    pub fn all(&self) -> Changes {
-        let storage = self.snapshot.storage.all();
-        Changes {
-            lane: [((), self.row)].into_iter().collect(),
-            programs: self.snapshot.programs.read().all(),
-            storage: Box::new(|| storage),
-            queue: self.queue.all(),
-            _spent: None,
-        }
-    }
-
-    /// Applies one record of its [`TABLES`], or gives `None` if that is malformed.
-    /// [`SlowLane::open`] follows the last.
-    pub fn load(&mut self, key: &[u8], value: Option<&[u8]>) -> Option<()> {
-        match *key.first()? {
-            LaneRow::TABLE => {
-                self.row =
-                    LaneRow::decode(key, value)?.1.filter(|row| row.gas_version == gas::VERSION)?;
-                self.row_at_boundary = Some(self.row);
-            }
-            // In key order, the calls that settled come before those that were queued.
-            QueueRow::TABLE => match QueueRow::decode(key, value)? {
-                (_, Some(row)) => self.queue.push_unnoted(row.0),
-                (id, None) => drop(self.queue.pop_unnoted().filter(|call| call.id == id)?),
-            },
-            CodeRow::TABLE => {
-                let (id, row) = CodeRow::decode(key, value)?;
-                self.snapshot.programs.write().put_code(id, row?);
-            }
-            ProgramRow::TABLE => {
-                let (id, row) = ProgramRow::decode(key, value)?;
-                self.snapshot.programs.write().put_program(id, row?);
-            }
-            _ => {
-                let (key, row) = StorageRow::decode(key, value)?;
-                self.snapshot.storage.load(&key, row.map(|row| row.0));
-            }
-        }
-        Some(())
     }
 }

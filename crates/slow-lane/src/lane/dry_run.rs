@@ -1,0 +1,51 @@
+//! A call that is tried alone, and undone.
+
+use super::SlowLane;
+use crate::{
+    block::Block, host::Host, plan, queue::Queued, settle::*, snapshot::Snapshot, trace::Trace,
+};
+use kestrel_exchange::Exchange;
+use kestrel_types::*;
+use kestrel_vm::gas;
+
+/// A call whose heavy part can run away from the matching thread before it is tried.
+pub struct DryRun {
+    snapshot: Snapshot,
+    queued: Queued,
+    trace: Trace,
+}
+
+impl DryRun {
+    /// Runs the call up to its first action, on any thread.
+    pub fn compute(&mut self) {
+        // The rest of the call may need the view, and the matching thread will not wait for it.
+        drop(self.snapshot.views.view(self.snapshot.boundary, true));
+        self.trace = plan::alone(&self.snapshot, &self.queued);
+    }
+}
+
+impl SlowLane {
+    /// Checks a call as admission would, but for the queue's bounds and the escrow.
+    pub fn start_dry_run(&self, sender: AccountId, call: Call) -> Result<DryRun, Reject> {
+        let queued = self.check(sender, call)?;
+        Ok(DryRun { snapshot: self.snapshot.clone(), queued, trace: Trace::default() })
+    }
+
+    /// Settles a dry run and undoes it, or gives `None` if that would hold up matching.
+    pub fn finish_dry_run(&self, mut run: DryRun, exchange: &mut Exchange) -> Option<Receipt> {
+        let mut block = Block::new(exchange, 1);
+        let before = block.mark(exchange);
+        let wait = run.snapshot.boundary == self.snapshot.boundary;
+        let host = Host::new(&run.snapshot, exchange, &mut block, wait);
+        // More than the late limit, so that a call that passes that gets its revert.
+        let allowance = Allowance::Trial(gas::LATE_MAX + gas::LATE_MAX);
+        let mut attempt = Attempt::new(host, &run.queued, allowance);
+        attempt.settle(&mut run.trace);
+        let receipt = block.output.payouts().first().map(|payout| codec::decode(&payout.receipt));
+        block.rollback(exchange, before);
+        let Ok(Event::Receipt(receipt)) = receipt? else {
+            unreachable!("a call ends with its receipt")
+        };
+        Some(*receipt)
+    }
+}

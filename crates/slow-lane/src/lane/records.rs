@@ -1,0 +1,112 @@
+//! The slow lane's state as records: listing them, and loading them.
+
+use super::SlowLane;
+use crate::{Plan, block::Block, programs::*, queue::QueueRow, storage::StorageRow};
+use kestrel_types::{
+    record::ChangeSink,
+    table::{Edits, Row},
+    *,
+};
+use kestrel_vm::gas;
+use serde::{Deserialize, Serialize};
+use std::ops::RangeFrom;
+
+/// The first bytes of the slow lane's record keys.
+pub const TABLES: RangeFrom<u8> = 0x80..;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct LaneRow {
+    /// Replicas that price gas differently differ in their first hash, before any receipt does.
+    gas_version: u32,
+    pub last_call: CallId,
+    pub fees: Atoms,
+}
+
+impl Default for LaneRow {
+    fn default() -> Self {
+        Self { gas_version: gas::VERSION, last_call: CallId(0), fees: Atoms::ZERO }
+    }
+}
+
+impl Row for LaneRow {
+    const TABLE: u8 = 0x80;
+    type Key = ();
+}
+
+/// What changed in the slow lane between two boundaries.
+pub struct Changes {
+    lane: Edits<LaneRow>,
+    programs: ProgramEdits,
+    /// Listing storage's changes applies them, so it is left to the thread that hashes.
+    storage: Box<dyn FnOnce() -> Edits<StorageRow> + Send>,
+    queue: Edits<QueueRow>,
+    /// These take milliseconds to free.
+    _spent: Option<(Plan, Block)>,
+}
+
+impl Changes {
+    /// Reports each record's net change, in key order.
+    pub fn net(self, sink: &mut dyn ChangeSink) {
+        self.lane.net(sink);
+        self.programs.net(sink);
+        (self.storage)().net(sink);
+        self.queue.net(sink);
+    }
+}
+
+impl SlowLane {
+    /// What has changed since the last boundary, now that `block` is sealed.
+    pub(super) fn take_changes(&mut self, block: Block) -> Changes {
+        let (storage, mut lane) = (self.snapshot.storage.clone(), Edits::default());
+        lane.note((), self.row_at_boundary.replace(self.row), Some(self.row));
+        Changes {
+            lane,
+            programs: self.snapshot.programs.write().take_edits(),
+            storage: Box::new(move || storage.take_edits()),
+            queue: self.queue.take_edits(),
+            _spent: Some((self.plan.clone(), block)),
+        }
+    }
+
+    /// The changes that would create its state from nothing.
+    pub fn all(&self) -> Changes {
+        let storage = self.snapshot.storage.all();
+        Changes {
+            lane: [((), self.row)].into_iter().collect(),
+            programs: self.snapshot.programs.read().all(),
+            storage: Box::new(|| storage),
+            queue: self.queue.all(),
+            _spent: None,
+        }
+    }
+
+    /// Applies one record of its [`TABLES`], or gives `None` if that is malformed.
+    /// [`SlowLane::open`] follows the last.
+    pub fn load(&mut self, key: &[u8], value: Option<&[u8]>) -> Option<()> {
+        match *key.first()? {
+            LaneRow::TABLE => {
+                self.row =
+                    LaneRow::decode(key, value)?.1.filter(|row| row.gas_version == gas::VERSION)?;
+                self.row_at_boundary = Some(self.row);
+            }
+            // In key order, the calls that settled come before those that were queued.
+            QueueRow::TABLE => match QueueRow::decode(key, value)? {
+                (_, Some(row)) => self.queue.push_unnoted(row.0),
+                (id, None) => drop(self.queue.pop_unnoted().filter(|call| call.id == id)?),
+            },
+            CodeRow::TABLE => {
+                let (id, row) = CodeRow::decode(key, value)?;
+                self.snapshot.programs.write().put_code(id, row?);
+            }
+            ProgramRow::TABLE => {
+                let (id, row) = ProgramRow::decode(key, value)?;
+                self.snapshot.programs.write().put_program(id, row?);
+            }
+            _ => {
+                let (key, row) = StorageRow::decode(key, value)?;
+                self.snapshot.storage.load(&key, row.map(|row| row.0));
+            }
+        }
+        Some(())
+    }
+}
