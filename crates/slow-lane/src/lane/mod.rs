@@ -167,7 +167,7 @@ impl SlowLane {
     pub fn settle_at_least(&mut self, exchange: &mut Exchange, count: usize) {
         assert!(count <= self.plan.calls().len(), "the log settles calls that are not due");
         while self.settled() < count {
-            self.plan.help_until(self.settled());
+            self.plan.help_with(self.settled());
             assert!(self.settle_next(exchange, Allowance::Unlimited));
         }
     }

@@ -105,12 +105,19 @@ impl Plan {
         self.work().cells[index].lock()
     }
 
-    /// Joins the threads that are planning, if there are any, until a call is planned. A replica
-    /// that is behind would otherwise run calls alone that they are about to run as well.
-    pub(crate) fn help_until(&self, index: usize) {
-        let planned = || self.work().cells[index].lock().0.standing.is_some();
-        let wanted = self.0.attended.load(Relaxed) && self.0.claimed.load(Relaxed) <= index;
-        while wanted && !planned() && self.step() {}
+    /// Joins the threads that are planning, if there are any, while a call is not yet planned. A
+    /// replica that is behind would otherwise run calls alone that they are about to run as well.
+    pub(crate) fn help_with(&self, index: usize) {
+        // Only briefly: the thread that has this call may have lost its core.
+        const STEPS_MAX: usize = 2;
+        if self.0.attended.load(Relaxed) && self.0.claimed.load(Relaxed) <= index {
+            for _ in 0..STEPS_MAX {
+                let planned = self.work().cells[index].lock().0.standing.is_some();
+                if planned || !self.step() {
+                    break;
+                }
+            }
+        }
     }
 
     /// Starts to load what settling will soon need. Other cores wrote it, up to a second ago.
