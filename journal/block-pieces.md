@@ -38,10 +38,15 @@ starved calls in two ways.
 **Slow commits.** In the simulator's first run, 26 of 107 seeds never settled their calls: the window
 was over before the executor saw the block. Its windows were as short as 5 ms, but any commit slower
 than 60 ms, such as a distant majority's, would have done the same in production. The trial now starts
-at the commit, and gets at least 20 ms.
+at the commit, and gets at least a third of the window.
 
 **A busy executor.** Past capacity, matching reached every boundary late, and an 8 s run of
 `headroom.toml` settled no call at all. After two lost windows the log now waits for the executor, and
 gives it a whole one. The wait costs no throughput, since the executor is busy throughout, and
 acknowledgements were already waiting for it. It applies only while the executor finishes blocks, so a
 stuck one cannot stop the log. It is now the backstop to [rationing](overload.md), which keeps the grid.
+
+**Its length.** On a 12 s copy of `peak.toml` (28b0067, a quiet 32-core machine), settling all 15,000
+calls took about 55 ms, after 5 ms for the commit. With 60 ms, calls slipped and their p99 was 3.9 and
+6.7 s, with order p99 135 and 170 ms. With 80 ms none slipped: call p99 2.1 s, order p99 164 ms. We
+chose 72, between the two. A window is only used up when there are calls enough to fill it.

@@ -79,7 +79,7 @@ pub(crate) fn shrink(config: &mut Config, random: &mut impl Rng) {
         retain_bytes: one_of(random, &[0, 5_000, 256 << 20]),
         retain_entries: one_of(random, &[0, 30, 20_000]),
     };
-    config.consensus.timing.settle_window = ms(one_of(random, &[20, 60]));
+    config.consensus.timing.settle_window = ms(one_of(random, &[20, 72]));
     config.planners = random.random_range(0..3);
     config.checkpoint_boundaries = random.random_range(1..4);
     config.catch_up_boundaries = one_of(random, &[1, 2, 100]);
