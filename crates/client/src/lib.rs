@@ -23,6 +23,7 @@ mod driver;
 mod error;
 mod link;
 mod session;
+mod socket;
 mod subscription;
 
 pub use args::ConnectArgs;
@@ -31,4 +32,5 @@ pub use ed25519_dalek::SigningKey;
 pub use error::ClientError;
 pub use kestrel_types::client_wire::{ClusterStatus, Doubt, Goodbye, ReadError, Refusal, Updates};
 pub use session::{Identity, Notice, Session, SessionError};
+pub use socket::tune_socket;
 pub use subscription::{Blocks, Subscription};

@@ -37,7 +37,7 @@ impl Gateways {
         let (GatewayConfig { id, address, .. }, tls) = (self.list[index].clone(), self.tls.clone());
         let connect = async move {
             let tcp = TcpStream::connect((address.host.as_str(), address.port)).await?;
-            tcp.set_nodelay(true)?;
+            crate::tune_socket(&tcp)?;
             Ok(if address.is_loopback() {
                 Box::new(tcp) as Box<dyn Socket>
             } else {

@@ -30,8 +30,8 @@ pub(crate) fn bind(address: &Address) -> Result<TcpListener> {
         let local = address.listen()?;
         let socket = Socket::new(Domain::for_address(local), Type::STREAM, None)?;
         socket.set_reuse_address(true)?;
-        // Accepted sockets inherit these two.
-        socket.set_tcp_nodelay(true)?;
+        // Accepted sockets inherit these options.
+        kestrel_client::tune_socket(&socket)?;
         socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
         socket.bind(&local.into())?;
         socket.listen(BACKLOG)?;

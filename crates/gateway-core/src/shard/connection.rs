@@ -47,7 +47,7 @@ pub(super) struct Connection {
     pub phase: Phase,
     /// Set for the gateway's own process, which checks its users' rights to read by itself.
     pub trusted: bool,
-    /// The last block that its client had heard of when it logged on.
+    /// The last block that its client has heard of. Its cursors may be that far on.
     pub seen: BlockId,
     pub input: PartialFrame,
     pub last_seq: u64,
@@ -155,6 +155,7 @@ impl Connections {
             if connection.marker.replace(head.id) != Some(head.id) {
                 frame::put(&FromGateway::Block(head), &mut connection.output);
             }
+            connection.seen = connection.seen.max(head.id);
             write(&mut connection.output);
         }
     }

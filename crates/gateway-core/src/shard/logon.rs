@@ -39,7 +39,7 @@ impl Shard {
     pub(super) fn key_found(&mut self, conn: ConnId, result: QueryResult) -> Result<(), Goodbye> {
         let connection = &mut self.connections.all[conn];
         let Phase::Proving(proving) = &connection.phase else { return Ok(()) };
-        let Ok((_, Reply::Key(key))) = result else { return Err(Goodbye::UnknownKey) };
+        let Ok((head, Reply::Key(key))) = result else { return Err(Goodbye::UnknownKey) };
         if proving.revoked.contains(&key.id) {
             return Err(Goodbye::Revoked);
         }
@@ -52,7 +52,9 @@ impl Shard {
         };
         connection.phase = Phase::Keyed(Caller { account, key: key.id, role: key.role, session });
         self.stats.counters.logons += 1;
-        self.connections.send(conn, &FromGateway::Welcome(Some(key)));
+        // The marker tells the client how far on its cursor is.
+        self.connections
+            .send_in(conn, head, |out| frame::put(&FromGateway::Welcome(Some(key)), out));
         if let Some(cursor) = cursor {
             self.start_at(conn, Stream::Account(account), cursor.0, cursor < key.last_update);
         }

@@ -165,17 +165,18 @@ impl Shard {
         if self.streams.in_round(stream, conn, round).is_none() {
             return;
         }
-        let after = match result {
-            Ok((_, Reply::StreamEnd(end))) => end,
+        let (head, after) = match result {
+            Ok((head, Reply::StreamEnd(end))) => (head, end),
             Ok((head, Reply::Book(book))) => {
                 let after = book.seq.0;
                 let snapshot = FromGateway::Snapshot(book);
                 self.connections.send_in(conn, head, |out| frame::put(&snapshot, out));
-                after
+                (head, after)
             }
             other => return self.end_stream(conn, stream, other),
         };
-        self.connections.send(conn, &FromGateway::Subscribed { stream, after });
+        self.connections
+            .send_in(conn, head, |out| frame::put(&FromGateway::Subscribed { stream, after }, out));
         self.start_at(conn, stream, after, false);
     }
 

@@ -103,14 +103,16 @@ fn a_stalled_reader_is_dropped_at_either_limit_and_can_resume() {
 
 #[test]
 fn a_cursor_from_a_gateway_that_is_further_on_is_waited_for() {
-    let [mut ahead, mut behind] = [1, 1].map(|seed| Rig::new(seed, Settings::default()));
-    let user = ahead.add(session(1, 0, Updates::After(UpdateSeq(0))));
-    emit_for_ms(&mut ahead, 1_000);
-    let moved = behind.add(ahead.users.remove(user).session);
-    emit_for_ms(&mut behind, 1_500);
-    behind.run_ms(200);
-    assert_eq!(behind.users[moved].error, None);
-    assert_eq!(behind.users[moved].updates().last(), behind.venue.history(ACCOUNT).last());
+    for updates in [Updates::After(UpdateSeq(0)), Updates::FromNow] {
+        let [mut ahead, mut behind] = [1, 1].map(|seed| Rig::new(seed, Settings::default()));
+        emit_for_ms(&mut ahead, 1_000);
+        let user = ahead.log_on(1, 0, updates);
+        let moved = behind.add(ahead.users.remove(user).session);
+        emit_for_ms(&mut behind, 1_500);
+        behind.run_ms(200);
+        assert_eq!(behind.users[moved].error, None);
+        assert_eq!(behind.users[moved].updates().last(), behind.venue.history(ACCOUNT).last());
+    }
 }
 
 #[test]
