@@ -2,7 +2,7 @@
 
 ## The problem
 
-A slow block's computing takes 900 ms, and settling has about 60. The planner runs calls ahead, but
+A slow block's computing takes 900 ms, and settling has about 70. The planner runs calls ahead, but
 whatever follows an answer that only settling can give is left for the matching thread. A suspended
 `wasmi` run cannot be copied. So at each doubtful host call there is a choice: *park*, and pay a
 resume and the rest of the call in the window, or *guess*, and pay the whole call again if wrong.

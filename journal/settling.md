@@ -43,7 +43,8 @@ a program a lottery. Planning and settling loses no call and keeps orders near t
 
 Pieces beat a single seal because followers trail the leader by a few milliseconds instead of
 starting when it ends, so the same order wait buys a window half as long again. The window's length
-is then a plain trade between the two waits.
+is then a plain trade between the two waits. At 60 ms, `peak` just failed to fit. Once the seal had
+been shortened, the window was set to 72 ms, which these runs did not measure.
 
 ## Wrong guesses
 
@@ -61,7 +62,7 @@ is then a plain trade between the two waits.
 ## What stands between `hot-programs` and its goal
 
 It needs 15,000 calls a second, and about 5,000 settle. One block of it takes 117 to 126 ms to
-settle even with perfect plans (`--example speed -- --mix hot`), twice the window, and more in a
+settle even with perfect plans (`--example speed -- --mix hot`), well over the window, and more in a
 loaded cluster. Hardly any call reruns. A profile put two fifths in the interpreter, for the tails of
 4,500 vault calls and of the loans behind a doubtful one, a quarter in the books, and a tenth in
 valuing the vaults' accounts.
