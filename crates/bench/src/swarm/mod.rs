@@ -57,7 +57,7 @@ struct Client<T> {
     greeted: bool,
     failed: bool,
     dirty: bool,
-    /// Patrols since it last heard anything.
+    /// Patrols since it last heard a whole message.
     silences: u8,
     /// Whether the last patrol pinged its gateway.
     pinged: bool,
@@ -238,7 +238,10 @@ impl<T> Swarm<T> {
                         self.arrivals.push_front(Arrival { client: number, epoch, at, what });
                     }
                     budget -= end - range.start;
-                    let notify = |notice| hear(number, id, Heard::Notice(notice, at));
+                    let notify = |notice| {
+                        client.silences = 0;
+                        hear(number, id, Heard::Notice(notice, at));
+                    };
                     match client.session.receive(&self.inbox[range.start..end], notify) {
                         Ok(()) if client.session.output().is_empty() => continue,
                         Ok(()) => {
@@ -274,7 +277,6 @@ impl<T> Swarm<T> {
         let result = socket.read(&mut self.scratch, &mut self.inbox, closing);
         if self.inbox.len() > start {
             self.dialling -= usize::from(!std::mem::replace(&mut client.greeted, true));
-            client.silences = 0;
             let (epoch, what) = (client.epoch, Ok(start..self.inbox.len()));
             let at = Instant::now();
             if !client.session.is_ready() {
