@@ -25,6 +25,7 @@ def connect(venue: Venue, wallet: int, library: Any = ccxt) -> Any:
 def test_a_day_of_trading_through_a_leader_kill(venue: Venue) -> None:
     maker, taker = connect(venue, 0), connect(venue, 1)
     assert set(maker.load_markets()) == {"BTC/USDC:USDC", ETH, "SOL/USDC:USDC"}
+    assert maker.fetch_status()["status"] == "ok" and maker.fetch_time() > 0
     assert taker.fetch_balance()["USDC"]["total"] == 1_000_000
 
     order = maker.create_order(ETH, "limit", "buy", 1, 2490, {"postOnly": True})
@@ -56,6 +57,7 @@ def test_streams_and_orders_over_the_socket(venue: Venue) -> None:
         maker, taker = connect(venue, 2, ccxt.pro), connect(venue, 3, ccxt.pro)
         try:
             assert (await maker.watch_order_book(sol))["asks"] == []
+            assert (await maker.watch_ticker(sol))["markPrice"] == 150
             watches = maker.watch_orders(sol), maker.watch_my_trades(sol), maker.watch_trades(sol)
             orders, fills, trades = map(asyncio.ensure_future, watches)
             await asyncio.sleep(0.5)

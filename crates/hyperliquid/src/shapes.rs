@@ -44,6 +44,23 @@ pub fn mids(markets: &Markets) -> Value {
     markets.0.iter().map(|market| (market.spec.name.clone(), mid(market))).collect()
 }
 
+/// A market's prices and funding. The venue keeps no daily figures, so those are null.
+pub fn context(market: &MarketInfo) -> Value {
+    let price = |ticks: Ticks| market.spec.prices().format(ticks.0);
+    let best = market.bid.zip(market.ask);
+    json!({
+        "funding": Scale::RATE.format(market.funding_rate.0),
+        "openInterest": market.spec.sizes().format(market.open_interest.0),
+        "markPx": price(market.mark),
+        "oraclePx": price(market.mark),
+        "midPx": best.map(|_| mid(market)),
+        "impactPxs": best.map(|(bid, ask)| [price(bid), price(ask)]),
+        "premium": null,
+        "prevDayPx": null,
+        "dayNtlVlm": null,
+    })
+}
+
 pub fn book(spec: &MarketSpec, time: Millis, sides: [&[Level]; 2]) -> Value {
     // The feed does not count a level's orders, so `n` says only that there is at least one.
     let level = |it: &Level| json!({"px": spec.prices().format(it.price.0), "sz": spec.sizes().format(it.lots.0), "n": 1});

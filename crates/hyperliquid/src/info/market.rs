@@ -2,7 +2,7 @@
 
 use crate::venue::{Markets, Venue, ask};
 use crate::{Hex, error::Result, shapes};
-use kestrel_types::{decimal::Scale, *};
+use kestrel_types::*;
 use serde_json::{Value, json};
 
 pub fn meta(markets: &Markets) -> Value {
@@ -17,24 +17,8 @@ pub fn meta(markets: &Markets) -> Value {
     json!({"universe": markets.0.iter().map(asset).collect::<Value>(), "marginTables": []})
 }
 
-/// The venue keeps no daily figures, so those are null.
 pub fn meta_and_contexts(markets: &Markets) -> Value {
-    let context = |market: &MarketInfo| {
-        let price = |ticks: Ticks| market.spec.prices().format(ticks.0);
-        let best = market.bid.zip(market.ask);
-        json!({
-            "funding": Scale::RATE.format(market.funding_rate.0),
-            "openInterest": market.spec.sizes().format(market.open_interest.0),
-            "markPx": price(market.mark),
-            "oraclePx": price(market.mark),
-            "midPx": best.map(|_| shapes::mid(market)),
-            "impactPxs": best.map(|(bid, ask)| [price(bid), price(ask)]),
-            "premium": null,
-            "prevDayPx": null,
-            "dayNtlVlm": null,
-        })
-    };
-    json!([meta(markets), markets.0.iter().map(context).collect::<Value>()])
+    json!([meta(markets), markets.0.iter().map(shapes::context).collect::<Value>()])
 }
 
 /// There is no spot trading, only the settlement currency, which clients know as USDC.
@@ -55,6 +39,12 @@ pub async fn book(venue: &Venue, coin: &str) -> Result<Value> {
     let query = Query::Book { market: market.id, depth: shapes::BOOK_DEPTH as u32 };
     let (head, book) = ask!(venue, query, Reply::Book(it) => it)?;
     Ok(shapes::book(&market.spec, head.time, [&book.bids, &book.asks]))
+}
+
+/// Clients take any special status for maintenance.
+pub fn exchange_status(venue: &Venue) -> Value {
+    let trouble = venue.handle.status().leader.is_none().then_some("no leader has a majority");
+    json!({"specialStatuses": trouble, "time": venue.time()})
 }
 
 /// The newest block, and each reachable replica's recent state hashes.

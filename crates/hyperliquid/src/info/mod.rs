@@ -18,6 +18,7 @@ enum Info {
     Meta,
     MetaAndAssetCtxs,
     AllMids,
+    ExchangeStatus,
     L2Book {
         coin: String,
         n_sig_figs: Option<u8>,
@@ -80,6 +81,7 @@ pub async fn answer(caller: &Caller, request: Value) -> Result<Value> {
         Info::AllMids => shapes::mids(&venue.markets().await?),
         Info::L2Book { n_sig_figs: Some(_), .. } => return invalid("nSigFigs is not supported."),
         Info::L2Book { coin, .. } => market::book(venue, &coin).await?,
+        Info::ExchangeStatus => market::exchange_status(venue),
         Info::SpotMeta => market::spot_meta(),
         Info::SpotMetaAndAssetCtxs => json!([market::spot_meta(), []]),
         Info::SpotClearinghouseState => json!({"balances": []}),

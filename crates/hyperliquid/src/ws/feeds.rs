@@ -3,7 +3,7 @@
 use super::Outbox;
 use crate::error::{ApiError, Result, invalid};
 use crate::ledger::{Changes, Ledger};
-use crate::venue::Venue;
+use crate::venue::{Markets, Venue};
 use crate::{Caller, Hex, shapes};
 use kestrel_gateway::Subscription;
 use kestrel_types::*;
@@ -18,6 +18,7 @@ const REPEAT: Duration = Duration::from_millis(500);
 #[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
 pub enum Feed {
     AllMids,
+    ActiveAssetCtx { coin: String },
     L2Book { coin: String, n_sig_figs: Option<u8> },
     Trades { coin: String },
     UserEvents { user: Hex<20> },
@@ -45,13 +46,13 @@ impl Feed {
         match self {
             Self::AllMids => {
                 confirm.await;
-                loop {
-                    // Each message stands alone, so an outage is no reason to close the socket.
-                    if let Ok(markets) = venue.markets_within(REPEAT / 5).await {
-                        outbox.send("allMids", json!({"mids": shapes::mids(&markets)})).await;
-                    }
-                    tokio::time::sleep(REPEAT).await;
-                }
+                prices(venue, "allMids", outbox, |all| json!({"mids": shapes::mids(all)})).await
+            }
+            Self::ActiveAssetCtx { coin } => {
+                let id = venue.listing(&coin).await?.id;
+                confirm.await;
+                let context = |all: &Markets| json!({"coin": coin, "ctx": all.get(id).ok().map(shapes::context)});
+                prices(venue, "activeAssetCtx", outbox, context).await
             }
             Self::L2Book { n_sig_figs: Some(_), .. } => invalid("nSigFigs is not supported."),
             Self::L2Book { coin, .. } => {
@@ -145,6 +146,21 @@ impl Feed {
         };
         outbox.send(channel, data).await;
         Ok(())
+    }
+}
+
+/// Each message stands alone, so an outage is no reason to close the socket.
+async fn prices(
+    venue: &Venue,
+    channel: &str,
+    outbox: &Outbox,
+    shape: impl Fn(&Markets) -> Value,
+) -> Result<Infallible> {
+    loop {
+        if let Ok(markets) = venue.markets_within(REPEAT / 5).await {
+            outbox.send(channel, shape(&markets)).await;
+        }
+        tokio::time::sleep(REPEAT).await;
     }
 }
 
