@@ -56,11 +56,28 @@ no packet has to wake it. A block's close ends the nap. With four threads, as ab
 Without the nap the tail is 2.5 ms better, for six more cores. With full slow blocks those cores are
 not there, so the nap stays. A gateway with a machine to itself can turn it off.
 
-## What else was tried
+## Congestion control
 
-The test machine's TCP uses BBR, which paces bursts. Setting Reno on the sockets (`X_NODE` and
-`X_CLIENT` in dd6b581) gave 109.3 ms on links between nodes and 109.8 ms on all, against 110.9 ms.
-On loopback that is within the noise.
+The test machines' TCP uses BBR. On loopback, setting Reno on the sockets (`X_NODE` and `X_CLIENT` in
+dd6b581) gave 109.3 ms on links between nodes and 109.8 ms on all, against 110.9 ms. That is within
+the noise, and the matter seemed closed.
+
+It was not. On twelve virtual machines (five replicas, four gateways, three for load, TLS throughout),
+40,000 connections were more packets than the network would carry, and some were lost. Whole groups of
+connections then stalled for up to 12 s, although the gateways had their answers ready with a p99 of 115 to
+145 ms. `peak.toml` with its calls, 15 s a run:
+
+| Connections | Congestion control | Order p99 | Segments that one load machine sent again |
+|---|---|---|---|
+| 40,000 | BBR | 7,086, 3,702 and 7,578 ms | 148,000 in the last |
+| 40,000 | CUBIC, between nodes too | 860 and 785 ms | 68,000 in the last |
+| 40,000 | Reno on clients' connections | 237 ms | 15,000 |
+| 4,000 | BBR | 137 ms | 22 |
+
+The first two BBR runs and the first CUBIC run were of a build some minutes older. Gateways and the client
+library now choose Reno, which Linux lets any user do. That rests on one run of Reno, and why BBR does so
+badly here was not established. An earlier run on the same machines reached 140 ms with BBR, so how much the
+network loses varies too.
 
 ## Where it stops
 

@@ -38,3 +38,15 @@ that memory, and its answers wait meanwhile.
 The simulator found that a client which moved to a lagging gateway was told that its cursor was beyond the
 stream's end, and gave up. Treating that error as passing would have hidden a truly wrong cursor for ever. The
 logon now carries the last block that the client has heard of, and nothing is judged as of an earlier one.
+That was half of it: a page of history can come from a replica that is ahead of the gateway itself, so the
+floor also rises with every block that the connection is sent.
+
+## A stall that is not explained
+
+In a ten-minute run on separate machines with power losses, one connection of 40,000 got no update for its
+last 170 s, while its requests went on running. The cause was not found. At that commit a failed read of
+history always went back to the same replica, which fits, but is not proved. Failed reads now go to another.
+
+The gateway had a guard against lost requests, and it did not fire: it watched only requests that the log had not
+shown, and every election reset it. Its successor looks only at outcomes. A connection whose oldest request
+and lagging cursors have not moved for 110 blocks is told to go, and resumes elsewhere.

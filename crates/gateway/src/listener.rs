@@ -17,10 +17,12 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 /// Open files that clients may not take, so that links to replicas can always be made again.
 const FILES_RESERVED: u64 = 128;
 
+/// The process's limit on open files.
+pub(crate) static FILES_MAX: LazyLock<u64> =
+    LazyLock::new(|| getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into()));
+
 /// Whether a client's socket may stay open. One that may not is closed, and tries another gateway.
 pub(crate) fn has_room_for(socket: &impl AsRawFd) -> bool {
-    static FILES_MAX: LazyLock<u64> =
-        LazyLock::new(|| getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX));
     // A new file gets the lowest free number, so that number counts the files in use below it.
     socket.as_raw_fd() as u64 + FILES_RESERVED < *FILES_MAX
 }

@@ -202,13 +202,18 @@ pub enum Goodbye {
     FeedLost,
     #[error("the gateway could not get an answer or a stream's history")]
     Stuck,
+    #[error("the gateway is far behind the last block that the client has seen")]
+    Behind,
 }
 
 impl Goodbye {
     /// Whether connecting again with the same key and cursor may help.
     pub fn is_transient(&self) -> bool {
         use Goodbye::*;
-        matches!(self, LogonTimeout | SlowReader | Overloaded | NoMajority | FeedLost | Stuck)
+        matches!(
+            self,
+            LogonTimeout | SlowReader | Overloaded | NoMajority | FeedLost | Stuck | Behind
+        )
     }
 }
 

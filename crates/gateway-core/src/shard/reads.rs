@@ -11,7 +11,11 @@ use std::collections::VecDeque;
 const OWN_SENT_MAX: usize = 1_024;
 /// The most of clients' queries at replicas at once.
 const CLIENTS_SENT_MAX: usize = 1_024;
-/// With this many waiting their turn, no more requests are taken.
+/// The fast blocks that a read may wait for. Reads of a far future would hold every place.
+const AHEAD_BLOCKS_MAX: u64 = 20;
+/// With this many waiting their turn, no more subscriptions are taken.
+const CROWDED: usize = 50_000;
+/// With this many, no more requests are taken.
 const WAITING_MAX: usize = 250_000;
 /// The work on recent blocks in one poll, in items indexed: a millisecond or two.
 const RECALL_BUDGET: usize = 40_000;
@@ -50,6 +54,10 @@ pub(super) struct Reads {
 impl Reads {
     pub fn is_full(&self) -> bool {
         self.waiting.len() + self.resting.len() >= WAITING_MAX
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.waiting.len() + self.resting.len() >= CROWDED
     }
 
     /// Puts a read aside until the next [`Reads::wake`].
@@ -118,6 +126,10 @@ impl Shard {
                 self.shut(conn, Goodbye::NoMajority);
             } else if self.open.is_none() {
                 self.reads.rest(conn, purpose);
+            } else if self.connections.all[conn].seen.number.0
+                > self.closed.number.0 + AHEAD_BLOCKS_MAX
+            {
+                self.shut(conn, Goodbye::Behind);
             } else if let Some((at_least, query)) = self.query_for(conn, purpose) {
                 self.reads.last_token += 1;
                 let token = self.reads.last_token;

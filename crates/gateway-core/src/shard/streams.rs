@@ -102,6 +102,8 @@ impl Shard {
             ReadError::NotPermitted
         } else if connection.streams.len() >= SUBSCRIPTIONS_MAX {
             ReadError::TooManyStreams
+        } else if self.reads.is_crowded() {
+            QueryError::Busy.into()
         } else if self
             .streams
             .follower(stream, conn)

@@ -137,6 +137,11 @@ fn each_breach_of_the_protocol_is_named() {
         let why = goodbye_for(&mut rig, &bytes, 0).unwrap().to_string();
         assert!(why.contains(expected), "{why}");
     }
+    let seen = BlockId { number: BlockNumber(u64::MAX), lane: Lane::Fast };
+    let subscribe = ToGateway::Subscribe { stream: Stream::Trades(MarketId(0)), after: None };
+    let from_the_future =
+        frames(&[ToGateway::Logon { version: 1, seen, credentials: None }, subscribe]);
+    assert_eq!(goodbye_for(&mut rig, &from_the_future, 10), Some(Goodbye::Behind));
     assert_eq!(goodbye_for(&mut rig, &[9, 0], 16_000), Some(Goodbye::LogonTimeout));
 }
 
