@@ -40,7 +40,7 @@ impl Socket {
     /// Starts to connect.
     pub fn dial(gateway: &Gateway) -> io::Result<Self> {
         let tcp = TcpStream::connect(gateway.address)?;
-        tcp.set_nodelay(true)?;
+        kestrel_client::tune_socket(&tcp)?;
         // Closing by reset frees the port at once. Setup opens more connections than there are ports.
         socket2::SockRef::from(&tcp).set_linger(Some(std::time::Duration::ZERO))?;
         let tls = gateway.tls.as_ref().map(|(config, name)| {
