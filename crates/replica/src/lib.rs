@@ -2,7 +2,9 @@
 //!
 //! ```text
 //! peers, gateways -> orderer <-> log writer, log fetcher
-//!                       |
+//!                       |  \
+//!                       |   decoder
+//!                       |  /
 //!                    executor <-> planners, dry runner
 //!                    /   |   \
 //!            publisher keeper librarian          monitor <-> peers
@@ -79,7 +81,8 @@ pub fn open(
         Consensus::new(config.consensus.clone(), recovered, &checkpointer.position()?, now);
     let mut stages: Vec<Stage> = vec![
         orderer::Orderer::new(consensus, &config, &board).into(),
-        executor::Executor::new(&config, &board, log.reader()).into(),
+        executor::Decoder(log.reader()).into(),
+        executor::Executor::new(&config, &board).into(),
         helpers::LogFetcher(log.reader()).into(),
         helpers::LogWriter::new(log, &board).into(),
         helpers::Keeper(board.clone()).into(),
