@@ -2,9 +2,7 @@
 //!
 //! ```text
 //! peers, gateways -> orderer <-> log writer, log fetcher
-//!                       |  \
-//!                       |   decoder
-//!                       |  /
+//!                       |
 //!                    executor <-> planners, dry runner
 //!                    /   |   \
 //!            publisher keeper librarian          monitor <-> peers
@@ -81,8 +79,7 @@ pub fn open(
         Consensus::new(config.consensus.clone(), recovered, &checkpointer.position()?, now);
     let mut stages: Vec<Stage> = vec![
         orderer::Orderer::new(consensus, &config, &board).into(),
-        executor::Decoder(log.reader()).into(),
-        executor::Executor::new(&config, &board).into(),
+        executor::Executor::new(&config, &board, log.reader()).into(),
         helpers::LogFetcher(log.reader()).into(),
         helpers::LogWriter::new(log, &board).into(),
         helpers::Keeper(board.clone()).into(),

@@ -102,7 +102,7 @@ impl Orderer {
         let committed = self.consensus.committed(from, BATCH_BYTES);
         if !matches!(&committed, Committed::Entries(entries) if entries.is_empty()) {
             self.wanted = None;
-            deliver(from, committed, world);
+            world.send(ToExecutor::Committed(from, committed));
         }
     }
 

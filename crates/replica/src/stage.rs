@@ -128,8 +128,6 @@ stages! {
     LogWriter(kestrel_log::Write),
     /// Reads old entries for followers that are behind.
     LogFetcher(FetchEntries),
-    /// Reads and decodes large batches of entries for the executor.
-    Decoder(ToDecoder),
     /// Matches, settles and answers queries: the matching thread.
     Executor(ToExecutor),
     /// Encodes output and feeds gateways.

@@ -8,12 +8,13 @@ mod intake;
 mod queries;
 mod trial;
 
-pub(crate) use intake::{BATCH_BYTES, Decoder, ToDecoder, deliver};
+pub(crate) use intake::BATCH_BYTES;
 pub(crate) use trial::{TrialOrder, TrialReport};
 
 use crate::{Config, Result, board::*, checkpointer::Handback, helpers::*, publisher::*, stage::*};
-use intake::{Intake, Prepared};
-use kestrel_log::{Body, Position};
+use intake::Intake;
+use kestrel_consensus::Committed;
+use kestrel_log::{Body, LogEntry, LogReader, Position};
 use kestrel_machine::{BoundaryJob, DryRun, Machine, Plan};
 use kestrel_types::{node_wire::*, *};
 use queries::Queries;
@@ -29,15 +30,7 @@ pub(crate) enum ToExecutor {
     /// A machine that stands at a seal, or is empty, and the log's position there.
     Machine(Box<Machine>, Box<Position>),
     /// Answers [`crate::orderer::ToOrderer::Want`] for this index.
-    Entries {
-        from: u64,
-        batch: Vec<Prepared>,
-    },
-    /// The same, if the log starts after `base`.
-    Trimmed {
-        from: u64,
-        base: u64,
-    },
+    Committed(u64, Committed),
     Trial(TrialOrder),
     Query(Caller, BlockId, Box<Query>),
     Computed(Caller, Box<DryRun>),
@@ -66,6 +59,7 @@ struct Faults {
 pub(crate) struct Executor {
     config: Arc<Config>,
     board: Board,
+    log: LogReader,
     running: Option<Running>,
     trial: Option<TrialOrder>,
     queries: Queries,
@@ -73,10 +67,10 @@ pub(crate) struct Executor {
 }
 
 impl Executor {
-    pub fn new(config: &Arc<Config>, board: &Board) -> Self {
+    pub fn new(config: &Arc<Config>, board: &Board, log: LogReader) -> Self {
         let (config, board) = (config.clone(), board.clone());
         let (queries, faults) = Default::default();
-        Self { config, board, running: None, trial: None, queries, faults }
+        Self { config, board, log, running: None, trial: None, queries, faults }
     }
 
     fn start(&mut self, machine: Box<Machine>, position: Position, world: &mut dyn World) {
@@ -112,22 +106,15 @@ impl Executor {
         }
     }
 
-    fn execute(&mut self, Prepared(entry, decoded): Prepared, world: &mut dyn World) {
+    fn execute(&mut self, entry: &LogEntry, world: &mut dyn World) {
         let Some(running) = &mut self.running else { return };
-        running.position.advance(&entry);
+        running.position.advance(entry);
         let Body::Venue(entry) = &entry.body else { return };
         if matches!(entry, Entry::Requests(_)) && std::mem::take(&mut self.faults.skip_requests) {
             return;
         }
         let started = world.elapsed();
-        let job = match decoded {
-            Some(requests) => {
-                running.machine.apply_requests(&requests);
-                world.send(ToDecoder::Discard(requests));
-                None
-            }
-            None => running.machine.apply(entry),
-        };
+        let job = running.machine.apply(entry);
         while let Some(output) = running.machine.take_output() {
             world.send(ToPublisher::Output(Box::new(output)));
         }
@@ -192,13 +179,10 @@ impl Logic for Executor {
     fn handle(&mut self, mail: ToExecutor, world: &mut dyn World) -> Result<()> {
         match mail {
             ToExecutor::Machine(machine, position) => self.start(machine, *position, world),
-            ToExecutor::Entries { from, batch } => {
-                if let Some(running) = self.running.as_mut().filter(|it| it.intake.wants(from)) {
-                    running.intake.take(batch, world);
-                }
-            }
-            ToExecutor::Trimmed { from, base } => {
-                if self.running.as_ref().is_some_and(|it| it.intake.wants(from)) {
+            ToExecutor::Committed(from, committed) => {
+                if let Some(running) = &mut self.running
+                    && let Some(base) = running.intake.take(from, committed, &self.log, world)?
+                {
                     self.hand_back(base, world);
                 }
             }
@@ -250,7 +234,7 @@ impl Logic for Executor {
             return Ok(or_expiry(now + PAUSE));
         }
         if let Some(entry) = intake.next(world) {
-            self.execute(entry, world);
+            self.execute(&entry, world);
         } else if let Some(order) =
             self.trial.filter(|it| machine.open_boundary() == Some(it.boundary))
         {
