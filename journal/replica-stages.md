@@ -38,3 +38,10 @@ from a seed, so it explores the interleavings of a replica's own threads as well
   when a block really is skipped (b0fbe04).
 - One seed in 20,000 found a replica that asked for the same damaged run for ever, although its own log would
   have served. A source keeps no state, so it cannot know; the asker now counts its failures (b0fbe04).
+
+## A stage that did not earn its place
+
+A profile of `headroom.toml` put decoding and freeing requests at 18% of the matching thread, so a decoder stage
+was put in front of it (c2b90e8). Two pairs of runs on a busy 32-core machine acknowledged 50.3 and 59.2 million of
+the 60 million operations without it, and 59.2 and 55.7 million with it. That is no evidence either way, so it
+was taken out. It deserves another try on a quiet machine.
