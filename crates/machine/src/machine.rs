@@ -15,9 +15,6 @@ use kestrel_types::{node_wire::SlowBlockCost, *};
 use kestrel_vm::gas;
 use std::{sync::Arc, time::Duration};
 
-/// Room for the updates of a usual request.
-const UPDATE_BYTES_PER_REQUEST: usize = 48;
-
 /// The whole replicated state, and the rules that change it.
 pub struct Machine {
     pub(crate) exchange: Exchange,
@@ -95,9 +92,7 @@ impl Machine {
         assert_eq!(for_boundary, self.open_boundary(), "entry out of place after {:?}", self.head);
         match entry {
             Entry::Genesis(genesis) => self.found(genesis),
-            Entry::Requests(requests) => {
-                self.apply_requests(&requests.iter().flatten().collect::<Vec<_>>())
-            }
+            Entry::Requests(requests) => self.run_requests(requests),
             Entry::Close { block, time } => self.close(*block, *time),
             Entry::Settle { calls, .. } => self.timed(|machine| {
                 machine.slow.settle_at_least(&mut machine.exchange, *calls as usize);
@@ -110,21 +105,6 @@ impl Machine {
             }
         }
         None
-    }
-
-    /// Executes a committed [`Entry::Requests`] whose requests another thread has decoded, leaving
-    /// out those that do not decode.
-    ///
-    /// # Panics
-    /// As [`Machine::apply`] does.
-    pub fn apply_requests(&mut self, requests: &[Request]) {
-        assert!(
-            self.started && self.open_boundary().is_none(),
-            "entry out of place after {:?}",
-            self.head
-        );
-        self.outbox.reserve(requests.len() * UPDATE_BYTES_PER_REQUEST);
-        self.run_requests(requests);
     }
 
     fn timed<T>(&mut self, settle: impl FnOnce(&mut Self) -> T) -> T {

@@ -2,13 +2,19 @@
 
 use crate::{Machine, keys::permits, sessions::Admission};
 use kestrel_exchange::HINT_DISTANCE;
-use kestrel_types::*;
+use kestrel_types::{codec::Packed, *};
 
 /// Requests between the stages of loading a session.
 const STAGE: usize = 8;
+/// Room for the updates of a usual request.
+const UPDATE_BYTES_PER_REQUEST: usize = 48;
 
 impl Machine {
-    pub(crate) fn run_requests(&mut self, batch: &[Request]) {
+    pub(crate) fn run_requests(&mut self, requests: &Packed<Request>) {
+        // Decoding them all first lets their cache misses start ahead.
+        let well_formed = |it: &Request| it.id.seq > 0 && it.ops.len() <= REQUEST_OPS_MAX;
+        let batch: Vec<_> = requests.iter().flatten().filter(well_formed).collect();
+        self.outbox.reserve(batch.len() * UPDATE_BYTES_PER_REQUEST);
         let mut ahead = batch.iter().flat_map(|it| it.ops.iter().map(|op| (it.account, op)));
         ahead
             .by_ref()
@@ -20,9 +26,7 @@ impl Machine {
                 self.streams.prefetch(far.account);
                 self.sessions.prefetch(batch[at + STAGE].account);
             }
-            if request.id.seq > 0 && request.ops.len() <= REQUEST_OPS_MAX {
-                self.run_request(request, &mut ahead);
-            }
+            self.run_request(request, &mut ahead);
         }
     }
 
