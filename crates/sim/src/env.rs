@@ -118,6 +118,10 @@ impl Env {
         *self.outcome.tally.entry(what).or_default() += times;
     }
 
+    pub fn counted(&self, what: &str) -> u64 {
+        self.outcome.tally.get(what).copied().unwrap_or(0)
+    }
+
     pub fn violation(&mut self, what: String) {
         tracing::error!(what);
         self.outcome.violations.push(format!("at {:.3?}: {what}", self.now));

@@ -112,6 +112,9 @@ impl Simulation {
 
     fn rage(&mut self) {
         let env = &mut self.env;
+        if env.counted("starts") < env.weather.starts_min {
+            env.weather.storm = env.weather.storm.max(env.now + 2 * env.weather.fault_gap);
+        }
         let gap = env.up_to(env.weather.fault_gap).min(env.weather.storm - env.now);
         env.after(gap, Place::Fate, Event::Tick);
         match faults::draw(self.auditor.leader(), env) {

@@ -14,6 +14,8 @@ use std::time::Duration;
 pub(crate) struct Weather {
     /// How long faults go on.
     pub storm: Duration,
+    /// The storm is prolonged until replicas have started this often.
+    pub starts_min: u64,
     /// The longest time between faults.
     pub fault_gap: Duration,
     /// Bit `n` enables the `n`th kind of fault.
@@ -53,12 +55,13 @@ impl Weather {
             drift: one_of(random, &[0, 0, 10, 250]),
             think: ms(one_of(random, &[60, 200, 400])),
             deposit_batches: 0,
+            starts_min: 0,
         }
     }
 
     pub fn for_deposits(self) -> Self {
         let (storm, fault_gap, fault_kinds) = (ms(8_000), ms(100), faults::MIDWAY_DEATHS);
-        Self { storm, fault_gap, fault_kinds, deposit_batches: 20, ..self }
+        Self { storm, fault_gap, fault_kinds, deposit_batches: 20, starts_min: 20, ..self }
     }
 
     /// Ends the network's troubles and the slowest disks.

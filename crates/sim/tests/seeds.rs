@@ -95,6 +95,6 @@ fn ten_thousand_deposits_arrive_exactly_once_on_every_replica() {
     for seed in 0..4 {
         let Outcome { violations, tally } = kestrel_sim::run_deposits(seed);
         assert_eq!((violations, tally["atoms deposited"]), (vec![], 10_000), "seed {seed}");
-        assert!(tally["starts"] > 15, "seed {seed} had few crashes");
+        assert!(tally["starts"] >= 20, "seed {seed} had few crashes");
     }
 }
