@@ -56,6 +56,8 @@ struct Connection {
     writer: WriteHalf<Box<dyn Socket>>,
     buffer: Vec<u8>,
     unflushed: bool,
+    /// Set once a write fails. Reading goes on, since the gateway's last words may say why.
+    is_mute: bool,
     ping_at: Instant,
     silent_pings: u32,
 }
@@ -162,7 +164,7 @@ impl Connection {
     fn new(socket: Box<dyn Socket>) -> Self {
         let (reader, writer) = tokio::io::split(socket);
         let (buffer, ping_at) = (Vec::with_capacity(READ_BYTES), Instant::now() + PING_EVERY);
-        Self { reader, writer, buffer, unflushed: false, ping_at, silent_pings: 0 }
+        Self { reader, writer, buffer, unflushed: false, is_mute: false, ping_at, silent_pings: 0 }
     }
 
     async fn exchange<T>(
@@ -194,8 +196,9 @@ impl Connection {
                     return Err(SessionError::Bye(Goodbye::NoMajority).into());
                 }
             }
-            count = write, if !output.is_empty() || self.unflushed => {
-                let count = count?;
+            count = write, if !self.is_mute && (!output.is_empty() || self.unflushed) => {
+                self.is_mute = count.is_err();
+                let count = count.unwrap_or(0);
                 self.unflushed = count > 0;
                 session.wrote(count);
             }

@@ -83,7 +83,8 @@ async fn a_busy_client_whose_session_was_forgotten_goes_on_under_a_new_one() -> 
     client.run(cancel()).await?;
     let visit =
         |_| async { anyhow::Ok(venue.client(Some(&key), None).await?.run(cancel()).await?) };
-    futures_util::future::try_join_all((0..130).map(visit)).await?;
+    // Just enough to push it out. More would push out each other, and refuse those with lower ids.
+    futures_util::future::try_join_all((0..128).map(visit)).await?;
 
     // It always has something under way, so it must pause by itself to change its id.
     let mut previous = client.submit(vec![cancel()], None);

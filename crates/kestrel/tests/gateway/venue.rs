@@ -35,6 +35,11 @@ impl Venue {
             terms: MarketTerms::default(),
         };
         operator.admin(Admin::ListMarket { spec, mark: Ticks(1_000) }).await?;
+        // Tests dial gateways by hand, so both must be serving.
+        let key = KeyFile::load(&cluster.config().operator_key())?;
+        for gateway in [1, 2] {
+            connect(&cluster, Some(&key), Some(gateway)).await?;
+        }
         Ok(Self { cluster, operator })
     }
 
