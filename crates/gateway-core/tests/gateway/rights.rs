@@ -62,7 +62,7 @@ fn a_revoked_key_sees_nothing_after_its_revocation_and_cannot_log_on() {
 fn a_key_revoked_while_its_look_up_is_under_way_does_not_log_on() {
     let mut rig = Rig::new(1, Settings::default());
     let owner = rig.log_on(1, 0, Updates::FromNow);
-    let trader = rig.add(session(1, 1, Updates::FromNow));
+    let trader = rig.add(session(1, 1, Updates::AnswersOnly));
     let is_reply = |message: &FromReplica| matches!(message, FromReplica::Reply { .. });
     let (node, reply) = loop {
         rig.run_ms(10);
