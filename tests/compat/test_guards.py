@@ -80,10 +80,23 @@ def test_a_revoked_trade_key_stops_working(venue: Venue) -> None:
         subprocess.run([BINARY, "key", *words, *map(str, files)], check=True)
 
     key_command("add", agent.address)
-    assert "resting" in venue.post("/exchange", signed(agent.key.hex(), buy("2000"), now())).text
+    request = signed(agent.key.hex(), buy("2000"), now())
+    first = venue.post("/exchange", request).text
+    assert "resting" in first
     key_command("revoke", "2")
+    assert requests.post(venue.urls[1] + "/exchange", json=request, timeout=30).text == first
     assert "may not" in refusal(venue, signed(agent.key.hex(), buy("2001"), now()))
     assert len(venue.info(type="openOrders", user=venue.wallets[2]["address"])) == 1
+
+
+def test_a_resend_gets_its_first_answer_after_its_nonce_has_aged_out(venue: Venue) -> None:
+    key, nonce = venue.wallets[4]["private_key"], now() - 2 * DAY_MS + 8_000
+    request = signed(key, buy("2000"), nonce)
+    first = venue.post("/exchange", request).text
+    assert "resting" in first
+    time.sleep(max(0, nonce + 2 * DAY_MS + 100 - now()) / 1000)
+    assert venue.post("/exchange", request).text == first
+    assert "Invalid nonce" in refusal(venue, signed(key, buy("2001"), nonce + 1))
 
 
 def test_bad_requests_are_refused_by_name(venue: Venue) -> None:

@@ -119,7 +119,7 @@ impl Venue {
         self.signers.lock().get(&address).copied()
     }
 
-    /// An address's key, if it has a live one now.
+    /// An address's key, live or revoked, if it has one now.
     pub async fn current_key(&self, address: Hex<20>) -> Result<Option<KeyInfo>> {
         let query = Query::Key { account: None, key: PublicKey::Address(address.0) };
         match ask!(self, query, Reply::Key(it) => it) {

@@ -88,11 +88,12 @@ impl Keys {
         rows.filter(|(_, row)| !row.revoked).map(|((_, id), row)| (*id, row.grant))
     }
 
-    /// The live key with this public half. An address needs no account.
+    /// The live key with this public half, or without an account, the address.
     pub fn find(&self, account: Option<AccountId>, key: PublicKey) -> Option<(KeyRef, KeyRow)> {
-        let account = account.or_else(|| self.address_holder(key))?;
-        let found = (account, *self.by_public.get(&(key, account))?);
-        Some((found, self.get(found).filter(|row| !row.revoked)?))
+        let holder = account.or_else(|| self.address_holder(key))?;
+        let found = (holder, *self.by_public.get(&(key, holder))?);
+        // An address is found even when revoked, so that its resends reach their first answers.
+        Some((found, self.get(found).filter(|row| !row.revoked || account.is_none())?))
     }
 
     fn address_holder(&self, key: PublicKey) -> Option<AccountId> {

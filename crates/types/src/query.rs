@@ -11,7 +11,7 @@ pub const PAGE_MAX: u32 = 5_000;
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each variant's text covers its fields")]
 pub enum Query {
-    /// A key's rights. An address key needs no `account`. Gives [`Reply::Key`].
+    /// A key's rights. An address needs no `account`, and is then found even if revoked. Gives [`Reply::Key`].
     Key { account: Option<AccountId>, key: PublicKey },
     /// An account's live keys. Gives [`Reply::Keys`].
     Keys(AccountId),

@@ -19,6 +19,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1_000;
+const NONCE_OUT_OF_RANGE: &str =
+    "Invalid nonce: it must be a time within the last two days or the next one.";
 /// One operation of a request is kept for the mark.
 const ITEMS_MAX: usize = REQUEST_OPS_MAX - 1;
 
@@ -74,11 +76,10 @@ async fn run(venue: &Venue, mut signed: Signed) -> Result<Value> {
         return invalid("vaultAddress is not supported: a vault is a program, so call it.");
     }
     let now = wall_clock().0;
-    if !(now.saturating_sub(2 * DAY_MS)..now + DAY_MS).contains(&signed.nonce) {
-        return invalid(
-            "Invalid nonce: it must be a time within the last two days or the next one.",
-        );
+    if signed.nonce >= now + DAY_MS {
+        return invalid(NONCE_OUT_OF_RANGE);
     }
+    let too_old = signed.nonce < now.saturating_sub(2 * DAY_MS);
     let hash = signed.hash();
     // Parsed JSON can be many times its text, and the signer is not known yet.
     signed.action = Value::Null;
@@ -88,7 +89,9 @@ async fn run(venue: &Venue, mut signed: Signed) -> Result<Value> {
     if !ops.iter().any(|op| matches!(op, Op::Place { .. })) {
         ops.push(ids.mark());
     }
-    let expires = signed.expires_after.map(Millis);
+    // An action that is too old may have run in its day. Sent as expired, it cannot run now, but
+    // still finds that answer.
+    let expires = if too_old { Some(Millis::ZERO) } else { signed.expires_after.map(Millis) };
     let ack = match venue.handle.submit(key, SessionId(signed.nonce), 1, expires, ops).await {
         Err(ClientError::Refused(Refusal::Superseded)) => {
             return invalid("Invalid nonce: too low.");
@@ -98,6 +101,11 @@ async fn run(venue: &Venue, mut signed: Signed) -> Result<Value> {
     };
     if !ids.appear_in(&ack.update) {
         return invalid(format!("Invalid nonce: duplicate nonce {}.", signed.nonce));
+    }
+    if too_old
+        && matches!(ack.update.events[..], [Event::Rejected { reason: Reject::Expired, .. }, ..])
+    {
+        return invalid(NONCE_OUT_OF_RANGE);
     }
     statuses::response(&batch, &ack.update)
 }
