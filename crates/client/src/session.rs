@@ -7,7 +7,7 @@
 use ed25519_dalek::{Signer, SigningKey};
 use kestrel_types::{client_wire::*, codec, node_wire::ControlReply, *};
 use smallvec::SmallVec;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 /// The position of [`ToGateway::Request`] in its enum.
 const REQUEST_TAG: u8 = 1;
@@ -90,7 +90,8 @@ pub struct Session<T = ()> {
     next_seq: u64,
     /// Set if new requests wait for a new id.
     is_retiring: bool,
-    unanswered: VecDeque<Unanswered<T>>,
+    /// By number. Refusals overtake the answers to earlier requests, so any of them may go next.
+    unanswered: BTreeMap<u64, Unanswered<T>>,
     updates: Updates,
     cursors: BTreeMap<Stream, Option<u64>>,
     watches_blocks: bool,
@@ -115,7 +116,7 @@ impl<T> Session<T> {
             welcome: None,
             next_seq: 1,
             is_retiring: false,
-            unanswered: VecDeque::new(),
+            unanswered: BTreeMap::new(),
             updates: Updates::AnswersOnly,
             cursors: BTreeMap::new(),
             watches_blocks: false,
@@ -143,7 +144,7 @@ impl<T> Session<T> {
 
     /// The requests without a final answer, oldest first.
     pub fn unanswered(&self) -> impl ExactSizeIterator<Item = (u64, &T)> {
-        self.unanswered.iter().map(|request| (request.seq, &request.tag))
+        self.unanswered.values().map(|request| (request.seq, &request.tag))
     }
 
     /// The bytes to write to the connection.
@@ -170,12 +171,15 @@ impl<T> Session<T> {
 
     /// Whether it is retiring, and all that it sent under its id is settled.
     pub(crate) fn has_retired(&self) -> bool {
-        self.is_retiring && self.unanswered.front().is_none_or(|oldest| !oldest.sent)
+        self.is_retiring && self.unanswered.values().next().is_none_or(|oldest| !oldest.sent)
     }
 
     /// Goes on under a new id from the next connection.
     pub(crate) fn renew(&mut self, id: SessionId) {
-        assert!(self.unanswered.iter().all(|request| !request.sent), "a resend keeps its identity");
+        assert!(
+            self.unanswered.values().all(|request| !request.sent),
+            "a resend keeps its identity"
+        );
         (self.id, self.is_retiring) = (id, false);
         self.disconnected();
     }
@@ -193,14 +197,13 @@ impl<T> Session<T> {
         if self.is_ready() && !self.is_retiring {
             request.send(&mut self.output);
         }
-        self.unanswered.push_back(request);
+        self.unanswered.insert(seq, request);
         seq
     }
 
     /// Takes back a request if it was never sent, so that it will never run.
     pub fn withdraw(&mut self, seq: u64) -> Option<T> {
-        let at = self.unanswered.binary_search_by_key(&seq, |request| request.seq).ok()?;
-        if self.unanswered[at].sent { None } else { self.settle(seq) }
+        if self.unanswered.get(&seq)?.sent { None } else { self.settle(seq) }
     }
 
     /// Follows a stream from a cursor, or from now on, across connections.
@@ -327,7 +330,7 @@ impl<T> Session<T> {
         if let (Some(key), Updates::FromNow) = (key, self.updates) {
             self.updates = Updates::After(key.last_update);
         }
-        for request in self.unanswered.iter_mut().filter(|it| it.sent || !self.is_retiring) {
+        for request in self.unanswered.values_mut().filter(|it| it.sent || !self.is_retiring) {
             request.send(&mut self.output);
         }
         for (&stream, &after) in &self.cursors {
@@ -366,11 +369,7 @@ impl<T> Session<T> {
     }
 
     fn settle(&mut self, seq: u64) -> Option<T> {
-        let at = match self.unanswered.front() {
-            Some(oldest) if oldest.seq == seq => 0,
-            _ => self.unanswered.binary_search_by_key(&seq, |request| request.seq).ok()?,
-        };
-        self.unanswered.remove(at).map(|request| request.tag)
+        self.unanswered.remove(&seq).map(|request| request.tag)
     }
 }
 
