@@ -24,6 +24,11 @@ The price is trust: those boundaries are not computed independently. Two checks 
 that it starts from, so a replica cannot hide its own divergence under a peer's changes, nor take a diverged
 peer's. And the next load checks the whole state against the hash.
 
+A third danger took the simulator 48,000 seeds. The first design adopted a run at once and fetched its blocks
+afterwards. Three replicas adopted a boundary that only one had executed, that one's disk was wiped, and no archive
+had those fills. All five then waited for them, although three still held the log that would have produced them. Now
+a replica whose log reaches back fetches the blocks first, and executes if they do not come within a second.
+
 Applying a minute of runs merged into one would skip most of the work, since the same accounts change every
 second. It was not built: the machine accepts only the changes of a real boundary, and a merged run deletes calls
 that it never saw.

@@ -15,6 +15,9 @@ pub(crate) enum ToArchivist {
     Block(Vec<Chunk>),
     /// No block up to this boundary will be executed here.
     Skipped(Boundary),
+    /// The blocks up to this boundary will be skipped if they can be fetched first. Replaces the
+    /// last such wish.
+    Prefetch(Boundary),
     /// Asks for [`ToCheckpointer::Archived`] once every block up to this boundary is durable.
     Sync(Boundary),
     Answer(Ticket, Vec<Vec<Chunk>>),
@@ -28,6 +31,7 @@ pub(crate) struct Archivist {
     executed: VecDeque<Vec<Chunk>>,
     /// Every block before this one must come from a peer, unless it is here already.
     skipped_before: BlockId,
+    prefetch_before: BlockId,
     /// Blocks before this one count as present, although nobody had them.
     lost_before: BlockId,
     sourceless_since: Option<Duration>,
@@ -43,6 +47,7 @@ impl Archivist {
             repairer: repair::Repairer::new(config, board),
             executed: VecDeque::new(),
             skipped_before: BlockId::FIRST,
+            prefetch_before: BlockId::FIRST,
             lost_before: BlockId::FIRST,
             sourceless_since: None,
             sync: None,
@@ -51,6 +56,14 @@ impl Archivist {
 
     fn next(&self) -> BlockId {
         self.archive.reader().next().unwrap_or(BlockId::FIRST).max(self.lost_before)
+    }
+
+    /// Unlike filling a gap, this never leaves a hole, and never gives the archive up.
+    fn prefetch(&mut self, world: &mut dyn World) {
+        let (now, next) = (world.elapsed(), self.next());
+        if !self.asker.is_waiting(now) && self.asker.choose(now, |note| note.has_block(next)) {
+            self.asker.ask(Ask::Blocks(next), world);
+        }
     }
 
     fn fetch(&mut self, world: &mut dyn World) -> Result<()> {
@@ -87,13 +100,16 @@ impl Logic for Archivist {
             ToArchivist::Skipped(boundary) => {
                 self.skipped_before = self.skipped_before.max(last_block(boundary).next());
             }
+            ToArchivist::Prefetch(boundary) => self.prefetch_before = last_block(boundary).next(),
             ToArchivist::Sync(boundary) => self.sync = Some(boundary),
             ToArchivist::Answer(ticket, blocks) if self.asker.accepts(ticket) => {
-                if blocks.is_empty() {
+                let next = self.next();
+                let leaves_hole = |block: &Vec<Chunk>| block[0].block > next;
+                if blocks.first().is_none_or(|it| leaves_hole(it) && next >= self.skipped_before) {
                     self.asker.drop_source(world.elapsed());
-                } else {
-                    self.sourceless_since = None;
+                    return Ok(());
                 }
+                self.sourceless_since = None;
                 blocks.iter().try_for_each(|block| self.archive.append(block))?;
                 // Left unsynced, a long fetch would pile up in front of the log's syncs.
                 self.archive.sync()?;
@@ -126,11 +142,14 @@ impl Logic for Archivist {
         if ready.is_some() {
             return Ok(AGAIN);
         }
-        if !has_gap {
-            self.sourceless_since = None;
+        self.sourceless_since.take_if(|_| !has_gap);
+        if has_gap {
+            self.fetch(world)?;
+        } else if next < self.prefetch_before {
+            self.prefetch(world);
+        } else {
             return self.repairer.work(&mut self.archive, world);
         }
-        self.fetch(world)?;
         Ok(Some(world.elapsed() + FETCH_POLL))
     }
 }

@@ -54,6 +54,10 @@ impl Note {
     pub fn has_run_after(&self, boundary: Boundary) -> bool {
         (self.runs_after..self.saved).contains(&boundary)
     }
+
+    pub fn has_block(&self, block: BlockId) -> bool {
+        self.archive.is_some_and(|(first, end)| (first..end).contains(&block))
+    }
 }
 
 /// Pairs an answer with its question.

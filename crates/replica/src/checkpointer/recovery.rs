@@ -5,22 +5,26 @@
 //!   in proportion to what changed, however long the boundary's programs computed.
 //! - If neither the log nor any peer's runs join on, *transfer* a peer's whole checkpoint.
 //!
-//! The blocks that this skips are the archivist's to fetch, which it does meanwhile.
+//! The blocks that this skips are the archivist's to fetch. While the log could still produce a
+//! boundary's blocks, they are fetched *before* its run is adopted. Otherwise a majority could skip
+//! blocks that only one disk has.
 
 use super::{Checkpointer, open_store, position_at};
 use crate::{
-    Result, archivist::ToArchivist, executor::ToExecutor, monitor::ToMonitor, orderer::ToOrderer,
-    peer::*, publisher::ToPublisher, stage::*,
+    Result, archivist::ToArchivist, board::last_block, executor::ToExecutor, monitor::ToMonitor,
+    orderer::ToOrderer, peer::*, publisher::ToPublisher, stage::*,
 };
 use kestrel_checkpoint::*;
 use kestrel_machine::{Machine, record_hash};
-use kestrel_types::Boundary;
+use kestrel_types::{BlockId, Boundary};
 use std::time::Duration;
 
 /// Further behind than this with no runs on offer, a transfer beats executing the log.
 const EXECUTED_BOUNDARIES_MAX: u64 = 120;
 /// After this many failed tries, a run counts as damaged wherever it is on offer.
 const SETBACKS_MAX: u32 = 8;
+/// How long the archive may stand still before the log is executed instead.
+const ARCHIVE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The executor's request for a machine.
 pub(crate) struct Handback {
@@ -35,9 +39,21 @@ enum Fetch {
     Checkpoint(Box<Transfer>),
 }
 
+/// What peers can give.
+struct Offers {
+    /// The last of the runs that join on to the tip, if their blocks can be had too.
+    runs_to: Option<Boundary>,
+    /// By how many boundaries the newest checkpoint is ahead of the tip.
+    ahead: u64,
+    /// Where this replica's own archive ends.
+    archived_before: BlockId,
+}
+
 enum Move {
     Wait,
     Ask(Request),
+    /// Waits for the archive, which should get as far as this boundary.
+    Prefetch(Boundary),
     StartTransfer,
     Load,
     Finish(Box<Machine>),
@@ -49,11 +65,13 @@ pub(super) struct Recovering {
     fetch: Option<Fetch>,
     /// Failed tries at the next run.
     setbacks: u32,
+    /// Where the archive ends, and since when it has been awaited there.
+    archive_wait: Option<(BlockId, Duration)>,
 }
 
 impl From<Handback> for Recovering {
     fn from(Handback { machine, needs }: Handback) -> Self {
-        Self { machine, needs, fetch: None, setbacks: 0 }
+        Self { machine, needs, fetch: None, setbacks: 0, archive_wait: None }
     }
 }
 
@@ -91,6 +109,7 @@ impl Checkpointer {
         match self.next_move(&mut state, cut_off, now) {
             Move::Wait => {}
             Move::Ask(request) => self.asker.ask(Ask::State(request), world),
+            Move::Prefetch(boundary) => world.send(ToArchivist::Prefetch(boundary)),
             Move::StartTransfer => {
                 tracing::info!(%tip, "fetching a checkpoint from peers");
                 (state.machine, state.setbacks) = (None, 0);
@@ -99,6 +118,7 @@ impl Checkpointer {
             Move::Load => (state.machine, wake) = (self.load(world)?, AGAIN),
             Move::Finish(machine) => {
                 self.board.lock().state_waits_for = None;
+                world.send(ToArchivist::Prefetch(Boundary(0)));
                 world.send(ToExecutor::Machine(machine, Box::new(position)));
                 return Ok(AGAIN);
             }
@@ -128,7 +148,8 @@ impl Checkpointer {
         // A run that is still under way has lost its source.
         state.setbacks += u32::from(state.fetch.take().is_some());
         let gave_up = state.setbacks >= SETBACKS_MAX;
-        let (on_offer, ahead) = self.offers(now);
+        let Offers { runs_to, ahead, archived_before } = self.offers(cut_off, now);
+        let on_offer = runs_to.is_some();
         // From nothing, a checkpoint is less to fetch than all the runs that led to it.
         let joins = on_offer && tip.0 > 0 && !(gave_up && cut_off);
         if !joins && ahead > if cut_off { 0 } else { EXECUTED_BOUNDARIES_MAX } {
@@ -137,7 +158,13 @@ impl Checkpointer {
         if state.machine.is_none() {
             return if !cut_off || on_offer { Move::Load } else { Move::Wait };
         }
-        if (cut_off || !gave_up) && self.asker.choose(now, |note| note.has_run_after(tip)) {
+        if !cut_off && archived_before <= last_block(Boundary(tip.0 + 1)) {
+            state.archive_wait.take_if(|(end, _)| *end != archived_before);
+            let (_, since) = *state.archive_wait.get_or_insert((archived_before, now));
+            if let Some(boundary) = runs_to.filter(|_| now < since + ARCHIVE_PATIENCE) {
+                return Move::Prefetch(boundary);
+            }
+        } else if (cut_off || !gave_up) && self.asker.choose(now, |note| note.has_run_after(tip)) {
             let download = Download::new(FileName::Run(Boundary(tip.0 + 1)));
             let request = download.request();
             state.fetch = Some(Fetch::Run(download));
@@ -146,12 +173,18 @@ impl Checkpointer {
         state.machine.take_if(|_| !cut_off).map_or(Move::Wait, Move::Finish)
     }
 
-    /// Whether a peer has the next run, and by how much the newest checkpoint is ahead of the tip.
-    fn offers(&self, now: Duration) -> (bool, u64) {
+    fn offers(&self, cut_off: bool, now: Duration) -> Offers {
         let (tip, facts) = (self.store.tip().boundary, self.board.lock());
-        let mut notes = facts.sound_peers(now).map(|(_, note)| note);
+        let notes = facts.sound_peers(now).map(|(_, note)| note);
         let ahead = notes.clone().map(|note| note.checkpoint.0.saturating_sub(tip.0)).max();
-        (notes.any(|note| note.has_run_after(tip)), ahead.unwrap_or(0))
+        let archived_before = facts.archived_before;
+        let archive_follows = cut_off
+            || facts.archive_has_gap
+            || archived_before > last_block(Boundary(tip.0 + 1))
+            || notes.clone().any(|note| note.has_block(archived_before));
+        let sources = notes.filter(|note| archive_follows && note.has_run_after(tip));
+        let runs_to = sources.map(|note| note.saved).max();
+        Offers { runs_to, ahead: ahead.unwrap_or(0), archived_before }
     }
 
     /// Output will not go on where it stopped. Until that is certain, feeds are left alone.
