@@ -1,6 +1,7 @@
 //! A cluster's life: restarts, catching up, changes of members, and a replica that goes wrong.
 
 use crate::traffic::*;
+use crate::user::until;
 use crate::venue::*;
 use kestrel_net::NodeName;
 use kestrel_types::node_wire::{Fault, ReplicaRole, ReplicaStatus};
@@ -34,10 +35,15 @@ async fn a_replica_that_falls_behind_takes_recorded_changes_and_the_archive() {
     let mut venue = Venue::open(&[RICH; 2]).await;
     let traffic = Traffic::start(&venue);
     let late = venue.replicas().await[1];
-    venue.inject(late, Fault::Stall { for_ms: 5_000 }).await.unwrap();
-    let adopted = |it: &ReplicaStatus| it.timings.iter().any(|it| it.stage == "adopt_boundary");
-    venue.status_when(late, "it to adopt a boundary", adopted).await;
-    venue.heal().await;
+    // On a starved machine the others may not get far enough ahead, or executing may win the race.
+    let stall_until_it_adopts = async || {
+        venue.inject(late, Fault::Stall { for_ms: 5_000 }).await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+        venue.heal().await;
+        let timings = venue.status_when(late, "a status", |_| true).await.timings;
+        timings.iter().any(|it| it.stage == "adopt_boundary").then_some(())
+    };
+    until("it to adopt a boundary", stall_until_it_adopts).await;
     traffic.stop().await;
     venue.assert_archive_is_whole(late).await;
     venue.audit().await;
