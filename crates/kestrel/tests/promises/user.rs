@@ -22,6 +22,11 @@ impl History {
         self.0.lock().unwrap().push((now(), record));
     }
 
+    /// Adds records that belong before all others, though they could only be made now.
+    pub fn add_first(&self, records: Vec<Record>) {
+        self.0.lock().unwrap().splice(..0, records.into_iter().map(|record| (Millis(0), record)));
+    }
+
     pub fn read<T>(&self, reader: impl FnOnce(&[(Millis, Record)]) -> T) -> T {
         reader(&self.0.lock().unwrap())
     }

@@ -78,6 +78,7 @@ impl HttpTrader {
             }
         }
         assert!(!ran.is_empty());
+        let mut sent = Vec::new();
         for (nonce, order, status) in outcomes {
             let update = ran.remove(&nonce);
             assert_eq!(status.is_some(), update.is_some(), "nonce {nonce}: {status:?}, {update:?}");
@@ -92,8 +93,9 @@ impl HttpTrader {
             let state = if fills.sum::<Lots>() == order.lots { "filled" } else { "resting" };
             assert_eq!(status[state]["oid"], client_id.0, "{status} for {update:?}");
             let ops = vec![Op::place(Order { client_id, ..order })].into();
-            venue.history.add(Record::Sent(Request { account, id, expires: None, ops }));
+            sent.push(Record::Sent(Request { account, id, expires: None, ops }));
         }
+        venue.history.add_first(sent);
         assert!(ran.is_empty(), "never sent: {ran:?}");
     }
 }
