@@ -1,0 +1,48 @@
+# What random faults under peak load found
+
+The simulator and the small process tests were clean long before these runs. Every fault below needed
+size: tens of thousands of connections, or one very busy maker. None was a wrong or lost result in
+the replicas. Each was a client that stopped getting its results.
+
+## Busy makers never caught up
+
+In 80 s of faults on one machine, the 10,000 busiest makers were away for 0.4 s. Acknowledgements
+then climbed from 150,000 to 260,000 a second and stayed there, and the busiest makers' answers came
+44 s after the load had stopped. Answers waited behind a stream that resumed from the archive, barely
+as fast as it grew. Gateways now resume from their memory of recent blocks.
+
+## One connection of 40,000 went quiet
+
+In the first ten minutes on separate machines, one account got no update for the last 170 s, while
+its requests went on running. The checker saw it only at the end, as a stream that was 361 updates
+short. Two gateways were at their limit of open files then, because clients do not move back to a
+gateway that has restarted.
+
+**The cause was not found.** One candidate is a history query that was always retried on the same
+replica, and another a client waiting inside a frame. Queries now move on to other replicas, a
+gateway drops a connection that has waited for 10 to 20 s without progress, and the load generator
+counts only whole messages as a sign of life. With the same faults, the next run had no violation and
+no gateway dropped anyone as stuck. One clean run says little about a fault that hit once.
+
+## A stall that looked like lost history
+
+In the first twenty minutes on one machine, thousands of clients were told that their cursors were
+older than the archive, soon after a replica had been wiped. They had been away for 14 s, and the
+archive held 105 s.
+
+The wrong guess was the archive: a half-rebuilt replica, or a missing file taken for retention. Two
+numbers pointed elsewhere. The clients that were not faulted lost a ninth of their flow, and there
+were nine load threads. And requests were being sent up to 109 s late.
+
+The busiest maker had come back with 360,000 requests. The gateway admitted the first and refused the
+rest, and the refusals overtook the answers. The client library removed each from the middle of a
+queue, which is quadratic. Its thread stalled for minutes, so the other clients on it really had been
+away for too long. The queue is now a tree:
+
+| | Queue | Tree |
+|---|---|---|
+| Latest send, with 5 of 20 makers away for 13.6 s at 100,000 operations/s | 30.3 s | 1.6 s |
+| Latest send, in the part of the peak run where the stall began | 109 s, over the whole run | 0.4 s |
+
+The lesson that remains is how short the default archive is at peak load: a client that is away for
+two minutes cannot resume.
