@@ -1,8 +1,8 @@
 # What random faults under peak load found
 
 The simulator and the small process tests were clean long before these runs. Every fault below needed
-size: tens of thousands of connections, or one very busy maker. None was a wrong or lost result in
-the replicas. Each was a client that stopped getting its results.
+size: tens of thousands of connections, or one very busy maker. Each was a client that stopped
+getting its results.
 
 ## Busy makers never caught up
 
@@ -27,7 +27,7 @@ no gateway dropped anyone as stuck. One clean run says little about a fault that
 ## A stall that looked like lost history
 
 In the first twenty minutes on one machine, thousands of clients were told that their cursors were
-older than the archive, soon after a replica had been wiped. They had been away for 14 s, and the
+older than the archive, soon after a replica had been wiped. They should have been away for 14 s, and the
 archive held 105 s.
 
 The wrong guess was the archive: a half-rebuilt replica, or a missing file taken for retention. Two
@@ -41,7 +41,7 @@ away for too long. The queue is now a tree:
 
 | | Queue | Tree |
 |---|---|---|
-| Latest send, with 5 of 20 makers away for 13.6 s at 100,000 operations/s | 30.3 s | 1.6 s |
+| Latest send, with 5 of 20 makers away for 13.6 s at 100,000 operations/s | 30.3 s, in a 32 s run with an outage too | 1.6 s, in a 20 s run |
 | Latest send, in the part of the peak run where the stall began | 109 s, over the whole run | 0.4 s |
 
 The lesson that remains is how short the default archive is at peak load: a client that is away for
