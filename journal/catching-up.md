@@ -42,6 +42,7 @@ that it never saw.
 | Pieces of 1 MiB, each synced before the next is asked for; LZ4; orders loaded by one thread | Busy | 17.7 s | 56.8 s | 19.4 s | 94.0 s |
 | Pieces of 2 MiB, written while the next travels; zstd; orders loaded by a pipeline of threads | Busy | 6.9 s | 45.2 s | 24.3 s | 76.4 s |
 | The same (a084065) | Quiet | | 16.6 s | | 31.3 s |
+| The same, with blocks fetched before their run (257d6ba) | The busy one, with little else running | | 13.6 s | | 23.4 s |
 
 The first guess was that bytes on the wire would set the time. On one machine they are the smallest part: an order
 is 11 bytes there, and building the books is what costs. Time spent loading also counts again, because it is
@@ -57,7 +58,8 @@ tune, and never more than 2 MiB in front of the log's traffic. On the quiet mach
 
 ## What is left
 
-With the full mix of calls and 9.1 GB, `failover.toml` replayed at 3.2 times live speed, and `backlog.toml` at 6.3.
+With the full mix of calls and 9.1 GB, `failover.toml` replayed at 3.2 and 3.9 times live speed in two runs, and
+`backlog.toml` at 6.3 and 5.3.
 Fetching, decoding and applying a run take turns on one thread, so overlapping them is the next gain. Fetching a
 checkpoint could likewise overlap loading it, since shards arrive in key order, but a change of source can move the
 checkpoint's boundary, and the load would then have to start again.
