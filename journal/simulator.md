@@ -23,7 +23,8 @@ much: not that some replica answers, but that every member gives the same readin
 
 The loss of fills was the only failure in seeds 0 to 100,000 at f44ab7d. They took 12 minutes in 12
 processes, and covered 217 simulated hours, 900,000 faults, 280,000 leaders, 25 million acknowledged
-requests and 3.2 million calls. After the fix (37bd7cd), 15,000 more seeds passed. That the worst bug
+requests and 3.2 million calls. After the fix (37bd7cd), 15,000 more seeds passed, and then seeds
+200,000 to 302,000 at 257d6ba. That the worst bug
 was also the rarest suggests that more seeds would still find more.
 
 ## Where the simulator was wrong
