@@ -44,5 +44,8 @@ away for too long. The queue is now a tree:
 | Latest send, with 5 of 20 makers away for 13.6 s at 100,000 operations/s | 30.3 s, in a 32 s run with an outage too | 1.6 s, in a 20 s run |
 | Latest send, in the part of the peak run where the stall began | 109 s, over the whole run | 0.4 s |
 
+That first run, at 7c814f6, broke the rules Durable, Conservation and CallOrder for the stalled clients.
+With the fix, the same scenario and seed ran its whole twenty minutes without a violation (257d6ba).
+
 The lesson that remains is how short the default archive is at peak load: a client that is away for
 two minutes cannot resume.
