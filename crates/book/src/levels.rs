@@ -1,19 +1,21 @@
 //! The price levels of all books, and which of them changed.
 //!
-//! Levels live in one hash table, so reaching one costs a single cache miss that can be
-//! prefetched. The ordered ladders are touched only when a level appears or empties.
+//! An order names its level by number, and takes its market, side and price from there. So only
+//! placing looks a level up. The ordered ladders are touched only when a level fills or empties.
 
 use crate::ladder::Ladder;
 use crate::order::{Chain, Resting};
-use crate::table::{Entry, Seed, Table};
-use bytemuck::Zeroable;
+use crate::{Arena, Hash, Index, ORDERS_MAX};
 use kestrel_types::*;
 
 /// Names a level. Keys sort by market, then bids before asks, then best price first.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Key(u64);
 
 impl Key {
+    /// Orders that wait for a trigger have levels of their own, which no book shows.
+    const WAITING: u64 = 1 << 63;
+
     #[inline]
     pub fn new(market: MarketId, side: Side, price: Ticks) -> Self {
         let rank = price.0 ^ (side as u32).wrapping_sub(1);
@@ -22,10 +24,17 @@ impl Key {
 
     #[inline]
     pub fn of(order: &Resting) -> Self {
-        Self::new(order.market, order.side, order.price)
+        let waiting = if order.flags.waiting() { Self::WAITING } else { 0 };
+        Self(Self::new(order.market, order.side, order.price).0 | waiting)
     }
 
-    fn parts(self) -> (MarketId, Side, Ticks) {
+    #[inline]
+    pub fn waiting(self) -> bool {
+        self.0 & Self::WAITING != 0
+    }
+
+    #[inline]
+    pub fn parts(self) -> (MarketId, Side, Ticks) {
         let side = if self.0 >> 32 & 1 == 0 { Side::Buy } else { Side::Sell };
         let price = Ticks(self.0 as u32 ^ (side as u32).wrapping_sub(1));
         (MarketId((self.0 >> 33) as u16), side, price)
@@ -37,49 +46,50 @@ fn ladder_of(market: MarketId, side: Side) -> usize {
     usize::from(market.0) * 2 + side as usize
 }
 
-/// One level.
-#[derive(Clone, Copy, Zeroable)]
+/// Where a level is stored. It is reused once the level is gone.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LevelId(pub u32);
+
+/// One level. One that empties while it is noted lasts until the changes are drained.
+#[derive(Clone, Copy, Default)]
+#[repr(align(32))]
 pub(crate) struct Queue {
-    /// The key, with [`Queue::LIVE`] and perhaps [`Queue::NOTED`].
-    tagged_key: u64,
+    pub key: Key,
     pub lots: u64,
     pub chain: Chain,
+    /// Its size at the last delta, or else [`UNCHANGED`].
+    before: u64,
 }
 
-impl Queue {
-    const LIVE: u64 = 1 << 63;
-    /// Its size at the last delta is in `Levels::before`.
-    const NOTED: u64 = 1 << 62;
-
-    #[inline]
-    fn key(&self) -> Key {
-        Key(self.tagged_key & !(Self::LIVE | Self::NOTED))
-    }
-}
-
-impl Entry for Queue {
-    #[inline]
-    fn is_empty(&self) -> bool {
-        self.tagged_key == 0
-    }
-
-    #[inline]
-    fn hash(&self, seed: Seed) -> u32 {
-        seed.hash(self.key().0, 0)
-    }
-}
+const UNCHANGED: u64 = u64::MAX;
 
 pub(crate) struct Levels {
-    table: Table<Queue>,
+    /// The first is unused, for hints that find none.
+    queues: Arena<Queue>,
+    free: Vec<LevelId>,
+    index: Index,
     ladders: Vec<Ladder>,
-    /// Sizes before a change. A level that emptied and came back is here again; the first counts.
-    before: Vec<(Key, u64)>,
+    noted: Vec<LevelId>,
+    /// Room for sorting the changes.
+    changes: Vec<(u64, u64)>,
     pub noting: bool,
+}
+
+impl std::ops::Index<LevelId> for Levels {
+    type Output = Queue;
+
+    #[inline(always)]
+    fn index(&self, id: LevelId) -> &Queue {
+        &self.queues[id.0 as usize]
+    }
 }
 
 impl Levels {
     pub fn new() -> Self {
-        Self { table: Table::new(), ladders: Vec::new(), before: Vec::new(), noting: true }
+        let mut queues = Arena::new(ORDERS_MAX / 4);
+        queues.push(Queue::default());
+        let (free, index, ladders, noted, changes) = Default::default();
+        Self { queues, free, index, ladders, noted, changes, noting: true }
     }
 
     pub fn add_market(&mut self) {
@@ -91,79 +101,151 @@ impl Levels {
         &self.ladders[ladder_of(market, side)]
     }
 
-    #[inline]
-    fn hash(&self, key: Key) -> u32 {
-        self.table.seed.hash(key.0, 0)
-    }
-
-    #[inline]
-    pub fn prefetch(&self, key: Key) {
-        self.table.prefetch(self.hash(key));
-    }
-
-    #[inline]
-    pub fn get(&self, key: Key) -> Option<&Queue> {
-        self.table.get(self.hash(key), |queue| queue.key() == key)
-    }
-
-    /// Changes a level, which exists for as long as it has orders.
     #[inline(always)]
-    pub fn update<R>(&mut self, key: Key, change: impl FnOnce(&mut Queue) -> R) -> R {
+    fn hash(&self, key: Key) -> Hash {
+        self.index.hash((key.0, 0))
+    }
+
+    /// The first step of loading a level ahead of its use.
+    #[inline(always)]
+    pub fn prefetch_entry(&self, key: Key) -> Hash {
         let hash = self.hash(key);
-        let mut fresh = Queue { tagged_key: key.0 | Queue::LIVE, ..Queue::zeroed() };
-        let found = self.table.get_mut(hash, |queue| queue.key() == key);
-        let existed = found.is_some();
-        let queue = found.unwrap_or(&mut fresh);
-        if queue.tagged_key & Queue::NOTED == 0 && self.noting {
-            queue.tagged_key |= Queue::NOTED;
-            self.before.push((key, queue.lots));
+        self.index.prefetch(hash);
+        hash
+    }
+
+    /// The second step: reads the index entry, and starts to load the level that it probably names.
+    #[inline(always)]
+    pub fn prefetch_likely(&self, hash: Hash) -> LevelId {
+        let likely = LevelId(self.index.get(hash, |_| true).unwrap_or_default());
+        self.prefetch(likely);
+        likely
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, id: LevelId) {
+        self.queues.prefetch_at(id.0 as usize, 0);
+    }
+
+    /// Starts to load a few levels, whose misses then overlap.
+    pub fn prefetch_all(&self, keys: impl Iterator<Item = Key> + Clone) {
+        keys.clone().for_each(|key| _ = self.prefetch_entry(key));
+        keys.for_each(|key| _ = self.prefetch_likely(self.hash(key)));
+    }
+
+    #[inline(always)]
+    pub fn find(&self, key: Key) -> Option<LevelId> {
+        self.index.get(self.hash(key), |id| self[LevelId(id)].key == key).map(LevelId)
+    }
+
+    /// The level for an order that [`Self::add`] is about to count in.
+    #[inline(always)]
+    pub fn open(&mut self, key: Key) -> LevelId {
+        self.find(key).unwrap_or_else(|| self.create(key))
+    }
+
+    #[inline(never)]
+    fn create(&mut self, key: Key) -> LevelId {
+        let id = self.free.pop().unwrap_or_else(|| {
+            self.queues.push(Queue::default());
+            LevelId(self.queues.len() as u32 - 1)
+        });
+        self.queues[id.0 as usize] = Queue { key, before: UNCHANGED, ..Queue::default() };
+        self.index.insert(self.hash(key), id.0);
+        id
+    }
+
+    #[inline(always)]
+    fn note(&mut self, id: LevelId) -> &mut Queue {
+        let queue = &mut self.queues[id.0 as usize];
+        if queue.before == UNCHANGED && self.noting {
+            queue.before = queue.lots;
+            self.noted.push(id);
         }
-        let result = change(queue);
-        if !existed {
-            self.create(hash, fresh);
-        } else if queue.chain.first().is_none() {
-            self.delete(hash, key);
+        queue
+    }
+
+    /// Adds to a level's size, and gives its list to link an order into.
+    #[inline(always)]
+    pub fn add(&mut self, id: LevelId, lots: Lots) -> &mut Chain {
+        if self[id].lots == 0 {
+            self.show(id);
+        }
+        let queue = self.note(id);
+        queue.lots += lots.0;
+        &mut queue.chain
+    }
+
+    /// Takes from a level's size, and lets `unlink` change its list.
+    #[inline(always)]
+    pub fn take<R>(&mut self, id: LevelId, lots: Lots, unlink: impl FnOnce(&mut Chain) -> R) -> R {
+        let queue = self.note(id);
+        queue.lots -= lots.0;
+        let result = unlink(&mut queue.chain);
+        if queue.lots == 0 {
+            self.hide(id);
         }
         result
     }
 
-    #[inline(never)]
-    fn create(&mut self, hash: u32, queue: Queue) {
-        let (market, side, price) = queue.key().parts();
-        self.table.insert(hash, queue);
-        self.ladders[ladder_of(market, side)].insert(price);
+    /// Counts one of a level's orders at another size, which is above zero.
+    #[inline]
+    pub fn resize(&mut self, id: LevelId, from: Lots, to: Lots) {
+        let queue = self.note(id);
+        queue.lots = queue.lots - from.0 + to.0;
     }
 
     #[inline(never)]
-    fn delete(&mut self, hash: u32, key: Key) {
-        let (market, side, price) = key.parts();
-        self.table.remove(hash, |queue| queue.key() == key);
-        self.ladders[ladder_of(market, side)].remove(price);
+    fn show(&mut self, id: LevelId) {
+        let (market, side, price) = self[id].key.parts();
+        if !self[id].key.waiting() {
+            self.ladders[ladder_of(market, side)].insert(price);
+        }
+    }
+
+    #[inline(never)]
+    fn hide(&mut self, id: LevelId) {
+        let (market, side, price) = self[id].key.parts();
+        if !self[id].key.waiting() {
+            self.ladders[ladder_of(market, side)].remove(price);
+        }
+        if self[id].before == UNCHANGED {
+            self.delete(id);
+        }
+    }
+
+    fn delete(&mut self, id: LevelId) {
+        self.index.remove(self.hash(self[id].key), id.0);
+        self.free.push(id);
     }
 
     /// Gives each level whose size differs from that at the last call, in key order.
     pub fn drain_changes(&mut self, mut each: impl FnMut(MarketId, Side, Level)) {
         const LOOK_AHEAD: usize = 16;
-        self.before.sort_by_key(|&(key, _)| key);
-        self.before.dedup_by_key(|&mut (key, _)| key);
-        for (at, &(key, before)) in self.before.iter().enumerate() {
-            if let Some(&(later, _)) = self.before.get(at + LOOK_AHEAD) {
+        for at in 0..self.noted.len() {
+            if let Some(&later) = self.noted.get(at + LOOK_AHEAD) {
                 self.prefetch(later);
             }
-            let queue = self.table.get_mut(self.hash(key), |queue| queue.key() == key);
-            let lots = queue.map_or(0, |queue| {
-                queue.tagged_key &= !Queue::NOTED;
-                queue.lots
-            });
-            if lots != before {
-                let (market, side, price) = key.parts();
-                each(market, side, Level { price, lots: Lots(lots) });
+            let id = self.noted[at];
+            let Queue { key, lots, before, .. } = self[id];
+            self.queues[id.0 as usize].before = UNCHANGED;
+            if lots != before && !key.waiting() {
+                self.changes.push((key.0, lots));
+            }
+            if lots == 0 {
+                self.delete(id);
             }
         }
-        self.before.clear();
+        self.noted.clear();
+        radsort::sort_by_key(&mut self.changes, |&(key, _)| key);
+        for (key, lots) in self.changes.drain(..) {
+            let (market, side, price) = Key(key).parts();
+            each(market, side, Level { price, lots: Lots(lots) });
+        }
     }
 
     pub fn bytes(&self) -> usize {
-        self.table.bytes() + self.ladders.iter().map(Ladder::bytes).sum::<usize>()
+        let ladders = self.ladders.iter().map(Ladder::bytes).sum::<usize>();
+        self.queues.bytes() + size_of_val(&self.free[..]) + self.index.bytes() + ladders
     }
 }

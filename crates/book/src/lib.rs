@@ -10,12 +10,12 @@ mod delay;
 mod index;
 mod ladder;
 mod levels;
+mod nodes;
 mod order;
 mod pages;
-mod table;
 
 pub use arena::{Arena, prefetch, prefetch_line};
 pub use books::{Books, ORDERS_MAX, bulk};
 pub use delay::{Delay, HINT_DISTANCE};
-pub use index::Index;
+pub use index::{Hash, Index};
 pub use order::{Chain, Flags, Place, Resting, Slot};

@@ -1,10 +1,9 @@
-//! A live order as it is stored, and the handles that name it.
+//! A live order, and the handles that name it.
 
-use bytemuck::Zeroable;
 use kestrel_types::*;
 
 /// Where a live order is stored. It is reused once the order is gone.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Zeroable)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Slot(pub(crate) u32);
 
 impl Slot {
@@ -24,7 +23,7 @@ impl Slot {
 }
 
 /// The ends of a list of orders, oldest first.
-#[derive(Clone, Copy, Debug, Default, Zeroable)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Chain {
     pub(crate) head: Slot,
     pub(crate) tail: Slot,
@@ -84,10 +83,15 @@ impl Flags {
         self.0 & Self::REDUCE_ONLY != 0
     }
 
-    /// Whether it waits for a trigger, and so is in no price level.
+    /// Whether it waits for a trigger, and so shows in no book.
     #[inline]
     pub fn waiting(self) -> bool {
         self.0 & Self::WAITING != 0
+    }
+
+    #[inline]
+    pub(crate) fn with_waiting(self, waiting: bool) -> Self {
+        Self(self.0 & !Self::WAITING | if waiting { Self::WAITING } else { 0 })
     }
 
     /// Whether it has a tag or a trigger, which its owner stores.
@@ -108,7 +112,7 @@ pub struct Resting {
     pub lots: Lots,
     /// Its limit price.
     pub price: Ticks,
-    /// Whose it is.
+    /// Whose it is: an account below 2²⁴.
     pub account: AccountId,
     /// The caller's number for the [`Chain`] that lists it.
     pub group: u32,

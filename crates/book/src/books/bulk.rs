@@ -3,9 +3,10 @@
 //! Slots are numbered ahead. A draft collects its place on each list as it passes the stages, and
 //! only the last one touches stored orders.
 
-use super::{Books, GROUP, Links, Node, Nodes, ORDERS_MAX, QUEUE, client_key};
+use super::{Books, ORDERS_MAX, client_hash};
 use crate::Index;
-use crate::levels::{Key, Levels};
+use crate::levels::{Key, LevelId, Levels};
+use crate::nodes::{GROUP, Links, Node, Nodes, QUEUE};
 use crate::order::*;
 use kestrel_types::OrderId;
 
@@ -17,6 +18,7 @@ pub struct Draft {
     /// The caller's stage sets its group.
     pub order: Resting,
     slot: Slot,
+    level: LevelId,
     behind: [Slot; 2],
 }
 
@@ -52,7 +54,7 @@ impl Drafter {
         (self.slots <= ORDERS_MAX && order.id > self.newest).then(|| {
             let slot = Slot(self.slots as u32);
             (self.slots, self.newest) = (self.slots + 1, order.id);
-            Draft { order, slot, behind: [Slot::NONE; 2] }
+            Draft { order, slot, level: LevelId::default(), behind: [Slot::NONE; 2] }
         })
     }
 }
@@ -65,7 +67,7 @@ impl Books {
     /// has each draft join a group, comes before them.
     pub fn bulk(&mut self) -> (Drafter, [Stage<'_>; 3]) {
         let Self { nodes, len, by_client_id, levels, .. } = self;
-        let drafter = Drafter { slots: nodes.0.len(), newest: nodes.0[nodes.0.len() - 1].order.id };
+        let drafter = Drafter { slots: nodes.0.len(), newest: nodes.0[nodes.0.len() - 1].id };
         let stages: [Stage; 3] = [
             Box::new(move |drafts| index(by_client_id, drafts)),
             Box::new(move |drafts| queue(levels, drafts)),
@@ -79,35 +81,30 @@ impl Books {
 }
 
 fn index(index: &mut Index, drafts: &[Draft]) {
-    let key = |draft: &Draft| client_key(draft.order.account, draft.order.client_id);
+    let hash = |index: &Index, order: &Resting| client_hash(index, order.account, order.client_id);
     for group in drafts.chunks(LOOK_AHEAD) {
-        group.iter().for_each(|draft| index.prefetch(key(draft)));
-        group.iter().for_each(|draft| index.insert(key(draft), draft.slot.0));
+        group.iter().for_each(|draft| index.prefetch(hash(index, &draft.order)));
+        group.iter().for_each(|draft| index.insert(hash(index, &draft.order), draft.slot.0));
     }
 }
 
 fn queue(levels: &mut Levels, drafts: &mut [Draft]) {
     for group in drafts.chunks_mut(LOOK_AHEAD) {
-        group.iter().for_each(|draft| levels.prefetch(Key::of(&draft.order)));
-        for draft in group.iter_mut().filter(|draft| !draft.order.flags.waiting()) {
-            levels.update(Key::of(&draft.order), |queue| {
-                queue.lots += draft.order.lots.0;
-                draft.join(QUEUE, &mut queue.chain);
-            });
+        levels.prefetch_all(group.iter().map(|draft| Key::of(&draft.order)));
+        for draft in group {
+            draft.level = levels.open(Key::of(&draft.order));
+            draft.join(QUEUE, levels.add(draft.level, draft.order.lots));
         }
     }
 }
 
 fn store(nodes: &mut Nodes, drafts: &[Draft]) {
     for group in drafts.chunks(LOOK_AHEAD) {
-        for draft in group {
-            nodes.prefetch_links(QUEUE, draft.behind[QUEUE]);
-            nodes.prefetch_links(GROUP, draft.behind[GROUP]);
-        }
-        for &Draft { order, slot, behind } in group {
-            nodes
-                .0
-                .push(Node { order, links: behind.map(|prev| Links { prev, next: Slot::NONE }) });
+        group.iter().flat_map(|draft| draft.behind).for_each(|slot| nodes.prefetch_links(slot));
+        for &Draft { ref order, slot, level, behind } in group {
+            let mut node = Node::new(order, level);
+            node.links = behind.map(|prev| Links { prev, next: Slot::NONE });
+            nodes.0.push(node);
             nodes.links(QUEUE, behind[QUEUE]).next = slot;
             nodes.links(GROUP, behind[GROUP]).next = slot;
         }

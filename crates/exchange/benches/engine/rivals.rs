@@ -30,7 +30,7 @@ impl BookAlone {
         while order.lots > Lots::ZERO
             && let Some(slot) = self.books.facing(order.market, order.side, order.price)
         {
-            let maker = self.books[slot];
+            let maker = self.books.get(slot);
             let lots = maker.lots.min(order.lots);
             match maker.lots - lots {
                 Lots::ZERO => _ = self.books.remove(slot, &mut self.chains[maker.group as usize]),
@@ -57,7 +57,7 @@ impl BookAlone {
             }
             Op::Replace { order: OrderRef::Id(id), price, lots } => {
                 let Some(slot) = self.books.find(account, id) else { return };
-                let old = self.books[slot].order();
+                let old = self.books.get(slot).order();
                 if price == old.price && lots <= old.lots {
                     return self.books.resize(slot, lots);
                 }

@@ -142,7 +142,7 @@ impl Exchange {
     /// New orders have the highest ids and come last, so appending keeps every queue in order.
     fn apply_order(&mut self, record: &OrderRecord) -> Option<()> {
         let live = self.books.find(record.account, record.client_id);
-        let same = live.filter(|&slot| self.books[slot].id == record.id);
+        let same = live.filter(|&slot| self.books.get(slot).id == record.id);
         let Some((order, extras)) = &record.value else {
             // Merged changes may delete an order that came and went within them.
             if let Some(slot) = same {

@@ -104,7 +104,7 @@ impl Exchange {
         limit: u32,
     ) -> Result<Vec<OrderInfo>, Reject> {
         self.check_account(id)?;
-        let entry = |slot: Slot| Reverse((self.books[slot].id, slot));
+        let entry = |slot: Slot| Reverse((self.books.get(slot).id, slot));
         let starts = self.stake_ids(id).filter_map(|id| self.first_order_after(id, after));
         let mut next: BinaryHeap<_> = starts.map(entry).collect();
         let merged = std::iter::from_fn(|| {
@@ -121,7 +121,7 @@ impl Exchange {
     }
 
     fn order_info(&self, slot: Slot) -> OrderInfo {
-        let order = &self.books[slot];
+        let order = &self.books.get(slot);
         OrderInfo { order: order.order(), order_id: order.id, extras: self.extras_of(slot) }
     }
 

@@ -163,10 +163,13 @@ impl Exchange {
         }
         self.dooms.iter().for_each(|(&stake, doom)| put(Key::Doom(stake), doom));
         let mut orders: Vec<_> =
-            self.books.slots().map(|slot| (self.books[slot].id, slot)).collect();
+            self.books.slots().map(|slot| (self.books.get(slot).id, slot)).collect();
         orders.sort_unstable();
         for (_, slot) in orders {
-            put(Key::of_order(&self.books[slot]), &(self.books[slot], self.extras_of(slot)));
+            put(
+                Key::of_order(&self.books.get(slot)),
+                &(self.books.get(slot), self.extras_of(slot)),
+            );
         }
     }
 }

@@ -128,7 +128,7 @@ impl Exchange {
     }
 
     fn fire(&mut self, slot: Slot, out: &mut Output) -> Result<(), RemoveReason> {
-        let waiting @ Resting { account, client_id, market, .. } = self.books[slot];
+        let waiting @ Resting { account, client_id, market, .. } = self.books.get(slot);
         self.doom_of(&waiting).map_or(Ok(()), Err)?;
         let incoming = Incoming {
             account,

@@ -73,7 +73,7 @@ impl Exchange {
 
     /// One step: trades with a resting order, removes it, or stops the taker.
     fn meet(&mut self, taker: &Taker, slot: Slot, matched: &mut Matched, out: &mut Output) {
-        let resting = self.books[slot];
+        let resting = self.books.get(slot);
         let offered = self.maker_tradable(&resting);
         let unfit = self
             .doom_of(&resting)
@@ -124,7 +124,7 @@ impl Exchange {
 
     /// Removes an order that no cancel named, and tells its owner why.
     pub(super) fn evict(&mut self, slot: Slot, reason: RemoveReason, out: &mut Output) {
-        let order = &self.books[slot];
+        let order = &self.books.get(slot);
         out.removed(order.account, &order.order(), reason);
         self.remove_order(slot);
     }

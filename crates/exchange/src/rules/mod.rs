@@ -69,7 +69,7 @@ impl Exchange {
         let client_id = match op {
             Op::Place { order, .. } => Some(order.client_id),
             Op::Replace { order, .. } => {
-                self.find_order(account, order).map(|slot| self.books[slot].client_id)
+                self.find_order(account, order).map(|slot| self.books.get(slot).client_id)
             }
             _ => None,
         };

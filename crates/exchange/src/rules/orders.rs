@@ -58,7 +58,7 @@ impl Exchange {
         let Some(slot) = self.find_order(account, order) else {
             return out.emit(account, || Event::Gone(order.clone()));
         };
-        let Resting { client_id, market, lots, .. } = self.books[slot];
+        let Resting { client_id, market, lots, .. } = self.books.get(slot);
         out.emit(account, || Event::Cancelled { client_id, market, lots });
         self.remove_order(slot);
     }
@@ -75,7 +75,7 @@ impl Exchange {
             out.events.push((account, Event::Gone(order.clone())));
             return Ok(());
         };
-        let old @ Resting { client_id, market, .. } = self.books[slot];
+        let old @ Resting { client_id, market, .. } = self.books.get(slot);
         self.market_row(market).check_open()?;
         self.market_row(market).check_price(price)?;
         check_size(lots)?;
@@ -102,7 +102,7 @@ impl Exchange {
         let order = incoming.order;
         let mut trades = false;
         if incoming.extras.trigger.is_none() {
-            let crosses = self.books.facing(order.market, order.side, order.price).is_some();
+            let crosses = self.books.crossed(order.market, order.side, order.price).is_some();
             self.check_entry(incoming, crosses)?;
             trades = crosses || is_immediate(order);
         }
@@ -125,7 +125,7 @@ impl Exchange {
         if order.reduce_only {
             return Ok(());
         }
-        let freed = replaces.map_or(0, |slot| counted_lots(&self.books[slot]));
+        let freed = replaces.map_or(0, |slot| counted_lots(&self.books.get(slot)));
         let before = stake.exposure();
         let after = stake.exposure_with(order.side, order.lots.0 as i64 - freed);
         // Whether exposure rises is a coin toss for a maker, so that is tested last.

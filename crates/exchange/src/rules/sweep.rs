@@ -62,7 +62,7 @@ impl Exchange {
         while let Some((&(account, market), &doom)) = self.dooms.first_key_value() {
             let stake = self.stake_id(account, market);
             while let Some(slot) = self.slot(stake).orders.first()
-                && self.books[slot].id <= doom.through
+                && self.books.get(slot).id <= doom.through
             {
                 if left == 0 {
                     return;

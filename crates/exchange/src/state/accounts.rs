@@ -5,7 +5,7 @@
 use super::headroom::Headroom;
 use super::{Exchange, Market, Position, Stake, StakeChange, Standing};
 use crate::limits::check;
-use kestrel_book::Chain;
+use kestrel_book::{Chain, Hash};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
 
@@ -69,11 +69,6 @@ pub enum Pool {
     Isolated(StakeId),
 }
 
-#[inline]
-pub(super) fn stake_key(account: AccountId, market: MarketId) -> (u64, u64) {
-    (account.0.into(), market.0.into())
-}
-
 impl Exchange {
     #[inline]
     pub(crate) fn check_account(&self, account: AccountId) -> Result<(), Reject> {
@@ -96,12 +91,17 @@ impl Exchange {
     }
 
     #[inline]
+    pub(super) fn stake_hash(&self, account: AccountId, market: MarketId) -> Hash {
+        self.stake_index.hash((account.0.into(), market.0.into()))
+    }
+
+    #[inline]
     pub(crate) fn find_stake(&self, account: AccountId, market: MarketId) -> Option<StakeId> {
         let is_it = |id| {
             let slot = self.slot(StakeId(id));
             slot.account == account && slot.market == market
         };
-        self.stake_index.get(stake_key(account, market), is_it).map(StakeId)
+        self.stake_index.get(self.stake_hash(account, market), is_it).map(StakeId)
     }
 
     /// The stake of a known account in a known market.
@@ -115,7 +115,7 @@ impl Exchange {
         let id = StakeId(self.stakes.len() as u32);
         let (orders, stake) = Default::default();
         self.stakes.push(StakeSlot { account, market, holder: false, orders, stake });
-        self.stake_index.insert(stake_key(account, market), id.0);
+        self.stake_index.insert(self.stake_hash(account, market), id.0);
         // The list outlives an account whose opening is undone, as its empty stakes do.
         self.stakes_of[account.0 as usize].add(market, id);
         self.journal.stakes.push((id, account, market));

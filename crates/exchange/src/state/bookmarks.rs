@@ -30,6 +30,6 @@ impl Exchange {
         let nearest = self.bookmarks.range((stake.0, OrderId(0))..=(stake.0, after)).next_back();
         let start = nearest.map(|(_, &slot)| slot).or(self.slot(stake).orders.first());
         std::iter::successors(start, |&slot| self.books.next_in_group(slot))
-            .find(|&slot| self.books[slot].id > after)
+            .find(|&slot| self.books.get(slot).id > after)
     }
 }

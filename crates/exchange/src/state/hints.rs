@@ -1,6 +1,6 @@
 //! Loads the accounts and stakes of coming operations, in step with the books' own hints.
 
-use super::accounts::{StakeSlot, stake_key};
+use super::accounts::StakeSlot;
 use super::{Exchange, Position, Stake};
 use kestrel_book::{Delay, prefetch_line};
 use kestrel_types::*;
@@ -51,7 +51,7 @@ impl Exchange {
     #[inline]
     pub(super) fn prefetch_stake_entry(&self, (account, market): (AccountId, MarketId)) {
         self.accounts.prefetch_at(account.0 as usize, 0);
-        self.stake_index.prefetch(stake_key(account, market));
+        self.stake_index.prefetch(self.stake_hash(account, market));
     }
 
     /// Reads the index entry, and starts to load the stake that it probably names.
@@ -60,7 +60,7 @@ impl Exchange {
         &self,
         (account, market): (AccountId, MarketId),
     ) -> Option<u32> {
-        let likely = self.stake_index.get(stake_key(account, market), |_| true);
+        let likely = self.stake_index.get(self.stake_hash(account, market), |_| true);
         match likely {
             Some(stake) => self.prefetch_stake(stake),
             None => prefetch_line(self.stakes_of.as_ptr().wrapping_add(account.0 as usize).cast()),

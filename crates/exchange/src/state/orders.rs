@@ -59,7 +59,7 @@ impl Exchange {
 
     #[inline]
     pub(crate) fn extras_of(&self, slot: Slot) -> OrderExtras {
-        if self.books[slot].flags.has_extras() {
+        if self.books.get(slot).flags.has_extras() {
             self.extras[&slot]
         } else {
             OrderExtras::default()
@@ -101,7 +101,7 @@ impl Exchange {
 
     #[inline]
     pub(crate) fn remove_order(&mut self, slot: Slot) {
-        let order = self.books[slot];
+        let order = self.books.get(slot);
         let extras = order.flags.has_extras().then(|| self.extras_of(slot));
         let place = self.take_order(slot);
         self.log_order(OrderChange { order, step: OrderStep::Removed(place) }, extras.as_ref());
@@ -110,9 +110,12 @@ impl Exchange {
     /// Gives an order a size above zero, and keeps its place.
     #[inline]
     pub(crate) fn resize_order(&mut self, slot: Slot, lots: Lots) {
-        let step = OrderStep::Resized { from: self.books[slot].lots };
+        let step = OrderStep::Resized { from: self.books.get(slot).lots };
         self.size_order(slot, lots);
-        self.log_order(OrderChange { order: self.books[slot], step }, Some(&self.extras_of(slot)));
+        self.log_order(
+            OrderChange { order: self.books.get(slot), step },
+            Some(&self.extras_of(slot)),
+        );
     }
 
     #[inline(always)]
@@ -163,7 +166,7 @@ impl Exchange {
 
     #[inline(always)]
     pub(super) fn take_order(&mut self, slot: Slot) -> Place {
-        let order = self.books[slot];
+        let order = self.books.get(slot);
         let stake = StakeId(order.group);
         self.add_open(stake, order.side, -counted_lots(&order));
         self.accounts[order.account.0 as usize].open_orders -= 1;
@@ -176,7 +179,7 @@ impl Exchange {
 
     #[inline]
     pub(super) fn size_order(&mut self, slot: Slot, lots: Lots) {
-        let old = self.books[slot];
+        let old = self.books.get(slot);
         let change = counted_lots(&Resting { lots, ..old }) - counted_lots(&old);
         self.add_open(StakeId(old.group), old.side, change);
         self.books.resize(slot, lots);
@@ -184,7 +187,7 @@ impl Exchange {
 
     #[inline(never)]
     pub(crate) fn file_extras(&mut self, slot: Slot, extras: &OrderExtras) {
-        let order = &self.books[slot];
+        let order = &self.books.get(slot);
         self.extras.insert(slot, *extras);
         self.tags.extend(extras.tag.map(|tag| ((order.account, tag), slot)));
         self.waiting.extend(extras.trigger.map(|trigger| (waiting_key(order, trigger), slot)));
@@ -192,7 +195,7 @@ impl Exchange {
 
     #[inline(never)]
     fn unfile_extras(&mut self, slot: Slot) {
-        let order = &self.books[slot];
+        let order = &self.books.get(slot);
         let extras = self.extras.remove(&slot).expect("a flagged order has extras");
         if let Some(tag) = extras.tag {
             self.tags.remove(&(order.account, tag));

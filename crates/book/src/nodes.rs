@@ -1,0 +1,131 @@
+//! Orders as they are stored, and the two lists that run through them.
+
+use crate::Arena;
+use crate::levels::{Key, LevelId};
+use crate::order::*;
+use kestrel_types::*;
+
+pub(crate) const QUEUE: usize = 0;
+pub(crate) const GROUP: usize = 1;
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Links {
+    pub prev: Slot,
+    pub next: Slot,
+}
+
+const LOTS_BITS: u32 = 36;
+const LOTS_MASK: u64 = (1 << LOTS_BITS) - 1;
+const ACCOUNT_BITS: u32 = 24;
+const ACCOUNT_SHIFT: u32 = 64 - ACCOUNT_BITS;
+
+/// A free node has no lots, and its next in the queue is the next free one.
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+pub(crate) struct Node {
+    pub links: [Links; 2],
+    pub id: OrderId,
+    pub client_id: ClientOrderId,
+    /// From the lowest bit: the lots, the flags that its level does not tell, and the account.
+    packed: u64,
+    pub level: LevelId,
+    pub group: u32,
+}
+
+const _: () = assert!(size_of::<Node>() == 48);
+
+impl Node {
+    #[inline(always)]
+    pub fn new(order: &Resting, level: LevelId) -> Self {
+        let Resting { id, client_id, lots, account, group, flags, .. } = *order;
+        assert!(lots.0 <= LOTS_MASK && account.0 >> ACCOUNT_BITS == 0, "an order is in range");
+        let flags = u64::from(flags.with_waiting(false).0);
+        let packed = lots.0 | flags << LOTS_BITS | u64::from(account.0) << ACCOUNT_SHIFT;
+        Self { links: Default::default(), id, client_id, packed, level, group }
+    }
+
+    /// The whole order, given its level's key.
+    #[inline(always)]
+    pub fn order(&self, key: Key) -> Resting {
+        let (Self { id, client_id, group, .. }, (market, side, price)) = (*self, key.parts());
+        let flags = Flags((self.packed >> LOTS_BITS) as u8 & 15).with_waiting(key.waiting());
+        let (lots, account) = (self.lots(), self.account());
+        Resting { id, client_id, lots, price, account, group, market, side, flags }
+    }
+
+    #[inline(always)]
+    pub fn account(&self) -> AccountId {
+        AccountId((self.packed >> ACCOUNT_SHIFT) as u32)
+    }
+
+    #[inline(always)]
+    pub fn lots(&self) -> Lots {
+        Lots(self.packed & LOTS_MASK)
+    }
+
+    #[inline(always)]
+    pub fn set_lots(&mut self, lots: Lots) {
+        assert!(lots.0 <= LOTS_MASK, "an order is in range");
+        self.packed = self.packed & !LOTS_MASK | lots.0;
+    }
+}
+
+pub(crate) struct Nodes(pub Arena<Node>);
+
+impl std::ops::Index<Slot> for Nodes {
+    type Output = Node;
+
+    #[inline(always)]
+    fn index(&self, slot: Slot) -> &Node {
+        &self.0[slot.0 as usize]
+    }
+}
+
+impl std::ops::IndexMut<Slot> for Nodes {
+    #[inline(always)]
+    fn index_mut(&mut self, slot: Slot) -> &mut Node {
+        &mut self.0[slot.0 as usize]
+    }
+}
+
+impl Nodes {
+    #[inline]
+    pub fn links(&mut self, list: usize, slot: Slot) -> &mut Links {
+        &mut self[slot].links[list]
+    }
+
+    #[inline]
+    pub fn prefetch_links(&self, slot: Slot) {
+        self.0.prefetch_at(slot.0 as usize, std::mem::offset_of!(Node, links));
+    }
+
+    /// Puts `slot` behind `prev`, or at the end. Appending reads no other order.
+    #[inline(always)]
+    pub fn link(&mut self, list: usize, chain: &mut Chain, slot: Slot, prev: Option<Slot>) {
+        let (prev, next) = match prev {
+            None => (chain.tail, Slot::NONE),
+            Some(Slot::NONE) => (Slot::NONE, chain.head),
+            Some(prev) => (prev, self.links(list, prev).next),
+        };
+        *self.links(list, slot) = Links { prev, next };
+        self.join(list, chain, Links { prev, next }, Links { prev: slot, next: slot });
+    }
+
+    /// Takes `slot` out, and returns what it stood behind.
+    #[inline(always)]
+    pub fn unlink(&mut self, list: usize, chain: &mut Chain, slot: Slot) -> Slot {
+        let links = *self.links(list, slot);
+        self.join(list, chain, links, links);
+        links.prev
+    }
+
+    /// Points the orders `around` a place, or the chain's ends, at new neighbours.
+    #[inline(always)]
+    fn join(&mut self, list: usize, chain: &mut Chain, around: Links, to: Links) {
+        use std::hint::select_unpredictable as select;
+        self.links(list, around.prev).next = to.next;
+        self.links(list, around.next).prev = to.prev;
+        chain.head = select(around.prev == Slot::NONE, to.next, chain.head);
+        chain.tail = select(around.next == Slot::NONE, to.prev, chain.tail);
+    }
+}
