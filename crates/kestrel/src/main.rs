@@ -55,7 +55,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    allocator::keep_freed_memory_a_while();
+    allocator::start();
     kestrel_local::exit_with_parent_if_asked();
     start_logging();
     match run(Command::parse()) {
