@@ -19,7 +19,7 @@ mod uplink;
 
 pub use message::{Leadership, Route, ToShard, ToUplink};
 pub use settings::Settings;
-pub use shard::{ConnId, Shard};
+pub use shard::{ConnId, Shard, Urgency};
 pub use stats::{Counters, Latencies, Stats};
 pub use uplink::{Uplink, UplinkEffect};
 

@@ -1,7 +1,7 @@
 //! The shard behind [`crate::Handle`]. Its connections are channels that carry the native protocol.
 
 use crate::shared::Shared;
-use kestrel_gateway_core::{ConnId, Shard, ToShard};
+use kestrel_gateway_core::{ConnId, Shard, ToShard, Urgency};
 use kestrel_types::{KeyInfo, SessionId};
 use slotmap::SecondaryMap;
 use std::{sync::Arc, time::Duration};
@@ -45,7 +45,7 @@ pub(crate) async fn run(
             }
         }
         shared.poll(index, &mut this.shard, &mut report_due);
-        while let Some(conn) = this.shard.next_dirty() {
+        while let Some(conn) = this.shard.next_dirty(Urgency::Low) {
             this.write(conn);
         }
     }

@@ -1,10 +1,11 @@
 //! One shard's poll loop.
 //!
 //! A busy thread naps between rounds, so that a round reads many sockets and no client's packet
-//! has to wake it. A block's close ends the nap, and goes before any reading.
+//! has to wake it. A block's close ends the nap, and goes before any reading. A slow block's
+//! output does not: it is written a little in each round, so that no request misses its block.
 
 use crate::{shared::Shared, socket::Socket};
-use kestrel_gateway_core::{ConnId, Shard, ToShard};
+use kestrel_gateway_core::{ConnId, Shard, ToShard, Urgency};
 use kestrel_net::rustls::ServerConfig;
 use kestrel_types::{Chunk, Lane};
 use mio::{Events, Interest, Poll, Token, Waker};
@@ -20,6 +21,9 @@ const EVENTS_MAX: usize = 4_096;
 const READ_BYTES: usize = 64 << 10;
 /// A round that reads fewer sockets is not followed by a nap.
 const BUSY_SOCKETS: usize = 2;
+
+/// The writes of a round that are not urgent. They take about half a millisecond.
+const LEISURELY_WRITES_MAX: usize = 48;
 
 enum Input {
     Uplink(ToShard),
@@ -95,8 +99,9 @@ impl ShardThread {
     fn run(mut self, gather: Duration) {
         let mut events = Events::with_capacity(EVENTS_MAX);
         let mut report_due = Duration::ZERO;
+        let mut has_more = false;
         loop {
-            let wait = if self.readable.is_empty() { IDLE_WAIT } else { Duration::ZERO };
+            let wait = if has_more { Duration::ZERO } else { IDLE_WAIT };
             if let Err(error) = self.poll.poll(&mut events, Some(wait)) {
                 assert_eq!(error.kind(), io::ErrorKind::Interrupted, "cannot poll: {error}");
             }
@@ -109,8 +114,9 @@ impl ShardThread {
                 self.take_inputs();
             }
             self.shared.poll(self.index, &mut self.shard, &mut report_due);
-            self.write_all();
-            if sockets >= BUSY_SOCKETS && self.readable.is_empty() {
+            self.write_urgent();
+            has_more = self.write_some() || !self.readable.is_empty();
+            if sockets >= BUSY_SOCKETS && !has_more {
                 thread::park_timeout((round_start + gather).saturating_sub(self.shared.now()));
             }
         }
@@ -132,7 +138,7 @@ impl ShardThread {
         };
         let clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         self.shard.handle(heard, message);
-        self.write_all();
+        self.write_urgent();
         if head.id.lane == Lane::Fast {
             self.shard.stats.close.record(clock.saturating_sub(Duration::from_millis(head.time.0)));
             self.shard.stats.fan_out.record(self.shared.now() - heard);
@@ -179,10 +185,16 @@ impl ShardThread {
         self.shard.receive(self.shared.now(), conn, &self.buffer[..count]);
     }
 
-    fn write_all(&mut self) {
-        while let Some(conn) = self.shard.next_dirty() {
+    fn write_urgent(&mut self) {
+        while let Some(conn) = self.shard.next_dirty(Urgency::High) {
             self.write(conn);
         }
+    }
+
+    /// Says whether there may be more.
+    fn write_some(&mut self) -> bool {
+        (0..LEISURELY_WRITES_MAX)
+            .all(|_| self.shard.next_dirty(Urgency::Low).map(|conn| self.write(conn)).is_some())
     }
 
     fn write(&mut self, conn: ConnId) {

@@ -4,7 +4,7 @@ use crate::{
     env::{Env, Event, Place, Wire, ms},
     host::{FOUNDERS, SPARE},
 };
-use kestrel_gateway_core::{ConnId, Gateway, Settings};
+use kestrel_gateway_core::{ConnId, Gateway, Settings, Urgency};
 use kestrel_types::NodeId;
 use rand::Rng;
 use std::{collections::BTreeMap, time::Duration};
@@ -105,7 +105,7 @@ impl Running {
             }
         }
         let shard = &mut self.logic.shard;
-        while let Some(conn) = shard.next_dirty() {
+        while let Some(conn) = shard.next_dirty(Urgency::Low) {
             let Some((&wire, _)) = self.clients.iter().find(|(_, it)| **it == conn) else {
                 continue;
             };

@@ -14,6 +14,15 @@ slotmap::new_key_type! {
     pub struct ConnId;
 }
 
+/// How soon output should be written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// A slow block's items, which have waited a second, and come just before a fast block closes.
+    Low,
+    /// Everything else.
+    High,
+}
+
 /// The key and session that a connection's requests run under.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Caller {
@@ -63,7 +72,8 @@ pub(super) struct Connection {
     output: Vec<u8>,
     written: usize,
     marker: Option<BlockId>,
-    is_dirty: bool,
+    /// The most urgent of the lists that it is on.
+    listed: Option<Urgency>,
 }
 
 impl Connection {
@@ -83,7 +93,7 @@ impl Connection {
             output: Vec::new(),
             written: 0,
             marker: None,
-            is_dirty: false,
+            listed: None,
         }
     }
 
@@ -131,27 +141,30 @@ impl Connection {
 #[derive(Debug, Default)]
 pub(super) struct Connections {
     pub all: SlotMap<ConnId, Connection>,
-    dirty: VecDeque<ConnId>,
+    /// By urgency.
+    dirty: [VecDeque<ConnId>; 2],
 }
 
 impl Connections {
-    fn writable(&mut self, conn: ConnId) -> Option<&mut Connection> {
+    fn writable(&mut self, conn: ConnId, urgency: Urgency) -> Option<&mut Connection> {
         let connection = self.all.get_mut(conn).filter(|it| !matches!(it.phase, Phase::Closing))?;
-        if !std::mem::replace(&mut connection.is_dirty, true) {
-            self.dirty.push_back(conn);
+        if connection.listed < Some(urgency) {
+            connection.listed = Some(urgency);
+            self.dirty[urgency as usize].push_back(conn);
         }
         Some(connection)
     }
 
     pub fn send(&mut self, conn: ConnId, message: &FromGateway) {
-        if let Some(connection) = self.writable(conn) {
+        if let Some(connection) = self.writable(conn, Urgency::High) {
             frame::put(message, &mut connection.output);
         }
     }
 
     /// Lets `write` add frames that belong to a block, after its marker.
     pub fn send_in(&mut self, conn: ConnId, head: BlockHead, write: impl FnOnce(&mut Vec<u8>)) {
-        if let Some(connection) = self.writable(conn) {
+        let urgency = if head.id.lane == Lane::Slow { Urgency::Low } else { Urgency::High };
+        if let Some(connection) = self.writable(conn, urgency) {
             if connection.marker.replace(head.id) != Some(head.id) {
                 frame::put(&FromGateway::Block(head), &mut connection.output);
             }
@@ -160,11 +173,11 @@ impl Connections {
         }
     }
 
-    pub fn next_dirty(&mut self) -> Option<ConnId> {
+    pub fn next_dirty(&mut self, at_least: Urgency) -> Option<ConnId> {
         loop {
-            let conn = self.dirty.pop_front()?;
-            if let Some(connection) = self.all.get_mut(conn) {
-                connection.is_dirty = false;
+            let conn =
+                self.dirty[at_least as usize..].iter_mut().rev().find_map(VecDeque::pop_front)?;
+            if self.all.get_mut(conn).is_some_and(|it| it.listed.take().is_some()) {
                 return Some(conn);
             }
         }

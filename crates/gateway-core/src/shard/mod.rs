@@ -12,7 +12,7 @@ mod requests;
 mod streams;
 mod watchdog;
 
-pub use connection::ConnId;
+pub use connection::{ConnId, Urgency};
 
 use crate::{Route, Settings, Stats, ToShard, ToUplink};
 use connection::{Caller, Connection, Connections, Phase};
@@ -143,9 +143,9 @@ impl Shard {
         std::mem::take(&mut self.to_uplink)
     }
 
-    /// The next connection that has new output, longest waiting first.
-    pub fn next_dirty(&mut self) -> Option<ConnId> {
-        self.connections.next_dirty()
+    /// The next connection that has new output, most urgent and then longest waiting first.
+    pub fn next_dirty(&mut self, at_least: Urgency) -> Option<ConnId> {
+        self.connections.next_dirty(at_least)
     }
 
     /// The bytes to write to a connection.

@@ -2,7 +2,7 @@
 
 use crate::venue::*;
 use kestrel_client::{Identity, Notice, Session, SessionError};
-use kestrel_gateway_core::{ConnId, Gateway, Settings};
+use kestrel_gateway_core::{ConnId, Gateway, Settings, Urgency};
 use kestrel_types::{client_wire::*, *};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -170,7 +170,7 @@ impl Rig {
 
     fn write_all(&mut self) {
         let shard = &mut self.gateway.shard;
-        while shard.next_dirty().is_some() {}
+        while shard.next_dirty(Urgency::Low).is_some() {}
         for user in &mut self.users {
             let Some(conn) = user.conn else { continue };
             let (bytes, is_closing) = (shard.output(conn), shard.is_closing(conn));
