@@ -73,7 +73,7 @@ impl Default for Timing {
             stagger: ms(15),
             piece_min: ms(4),
             piece_max: ms(20),
-            settle_window: ms(72),
+            settle_window: ms(85),
             seal_grace: ms(10),
             level: ms(300),
         }

@@ -4,8 +4,10 @@ use crate::{
     Plan, Stopwatch,
     keeper::{BoundaryJob, Keeper},
     keys::Keys,
-    outbox::{Outbox, Output},
+    outbox::Outbox,
+    output::Output,
     records::ClockRow,
+    requests::Requests,
     sessions::Sessions,
     streams::Streams,
 };
@@ -92,7 +94,7 @@ impl Machine {
         assert_eq!(for_boundary, self.open_boundary(), "entry out of place after {:?}", self.head);
         match entry {
             Entry::Genesis(genesis) => self.found(genesis),
-            Entry::Requests(requests) => self.run_requests(requests),
+            Entry::Requests(requests) => self.run(&Requests::decode(requests)),
             Entry::Close { block, time } => self.close(*block, *time),
             Entry::Settle { calls, .. } => self.timed(|machine| {
                 machine.slow.settle_at_least(&mut machine.exchange, *calls as usize);
@@ -127,17 +129,15 @@ impl Machine {
         let id = self.head.id.next();
         assert_eq!(number, id.number, "fast block gap");
         let time = time.max(self.head.time);
-        self.exchange.close_block(time, &mut self.outbox.raw);
+        self.exchange.close_block(time, &mut self.outbox.open.raw);
         self.head = BlockHead { id, time, count: std::mem::take(&mut self.ordinal) };
-        self.outbox.number_each(&mut self.streams);
-        self.outbox.close(self.head);
+        self.outbox.close(self.head, &mut self.streams);
     }
 
     fn seal(&mut self, boundary: Boundary, calls: u32) -> BoundaryJob {
-        let SealedBlock { output, trades, changes, work } =
+        let SealedBlock { mut output, changes, work } =
             self.slow.seal(&mut self.exchange, calls as usize);
-        self.outbox.raw.trades = trades;
-        self.exchange.publish_books(&mut self.outbox.raw);
+        self.exchange.publish_books(&mut output.raw);
         self.head = BlockHead { id: self.head.id.next(), count: calls, ..self.head };
         self.outbox.close_slow(self.head, output, &mut self.streams);
 

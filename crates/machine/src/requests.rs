@@ -6,15 +6,31 @@ use kestrel_types::{codec::Packed, *};
 
 /// Requests between the stages of loading a session.
 const STAGE: usize = 8;
-/// Room for the updates of a usual request.
-const UPDATE_BYTES_PER_REQUEST: usize = 48;
+
+/// An [`Entry::Requests`], decoded. Any thread can do that.
+pub struct Requests {
+    batch: Vec<Request>,
+    ops: usize,
+}
+
+impl Requests {
+    /// Leaves out those that are malformed.
+    pub fn decode(requests: &Packed<Request>) -> Self {
+        let well_formed = |it: &Request| it.id.seq > 0 && it.ops.len() <= REQUEST_OPS_MAX;
+        let mut batch = Vec::with_capacity(requests.raw().count());
+        batch.extend(requests.iter().flatten().filter(well_formed));
+        Self { ops: batch.iter().map(|it| it.ops.len()).sum(), batch }
+    }
+}
 
 impl Machine {
-    pub(crate) fn run_requests(&mut self, requests: &Packed<Request>) {
-        // Decoding them all first lets their cache misses start ahead.
-        let well_formed = |it: &Request| it.id.seq > 0 && it.ops.len() <= REQUEST_OPS_MAX;
-        let batch: Vec<_> = requests.iter().flatten().filter(well_formed).collect();
-        self.outbox.reserve(batch.len() * UPDATE_BYTES_PER_REQUEST);
+    /// Executes a committed [`Entry::Requests`] that is already decoded.
+    ///
+    /// # Panics
+    /// If it is out of place in the log.
+    pub fn run(&mut self, Requests { batch, ops }: &Requests) {
+        assert!(self.started && self.open_boundary().is_none(), "requests out of place");
+        self.outbox.reserve(batch.len(), *ops);
         let mut ahead = batch.iter().flat_map(|it| it.ops.iter().map(|op| (it.account, op)));
         ahead
             .by_ref()
@@ -25,6 +41,9 @@ impl Machine {
                 self.sessions.prefetch_hint(far.account);
                 self.streams.prefetch(far.account);
                 self.sessions.prefetch(batch[at + STAGE].account);
+                if let Some(Op::Call(call)) = far.ops.first() {
+                    self.slow.expect(far.account, call, &self.exchange);
+                }
             }
             self.run_request(request, &mut ahead);
         }
@@ -40,7 +59,7 @@ impl Machine {
         let answer = UpdateSeq(self.streams.last(account).0 + 1);
         let session = match self.sessions.admit(request, answer, &mut self.keys) {
             Admission::Run(session) => session,
-            Admission::NotRun(not_run) => return self.outbox.not_run.push(not_run),
+            Admission::NotRun(not_run) => return self.outbox.open.not_run.push(not_run),
             Admission::Skip => return,
         };
         let expired = request.expires.is_some_and(|expires| self.head.time > expires);
@@ -65,12 +84,12 @@ impl Machine {
     }
 
     fn emit(&mut self, account: AccountId, event: Event) {
-        self.outbox.raw.events.push((account, event));
+        self.outbox.open.raw.events.push((account, event));
     }
 
     /// Puts out the operation's events, or gives the reason for a rejection that is still to tell.
     fn run_op(&mut self, account: AccountId, op: &Op) -> Result<(), Reject> {
-        let out = &mut self.outbox.raw;
+        let out = &mut self.outbox.open.raw;
         match op {
             Op::Call(call) => {
                 self.slow.admit(account, (**call).clone(), &mut self.exchange, out)?

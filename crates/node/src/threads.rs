@@ -25,7 +25,12 @@ pub(crate) fn run(mut stage: Stage, inputs: &Receiver<Input>, mut world: &Wiring
 /// Lowers the priority of the threads that no acknowledgement waits for.
 fn yield_to_orders(kind: Kind) {
     let niceness = match kind {
-        Kind::Orderer | Kind::LogWriter | Kind::Executor | Kind::Publisher | Kind::Monitor => {
+        Kind::Orderer
+        | Kind::LogWriter
+        | Kind::Decoder
+        | Kind::Executor
+        | Kind::Publisher
+        | Kind::Monitor => {
             return;
         }
         Kind::Keeper | Kind::Planner | Kind::LogFetcher | Kind::Librarian => 5,

@@ -2,7 +2,7 @@
 
 use crate::{Result, board::Board, checkpointer::*, executor::*, orderer::*, stage::*};
 use kestrel_log::{Log, LogReader, Position, Write};
-use kestrel_machine::{BoundaryJob, DryRun, Plan};
+use kestrel_machine::{BoundaryJob, DryRun};
 use kestrel_types::NodeId;
 
 /// Writes all that has queued up under one sync.
@@ -80,25 +80,6 @@ impl Logic for Keeper {
             ToKeeper::Handback(handback) => world.send(ToCheckpointer::Handback(handback)),
         }
         Ok(())
-    }
-}
-
-/// Replaces the plan that a planner works on.
-pub(crate) struct ToPlanner(pub Option<Plan>);
-
-pub(crate) struct Planner(pub Option<Plan>);
-
-impl Logic for Planner {
-    type Mail = ToPlanner;
-
-    fn handle(&mut self, ToPlanner(plan): ToPlanner, _: &mut dyn World) -> Result<()> {
-        self.0 = plan;
-        Ok(())
-    }
-
-    fn work(&mut self, _: &mut dyn World) -> Result<Wake> {
-        self.0.take_if(|plan| !plan.step());
-        Ok(self.0.as_ref().and(AGAIN))
     }
 }
 

@@ -3,6 +3,8 @@
 //! ```text
 //! peers, gateways -> orderer <-> log writer, log fetcher
 //!                       |
+//!                    decoder
+//!                       |
 //!                    executor <-> planners, dry runner
 //!                    /   |   \
 //!            publisher keeper librarian          monitor <-> peers
@@ -23,12 +25,14 @@ mod backup;
 mod board;
 mod checkpointer;
 mod config;
+mod decoder;
 mod executor;
 mod helpers;
 mod librarian;
 mod monitor;
 mod orderer;
 mod peer;
+mod planner;
 mod publisher;
 mod stage;
 mod verify;
@@ -79,7 +83,8 @@ pub fn open(
         Consensus::new(config.consensus.clone(), recovered, &checkpointer.position()?, now);
     let mut stages: Vec<Stage> = vec![
         orderer::Orderer::new(consensus, &config, &board).into(),
-        executor::Executor::new(&config, &board, log.reader()).into(),
+        decoder::Decoder::new(log.reader()).into(),
+        executor::Executor::new(&config, &board).into(),
         helpers::LogFetcher(log.reader()).into(),
         helpers::LogWriter::new(log, &board).into(),
         helpers::Keeper(board.clone()).into(),
@@ -91,6 +96,6 @@ pub fn open(
         checkpointer.into(),
         monitor::Monitor::new(&config, &board, disk, now).into(),
     ];
-    stages.extend((0..config.planners).map(|n| Stage::from(helpers::Planner(None)).numbered(n)));
+    stages.extend((0..config.planners).map(planner::Planner::stage));
     Ok(stages)
 }

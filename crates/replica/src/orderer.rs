@@ -3,7 +3,8 @@
 mod admission;
 
 use crate::{
-    Config, Now, Result, board::Board, executor::*, helpers::FetchEntries, peer::*, stage::*,
+    Config, Now, Result, board::Board, decoder::*, executor::*, helpers::FetchEntries, peer::*,
+    stage::*,
 };
 use admission::{Admission, Forward};
 use kestrel_consensus::{Change, Committed, Consensus, Effect, Status};
@@ -102,7 +103,7 @@ impl Orderer {
         let committed = self.consensus.committed(from, BATCH_BYTES);
         if !matches!(&committed, Committed::Entries(entries) if entries.is_empty()) {
             self.wanted = None;
-            world.send(ToExecutor::Committed(from, committed));
+            world.send(ToDecoder(from, committed));
         }
     }
 

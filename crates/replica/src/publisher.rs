@@ -10,6 +10,9 @@ use std::collections::{BTreeMap, VecDeque};
 /// The most bytes of closed blocks that are kept for feeds to resume from.
 const RING_BYTES_MAX: usize = 128 << 20;
 
+/// Large pieces leave in parts, so that encoding, sending and a gateway's sorting overlap.
+const PART_BYTES: usize = 120 << 10;
+
 pub(crate) enum ToPublisher {
     Output(Box<Output>),
     /// Output goes on after this block, which need not be where it stopped.
@@ -93,7 +96,10 @@ impl Logic for Publisher {
 
     fn handle(&mut self, mail: ToPublisher, world: &mut dyn World) -> Result<()> {
         match mail {
-            ToPublisher::Output(output) => self.publish(output.encode(), world),
+            ToPublisher::Output(output) => {
+                let last = output.encode_in_parts(PART_BYTES, |part| self.publish(part, world));
+                self.publish(last, world);
+            }
             ToPublisher::Resume(executed) => {
                 self.open = Some(executed.next());
                 self.board.lock().executed = executed;

@@ -1,8 +1,8 @@
 //! What a driver sees: stages, their inputs, and the world that they act on.
 
 use crate::{
-    Now, PeerMessage, Result, archivist::*, checkpointer::*, executor::*, helpers::*, librarian::*,
-    monitor::*, orderer::*, peer::*, publisher::*,
+    Now, PeerMessage, Result, archivist::*, checkpointer::*, decoder::*, executor::*, helpers::*,
+    librarian::*, monitor::*, orderer::*, peer::*, planner::*, publisher::*,
 };
 use kestrel_types::{NodeId, node_wire::*};
 use std::time::Duration;
@@ -128,6 +128,8 @@ stages! {
     LogWriter(kestrel_log::Write),
     /// Reads old entries for followers that are behind.
     LogFetcher(FetchEntries),
+    /// Decodes committed entries for the executor.
+    Decoder(ToDecoder),
     /// Matches, settles and answers queries: the matching thread.
     Executor(ToExecutor),
     /// Encodes output and feeds gateways.

@@ -1,6 +1,6 @@
 //! Replays a stopped replica's data folder, and changes nothing in it.
 
-use crate::{Result, checkpointer::*, executor::BATCH_BYTES};
+use crate::{Result, checkpointer::*, decoder::BATCH_BYTES};
 use kestrel_checkpoint::{Error, Snapshot};
 use kestrel_disk::Disk;
 use kestrel_log::{Body, Log};

@@ -22,13 +22,13 @@ impl Host<'_> {
             if let Some(ahead) = ops.get(at + HINT_DISTANCE) {
                 self.exchange.expect(account, ahead);
             }
-            let first = self.block.out.events.len();
+            let first = self.block.output.raw.events.len();
             let bound = OWN_WORK + work_left - traded.work;
-            let Ok(work) = self.exchange.act(account, op, bound, &mut self.block.out) else {
+            let Ok(work) = self.exchange.act(account, op, bound, &mut self.block.output.raw) else {
                 return too_much(work_left);
             };
             traded.work += work - OWN_WORK;
-            let result = match self.block.out.events[first].1 {
+            let result = match self.block.output.raw.events[first].1 {
                 Event::Gone(_) => OpResult::Gone,
                 Event::Rejected { reason, .. } => OpResult::Rejected(reason),
                 _ => OpResult::Done,
@@ -49,8 +49,9 @@ impl Host<'_> {
         market: MarketId,
         work_left: u64,
     ) -> Traded {
-        let (first, bound) = (self.block.out.events.len(), OWN_WORK + work_left);
-        let done = self.exchange.liquidate(program, target, market, bound, &mut self.block.out);
+        let (first, bound) = (self.block.output.raw.events.len(), OWN_WORK + work_left);
+        let done =
+            self.exchange.liquidate(program, target, market, bound, &mut self.block.output.raw);
         let Ok((result, work)) = done else { return too_much(work_left) };
         let result = result.map_or_else(OpResult::Rejected, |_| OpResult::Done);
         let mut traded = Traded { results: vec![result], fills: Vec::new(), work: work - OWN_WORK };
@@ -67,7 +68,7 @@ impl Host<'_> {
         first: usize,
         traded: &mut Traded,
     ) {
-        for (account, event) in &self.block.out.events[first..] {
+        for (account, event) in &self.block.output.raw.events[first..] {
             let Event::Filled(fill) = event else { continue };
             if *account == actor {
                 traded.fills.push(**fill);
@@ -84,7 +85,12 @@ impl Host<'_> {
         from: AccountId,
         amount: Atoms,
     ) -> Result<(), Reject> {
-        self.exchange.debit(from, amount, TransferReason::Program(program), &mut self.block.out)?;
+        self.exchange.debit(
+            from,
+            amount,
+            TransferReason::Program(program),
+            &mut self.block.output.raw,
+        )?;
         self.block.cash.set(program, self.cash(program) + amount);
         Ok(())
     }
@@ -94,7 +100,12 @@ impl Host<'_> {
         if left < Atoms::ZERO {
             return Err(Reject::CashShort);
         }
-        self.exchange.credit(to, amount, TransferReason::Program(program), &mut self.block.out)?;
+        self.exchange.credit(
+            to,
+            amount,
+            TransferReason::Program(program),
+            &mut self.block.output.raw,
+        )?;
         self.block.cash.set(program, left);
         Ok(())
     }

@@ -5,7 +5,7 @@
 
 use crate::{draft::Draft, output::*, storage::StorageKey, touched::*, trace::Ended};
 use bytes::Bytes;
-use kestrel_exchange::{Exchange, Output, Savepoint};
+use kestrel_exchange::{Exchange, Savepoint};
 use kestrel_types::*;
 use kestrel_vm::{Code, Run};
 
@@ -15,7 +15,6 @@ pub(crate) struct Mark {
     books: Savepoint,
     output: OutputMark,
     deployed: usize,
-    trades: usize,
     storage: usize,
     cash: usize,
 }
@@ -37,9 +36,6 @@ pub(crate) struct Block {
     pub gas: Gas,
     pub storage: Draft<StorageKey, Option<Bytes>>,
     pub cash: Draft<AccountId, Atoms>,
-    /// The block's trades, and the events of the call that is running.
-    pub out: Output,
-    /// What the calls before it put out.
     pub output: BlockOutput,
     pub touched: Touched,
     /// Finished runs, which take microseconds each to free.
@@ -55,7 +51,6 @@ impl Block {
             gas: Gas::ZERO,
             storage: Draft::with_capacity(2 * calls),
             cash: Draft::with_capacity(calls),
-            out: Output { trades: Vec::with_capacity(calls), ..Output::default() },
             output: BlockOutput::with_capacity(calls),
             deployed: Vec::new(),
             touched: Touched::default(),
@@ -68,7 +63,6 @@ impl Block {
             books: exchange.savepoint(),
             output: self.output.mark(),
             deployed: self.deployed.len(),
-            trades: self.out.trades.len(),
             storage: self.storage.mark(),
             cash: self.cash.mark(),
         }
@@ -82,7 +76,7 @@ impl Block {
         if !committed {
             self.undo_actions(exchange, before);
         }
-        self.output.push(&mut self.out.events, payout, digest);
+        self.output.end_call(payout, digest);
         self.gas += meter.used();
         self.calls.push(before);
     }
@@ -96,10 +90,8 @@ impl Block {
 
     fn undo_actions(&mut self, exchange: &mut Exchange, mark: Mark) {
         exchange.rollback(mark.books);
-        self.out.events.clear();
         self.output.rollback(mark.output);
         self.deployed.truncate(mark.deployed);
-        self.out.trades.truncate(mark.trades);
         self.touched.truncate(mark.output.events, exchange.effects_since(self.start).len());
     }
 

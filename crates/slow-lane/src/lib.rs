@@ -20,7 +20,7 @@ mod touched;
 mod trace;
 
 pub use lane::{BlockWork, Changes, DryRun, SealedBlock, SlowLane, TABLES};
-pub use output::{BlockOutput, Digest};
+pub use output::{BlockOutput, Digest, Payout};
 pub use plan::Plan;
 pub use settle::Allowance;
 pub use snapshot::ViewSource;

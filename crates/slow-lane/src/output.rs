@@ -1,9 +1,11 @@
-//! What a slow block puts out, encoded while it is still in the cache, but not yet numbered.
-//!
-//! The seal holds up matching, so all that it does for each event is to take a number.
+//! What a slow block puts out, before it is numbered.
 
-use kestrel_types::{codec::encode_into, *};
+use kestrel_exchange::Output;
+use kestrel_types::*;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+/// More than the longest encoding of an [`Event::Filled`].
+const FILL_BYTES_MAX: usize = 128;
 
 /// A running hash of encoded events.
 #[derive(Clone, Copy, Default)]
@@ -15,6 +17,15 @@ impl Digest {
         Self(xxh3_128_with_seed(event, account.0.into()))
     }
 
+    /// Adds an event, if it is a fill.
+    #[inline]
+    pub fn add_if_fill(&mut self, (account, event): &(AccountId, Event)) {
+        if let Event::Filled(_) = event {
+            let mut buffer = [0; FILL_BYTES_MAX];
+            self.add(Self::of(*account, codec::encode_within(event, &mut buffer)));
+        }
+    }
+
     /// Adds what came next.
     pub fn add(&mut self, next: Self) {
         // Multiplying by an odd number loses nothing, and makes the order count.
@@ -24,17 +35,32 @@ impl Digest {
 }
 
 /// What a call's sender gets at the seal.
-pub(crate) struct Payout {
+pub struct Payout {
+    /// Who.
     pub sender: AccountId,
-    pub unused_escrow: Atoms,
+    pub(crate) unused_escrow: Atoms,
     /// The encoded [`Event::Receipt`].
     pub receipt: Vec<u8>,
+}
+
+impl Payout {
+    fn has_refund(&self) -> bool {
+        self.unused_escrow > Atoms::ZERO
+    }
+
+    /// The event that goes before the receipt, if any.
+    pub fn refund(&self) -> Option<(AccountId, Event)> {
+        let transfer =
+            || Event::Transfer { amount: self.unused_escrow.into(), reason: TransferReason::Gas };
+        self.has_refund().then(|| (self.sender, transfer()))
+    }
 }
 
 /// A point between two calls.
 #[derive(Clone, Copy)]
 pub(crate) struct OutputMark {
     pub events: usize,
+    trades: usize,
     payouts: usize,
     digest: Digest,
 }
@@ -42,45 +68,39 @@ pub(crate) struct OutputMark {
 /// The events of a slow block's calls, and then each call's refund and receipt.
 #[derive(Default)]
 pub struct BlockOutput {
-    bytes: Vec<u8>,
-    /// Whose each event of the calls is, and where its bytes end.
-    events: Vec<(AccountId, usize)>,
+    /// Of the calls that have ended, and of the one that is running.
+    pub raw: Output,
+    /// Whose each event of the calls that have ended is. The seal reads these, not the events.
+    owners: Vec<AccountId>,
     payouts: Vec<Payout>,
     digest: Digest,
 }
 
 impl BlockOutput {
     pub(crate) fn with_capacity(calls: usize) -> Self {
+        const EVENTS_PER_CALL: usize = 16;
+        let events = Vec::with_capacity(EVENTS_PER_CALL * calls);
         Self {
-            bytes: Vec::with_capacity(192 * calls),
-            events: Vec::with_capacity(8 * calls),
+            owners: Vec::with_capacity(events.capacity()),
+            raw: Output { events, trades: Vec::with_capacity(calls), books: Vec::new() },
             payouts: Vec::with_capacity(calls),
             digest: Digest::default(),
         }
     }
 
-    /// Adds a call, and takes its events.
-    pub(crate) fn push(
-        &mut self,
-        events: &mut Vec<(AccountId, Event)>,
-        payout: Payout,
-        receipt: Digest,
-    ) {
-        for (account, event) in events.iter() {
-            let start = self.bytes.len();
-            encode_into(event, &mut self.bytes);
-            self.events.push((*account, self.bytes.len()));
-            if let Event::Filled(_) = event {
-                self.digest.add(Digest::of(*account, &self.bytes[start..]));
-            }
+    /// Ends the call that is running.
+    pub(crate) fn end_call(&mut self, payout: Payout, receipt: Digest) {
+        for event in &self.raw.events[self.owners.len()..] {
+            self.owners.push(event.0);
+            self.digest.add_if_fill(event);
         }
-        events.clear();
         self.payouts.push(payout);
         self.digest.add(receipt);
     }
 
-    pub(crate) fn events(&self) -> &[(AccountId, usize)] {
-        &self.events
+    /// The events of the calls that have ended.
+    pub(crate) fn events(&self) -> &[(AccountId, Event)] {
+        &self.raw.events[..self.owners.len()]
     }
 
     pub(crate) fn payouts(&self) -> &[Payout] {
@@ -88,47 +108,31 @@ impl BlockOutput {
     }
 
     pub(crate) fn mark(&self) -> OutputMark {
-        OutputMark { events: self.events.len(), payouts: self.payouts.len(), digest: self.digest }
+        let (events, trades) = (self.owners.len(), self.raw.trades.len());
+        OutputMark { events, trades, payouts: self.payouts.len(), digest: self.digest }
     }
 
     pub(crate) fn rollback(&mut self, mark: OutputMark) {
-        self.events.truncate(mark.events);
-        self.bytes.truncate(self.events.last().map_or(0, |(_, end)| *end));
+        self.raw.events.truncate(mark.events);
+        self.owners.truncate(mark.events);
+        self.raw.trades.truncate(mark.trades);
         self.payouts.truncate(mark.payouts);
         self.digest = mark.digest;
     }
 
-    /// The digest of its fills and receipts.
-    pub fn digest(&self) -> Digest {
-        self.digest
-    }
-
-    /// Whose each event is, in order.
+    /// Whose each event, refund and receipt is, in order.
     pub fn accounts(&self) -> Vec<AccountId> {
-        let mut accounts = Vec::with_capacity(self.events.len() + 2 * self.payouts.len());
-        accounts.extend(self.events.iter().map(|(account, _)| *account));
+        let mut accounts = Vec::with_capacity(self.owners.len() + 2 * self.payouts.len());
+        accounts.extend_from_slice(&self.owners);
         for payout in &self.payouts {
-            let events = 1 + usize::from(payout.unused_escrow > Atoms::ZERO);
-            accounts.extend(std::iter::repeat_n(payout.sender, events));
+            accounts
+                .extend(std::iter::repeat_n(payout.sender, 1 + usize::from(payout.has_refund())));
         }
         accounts
     }
 
-    /// Gives each encoded [`Event`], in the order of [`BlockOutput::accounts`].
-    pub fn for_each(&self, mut each: impl FnMut(AccountId, &[u8])) {
-        let mut start = 0;
-        for &(account, end) in &self.events {
-            each(account, &self.bytes[std::mem::replace(&mut start, end)..end]);
-        }
-        for Payout { sender, unused_escrow, receipt } in &self.payouts {
-            if *unused_escrow > Atoms::ZERO {
-                let refund = Event::Transfer {
-                    amount: (*unused_escrow).into(),
-                    reason: TransferReason::Gas,
-                };
-                each(*sender, &codec::encode(&refund));
-            }
-            each(*sender, receipt);
-        }
+    /// What its calls put out, what their senders get, and the digest of its fills and receipts.
+    pub fn into_parts(self) -> (Output, Vec<Payout>, Digest) {
+        (self.raw, self.payouts, self.digest)
     }
 }

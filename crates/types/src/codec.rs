@@ -56,6 +56,11 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     out
 }
 
+/// Encodes a value that is known to fit.
+pub fn encode_within<'a, T: Serialize>(value: &T, buffer: &'a mut [u8]) -> &'a [u8] {
+    postcard::to_slice(value, buffer).expect("the value fits")
+}
+
 /// Decodes a value from the start of `bytes`, and returns what follows it.
 pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
     Ok(postcard::take_from_bytes(bytes)?)

@@ -1,61 +1,58 @@
-//! Pulls committed entries from the orderer, one batch ahead of execution.
+//! Pulls committed entries from the orderer, far enough ahead that decoding overlaps execution.
 
-use crate::{Result, orderer::ToOrderer, stage::World};
-use kestrel_consensus::Committed;
-use kestrel_log::{Body, LogEntry, LogReader};
+use crate::{decoder::*, orderer::ToOrderer, stage::World};
+use kestrel_log::Body;
 use kestrel_types::Entry;
 use std::collections::VecDeque;
 
-/// The size of a batch.
-pub(crate) const BATCH_BYTES: u64 = 1 << 20;
+/// With this many entries at hand, it asks for no more.
+const ENTRIES_AHEAD: usize = 4;
 
 pub(super) struct Intake {
-    entries: VecDeque<LogEntry>,
+    entries: VecDeque<Decoded>,
     /// The index after the last entry taken in.
     wanted: u64,
+    has_asked: bool,
 }
 
 impl Intake {
     pub fn after(index: u64, world: &mut dyn World) -> Self {
         world.send(ToOrderer::Executed(None));
-        world.send(ToOrderer::Want(index + 1));
-        Self { entries: VecDeque::new(), wanted: index + 1 }
+        let mut intake = Self { entries: VecDeque::new(), wanted: index + 1, has_asked: false };
+        intake.ask(world);
+        intake
     }
 
-    /// Takes the orderer's answer. Gives the log's base if the entries are gone.
-    pub fn take(
-        &mut self,
-        from: u64,
-        committed: Committed,
-        log: &LogReader,
-        world: &mut dyn World,
-    ) -> Result<Option<u64>> {
-        let entries = match committed {
-            _ if from != self.wanted => return Ok(None),
-            Committed::Trimmed { base } => return Ok(Some(base)),
-            Committed::Entries(entries) => entries,
-            Committed::OnDisk { through } => log.read(from, through, BATCH_BYTES)?,
-        };
-        if entries.is_empty() {
-            world.send(ToOrderer::Want(from));
+    fn ask(&mut self, world: &mut dyn World) {
+        if self.entries.len() < ENTRIES_AHEAD && !std::mem::replace(&mut self.has_asked, true) {
+            world.send(ToOrderer::Want(self.wanted));
         }
+    }
+
+    /// Takes an answer. Gives the log's base if the entries are gone.
+    pub fn take(&mut self, from: u64, batch: Batch, world: &mut dyn World) -> Option<u64> {
+        let entries = match batch {
+            _ if from != self.wanted => return None,
+            Batch::Trimmed(base) => return Some(base),
+            Batch::Entries(entries) => entries,
+        };
         self.wanted += entries.len() as u64;
         self.entries.extend(entries);
-        Ok(None)
+        self.has_asked = false;
+        self.ask(world);
+        None
     }
 
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }
 
-    pub fn next(&mut self, world: &mut dyn World) -> Option<LogEntry> {
-        let entry = self.entries.pop_front()?;
-        if let Body::Venue(Entry::Requests(requests)) = &entry.body {
+    pub fn next(&mut self, world: &mut dyn World) -> Option<Decoded> {
+        let next = self.entries.pop_front()?;
+        if let Body::Venue(Entry::Requests(requests)) = &next.entry.body {
             world.send(ToOrderer::Executed(Some(requests.bytes().len() as u64)));
         }
-        if self.entries.is_empty() {
-            world.send(ToOrderer::Want(self.wanted));
-        }
-        Some(entry)
+        self.ask(world);
+        Some(next)
     }
 }

@@ -8,14 +8,15 @@ mod intake;
 mod queries;
 mod trial;
 
-pub(crate) use intake::BATCH_BYTES;
 pub(crate) use trial::{TrialOrder, TrialReport};
 
-use crate::{Config, Result, board::*, checkpointer::Handback, helpers::*, publisher::*, stage::*};
+use crate::{
+    Config, Result, board::*, checkpointer::Handback, decoder::*, helpers::*, planner::*,
+    publisher::*, stage::*,
+};
 use intake::Intake;
-use kestrel_consensus::Committed;
-use kestrel_log::{Body, LogEntry, LogReader, Position};
-use kestrel_machine::{BoundaryJob, DryRun, Machine, Plan};
+use kestrel_log::{Body, Position};
+use kestrel_machine::{BoundaryJob, DryRun, Machine};
 use kestrel_types::{node_wire::*, *};
 use queries::Queries;
 use std::{sync::Arc, time::Duration};
@@ -30,7 +31,7 @@ pub(crate) enum ToExecutor {
     /// A machine that stands at a seal, or is empty, and the log's position there.
     Machine(Box<Machine>, Box<Position>),
     /// Answers [`crate::orderer::ToOrderer::Want`] for this index.
-    Committed(u64, Committed),
+    Committed(u64, Batch),
     Trial(TrialOrder),
     Query(Caller, BlockId, Box<Query>),
     Computed(Caller, Box<DryRun>),
@@ -59,7 +60,6 @@ struct Faults {
 pub(crate) struct Executor {
     config: Arc<Config>,
     board: Board,
-    log: LogReader,
     running: Option<Running>,
     trial: Option<TrialOrder>,
     queries: Queries,
@@ -67,10 +67,10 @@ pub(crate) struct Executor {
 }
 
 impl Executor {
-    pub fn new(config: &Arc<Config>, board: &Board, log: LogReader) -> Self {
+    pub fn new(config: &Arc<Config>, board: &Board) -> Self {
         let (config, board) = (config.clone(), board.clone());
         let (queries, faults) = Default::default();
-        Self { config, board, log, running: None, trial: None, queries, faults }
+        Self { config, board, running: None, trial: None, queries, faults }
     }
 
     fn start(&mut self, machine: Box<Machine>, position: Position, world: &mut dyn World) {
@@ -82,7 +82,7 @@ impl Executor {
         facts.state_bytes = machine.state_bytes();
         drop(facts);
         world.send(ToPublisher::Resume(machine.head().id));
-        self.plan(Some(machine.plan()), world);
+        self.plan(Some(Assignment { plan: machine.plan(), sealed_at: None }), world);
         let (intake, matching) = (Intake::after(position.index, world), Duration::ZERO);
         self.running = Some(Running { machine, position, intake, at_seal: true, matching });
     }
@@ -100,13 +100,13 @@ impl Executor {
         }
     }
 
-    fn plan(&self, plan: Option<Plan>, world: &mut dyn World) {
+    fn plan(&self, assignment: Option<Assignment>, world: &mut dyn World) {
         for planner in 0..self.config.planners {
-            world.post(Input::from(ToPlanner(plan.clone())).numbered(planner));
+            world.post(Input::from(ToPlanner(assignment.clone())).numbered(planner));
         }
     }
 
-    fn execute(&mut self, entry: &LogEntry, world: &mut dyn World) {
+    fn execute(&mut self, Decoded { entry, requests }: &Decoded, world: &mut dyn World) {
         let Some(running) = &mut self.running else { return };
         running.position.advance(entry);
         let Body::Venue(entry) = &entry.body else { return };
@@ -114,7 +114,13 @@ impl Executor {
             return;
         }
         let started = world.elapsed();
-        let job = running.machine.apply(entry);
+        let job = match requests {
+            Some(requests) => {
+                running.machine.run(requests);
+                None
+            }
+            None => running.machine.apply(entry),
+        };
         while let Some(output) = running.machine.take_output() {
             world.send(ToPublisher::Output(Box::new(output)));
         }
@@ -148,8 +154,12 @@ impl Executor {
         facts.slow_blocks.push_back(machine.last_slow_block());
         let far_ahead = Boundary(boundary.0 + self.config.catch_up_boundaries);
         let catch_up = facts.sound_peers(now).any(|(_, note)| note.saved >= far_ahead);
+        let sealed_at = (facts.committed.0 <= boundary.block().0 + 1).then_some(now);
         drop(facts);
-        if catch_up { self.hand_back(0, world) } else { self.plan(Some(machine.plan()), world) }
+        if catch_up {
+            return self.hand_back(0, world);
+        }
+        self.plan(Some(Assignment { plan: machine.plan(), sealed_at }), world);
     }
 
     /// Whether the stages behind this one have all the work that they may hold.
@@ -179,9 +189,9 @@ impl Logic for Executor {
     fn handle(&mut self, mail: ToExecutor, world: &mut dyn World) -> Result<()> {
         match mail {
             ToExecutor::Machine(machine, position) => self.start(machine, *position, world),
-            ToExecutor::Committed(from, committed) => {
+            ToExecutor::Committed(from, batch) => {
                 if let Some(running) = &mut self.running
-                    && let Some(base) = running.intake.take(from, committed, &self.log, world)?
+                    && let Some(base) = running.intake.take(from, batch, world)
                 {
                     self.hand_back(base, world);
                 }

@@ -33,8 +33,6 @@ pub struct BlockWork {
 pub struct SealedBlock {
     /// Its events.
     pub output: BlockOutput,
-    /// Its trades.
-    pub trades: Vec<Trade>,
     /// What changed in the slow lane since the boundary before.
     pub changes: Changes,
     /// What it took.
@@ -92,6 +90,13 @@ impl SlowLane {
             return Err(Reject::UnknownProgram);
         }
         Ok(Queued { id: CallId(self.row.last_call.0 + 1), sender, price: self.queue.price(), call })
+    }
+
+    /// Starts to load what admitting a call needs.
+    pub fn expect(&self, sender: AccountId, call: &Call, exchange: &Exchange) {
+        prefetch(call);
+        self.queue.prefetch(sender);
+        exchange.prefetch_account(sender);
     }
 
     /// Queues a call and holds its escrow. A rejection puts out nothing.
@@ -192,11 +197,10 @@ impl SlowLane {
         }
         self.snapshot.storage = self.snapshot.storage.after(block.storage.take());
 
-        let (trades, output) =
-            (std::mem::take(&mut block.out.trades), std::mem::take(&mut block.output));
+        let output = std::mem::take(&mut block.output);
         drop(programs);
         let changes = self.take_changes(block);
-        SealedBlock { output, trades, changes, work: std::mem::take(&mut self.work) }
+        SealedBlock { output, changes, work: std::mem::take(&mut self.work) }
     }
 
     /// Takes each call off the queue, and returns its unused escrow.

@@ -141,6 +141,14 @@ impl Plan {
         self.0.claimed.store(usize::MAX, Relaxed);
     }
 
+    /// Roughly the share of it that is done. It is 1 once no step will ever find work again.
+    pub fn progress(&self) -> f64 {
+        if self.0.claimed.load(Relaxed) >= self.calls().len() {
+            return 1.0;
+        }
+        self.work().schedule.lock().progress()
+    }
+
     /// Plans one call. False if none can start now; any that this leaves are picked up by the
     /// threads that are still inside a step, so each should go on until it gets false.
     pub fn step(&self) -> bool {

@@ -58,6 +58,7 @@ impl Chain {
     }
 }
 
+#[derive(Default)]
 pub(super) struct Schedule {
     chains: Vec<Chain>,
     /// By call.
@@ -68,6 +69,11 @@ pub(super) struct Schedule {
     reached: usize,
     gas: Gas,
     bytes: usize,
+    /// By call, its gas limit, which is all that is known of its cost beforehand.
+    weights: Vec<Gas>,
+    weight: Gas,
+    weight_adopted: Gas,
+    running: usize,
 }
 
 impl Schedule {
@@ -86,7 +92,17 @@ impl Schedule {
             chain_of.push(number);
         }
         let ready = chains.iter().filter_map(Chain::startable).collect();
-        Self { chains, chain_of, ready, reached: 0, gas: Gas::ZERO, bytes: 0 }
+        let weights: Vec<_> = calls.iter().map(|queued| queued.call.gas_limit).collect();
+        let weight = weights.iter().copied().sum();
+        Self { chains, chain_of, ready, weights, weight, ..Self::default() }
+    }
+
+    /// The share of its work that is done.
+    pub fn progress(&self) -> f64 {
+        if self.running == 0 && self.next().is_none() {
+            return 1.0;
+        }
+        self.weight_adopted.0 as f64 / (self.weight.0 + 1) as f64
     }
 
     /// Each program that is called, and how often.
@@ -94,14 +110,18 @@ impl Schedule {
         self.chains.iter().filter_map(|chain| Some((chain.program?, chain.calls.len() as u64)))
     }
 
-    /// The call that a free thread should run.
-    pub fn take(&mut self) -> Option<usize> {
+    fn next(&self) -> Option<usize> {
         let index = *self.ready.first()?;
         // A full plan still fills its gaps, which settling would otherwise have to run.
         let full = self.bytes >= PLAN_BYTES_MAX || self.gas >= BLOCK_GAS_MAX;
-        if (full && index >= self.reached) || self.gas >= BLOCK_GAS_MAX + BLOCK_GAS_MAX {
-            return None;
-        }
+        ((!full || index < self.reached) && self.gas < BLOCK_GAS_MAX + BLOCK_GAS_MAX)
+            .then_some(index)
+    }
+
+    /// The call that a free thread should run.
+    pub fn take(&mut self) -> Option<usize> {
+        let index = self.next()?;
+        self.running += 1;
         self.reached = self.reached.max(index + 1);
         self.ready.pop_first();
         let chain = &mut self.chains[self.chain_of[index]];
@@ -121,6 +141,7 @@ impl Schedule {
         if let Some(offered) = chain.startable() {
             self.ready.remove(&offered);
         }
+        self.running -= 1;
         self.bytes += planned.bytes;
         chain.finished.insert(index, planned);
         while let Some((head, mut planned)) =
@@ -132,6 +153,7 @@ impl Schedule {
             if let Verdict::Right { .. } = verdict {
                 chain.adopted += 1;
                 self.gas += gas;
+                self.weight_adopted += self.weights[head];
             } else {
                 chain.unstarted.push_front(head);
                 self.bytes -= planned.bytes;

@@ -1,0 +1,92 @@
+//! A piece of a block's output, and its encoding, which needs nothing of the machine.
+
+use kestrel_slow_lane::Payout;
+use kestrel_types::{codec::*, *};
+use std::ops::Range;
+
+/// Room for the update of a usual event.
+const BYTES_PER_EVENT: usize = 40;
+
+/// A piece of a block's output: numbered, but not yet encoded.
+#[derive(Default)]
+pub struct Output {
+    pub(crate) block: BlockId,
+    pub(crate) close: Option<BlockHead>,
+    pub(crate) raw: kestrel_exchange::Output,
+    /// Each answer holds its account's events among these, and goes before the others.
+    pub(crate) answers: Vec<(UpdateHead, Range<usize>)>,
+    /// A slow block's refunds and receipts, which follow its events.
+    pub(crate) payouts: Vec<Payout>,
+    /// Every other event is an update of its own, with the next of these numbers.
+    pub(crate) numbers: Vec<UpdateSeq>,
+    pub(crate) not_run: Vec<NotRun>,
+}
+
+impl Output {
+    /// Set on a block's last piece.
+    pub fn close(&self) -> Option<BlockHead> {
+        self.close
+    }
+
+    /// Encodes it, on any thread.
+    pub fn encode(self) -> Chunk {
+        self.encode_in_parts(usize::MAX, |_| unreachable!("no part is that large"))
+    }
+
+    /// Gives `early` each part that reaches `part_bytes` as soon as it does, and returns the rest.
+    pub fn encode_in_parts(self, part_bytes: usize, mut early: impl FnMut(Chunk)) -> Chunk {
+        let Self { block, close, raw, answers, payouts, numbers, not_run } = self;
+        let mut writer = Writer {
+            updates: Packer::default(),
+            numbers: numbers.into_iter(),
+            part_bytes,
+            early: |updates| early(Chunk { block, updates, ..Chunk::default() }),
+        };
+        writer.updates.reserve(part_bytes.min(raw.events.len() * BYTES_PER_EVENT));
+        let mut done = 0;
+        for (head, span) in answers {
+            writer.each_alone(raw.events[done..span.start].iter());
+            done = span.end;
+            let events = raw.events[span].iter();
+            let own = events.clone().filter(|it| it.0 == head.account).map(|it| &it.1);
+            writer.update(head, own.clone().count(), |out| own.for_each(|it| encode_into(it, out)));
+            writer.each_alone(events.filter(|it| it.0 != head.account));
+        }
+        writer.each_alone(raw.events[done..].iter());
+        for payout in &payouts {
+            writer.each_alone(payout.refund().iter());
+            writer.alone(payout.sender, |out| out.extend_from_slice(&payout.receipt));
+        }
+        let (trades, books) = (raw.trades.iter().collect(), raw.books.iter().collect());
+        Chunk { block, updates: writer.updates.take(), trades, books, not_run, close }
+    }
+}
+
+/// Writes the same bytes as [`Update`]s would, without gathering their events first.
+struct Writer<F> {
+    updates: Packer<Update>,
+    numbers: std::vec::IntoIter<UpdateSeq>,
+    part_bytes: usize,
+    early: F,
+}
+
+impl<F: FnMut(Packed<Update>)> Writer<F> {
+    fn update(&mut self, head: UpdateHead, count: usize, events: impl FnOnce(&mut Vec<u8>)) {
+        if self.updates.size() >= self.part_bytes {
+            (self.early)(self.updates.take());
+        }
+        self.updates.push_with(|out| {
+            encode_into(&(head, count), out);
+            events(out);
+        });
+    }
+
+    fn alone(&mut self, account: AccountId, event: impl FnOnce(&mut Vec<u8>)) {
+        let seq = self.numbers.next().expect("each event has a number");
+        self.update(UpdateHead { account, seq, answer: None }, 1, event);
+    }
+
+    fn each_alone<'a>(&mut self, events: impl Iterator<Item = &'a (AccountId, Event)>) {
+        events.for_each(|(account, event)| self.alone(*account, |out| encode_into(event, out)));
+    }
+}

@@ -1,0 +1,72 @@
+//! Reads and decodes committed entries on their way to the executor.
+
+use crate::{Result, executor::ToExecutor, stage::*};
+use kestrel_consensus::Committed;
+use kestrel_log::{Body, LogEntry, LogReader};
+use kestrel_machine::Requests;
+use kestrel_types::Entry;
+use std::{collections::VecDeque, sync::Arc};
+
+/// The size of a batch of entries.
+pub(crate) const BATCH_BYTES: u64 = 256 << 10;
+
+/// The orderer's answer to [`crate::orderer::ToOrderer::Want`] for this index.
+pub(crate) struct ToDecoder(pub u64, pub Committed);
+
+/// A committed entry.
+pub(crate) struct Decoded {
+    pub entry: LogEntry,
+    pub requests: Option<Arc<Requests>>,
+}
+
+/// The same answer, ready to execute.
+pub(crate) enum Batch {
+    Entries(Vec<Decoded>),
+    /// The log starts after this index.
+    Trimmed(u64),
+}
+
+pub(crate) struct Decoder {
+    log: LogReader,
+    /// Held until the executor is done with them, so that it does not pay for freeing them.
+    lent: VecDeque<Arc<Requests>>,
+}
+
+impl Decoder {
+    pub fn new(log: LogReader) -> Self {
+        Self { log, lent: VecDeque::new() }
+    }
+
+    fn decode(&mut self, entries: Vec<LogEntry>) -> Batch {
+        let decode = |entry: LogEntry| {
+            let requests = match &entry.body {
+                Body::Venue(Entry::Requests(packed)) => Some(Arc::new(Requests::decode(packed))),
+                _ => None,
+            };
+            self.lent.extend(requests.clone());
+            Decoded { entry, requests }
+        };
+        Batch::Entries(entries.into_iter().map(decode).collect())
+    }
+}
+
+impl Logic for Decoder {
+    type Mail = ToDecoder;
+
+    fn handle(
+        &mut self,
+        ToDecoder(from, committed): ToDecoder,
+        world: &mut dyn World,
+    ) -> Result<()> {
+        let batch = match committed {
+            Committed::Trimmed { base } => Batch::Trimmed(base),
+            Committed::Entries(entries) => self.decode(entries),
+            Committed::OnDisk { through } => {
+                self.decode(self.log.read(from, through, BATCH_BYTES)?)
+            }
+        };
+        world.send(ToExecutor::Committed(from, batch));
+        while self.lent.pop_front_if(|oldest| Arc::strong_count(oldest) == 1).is_some() {}
+        Ok(())
+    }
+}

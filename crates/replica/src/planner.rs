@@ -1,0 +1,62 @@
+//! Runs the next slow block's calls ahead, on as few cores as will finish in time.
+//!
+//! Planning everything at once would take every core just when the orders that waited for the seal
+//! need one. So the first planner works without a break, and the others only while the plan is
+//! behind an even pace.
+
+use crate::{Result, stage::*};
+use kestrel_machine::Plan;
+use std::{ops::Range, time::Duration};
+
+/// After a seal, when the other planners may start and when the plan should be done.
+const PACE: Range<Duration> = Duration::from_millis(60)..Duration::from_millis(760);
+const NAP: Duration = Duration::from_millis(4);
+
+#[derive(Clone)]
+pub(crate) struct Assignment {
+    pub plan: Plan,
+    /// When its boundary was sealed, or none if the replica is behind and needs it at once.
+    pub sealed_at: Option<Duration>,
+}
+
+impl Assignment {
+    fn is_on_time(&self, now: Duration) -> bool {
+        self.sealed_at.is_some_and(|sealed_at| {
+            let spent = now.saturating_sub(sealed_at + PACE.start);
+            self.plan.progress() >= spent.div_duration_f64(PACE.end - PACE.start)
+        })
+    }
+}
+
+/// Replaces what a planner works on.
+pub(crate) struct ToPlanner(pub Option<Assignment>);
+
+pub(crate) struct Planner {
+    is_first: bool,
+    assignment: Option<Assignment>,
+}
+
+impl Planner {
+    pub fn stage(number: usize) -> Stage {
+        Stage::from(Self { is_first: number == 0, assignment: None }).numbered(number)
+    }
+}
+
+impl Logic for Planner {
+    type Mail = ToPlanner;
+
+    fn handle(&mut self, ToPlanner(assignment): ToPlanner, _: &mut dyn World) -> Result<()> {
+        self.assignment = assignment;
+        Ok(())
+    }
+
+    fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
+        let Some(assignment) = &self.assignment else { return Ok(None) };
+        let now = world.elapsed();
+        if (self.is_first || !assignment.is_on_time(now)) && assignment.plan.step() {
+            return Ok(AGAIN);
+        }
+        self.assignment.take_if(|it| it.plan.progress() >= 1.0);
+        Ok(self.assignment.as_ref().map(|_| now + NAP))
+    }
+}
