@@ -82,20 +82,31 @@ impl Flow {
         (Ticks(price), Lots(self.rng.random_range(1..=10)))
     }
 
-    fn place(&mut self, account: AccountId) -> Item {
-        let at = self.market_skew.sample(&mut self.rng);
-        let (market, client_id) =
-            (MarketId(at as u16), ClientOrderId(self.sent[at] << 12 | at as u64));
-        self.sent[at] += 1;
+    pub fn market(&mut self) -> MarketId {
+        MarketId(self.market_skew.sample(&mut self.rng) as u16)
+    }
+
+    /// An order that rests, or one that takes.
+    pub fn order(&mut self, market: MarketId, takes: bool) -> Order {
+        let sent = &mut self.sent[usize::from(market.0)];
+        let client_id = ClientOrderId(*sent << 12 | u64::from(market.0));
+        *sent += 1;
         let side = if self.rng.random() { Side::Buy } else { Side::Sell };
-        let ((price, lots), tif) = if account == TAKER {
+        let ((price, lots), tif) = if takes {
             let price = if side == Side::Buy { PRICE / 100 * 101 } else { PRICE / 100 * 99 };
             ((Ticks(price), Lots(5)), TimeInForce::ImmediateOrCancel)
         } else {
-            self.uncancelled.push((account, side, client_id));
             (self.passive(side), TimeInForce::GoodTillCancel)
         };
-        let order = Order { client_id, market, side, price, lots, tif, reduce_only: false };
+        Order { client_id, market, side, price, lots, tif, reduce_only: false }
+    }
+
+    fn place(&mut self, account: AccountId) -> Item {
+        let market = self.market();
+        let order = self.order(market, account == TAKER);
+        if account != TAKER {
+            self.uncancelled.push((account, order.side, order.client_id));
+        }
         Item { account, market, op: Op::place(order) }
     }
 }

@@ -1,10 +1,11 @@
-//! The engine on one core: `cargo bench -p kestrel-exchange -- [--resting N] [--alone] [--crash]`.
+//! The engine on one core: `cargo bench -p kestrel-exchange -- [--resting N] [--help]`.
 //!
 //! All engines run the same flow in turns, a block at a time, and must trade the same value.
 //! Times are the thread's CPU time, page faults included.
 
 mod crash;
 mod flow;
+mod rebalance;
 mod rivals;
 mod venue;
 
@@ -55,6 +56,9 @@ struct Args {
     /// Time the closes of a crash instead, with bids and without.
     #[arg(long)]
     crash: bool,
+    /// Time programs' rebalances between the blocks instead.
+    #[arg(long)]
+    rebalance: bool,
     /// Give the exchange no hints.
     #[arg(long)]
     no_prefetch: bool,
@@ -74,7 +78,7 @@ fn main() {
     let mut book = rivals::BookAlone::new(args.markets, args.makers + 2);
     let mut matchcore = rivals::Matchcore::new(args.markets);
     let mut rivals: Vec<(&str, &mut dyn Engine, Duration)> = Vec::new();
-    if !args.alone {
+    if !args.alone && !args.rebalance {
         rivals.push(("book alone", &mut book, Duration::ZERO));
         rivals.push(("matchcore", &mut matchcore, Duration::ZERO));
     }
@@ -91,6 +95,9 @@ fn main() {
         bytes / args.resting.max(1) as u64
     );
     println!("longest {PIECE} operations while growing: {:.1?}", venue.longest_piece);
+    if args.rebalance {
+        return rebalance::rebalance(&mut venue, &mut flow, args.block, args.blocks);
+    }
 
     venue.longest_close = Duration::ZERO;
     let mut spent = Duration::ZERO;
