@@ -52,7 +52,7 @@ pub(super) fn account_info(
             funding: position.funding(market),
             bid_lots: Lots(stake.open[0] as u64),
             ask_lots: Lots(stake.open[1] as u64),
-            leverage: stake.leverage(market),
+            leverage: stake.reach().leverage(market),
             isolated: position.isolated.then_some(position.collateral),
         });
     }
@@ -91,7 +91,7 @@ impl Exchange {
     pub fn account(&self, id: AccountId) -> Result<AccountInfo, Reject> {
         self.check_account(id)?;
         let account = &self.accounts[id.0 as usize];
-        self.stake_ids(id).for_each(|stake| self.stakes.prefetch_whole(stake.index()));
+        self.stakes.prefetch_all(self.stake_ids(id));
         let stakes = self.stake_ids(id).map(|id| (self.slot(id).market, self.slot(id).stake));
         Ok(account_info(id, &account.row, account.open_orders, stakes, &self.markets))
     }
@@ -163,7 +163,7 @@ impl Exchange {
     /// Adds up every account, so it is for tests and audits.
     pub fn money(&self) -> Money {
         let cross = self.accounts.iter().map(|account| account.row.collateral);
-        let positions = self.stakes.iter().map(|slot| &slot.stake.position);
+        let positions = self.stakes.iter().map(|slot| slot.stake.position);
         let accounts =
             cross.chain(positions.map(|position| position.collateral - position.cost)).sum();
         let Venue { net_deposits, insurance, fees, funding, .. } = self.venue;

@@ -67,7 +67,7 @@ impl Exchange {
         let returned = if isolated { Atoms::ZERO } else { old.position.collateral };
         let collateral = old.position.collateral - returned;
         let position = Position { leverage, isolated, collateral, ..old.position };
-        let initial = |stake: Stake| stake.initial(self.market_row(market), stake.exposure());
+        let initial = |stake: Stake| stake.initial(self.market_row(market));
         let needed = initial(Stake { position, ..old }) - initial(old);
         check(
             needed <= Atoms::ZERO || self.has_free(self.pool_of(id), needed),

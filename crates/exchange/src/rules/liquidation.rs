@@ -116,7 +116,7 @@ impl Exchange {
         cover: Atoms,
         out: &mut Output,
     ) -> (Matched, Atoms) {
-        let (stake, slot) = (closing.stake, *self.slot(closing.stake));
+        let (stake, slot) = (closing.stake, self.slot(closing.stake));
         let taker = Taker {
             stake,
             market: slot.market,

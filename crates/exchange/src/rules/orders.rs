@@ -117,23 +117,29 @@ impl Exchange {
     #[inline(always)]
     fn check_entry(&mut self, incoming: &Incoming, crosses: bool) -> Result<(), Reject> {
         let Incoming { stake: id, order, replaces, .. } = *incoming;
-        let (stake, market) = (&self.slot(id).stake, self.market_row(order.market));
         if order.reduce_only {
-            check(stake.position.closable(order.side) > Lots::ZERO, Reject::WouldIncrease)?;
+            check(self.position(id).closable(order.side) > Lots::ZERO, Reject::WouldIncrease)?;
         }
         check(!(crosses && order.tif == TimeInForce::PostOnly), Reject::WouldCross)?;
         if order.reduce_only {
             return Ok(());
         }
         let freed = replaces.map_or(0, |slot| counted_lots(&self.books.get(slot)));
-        let before = stake.exposure();
-        let after = stake.exposure_with(order.side, order.lots.0 as i64 - freed);
+        let (reach, market) = (self.stakes.reach(id), self.market_row(order.market));
+        let before = reach.exposure();
+        let after = reach.exposure_with(order.side, order.lots.0 as i64 - freed);
         // Whether exposure rises is a coin toss for a maker, so that is tested last.
         if after as u64 > market.terms().position_max.0 && after > before {
             return Err(Reject::PositionLimit);
         }
-        let needed = stake.initial(market, after) - stake.initial(market, before);
-        check(self.has_free(self.pool_of(id), needed) || after <= before, Reject::MarginShort)
+        // No order needs more margin than its value, and that takes no division.
+        let pool = self.pool_of(id);
+        if self.plainly_has_free(pool, market.value(order.lots.0 as i64, market.mark)) {
+            return Ok(());
+        }
+        let market = self.market_row(order.market);
+        let needed = reach.initial(market, after) - reach.initial(market, before);
+        check(self.has_free(pool, needed) || after <= before, Reject::MarginShort)
     }
 
     #[inline(always)]

@@ -36,18 +36,18 @@ impl Exchange {
 
     /// Removes a stake's orders while the block has removals left, and dooms the rest.
     pub(super) fn sweep_stake(&mut self, stake: StakeId, reason: RemoveReason, out: &mut Output) {
-        let mut scout = self.slot(stake).orders.first();
+        let mut scout = self.stakes.orders(stake).first();
         for _ in 0..SCOUT_LEAD {
             scout = scout.and_then(|ahead| self.books.expect_sweep(ahead));
         }
-        while let Some(slot) = self.slot(stake).orders.first() {
+        while let Some(slot) = self.stakes.orders(stake).first() {
             scout = scout.and_then(|ahead| self.books.expect_sweep(ahead));
             if !self.spend_work() {
                 return;
             }
             if self.action.is_none() {
                 if self.block.removals == BLOCK_REMOVALS {
-                    let key = (self.slot(stake).account, self.slot(stake).market);
+                    let key = self.stakes.key(stake);
                     return self
                         .set_doom(key, Some(Doom { through: self.venue.last_order, reason }));
                 }
@@ -61,7 +61,7 @@ impl Exchange {
         let mut left = CLOSE_DOOMED;
         while let Some((&(account, market), &doom)) = self.dooms.first_key_value() {
             let stake = self.stake_id(account, market);
-            while let Some(slot) = self.slot(stake).orders.first()
+            while let Some(slot) = self.stakes.orders(stake).first()
                 && self.books.get(slot).id <= doom.through
             {
                 if left == 0 {

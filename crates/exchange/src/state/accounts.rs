@@ -3,9 +3,10 @@
 //! Each `set_` primitive journals and then calls its `put_`, which undoing calls directly.
 
 use super::headroom::Headroom;
+use super::stakes::StakeSlot;
 use super::{Exchange, Market, Position, Stake, StakeChange, Standing};
 use crate::limits::check;
-use kestrel_book::{Chain, Hash};
+use kestrel_book::Hash;
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
 
@@ -40,18 +41,6 @@ impl StakeId {
     }
 }
 
-#[derive(Clone, Copy)]
-#[repr(C)]
-pub struct StakeSlot {
-    pub account: AccountId,
-    pub market: MarketId,
-    /// Whether it is among its market's holders, for ranking.
-    pub holder: bool,
-    /// Its live orders, by order id.
-    pub orders: Chain,
-    pub stake: Stake,
-}
-
 /// An account's stakes, in market order.
 #[derive(Clone, Default)]
 pub struct StakeList(pub Vec<(MarketId, StakeId)>);
@@ -80,14 +69,14 @@ impl Exchange {
         &self.accounts[account.0 as usize].row
     }
 
-    #[inline]
-    pub(crate) fn slot(&self, id: StakeId) -> &StakeSlot {
-        &self.stakes[id.index()]
+    #[inline(always)]
+    pub(crate) fn slot(&self, id: StakeId) -> StakeSlot {
+        self.stakes.get(id)
     }
 
     #[inline]
     pub(crate) fn position(&self, id: StakeId) -> &Position {
-        &self.slot(id).stake.position
+        self.stakes.position(id)
     }
 
     #[inline]
@@ -97,10 +86,7 @@ impl Exchange {
 
     #[inline]
     pub(crate) fn find_stake(&self, account: AccountId, market: MarketId) -> Option<StakeId> {
-        let is_it = |id| {
-            let slot = self.slot(StakeId(id));
-            slot.account == account && slot.market == market
-        };
+        let is_it = |id| self.stakes.key(StakeId(id)) == (account, market);
         self.stake_index.get(self.stake_hash(account, market), is_it).map(StakeId)
     }
 
@@ -112,9 +98,7 @@ impl Exchange {
 
     #[cold]
     fn add_stake(&mut self, account: AccountId, market: MarketId) -> StakeId {
-        let id = StakeId(self.stakes.len() as u32);
-        let (orders, stake) = Default::default();
-        self.stakes.push(StakeSlot { account, market, holder: false, orders, stake });
+        let id = self.stakes.add(account, market);
         self.stake_index.insert(self.stake_hash(account, market), id.0);
         // The list outlives an account whose opening is undone, as its empty stakes do.
         self.stakes_of[account.0 as usize].add(market, id);
@@ -123,31 +107,34 @@ impl Exchange {
     }
 
     /// An account's stakes, in market order.
-    pub(crate) fn stake_ids(&self, account: AccountId) -> impl Iterator<Item = StakeId> {
+    pub(crate) fn stake_ids(&self, account: AccountId) -> impl Iterator<Item = StakeId> + Clone {
         self.stakes_of[account.0 as usize].0.iter().map(|&(_, id)| id)
     }
 
     pub(super) fn cross_stakes(
         &self,
         account: AccountId,
-    ) -> impl Iterator<Item = (&Stake, &Market)> {
-        self.stake_ids(account).for_each(|id| self.stakes.prefetch_whole(id.index()));
+    ) -> impl Iterator<Item = (Stake, &Market)> {
+        self.stakes.prefetch_all(self.stake_ids(account));
         let slots = self.stake_ids(account).map(|id| self.slot(id));
         let cross = slots.filter(|slot| !slot.stake.position.isolated);
-        cross.map(|slot| (&slot.stake, self.market_row(slot.market)))
+        cross.map(|slot| (slot.stake, self.market_row(slot.market)))
     }
 
     /// An account's isolated pools, in market order.
     pub(crate) fn isolated_pools(&self, account: AccountId) -> impl Iterator<Item = Pool> {
         let count = self.accounts[account.0 as usize].isolated_stakes as usize;
-        let isolated = self.stake_ids(account).filter(|&id| self.position(id).isolated);
+        let isolated = self.stake_ids(account).filter(|&id| self.stakes.is_isolated(id));
         isolated.take(count).map(Pool::Isolated)
     }
 
     #[inline]
     pub(crate) fn pool_of(&self, id: StakeId) -> Pool {
-        let slot = self.slot(id);
-        if slot.stake.position.isolated { Pool::Isolated(id) } else { Pool::Cross(slot.account) }
+        if self.stakes.is_isolated(id) {
+            Pool::Isolated(id)
+        } else {
+            Pool::Cross(self.stakes.key(id).0)
+        }
     }
 
     pub(crate) fn collateral(&self, pool: Pool) -> Atoms {
@@ -211,14 +198,13 @@ impl Exchange {
 
     #[inline]
     pub(crate) fn set_position(&mut self, id: StakeId, new: Position) {
-        let slot = self.slot(id);
-        let (key, old) = ((slot.account, slot.market), slot.stake.position);
+        let (key, old) = (self.stakes.key(id), *self.position(id));
         self.journal.positions.push(StakeChange { id, key, old, new });
         self.put_position(id, new);
     }
 
     pub(super) fn put_position(&mut self, id: StakeId, new: Position) {
-        let StakeSlot { account, market: market_id, stake: before, .. } = *self.slot(id);
+        let StakeSlot { account, market: market_id, stake: before, .. } = self.slot(id);
         let market = self.market_row(market_id);
         let in_cross = |stake: Stake| match stake.position.isolated {
             true => (Atoms::ZERO, Atoms::ZERO),
@@ -228,7 +214,7 @@ impl Exchange {
         let headroom = self.headroom(account);
         headroom.free_at_least += is.0 - was.0;
         headroom.exposed_at_most += is.1 - was.1;
-        self.stakes[id.index()].stake.position = new;
+        self.stakes.set_position(id, new);
 
         let old = before.position;
         let long = |position: Position| position.closable(Side::Sell);

@@ -28,7 +28,7 @@ impl Exchange {
     /// A stake's oldest order with an id above `after`.
     pub(crate) fn first_order_after(&self, stake: StakeId, after: OrderId) -> Option<Slot> {
         let nearest = self.bookmarks.range((stake.0, OrderId(0))..=(stake.0, after)).next_back();
-        let start = nearest.map(|(_, &slot)| slot).or(self.slot(stake).orders.first());
+        let start = nearest.map(|(_, &slot)| slot).or(self.stakes.orders(stake).first());
         std::iter::successors(start, |&slot| self.books.next_in_group(slot))
             .find(|&slot| self.books.get(slot).id > after)
     }

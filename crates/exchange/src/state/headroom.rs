@@ -104,6 +104,12 @@ impl Exchange {
         };
     }
 
+    /// Whether the bounds alone show that a pool's free margin is at least `amount`.
+    #[inline(always)]
+    pub(crate) fn plainly_has_free(&mut self, pool: Pool, amount: Atoms) -> bool {
+        matches!(pool, Pool::Cross(account) if self.headroom(account).free_at_least >= amount)
+    }
+
     /// Whether a pool's free margin is at least `amount`.
     #[inline]
     pub(crate) fn has_free(&mut self, pool: Pool, amount: Atoms) -> bool {
@@ -121,17 +127,16 @@ impl Exchange {
     /// Changes the size that one side of a stake has open.
     #[inline(always)]
     pub(super) fn add_open(&mut self, id: StakeId, side: Side, lots: i64) {
-        let slot = &self.stakes[id.index()];
-        let (account, stake) = (slot.account, &slot.stake);
-        if !stake.position.isolated {
-            let market = self.market_row(slot.market);
-            let (before, after) = (stake.exposure(), stake.exposure_with(side, lots));
-            let needed = stake.initial(market, after) - stake.initial(market, before);
+        if !self.stakes.is_isolated(id) {
+            let ((account, market), reach) = (self.stakes.key(id), self.stakes.reach(id));
+            let market = self.market_row(market);
+            let (before, after) = (reach.exposure(), reach.exposure_with(side, lots));
+            let needed = reach.initial(market, after) - reach.initial(market, before);
             let exposed = market.value(after - before, market.mark);
             let headroom = self.headroom(account);
             headroom.free_at_least -= needed;
             headroom.exposed_at_most += exposed;
         }
-        self.stakes[id.index()].stake.open[side as usize] += lots;
+        self.stakes.add_open(id, side, lots);
     }
 }

@@ -1,14 +1,8 @@
 //! Loads the accounts and stakes of coming operations, in step with the books' own hints.
 
-use super::accounts::StakeSlot;
-use super::{Exchange, Position, Stake};
+use super::{Exchange, StakeId};
 use kestrel_book::{Delay, prefetch_line};
 use kestrel_types::*;
-use std::mem::offset_of;
-
-/// The last byte of a stake that an order without a fill reads.
-const STAKE_HOT_END: usize =
-    offset_of!(StakeSlot, stake) + offset_of!(Stake, position) + offset_of!(Position, isolated);
 
 #[derive(Default)]
 pub struct Hints {
@@ -43,7 +37,7 @@ impl Exchange {
         let key @ (account, _) = self.hints.keys.swap((account, order.market));
         let likely = self.prefetch_likely_stake(key);
         match self.hints.stakes.swap((account, likely)) {
-            (_, Some(stake)) => self.books.expect_in_group(&self.stakes[stake as usize].orders),
+            (_, Some(stake)) => self.books.expect_in_group(self.stakes.orders(StakeId(stake))),
             (account, None) => self.prefetch_stake_list(account),
         }
     }
@@ -62,7 +56,7 @@ impl Exchange {
     ) -> Option<u32> {
         let likely = self.stake_index.get(self.stake_hash(account, market), |_| true);
         match likely {
-            Some(stake) => self.prefetch_stake(stake),
+            Some(stake) => self.stakes.prefetch(StakeId(stake)),
             None => prefetch_line(self.stakes_of.as_ptr().wrapping_add(account.0 as usize).cast()),
         }
         likely
@@ -81,12 +75,6 @@ impl Exchange {
     pub(crate) fn expect_removal(&mut self, account: AccountId, client_id: ClientOrderId) {
         self.accounts.prefetch_at(account.0 as usize, 0);
         let stake = self.books.expect_removal(account, client_id);
-        self.prefetch_stake(stake);
-    }
-
-    #[inline]
-    fn prefetch_stake(&self, stake: u32) {
-        self.stakes.prefetch_at(stake as usize, 0);
-        self.stakes.prefetch_at(stake as usize, STAKE_HOT_END);
+        self.stakes.prefetch(StakeId(stake));
     }
 }

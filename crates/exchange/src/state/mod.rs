@@ -9,6 +9,7 @@ mod market;
 mod orders;
 mod ranking;
 mod stake;
+mod stakes;
 mod watch;
 
 pub use accounts::{AccountRow, Pool, StakeId, StakeList};
@@ -18,7 +19,7 @@ pub use orders::{Doom, counted_lots};
 pub use stake::{Position, Stake, Standing};
 
 use crate::limits::ACCOUNTS_MAX;
-use accounts::{Account, StakeSlot};
+use accounts::Account;
 use kestrel_book::{Arena, Books, Index, Slot};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
@@ -71,8 +72,7 @@ pub struct Exchange {
     pub(crate) venue: Venue,
     pub(crate) markets: Vec<Market>,
     pub(crate) accounts: Arena<Account>,
-    /// Never removed: one that holds nothing has no record, and reads like one that is absent.
-    pub(crate) stakes: Arena<StakeSlot>,
+    pub(crate) stakes: stakes::Stakes,
     pub(crate) books: Books,
     pub(crate) extras: BTreeMap<Slot, OrderExtras>,
     pub(crate) dooms: BTreeMap<(AccountId, MarketId), Doom>,
@@ -106,7 +106,7 @@ impl Exchange {
             venue: Venue { time, ..Venue::default() },
             markets: Vec::new(),
             accounts: Arena::new(ACCOUNTS_MAX),
-            stakes: Arena::new(STAKES_RESERVED),
+            stakes: stakes::Stakes::new(),
             books: Books::default(),
             extras: BTreeMap::new(),
             dooms: BTreeMap::new(),

@@ -135,7 +135,7 @@ impl Exchange {
     pub(super) fn put_order(&mut self, order: Resting, extras: &OrderExtras, place: Option<Place>) {
         let stake = StakeId(order.group);
         self.count_in(&order);
-        let slot = self.books.insert(order, &mut self.stakes[stake.index()].orders, place);
+        let slot = self.books.insert(order, self.stakes.orders_mut(stake), place);
         self.add_bookmark(&order, slot);
         if order.flags.has_extras() {
             self.file_extras(slot, extras);
@@ -159,7 +159,7 @@ impl Exchange {
                 draft.order.group = stake.0;
                 self.count_in(&draft.order);
                 self.add_bookmark(&draft.order, draft.slot());
-                draft.join_group(&mut self.stakes[stake.index()].orders);
+                draft.join_group(self.stakes.orders_mut(stake));
             }
         }
     }
@@ -174,7 +174,7 @@ impl Exchange {
         if order.flags.has_extras() {
             self.unfile_extras(slot);
         }
-        self.books.remove(slot, &mut self.stakes[stake.index()].orders)
+        self.books.remove(slot, self.stakes.orders_mut(stake))
     }
 
     #[inline]

@@ -45,15 +45,15 @@ impl Exchange {
     /// Notes that a stake's position has changed.
     #[inline]
     pub(super) fn rerank(&mut self, id: StakeId) {
-        let slot = &mut self.stakes[id.index()];
-        let ranking = &mut self.rankings[usize::from(slot.market.0)];
-        if !std::mem::replace(&mut slot.holder, true) {
+        let (account, market) = self.stakes.key(id);
+        let ranking = &mut self.rankings[usize::from(market.0)];
+        if !self.stakes.set_holder(id, true) {
             ranking.holders.push(id);
         }
         if ranking.changes_left > 0
-            && let Some((side, rank)) = rank(&slot.stake.position)
+            && let Some((side, rank)) = rank(self.stakes.position(id))
         {
-            ranking.heaps[side as usize].push(Reverse((rank, slot.account, id.0)));
+            ranking.heaps[side as usize].push(Reverse((rank, account, id.0)));
             ranking.changes_left -= 1;
             if ranking.changes_left == 0 {
                 ranking.heaps = Default::default();
@@ -69,7 +69,7 @@ impl Exchange {
         let heap = &mut self.rankings[usize::from(market.0)].heaps[side as usize];
         loop {
             let &Reverse((filed, _, id)) = heap.peek()?;
-            if rank(&self.stakes[id as usize].stake.position) == Some((side, filed)) {
+            if rank(self.stakes.position(StakeId(id))) == Some((side, filed)) {
                 return Some(StakeId(id));
             }
             heap.pop();
@@ -81,14 +81,13 @@ impl Exchange {
         let ranking = &mut self.rankings[usize::from(market.0)];
         let mut entries = [Vec::new(), Vec::new()];
         for group in std::mem::take(&mut ranking.holders).chunks(LOOK_AHEAD) {
-            group.iter().for_each(|id| self.stakes.prefetch_whole(id.index()));
+            self.stakes.prefetch_all(group.iter().copied());
             for &id in group {
-                let slot = &mut self.stakes[id.index()];
-                let Some((side, rank)) = rank(&slot.stake.position) else {
-                    slot.holder = false;
+                let Some((side, rank)) = rank(self.stakes.position(id)) else {
+                    self.stakes.set_holder(id, false);
                     continue;
                 };
-                entries[side as usize].push(Reverse((rank, slot.account, id.0)));
+                entries[side as usize].push(Reverse((rank, self.stakes.key(id).0, id.0)));
                 ranking.holders.push(id);
             }
         }

@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 
 /// The replicated part of a stake. The default has no record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[repr(C)] // What every order needs comes first, next to the open sizes.
 pub struct Position {
     pub lots: i64,
     /// Zero until the account chooses.
@@ -76,37 +75,43 @@ pub struct Proceeds {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-#[repr(C)]
 pub struct Stake {
     /// The open size of its orders that count for margin, by side.
     pub open: [i64; 2],
     pub position: Position,
 }
 
-impl Stake {
-    #[inline]
+/// All of a stake that its initial margin depends on.
+#[derive(Clone, Copy)]
+pub struct Reach {
+    /// How long it would be if all its bids filled, and how short if all its asks did.
+    pub sides: [i64; 2],
+    /// As in its [`Position`].
+    pub leverage: u16,
+}
+
+impl Reach {
+    #[inline(always)]
     pub fn exposure(&self) -> i64 {
         self.exposure_with(Side::Buy, 0)
     }
 
     /// The exposure if one side's open size changed by `lots`.
-    #[inline]
+    #[inline(always)]
     pub fn exposure_with(&self, side: Side, lots: i64) -> i64 {
-        let on_asks = lots * side as i64;
-        let long = self.position.lots + self.open[0] + (lots - on_asks);
-        let short = self.open[1] + on_asks - self.position.lots;
+        let on_asks = lots & -(side as i64);
         // Their sum is never negative, so the larger is also the larger in magnitude.
-        long.max(short)
+        (self.sides[0] + (lots ^ on_asks)).max(self.sides[1] + on_asks)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn leverage(&self, market: &Market) -> u16 {
         // Zero, for no choice, wraps round to the largest value.
-        self.position.leverage.wrapping_sub(1).min(market.terms().leverage_max - 1) + 1
+        self.leverage.wrapping_sub(1).min(market.terms().leverage_max - 1) + 1
     }
 
     /// The initial margin of an exposure.
-    #[inline]
+    #[inline(always)]
     pub fn initial(&self, market: &Market, exposure: i64) -> Atoms {
         let (value, leverage) = (market.value(exposure, market.mark).0, self.leverage(market));
         Atoms(match u64::try_from(value) {
@@ -114,11 +119,30 @@ impl Stake {
             Err(_) => math::ceil(value, leverage.into()),
         })
     }
+}
+
+impl Stake {
+    #[inline(always)]
+    pub fn reach(&self) -> Reach {
+        let Position { lots, leverage, .. } = self.position;
+        Reach { sides: [self.open[0] + lots, self.open[1] - lots], leverage }
+    }
+
+    #[inline(always)]
+    pub fn exposure(&self) -> i64 {
+        self.reach().exposure()
+    }
+
+    /// Its initial margin.
+    #[inline(always)]
+    pub fn initial(&self, market: &Market) -> Atoms {
+        self.reach().initial(market, self.exposure())
+    }
 
     /// What it adds to its pool's free margin, isolated collateral included.
     #[inline]
     pub fn free(&self, market: &Market) -> Atoms {
-        self.equity(market) - self.initial(market, self.exposure())
+        self.equity(market) - self.initial(market)
     }
 
     #[inline]
@@ -132,7 +156,7 @@ impl Stake {
         let notional = market.value(self.position.lots.abs(), market.mark);
         Standing {
             equity: self.equity(market),
-            initial: self.initial(market, self.exposure()),
+            initial: self.initial(market),
             maintenance: math::share(notional, market.terms().maintenance),
             backstop: math::share(notional, market.terms().backstop),
             notional,

@@ -1,0 +1,161 @@
+//! How stakes are stored: half a cache line for what every order needs, and the position apart.
+//!
+//! An order's margin depends only on how far its stake could go long or short, and on its leverage.
+//! So placing and cancelling never read a position, and a stake that has only quoted stores none.
+
+use super::stake::{Reach, Stake};
+use super::{Position, STAKES_RESERVED, StakeId};
+use crate::limits::MARKETS_MAX;
+use kestrel_book::{Arena, Chain};
+use kestrel_types::*;
+
+/// A stake, with whose it is and where.
+#[derive(Clone, Copy)]
+pub struct StakeSlot {
+    pub account: AccountId,
+    pub market: MarketId,
+    /// Its live orders, by order id.
+    pub orders: Chain,
+    pub stake: Stake,
+}
+
+/// Sizes are below 2⁴², which leaves the low bits of their words for small fields.
+const SIZE_UNIT: i64 = 1 << 16;
+const MARKET_MASK: i64 = MARKETS_MAX as i64 - 1;
+const ISOLATED: i64 = MARKETS_MAX as i64;
+/// Whether it is among its market's holders, for ranking.
+const HOLDER: i64 = 2 * ISOLATED;
+
+const _: () = assert!(MARKETS_MAX.is_power_of_two() && HOLDER < SIZE_UNIT);
+
+#[derive(Clone, Copy)]
+#[repr(align(32))]
+struct Row {
+    /// The long reach above the leverage, and the short reach above the market and the flags.
+    words: [i64; 2],
+    orders: Chain,
+    account: AccountId,
+    /// The first position is the default, which all stakes share until theirs changes.
+    position: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Line(Position);
+
+/// All stakes. None is ever removed: one that holds nothing has no record, and reads as absent.
+pub struct Stakes {
+    rows: Arena<Row>,
+    positions: Arena<Line>,
+}
+
+impl Stakes {
+    pub fn new() -> Self {
+        let mut positions = Arena::new(STAKES_RESERVED);
+        positions.push(Line::default());
+        Self { rows: Arena::new(STAKES_RESERVED), positions }
+    }
+
+    pub fn add(&mut self, account: AccountId, market: MarketId) -> StakeId {
+        let words = [0, market.0.into()];
+        self.rows.push(Row { words, orders: Chain::default(), account, position: 0 });
+        StakeId(self.rows.len() as u32 - 1)
+    }
+
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = StakeSlot> {
+        (0..self.len() as u32).map(|id| self.get(StakeId(id)))
+    }
+
+    #[inline(always)]
+    pub fn get(&self, id: StakeId) -> StakeSlot {
+        let ((account, market), position) = (self.key(id), *self.position(id));
+        let [long, short] = self.reach(id).sides;
+        let stake = Stake { open: [long - position.lots, short + position.lots], position };
+        StakeSlot { account, market, orders: *self.orders(id), stake }
+    }
+
+    #[inline(always)]
+    pub fn key(&self, id: StakeId) -> (AccountId, MarketId) {
+        let row = &self.rows[id.index()];
+        (row.account, MarketId((row.words[1] & MARKET_MASK) as u16))
+    }
+
+    #[inline(always)]
+    pub fn reach(&self, id: StakeId) -> Reach {
+        let words = self.rows[id.index()].words;
+        Reach { sides: words.map(|word| word >> SIZE_UNIT.ilog2()), leverage: words[0] as u16 }
+    }
+
+    #[inline(always)]
+    pub fn is_isolated(&self, id: StakeId) -> bool {
+        self.rows[id.index()].words[1] & ISOLATED != 0
+    }
+
+    #[inline(always)]
+    pub fn orders(&self, id: StakeId) -> &Chain {
+        &self.rows[id.index()].orders
+    }
+
+    #[inline(always)]
+    pub fn orders_mut(&mut self, id: StakeId) -> &mut Chain {
+        &mut self.rows[id.index()].orders
+    }
+
+    #[inline(always)]
+    pub fn position(&self, id: StakeId) -> &Position {
+        &self.positions[self.rows[id.index()].position as usize].0
+    }
+
+    #[inline(always)]
+    pub fn add_open(&mut self, id: StakeId, side: Side, lots: i64) {
+        self.rows[id.index()].words[side as usize] += lots * SIZE_UNIT;
+    }
+
+    #[inline(always)]
+    pub fn set_position(&mut self, id: StakeId, new: Position) {
+        let row = &mut self.rows[id.index()];
+        if row.position == 0 {
+            row.position = self.positions.len() as u32;
+            self.positions.push(Line::default());
+        }
+        let old = std::mem::replace(&mut self.positions[row.position as usize].0, new);
+        let bought = (new.lots - old.lots) * SIZE_UNIT;
+        row.words[0] += bought + i64::from(new.leverage) - i64::from(old.leverage);
+        row.words[1] -= bought + (i64::from(old.isolated) - i64::from(new.isolated)) * ISOLATED;
+    }
+
+    /// Sets whether it is among its market's holders, and returns whether it was.
+    #[inline]
+    pub fn set_holder(&mut self, id: StakeId, holder: bool) -> bool {
+        let word = &mut self.rows[id.index()].words[1];
+        std::mem::replace(word, *word & !HOLDER | if holder { HOLDER } else { 0 }) & HOLDER != 0
+    }
+
+    /// Starts to load what an order needs of a stake. Any number is allowed.
+    #[inline(always)]
+    pub fn prefetch(&self, id: StakeId) {
+        self.rows.prefetch_at(id.index(), 0);
+    }
+
+    /// Reads what [`Self::prefetch`] loads, and starts to load the position.
+    #[inline(always)]
+    pub fn prefetch_position(&self, id: StakeId) {
+        let row = self.rows.get(id.index());
+        self.positions.prefetch_at(row.map_or(0, |row| row.position as usize), 0);
+    }
+
+    /// Starts to load some whole stakes, whose misses then overlap.
+    #[inline]
+    pub fn prefetch_all(&self, ids: impl Iterator<Item = StakeId> + Clone) {
+        ids.clone().for_each(|id| self.prefetch(id));
+        ids.for_each(|id| self.prefetch_position(id));
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.rows.bytes() + self.positions.bytes()
+    }
+}
