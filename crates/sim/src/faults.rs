@@ -148,6 +148,16 @@ fn ambush(leader: NodeId, death: Death, env: &mut Env) -> Plot {
     ]
 }
 
+/// Four replicas fall behind, and the fifth stops archiving before they come for its changes.
+pub(crate) fn lone_executor() -> Plot {
+    let [lone, others @ ..] = FOUNDERS;
+    vec![
+        (ms(0), Fault::Stall(others.into(), Kind::Executor, ms(4_500))),
+        (ms(1_300), Fault::Stall(vec![lone], Kind::Archivist, ms(5_000))),
+        (ms(6_000), Fault::Harm(lone, Loss::Wipe, Death { power: false, down_for: ms(100) })),
+    ]
+}
+
 impl Fault {
     fn name(&self) -> &'static str {
         match self {

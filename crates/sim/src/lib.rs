@@ -43,6 +43,16 @@ pub fn run(seed: u64) -> Outcome {
     simulation::Simulation::new(env::Env::new(seed)).run()
 }
 
+/// Runs a seed whose only faults leave one replica to execute some boundaries alone, offer them to
+/// the others without their blocks, and then lose its disk.
+pub fn run_lone_executor(seed: u64) -> Outcome {
+    let mut env = env::Env::new(seed);
+    env.weather = env.weather.for_plot(env::ms(8_000));
+    let mut simulation = simulation::Simulation::new(env);
+    simulation.hatch(faults::lone_executor(), env::ms(1_500));
+    simulation.run()
+}
+
 /// Runs a seed in which the operator makes 10,000 deposits of one atom, while replicas keep dying
 /// partway through executing, checkpointing and writing. See the tally of `atoms deposited`.
 pub fn run_deposits(seed: u64) -> Outcome {

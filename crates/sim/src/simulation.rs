@@ -104,7 +104,7 @@ impl Simulation {
         held.into_iter().for_each(|event| self.deliver(place, event));
     }
 
-    fn hatch(&mut self, plot: Plot, delay: Duration) {
+    pub fn hatch(&mut self, plot: Plot, delay: Duration) {
         for (offset, fault) in plot {
             self.env.after(delay + offset, Place::Fate, Event::Fault(fault));
         }

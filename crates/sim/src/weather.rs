@@ -64,6 +64,12 @@ impl Weather {
         Self { storm, fault_gap, fault_kinds, deposit_batches: 20, starts_min: 20, ..self }
     }
 
+    /// Calm, and without random faults.
+    pub fn for_plot(mut self, storm: Duration) -> Self {
+        self.calm();
+        Self { storm, fault_kinds: 0, ..self }
+    }
+
     /// Ends the network's troubles and the slowest disks.
     pub fn calm(&mut self) {
         (self.loss, self.repeat, self.straggle) = (0.0, 0.0, 0.0);

@@ -98,3 +98,12 @@ fn ten_thousand_deposits_arrive_exactly_once_on_every_replica() {
         assert!(tally["starts"] >= 20, "seed {seed} had few crashes");
     }
 }
+
+/// Whoever takes a peer's recorded changes must first have the blocks that they skip.
+#[test]
+fn fills_that_one_replica_executed_alone_outlive_its_disk() {
+    for seed in 0..8 {
+        let Outcome { violations, tally } = kestrel_sim::run_lone_executor(seed);
+        assert_eq!((violations, tally["fault: wiped disk"]), (vec![], 1), "seed {seed}");
+    }
+}
