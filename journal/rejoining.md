@@ -51,8 +51,27 @@ bound may fall.
 replica would then found the cluster afresh, with a vote. Founders now call the roll like anyone else.
 The price is that all five must be up once.
 
+## Waiting for the state too
+
+At first the doubt ended when the log reached the bound. Raft needs no more, but a replica with none of
+the state and none of the fills could then vote, and counted as a whole disk in other replicas' roll calls.
+
+| Option | Verdict |
+|---|---|
+| End the doubt when the replica is level | Level needs a leader, so a power loss on all five never ends |
+| Hold back only disks that are known to be lost | An old disk after a reboot is merely unproven, and would slip through |
+| Wait until state and archive reach the block that was committed when the log caught up | Kept. Peers give both without a leader |
+
+The target is fixed once, since a moving one may never be met by a replica that is a little slow. Two
+deadlocks were found on paper. With two of four voters lost, the other two are no majority. And the
+replica with the longest log is the only possible candidate, so it cannot wait for blocks that its peers
+will execute only under a leader. Hence the exceptions in `docs/consensus.md`.
+
 ## What it costs
 
-After a power loss on all five, four survivors wait for the fifth. They could go on if at most one disk
+After a power loss on all five, the election waits until a majority have loaded their state. Nothing could
+be acknowledged before one had.
+
+Four survivors of such a loss also wait for the fifth. They could go on if at most one disk
 were ever old, but the promise is two: with two old disks among the four, the absent replica may be the
 only one that remembers. We chose to wait, to say for whom, and to give the operator `--trust-disk`.

@@ -71,19 +71,22 @@ impl Consensus {
     }
 
     fn receive_raft(&mut self, from: NodeId, term: u64, says: Says) {
-        let floor = match self.rejoin.as_ref().map(Rejoin::cover) {
-            Some(None) => return,
-            Some(Some(cover)) => Some(cover.last),
-            None => None,
-        };
-        let (now, engine) = (self.clock.now, &mut self.engine);
+        let (now, engine, rejoin) = (self.clock.now, &mut self.engine, self.rejoin.as_ref());
+        if rejoin.is_some_and(|rejoin| rejoin.cover().is_none()) {
+            return;
+        }
+        let committed = engine.committed().cursor.block;
         let (mut from_leader, mut health) = (false, None);
         match says {
-            Says::AskVote { last, .. } if Some(last) < floor => return,
+            Says::AskVote { last, .. }
+                if rejoin.is_some_and(|it| !it.may_back(last, committed)) =>
+            {
+                return;
+            }
             Says::AskVote { last, .. } if last >= engine.store().last() => {
                 self.election.yield_turn(now);
             }
-            Says::TakeOver if floor.is_some() => return,
+            Says::TakeOver if rejoin.is_some() => return,
             Says::Append { .. } if engine.disk_is_behind() => return,
             Says::Append { .. } | Says::SkipTo(_) => from_leader = true,
             Says::Heartbeat { covered } => {
@@ -128,8 +131,8 @@ impl Consensus {
     /// Follows up on whatever an input changed.
     fn react(&mut self) {
         let engine = &mut self.engine;
-        let last = engine.store().last();
-        if self.rejoin.take_if(|rejoin| rejoin.cover().is_some_and(|c| last >= c.last)).is_some() {
+        let (last, committed) = (engine.store().last(), engine.committed().cursor.block);
+        if self.rejoin.take_if(|rejoin| rejoin.is_over(last, committed)).is_some() {
             tracing::info!(index = last.index, "rejoined");
             engine.set_doubt(Doubt::None);
         }
@@ -209,6 +212,12 @@ impl Consensus {
     /// Reports the last fast block that has been executed.
     pub fn set_executed(&mut self, block: BlockNumber) {
         self.engine.executed = block;
+    }
+
+    /// Reports the last fast block that both the state and the archive have, or `None` while there
+    /// is no usable state. A replica whose disk is in doubt does not vote until that has caught up.
+    pub fn set_restored(&mut self, block: Option<BlockNumber>) {
+        self.update_rejoin(|rejoin| rejoin.restored = block);
     }
 
     /// Reports the index of the newest durable checkpoint, behind which the log may be trimmed.
@@ -331,7 +340,7 @@ impl Consensus {
             () => ReplicaRole::Observer,
         };
         let waiting_for = match &self.rejoin {
-            Some(rejoin) => Some(rejoin.waiting_for()),
+            Some(rejoin) => rejoin.waiting_for(),
             None if leads || (!engine.is_leader() && self.election.is_loyal(awake)) => None,
             None if !engine.members().contains(engine.id()) => {
                 Some("the leader to add it to the cluster".to_owned())

@@ -1,7 +1,11 @@
 //! How a replica whose disk is in doubt learns a bound on what it may have forgotten.
 //!
-//! Until it has that [`Cover`], it ignores Raft altogether. With it, it follows, but backs only
-//! candidates whose log reaches the cover. Once its own log does, the doubt is over.
+//! Until it has that [`Cover`], it ignores Raft altogether. With it, it follows. The doubt is over
+//! once its log reaches the cover, and its state and archive have caught up with that log.
+//!
+//! Only a leader can send it the log, so after a power loss on all, replicas must elect one while
+//! still in doubt. They back only candidates whose log reaches the cover. One that is known to have
+//! lost data leaves even that to the others, if they are a majority.
 //!
 //! There are two ways to a cover, and neither relies on clocks.
 //!
@@ -15,7 +19,7 @@
 
 use crate::message::EntryId;
 use kestrel_log::Membership;
-use kestrel_types::NodeId;
+use kestrel_types::{BlockNumber, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -57,17 +61,47 @@ pub(crate) struct Rejoin {
     highest: Cover,
     barrier: Option<EntryId>,
     cover: Option<Cover>,
+    /// Whether the last roll call found too few whole disks to elect a leader.
+    is_needed: bool,
+    /// The last committed block, as of when the log reached the cover.
+    restore_to: Option<BlockNumber>,
+    /// How far the state and the archive have got.
+    pub restored: Option<BlockNumber>,
 }
 
 impl Rejoin {
     pub fn new(id: NodeId, life: u64, lost: bool, peers: Vec<NodeId>, members: Membership) -> Self {
-        let (nonce, answers, highest) =
-            (Nonce { life, call: 0 }, BTreeMap::new(), Cover::default());
-        Self { id, lost, peers, members, nonce, answers, highest, barrier: None, cover: None }
+        Self {
+            id,
+            lost,
+            peers,
+            members,
+            nonce: Nonce { life, call: 0 },
+            answers: BTreeMap::new(),
+            highest: Cover::default(),
+            barrier: None,
+            cover: None,
+            is_needed: false,
+            restore_to: None,
+            restored: None,
+        }
     }
 
     pub fn cover(&self) -> Option<Cover> {
         self.cover
+    }
+
+    /// Whether it may back a candidate whose log ends at `last`, although it is in doubt.
+    pub fn may_back(&self, last: EntryId, committed: BlockNumber) -> bool {
+        self.cover.is_some_and(|cover| last >= cover.last)
+            && (!self.lost || self.is_needed)
+            && self.restored >= Some(committed)
+    }
+
+    /// Whether the doubt is over, now that its own log ends at `last`.
+    pub fn is_over(&mut self, last: EntryId, committed: BlockNumber) -> bool {
+        self.cover.is_some_and(|cover| last >= cover.last)
+            && self.restored >= Some(*self.restore_to.get_or_insert(committed))
     }
 
     /// The question, and whom to put it to.
@@ -110,6 +144,7 @@ impl Rejoin {
         {
             return;
         }
+        self.is_needed = self.members.voters.len() - self.lost().count() < self.members.majority();
         self.answers.clear();
         self.nonce.call += 1;
         if self.nonce.call.is_multiple_of(2) {
@@ -132,7 +167,12 @@ impl Rejoin {
         voters.filter(move |id| is_lost(id) || (*id == self.id && self.lost))
     }
 
-    pub fn waiting_for(&self) -> String {
+    /// Nothing, once it waits only for its state, of which the caller knows more.
+    pub fn waiting_for(&self) -> Option<String> {
+        self.restore_to.is_none().then(|| self.log_waits_for())
+    }
+
+    fn log_waits_for(&self) -> String {
         let list = |ids: &mut dyn Iterator<Item = NodeId>| {
             ids.map(|id| id.to_string()).collect::<Vec<_>>().join(", ")
         };

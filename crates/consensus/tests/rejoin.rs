@@ -3,9 +3,9 @@
 mod cluster;
 
 use cluster::Cluster;
-use kestrel_consensus::Start;
+use kestrel_consensus::{Change, Start};
 use kestrel_disk::{Disk, SimDisk};
-use kestrel_types::node_wire::ReplicaRole;
+use kestrel_types::{NodeId, node_wire::ReplicaRole};
 
 /// Commits an order on A, B and C only, cuts off A and B, and restarts C after `harm`, which gets
 /// a copy of C's disk from before the order. C, D and E must not go on without that order.
@@ -76,6 +76,50 @@ fn a_damaged_entry_does_not_count_as_one_never_received() {
 #[should_panic(expected = "two entries committed at one index")]
 fn trusting_an_old_disk_loses_the_order() {
     survives_amnesia(Start::TrustDisk, |cluster, c, old| cluster.node(c).disk = old);
+}
+
+#[test]
+fn an_empty_or_old_disk_has_no_vote_until_its_state_has_caught_up_too() {
+    for (wiped, start) in [(true, Start::Resume), (true, Start::Create), (false, Start::Resume)] {
+        let mut cluster = Cluster::new(6);
+        let [a, b, c, d, e] = cluster.roles();
+        let disk = if wiped { SimDisk::new(0) } else { cluster.node(c).disk.copy() };
+        cluster.run(1_000);
+        cluster.lose_power(c);
+        (cluster.node(c).disk, cluster.node(c).restores) = (disk, false);
+        cluster.start(c, start);
+        cluster.run(1_000);
+        assert!(cluster.process(c).consensus.commit_index() + 3 >= cluster.history.len() as u64);
+
+        [a, b].into_iter().for_each(|id| cluster.kill(id));
+        cluster.run(5_000);
+        assert_eq!((cluster.leader(), cluster.status(c).role), (None, ReplicaRole::Rejoining));
+        cluster.node(c).restores = true;
+        cluster.run(2_000);
+        cluster.assert_level([c, d, e]);
+    }
+}
+
+#[test]
+fn wiped_replicas_leave_an_election_to_the_others_unless_those_are_too_few() {
+    for voters in [5, 4] {
+        let mut cluster = Cluster::new(7);
+        let [a, b, c, d, e] = cluster.roles();
+        if voters == 4 {
+            let now = cluster.now();
+            cluster.process(a).consensus.change(now, Change::Remove(NodeId(e))).unwrap();
+            cluster.run(500);
+        }
+        (1..=5).for_each(|id| cluster.lose_power(id));
+        [c, d].into_iter().for_each(|id| cluster.node(id).disk = SimDisk::new(0));
+        cluster.node(e).restores = false;
+        (1..=5).for_each(|id| cluster.start(id, Start::Resume));
+        cluster.run(3_000);
+        assert_eq!(cluster.leader().is_some(), voters == 4);
+        cluster.node(e).restores = true;
+        cluster.run(2_000);
+        cluster.assert_level([a, b, c, d]);
+    }
 }
 
 #[test]

@@ -40,7 +40,7 @@ pub(crate) struct Archivist {
 
 impl Archivist {
     pub fn new(config: &Config, board: &Board, archive: Archive) -> Self {
-        Self {
+        let this = Self {
             archive,
             board: board.clone(),
             asker: Asker::new(board, config.consensus.seed),
@@ -51,7 +51,18 @@ impl Archivist {
             lost_before: BlockId::FIRST,
             sourceless_since: None,
             sync: None,
-        }
+        };
+        this.report();
+        this
+    }
+
+    /// Posts what the archive holds, and returns whether it has a gap.
+    fn report(&self) -> bool {
+        let (reader, next) = (self.archive.reader(), self.next());
+        let (kept, has_gap) = (reader.first().zip(reader.next()), next < self.skipped_before);
+        let mut facts = self.board.lock();
+        (facts.archive, facts.archived_before, facts.archive_has_gap) = (kept, next, has_gap);
+        has_gap
     }
 
     fn next(&self) -> BlockId {
@@ -134,11 +145,7 @@ impl Logic for Archivist {
             self.archive.sync()?;
             world.send(ToCheckpointer::Archived(boundary));
         }
-        let (reader, has_gap) = (self.archive.reader(), next < self.skipped_before);
-        let kept = reader.first().zip(reader.next());
-        let mut facts = self.board.lock();
-        (facts.archive, facts.archived_before, facts.archive_has_gap) = (kept, next, has_gap);
-        drop(facts);
+        let has_gap = self.report();
         if ready.is_some() {
             return Ok(AGAIN);
         }

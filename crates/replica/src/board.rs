@@ -76,6 +76,26 @@ impl Facts {
         self.executing && self.level && !self.diverged && self.role != ReplicaRole::Rejoining
     }
 
+    /// The last fast block that both the state and the archive have, for rejoining.
+    ///
+    /// What no voter can give counts as restored while there is no leader. Only a leader can bring
+    /// the peers any further, and this replica's vote or log may be needed to elect one.
+    pub fn restored(&self, id: NodeId, now: Duration) -> Option<BlockNumber> {
+        if self.executing && !self.archive_has_gap {
+            return Some(self.executed.number.min(self.archived_before.number));
+        }
+        let has_more = |note: &Note| match self.executing {
+            true => note.archive.is_some_and(|(_, end)| end > self.archived_before),
+            false => note.saved > self.saved,
+        };
+        let has_nothing = |peer: &NodeId| {
+            let note = self.peers.get(peer).filter(|(heard, _)| now < *heard + SILENCE_MAX);
+            note.is_some_and(|(_, note)| note.diverged || !has_more(note))
+        };
+        let mut others = self.membership.voters.iter().filter(|peer| **peer != id);
+        (self.leader.is_none() && others.all(has_nothing)).then_some(self.committed)
+    }
+
     /// The latest notes of the peers that are alive and have not diverged.
     pub fn sound_peers(&self, now: Duration) -> impl Iterator<Item = (NodeId, &Note)> + Clone {
         let sound = move |heard: Duration, note: &Note| now < heard + SILENCE_MAX && !note.diverged;
@@ -127,4 +147,31 @@ impl Samples {
 pub(crate) fn last_block(boundary: Boundary) -> BlockId {
     let lane = if boundary.0 == 0 { Lane::Fast } else { Lane::Slow };
     BlockId { number: boundary.block(), lane }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replica_is_restored_only_with_its_state_and_archive_unless_no_voter_has_them() {
+        let (now, end) = (Duration::ZERO, last_block(Boundary(3)).next());
+        let note =
+            Note { saved: Boundary(3), archive: Some((BlockId::FIRST, end)), ..Note::default() };
+        let mut facts = Facts { committed: BlockNumber(35), ..Facts::default() };
+        facts.membership.voters = (1..=3).map(NodeId).collect();
+        facts.peers = [2, 3].map(|id| (NodeId(id), (now, note.clone()))).into();
+        assert_eq!(facts.restored(NodeId(1), now), None, "without a state");
+
+        (facts.executing, facts.executed) = (true, last_block(Boundary(3)));
+        facts.archive_has_gap = true;
+        assert_eq!(facts.restored(NodeId(1), now), None, "without the archive");
+
+        facts.peers.values_mut().for_each(|(_, note)| note.archive = None);
+        assert_eq!(facts.restored(NodeId(1), now), Some(BlockNumber(35)), "nobody has it");
+        assert_eq!(facts.restored(NodeId(1), now + SILENCE_MAX), None, "an absentee may have it");
+
+        (facts.archive_has_gap, facts.archived_before) = (false, end);
+        assert_eq!(facts.restored(NodeId(1), now), Some(BlockNumber(30)));
+    }
 }

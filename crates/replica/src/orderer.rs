@@ -128,12 +128,14 @@ impl Orderer {
         let pulse = Pulse { term, leads, serves, executed: facts.executed, lag_ms };
         facts.pulse = pulse;
         let usable = facts.executing && !facts.diverged;
+        let restored = facts.restored(self.id, now.elapsed);
         drop(facts);
 
         if new_members {
             committed.membership.addresses.iter().for_each(|(id, at)| world.introduce(*id, at));
         }
         self.consensus.set_executed(pulse.executed.number);
+        self.consensus.set_restored(restored);
         self.consensus.set_lag(usable.then_some(lag));
         let news = (term, leads, serves) != (self.pulse.term, self.pulse.leads, self.pulse.serves);
         if news || now.elapsed >= self.next_pulse {

@@ -37,7 +37,7 @@ pub(crate) enum Body {
 }
 
 /// What a replica regularly tells the others about itself.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Note {
     pub executed: BlockNumber,
     pub hashes: Vec<(Boundary, StateHash)>,

@@ -63,7 +63,7 @@ fn open_store(disk: &Arc<dyn Disk>, config: &Config) -> Result<Store> {
 
 impl Checkpointer {
     pub fn open(config: &Arc<Config>, board: &Board, disk: Arc<dyn Disk>) -> Result<Self> {
-        Ok(Self {
+        let this = Self {
             store: open_store(&disk, config)?,
             config: config.clone(),
             board: board.clone(),
@@ -73,7 +73,10 @@ impl Checkpointer {
             syncing: None,
             archived: None,
             merge_at: None,
-        })
+        };
+        // Peers take even the first note as all that this disk has.
+        this.report();
+        Ok(this)
     }
 
     /// The log's position at the committed checkpoint.
