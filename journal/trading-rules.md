@@ -38,6 +38,18 @@ venue's totals.
 but a maker's fill would then move money with no operation of its own, and "isolated" would no longer
 cap the loss at a number that the account chose.
 
+**A stale mark stops withdrawals and new risk.** The first rules only stopped liquidation, so an account
+that had lost since the last price could withdraw what it no longer had. Valuing a stale position at its
+worst does not work, because a short has no worst. Stopping the whole venue punishes accounts that hold
+nothing stale. So the stop is for each pool, and leaves every way of reducing risk open. It costs one
+comparison while the oldest mark of the last close is fresh, and a pass over the account's markets
+otherwise.
+
+**A halted position counts only with its gain in a liquidation.** At first it held up its whole pool,
+so one lot in a halted market made any account immune. Counting it in full would liquidate accounts on
+the very mark that the halt may be about. Leaving it out altogether would liquidate the losing leg of
+a hedge. A stale position still holds up its pool: no gain is known for it.
+
 ## A fault that the reference model found
 
 Levels are noted with their old size when first changed, and a delta is the difference at the close. An

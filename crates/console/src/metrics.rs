@@ -101,7 +101,7 @@ impl Writer<'_> {
         let Some((_, venue)) = &seen.venue else { return Ok(()) };
         let money = |amount: Atoms| Some(amount.0 as f64 / 10f64.powi(Atoms::DECIMALS as i32));
         let age_max = venue.limits.price_age_max.0 as f64 / 1e3;
-        self.gauge("oracle_age_max_seconds", "The age at which liquidations stop", Some(age_max))?;
+        self.gauge("oracle_age_max_seconds", "The age at which a mark is stale", Some(age_max))?;
         self.gauge(
             "insurance_fund",
             "The insurance fund, in the settlement currency",

@@ -24,7 +24,9 @@ impl<'a> Up<'a> {
         let mut child = kestrel(dir, "up --no-oracle").stdout(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
         assert!(lines.any(|line| line.unwrap().contains("Ctrl-C")), "the venue did not start");
-        Self { dir, child }
+        let up = Self { dir, child };
+        up.play("admin limits --price-age-ms 3600000 => done");
+        up
     }
 
     /// Whether a command succeeded, and all that it printed with runs of spaces folded.
@@ -110,6 +112,8 @@ fn a_trader_works_and_finds_it_all_again_after_a_restart() {
            dead-man 2 => done
            events ~> order 7 removed with 0.05 BTC open: dead-man
            cancel-all => done
+           admin limits --price-age-ms 1 => done
+           order buy 0.01 BTC 60000 !> the mark price is stale
            status => leader"#,
     );
 }

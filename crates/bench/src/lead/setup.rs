@@ -63,7 +63,10 @@ impl Lead<'_> {
             let spec = MarketSpec { name, tick_value: TICK_VALUE, lot_decimals: 0, terms };
             Admin::ListMarket { spec, mark: START_PRICE }
         };
-        venue.administer((0..workload.scenario.markets).map(list));
+        // The load keeps to its schedule through an outage, and cannot wait for the next prices.
+        let limits = Limits { price_age_max: Millis(u64::MAX), ..Limits::default() };
+        let listings = (0..workload.scenario.markets).map(list);
+        venue.administer(listings.chain([Admin::SetLimits(limits)]));
         // All alike, so that their numbers do not depend on which requests had to be retried.
         let open = Admin::OpenAccount { owners: vec![roster.owner_key()], deposit: Atoms::ZERO };
         venue.administer(std::iter::repeat_n(open, roster.deployer().0 as usize));

@@ -56,9 +56,10 @@ impl Exchange {
             let (pool, size) = (this.pool_of(stake), this.position(stake).size());
             // Initial margin covers maintenance, so most targets need no look at their stakes.
             check(!this.has_free(pool, Atoms::ZERO), Reject::NotLiquidatable)?;
-            let standing = this.standing(pool);
+            let standing = this.standing_to_liquidate(pool);
             check(standing.above_maintenance() < Atoms::ZERO, Reject::NotLiquidatable)?;
-            check(this.is_priced(&this.stakes_in(pool)), Reject::StalePrice)?;
+            check(this.is_priced(pool), Reject::StalePrice)?;
+            check(this.market_row(market).liquidates(), Reject::MarketNotOpen)?;
 
             let (matched, reward) =
                 this.close_into_book(&this.closing(stake, standing), Atoms::ZERO, out);

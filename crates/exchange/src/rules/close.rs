@@ -13,6 +13,7 @@ impl Exchange {
     pub fn close_block(&mut self, time: Millis, out: &mut Output) {
         let before = self.venue.time;
         self.venue.time = time.max(before);
+        self.note_oldest_mark();
         self.fire_dead_men(out);
         self.remove_doomed(out);
         self.wind_down_settled(out);
@@ -140,7 +141,9 @@ impl Exchange {
         let triggered = |order_id| Event::Triggered { client_id, market, order_id };
         self.enter(&incoming, triggered, out).map_err(|reject| match reject {
             Reject::WouldIncrease => RemoveReason::ReduceOnly,
-            Reject::MarginShort | Reject::PositionLimit => RemoveReason::MarginShort,
+            Reject::MarginShort | Reject::PositionLimit | Reject::StalePrice => {
+                RemoveReason::MarginShort
+            }
             _ => RemoveReason::Unfilled,
         })
     }

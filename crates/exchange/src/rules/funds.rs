@@ -6,8 +6,9 @@ use crate::{Exchange, Output};
 use kestrel_types::*;
 
 impl Exchange {
-    /// Takes a positive amount from a pool, if that much is withdrawable.
+    /// Takes a positive amount from a pool, if it is priced and that much is withdrawable.
     pub(super) fn draw(&mut self, pool: Pool, amount: Atoms) -> Result<(), Reject> {
+        check(self.is_priced(pool), Reject::StalePrice)?;
         check(self.collateral(pool) >= amount && self.has_free(pool, amount), Reject::MarginShort)?;
         self.add_collateral(pool, -amount);
         Ok(())

@@ -54,15 +54,18 @@ impl Exchange {
     }
 
     fn liquidate_pool(&mut self, account: AccountId, pool: Pool, work: &mut u64, out: &mut Output) {
-        let mut standing = self.standing(pool);
-        if !standing.is_failing() {
+        if !self.standing(pool).is_failing() {
             return;
         }
         *work += 1;
-        let stakes = self.stakes_in(pool);
-        if !self.is_priced(&stakes) {
+        if !self.is_priced(pool) {
             return;
         }
+        let mut standing = self.standing_to_liquidate(pool);
+        if !standing.is_failing() {
+            return;
+        }
+        let stakes = self.stakes_in(pool);
         for &stake in &stakes {
             self.sweep_stake(stake, RemoveReason::Liquidation, out);
         }
@@ -70,13 +73,14 @@ impl Exchange {
             if *work >= CLOSE_LIQUIDATION_WORK || standing.above_maintenance() >= Atoms::ZERO {
                 break;
             }
-            if self.position(stake).lots != 0 {
+            let market = self.market_row(self.slot(stake).market);
+            if self.position(stake).lots != 0 && market.liquidates() {
                 let closing = self.closing(stake, standing);
                 *work += 1 + self.liquidate_position(&closing, out);
                 standing = self.standing_while(&closing);
             }
         }
-        if standing.notional == Atoms::ZERO && standing.equity < Atoms::ZERO {
+        if standing.equity < Atoms::ZERO && stakes.iter().all(|&id| self.position(id).lots == 0) {
             self.add_collateral(pool, -standing.equity);
             self.venue.insurance += standing.equity;
             out.transfer(account, -standing.equity, TransferReason::Insurance);
@@ -165,7 +169,7 @@ impl Exchange {
         closing.others + own + Standing::of_collateral(shared)
     }
 
-    pub(super) fn stakes_in(&self, pool: Pool) -> SmallVec<[StakeId; 8]> {
+    fn stakes_in(&self, pool: Pool) -> SmallVec<[StakeId; 8]> {
         match pool {
             Pool::Isolated(stake) => SmallVec::from_slice(&[stake]),
             Pool::Cross(account) => {
@@ -174,11 +178,16 @@ impl Exchange {
         }
     }
 
-    pub(super) fn is_priced(&self, stakes: &[StakeId]) -> bool {
-        stakes.iter().filter(|&&id| self.position(id).lots != 0).all(|&id| {
-            let market = self.market_row(self.slot(id).market);
-            matches!(market.status, MarketStatus::Open | MarketStatus::CancelOnly)
-                && self.is_fresh(market)
+    /// A pool's totals with only the gains of its positions in halted markets. A halt may be for a
+    /// wrong mark, which must cost nobody a position, and yet must not shield the others.
+    pub(super) fn standing_to_liquidate(&self, pool: Pool) -> Standing {
+        self.stakes_in(pool).into_iter().fold(self.standing(pool), |sum, id| {
+            let (stake, market) = (&self.slot(id).stake, self.market_row(self.slot(id).market));
+            if market.status != MarketStatus::Halted {
+                return sum;
+            }
+            let own = stake.standing(market);
+            sum - own + Standing::of_collateral(own.equity.max(stake.position.collateral))
         })
     }
 }

@@ -132,6 +132,7 @@ impl Exchange {
         if after as u64 > market.terms().position_max.0 && after > before {
             return Err(Reject::PositionLimit);
         }
+        check(self.can_price(id) || after <= before, Reject::StalePrice)?;
         // No order needs more margin than its value, and that takes no division.
         let pool = self.pool_of(id);
         if self.plainly_has_free(pool, market.value(order.lots.0 as i64, market.mark)) {

@@ -66,6 +66,11 @@ impl Market {
         check((1..=LOT_VALUE_MAX).contains(&self.lot_value(price)), Reject::PriceOutOfRange)
     }
 
+    /// Whether liquidations may trade in it.
+    pub fn liquidates(&self) -> bool {
+        matches!(self.status, MarketStatus::Open | MarketStatus::CancelOnly)
+    }
+
     #[inline]
     pub fn check_open(&self) -> Result<(), Reject> {
         check(self.status == MarketStatus::Open, Reject::MarketNotOpen)
@@ -91,10 +96,6 @@ impl Exchange {
 
     pub(crate) fn market_ids(&self) -> impl Iterator<Item = MarketId> + use<> {
         (0..self.markets.len() as u16).map(MarketId)
-    }
-
-    pub(crate) fn is_fresh(&self, market: &Market) -> bool {
-        self.venue.time.0.saturating_sub(market.mark_time.0) <= self.venue.limits.price_age_max.0
     }
 
     pub(crate) fn add_market(&mut self, market: Market) -> MarketId {

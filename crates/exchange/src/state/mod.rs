@@ -2,6 +2,7 @@
 
 mod accounts;
 mod bookmarks;
+mod freshness;
 mod headroom;
 mod hints;
 mod journal;
@@ -86,6 +87,8 @@ pub struct Exchange {
     waiting: BTreeMap<orders::WaitingKey, Slot>,
     pub(crate) dead_men: BTreeSet<(Millis, AccountId)>,
     drift: headroom::Drift,
+    /// No unsettled market's mark is older than this.
+    marks_since: Millis,
     pub(crate) watch: watch::Watch,
     /// By market.
     rankings: Vec<ranking::Ranking>,
@@ -117,6 +120,7 @@ impl Exchange {
             waiting: BTreeMap::new(),
             dead_men: BTreeSet::new(),
             drift: headroom::Drift::default(),
+            marks_since: Millis(0),
             watch: watch::Watch::default(),
             rankings: Vec::new(),
             hints: hints::Hints::default(),

@@ -36,6 +36,23 @@ fn nobody_is_liquidated_on_a_stale_price() {
 }
 
 #[test]
+fn a_halted_position_shields_no_other_and_its_loss_liquidates_none() {
+    let mut desk = Desk::new(FREE, &[100, 100], &[55, RICH]);
+    desk.script("2 sell 10@100\n 1 buy 10@100\n 2 sell 1@100 m1\n 1 buy 1@100 m1");
+    desk.admin(Admin::SetStatus { market: MarketId(1), status: MarketStatus::Halted });
+    desk.script(
+        "2 buy 10@96
+         mark 1 1
+         close =>
+         mark 0 96
+         close => 2 Maker 10@96, 1 Liquidated 10@96
+         close =>",
+    );
+    let account = desk.account(1);
+    assert_eq!((account.collateral, account.positions[0].lots), (Atoms(15), NetLots(1)));
+}
+
+#[test]
 fn a_pool_with_equity_waits_for_the_book_and_one_without_is_deleveraged() {
     lone_long(FREE, 100).script(
         "2 buy 10@91

@@ -139,3 +139,34 @@ fn the_largest_values_overflow_nothing() {
     desk.script("mark 0 1\n close\n close");
     assert_eq!(desk.open_interest(), 0);
 }
+
+#[test]
+fn a_stale_mark_stops_withdrawals_and_new_risk_but_not_the_way_out() {
+    let mut desk = Desk::new(FREE, &[100, 100], &[1_000, RICH, 1_000, 1_000]);
+    let withdraw = || Op::Withdraw(Atoms(1).into());
+    let adjust = |amount| Op::AdjustIsolated { market: MarketId(0), amount: Atoms(amount).into() };
+    desk.apply(4, Op::SetLeverage { market: MarketId(0), leverage: 5, mode: MarginMode::Isolated });
+    desk.apply(4, adjust(500));
+    desk.script("2 sell 20@100\n 1 buy 10@100\n 4 buy 10@100\n 2 buy 10@99 #1\n 1 buy 1@90 #1");
+    desk.close(5_001);
+    desk.script(
+        "mark 1 100
+         3 buy 1@90 => 3 StalePrice
+         1 buy 1@90 m1 => 1 StalePrice
+         1 replace 2@90 #1 => 1 StalePrice
+         1 replace 1@91 #1
+         3 buy 1@90 m1
+         4 buy 1@90 m1",
+    );
+    assert_eq!(desk.apply(1, withdraw()), "1 StalePrice");
+    assert_eq!(desk.apply(4, adjust(-1)), "4 StalePrice");
+    assert_eq!(desk.apply(4, adjust(1)), "4 Done");
+    desk.step(|exchange, out| {
+        let (holder, stale) = (AccountId(1), Err(Reject::StalePrice));
+        assert_eq!(exchange.debit(holder, Atoms(1), TransferReason::Program(holder), out), stale);
+    });
+    desk.script("1 sell 10@99 ioc");
+    assert_eq!(desk.apply(1, withdraw()), "1 Done, 1 Withdrawal -1");
+    desk.script("mark 0 100\n 3 buy 1@90 #1");
+    assert_eq!(desk.apply(4, adjust(-1)), "4 Done");
+}

@@ -136,7 +136,7 @@ pub struct LimitsArgs {
     /// Operations of one account in one block, cancels aside
     #[arg(long)]
     ops_per_block: Option<u32>,
-    /// The age of a mark price beyond which nobody is liquidated
+    /// The age of a mark price beyond which it is stale: no liquidations, withdrawals or new risk
     #[arg(long)]
     price_age_ms: Option<Millis>,
     /// The time between funding payments

@@ -26,14 +26,17 @@ pub async fn oracle(
     wander: bool,
 ) -> Result<impl Future<Output = Result<()>> + use<>> {
     let oracle = sandbox.client(sandbox.cluster.config().oracle_key()).await?;
-    Ok(every(Duration::from_secs(1), async move || {
+    let publish = async move || {
         let next = |market: &MarketInfo| {
             let step = if wander { market.mark.0 / 4_000 } else { 0 };
             (market.id, Ticks((market.mark.0 - step).saturating_add(random_range(0..=2 * step))))
         };
         oracle.run(Op::SetPrices(oracle.markets().await?.iter().map(next).collect())).await?;
         Ok(())
-    }))
+    };
+    // A resumed venue's marks are stale, and would reject the first orders.
+    _ = publish().await;
+    Ok(every(Duration::from_secs(1), publish))
 }
 
 /// A maker that quotes every market, a taker that hits it, and a vault that rebalances.

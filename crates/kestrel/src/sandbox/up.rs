@@ -15,7 +15,8 @@ pub struct UpArgs {
     /// Add gentle simulated trading, so that there is something to watch
     #[arg(long)]
     traffic: bool,
-    /// Leave mark prices to you. Otherwise each is published again every second
+    /// Leave mark prices to you: trading needs one every 5 s. Otherwise each is published again
+    /// every second
     #[arg(long, conflicts_with = "traffic")]
     no_oracle: bool,
 }
@@ -42,7 +43,10 @@ pub async fn run(args: UpArgs) -> Result<()> {
 async fn serve(args: &UpArgs, endpoints: &std::path::Path) -> Result<()> {
     eprintln!("Starting five replicas and two gateways in {} ...", args.dir.display());
     let mut sandbox = Sandbox::open(Some(args.dir.clone())).await?;
-    let oracle = traffic::oracle(&sandbox, args.traffic).await?;
+    let oracle = match args.no_oracle {
+        true => None,
+        false => Some(traffic::oracle(&sandbox, args.traffic).await?),
+    };
     let trading = traffic::trading(&sandbox).await?;
     let config = sandbox.cluster.config();
     let urls = Vec::from_iter(config.gateways.iter().map(|it| format!("http://{}", it.http)));
@@ -54,7 +58,7 @@ async fn serve(args: &UpArgs, endpoints: &std::path::Path) -> Result<()> {
     std::fs::rename(draft, endpoints)?;
     println!("{}", welcome(&sandbox, &urls[0]));
     tokio::select! {
-        outcome = oracle, if !args.no_oracle => outcome,
+        Some(outcome) = async { Some(oracle?.await) } => outcome,
         outcome = trading, if args.traffic => outcome,
         outcome = supervise(&mut sandbox) => outcome,
     }

@@ -35,6 +35,9 @@ impl Venue {
             terms: MarketTerms::default(),
         };
         operator.admin(Admin::ListMarket { spec, mark: Ticks(1_000) }).await?;
+        // It has no oracle.
+        let limits = Limits { price_age_max: Millis(u64::MAX), ..Limits::default() };
+        operator.admin(Admin::SetLimits(limits)).await?;
         // Tests dial gateways by hand, so both must be serving.
         let key = KeyFile::load(&cluster.config().operator_key())?;
         for gateway in [1, 2] {

@@ -80,7 +80,11 @@ impl Venue {
         let accounts = accounts
             .map(|(key, &deposit)| Admin::OpenAccount { owners: vec![key.public()], deposit });
         let listing = Admin::ListMarket { spec, mark: Ticks(MARK) };
-        operator.run(accounts.chain([listing]).map(admin).collect()).await;
+        // Only some tests send prices.
+        let limits = Limits { price_age_max: Millis(u64::MAX), ..Limits::default() };
+        operator
+            .run(accounts.chain([listing, Admin::SetLimits(limits)]).map(admin).collect())
+            .await;
         let traders = join_all(keys.into_iter().map(connect)).await;
 
         let streams = Vec::new();

@@ -76,6 +76,10 @@ impl Traffic {
                 MarketSpec { name: format!("M{market}"), tick_value: 1, lot_decimals: 0, terms };
             traffic.admin(Admin::ListMarket { spec, mark: Ticks(MARK) });
         }
+        traffic.admin(Admin::SetLimits(Limits {
+            price_age_max: Millis(u64::MAX),
+            ..Limits::default()
+        }));
         // The last account has only enough for its fees, so its large loans fail when they settle.
         for deposit in (0..MAKERS).map(|_| FUNDS).chain([Atoms(1 << 26)]) {
             traffic.admin(Admin::OpenAccount { owners: vec![key], deposit });

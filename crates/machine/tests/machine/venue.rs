@@ -88,7 +88,10 @@ impl Venue {
         venue.apply(Entry::Genesis(Genesis { keys, time: START }));
         let terms = MarketTerms::default();
         let spec = MarketSpec { name: "BTC".into(), tick_value: 100, lot_decimals: 0, terms };
-        venue.send(AccountId::VENUE, [admin(Admin::ListMarket { spec, mark: Ticks(MARK) })]);
+        // It sends no prices.
+        let limits = Limits { price_age_max: Millis(u64::MAX), ..Limits::default() };
+        let listing = Admin::ListMarket { spec, mark: Ticks(MARK) };
+        venue.send(AccountId::VENUE, [listing, Admin::SetLimits(limits)].map(admin));
         for number in 1..=accounts {
             let open = Admin::OpenAccount { owners: vec![key(number)], deposit: FUNDS };
             venue.send(AccountId::VENUE, [admin(open)]);

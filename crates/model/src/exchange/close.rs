@@ -133,7 +133,7 @@ impl Exchange {
         match self.enter(Some(live), fired, result) {
             Ok(()) => {}
             Err(Reject::WouldIncrease) => self.remove(live, RemoveReason::ReduceOnly),
-            Err(Reject::MarginShort | Reject::PositionLimit) => {
+            Err(Reject::MarginShort | Reject::PositionLimit | Reject::StalePrice) => {
                 self.remove(live, RemoveReason::MarginShort);
             }
             Err(_) => self.remove(live, RemoveReason::Unfilled),

@@ -1,5 +1,6 @@
 //! Liquidation, by the engine and by programs.
 
+use super::margin::Health;
 use super::matching::{Deal, Party, Taker};
 use super::*;
 
@@ -23,7 +24,8 @@ impl Exchange {
                 if self.is_failing(who, pool) {
                     work -= 1;
                     self.cursor = who.0 as usize + 1;
-                    if self.is_priced(who, pool) {
+                    let Health { equity, backstop, .. } = self.lenient_health(who, pool);
+                    if self.check_priced(who, pool).is_ok() && equity < backstop {
                         self.liquidate_pool(who, pool, &mut work);
                     }
                 }
@@ -43,15 +45,27 @@ impl Exchange {
     }
 
     fn is_below_maintenance(&self, who: AccountId, pool: Pool) -> bool {
-        let health = self.health(who, pool);
+        let health = self.lenient_health(who, pool);
         health.equity < health.maintenance
     }
 
-    fn is_priced(&self, who: AccountId, pool: Pool) -> bool {
-        self.account(who).wallet.positions(pool).into_iter().all(|market| {
-            matches!(self.market(market).status, MarketStatus::Open | MarketStatus::CancelOnly)
-                && self.is_fresh(market)
-        })
+    /// A pool's totals, as if its positions in halted markets were only their gains.
+    fn lenient_health(&self, who: AccountId, pool: Pool) -> Health {
+        let mut wallet = self.account(who).wallet.clone();
+        let mut gains = 0;
+        for id in wallet.positions(pool) {
+            let (stake, market) = (wallet.stake_mut(id), self.market(id));
+            if market.status == MarketStatus::Halted {
+                gains += (stake.unrealised(market) + stake.funding(market)).max(0);
+                (stake.lots, stake.cost) = (0, 0);
+            }
+        }
+        let health = wallet.health(pool, &self.markets);
+        Health { equity: health.equity + gains, ..health }
+    }
+
+    fn liquidates(&self, market: MarketId) -> bool {
+        matches!(self.market(market).status, MarketStatus::Open | MarketStatus::CancelOnly)
     }
 
     fn liquidate_pool(&mut self, who: AccountId, pool: Pool, work: &mut i64) {
@@ -61,13 +75,16 @@ impl Exchange {
             if *work <= 0 || !self.is_below_maintenance(who, pool) {
                 break;
             }
+            if !self.liquidates(market) {
+                continue;
+            }
             let steps = self.steps;
             let (stopped, fee) = self.close_into_book(who, market, self.insurance.max(0));
             self.insurance += fee;
             *work -= 1 + (self.steps - steps) as i64;
             if self.stake(who, market).lots != 0
                 && stopped != Some(RemoveReason::WorkLimit)
-                && self.health(who, pool).equity < 0
+                && self.lenient_health(who, pool).equity < 0
             {
                 *work -= self.deleverage(who, market);
             }
@@ -81,7 +98,7 @@ impl Exchange {
 
     /// The side on which a position closes, and its closing price.
     fn closing(&self, who: AccountId, id: MarketId, cover: i128, cap: i128) -> (Side, Ticks) {
-        let health = self.health(who, self.account(who).wallet.pool_of(id));
+        let health = self.lenient_health(who, self.account(who).wallet.pool_of(id));
         let cushion =
             floor((health.equity + cover) * MILLION, health.notional).clamp(-MILLION, cap);
         let market = self.market(id);
@@ -105,7 +122,7 @@ impl Exchange {
         let sweep = self.sweep(Taker { who, market, side, limit, client_id: None });
         let pool = self.account(who).wallet.pool_of(market);
         let fee = share(sweep.value, self.market(market).spec.terms.liquidation_fee);
-        let fee = fee.min(self.health(who, pool).equity.max(0));
+        let fee = fee.min(self.lenient_health(who, pool).equity.max(0));
         self.transfer(who, pool, -fee, TransferReason::Insurance);
         self.note(who, Effect::Credit { market: Some(market), amount: -fee });
         (sweep.stopped, fee)
@@ -149,7 +166,8 @@ impl Exchange {
         let pool = self.account(who).wallet.pool_of(market);
         let holds = self.stake(who, market).lots != 0;
         need(holds && self.is_below_maintenance(who, pool), Reject::NotLiquidatable)?;
-        need(self.is_priced(who, pool), Reject::StalePrice)?;
+        self.check_priced(who, pool)?;
+        need(self.liquidates(market), Reject::MarketNotOpen)?;
         let (_, fee) = self.close_into_book(who, market, 0);
         self.transfer(program, Pool::Cross, fee, TransferReason::Program(who));
         self.note(program, Effect::Credit { market: None, amount: fee });

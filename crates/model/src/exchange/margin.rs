@@ -153,8 +153,19 @@ impl Exchange {
         self.account(who).wallet.health(pool, &self.markets)
     }
 
-    pub(super) fn withdrawable(&self, who: AccountId, pool: Pool) -> i128 {
-        self.health(who, pool).withdrawable()
+    pub(super) fn check_priced(&self, who: AccountId, pool: Pool) -> Result<(), Reject> {
+        let positions = self.account(who).wallet.positions(pool);
+        need(positions.into_iter().all(|market| self.is_fresh(market)), Reject::StalePrice)
+    }
+
+    pub(super) fn check_withdrawable(
+        &self,
+        who: AccountId,
+        pool: Pool,
+        amount: i128,
+    ) -> Result<(), Reject> {
+        self.check_priced(who, pool)?;
+        need(amount <= self.health(who, pool).withdrawable(), Reject::MarginShort)
     }
 
     pub(super) fn set_leverage(
@@ -194,7 +205,7 @@ impl Exchange {
         check_amount(amount.saturating_abs())?;
         need(self.stake(who, market).isolated.is_some(), Reject::MarginMode)?;
         let source = if amount > 0 { Pool::Cross } else { Pool::Isolated(market) };
-        need(amount.abs() <= self.withdrawable(who, source), Reject::MarginShort)?;
+        self.check_withdrawable(who, source, amount.abs())?;
         let wallet = &mut self.account_mut(who).wallet;
         wallet.collateral -= amount;
         *wallet.collateral_mut(Pool::Isolated(market)) += amount;

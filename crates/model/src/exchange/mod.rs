@@ -166,7 +166,7 @@ impl Exchange {
             }
             Op::Withdraw(amount) => {
                 check_amount(amount.0)?;
-                need(amount.0 <= self.withdrawable(who, Pool::Cross), Reject::MarginShort)?;
+                self.check_withdrawable(who, Pool::Cross, amount.0)?;
                 self.tell(who, Event::Done);
                 self.bring_in(who, -amount.0, TransferReason::Withdrawal);
                 return Ok(());
@@ -199,7 +199,9 @@ impl Exchange {
         self.check_account(who)?;
         if amount != 0 {
             check_amount(amount.abs())?;
-            need(-amount <= self.withdrawable(who, Pool::Cross), Reject::MarginShort)?;
+            if amount < 0 {
+                self.check_withdrawable(who, Pool::Cross, -amount)?;
+            }
             self.transfer(who, Pool::Cross, amount, reason);
         }
         Ok(())
@@ -255,6 +257,7 @@ impl Exchange {
     }
 
     fn is_fresh(&self, market: MarketId) -> bool {
-        self.now - self.market(market).mark_time <= self.limits.price_age_max
+        self.market(market).status == MarketStatus::Settled
+            || self.now - self.market(market).mark_time <= self.limits.price_age_max
     }
 }

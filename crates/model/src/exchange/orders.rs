@@ -156,6 +156,8 @@ impl Exchange {
         if exposure > before.exposure() {
             let position_max = self.market(market).spec.terms.position_max.0.into();
             need(exposure <= position_max, Reject::PositionLimit)?;
+            need(self.is_fresh(market), Reject::StalePrice)?;
+            self.check_priced(new.owner, wallet.pool_of(market))?;
             let free = wallet.health(wallet.pool_of(market), &self.markets).free();
             need(free >= 0, Reject::MarginShort)?;
         }

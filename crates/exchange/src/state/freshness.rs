@@ -1,0 +1,49 @@
+//! Whether marks are recent enough for money to depend on them.
+//!
+//! Marks only get newer, so the oldest as of the last close bounds them all. While that one is
+//! fresh, no check looks at a market or a stake.
+
+use super::{Exchange, Market, Pool, StakeId};
+use kestrel_types::*;
+
+impl Exchange {
+    #[inline]
+    fn is_recent(&self, time: Millis) -> bool {
+        self.venue.time.0.saturating_sub(time.0) <= self.venue.limits.price_age_max.0
+    }
+
+    /// A final price is fresh for ever.
+    pub(crate) fn is_fresh(&self, market: &Market) -> bool {
+        self.is_recent(market.mark_time) || market.status == MarketStatus::Settled
+    }
+
+    pub(crate) fn note_oldest_mark(&mut self) {
+        let unsettled = self.markets.iter().filter(|market| market.status != MarketStatus::Settled);
+        self.marks_since = unsettled.map(|market| market.mark_time).fold(self.venue.time, Ord::min);
+    }
+
+    /// Whether each of a pool's positions has a fresh mark.
+    pub(crate) fn is_priced(&self, pool: Pool) -> bool {
+        let is_blind = |market, id| {
+            !self.is_fresh(self.market_row(market))
+                && self.position(id).lots != 0
+                && self.pool_of(id) == pool
+        };
+        match pool {
+            _ if self.is_recent(self.marks_since) => true,
+            Pool::Isolated(id) => !is_blind(self.slot(id).market, id),
+            Pool::Cross(account) => !self.stakes_of[account.0 as usize]
+                .0
+                .iter()
+                .any(|&(market, id)| is_blind(market, id)),
+        }
+    }
+
+    /// Whether a stake's market has a fresh mark, and its pool is priced.
+    #[inline]
+    pub(crate) fn can_price(&self, stake: StakeId) -> bool {
+        self.is_recent(self.marks_since)
+            || self.is_fresh(self.market_row(self.slot(stake).market))
+                && self.is_priced(self.pool_of(stake))
+    }
+}
