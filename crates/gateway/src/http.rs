@@ -9,9 +9,13 @@ use std::task::{Context, Poll};
 use std::{io, net::SocketAddr, pin::Pin, sync::Arc, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::{task::JoinSet, time::timeout};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, Sleep, sleep, timeout};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection on which no byte moves for this long is closed. It is above the longest that a
+/// request waits for its answer, and the silence allowed on a WebSocket.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(150);
 const HANDSHAKES_MAX: usize = 1_024;
 /// HTTP may take one in this many of the process's open files.
 const FILES_DIVISOR: u64 = 4;
@@ -53,7 +57,8 @@ impl Listener for PlainListener {
             if has_room_for(&tcp)
                 && Arc::strong_count(&self.open) as u64 <= *FILES_MAX / FILES_DIVISOR
             {
-                return (Counted { tcp, _open: self.open.clone() }, peer);
+                let (moved_at, timer) = (Instant::now(), Box::pin(sleep(IDLE_TIMEOUT)));
+                return (Counted { tcp, moved_at, timer, _open: self.open.clone() }, peer);
             }
         }
     }
@@ -65,7 +70,21 @@ impl Listener for PlainListener {
 
 struct Counted {
     tcp: TcpStream,
+    moved_at: Instant,
+    timer: Pin<Box<Sleep>>,
     _open: Arc<()>,
+}
+
+impl Counted {
+    /// Passes on a read or a write, unless it still waits when the connection has been idle too long.
+    fn unless_idle<T>(&mut self, cx: &mut Context, io: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
+        if io.is_ready() {
+            self.moved_at = Instant::now();
+            return io;
+        }
+        self.timer.as_mut().reset(self.moved_at + IDLE_TIMEOUT);
+        self.timer.as_mut().poll(cx).map(|()| Err(io::ErrorKind::TimedOut.into()))
+    }
 }
 
 impl AsyncRead for Counted {
@@ -74,7 +93,8 @@ impl AsyncRead for Counted {
         cx: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.tcp).poll_read(cx, buffer)
+        let read = Pin::new(&mut self.tcp).poll_read(cx, buffer);
+        self.unless_idle(cx, read)
     }
 }
 
@@ -84,7 +104,8 @@ impl AsyncWrite for Counted {
         cx: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.tcp).poll_write(cx, bytes)
+        let written = Pin::new(&mut self.tcp).poll_write(cx, bytes);
+        self.unless_idle(cx, written)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
@@ -125,5 +146,46 @@ impl Listener for TlsListener {
 
     fn local_addr(&self) -> io::Result<Self::Addr> {
         self.tcp.local_addr()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    /// Moves the clock by hand. Left paused, it would leap whenever a socket is waited for.
+    async fn pass(time: Duration) {
+        tokio::time::pause();
+        tokio::time::advance(time).await;
+        tokio::time::resume();
+    }
+
+    async fn ask(client: &mut TcpStream) {
+        client.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        let mut answer = Vec::new();
+        while !answer.ends_with(b"\r\n\r\n") {
+            answer.push(client.read_u8().await.unwrap());
+        }
+    }
+
+    #[tokio::test]
+    async fn idle_connections_are_closed_and_a_busy_one_is_not() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let connect = async |address| TcpStream::connect(address).await.unwrap();
+        let address = listener.local_addr().unwrap();
+        spawn(listener, None, Router::new()).unwrap();
+        let (silent, mut served) = (connect(address).await, connect(address).await);
+        let mut busy = connect(address).await;
+        ask(&mut served).await;
+        for _ in 0..3 {
+            ask(&mut busy).await;
+            pass(IDLE_TIMEOUT / 2).await;
+        }
+        ask(&mut busy).await;
+        for mut idle in [silent, served] {
+            let end = timeout(Duration::from_secs(30), idle.read(&mut [0])).await;
+            assert_eq!(end.expect("it is still open").unwrap(), 0);
+        }
     }
 }
