@@ -19,6 +19,9 @@ use std::time::{Duration, Instant};
 /// Exists until a new cluster has had a leader, so that an interrupted first start can be repeated.
 const FOUNDING_FILE_NAME: &str = "founding";
 
+/// Replicas share one volume here, so none may size its archive by it.
+const ARCHIVE_MIB: &str = "1024";
+
 /// The shape of a local cluster.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -145,7 +148,7 @@ impl LocalCluster {
         match node {
             NodeName::Replica(id) => {
                 command.args(["replica", "--id", &id.to_string(), "--data"]).arg(self.data_dir(id));
-                command.args(&self.options.replica_args);
+                command.args(["--archive-mib", ARCHIVE_MIB]).args(&self.options.replica_args);
             }
             NodeName::Gateway(id) => {
                 command.args(["gateway", "--id", &id.to_string()]).args(&self.options.gateway_args);

@@ -38,6 +38,12 @@ pub(crate) fn lock(folder: &Path) -> Result<File> {
     Ok(handle)
 }
 
+/// The space left on a folder's volume.
+pub(crate) fn free_bytes(folder: &Path) -> Result<u64> {
+    let volume = rustix::fs::statvfs(folder)?;
+    Ok(volume.f_bavail * volume.f_frsize)
+}
+
 /// Whose a folder is. Fails unless it is a data folder or a finished backup.
 pub(crate) fn owner(folder: &Path) -> Result<Owner> {
     let path = folder.join(IDENTITY_FILE);

@@ -4,12 +4,17 @@ use crate::{folder, links::Links, listener::listen, peers::Peers, threads, wirin
 use anyhow::{Context, Result};
 use crossbeam_channel::unbounded;
 use kestrel_consensus::Start;
-use kestrel_disk::RealDisk;
+use kestrel_disk::{Disk, RealDisk};
 use kestrel_log::{Log, Witness};
 use kestrel_net::{ClusterConfig, Linker, NodeName};
 use kestrel_replica::{Config, Stage};
 use kestrel_types::{Genesis, NodeId};
 use std::{path::PathBuf, sync::Arc};
+
+/// The range of the archive's default size. A rebuild fetches all of it, and a search for an old
+/// cursor reads an index for each 32 MiB.
+const ARCHIVE_BYTES_MIN: u64 = 1 << 30;
+const ARCHIVE_BYTES_MAX: u64 = 64 << 30;
 
 /// Run one replica or observer
 #[derive(Debug, clap::Args)]
@@ -30,9 +35,11 @@ pub struct ReplicaArgs {
     /// acknowledged orders can be lost
     #[arg(long, conflicts_with = "create")]
     trust_disk: bool,
-    /// How much of the fill and receipt archive to keep, in MiB
-    #[arg(long, default_value_t = 1024, value_parser = clap::value_parser!(u64).range(1..=1 << 30))]
-    archive_mib: u64,
+    /// How much of the fill and receipt archive to keep, in MiB [default: half the room on the
+    /// folder's volume, from 1 to 64 GiB]
+    #[arg(long, overrides_with = "archive_mib")]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=1 << 30))]
+    archive_mib: Option<u64>,
     /// Threads that run calls ahead of settling [default: half the cores, from 2 to 4]
     #[arg(long, value_parser = clap::value_parser!(u8).range(0..=64))]
     planners: Option<u8>,
@@ -48,7 +55,7 @@ pub struct ReplicaArgs {
 }
 
 impl ReplicaArgs {
-    fn config(&self, cluster: &ClusterConfig) -> Config {
+    fn config(&self, cluster: &ClusterConfig, room_bytes: u64) -> Config {
         let voters = cluster.replicas.iter().filter(|it| it.voter).map(|it| it.id).collect();
         let genesis = Genesis { keys: cluster.genesis_keys(), time: now().wall };
         let mut consensus =
@@ -61,22 +68,31 @@ impl ReplicaArgs {
         if let Some(entries) = self.retain_entries {
             consensus.limits.retain_entries = entries;
         }
+        let archive_bytes = self.archive_bytes(room_bytes);
+        tracing::info!(mib = archive_bytes >> 20, "the archive's retention");
         Config {
             planners: self.planners.map_or((cores() / 2).clamp(2, 4), usize::from),
             load_threads: load_threads(),
             checkpoint_boundaries: self.checkpoint_every,
-            archive_bytes: self.archive_mib << 20,
+            archive_bytes,
             allow_faults: self.allow_faults,
             stopwatch: Some(elapsed),
             ..Config::new(consensus)
         }
     }
 
+    fn archive_bytes(&self, room_bytes: u64) -> u64 {
+        let share = (room_bytes / 2).clamp(ARCHIVE_BYTES_MIN, ARCHIVE_BYTES_MAX);
+        self.archive_mib.map_or(share, |mib| mib << 20)
+    }
+
     fn open(&self, cluster: &ClusterConfig) -> Result<Vec<Stage>> {
         let disk = Arc::new(RealDisk::new(&self.data)?);
         let options = kestrel_log::Options::new(self.id, rand::random());
         let (log, recovered) = Log::open(disk.clone(), Witness::for_folder(&self.data)?, options)?;
-        Ok(kestrel_replica::open(self.config(cluster), disk, (log, recovered), now())?)
+        // With what the folder already holds, so that a restart finds the same room.
+        let room_bytes = folder::free_bytes(&self.data)? + disk.used_bytes()?;
+        Ok(kestrel_replica::open(self.config(cluster, room_bytes), disk, (log, recovered), now())?)
     }
 }
 
@@ -133,4 +149,23 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let result = failure.recv()?.context("the replica has stopped");
     runtime.shutdown_background();
     result
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use clap::{Args, Command, FromArgMatches};
+
+    #[test]
+    fn the_archive_takes_half_the_room_unless_told_its_size() {
+        let gib = |flags: &str, room_gib: u64| {
+            let line = format!("replica --cluster c --id 1 --data d {flags}");
+            let command = ReplicaArgs::augment_args(Command::new("replica"));
+            let args =
+                ReplicaArgs::from_arg_matches(&command.get_matches_from(line.split_whitespace()));
+            args.unwrap().archive_bytes(room_gib << 30) >> 30
+        };
+        assert_eq!([0, 50, 4_000].map(|room| gib("", room)), [1, 25, 64]);
+        assert_eq!(gib("--archive-mib 1024 --archive-mib 204800", 50), 200);
+    }
 }

@@ -79,6 +79,6 @@ impl World for &Wiring {
     }
 
     fn disk_free_bytes(&self) -> u64 {
-        rustix::fs::statvfs(&self.folder).map_or(0, |disk| disk.f_bavail * disk.f_frsize)
+        crate::folder::free_bytes(&self.folder).unwrap_or(0)
     }
 }
