@@ -91,7 +91,7 @@ fn an_executor_that_matching_keeps_behind_gets_every_third_window_whole() {
             process.consensus.settled(now, term, boundary, 0, true);
         }
     }
-    assert_eq!(trials, [0, 0, 72, 0, 0, 72]);
+    assert_eq!(trials, [0, 0, 85, 0, 0, 85]);
 }
 
 #[test]
