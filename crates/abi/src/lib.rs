@@ -79,6 +79,8 @@ pub enum Op {
     Liquidate = 18,
     /// Replies with the result of the [`MulDiv`] in `head`, an `i128`, or none if it has none.
     MulDiv = 19,
+    /// An action: adds the `i128`s in `tail` to as many in the value of the key in `head`.
+    Add = 20,
 }
 
 /// Why an action was refused.

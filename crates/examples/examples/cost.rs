@@ -90,10 +90,10 @@ impl Stub {
                 bids: vec![],
                 asks: vec![],
             })),
-            HostCall::CurrentAccount(_) => Reply::Account(Some(AccountInfo {
-                equity: Atoms(1_000_000 * LOT),
-                ..Default::default()
-            })),
+            HostCall::CurrentTotals(_) => Reply::Totals(Some((
+                AccountInfo { equity: Atoms(1_000_000 * LOT), ..Default::default() },
+                0,
+            ))),
             HostCall::Orders { ops, .. } => Reply::Traded(Traded {
                 results: vec![OpResult::Done; ops.len()],
                 ..Default::default()

@@ -100,6 +100,11 @@ pub fn delete(key: &[u8]) -> Step {
     host(HostOp::Delete, key, &[])
 }
 
+/// Adds to the counters in a value.
+pub fn add(key: &[u8], amounts: &[i128]) -> Step {
+    host(HostOp::Add, key, amounts.as_bytes())
+}
+
 /// Reads the probe's cash.
 pub fn cash() -> Step {
     host(HostOp::Cash, &[], &[])
@@ -122,6 +127,12 @@ pub fn current_account(account: AccountId) -> Step {
         abi::AccountQuery { account: account.0, positions: 1 }.as_bytes(),
         &[],
     )
+}
+
+/// Asks for the real account, without them.
+pub fn current_totals(account: AccountId) -> Step {
+    let query = abi::AccountQuery { account: account.0, positions: 0 };
+    host(HostOp::CurrentAccount, query.as_bytes(), &[])
 }
 
 /// Sends orders.

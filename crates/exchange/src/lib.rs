@@ -14,7 +14,7 @@ mod math;
 mod rules;
 mod state;
 
-pub use export::{BadRecord, Changes, Mirror, Money, TABLES, VIEW_DEPTH, View};
+pub use export::{Appraiser, BadRecord, Changes, Mirror, Money, TABLES, VIEW_DEPTH, View};
 pub use kestrel_book::{HINT_DISTANCE, prefetch_line};
 pub use limits::{ACCOUNTS_MAX, AMOUNT_MAX, LOT_VALUE_MAX, MARKETS_MAX, ORDER_LOTS_MAX};
 pub use rules::{Liquidated, OutOfWork};

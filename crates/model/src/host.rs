@@ -17,6 +17,23 @@ pub struct LateWrites {
     pub accounts: BTreeSet<AccountId>,
 }
 
+/// A value's counters plus these amounts, unless that is refused.
+fn added(value: Option<&Bytes>, amounts: &[i128]) -> Option<Bytes> {
+    let counters: Vec<i128> = match value {
+        None => vec![0; amounts.len()],
+        Some(value) if value.len() != 16 * amounts.len() => return None,
+        Some(value) => {
+            value.chunks(16).map(|it| i128::from_le_bytes(it.try_into().unwrap())).collect()
+        }
+    };
+    let mut sums = Vec::new();
+    for (counter, amount) in counters.into_iter().zip(amounts) {
+        let sum = counter.checked_add(*amount)?;
+        (sum >= 0).then(|| sums.extend(sum.to_le_bytes()))?;
+    }
+    Some(sums.into())
+}
+
 pub struct Host<'a> {
     now: &'a mut Lanes,
     boundary: &'a Lanes,
@@ -121,6 +138,20 @@ impl<'a> Host<'a> {
                 Reply::Code(then.programs.get(&other).map(|it| it.code.clone()))
             }
             HostCall::CurrentAccount(who) => Reply::Account(exchange.account_info(who)),
+            HostCall::CurrentTotals(who) => {
+                Reply::Totals(exchange.account_info(who).map(|mut info| {
+                    let positions = info.positions.drain(..).count();
+                    (info, positions)
+                }))
+            }
+            HostCall::Add { key, amounts } => {
+                let Some(sums) = added(program.storage.get(&key), &amounts) else {
+                    return Reply::Acted(Err(Reject::AmountOutOfRange));
+                };
+                self.wrote.keys.insert((id, key.clone()));
+                program.storage.insert(key, sums);
+                Reply::Acted(Ok(()))
+            }
             HostCall::RequireMargin { account, free } => {
                 let info = exchange.account_info(account).ok_or(Reject::UnknownAccount);
                 Reply::Acted(info.and_then(|info| {

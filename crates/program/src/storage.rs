@@ -8,13 +8,20 @@ use crate::{decode, encode, host};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use core::marker::PhantomData;
-use kestrel_abi::Op;
+use kestrel_abi::{HANDLE_REFUSAL, Op};
+use zerocopy::IntoBytes;
 
 /// One value.
 pub struct Cell<T>(u8, PhantomData<T>);
 
 /// One value that only the constructor sets. Reading it never depends on other calls.
 pub struct Constant<T>(Cell<T>);
+
+/// Totals that many calls change, and that never fall below zero. They start at zero.
+///
+/// Adding needs no read, so the venue can plan all those calls ahead and side by side. With a
+/// [`Cell`], each would have to wait for the one before it to settle.
+pub struct Counters<const N: usize>(Cell<[i128; N]>);
 
 /// Values by key. An encoded key has at most 63 bytes.
 pub struct Map<K, V>(u8, PhantomData<(K, V)>);
@@ -65,6 +72,30 @@ impl<T: BorshSerialize + BorshDeserialize> Constant<T> {
         // A program deployed in this slow block has nothing at the boundary.
         let value = self.0.get_at_boundary().or_else(|| self.0.get());
         value.unwrap_or_else(|| crate::abort("a constant was never set"))
+    }
+}
+
+impl<const N: usize> Counters<N> {
+    /// The 1 to 16 counters with this tag.
+    pub const fn new(tag: u8) -> Self {
+        Self(Cell::new(tag))
+    }
+
+    /// The counters. If an earlier call of this slow block added to them, gas is late from here on.
+    pub fn get(&self) -> [i128; N] {
+        self.0.get().unwrap_or([0; N])
+    }
+
+    /// The counters at the call's boundary.
+    pub fn get_at_boundary(&self) -> [i128; N] {
+        self.0.get_at_boundary().unwrap_or([0; N])
+    }
+
+    /// Adds to each, or changes none and gives false if one would overflow or end below zero.
+    /// This is an action.
+    #[must_use]
+    pub fn add(&self, amounts: [i128; N]) -> bool {
+        host::call(Op::Add as u32 | HANDLE_REFUSAL, &[self.0.0], amounts.as_bytes(), &mut []) >= 0
     }
 }
 

@@ -1,6 +1,6 @@
-//! Actions: a program's messages to the fast lane.
+//! Actions: a program's messages to the fast lane, and additions to its counters.
 
-use crate::host::Host;
+use crate::{host::Host, storage::StorageKey};
 use kestrel_exchange::HINT_DISTANCE;
 use kestrel_types::*;
 use kestrel_vm::{OpResult, Traded};
@@ -77,6 +77,28 @@ impl Host<'_> {
                 self.fills.push((*account, **fill));
             }
         }
+    }
+
+    pub fn add(&mut self, key: &StorageKey, amounts: &[i128]) -> Result<(), Reject> {
+        let at_boundary;
+        let old = match self.block.storage.get(key).and_then(|written| written.value.as_ref()) {
+            Some(value) => value,
+            None => {
+                at_boundary = self.snapshot.storage.get(key);
+                &at_boundary
+            }
+        };
+        let mut value =
+            old.as_ref().map_or_else(|| vec![0; size_of_val(amounts)], |it| it.to_vec());
+        if value.len() != size_of_val(amounts) {
+            return Err(Reject::AmountOutOfRange);
+        }
+        for (counter, amount) in value.as_chunks_mut().0.iter_mut().zip(amounts) {
+            let sum = i128::from_le_bytes(*counter).checked_add(*amount).filter(|sum| *sum >= 0);
+            *counter = sum.ok_or(Reject::AmountOutOfRange)?.to_le_bytes();
+        }
+        self.block.storage.set(key.clone(), Some(value.into()));
+        Ok(())
     }
 
     pub fn take(

@@ -5,7 +5,7 @@
 
 use crate::{draft::Draft, output::*, storage::StorageKey, touched::*, trace::Ended};
 use bytes::Bytes;
-use kestrel_exchange::{Exchange, Savepoint};
+use kestrel_exchange::{Appraiser, Exchange, Savepoint};
 use kestrel_types::*;
 use kestrel_vm::{Code, Run};
 
@@ -38,6 +38,7 @@ pub(crate) struct Block {
     pub cash: Draft<AccountId, Atoms>,
     pub output: BlockOutput,
     pub touched: Touched,
+    pub appraiser: Appraiser,
     /// Finished runs, which take microseconds each to free.
     pub spent: Vec<Run>,
 }
@@ -54,6 +55,7 @@ impl Block {
             output: BlockOutput::with_capacity(calls),
             deployed: Vec::new(),
             touched: Touched::default(),
+            appraiser: Appraiser::default(),
             spent: Vec::with_capacity(calls),
         }
     }
@@ -89,6 +91,7 @@ impl Block {
     }
 
     fn undo_actions(&mut self, exchange: &mut Exchange, mark: Mark) {
+        self.appraiser.will_roll_back(exchange, mark.books);
         exchange.rollback(mark.books);
         self.output.rollback(mark.output);
         self.deployed.truncate(mark.deployed);

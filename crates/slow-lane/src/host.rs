@@ -70,6 +70,12 @@ impl<'a> Host<'a> {
             HostCall::CurrentAccount(account) => {
                 Reply::Account(self.exchange.account(account).ok())
             }
+            HostCall::CurrentTotals(account) => {
+                Reply::Totals(self.block.appraiser.totals(self.exchange, account))
+            }
+            HostCall::Add { key, amounts } => {
+                Reply::Acted(self.add(&StorageKey::new(program, &key), &amounts))
+            }
         };
         Some(reply.into())
     }
@@ -100,6 +106,7 @@ impl<'a> Host<'a> {
             Stop::Untouched(account) => !self.is_touched(*account),
             Stop::Take { program, from, amount } => self.take(*program, *from, *amount).is_ok(),
             Stop::Pay { program, to, amount } => self.pay(*program, *to, *amount).is_ok(),
+            Stop::Add { key, amounts } => self.add(key, amounts).is_ok(),
             Stop::RequireMargin { account, free } => {
                 self.exchange.require_free_margin(*account, *free).is_ok()
             }

@@ -73,6 +73,10 @@ pub(crate) enum Stop {
         account: AccountId,
         free: Atoms,
     },
+    Add {
+        key: StorageKey,
+        amounts: Vec<i128>,
+    },
 }
 
 /// A call that is over.

@@ -51,6 +51,7 @@ pub(crate) fn request(call: &HostCall) -> Gas {
         HostCall::Set { key, value } => {
             WRITE + kept(key.len() + value.as_ref().map_or(0, |value| value.len())).0
         }
+        HostCall::Add { key, amounts } => ACTION + kept(key.len() + size_of_val(&amounts[..])).0,
         HostCall::Orders { ops, .. } => ACTION + ORDER * ops.len() as u64,
         call if call.is_action() => ACTION,
         _ => READ,
@@ -62,6 +63,7 @@ pub(crate) fn reply(reply: &Reply) -> Gas {
     Gas(match reply {
         Reply::Market(Some(market)) => LEVEL * (market.bids.len() + market.asks.len()) as u64,
         Reply::Account(Some(account)) => POSITION * account.positions.len() as u64,
+        Reply::Totals(Some((_, positions))) => POSITION * *positions as u64,
         Reply::Traded(traded) => traded.work.saturating_mul(WORK),
         _ => 0,
     })

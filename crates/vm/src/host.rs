@@ -38,13 +38,19 @@ pub enum HostCall {
     RequireMargin { account: AccountId, free: Atoms },
     /// Action: the real account, now. Gives [`Reply::Account`].
     CurrentAccount(AccountId),
+    /// Action: the same without its positions. Gives [`Reply::Totals`].
+    CurrentTotals(AccountId),
+    /// Action: adds to each of the counters that a value holds. No value is all zeroes. Refused if
+    /// the value has another length, or a counter would overflow or end below zero. Gives
+    /// [`Reply::Acted`].
+    Add { key: Bytes, amounts: Vec<i128> },
     /// Action: the program liquidates an account's position. Gives [`Reply::Traded`], with one
     /// result.
     Liquidate { account: AccountId, market: MarketId },
 }
 
 impl HostCall {
-    /// Whether this is a message to the fast lane, which only settling can answer.
+    /// Whether this is one whose reply only settling can give.
     pub fn is_action(&self) -> bool {
         matches!(
             self,
@@ -53,6 +59,8 @@ impl HostCall {
                 | Self::Pay { .. }
                 | Self::RequireMargin { .. }
                 | Self::CurrentAccount(_)
+                | Self::CurrentTotals(_)
+                | Self::Add { .. }
                 | Self::Liquidate { .. }
         )
     }
@@ -71,6 +79,8 @@ pub enum Reply {
     Market(Option<MarketView>),
     /// None if there is no such account.
     Account(Option<AccountInfo>),
+    /// An account without its positions, and how many it has. None if there is no such account.
+    Totals(Option<(AccountInfo, usize)>),
     /// None if there is no such program.
     Code(Option<Code>),
     /// What orders or a liquidation did.

@@ -32,6 +32,8 @@ pub mod limits {
     pub const KEY_MAX: usize = 64;
     /// Bytes of a storage value.
     pub const VALUE_MAX: usize = 16 << 10;
+    /// Counters in one value.
+    pub const COUNTERS_MAX: usize = 16;
     /// Book levels that a program can read on each side.
     pub const DEPTH_MAX: u32 = 32;
     /// Bytes of one program's memory.

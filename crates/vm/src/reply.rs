@@ -20,13 +20,16 @@ impl Answer {
 
 pub fn encode(reply: Reply, handles_refusal: bool, positions: bool) -> Result<Answer, Revert> {
     Ok(match reply {
-        Reply::Value(None) | Reply::Market(None) | Reply::Account(None) => Answer::NONE,
+        Reply::Value(None) | Reply::Market(None) | Reply::Account(None) | Reply::Totals(None) => {
+            Answer::NONE
+        }
         Reply::Stored | Reply::Acted(Ok(())) => Answer::DONE,
         Reply::Acted(Err(reason)) => refuse(reason, handles_refusal)?,
         Reply::Value(Some(value)) => Answer::Bytes(value),
         Reply::Cash(cash) => Answer::Number(cash.0),
         Reply::Market(Some(view)) => Answer::Bytes(market(&view).into()),
         Reply::Account(Some(info)) => Answer::Bytes(account(&info, positions).into()),
+        Reply::Totals(Some((info, _))) => Answer::Bytes(account(&info, false).into()),
         Reply::Traded(reply) => match reply.results.iter().find_map(|result| result.refusal()) {
             Some(reason) if !handles_refusal => return Err(Revert::Refused(reason)),
             _ => Answer::Bytes(traded(&reply).into()),

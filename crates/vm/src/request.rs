@@ -53,7 +53,11 @@ pub fn decode(raw: &RawRequest, memory: &[u8]) -> Result<Request, Revert> {
             HostCall::Market { market: MarketId(market), depth: DEPTH_MAX.min(depth.into()) }
         }
         abi::Op::Account => HostCall::Account(account()?),
-        abi::Op::CurrentAccount => HostCall::CurrentAccount(account()?),
+        abi::Op::CurrentAccount => match account()? {
+            account if positions => HostCall::CurrentAccount(account),
+            account => HostCall::CurrentTotals(account),
+        },
+        abi::Op::Add => HostCall::Add { key: key()?, amounts: amounts(tail)? },
         abi::Op::Orders => HostCall::Orders {
             account: AccountId(read(head)?),
             ops: ops(tail)?,
@@ -118,6 +122,14 @@ fn program_call(call: abi::Call, input: &[u8]) -> Result<Request, Revert> {
         grant: Grant { spend: Atoms(call.spend), trade: call.trade != 0 },
         input: bounded("an input", input, INPUT_MAX)?,
     })
+}
+
+fn amounts(bytes: &[u8]) -> Result<Vec<i128>, Revert> {
+    let amounts = bytes.chunks(size_of::<i128>());
+    if !(1..=COUNTERS_MAX).contains(&amounts.len()) {
+        return Err(Revert::Trapped(format!("a value holds 1 to {COUNTERS_MAX} counters")));
+    }
+    amounts.map(read).collect()
 }
 
 fn ops(bytes: &[u8]) -> Result<Vec<Op>, Revert> {

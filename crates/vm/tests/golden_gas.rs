@@ -34,6 +34,7 @@ fn host_calls_cost_what_this_version_says() {
         (Op::Return, 0, 100),
         (Op::CurrentAccount, 8, 0),
         (Op::Pay, 32, 0),
+        (Op::Add, 8, 32),
         (Op::Orders, 4, 24 * 10),
     ];
     let used = calls.map(|(op, head_length, tail_length)| {
@@ -56,6 +57,7 @@ fn host_calls_cost_what_this_version_says() {
                 (11532, 0),
                 (11542, 1010),
                 (11532, 1000),
+                (11932, 1400),
                 (17635, 7103)
             ]
         )
@@ -67,7 +69,7 @@ fn answer(call: &HostCall) -> Reply {
         HostCall::Get(_) => Reply::Value(Some(vec![0; 800].into())),
         HostCall::Set { .. } => Reply::Stored,
         HostCall::Cash => Reply::Cash(Atoms(1)),
-        HostCall::CurrentAccount(_) => Reply::Account(Some(AccountInfo::default())),
+        HostCall::CurrentTotals(_) => Reply::Totals(Some((AccountInfo::default(), 0))),
         HostCall::Orders { ops, .. } => Reply::Traded(Traded {
             results: vec![OpResult::Done; ops.len()],
             fills: vec![],

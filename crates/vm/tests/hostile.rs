@@ -216,7 +216,7 @@ fn recursion_cannot_prepay_much_work_that_follows_an_action() {
         );
         start(&program(&function, &format!("(call $f (i32.const {depth}))")), &[]).1
     };
-    assert!(matches!(outcome(10), Step::Host(HostCall::CurrentAccount(_))));
+    assert!(matches!(outcome(10), Step::Host(HostCall::CurrentTotals(_))));
     assert_eq!(outcome(250), Step::Done(Err(Revert::Trapped("call stack exhausted".into()))));
 }
 

@@ -3,30 +3,21 @@
 //! A debt is stored in *units*, each worth `index / INDEX_ONE` atoms, so interest accrues to every
 //! loan by changing one number. Rounding favours the pool.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use kestrel_example_messages::lender::{Outcome, Terms};
 use kestrel_program::math::{MILLION, Round, mul_div};
-use kestrel_program::storage::{Cell, Map};
+use kestrel_program::storage::{Cell, Counters, Map};
 use kestrel_program::{AccountId, Atoms, Context, act, require, shares::SharePrice};
 
-const TOTALS: Cell<Totals> = Cell::new(b'p');
+/// The cash that is not lent out, the units of all debts, and the shares.
+const TOTALS: Counters<3> = Counters::new(b'p');
+/// The index, and when it was that.
+const INDEX: Cell<(i128, u64)> = Cell::new(b'i');
 const SHARES: Map<AccountId, i128> = Map::new(b's');
 const DEBT_UNITS: Map<AccountId, i128> = Map::new(b'd');
 
 /// Fine enough that a second at 0.01% a year still counts.
 const INDEX_ONE: i128 = 1 << 60;
 const YEAR_MS: i128 = 365 * 24 * 3_600_000;
-
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-struct Totals {
-    /// Cash that is not lent out.
-    idle: Atoms,
-    debt_units: i128,
-    shares: i128,
-    index: i128,
-    /// When `index` was that.
-    time: u64,
-}
 
 /// The pool during one slow block.
 #[derive(Clone, Copy)]
@@ -45,20 +36,21 @@ pub struct Debt {
 
 impl Pool {
     pub fn open(context: &Context) {
-        TOTALS.set(&Totals { index: INDEX_ONE, time: context.time, ..Totals::default() });
+        INDEX.set(&(INDEX_ONE, context.time));
     }
 
     /// Adds the interest since the last slow block that changed the pool.
     pub fn accrue(context: &Context, terms: &Terms) -> Self {
-        let Some(then) = TOTALS.get_at_boundary() else {
+        let Some((index, time)) = INDEX.get_at_boundary() else {
             return Self { index: INDEX_ONE, time: context.time };
         };
-        let lent = mul_div(then.debt_units, then.index, INDEX_ONE, Round::Down);
-        let slope = mul_div(terms.slope_ppm.into(), lent, (lent + then.idle).max(1), Round::Up);
+        let [idle, debt_units, _] = TOTALS.get_at_boundary();
+        let lent = mul_div(debt_units, index, INDEX_ONE, Round::Down);
+        let slope = mul_div(terms.slope_ppm.into(), lent, (lent + idle).max(1), Round::Up);
         let rate = i128::from(terms.base_rate_ppm) + slope;
-        let elapsed = i128::from(context.time.saturating_sub(then.time));
-        let interest = mul_div(then.index, rate * elapsed, MILLION * YEAR_MS, Round::Down);
-        Self { index: then.index + interest, time: context.time }
+        let elapsed = i128::from(context.time.saturating_sub(time));
+        let interest = mul_div(index, rate * elapsed, MILLION * YEAR_MS, Round::Down);
+        Self { index: index + interest, time: context.time }
     }
 
     pub fn index(self) -> i128 {
@@ -72,17 +64,13 @@ impl Pool {
 
     pub fn balance(self, account: AccountId) -> Outcome {
         let shares = SHARES.get(&account).unwrap_or(0);
-        let amount = self.price(&TOTALS.get().unwrap_or_default()).value(shares);
+        let amount = self.price().value(shares);
         Outcome { shares, amount, debt: self.debt(account).owed }
     }
 
     pub fn supply(self, supplier: AccountId, amount: Atoms) -> Outcome {
-        let mut shares = 0;
-        self.change(|totals| {
-            shares = self.price(totals).issue(amount);
-            totals.shares += shares;
-            totals.idle += amount;
-        });
+        let shares = self.price().issue(amount);
+        self.add([amount, 0, shares]);
         SHARES.update(&supplier, |held| *held += shares);
         act::take(supplier, amount);
         Outcome { shares, amount, debt: 0 }
@@ -93,12 +81,8 @@ impl Pool {
             require((1..=*held).contains(&shares), "not enough shares");
             *held -= shares;
         });
-        let mut amount = 0;
-        self.change(|totals| {
-            amount = self.price(totals).value(shares);
-            totals.shares -= shares;
-            totals.idle -= amount;
-        });
+        let amount = self.price().value(shares);
+        self.add([-amount, 0, -shares]);
         act::pay(supplier, amount);
         Outcome { shares, amount, debt: 0 }
     }
@@ -122,7 +106,7 @@ impl Pool {
     }
 
     /// Changes a debt, and gives what is then owed. A call is atomic, so the order of its steps is
-    /// free: the actions and the totals, which every loan writes, come last, as they make gas late.
+    /// free: the actions come last, as they make gas late.
     fn book(self, debt: Debt, units: i128, cash_in: Atoms, actions: impl FnOnce()) -> Atoms {
         let owed = self.atoms(units, Round::Up);
         match units {
@@ -130,26 +114,18 @@ impl Pool {
             _ => DEBT_UNITS.set(&debt.account, &units),
         }
         actions();
-        self.change(|totals| {
-            totals.debt_units += units - debt.units;
-            totals.idle += cash_in;
-        });
+        self.add([cash_in, units - debt.units, 0]);
         owed
     }
 
-    fn change(self, change: impl FnOnce(&mut Totals)) {
-        TOTALS.update(|totals| {
-            (totals.index, totals.time) = (self.index, self.time);
-            change(totals);
-            require(totals.idle >= 0, "too much of the pool is lent out");
-        });
+    fn add(self, amounts: [i128; 3]) {
+        INDEX.set(&(self.index, self.time));
+        require(TOTALS.add(amounts), "too much of the pool is lent out");
     }
 
-    fn price(self, totals: &Totals) -> SharePrice {
-        SharePrice::of_ledger(
-            totals.idle + self.atoms(totals.debt_units, Round::Down),
-            totals.shares,
-        )
+    fn price(self) -> SharePrice {
+        let [idle, debt_units, shares] = TOTALS.get();
+        SharePrice::of_ledger(idle + self.atoms(debt_units, Round::Down), shares)
     }
 
     fn atoms(self, units: i128, round: Round) -> Atoms {

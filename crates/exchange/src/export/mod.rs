@@ -1,6 +1,7 @@
 //! The state as others see it: answers to queries, records, and the view that programs read.
 
 mod apply;
+mod appraiser;
 mod changes;
 mod load;
 mod mirror;
@@ -9,6 +10,7 @@ mod records;
 mod view;
 
 pub use apply::BadRecord;
+pub use appraiser::Appraiser;
 pub use changes::Changes;
 pub use mirror::Mirror;
 pub use queries::Money;

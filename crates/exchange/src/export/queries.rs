@@ -37,13 +37,11 @@ pub(super) fn account_info(
     stakes: impl Iterator<Item = (MarketId, Stake)>,
     markets: &[Market],
 ) -> AccountInfo {
-    let mut cross = Standing::of_collateral(row.collateral);
+    let mut cross = Standing::default();
     let mut positions = Vec::with_capacity(stakes.size_hint().0);
     for (id, stake) in stakes.filter(|(_, stake)| *stake != Stake::default()) {
         let (market, position) = (&markets[usize::from(id.0)], &stake.position);
-        if !position.isolated {
-            cross = cross + stake.standing(market);
-        }
+        cross = cross + stake.cross_standing(market);
         positions.push(PositionInfo {
             market: id,
             lots: NetLots(position.lots),
@@ -56,6 +54,17 @@ pub(super) fn account_info(
             isolated: position.isolated.then_some(position.collateral),
         });
     }
+    AccountInfo { positions, ..account_totals(id, row, open_orders, cross) }
+}
+
+/// Describes an account but for its positions, from what its stakes add to its cross pool.
+pub(super) fn account_totals(
+    id: AccountId,
+    row: &AccountRow,
+    open_orders: u32,
+    stakes: Standing,
+) -> AccountInfo {
+    let cross = stakes + Standing::of_collateral(row.collateral);
     AccountInfo {
         id,
         collateral: row.collateral,
@@ -65,7 +74,7 @@ pub(super) fn account_info(
         withdrawable: cross.free().min(row.collateral).max(Atoms::ZERO),
         open_orders,
         dead_man: row.dead_man,
-        positions,
+        positions: Vec::new(),
     }
 }
 

@@ -151,6 +151,11 @@ impl Stake {
         position.collateral + position.unrealised(market) + position.funding(market)
     }
 
+    /// What it adds to its account's cross pool.
+    pub fn cross_standing(&self, market: &Market) -> Standing {
+        if self.position.isolated { Standing::default() } else { self.standing(market) }
+    }
+
     /// What it adds to its pool, isolated collateral included.
     pub fn standing(&self, market: &Market) -> Standing {
         let notional = market.value(self.position.lots.abs(), market.mark);

@@ -82,7 +82,7 @@ impl World {
     }
 
     fn read_or_write(&mut self) -> Step {
-        let key = self.pick(&[&b"a"[..], b"a", b"b", b"c", b""]);
+        let key = self.pick(&[&b"a"[..], b"a", b"b", b"c", b"", b"n"]);
         match self.range(0..24) {
             0..4 => probe::get(key),
             4 => probe::get_at_boundary(key),
@@ -103,7 +103,7 @@ impl World {
         let anyone = self.account();
         let own = self.pick(&[program, program, program, sender, sender, sender, anyone]);
         let amount = Atoms(self.amount().0 / self.pick(&[1, 10]));
-        match self.range(0..16) {
+        match self.range(0..24) {
             0..7 => {
                 let ops: Vec<Op> = (0..self.range(0..6)).map(|_| self.program_op(own)).collect();
                 probe::orders(own, &ops)
@@ -112,6 +112,12 @@ impl World {
             9..11 => probe::pay(anyone, amount),
             11 => probe::require_margin(anyone, amount),
             12 => probe::current_account(anyone),
+            13..18 => probe::current_totals(own),
+            18..21 => {
+                let amounts = [self.range(-3..6), self.or_extreme(1, &[i128::MAX, i128::MIN])];
+                let count = if self.chance(90) { 2 } else { self.range(0..2) };
+                probe::add(self.pick(&[b"n", b"n", b"n", b"a"]), &amounts[..count])
+            }
             _ => {
                 let (account, market) =
                     self.weakest_position().unwrap_or((anyone, self.market().0));

@@ -10,7 +10,10 @@ use bytes::Bytes;
 use kestrel_types::*;
 use kestrel_vm::{HostCall, Meter, Output, Reply, Run, Step};
 use parking_lot::RwLock;
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// Up to here, running a call again costs little more than resuming it.
 const LIGHT: Gas = Gas(20_000);
@@ -32,6 +35,8 @@ pub(super) struct Planned {
     pub trace: Trace,
     pub reads: BTreeMap<StorageKey, Read>,
     pub writes: BTreeMap<StorageKey, Option<Bytes>>,
+    /// The keys that it adds to.
+    pub counters: BTreeSet<StorageKey>,
     /// The memory that it holds until it settles.
     pub bytes: usize,
     pub took: Duration,
@@ -126,6 +131,11 @@ impl Ahead<'_> {
             HostCall::RequireMargin { account, free } => {
                 self.act(Stop::RequireMargin { account, free }, meter)?
             }
+            HostCall::Add { ref key, ref amounts } => {
+                let key = StorageKey::new(program, key);
+                self.planned.counters.insert(key.clone());
+                self.act(Stop::Add { key, amounts: amounts.clone() }, meter)?
+            }
             _ => return None,
         };
         self.planned.trace.stops.push(stop);
@@ -162,6 +172,9 @@ impl Ahead<'_> {
     }
 
     fn get(&mut self, key: StorageKey, meter: &Meter) -> Option<(Stop, Response)> {
+        if self.planned.counters.contains(&key) {
+            return None;
+        }
         let Expected { mut value, late, .. } = match self.planned.reads.get(&key) {
             Some(read) => read.expected.clone(),
             None => self.first_read(&key, meter.used())?,
@@ -183,7 +196,7 @@ impl Ahead<'_> {
             || !(expected.doubtful
                 || self.is_foreign(key.program)
                 || (self.is_unsure(key.program) && used > self.stake()));
-        sure_enough.then(|| {
+        (sure_enough && !expected.unknown).then(|| {
             let read = Read { expected: expected.clone(), staked: used > LIGHT };
             self.planned.reads.insert(key.clone(), read);
             expected

@@ -14,6 +14,8 @@ pub(super) struct Expected {
     pub late: bool,
     /// Whether an earlier call may well change it in a way that planning cannot foresee.
     pub doubtful: bool,
+    /// Whether an earlier call adds to it. Planning keeps no sums, so that those calls stay apart.
+    pub unknown: bool,
 }
 
 /// Whether a call's reads still hold, now that the calls before it on its program are planned.
@@ -75,7 +77,7 @@ impl Forecast {
             planned.reads.iter().filter(|(key, _)| Some(key.program) == planned.program)
         {
             let now = self.read(lessons, index, key);
-            if now.doubtful && read.staked {
+            if now.unknown || (now.doubtful && read.staked) {
                 return Verdict::Rash;
             } else if (&now.value, now.late) != (&read.expected.value, read.expected.late) {
                 return Verdict::Stale;
@@ -98,6 +100,11 @@ impl Forecast {
         }
         for (key, value) in planned.writes.iter().filter(|_| late || !reverts) {
             self.update(index, key.clone(), (!reverts).then_some(value), late, parked);
+        }
+        for key in &planned.counters {
+            let (_, expected) =
+                self.values.entry(key.clone()).or_insert((index, Expected::default()));
+            expected.unknown = true;
         }
         // A parked call is likely to write what it has read, or is about to.
         if let Standing::Parked(run, call) = standing {
