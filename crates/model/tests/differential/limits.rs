@@ -202,6 +202,30 @@ fn the_engine_stops_when_its_work_is_spent_even_on_accounts_that_it_cannot_price
 }
 
 #[test]
+fn a_halted_position_counts_only_with_its_gain_when_the_rest_is_liquidated() {
+    let halted = MarketId(1);
+    for (mark, liquidated) in [(1, 1), (1_000, 1), (1_010, 1), (2_000, 0)] {
+        let mut log = venue(1);
+        let terms = MarketTerms::default();
+        let spec = MarketSpec { name: "H".into(), tick_value: 100, lot_decimals: 0, terms };
+        log.admin(Admin::ListMarket { spec, mark: Ticks(1_000) });
+        log.open_account(10_200);
+        for market in [MARKET, halted] {
+            for (account, side) in [(1, Side::Sell), (2, Side::Buy)] {
+                log.ops(account, [Op::place(Order { market, ..order(0, side, 1_000, 1) })]);
+            }
+        }
+        log.admin(Admin::SetStatus { market: halted, status: MarketStatus::Halted });
+        log.ops(1, [Op::place(order(1, Side::Buy, 905, 1))]);
+        log.send(AccountId::VENUE, ORACLE, vec![Op::SetPrices(vec![(halted, Ticks(mark))])]);
+        log.close(100, 0);
+        log.mark(905);
+        log.close(100, 0);
+        assert_eq!(log.agree().get("Liquidated").copied().unwrap_or(0), liquidated, "at {mark}");
+    }
+}
+
+#[test]
 fn a_flat_pool_in_debt_keeps_its_margin_mode_until_the_fund_has_paid() {
     let mut log = venue(2);
     log.open_account(10_100);

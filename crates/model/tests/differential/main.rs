@@ -65,7 +65,7 @@ fn orders_through_price_crashes() {
 fn operators_keys_and_extreme_values() {
     let must_see = "Settled Removed:MarketSettled Expired NotPermitted PriceOutOfRange RateLimit
         SizeOutOfRange AmountOutOfRange SettingOutOfRange OpenOrderLimit PositionLimit LastKey
-        AlreadyInUse MarginMode KeyRevoked";
+        AlreadyInUse MarginMode KeyRevoked StalePrice";
     agree(Mix { size: 1, admin: 6, extreme: 4, calls: 0 }, 0..120, must_see);
 }
 
