@@ -86,9 +86,7 @@ impl Exchange {
         reason: TransferReason,
         out: &mut Output,
     ) -> Result<(), Reject> {
-        self.check_account(account)?;
-        check_amount_or_zero(amount)?;
-        if amount > Atoms::ZERO {
+        if self.is_move(account, amount)? {
             self.add_collateral(Pool::Cross(account), amount);
             self.report_cash(account, amount, reason, out);
         }
@@ -103,9 +101,7 @@ impl Exchange {
         reason: TransferReason,
         out: &mut Output,
     ) -> Result<(), Reject> {
-        self.check_account(account)?;
-        check_amount_or_zero(amount)?;
-        if amount > Atoms::ZERO {
+        if self.is_move(account, amount)? {
             self.draw(Pool::Cross(account), amount)?;
             self.report_cash(account, -amount, reason, out);
         }
@@ -116,6 +112,13 @@ impl Exchange {
     pub fn require_free_margin(&mut self, account: AccountId, amount: Atoms) -> Result<(), Reject> {
         self.check_account(account)?;
         check(self.has_free(Pool::Cross(account), amount), Reject::MarginShort)
+    }
+
+    /// Checks a move of margin, and says whether there is anything to move.
+    fn is_move(&self, account: AccountId, amount: Atoms) -> Result<bool, Reject> {
+        self.check_account(account)?;
+        check_amount_or_zero(amount)?;
+        Ok(amount > Atoms::ZERO)
     }
 
     fn report_cash(
