@@ -14,8 +14,11 @@ type Result<T> = std::result::Result<T, ClientError>;
 
 /// A session id from the time in milliseconds, with random low bits against a clash.
 pub fn new_session_id() -> SessionId {
-    let millis = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
-    SessionId((millis as u64) << 20 | rand::random_range(0..1 << 20))
+    SessionId(wall_clock().0 << 20 | rand::random_range(0..1 << 20))
+}
+
+fn wall_clock() -> Millis {
+    Millis(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
 }
 
 /// How a [`Client`] connects.
@@ -111,8 +114,13 @@ impl Client {
     }
 
     /// Sends a request and waits for its answer. Rejected operations are among its events.
+    ///
+    /// One with prices expires after 5 s by this machine's clock. A mark's age counts from when it
+    /// is set, so one that an outage held up would pass for fresh.
     pub async fn request(&self, ops: Vec<Op>) -> Result<Ack> {
-        self.submit(ops, None).wait().await
+        let has_prices = ops.iter().any(|op| matches!(op, Op::SetPrices(_)));
+        let expires = has_prices.then(|| wall_clock() + Limits::default().price_age_max);
+        self.submit(ops, expires).wait().await
     }
 
     /// Runs one operation. Its rejection is an error.

@@ -3,7 +3,7 @@
 use crate::venue::*;
 use anyhow::Result;
 use kestrel_client::{ClientError, Notice, Refusal, Updates};
-use kestrel_net::NodeName;
+use kestrel_net::{KeyFile, NodeName};
 use kestrel_types::{node_wire::*, *};
 use std::time::Duration;
 use tokio::{io::AsyncWriteExt, time::sleep};
@@ -97,6 +97,23 @@ async fn a_busy_client_whose_session_was_forgotten_goes_on_under_a_new_one() -> 
         }
     }
     anyhow::bail!("the client kept its forgotten session")
+}
+
+#[tokio::test]
+async fn a_price_that_an_outage_held_up_does_not_pass_for_fresh() -> Result<()> {
+    let venue = Venue::start(&[]).await?;
+    let key = KeyFile::load(&venue.cluster.config().oracle_key())?;
+    let oracle = venue.client(Some(&key), Some(1)).await?;
+    let publish = || oracle.run(Op::SetPrices(vec![(MARKET, Ticks(900))]));
+    venue.cluster.pause(NodeName::Gateway(1))?;
+    let (late, resumed) = tokio::join!(publish(), async {
+        sleep(Duration::from_secs(7)).await;
+        venue.cluster.resume(NodeName::Gateway(1))
+    });
+    resumed?;
+    assert_eq!(late.err(), Some(ClientError::Rejected(Reject::Expired)));
+    publish().await?;
+    Ok(())
 }
 
 #[tokio::test]
