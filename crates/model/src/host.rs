@@ -137,6 +137,11 @@ impl<'a> Host<'a> {
             HostCall::Code(other) => {
                 Reply::Code(then.programs.get(&other).map(|it| it.code.clone()))
             }
+            HostCall::CurrentAccount(who) | HostCall::CurrentTotals(who)
+                if exchange.require_margin(who, 0) == Err(Reject::StalePrice) =>
+            {
+                Reply::Acted(Err(Reject::StalePrice))
+            }
             HostCall::CurrentAccount(who) => Reply::Account(exchange.account_info(who)),
             HostCall::CurrentTotals(who) => {
                 Reply::Totals(exchange.account_info(who).map(|mut info| {
@@ -153,10 +158,7 @@ impl<'a> Host<'a> {
                 Reply::Acted(Ok(()))
             }
             HostCall::RequireMargin { account, free } => {
-                let info = exchange.account_info(account).ok_or(Reject::UnknownAccount);
-                Reply::Acted(info.and_then(|info| {
-                    need(info.equity - info.initial_margin >= free, Reject::MarginShort)
-                }))
+                Reply::Acted(exchange.require_margin(account, free.0))
             }
             HostCall::Take { from, amount } => Reply::Acted(self.pay(id, from, -amount.0)),
             HostCall::Pay { to, amount } => Reply::Acted(self.pay(id, to, amount.0)),

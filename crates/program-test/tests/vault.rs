@@ -117,6 +117,16 @@ fn shares_are_priced_on_the_account_at_settling_not_at_the_boundary() {
 }
 
 #[test]
+fn no_share_is_priced_on_a_stale_mark() {
+    let mut world = World::new();
+    world.deposit(world.alice, 100_000);
+    world.buy(100);
+    world.venue.admin(Admin::SetLimits(Limits { price_age_max: Millis(1), ..Limits::default() }));
+    let receipt = world.try_run(world.bob, Command::Deposit { amount: 400, min_shares: 0 });
+    assert_eq!(receipt.outcome, Err(Revert::Refused(Reject::StalePrice)));
+}
+
+#[test]
 fn only_the_manager_trades_and_only_near_the_mark_and_it_cannot_withdraw() {
     let mut world = World::new();
     let shares = world.deposit(world.alice, 100_000);

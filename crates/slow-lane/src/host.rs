@@ -67,6 +67,11 @@ impl<'a> Host<'a> {
             HostCall::RequireMargin { account, free } => {
                 Reply::Acted(self.exchange.require_free_margin(account, free))
             }
+            HostCall::CurrentAccount(account) | HostCall::CurrentTotals(account)
+                if self.exchange.has_stale_position(account) =>
+            {
+                Reply::Acted(Err(Reject::StalePrice))
+            }
             HostCall::CurrentAccount(account) => {
                 Reply::Account(self.exchange.account(account).ok())
             }

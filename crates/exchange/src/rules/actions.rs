@@ -111,6 +111,7 @@ impl Exchange {
     /// Succeeds if cross equity less initial margin is at least `amount`.
     pub fn require_free_margin(&mut self, account: AccountId, amount: Atoms) -> Result<(), Reject> {
         self.check_account(account)?;
+        check(self.is_priced(Pool::Cross(account)), Reject::StalePrice)?;
         check(self.has_free(Pool::Cross(account), amount), Reject::MarginShort)
     }
 

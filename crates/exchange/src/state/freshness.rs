@@ -39,6 +39,11 @@ impl Exchange {
         }
     }
 
+    /// Whether an account exists, and its cross equity rests on a stale mark.
+    pub fn has_stale_position(&self, account: AccountId) -> bool {
+        self.check_account(account).is_ok() && !self.is_priced(Pool::Cross(account))
+    }
+
     /// Whether a stake's market has a fresh mark, and its pool is priced.
     #[inline]
     pub(crate) fn can_price(&self, stake: StakeId) -> bool {

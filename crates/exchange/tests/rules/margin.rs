@@ -164,6 +164,7 @@ fn a_stale_mark_stops_withdrawals_and_new_risk_but_not_the_way_out() {
     desk.step(|exchange, out| {
         let (holder, stale) = (AccountId(1), Err(Reject::StalePrice));
         assert_eq!(exchange.debit(holder, Atoms(1), TransferReason::Program(holder), out), stale);
+        assert_eq!(exchange.require_free_margin(holder, Atoms(1)), stale);
     });
     desk.script("1 sell 10@99 ioc");
     assert_eq!(desk.apply(1, withdraw()), "1 Done, 1 Withdrawal -1");

@@ -168,6 +168,13 @@ impl Exchange {
         need(amount <= self.health(who, pool).withdrawable(), Reject::MarginShort)
     }
 
+    /// A program requires that an account has this much free margin.
+    pub fn require_margin(&self, who: AccountId, amount: i128) -> Result<(), Reject> {
+        self.check_account(who)?;
+        self.check_priced(who, Pool::Cross)?;
+        need(self.health(who, Pool::Cross).free() >= amount, Reject::MarginShort)
+    }
+
     pub(super) fn set_leverage(
         &mut self,
         who: AccountId,
