@@ -11,13 +11,17 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 const APPEND_AHEAD_BYTES: usize = 512;
+/// Pages are asked for each time that writing has advanced this far. A smaller arena asks for none.
+const STEP_BYTES: usize = PAGE_BYTES / 2;
+const PAGES_AHEAD_MAX: usize = 4;
 
 /// A vector of plain values.
 pub struct Arena<T> {
     start: *mut T,
     len: usize,
-    /// The first item of a page that has not been reached, or else the capacity.
+    /// The first item of a step that has not been reached, or else the capacity.
     horizon: usize,
+    pages_prepared: usize,
     capacity: usize,
     map: Arc<MmapRaw>,
 }
@@ -33,7 +37,14 @@ impl<T: Copy> Arena<T> {
         const { assert!(size_of::<T>() > 0 && align_of::<T>() <= 4096) };
         let bytes = capacity.checked_mul(size_of::<T>()).expect("an arena fits the address space");
         let map = pages::reserve(bytes);
-        Self { start: map.as_mut_ptr().cast(), len: 0, horizon: 0, capacity, map }
+        Self {
+            start: map.as_mut_ptr().cast(),
+            len: 0,
+            horizon: 0,
+            pages_prepared: 0,
+            capacity,
+            map,
+        }
     }
 
     /// `len` zeroed items, which cost nothing until they are written.
@@ -74,9 +85,18 @@ impl<T: Copy> Arena<T> {
             self.iter().for_each(|&item| larger.push(item));
             *self = larger;
         }
-        let page = index * size_of::<T>() / PAGE_BYTES;
-        pages::reached(&self.map, page);
-        self.horizon = ((page + 1) * PAGE_BYTES).div_ceil(size_of::<T>()).min(self.capacity);
+        let step = index * size_of::<T>() / STEP_BYTES;
+        if step > 0 {
+            let pages_ahead = step.clamp(1, PAGES_AHEAD_MAX);
+            self.prepare_bytes(step * STEP_BYTES + (1 + pages_ahead) * PAGE_BYTES);
+        }
+        self.horizon = ((step + 1) * STEP_BYTES).div_ceil(size_of::<T>()).min(self.capacity);
+    }
+
+    /// Has this much of its start made ready, in whole pages.
+    pub(crate) fn prepare_bytes(&mut self, bytes: usize) {
+        let end = self.pages_prepared.max(bytes / PAGE_BYTES);
+        pages::prepare(&self.map, std::mem::replace(&mut self.pages_prepared, end)..end);
     }
 
     /// Removes the last item, if more than `keep` are held.

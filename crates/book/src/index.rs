@@ -16,6 +16,7 @@ const LANES: usize = 8;
 const FIRST_BITS: u32 = 5;
 /// Old buckets moved for each insert. The old half takes on at most 1/32 more load meanwhile.
 const MOVE_BUCKETS: usize = 4;
+const HEAD_START_BYTES_MAX: usize = 256 << 20;
 const NO_SPLIT: u64 = 1 << 32;
 /// The hash of an unused lane. Those of keys are odd.
 const EMPTY: u32 = 0;
@@ -69,6 +70,10 @@ impl Half {
     /// The entries that it takes before it grows. A small index buys fewer spills cheaply.
     fn room(&self) -> usize {
         self.homes() * if self.homes() < 1 << 13 { 3 } else { 5 }
+    }
+
+    fn nearly_full(&self) -> usize {
+        self.room() - self.room() / 8
     }
 
     #[inline(always)]
@@ -141,7 +146,7 @@ impl Default for Hash {
 /// Finds items by a key of two numbers.
 pub struct Index {
     new: Half,
-    /// The half that is being emptied.
+    /// The half that is being emptied, or else the one that is being made ready.
     old: Half,
     /// Hashes from here up are still in the old half.
     split: u64,
@@ -156,7 +161,7 @@ impl Default for Index {
     fn default() -> Self {
         let (random, new) = (RandomState::new(), Half::new(FIRST_BITS));
         let seed = (random.hash_one(0), random.hash_one(1));
-        Self { room: new.room(), new, old: Half::new(1), split: NO_SPLIT, len: 0, seed }
+        Self { room: new.nearly_full(), new, old: Half::new(1), split: NO_SPLIT, len: 0, seed }
     }
 }
 
@@ -219,8 +224,12 @@ impl Index {
     #[cold]
     fn grow(&mut self) {
         let Self { new, old, .. } = self;
-        if self.split == NO_SPLIT {
-            *old = std::mem::replace(new, Half::new(33 - new.shift));
+        if self.split == NO_SPLIT && self.room < new.room() {
+            // Moving fills pages faster than the kernel supplies them, so they get a head start.
+            (*old, self.room) = (Half::new(33 - new.shift), new.room());
+            return old.buckets.prepare_bytes(HEAD_START_BYTES_MAX.min(old.buckets.bytes() / 2));
+        } else if self.split == NO_SPLIT {
+            std::mem::swap(new, old);
             (self.split, self.room) = (0, 0);
         }
         // Stop only behind a bucket with room: everything after it has its home after it too.
@@ -235,13 +244,14 @@ impl Index {
         }
         self.split = ((at as u64) << old.shift).min(NO_SPLIT);
         if self.split == NO_SPLIT {
-            (*old, self.room) = (Half::new(1), new.room());
+            (*old, self.room) = (Half::new(1), new.nearly_full());
         }
     }
 
     /// The memory in use.
     pub fn bytes(&self) -> usize {
-        ((self.split >> self.new.shift) as usize + self.old.homes()) * size_of::<Bucket>()
+        let emptying = if self.split == NO_SPLIT { 0 } else { self.old.homes() };
+        ((self.split >> self.new.shift) as usize + emptying) * size_of::<Bucket>()
     }
 }
 

@@ -5,10 +5,9 @@
 //! change no contents, and if they fall behind, the owner takes the fault itself.
 
 use memmap2::{MmapOptions, MmapRaw};
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
-/// A huge page. A mapping's first is left as small pages, so that a small venue stays small, and
-/// never starts a helper.
+/// A huge page. A mapping's first is left as small pages, so that a small venue stays small.
 pub(crate) const PAGE_BYTES: usize = 2 << 20;
 
 /// Reserves zeroed, private address space, which takes no memory until it is touched.
@@ -23,16 +22,15 @@ pub(crate) fn reserve(bytes: usize) -> Arc<MmapRaw> {
     Arc::new(map.into())
 }
 
-/// Says that the page with this number has been reached.
+/// Has the pages with these numbers made ready, as far as the mapping goes.
 #[cfg(target_os = "linux")]
-pub(crate) fn reached(map: &Arc<MmapRaw>, page: usize) {
+pub(crate) fn prepare(map: &Arc<MmapRaw>, pages: Range<usize>) {
     use crossbeam_channel::{Sender, bounded};
     use std::sync::LazyLock;
 
     const HELPERS: usize = 2;
-    const PAGES_AHEAD: usize = 3;
     static REQUESTS: LazyLock<Sender<(Arc<MmapRaw>, usize)>> = LazyLock::new(|| {
-        let (requests, queue) = bounded::<(Arc<MmapRaw>, usize)>(16);
+        let (requests, queue) = bounded::<(Arc<MmapRaw>, usize)>(256);
         for queue in std::iter::repeat_n(queue, HELPERS) {
             let _ = std::thread::Builder::new().name("pages".into()).spawn(move || {
                 for (map, start) in queue {
@@ -43,11 +41,10 @@ pub(crate) fn reached(map: &Arc<MmapRaw>, page: usize) {
         requests
     });
 
-    let start = (page + PAGES_AHEAD) * PAGE_BYTES;
-    if page > 0 && start + PAGE_BYTES <= map.len() {
-        let _ = REQUESTS.try_send((map.clone(), start));
+    for page in pages.start..pages.end.min(map.len() / PAGE_BYTES) {
+        let _ = REQUESTS.try_send((map.clone(), page * PAGE_BYTES));
     }
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(crate) fn reached(_: &Arc<MmapRaw>, _: usize) {}
+pub(crate) fn prepare(_: &Arc<MmapRaw>, _: Range<usize>) {}
