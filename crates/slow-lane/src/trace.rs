@@ -138,6 +138,8 @@ pub(crate) struct Trace {
     pub stops: Vec<Stop>,
     /// None if the call has not been planned, or once settling has used it.
     pub standing: Option<Standing>,
+    /// That of a parked run, noted while it was still in the cache.
+    pub working_set: [std::ops::Range<usize>; 4],
 }
 
 impl Standing {

@@ -4,6 +4,7 @@
 
 use crate::{Code, Entry, Meter, limits};
 use kestrel_types::{Gas, Revert};
+use std::ops::Range;
 use wasmi::{
     Caller, Error, Func, Memory, Store, StoreLimits, StoreLimitsBuilder, TrapCode,
     TypedResumableCall, TypedResumableCallHostTrap, Val,
@@ -47,7 +48,7 @@ pub struct Instance {
 }
 
 impl Span {
-    fn range(self) -> std::ops::Range<usize> {
+    fn range(self) -> Range<usize> {
         self.start as usize..self.start as usize + self.length as usize
     }
 
@@ -106,6 +107,18 @@ impl Instance {
         Ok(out.get_mut(..reply.len()).map(|out| out.copy_from_slice(reply)).is_some())
     }
 
+    /// The addresses that resuming is sure to use, as far as the interpreter shows them.
+    pub fn working_set(&self) -> [Range<usize>; 4] {
+        const NEAR_BYTES: usize = 384;
+        const HEAP_END_BYTES: usize = 1_024;
+        let (memory, host) = (self.memory(), self.store.data());
+        // A request usually lies in the newest frame of the program's own stack.
+        let at = (host.request.head.start as usize).min(memory.len());
+        let stack = &memory[at.saturating_sub(NEAR_BYTES)..memory.len().min(at + NEAR_BYTES)];
+        let heap = &memory[memory.len().saturating_sub(HEAP_END_BYTES)..];
+        [addresses(self), addresses(host), addresses(stack), addresses(heap)]
+    }
+
     pub fn size(&self) -> usize {
         // The interpreter does not tell its stack's size, which is usually far below this.
         self.memory().len() + self.tables_bytes + limits::STACK_MAX / 4
@@ -131,6 +144,11 @@ impl Instance {
             Err(error) => Err(trapped(&error)),
         }
     }
+}
+
+fn addresses<T: ?Sized>(value: &T) -> Range<usize> {
+    let start = std::ptr::from_ref(value).addr();
+    start..start + size_of_val(value)
 }
 
 /// The program's one import. Failing is how a host function suspends its caller.

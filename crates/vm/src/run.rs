@@ -156,6 +156,11 @@ impl Run {
         frames.sum::<usize>() + self.event_bytes
     }
 
+    /// Addresses that a driver may start to load before it resumes the run.
+    pub fn working_set(&self) -> [std::ops::Range<usize>; 4] {
+        self.frames.last().expect("a program has started").instance.working_set()
+    }
+
     fn top(&mut self) -> &mut Frame {
         self.frames.last_mut().expect("a program has started")
     }

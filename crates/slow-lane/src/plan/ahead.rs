@@ -87,6 +87,7 @@ impl Ahead<'_> {
                     Some(response) => response.give_to(&mut run),
                     None => {
                         self.planned.bytes += run.memory_bytes();
+                        self.planned.trace.working_set = run.working_set();
                         return Standing::Parked(run, call);
                     }
                 },

@@ -130,6 +130,8 @@ impl Plan {
         if let Some(cell) = cell(2).and_then(Mutex::try_lock) {
             prefetch(&*self.calls()[index + 2 * STAGE]);
             prefetch(&cell.0.stops[..]);
+            let lines = cell.0.working_set.iter().flat_map(|range| range.clone().step_by(64));
+            lines.for_each(|at| kestrel_exchange::prefetch_line(std::ptr::without_provenance(at)));
         }
         if cell(1).is_some() {
             exchange.prefetch_account(self.calls()[index + STAGE].sender);
