@@ -219,6 +219,8 @@ impl Index {
     pub fn prefetch(&self, Hash(hash): Hash) {
         let half = self.half(hash);
         half.buckets.prefetch_at(half.home(hash), 0);
+        // Few buckets are full, but waiting for the next would cost more than always loading it.
+        half.buckets.prefetch_at(half.home(hash) + 1, 0);
     }
 
     #[cold]

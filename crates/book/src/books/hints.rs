@@ -43,13 +43,28 @@ impl Books {
     /// near. Returns the one after it.
     #[inline]
     pub fn expect_sweep(&self, slot: Slot) -> Option<Slot> {
+        self.expect_walk(slot, GROUP, QUEUE);
+        self.next_in_group(slot)
+    }
+
+    /// Says that a queue is trading from its front, and that this order's turn is near. Returns its
+    /// account and group, for the caller to load, and the order after it.
+    #[inline]
+    pub fn expect_fill(&self, slot: Slot) -> (AccountId, u32, Option<Slot>) {
+        self.expect_walk(slot, QUEUE, GROUP);
         let node = &self.nodes[slot];
-        self.nodes.0.prefetch_whole(node.links[GROUP].next.0 as usize);
+        (node.account(), node.group, node.links[QUEUE].next.some())
+    }
+
+    /// Loads what removing an order touches, and the next order of the list that is being walked.
+    #[inline(always)]
+    fn expect_walk(&self, slot: Slot, along: usize, across: usize) {
+        let node = &self.nodes[slot];
+        self.nodes.0.prefetch_whole(node.links[along].next.0 as usize);
         self.prefetch_entry(node.account(), node.client_id);
         self.levels.prefetch(node.level);
-        self.nodes.prefetch_links(node.links[QUEUE].prev);
-        self.nodes.prefetch_links(node.links[QUEUE].next);
-        self.next_in_group(slot)
+        self.nodes.prefetch_links(node.links[across].prev);
+        self.nodes.prefetch_links(node.links[across].next);
     }
 
     /// Says that an order will soon be inserted.

@@ -53,6 +53,7 @@ impl Exchange {
                 break;
             }
             matched.steps += 1;
+            self.expect_fills(slot);
             self.meet(taker, slot, &mut matched, out);
         }
         if self.action.is_none() {

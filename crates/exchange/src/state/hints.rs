@@ -1,7 +1,7 @@
 //! Loads the accounts and stakes of coming operations, in step with the books' own hints.
 
 use super::{Exchange, StakeId};
-use kestrel_book::{Delay, prefetch_line};
+use kestrel_book::{Delay, Slot, prefetch_line};
 use kestrel_types::*;
 
 #[derive(Default)]
@@ -69,6 +69,24 @@ impl Exchange {
         let list = self.stakes_of.get(account.0 as usize).map_or(&[][..], |list| &list.0);
         let lines = (0..list.len().min(8 * PER_LINE) + PER_LINE).step_by(PER_LINE);
         lines.for_each(|at| prefetch_line(list.as_ptr().wrapping_add(at).cast()));
+    }
+
+    /// Says that an order is about to trade. Those behind it load meanwhile, each a step further
+    /// than the next, so a run of fills waits only at its start.
+    #[inline]
+    pub(crate) fn expect_fills(&self, first: Slot) {
+        const AHEAD: usize = 3;
+        let mut next = Some(first);
+        for place in 0..AHEAD {
+            let Some(slot) = next else { return };
+            let (account, stake, behind) = self.books.expect_fill(slot);
+            self.prefetch_account(account);
+            self.stakes.prefetch(StakeId(stake));
+            if place == 1 {
+                self.stakes.prefetch_position(StakeId(stake));
+            }
+            next = behind;
+        }
     }
 
     #[inline]
