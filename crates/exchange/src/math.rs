@@ -29,6 +29,9 @@ pub fn share(amount: Atoms, rate: Ppm) -> Atoms {
 /// `ceil(amount × part / whole)`, although the product may not fit.
 #[inline]
 pub fn portion(amount: Atoms, part: i64, whole: i64) -> Atoms {
+    if let Ok(small) = i64::try_from(amount.0) {
+        return Atoms(ceil(i128::from(small).wrapping_mul(part.into()), whole));
+    }
     let each = floor(amount.0, whole);
     let rest = amount.0 - each * i128::from(whole);
     Atoms(each * i128::from(part) + ceil(rest * i128::from(part), whole))

@@ -90,11 +90,14 @@ impl Exchange {
 }
 
 impl Output {
-    /// Builds an event in place. Building it on the stack and copying it stalls the processor,
-    /// which cannot forward narrow stores to a wide load.
+    /// Builds an event in place, by making room first. Building it on the stack and copying it
+    /// stalls the processor, which cannot forward narrow stores to a wide load.
     #[inline(always)]
     fn emit(&mut self, account: AccountId, event: impl FnOnce() -> Event) {
-        self.events.extend(std::iter::once_with(|| (account, event())));
+        while self.events.len() == self.events.capacity() {
+            self.events.reserve(1);
+        }
+        self.events.push((account, event()));
     }
 
     fn done(&mut self, account: AccountId) {

@@ -1,7 +1,7 @@
 //! One trade between two accounts: whether a party can afford it, and what it does to both.
 
 use crate::math;
-use crate::state::{Effect, StakeId, Standing};
+use crate::state::{Effect, Reach, StakeId, Standing};
 use crate::{Exchange, Output};
 use kestrel_types::*;
 
@@ -25,29 +25,34 @@ pub(super) struct Party {
 impl Exchange {
     /// Whether a party can afford a deal, after which its open size differs by `open`.
     pub(super) fn affords(&mut self, party: &Party, deal: &Deal, open: i64) -> bool {
+        let (position, market) = (self.position(party.stake), self.market_row(deal.market));
+        let bought = math::sign(party.side) * deal.lots.0 as i64;
+        let shrinks = deal.lots <= position.closable(party.side);
+        if !shrinks && (position.lots + bought).unsigned_abs() > market.terms().position_max.0 {
+            return false;
+        }
+        let before = self.stakes.reach(party.stake);
+        let after = Reach { sides: [before.sides[0] + bought, before.sides[1] - bought], ..before };
+        let margin = after.initial(market, after.exposure_with(party.side, open))
+            - before.initial(market, before.exposure());
+        // Realised profit and funding only move within the pool. It loses what it pays over the mark.
+        let loss = market.value(bought, deal.price) - market.value(bought, market.mark);
+        let fee = math::share(market.value(deal.lots.0 as i64, deal.price), party.fee);
+        let pool = self.pool_of(party.stake);
+        self.has_free(pool, margin + loss + fee) || shrinks && self.may_shrink(party, deal, fee)
+    }
+
+    /// Whether a pool without the free margin for a deal is left solvent, and no nearer liquidation.
+    #[cold]
+    fn may_shrink(&self, party: &Party, deal: &Deal, fee: Atoms) -> bool {
         let (before, market) = (self.slot(party.stake).stake, self.market_row(deal.market));
         let mut after = before;
         let proceeds = after.position.fill(market, party.side, deal.price, deal.lots);
-        after.open[party.side as usize] += open;
-        let fee = math::share(market.value(deal.lots.0 as i64, deal.price), party.fee);
-        let cash = proceeds.funding + proceeds.realised - fee;
-        let shrinks = deal.lots <= before.position.closable(party.side);
-        if !shrinks && after.position.size() > market.terms().position_max {
-            return false;
-        }
-        let (pool, needed) =
-            (self.pool_of(party.stake), before.free(market) - after.free(market) - cash);
-        if self.has_free(pool, needed) {
-            return true;
-        }
-        shrinks && {
-            let (was, market) = (self.standing(pool), self.market_row(deal.market));
-            let is = was - before.standing(market)
-                + after.standing(market)
-                + Standing::of_collateral(cash);
-            is.equity >= Atoms::ZERO
-                && is.above_maintenance() >= was.above_maintenance().min(Atoms::ZERO)
-        }
+        let cash = Standing::of_collateral(proceeds.funding + proceeds.realised - fee);
+        let was = self.standing(self.pool_of(party.stake));
+        let is = was - before.standing(market) + after.standing(market) + cash;
+        is.equity >= Atoms::ZERO
+            && is.above_maintenance() >= was.above_maintenance().min(Atoms::ZERO)
     }
 
     /// Settles a deal, and returns its value.
@@ -72,7 +77,7 @@ impl Exchange {
     fn fill(&mut self, deal: &Deal, party: &Party, fee: Atoms, out: &mut Output) {
         let Deal { market, price, lots, .. } = *deal;
         let Party { stake, side, kind, client_id, lots_left, .. } = *party;
-        let (account, mut position) = (self.slot(stake).account, *self.position(stake));
+        let (account, mut position) = (self.stakes.key(stake).0, *self.position(stake));
         let proceeds = position.fill(self.market_row(market), side, price, lots);
         self.set_position(stake, position);
         let pool = self.pool_of(stake);
@@ -96,7 +101,8 @@ impl Exchange {
             realised: proceeds.realised,
             position: NetLots(position.lots),
         };
-        out.events.push((account, Event::Filled(Box::new(fill))));
+        let fill = Box::new(fill);
+        out.emit(account, || Event::Filled(fill));
     }
 
     /// Closes two opposite positions against each other as far as both go, without fees.

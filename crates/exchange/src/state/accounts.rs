@@ -84,14 +84,14 @@ impl Exchange {
         self.stake_index.hash((account.0.into(), market.0.into()))
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn find_stake(&self, account: AccountId, market: MarketId) -> Option<StakeId> {
         let is_it = |id| self.stakes.key(StakeId(id)) == (account, market);
         self.stake_index.get(self.stake_hash(account, market), is_it).map(StakeId)
     }
 
     /// The stake of a known account in a known market.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn stake_id(&mut self, account: AccountId, market: MarketId) -> StakeId {
         self.find_stake(account, market).unwrap_or_else(|| self.add_stake(account, market))
     }
@@ -174,13 +174,13 @@ impl Exchange {
         self.watch.acquit(AccountId(self.account_count()));
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn set_account(&mut self, account: AccountId, new: AccountRow) {
         self.journal.accounts.push((account, Some(*self.account_row(account)), new));
         self.put_account(account, new);
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn put_account(&mut self, account: AccountId, new: AccountRow) {
         let old = *self.account_row(account);
         self.headroom(account).free_at_least += new.collateral - old.collateral;
@@ -196,7 +196,7 @@ impl Exchange {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn set_position(&mut self, id: StakeId, new: Position) {
         let (key, old) = (self.stakes.key(id), *self.position(id));
         self.journal.positions.push(StakeChange { id, key, old, new });
@@ -226,7 +226,7 @@ impl Exchange {
         self.rerank(id);
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn add_collateral(&mut self, pool: Pool, amount: Atoms) {
         let collateral = self.collateral(pool) + amount;
         match pool {

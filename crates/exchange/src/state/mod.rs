@@ -17,7 +17,7 @@ pub use accounts::{AccountRow, Pool, StakeId, StakeList};
 pub use journal::{Effect, Journal, OrderChange, OrderStep, Savepoint, Spares, StakeChange};
 pub use market::Market;
 pub use orders::{Doom, counted_lots};
-pub use stake::{Position, Stake, Standing};
+pub use stake::{Position, Reach, Stake, Standing};
 
 use crate::limits::ACCOUNTS_MAX;
 use accounts::Account;

@@ -36,7 +36,7 @@ impl Position {
         Lots(self.lots.unsigned_abs())
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn funding(&self, market: &Market) -> Atoms {
         match self.funding_index - market.funding_index {
             0 => Atoms::ZERO,
@@ -50,7 +50,7 @@ impl Position {
     }
 
     /// Trades, and returns the funding and the profit that its pool's collateral is due.
-    #[inline]
+    #[inline(always)]
     pub fn fill(&mut self, market: &Market, side: Side, price: Ticks, lots: Lots) -> Proceeds {
         let funding = self.funding(market);
         let sign = math::sign(side);
@@ -140,12 +140,12 @@ impl Stake {
     }
 
     /// What it adds to its pool's free margin, isolated collateral included.
-    #[inline]
+    #[inline(always)]
     pub fn free(&self, market: &Market) -> Atoms {
         self.equity(market) - self.initial(market)
     }
 
-    #[inline]
+    #[inline(always)]
     fn equity(&self, market: &Market) -> Atoms {
         let position = &self.position;
         position.collateral + position.unrealised(market) + position.funding(market)
@@ -184,6 +184,7 @@ impl Standing {
         Self { equity, ..Self::default() }
     }
 
+    #[inline(always)]
     pub fn free(&self) -> Atoms {
         self.equity - self.initial
     }
