@@ -40,7 +40,7 @@ pub struct ReplicaArgs {
     #[arg(long, overrides_with = "archive_mib")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=1 << 30))]
     archive_mib: Option<u64>,
-    /// Threads that run calls ahead of settling [default: half the cores, from 2 to 4]
+    /// Threads that run calls ahead of settling [default: three in four cores, from 2 to 8]
     #[arg(long, value_parser = clap::value_parser!(u8).range(0..=64))]
     planners: Option<u8>,
     /// Boundaries from one checkpoint to the next
@@ -71,7 +71,7 @@ impl ReplicaArgs {
         let archive_bytes = self.archive_bytes(room_bytes);
         tracing::info!(mib = archive_bytes >> 20, "the archive's retention");
         Config {
-            planners: self.planners.map_or((cores() / 2).clamp(2, 4), usize::from),
+            planners: self.planners.map_or((cores() * 3 / 4).clamp(2, 8), usize::from),
             load_threads: load_threads(),
             checkpoint_boundaries: self.checkpoint_every,
             archive_bytes,

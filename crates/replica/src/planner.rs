@@ -9,8 +9,10 @@ use kestrel_machine::Plan;
 use std::{ops::Range, time::Duration};
 
 /// After a seal, when the other planners may start and when the plan should be done.
-const PACE: Range<Duration> = Duration::from_millis(60)..Duration::from_millis(760);
-const NAP: Duration = Duration::from_millis(4);
+const PACE: Range<Duration> = Duration::from_millis(40)..Duration::from_millis(740);
+/// How much further behind the plan must be for each further planner to join.
+const STAGGER: Duration = Duration::from_millis(15);
+const NAP: Duration = Duration::from_millis(2);
 
 #[derive(Clone)]
 pub(crate) struct Assignment {
@@ -20,9 +22,9 @@ pub(crate) struct Assignment {
 }
 
 impl Assignment {
-    fn is_on_time(&self, now: Duration) -> bool {
+    fn can_spare(&self, planner: u32, now: Duration) -> bool {
         self.sealed_at.is_some_and(|sealed_at| {
-            let spent = now.saturating_sub(sealed_at + PACE.start);
+            let spent = now.saturating_sub(sealed_at + PACE.start + STAGGER * planner);
             self.plan.progress() >= spent.div_duration_f64(PACE.end - PACE.start)
         })
     }
@@ -32,13 +34,13 @@ impl Assignment {
 pub(crate) struct ToPlanner(pub Option<Assignment>);
 
 pub(crate) struct Planner {
-    is_first: bool,
+    number: u32,
     assignment: Option<Assignment>,
 }
 
 impl Planner {
     pub fn stage(number: usize) -> Stage {
-        Stage::from(Self { is_first: number == 0, assignment: None }).numbered(number)
+        Stage::from(Self { number: number as u32, assignment: None }).numbered(number)
     }
 }
 
@@ -53,10 +55,10 @@ impl Logic for Planner {
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
         let Some(assignment) = &self.assignment else { return Ok(None) };
         let now = world.elapsed();
-        if (self.is_first || !assignment.is_on_time(now)) && assignment.plan.step() {
+        if (self.number == 0 || !assignment.can_spare(self.number, now)) && assignment.plan.step() {
             return Ok(AGAIN);
         }
         self.assignment.take_if(|it| it.plan.progress() >= 1.0);
-        Ok(self.assignment.as_ref().map(|_| now + NAP))
+        Ok(self.assignment.as_ref().map(|_| now + NAP * (self.number + 1)))
     }
 }
