@@ -27,9 +27,13 @@ impl Exchange {
         }
         let (start, mut work) = (self.venue.liquidation_cursor.0, 0);
         for mut range in [start..count, 0..start] {
+            let mut expected = 0;
             while work < CLOSE_LIQUIDATION_WORK
                 && let Some(account) = self.watch.first_suspect(range.clone())
             {
+                if account.0 >= expected {
+                    expected = self.expect_suspects(range.clone());
+                }
                 range.start = account.0 + 1;
                 if self.acquit_if_healthy(account) {
                     continue;

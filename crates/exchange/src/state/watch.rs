@@ -5,7 +5,9 @@
 //! showed it safe. Suspects may be healthy; the rules judge each one exactly.
 
 use super::{Exchange, Pool, headroom::Drift};
+use kestrel_book::prefetch;
 use kestrel_types::*;
+use smallvec::SmallVec;
 use std::collections::BTreeMap;
 
 /// Alarms are rounded down to about 0.1% of drift, so that they share buckets.
@@ -85,6 +87,22 @@ impl Exchange {
     /// Makes suspects of the accounts that prices may have hurt.
     pub(crate) fn ring_alarms(&mut self) {
         self.watch.ring(self.drift);
+    }
+
+    /// Starts to load the first few suspects of a range, so that their cache misses overlap. Gives
+    /// the account at which to call it again.
+    pub(crate) fn expect_suspects(&self, mut range: std::ops::Range<u32>) -> u32 {
+        const GROUP: usize = 32;
+        /// Accounts with more are makers, whom their bounds acquit as a rule.
+        const STAKES_MAX: usize = 4;
+        let next = || self.watch.first_suspect(range.clone()).inspect(|it| range.start = it.0 + 1);
+        let group: SmallVec<[_; GROUP]> = std::iter::from_fn(next).take(GROUP).collect();
+        group.iter().for_each(|account| self.prefetch_account(*account));
+        let lists = group.iter().map(|account| &self.stakes_of[account.0 as usize].0);
+        let short = lists.filter(|list| list.len() <= STAKES_MAX);
+        short.clone().flat_map(|list| list.first()).for_each(prefetch);
+        self.stakes.prefetch_all(short.flatten().map(|&(_, id)| id));
+        range.start
     }
 
     /// Whether no pool of a suspect is failing. If so, it is a suspect no more.
