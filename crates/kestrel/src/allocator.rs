@@ -27,7 +27,7 @@ mod reserve {
     use rustix::mm::{Advice, madvise};
     use std::time::Duration;
 
-    const BYTES_MAX: usize = 160 << 20;
+    const BYTES_MAX: usize = 96 << 20;
     const HUGE_PAGE_BYTES: usize = 2 << 20;
     const REFILL_EVERY: Duration = Duration::from_millis(200);
 

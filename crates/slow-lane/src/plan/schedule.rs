@@ -14,7 +14,7 @@ use std::{
 };
 
 /// Planning stops once its traces and parked runs hold this much.
-const PLAN_BYTES_MAX: usize = 1 << 30;
+const PLAN_BYTES_MAX: usize = 512 << 20;
 /// Calls this close in their chain would have been running at the same time.
 const NEIGHBOURS: usize = 4;
 /// From this score on, a chain runs one call at a time.
