@@ -311,7 +311,8 @@ impl<T> Swarm<T> {
         self.hang_up(number);
         // Clients of a dead gateway must spread over all the others, or one would run out of files.
         let (client, others) = (&mut self.clients[number], self.gateways.len() - 1);
-        let step = 1 + (number + client.epoch as usize) % others.max(1);
+        // Steps that repeat could leave out the only one with room.
+        let step = rand::random_range(1..=others.max(1));
         client.gateway = (client.gateway + step) % self.gateways.len();
         self.to_dial.push_back((Instant::now() + REDIAL_AFTER, number, client.epoch));
     }

@@ -4,9 +4,9 @@ use kestrel_types::{client_wire::*, frame};
 use std::io::Write;
 use std::net::TcpListener;
 
-#[test]
-fn an_idle_client_leaves_a_gateway_that_vanished_without_a_word() {
-    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+/// One client, which dials the first of some stand-in gateways.
+fn lone_client<const N: usize>() -> (Swarm<()>, [TcpListener; N]) {
+    let listeners = [(); N].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let gateways = (1..).zip(&listeners).map(|(id, listener)| {
         let address = Address::loopback(listener.local_addr().unwrap().port());
         GatewayConfig { id, http: address.clone(), address }
@@ -16,7 +16,26 @@ fn an_idle_client_leaves_a_gateway_that_vanished_without_a_word() {
     let mut swarm = Swarm::<()>::new(Gateway::all(&config).unwrap()).unwrap();
     swarm.add(Session::guest(), 0);
     swarm.poll(Duration::ZERO).unwrap();
+    (swarm, listeners)
+}
 
+#[test]
+fn a_client_that_two_full_gateways_turn_away_reaches_the_third() {
+    for roomy in [1, 2] {
+        let (mut swarm, listeners) = lone_client::<3>();
+        listeners.iter().for_each(|listener| listener.set_nonblocking(true).unwrap());
+        let began = Instant::now();
+        while !listeners.each_ref().map(|listener| listener.accept().is_ok())[roomy] {
+            assert!(began.elapsed() < Duration::from_secs(30), "it never tried gateway {roomy}");
+            swarm.poll(Duration::from_millis(5)).unwrap();
+            swarm.deliver(|_, _, _| {});
+        }
+    }
+}
+
+#[test]
+fn an_idle_client_leaves_a_gateway_that_vanished_without_a_word() {
+    let (mut swarm, listeners) = lone_client::<2>();
     let mut greeting = Vec::new();
     frame::put(&FromGateway::Hello { version: CLIENT_PROTOCOL, challenge: [0; 32] }, &mut greeting);
     frame::put(&FromGateway::Welcome(None), &mut greeting);
