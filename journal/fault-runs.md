@@ -24,6 +24,17 @@ gateway drops a connection that has waited for 10 to 20 s without progress, and 
 counts only whole messages as a sign of life. With the same faults, the next run had no violation and
 no gateway dropped anyone as stuck. One clean run says little about a fault that hit once.
 
+A second search did not find it either, but narrowed it:
+
+| Suspect | Finding |
+|---|---|
+| One archive failed that stream's history again and again | Unlikely. The stall outlasted the archive's 105 s, after which any archive answers `TooOld` and the client is told |
+| A read of history was lost in the gateway | With the watchdog taken out, 10,000 seeds of the gateway's own test and 12,000 of the simulator left no stream behind |
+| TLS held bytes back under edge-triggered polling | By `rustls`' source, a flush that leaves bytes says so, and every later update writes again |
+| The client never dialled the gateway that had room | True of the load generator with three or five gateways, where its steps cycled through only some. They are random now. That run had four, which the cycle covered |
+
+The run also used BBR, which was later seen to stall connections on those machines for up to 12 s.
+
 ## A stall that looked like lost history
 
 In the first twenty minutes on one machine, thousands of clients were told that their cursors were
@@ -47,5 +58,6 @@ away for too long. The queue is now a tree:
 That first run, at 7c814f6, broke the rules Durable, Conservation and CallOrder for the stalled clients.
 With the fix, the same scenario and seed ran its whole twenty minutes without a violation (257d6ba).
 
-The lesson that remains is how short the default archive is at peak load: a client that is away for
-two minutes cannot resume.
+It also showed how short 1 GiB of archive is at peak load: a client that is away for two minutes cannot
+resume. The default is now half the volume. It stops at 64 GiB, because a rebuild fetches all of it before
+the replica votes, and a search for an old cursor reads one index for each 32 MiB.
