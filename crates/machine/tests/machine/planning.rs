@@ -129,3 +129,48 @@ fn an_account_that_withdraws_does_not_break_the_guesses_behind_it() {
     assert_eq!(committed, [true, true, false, true, true, true]);
     assert_eq!(venue.machine.last_slow_block().reruns, 0);
 }
+
+#[test]
+fn calls_that_share_counters_are_planned_apart_and_a_reader_sees_their_sum() {
+    let mut venue = Venue::new(3);
+    let program = venue.deploy(deploy(&[]));
+    venue.send(CAROL, [Op::Withdraw(Atoms(1).into())]);
+    for sender in [BOB, CAROL, BOB, BOB] {
+        let script = [spin(10_000), take(sender, Atoms(10_000_000)), add(b"t", &[5, 1])];
+        venue.queue_script(sender, program, &script);
+    }
+    venue.queue_script(BOB, program, &[get(b"t")]);
+    plan_next_block_then(&mut venue, |venue| {
+        venue.send(CAROL, [Op::Withdraw((FUNDS - Atoms(3_000_000)).into())]);
+    });
+    let receipts = venue.seal_all();
+    let seen: Vec<Seen> = kestrel_examples::output(&receipts[4]).unwrap();
+    assert_eq!(read_all::<i128>(&seen[0].reply), [15, 3]);
+    assert!(receipts[1].outcome.is_err() && receipts[4].late_gas > Gas::ZERO);
+    assert_eq!(venue.machine.last_slow_block().reruns, 0);
+}
+
+#[test]
+fn an_addition_that_does_not_fit_changes_no_counter() {
+    let mut venue = Venue::new(2);
+    let program = venue.deploy(deploy(&[add(b"t", &[5, 1])]));
+    for amounts in [&[1, -2][..], &[i128::MAX, 1], &[1], &[-5, 1]] {
+        venue.queue_script(BOB, program, &[add(b"t", amounts)]);
+    }
+    let reverts: Vec<_> = venue.settle().into_iter().map(|it| it.outcome.err()).collect();
+    let refused = Some(Revert::Refused(Reject::AmountOutOfRange));
+    assert_eq!(reverts, [refused.clone(), refused.clone(), refused, None]);
+    assert_eq!(read_all::<i128>(&venue.storage(program, b"t").unwrap()), [0, 2]);
+}
+
+#[test]
+fn a_plan_is_done_only_once_no_step_is_left() {
+    let mut venue = Venue::new(2);
+    let program = venue.deploy(deploy(&[]));
+    (0..4).for_each(|_| _ = venue.queue_script(BOB, program, &[]));
+    venue.seal_all();
+    let plan = venue.machine.plan();
+    let quarters = std::iter::from_fn(|| Some(plan.progress()).filter(|_| plan.step()));
+    assert_eq!(quarters.map(|it| (it * 4.0).round() as u8).collect::<Vec<_>>(), [0, 1, 2, 3]);
+    assert!(plan.progress() >= 1.0);
+}

@@ -53,13 +53,18 @@ pub struct Feed {
 impl Feed {
     pub fn drain(&mut self, machine: &mut Machine) {
         while let Some(output) = machine.take_output() {
-            let chunk = output.encode();
-            self.updates.extend(chunk.updates.iter().map(|update| (chunk.block, update.unwrap())));
-            self.trades.extend(chunk.trades.iter().map(Result::unwrap));
-            self.books.extend(chunk.books.iter().map(Result::unwrap));
-            self.not_run.extend(chunk.not_run);
-            self.heads.extend(chunk.close);
+            let last = output.encode_in_parts(100, |part| self.add(part));
+            self.add(last);
         }
+    }
+
+    fn add(&mut self, chunk: Chunk) {
+        assert!(self.heads.last().is_none_or(|closed| closed.id < chunk.block));
+        self.updates.extend(chunk.updates.iter().map(|update| (chunk.block, update.unwrap())));
+        self.trades.extend(chunk.trades.iter().map(Result::unwrap));
+        self.books.extend(chunk.books.iter().map(Result::unwrap));
+        self.not_run.extend(chunk.not_run);
+        self.heads.extend(chunk.close);
     }
 
     pub fn receipts(&self) -> impl Iterator<Item = &Receipt> {
