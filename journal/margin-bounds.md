@@ -52,3 +52,10 @@ mark and with every other market of the account, so no order would outlive a blo
 
 An account short of margin is summed exactly for each fill that shrinks its position, and a
 cancel-all visits each market that the account has used. Both grow with its markets, 4,096 at most.
+
+## Examining suspects in groups
+
+In `crash-day` a price move makes about 100,000 suspects, and examining them took 50 ms a second, mostly in the block that
+also follows a seal. Their number cannot be bounded for each block, because who is a suspect is not replicated. Each is
+four cache misses deep, so they are now loaded 32 at a time. The longest close of `cargo bench -p kestrel-exchange -- --crash`
+fell from 24.7 to 26.3 ms to 17.1 to 19.2, with one disturbed run at 28.5 (six runs each, alternating).

@@ -28,7 +28,7 @@ The next close is due at 100. That block holds a tenth of all orders, so it hold
 10 ms late, and with no slack it often was. The seal's writing has since moved off the matching thread
 ([encoding output](encoding-output.md)).
 
-## What stands in the way
+## What seemed to stand in the way
 
 The window trades one goal against the other. On a busy machine, a 60 ms window gave order p99 between 121 and 152 ms,
 but settled fewer calls than arrived, so their p99 grew to 4 to 6 s within the run. With 72 ms and the shorter seal, one
@@ -39,3 +39,39 @@ gateways and the load on the same cores, do disturb it.
 Distance makes it worse, since the window counts from the close but the trial starts at the commit. With 30 ms between
 replicas (separate machines, 4,000 makers, a 60 ms window), order p99 went from 137 to 173 ms, settling got 24 ms, and calls
 queued up to a p99 of 19 s. Cheaper settling of a call is what would help in both cases.
+
+## The block after the seal, again
+
+That conclusion was half wrong. Settling took 50 ms and the held orders 20, which leaves room, yet good seconds still
+had a p99 of 125 ms. A profile cut into 4 ms slices, over all processes, showed why. Cores at work:
+
+| After the close, ms | Matching | Planners | Hashing | Zeroing pages, within those | Idle |
+|---|---|---|---|---|---|
+| 8 to 48: settling | 5 | 0 | 0 | under 1 | 12 to 21 |
+| 68 to 100: the held orders | 1 to 5 | 11 to 13 | 5 | 5 to 6 | 1 |
+| 112 to 164: the next block | about 0 | 13 | 4 | 2 to 6 | 1 |
+
+The machine was half idle while the slow block settled, and full from the seal on, exactly when the held orders, the
+log's syncs and the fan-out needed it. Three things started there at once: twenty planner threads, the
+[first touch of fresh memory](page-faults.md), and the slow block's own 15,000 writes to clients. A gateway read nothing
+during those writes, so requests that arrived then missed their block and waited for the next.
+
+12 s runs of `peak`, one to a row, on a 32-core EPYC with up to 8 cores of other work:
+
+| Change | Order p99, ms | Call p99, s |
+|---|---|---|
+| None (d635906) | 218, 208 | 2.2 |
+| Planners, hashing and archiving in the kernel's idle class | 181 | 2.2 |
+| Two planners instead of four | 188 | 2.8: they slip |
+| Paced planners, memory kept ready, and slow blocks written between reads | 118; 223 with the machine full | 2.2; 6.6 |
+| The same in the idle class, with the machine full | 127 | 3.7 |
+| And [decoding and encoding elsewhere](encoding-output.md), with an 85 ms window (7d2b097) | 106; 119 when an index doubled | 2.1 |
+
+**Pacing.** The first planner never rests, since a serial chain needs every millisecond. Each of the others works only while the share of
+gas limits planned is behind a straight line that ends 740 ms after the seal. A replica that is behind its log uses them
+all. So there can be more planners than before, for catching up, while fewer run at a time.
+
+**The idle class** protects orders best when the machine is full. It is not the default, because a planner that gets
+no time while it holds a lock stops the matching thread too: one replica in that run took 471 ms to settle.
+
+**The window** grew from 72 to 85 ms, because the held orders now take 13 ms. A block that fits uses no more of it.

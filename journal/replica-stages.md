@@ -44,4 +44,4 @@ from a seed, so it explores the interleavings of a replica's own threads as well
 A profile of `headroom.toml` put decoding and freeing requests at 18% of the matching thread, so a decoder stage
 was put in front of it (c2b90e8). Two pairs of runs on a busy 32-core machine acknowledged 50.3 and 59.2 million of
 the 60 million operations without it, and 59.2 and 55.7 million with it. That is no evidence either way, so it
-was taken out. It deserves another try on a quiet machine.
+was taken out. It [came back](encoding-output.md#moving-it-off-after-all) once it could work ahead.

@@ -59,7 +59,7 @@ been shortened, the window was set to 72 ms, which these runs did not measure.
   slipped at `peak` from 121,000 to 4,000.
 - **That prefetching a parked run's memory would help.** It cost 4% of settling and saved 3%.
 
-## What stands between `hot-programs` and its goal
+## What stood between `hot-programs` and its goal
 
 It needs 15,000 calls a second, and about 5,000 settle. One block of it takes 117 to 126 ms to
 settle even with perfect plans (`--example speed -- --mix hot`), well over the window, and more in a
@@ -71,3 +71,25 @@ Every one of those steps depends on the one before, through the one vault that g
 calls, so more threads do not help. What could: a compiler in place of the interpreter, an interpreter
 that can copy a run, a host call that adds to a stored total without reading it, and an account's
 equity kept up to date instead of summed over its markets.
+
+## What closed the gap
+
+12 s runs on a 32-core EPYC with other work beside them. Milliseconds are of one window, from profiles by caller.
+
+| Step | Effect |
+|---|---|
+| A longer window, events encoded elsewhere, and a [quieter machine](peak-latency.md) (7d2b097) | About 11,500 calls a second; call p99 5.7 s and growing |
+| An account's totals are kept through the block, and only markets with an effect are valued again | Valuing vaults fell from 13.3 ms to 1.5 |
+| `Add`, an action that changes counters without reading them, which the lender uses for its totals | Loans behind a doubtful one no longer park. With the row above, all calls settled in the quieter of two runs: order p99 115 ms, call p99 2.2 s |
+| Prefetching four ranges that a parked run is sure to touch | Resuming fell from 1.28 to 1.04 times the books' own time, about 5 ms |
+
+`Add` is an action, so gas is late after it. A version that could only revert would have left gas early, but a program
+could not then have said why it failed. The planner keeps no sums: it assumes success, and parks any later read of that key.
+Keeping sums would have chained the loans together again.
+
+The earlier verdict on prefetching was right for the whole memory, 190 cache lines, and wrong for the 40 or so that matter: the
+interpreter's store, the top of the program's stack and the end of its heap.
+
+A deposit's tail takes 1.6 µs warm and about 6 in the window, and there are 4,500. The rest of the misses are inside the
+interpreter's own tables, whose addresses it does not show. A compiler was not tried. It would shorten the warm part, which
+is the smaller one. So `hot-programs` fills its window nearly to the end, and is the first scenario to slip when the machine is disturbed.
