@@ -7,9 +7,6 @@ use wasmi::{CustomFuelCosts, OperatorCost};
 /// Names this list and the interpreter's costs. Replicas with different versions would diverge.
 pub const VERSION: u32 = 1;
 
-/// Gas for a microsecond of one core.
-pub const PER_MICROSECOND: u64 = 1_000;
-
 /// The most gas that one call may use.
 pub const CALL_MAX: Gas = Gas(250_000_000);
 /// The most late gas that one call may use.
