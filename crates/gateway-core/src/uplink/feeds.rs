@@ -1,4 +1,7 @@
 //! Chooses the replicas whose feeds the gateway takes, and replaces those that fall behind.
+//!
+//! Followers and observers are dealt out to gateways in turn, so that each gives as many feeds. A
+//! gateway takes another's feed whenever that is quicker, and goes back to its own when it can.
 
 use super::{Uplink, UplinkEffect, merge::Place};
 use crate::ToShard;
@@ -11,6 +14,8 @@ const BEHIND_MAX: Duration = Duration::from_millis(80);
 const SHUN: Duration = Duration::from_millis(500);
 /// How long every replica must fail to give the open block before the feed skips ahead.
 const LOST_AFTER: Duration = Duration::from_millis(200);
+/// How long after a feed was replaced the gateway keeps to its present ones, if they keep up.
+const STAY: Duration = Duration::from_secs(2);
 
 /// One link's part in the feed.
 #[derive(Debug, Default)]
@@ -93,24 +98,43 @@ impl Uplink {
         }
     }
 
-    /// The best replica whose feed is not taken: level, a follower, and in this gateway's own
-    /// order, so that gateways spread over the replicas.
+    /// A replica's place in this gateway's own order of those that serve. A leader comes last.
+    fn rank(&self, now: Duration, node: NodeId) -> usize {
+        let followers = self.links.iter().filter(|(_, link)| link.serves(now) && !link.pulse.leads);
+        let count = followers.clone().count();
+        followers.map(|(id, _)| *id).position(|id| id == node).map_or(usize::MAX, |at| {
+            (at + count - self.id as usize * self.settings.feeds % count) % count
+        })
+    }
+
+    /// The best replica whose feed is not taken: level, and then first in rank.
     fn spare_source(&self, now: Duration) -> Option<(NodeId, BlockId)> {
         let spare = self.links.iter().filter(|(_, link)| {
             link.serves(now) && !link.source.wanted && now >= link.source.shunned_until
         });
         let newest = spare.clone().map(|(_, link)| link.pulse.executed.number.0).max()?;
-        let replicas = self.replicas.len().max(1) as u64;
-        let offset = u64::from(self.id) * self.settings.feeds as u64 % replicas;
         let best = spare.max_by_key(|(node, link)| {
-            let is_level = link.pulse.executed.number.0 + 1 >= newest;
-            (
-                is_level,
-                !link.pulse.leads,
-                Reverse((node.0 % replicas + replicas - offset) % replicas),
-            )
+            (link.pulse.executed.number.0 + 1 >= newest, Reverse(self.rank(now, **node)))
         });
         best.map(|(node, link)| (*node, link.pulse.executed))
+    }
+
+    fn replace(&mut self, now: Duration, node: NodeId, spare: NodeId) {
+        self.unfollow(node);
+        self.follow(spare);
+        self.feeds_stay_until = now + STAY;
+    }
+
+    /// Replaces the feed that is last in rank, if a replica before it has executed `newest`.
+    fn spread(&mut self, now: Duration, newest: BlockId) {
+        if now >= self.feeds_stay_until
+            && let Some(last) = self.sources().max_by_key(|node| self.rank(now, *node))
+            && let Some((spare, executed)) = self.spare_source(now)
+            && executed >= newest
+            && self.rank(now, spare) < self.rank(now, last)
+        {
+            self.replace(now, last, spare);
+        }
     }
 
     pub(super) fn tend_feeds(&mut self, now: Duration) {
@@ -129,8 +153,7 @@ impl Uplink {
         unfit.into_iter().for_each(|node| self.unfollow(node));
         for (node, executed) in late {
             if let Some((spare, _)) = self.spare_source(now).filter(|spare| spare.1 > executed) {
-                self.unfollow(node);
-                self.follow(spare);
+                self.replace(now, node, spare);
             }
         }
         self.skip_ahead_if_lost(now, newest);
@@ -139,6 +162,9 @@ impl Uplink {
         while self.links.values().filter(|link| link.source.wanted).count() < wanted {
             let Some((spare, _)) = self.spare_source(now) else { break };
             self.follow(spare);
+        }
+        if self.merged.is_some() {
+            self.spread(now, newest);
         }
     }
 
@@ -159,5 +185,45 @@ impl Uplink {
 
     pub(super) fn sources(&self) -> impl Iterator<Item = NodeId> {
         self.links.iter().filter(|(_, link)| link.source.wanted).map(|(node, _)| *node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Settings;
+    use kestrel_types::node_wire::{FromReplica, Pulse};
+
+    /// How many feeds each replica gives to 12 gateways, after each `(replicas up, leader)` in turn.
+    fn feeds_given(stages: &[(u64, u64)]) -> [usize; 7] {
+        let mut given = [0; 7];
+        for id in 1..=12 {
+            let mut now = Duration::ZERO;
+            let mut uplink = Uplink::new(now, id, &[], Settings::default());
+            (1..=7).for_each(|node| uplink.link_up(now, NodeId(node)));
+            for (up, leader) in stages.iter().flat_map(|stage| [*stage; 60]) {
+                now += Duration::from_millis(100);
+                for node in 1..=up {
+                    let pulse = Pulse { leads: node == leader, serves: true, ..Pulse::default() };
+                    uplink.receive(now, NodeId(node), FromReplica::Pulse(pulse));
+                }
+                uplink.tick(now);
+                while let Some(effect) = uplink.next_effect() {
+                    if let UplinkEffect::Send(node, ToReplica::Follow { .. }) = effect {
+                        uplink.receive(now, node, FromReplica::Feed(Ok(BlockId::FIRST)));
+                    }
+                }
+            }
+            uplink.sources().for_each(|node| given[node.0 as usize - 1] += 1);
+        }
+        given
+    }
+
+    #[test]
+    fn feeds_spread_over_replicas_that_come_later_and_leave_a_new_leader() {
+        assert_eq!(feeds_given(&[(3, 1)]), [0, 12, 12, 0, 0, 0, 0]);
+        assert_eq!(feeds_given(&[(3, 1), (5, 1)]), [0, 6, 6, 6, 6, 0, 0]);
+        assert_eq!(feeds_given(&[(5, 1), (7, 1)]), [0, 4, 4, 4, 4, 4, 4]);
+        assert_eq!(feeds_given(&[(7, 1), (7, 3)]), [4, 4, 0, 4, 4, 4, 4]);
     }
 }

@@ -58,6 +58,7 @@ pub struct Uplink {
     /// When a leader was last heard.
     led_at: Duration,
     merged: Option<merge::Place>,
+    feeds_stay_until: Duration,
     head: Option<BlockHead>,
     asks: BTreeMap<u64, asks::Ask>,
     last_ask: u64,
@@ -76,6 +77,7 @@ impl Uplink {
             target: None,
             led_at: now,
             merged: None,
+            feeds_stay_until: now,
             head: None,
             asks: BTreeMap::new(),
             last_ask: 0,
