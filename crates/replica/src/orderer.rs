@@ -107,7 +107,7 @@ impl Orderer {
         }
     }
 
-    /// Trades news with the other stages, and pulses if one is due or the leadership has changed.
+    /// Trades news with the other stages, and pulses if one is due or it has news other than lag.
     fn report(&mut self, now: Now, status: &Status, world: &mut dyn World) {
         let committed = self.consensus.committed_position();
         let mut facts = self.board.lock();
@@ -137,7 +137,7 @@ impl Orderer {
         self.consensus.set_executed(pulse.executed.number);
         self.consensus.set_restored(restored);
         self.consensus.set_lag(usable.then_some(lag));
-        let news = (term, leads, serves) != (self.pulse.term, self.pulse.leads, self.pulse.serves);
+        let news = pulse != Pulse { lag_ms, ..self.pulse };
         if news || now.elapsed >= self.next_pulse {
             (self.pulse, self.next_pulse) = (pulse, now.elapsed + Duration::from_millis(PULSE_MS));
             world.to_all_links(FromReplica::Pulse(pulse));

@@ -27,7 +27,7 @@ pub enum ToReplica {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's text covers its fields")]
 pub enum FromReplica {
-    /// Sent every [`PULSE_MS`], and at once when the term or the leader changes.
+    /// Sent every [`PULSE_MS`], and at once when anything but its lag changes.
     Pulse(Pulse),
     /// The chunks after this start at this block. An error means that it is no longer kept.
     Feed(Result<BlockId, QueryError>),

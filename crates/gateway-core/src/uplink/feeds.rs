@@ -1,9 +1,10 @@
 //! Chooses the replicas whose feeds the gateway takes, and replaces those that fall behind.
 //!
-//! Followers and observers are dealt out to gateways in turn, so that each gives as many feeds. A
-//! gateway takes another's feed whenever that is quicker, and goes back to its own when it can.
+//! Followers and observers are dealt out to gateways in turn, so that each gives as many feeds.
+//! Those whose blocks keep arriving late, as from another site, come after the rest. A gateway
+//! takes another's feed whenever that is quicker, and goes back to its own when it can.
 
-use super::{Uplink, UplinkEffect, merge::Place};
+use super::{Link, Uplink, UplinkEffect, merge::Place};
 use crate::ToShard;
 use kestrel_types::{node_wire::ToReplica, *};
 use std::{cmp::Reverse, time::Duration};
@@ -16,6 +17,11 @@ const SHUN: Duration = Duration::from_millis(500);
 const LOST_AFTER: Duration = Duration::from_millis(200);
 /// How long after a feed was replaced the gateway keeps to its present ones, if they keep up.
 const STAY: Duration = Duration::from_secs(2);
+/// A replica's delay is averaged over about this many blocks.
+const DELAY_BLOCKS: u32 = 20;
+/// A replica is far once its delay is this much over the least of any follower, and near again
+/// at half of it.
+const FAR: Duration = Duration::from_millis(10);
 
 /// One link's part in the feed.
 #[derive(Debug, Default)]
@@ -29,6 +35,9 @@ pub(super) struct Source {
     /// The block that it last could not give, and since when.
     lacks: Option<(Option<BlockId>, Duration)>,
     shunned_until: Duration,
+    /// How long after the first replica this one is heard to have executed a block, on average.
+    delay: Duration,
+    is_far: bool,
 }
 
 impl Uplink {
@@ -98,13 +107,38 @@ impl Uplink {
         }
     }
 
-    /// A replica's place in this gateway's own order of those that serve. A leader comes last.
+    /// Adds the time since the last pulse to the delay of each replica that was behind during it.
+    pub(super) fn time_replicas(&mut self, now: Duration) {
+        let span = Duration::from_millis(BLOCK_MS) * DELAY_BLOCKS;
+        let passed = now.saturating_sub(std::mem::replace(&mut self.timed_at, now)).min(span);
+        let newest = self.newest(now).number;
+        for link in self.links.values_mut().filter(|link| link.serves(now)) {
+            let delay = &mut link.source.delay;
+            *delay -= *delay * passed.as_micros() as u32 / span.as_micros() as u32;
+            if link.pulse.executed.number < newest {
+                *delay += passed / DELAY_BLOCKS;
+            }
+        }
+        let least = self.followers(now).map(|(_, link)| link.source.delay).min();
+        for Link { source, .. } in self.links.values_mut() {
+            let margin = if source.is_far { FAR / 2 } else { FAR };
+            source.is_far = least.is_some_and(|least| source.delay > least + margin);
+        }
+    }
+
+    fn followers(&self, now: Duration) -> impl Iterator<Item = (&NodeId, &Link)> {
+        self.links.iter().filter(move |(_, link)| link.serves(now) && !link.pulse.leads)
+    }
+
+    /// A replica's place in this gateway's own order: near followers, far ones, and the leader.
     fn rank(&self, now: Duration, node: NodeId) -> usize {
-        let followers = self.links.iter().filter(|(_, link)| link.serves(now) && !link.pulse.leads);
-        let count = followers.clone().count();
-        followers.map(|(id, _)| *id).position(|id| id == node).map_or(usize::MAX, |at| {
-            (at + count - self.id as usize * self.settings.feeds % count) % count
-        })
+        let is_far = self.links[&node].source.is_far;
+        let alike = || self.followers(now).filter(|(_, link)| link.source.is_far == is_far);
+        let Some(at) = alike().position(|(id, _)| *id == node) else { return usize::MAX };
+        let count = alike().count();
+        let nearer = if is_far { self.followers(now).count() - count } else { 0 };
+        let taken = self.settings.feeds.saturating_sub(nearer).max(1);
+        nearer + (at + count - self.id as usize * taken % count) % count
     }
 
     /// The best replica whose feed is not taken: level, and then first in rank.
@@ -194,17 +228,31 @@ mod tests {
     use crate::Settings;
     use kestrel_types::node_wire::{FromReplica, Pulse};
 
-    /// How many feeds each replica gives to 12 gateways, after each `(replicas up, leader)` in turn.
-    fn feeds_given(stages: &[(u64, u64)]) -> [usize; 7] {
+    /// The replicas up to a number serve, one leads, and those from a number on are 15 ms later.
+    #[derive(Clone, Copy)]
+    struct Cluster {
+        up: u64,
+        leader: u64,
+        far_from: u64,
+    }
+
+    const FIVE: Cluster = Cluster { up: 5, leader: 1, far_from: 8 };
+    const SEVEN: Cluster = Cluster { up: 7, ..FIVE };
+
+    /// How many feeds each replica gives to 12 gateways, after ten seconds of each stage.
+    fn feeds_given(stages: &[Cluster]) -> [usize; 7] {
         let mut given = [0; 7];
         for id in 1..=12 {
             let mut now = Duration::ZERO;
             let mut uplink = Uplink::new(now, id, &[], Settings::default());
             (1..=7).for_each(|node| uplink.link_up(now, NodeId(node)));
-            for (up, leader) in stages.iter().flat_map(|stage| [*stage; 60]) {
-                now += Duration::from_millis(100);
+            for Cluster { up, leader, far_from } in stages.iter().flat_map(|it| [*it; 2_000]) {
+                now += Duration::from_millis(5);
                 for node in 1..=up {
-                    let pulse = Pulse { leads: node == leader, serves: true, ..Pulse::default() };
+                    let ms = now.as_millis() as u64 + if node < far_from { 15 } else { 0 };
+                    let executed = BlockId { number: BlockNumber(ms / BLOCK_MS), lane: Lane::Fast };
+                    let leads = node == leader;
+                    let pulse = Pulse { leads, serves: true, executed, ..Pulse::default() };
                     uplink.receive(now, NodeId(node), FromReplica::Pulse(pulse));
                 }
                 uplink.tick(now);
@@ -221,9 +269,18 @@ mod tests {
 
     #[test]
     fn feeds_spread_over_replicas_that_come_later_and_leave_a_new_leader() {
-        assert_eq!(feeds_given(&[(3, 1)]), [0, 12, 12, 0, 0, 0, 0]);
-        assert_eq!(feeds_given(&[(3, 1), (5, 1)]), [0, 6, 6, 6, 6, 0, 0]);
-        assert_eq!(feeds_given(&[(5, 1), (7, 1)]), [0, 4, 4, 4, 4, 4, 4]);
-        assert_eq!(feeds_given(&[(7, 1), (7, 3)]), [4, 4, 0, 4, 4, 4, 4]);
+        let three = Cluster { up: 3, ..FIVE };
+        assert_eq!(feeds_given(&[three]), [0, 12, 12, 0, 0, 0, 0]);
+        assert_eq!(feeds_given(&[three, FIVE]), [0, 6, 6, 6, 6, 0, 0]);
+        assert_eq!(feeds_given(&[FIVE, SEVEN]), [0, 4, 4, 4, 4, 4, 4]);
+        assert_eq!(feeds_given(&[SEVEN, Cluster { leader: 3, ..SEVEN }]), [4, 4, 0, 4, 4, 4, 4]);
+    }
+
+    #[test]
+    fn far_replicas_give_only_the_feeds_that_near_ones_cannot() {
+        let one_near = Cluster { far_from: 3, ..FIVE };
+        assert_eq!(feeds_given(&[one_near]), [0, 12, 4, 4, 4, 0, 0]);
+        assert_eq!(feeds_given(&[Cluster { far_from: 5, ..SEVEN }]), [0, 8, 8, 8, 0, 0, 0]);
+        assert_eq!(feeds_given(&[one_near, FIVE]), [0, 6, 6, 6, 6, 0, 0]);
     }
 }

@@ -59,6 +59,8 @@ pub struct Uplink {
     led_at: Duration,
     merged: Option<merge::Place>,
     feeds_stay_until: Duration,
+    /// Up to when the replicas' delays have been counted.
+    timed_at: Duration,
     head: Option<BlockHead>,
     asks: BTreeMap<u64, asks::Ask>,
     last_ask: u64,
@@ -78,6 +80,7 @@ impl Uplink {
             led_at: now,
             merged: None,
             feeds_stay_until: now,
+            timed_at: now,
             head: None,
             asks: BTreeMap::new(),
             last_ask: 0,
@@ -108,6 +111,9 @@ impl Uplink {
 
     /// Takes a replica's message.
     pub fn receive(&mut self, now: Duration, node: NodeId, message: FromReplica) {
+        if matches!(message, FromReplica::Pulse(_)) {
+            self.time_replicas(now);
+        }
         let Some(link) = self.links.get_mut(&node) else { return };
         link.heard = now;
         match message {
