@@ -50,7 +50,7 @@ impl Linker {
     ) -> io::Result<(LinkReader, LinkWriter)> {
         let handshake = async {
             let tcp = TcpStream::connect((at.host.as_str(), at.port)).await?;
-            tune(&tcp)?;
+            tcp.set_nodelay(true)?;
             let tls = self.connector.connect(to.server_name(), tcp).await?;
             let (reader, mut writer) = split(tls.into());
             writer.send(&(NODE_PROTOCOL_VERSION, self.name)).await?;
@@ -62,7 +62,7 @@ impl Linker {
     /// Accepts a link, and returns the name that the caller proved.
     pub async fn accept(&self, tcp: TcpStream) -> io::Result<(NodeName, LinkReader, LinkWriter)> {
         let handshake = async {
-            tune(&tcp)?;
+            tcp.set_nodelay(true)?;
             let mut tls = self.acceptor.accept(tcp).await?;
             let mut hello = [0; HELLO_BYTES_MAX];
             let bytes = tls.read_u32_le().await? as usize;
@@ -116,11 +116,4 @@ fn check_hello(hello: &[u8], tls: &rustls::ServerConnection) -> io::Result<NodeN
 fn split(tls: TlsStream<TcpStream>) -> (LinkReader, LinkWriter) {
     let (read, write) = tokio::io::split(tls);
     (FrameReader::new(read, NODE_FRAME_BYTES_MAX), FrameWriter::new(write))
-}
-
-fn tune(tcp: &TcpStream) -> io::Result<()> {
-    if let Ok(name) = std::env::var("X_CC") {
-        socket2::SockRef::from(tcp).set_tcp_congestion(name.as_bytes())?;
-    }
-    tcp.set_nodelay(true)
 }

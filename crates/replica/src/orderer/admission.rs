@@ -14,9 +14,6 @@ const UNEXECUTED_BYTES_MAX: u64 = 1 << 20;
 /// Beyond this, forwards are left on their links.
 const WAITING_BYTES_MAX: u64 = 32 << 20;
 
-static X_RATION: std::sync::LazyLock<u64> =
-    std::sync::LazyLock::new(|| std::env::var("X_RATION").map_or(1, |it| it.parse().unwrap()));
-
 pub(super) struct Forward {
     pub term: u64,
     pub requests: Packed<Request>,
@@ -69,7 +66,7 @@ impl Admission {
 
     /// The oldest forward, if it may enter the log.
     pub fn pop(&mut self) -> Option<Forward> {
-        let open = !self.rationing || self.unexecuted_bytes < UNEXECUTED_BYTES_MAX * *X_RATION;
+        let open = !self.rationing || self.unexecuted_bytes < UNEXECUTED_BYTES_MAX;
         let forward = self.waiting.pop_front_if(|_| open)?;
         self.waiting_bytes -= forward.size();
         if self.leads == Some(forward.term) {
