@@ -102,19 +102,24 @@ impl Levels {
     }
 
     #[inline(always)]
-    pub fn hash(&self, key: Key) -> Hash {
+    fn hash(&self, key: Key) -> Hash {
         self.index.hash((key.0, 0))
     }
 
+    /// The first step of loading a level ahead of its use.
     #[inline(always)]
-    pub fn prefetch_entry(&self, hash: Hash) {
+    pub fn prefetch_entry(&self, key: Key) -> Hash {
+        let hash = self.hash(key);
         self.index.prefetch(hash);
+        hash
     }
 
-    /// The level that a hash probably names, found without reading it.
+    /// The second step: reads the index entry, and starts to load the level that it probably names.
     #[inline(always)]
-    pub fn likely(&self, hash: Hash) -> LevelId {
-        LevelId(self.index.get(hash, |_| true).unwrap_or_default())
+    pub fn prefetch_likely(&self, hash: Hash) -> LevelId {
+        let likely = LevelId(self.index.get(hash, |_| true).unwrap_or_default());
+        self.prefetch(likely);
+        likely
     }
 
     #[inline(always)]
@@ -124,8 +129,8 @@ impl Levels {
 
     /// Starts to load a few levels, whose misses then overlap.
     pub fn prefetch_all(&self, keys: impl Iterator<Item = Key> + Clone) {
-        keys.clone().for_each(|key| self.prefetch_entry(self.hash(key)));
-        keys.for_each(|key| self.prefetch(self.likely(self.hash(key))));
+        keys.clone().for_each(|key| _ = self.prefetch_entry(key));
+        keys.for_each(|key| _ = self.prefetch_likely(self.hash(key)));
     }
 
     #[inline(always)]

@@ -5,8 +5,8 @@
 //! Slot numbers and hash seeds differ between replicas, so no result may depend on them.
 
 mod arena;
-mod batch;
 mod books;
+mod delay;
 mod index;
 mod ladder;
 mod levels;
@@ -15,7 +15,7 @@ mod order;
 mod pages;
 
 pub use arena::{Arena, prefetch, prefetch_line};
-pub use batch::{BATCH, Batch, HINT_DISTANCE};
 pub use books::{Books, ORDERS_MAX, bulk};
+pub use delay::{Delay, HINT_DISTANCE};
 pub use index::{Hash, Index};
 pub use order::{Chain, Flags, Place, Resting, Slot};

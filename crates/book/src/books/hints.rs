@@ -1,52 +1,42 @@
 //! Loads what coming operations will touch, while earlier ones run.
 //!
-//! An operation follows a chain of dependent cache misses. Each batch of hints starts the first link
-//! of its own chains, and the next link of the batches before, whose last has arrived by now. A
-//! stale hint only wastes a load.
+//! An operation follows a chain of dependent cache misses. Each hint starts the first link of its
+//! own chain, and the next link of a few hints ago, whose last link has arrived by now. A stale
+//! hint only wastes a load.
 
 use super::{Books, client_hash};
 use crate::levels::{Key, LevelId};
 use crate::nodes::{GROUP, Links, QUEUE};
 use crate::order::*;
-use crate::{BATCH, Batch, Hash};
+use crate::{Delay, Hash};
 use kestrel_types::*;
-use std::mem::replace;
 
 #[derive(Default)]
 pub(super) struct Hints {
-    removals: Batch<Hash>,
-    ids: [Hash; BATCH],
-    slots: [Slot; BATCH],
-    inserts: Batch<(Hash, Hash)>,
-    keys: [Hash; BATCH],
-    levels: [LevelId; BATCH],
+    ids: Delay<Hash>,
+    slots: Delay<Slot>,
+    keys: Delay<Hash>,
+    levels: Delay<LevelId>,
 }
 
 impl Books {
-    /// Says that an order will soon be looked up and removed. Now and then it returns the groups of
-    /// some that were hinted at earlier, for the caller to load.
+    /// Says that an order will soon be looked up and removed. Returns the group of one that was
+    /// hinted at earlier, for the caller to load.
     #[inline(always)]
-    pub fn expect_removal(
-        &mut self,
-        account: AccountId,
-        client_id: ClientOrderId,
-    ) -> Option<[u32; BATCH]> {
-        let Self { nodes, by_client_id, levels, hints, .. } = self;
-        let ids = *hints.removals.push(client_hash(by_client_id, account, client_id))?;
-        let likely = |id| Slot(by_client_id.get(id, |_| true).unwrap_or_default());
-        let slots = replace(&mut hints.ids, ids).map(likely);
-        let loaded = replace(&mut hints.slots, slots).map(|slot| &nodes[slot]);
+    pub fn expect_removal(&mut self, account: AccountId, client_id: ClientOrderId) -> u32 {
+        let hash = self.prefetch_entry(account, client_id);
 
-        ids.into_iter().for_each(|id| by_client_id.prefetch(id));
-        slots.into_iter().for_each(|slot| nodes.0.prefetch_whole(slot.0 as usize));
-        for node in loaded {
-            levels.prefetch(node.level);
-            for Links { prev, next } in node.links {
-                nodes.prefetch_links(prev);
-                nodes.prefetch_links(next);
-            }
+        let likely = self.by_client_id.get(self.hints.ids.swap(hash), |_| true);
+        let slot = Slot(likely.unwrap_or_default());
+        self.nodes.0.prefetch_whole(slot.0 as usize);
+
+        let node = &self.nodes[self.hints.slots.swap(slot)];
+        self.levels.prefetch(node.level);
+        for Links { prev, next } in node.links {
+            self.nodes.prefetch_links(prev);
+            self.nodes.prefetch_links(next);
         }
-        Some(loaded.map(|node| node.group))
+        node.group
     }
 
     /// Says that a group's orders are being removed from its front, and that this one's turn is
@@ -71,7 +61,7 @@ impl Books {
     fn expect_walk(&self, slot: Slot, along: usize, across: usize) {
         let node = &self.nodes[slot];
         self.nodes.0.prefetch_whole(node.links[along].next.0 as usize);
-        self.by_client_id.prefetch(client_hash(&self.by_client_id, node.account(), node.client_id));
+        self.prefetch_entry(node.account(), node.client_id);
         self.levels.prefetch(node.level);
         self.nodes.prefetch_links(node.links[across].prev);
         self.nodes.prefetch_links(node.links[across].next);
@@ -80,26 +70,27 @@ impl Books {
     /// Says that an order will soon be inserted.
     #[inline(always)]
     pub fn expect_insert(&mut self, account: AccountId, order: &Order) {
-        let Self { nodes, by_client_id, levels, hints, .. } = self;
-        let id = client_hash(by_client_id, account, order.client_id);
-        let key = levels.hash(Key::new(order.market, order.side, order.price));
-        let Some(&batch) = hints.inserts.push((id, key)) else { return };
-        let likely =
-            replace(&mut hints.keys, batch.map(|(_, key)| key)).map(|it| levels.likely(it));
+        self.prefetch_entry(account, order.client_id);
+        self.expect_level(Key::new(order.market, order.side, order.price));
+    }
 
-        for (id, key) in batch {
-            by_client_id.prefetch(id);
-            levels.prefetch_entry(key);
-        }
-        likely.into_iter().for_each(|level| levels.prefetch(level));
-        for level in replace(&mut hints.levels, likely) {
-            nodes.prefetch_links(levels[level].chain.tail);
-        }
+    #[inline(always)]
+    fn expect_level(&mut self, key: Key) {
+        let hash = self.levels.prefetch_entry(key);
+        let likely = self.levels.prefetch_likely(self.hints.keys.swap(hash));
+        self.nodes.prefetch_links(self.levels[self.hints.levels.swap(likely)].chain.tail);
     }
 
     /// Says that an order will soon join this group.
     #[inline]
     pub fn expect_in_group(&self, group: &Chain) {
         self.nodes.prefetch_links(group.tail);
+    }
+
+    #[inline(always)]
+    fn prefetch_entry(&self, account: AccountId, client_id: ClientOrderId) -> Hash {
+        let hash = client_hash(&self.by_client_id, account, client_id);
+        self.by_client_id.prefetch(hash);
+        hash
     }
 }

@@ -1,15 +1,13 @@
 //! Loads the accounts and stakes of coming operations, in step with the books' own hints.
 
 use super::{Exchange, StakeId};
-use kestrel_book::{BATCH, Batch, Slot, prefetch_line};
+use kestrel_book::{Delay, Slot, prefetch_line};
 use kestrel_types::*;
-use std::mem::replace;
 
 #[derive(Default)]
 pub struct Hints {
-    inserts: Batch<(AccountId, MarketId)>,
-    keys: [(AccountId, MarketId); BATCH],
-    stakes: [(AccountId, Option<u32>); BATCH],
+    keys: Delay<(AccountId, MarketId)>,
+    stakes: Delay<(AccountId, Option<u32>)>,
 }
 
 impl Exchange {
@@ -35,15 +33,12 @@ impl Exchange {
     #[inline]
     pub(crate) fn expect_insert(&mut self, account: AccountId, order: &Order) {
         self.books.expect_insert(account, order);
-        let Some(&keys) = self.hints.inserts.push((account, order.market)) else { return };
-        keys.into_iter().for_each(|key| self.prefetch_stake_entry(key));
-        let earlier = replace(&mut self.hints.keys, keys);
-        let likely = earlier.map(|key| (key.0, self.prefetch_likely_stake(key)));
-        for loaded in replace(&mut self.hints.stakes, likely) {
-            match loaded {
-                (_, Some(stake)) => self.books.expect_in_group(self.stakes.orders(StakeId(stake))),
-                (account, None) => self.prefetch_stake_list(account),
-            }
+        self.prefetch_stake_entry((account, order.market));
+        let key @ (account, _) = self.hints.keys.swap((account, order.market));
+        let likely = self.prefetch_likely_stake(key);
+        match self.hints.stakes.swap((account, likely)) {
+            (_, Some(stake)) => self.books.expect_in_group(self.stakes.orders(StakeId(stake))),
+            (account, None) => self.prefetch_stake_list(account),
         }
     }
 
@@ -97,8 +92,7 @@ impl Exchange {
     #[inline]
     pub(crate) fn expect_removal(&mut self, account: AccountId, client_id: ClientOrderId) {
         self.accounts.prefetch_at(account.0 as usize, 0);
-        if let Some(stakes) = self.books.expect_removal(account, client_id) {
-            stakes.into_iter().for_each(|stake| self.stakes.prefetch(StakeId(stake)));
-        }
+        let stake = self.books.expect_removal(account, client_id);
+        self.stakes.prefetch(StakeId(stake));
     }
 }
