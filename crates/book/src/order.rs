@@ -35,6 +35,12 @@ impl Chain {
     pub fn first(&self) -> Option<Slot> {
         self.head.some()
     }
+
+    /// The youngest order.
+    #[inline]
+    pub fn last(&self) -> Option<Slot> {
+        self.tail.some()
+    }
 }
 
 /// The orders that a removed order stood behind: enough to put it back.

@@ -59,6 +59,15 @@ impl Books {
         self.next_in_group(slot)
     }
 
+    /// Loads a group from its back while a sweep starts at its front, since each order of a list
+    /// waits for the one before. Returns where to go on, until the two have met.
+    #[inline]
+    pub fn expect_sweep_end(&self, front: Slot, back: Slot) -> Option<Slot> {
+        let node = &self.nodes[back];
+        self.nodes.0.prefetch_whole(node.links[GROUP].prev.0 as usize);
+        node.links[GROUP].prev.some().filter(|_| node.id > self.nodes[front].id)
+    }
+
     /// Says that a queue is trading from its front, and that this order's turn is near. Returns its
     /// account and group, for the caller to load, and the order after it.
     #[inline]

@@ -3,6 +3,7 @@
 use crate::limits::*;
 use crate::state::{AccountRow, Doom, StakeId};
 use crate::{Exchange, Output};
+use kestrel_book::Books;
 use kestrel_types::*;
 
 /// How many orders ahead of a sweep their cache misses start.
@@ -36,12 +37,14 @@ impl Exchange {
 
     /// Removes a stake's orders while the block has removals left, and dooms the rest.
     pub(super) fn sweep_stake(&mut self, stake: StakeId, reason: RemoveReason, out: &mut Output) {
-        let mut scout = self.stakes.orders(stake).first();
-        for _ in 0..SCOUT_LEAD {
-            scout = scout.and_then(|ahead| self.books.expect_sweep(ahead));
-        }
+        let (mut front, mut back) = (self.stakes.orders(stake).first(), self.stakes.orders(stake).last());
+        let mut scout = |books: &Books| {
+            back = front.zip(back).and_then(|(front, back)| books.expect_sweep_end(front, back));
+            front = front.and_then(|front| books.expect_sweep(front));
+        };
+        (0..SCOUT_LEAD).for_each(|_| scout(&self.books));
         while let Some(slot) = self.stakes.orders(stake).first() {
-            scout = scout.and_then(|ahead| self.books.expect_sweep(ahead));
+            scout(&self.books);
             if !self.spend_work() {
                 return;
             }
