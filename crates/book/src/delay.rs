@@ -4,7 +4,7 @@
 const LENGTH: usize = 4;
 
 /// How many operations ahead of execution a hint should be given.
-pub const HINT_DISTANCE: usize = 12 * LENGTH;
+pub const HINT_DISTANCE: usize = 8 * LENGTH;
 
 /// Holds each item for a few turns.
 #[derive(Default)]

@@ -129,3 +129,27 @@ impl Nodes {
         chain.tail = select(around.next == Slot::NONE, to.prev, chain.tail);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_order_comes_back_whole_at_the_ends_of_every_range() {
+        for (flags, ends) in (0..32).flat_map(|flags| (0..32).map(move |ends| (flags, ends))) {
+            let pick = |bit: u32, largest: u64| if ends >> bit & 1 == 0 { 1 } else { largest };
+            let order = Resting {
+                id: OrderId(u64::MAX),
+                client_id: ClientOrderId(u64::MAX),
+                lots: Lots(pick(0, LOTS_MASK)),
+                price: Ticks(pick(1, u64::MAX) as u32),
+                account: AccountId(pick(2, (1 << ACCOUNT_BITS) - 1) as u32),
+                group: u32::MAX,
+                market: MarketId(pick(3, u64::MAX) as u16),
+                side: if pick(4, 0) == 0 { Side::Buy } else { Side::Sell },
+                flags: Flags(flags),
+            };
+            assert_eq!(Node::new(&order, LevelId(0)).order(Key::of(&order)), order);
+        }
+    }
+}

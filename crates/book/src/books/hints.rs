@@ -13,40 +13,28 @@ use kestrel_types::*;
 
 #[derive(Default)]
 pub(super) struct Hints {
-    ids: Delay<(Hash, Option<Ticks>)>,
-    slots: Delay<(Slot, Option<Ticks>)>,
-    moves: Delay<(LevelId, Option<Ticks>)>,
+    ids: Delay<Hash>,
+    slots: Delay<Slot>,
     keys: Delay<Hash>,
     levels: Delay<LevelId>,
 }
 
 impl Books {
-    /// Says that an order will soon be looked up and removed, and perhaps put back at another
-    /// price. Returns the group of one that was hinted at earlier, for the caller to load.
+    /// Says that an order will soon be looked up and removed. Returns the group of one that was
+    /// hinted at earlier, for the caller to load.
     #[inline(always)]
-    pub fn expect_removal(
-        &mut self,
-        account: AccountId,
-        client_id: ClientOrderId,
-        new_price: Option<Ticks>,
-    ) -> u32 {
+    pub fn expect_removal(&mut self, account: AccountId, client_id: ClientOrderId) -> u32 {
         let hash = self.prefetch_entry(account, client_id);
 
-        let (hash, new_price) = self.hints.ids.swap((hash, new_price));
-        let slot = Slot(self.by_client_id.get(hash, |_| true).unwrap_or_default());
+        let likely = self.by_client_id.get(self.hints.ids.swap(hash), |_| true);
+        let slot = Slot(likely.unwrap_or_default());
         self.nodes.0.prefetch_whole(slot.0 as usize);
 
-        let (slot, new_price) = self.hints.slots.swap((slot, new_price));
-        let node = self.nodes[slot];
+        let node = &self.nodes[self.hints.slots.swap(slot)];
         self.levels.prefetch(node.level);
         for Links { prev, next } in node.links {
             self.nodes.prefetch_links(prev);
             self.nodes.prefetch_links(next);
-        }
-
-        if let (level, Some(price)) = self.hints.moves.swap((node.level, new_price)) {
-            let (market, side, _) = self.levels[level].key.parts();
-            self.expect_level(Key::new(market, side, price));
         }
         node.group
     }

@@ -74,9 +74,8 @@ impl BookAlone {
                 self.books.expect_insert(item.account, order);
                 self.books.expect_in_group(&self.chains[item.account.0 as usize]);
             }
-            Op::Cancel(OrderRef::Id(id)) => _ = self.books.expect_removal(item.account, id, None),
-            Op::Replace { order: OrderRef::Id(id), price, .. } => {
-                _ = self.books.expect_removal(item.account, id, Some(price));
+            Op::Cancel(OrderRef::Id(id)) | Op::Replace { order: OrderRef::Id(id), .. } => {
+                self.books.expect_removal(item.account, id);
             }
             _ => unreachable!("the flow has nothing else"),
         }

@@ -57,7 +57,7 @@ impl Exchange {
                 let value = value.transpose()?;
                 match &value {
                     Some((order, _)) => self.expect_insert(account, order),
-                    None => self.expect_removal(account, client_id, None),
+                    None => self.expect_removal(account, client_id),
                 }
                 orders.push_back(OrderRecord { key: bytes, id, account, client_id, value });
                 self.apply_orders(&mut orders, HINT_DISTANCE - 1)?;

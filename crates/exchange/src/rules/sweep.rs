@@ -37,7 +37,8 @@ impl Exchange {
 
     /// Removes a stake's orders while the block has removals left, and dooms the rest.
     pub(super) fn sweep_stake(&mut self, stake: StakeId, reason: RemoveReason, out: &mut Output) {
-        let (mut front, mut back) = (self.stakes.orders(stake).first(), self.stakes.orders(stake).last());
+        let (mut front, mut back) =
+            (self.stakes.orders(stake).first(), self.stakes.orders(stake).last());
         let mut scout = |books: &Books| {
             back = front.zip(back).and_then(|(front, back)| books.expect_sweep_end(front, back));
             front = front.and_then(|front| books.expect_sweep(front));

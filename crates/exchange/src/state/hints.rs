@@ -17,9 +17,8 @@ impl Exchange {
     pub fn expect(&mut self, account: AccountId, op: &Op) {
         match op {
             Op::Place { order, .. } => self.expect_insert(account, order),
-            Op::Cancel(OrderRef::Id(id)) => self.expect_removal(account, *id, None),
-            Op::Replace { order: OrderRef::Id(id), price, .. } => {
-                self.expect_removal(account, *id, Some(*price));
+            Op::Cancel(OrderRef::Id(id)) | Op::Replace { order: OrderRef::Id(id), .. } => {
+                self.expect_removal(account, *id);
             }
             _ => {}
         }
@@ -91,9 +90,9 @@ impl Exchange {
     }
 
     #[inline]
-    pub(crate) fn expect_removal(&mut self, account: AccountId, client_id: ClientOrderId, new_price: Option<Ticks>) {
+    pub(crate) fn expect_removal(&mut self, account: AccountId, client_id: ClientOrderId) {
         self.accounts.prefetch_at(account.0 as usize, 0);
-        let stake = self.books.expect_removal(account, client_id, new_price);
+        let stake = self.books.expect_removal(account, client_id);
         self.stakes.prefetch(StakeId(stake));
     }
 }

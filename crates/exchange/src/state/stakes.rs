@@ -159,3 +159,27 @@ impl Stakes {
         self.rows.bytes() + self.positions.bytes()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fields_that_share_a_word_keep_apart_at_the_ends_of_their_ranges() {
+        let key = (AccountId(7), MarketId(MARKETS_MAX as u16 - 1));
+        let mut stakes = Stakes::new();
+        let (id, other) = (stakes.add(key.0, key.1), stakes.add(key.0, MarketId(0)));
+        stakes.add_open(id, Side::Buy, 1 << 41);
+        stakes.add_open(id, Side::Sell, 1);
+        assert!(!stakes.set_holder(id, true));
+        for (lots, leverage, isolated) in [(1 << 40, u16::MAX, true), (-1 << 40, 0, false)] {
+            let position = Position { lots, leverage, isolated, ..Position::default() };
+            stakes.set_position(id, position);
+            assert_eq!(stakes.get(id).stake, Stake { open: [1 << 41, 1], position });
+            assert_eq!((stakes.key(id), stakes.is_isolated(id)), (key, isolated));
+            assert_eq!(stakes.reach(id).leverage, leverage);
+        }
+        assert!(stakes.set_holder(id, false));
+        assert_eq!(stakes.get(other).stake, Stake::default());
+    }
+}
