@@ -2,6 +2,7 @@
 
 import json
 import time
+from collections import deque
 from collections.abc import Iterator
 from contextlib import closing, suppress
 from random import Random
@@ -11,13 +12,14 @@ from typing import Any
 import requests
 import websocket
 from chaos_record import LOST, REFUSED, Action, Attempt, Record
-from conftest import Venue
+from conftest import eventually
 from eth_account import Account
 from hyperliquid.utils.signing import sign_l1_action
 
-ETH, VAULT = 1, 11
 PATIENCE = 2
 """Seconds. Less than the gateway's own, so that clients also walk away from live requests."""
+DOUBT_AGE = 20
+"""Seconds after which a doubt is taken up again, while the archive still has its answer."""
 BROKEN = (OSError, websocket.WebSocketException)
 
 
@@ -43,14 +45,30 @@ def over_socket(url: str, body: Any) -> tuple[int, Any]:
     return LOST, None
 
 
+def ask(urls: list[str], **question: Any) -> Any:
+    """The answer of the first of the gateways that gives one."""
+
+    def answered() -> list[Any]:
+        for url in urls:
+            status, body = over_http(url, "/info", question)
+            assert status in (200, 504, LOST, *REFUSED), f"{question} got {status}: {body}"
+            if status == 200:
+                return [body]
+        return []
+
+    return eventually(answered, 60)[0]
+
+
 class Trader:
     """Sends one action at a time. It resends most doubts, some refusals and some old successes."""
 
-    def __init__(self, venue: Venue, record: Record, wallet: Any, random: Random) -> None:
-        self.urls, self.record, self.wallet, self.random = venue.urls, record, wallet, random
+    def __init__(self, record: Record, wallet: Any, random: Random) -> None:
+        self.record, self.wallet, self.random = record, wallet, random
+        self.setting, self.urls = record.setting, record.setting.urls
         self.key = Account.from_key(wallet["private_key"])
         self.nonce = int(time.time() * 1000)
         self.sent: list[Action] = []
+        self.recent: deque[Action] = deque()
         self.resting: list[tuple[int, Any]] = []
 
     def run(self, stop: Event) -> None:
@@ -59,12 +77,14 @@ class Trader:
             wire = self.choose()
             signature = sign_l1_action(self.key, wire, None, self.nonce, None, False)
             signed = {"action": wire, "nonce": self.nonce, "signature": signature}
-            action, gateway = Action(self.wallet["account"], signed), self.random.randrange(2)
+            action = Action(self.wallet["account"], signed)
+            gateway = self.random.randrange(len(self.urls))
             while (status := self.send(action, gateway)) != 200:
                 if self.random.random() < (0.7 if status in REFUSED else 0.3):
                     break
-                gateway = 1 - gateway
+                gateway = (gateway + 1) % len(self.urls)
             self.sent.append(action)
+            self.recent.append(action)
             self.record.actions.append(action)
             if action.acknowledged:
                 self.follow_up(wire, action.answers[0]["response"], self.urls[gateway])
@@ -72,22 +92,24 @@ class Trader:
                 again = self.random.choice([action, self.random.choice(self.sent)])
                 # What was only ever refused is left alone, to show that it never runs.
                 if not again.refused:
-                    self.send(again, 1 - gateway)
+                    self.send(again, (gateway + 1) % len(self.urls))
+            self.settle_doubts(time.time() - DOUBT_AGE)
 
-    def settle_doubts(self) -> None:
-        for action in self.sent:
-            deadline = time.monotonic() + 60
+    def settle_doubts(self, sent_before: float = float("inf")) -> None:
+        while self.recent and self.recent[0].attempts[0].sent < sent_before:
+            action, deadline = self.recent.popleft(), time.time() + 60
             while not action.refused and not action.answers:
-                assert time.monotonic() < deadline, f"still in doubt: {action}"
-                self.send(action, self.random.randrange(2))
+                assert time.time() < deadline, f"still in doubt: {action}"
+                if self.send(action, self.random.randrange(len(self.urls))) != 200:
+                    time.sleep(0.05)
 
     def send(self, action: Action, gateway: int) -> int:
-        url, sent = self.urls[gateway], time.monotonic()
+        url, sent = self.urls[gateway], time.time()
         if self.random.random() < 0.25:
             status, body = over_socket(url, action.signed)
         else:
             status, body = over_http(url, "/exchange", action.signed)
-        action.attempts.append(Attempt(sent, time.monotonic(), status, body))
+        action.attempts.append(Attempt(sent, time.time(), status, body))
         return status
 
     def choose(self) -> dict[str, Any]:
@@ -100,16 +122,18 @@ class Trader:
         if dice < 0.6 and self.resting:
             self.random.shuffle(self.resting)
             gone, self.resting = self.resting[:3], self.resting[3:]
-            return {"type": "cancel", "cancels": [{"a": ETH, "o": oid} for oid, _ in gone]}
+            cancels = [{"a": self.setting.market, "o": oid} for oid, _ in gone]
+            return {"type": "cancel", "cancels": cancels}
         orders = [self.order(at) for at in range(self.random.randint(1, 4))]
         return {"type": "order", "orders": orders, "grouping": "na"}
 
     def terms(self) -> dict[str, str]:
-        return {"p": str(self.random.randint(2480, 2520)), "s": f"0.{self.random.randint(1, 9)}"}
+        price = self.random.randint(*self.setting.prices)
+        return {"p": str(price), "s": str(self.random.randint(1, 9) * self.setting.size_step)}
 
     def order(self, at: int) -> dict[str, Any]:
         kind = {"limit": {"tif": self.random.choice(["Gtc", "Gtc", "Alo", "Ioc"])}}
-        side = {"a": ETH, "b": self.random.random() < 0.5}
+        side = {"a": self.setting.market, "b": self.random.random() < 0.5}
         return side | self.terms() | {"r": False, "t": kind, "c": f"0x{self.nonce:031x}{at}"}
 
     def deposit(self) -> dict[str, Any]:
@@ -117,7 +141,7 @@ class Trader:
         dollars, abort = self.random.randint(1, 99), self.random.random() < 1 / 3
         amount = (dollars * 10**6).to_bytes(16, "little")
         command = bytes([0]) + amount + (1).to_bytes(16, "little") + bytes([0, 0, 0, 0, abort])
-        call = {"type": "kestrelCall", "program": VAULT, "input": command.hex()}
+        call = {"type": "kestrelCall", "program": self.setting.vault, "input": command.hex()}
         return call | {"gasLimit": 150_000, "lateGasLimit": 150_000, "spend": str(dollars)}
 
     def follow_up(self, wire: Any, response: Any, url: str) -> None:
@@ -153,30 +177,30 @@ def listen(url: str, subscription: Any, record: Record, stop: Event) -> Iterator
                 yield message["data"]
 
 
-def hops(venue: Venue, stop: Event) -> Iterator[str]:
+def hops(record: Record, stop: Event) -> Iterator[str]:
     while not stop.wait(0.05):
-        yield from venue.urls
+        yield from record.setting.urls
 
 
-def follow_stream(venue: Venue, record: Record, name: str, stop: Event) -> None:
+def follow_stream(record: Record, name: str, stop: Event) -> None:
     """Resumes on the other gateway whenever the socket fails, and also after every 25 items."""
     items, (kind, owner) = record.followed.setdefault(name, []), name.split()
-    for url in hops(venue, stop):
+    for url in hops(record, stop):
         after = items[-1]["number"] if items else 0
         subscription = {"type": "kestrelStream", "stream": {kind: int(owner)}, "after": after}
         for _, item in zip(range(25), listen(url, subscription, record, stop), strict=False):
             items.append(item)
 
 
-def follow_fills(venue: Venue, record: Record, wallet: Any, kind: str, stop: Event) -> None:
-    for url in hops(venue, stop):
+def follow_fills(record: Record, wallet: Any, kind: str, stop: Event) -> None:
+    for url in hops(record, stop):
         messages = listen(url, {"type": kind, "user": wallet["address"]}, record, stop)
         fills = [fill for message in messages for fill in message.get("fills", [])]
         record.heard_fills.append((wallet["account"], fills))
 
 
-def collect_hashes(venue: Venue, record: Record, stop: Event) -> None:
-    for url in hops(venue, stop):
+def collect_hashes(record: Record, stop: Event) -> None:
+    for url in hops(record, stop):
         status, body = over_http(url, "/info", {"type": "kestrelBoundaries"})
         for replica in body["replicas"] if status == 200 else []:
             record.hashes.update((it["boundary"], it["hash"]) for it in replica["hashes"])

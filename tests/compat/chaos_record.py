@@ -1,11 +1,32 @@
 """What HTTP and WebSocket clients sent and got during a run, and what the venue held after it."""
 
+from collections import Counter
 from dataclasses import dataclass, field
+from decimal import Decimal
 from typing import Any
 
 LOST = 0
 """The status of an attempt that got no response."""
 REFUSED = (429, 503)
+
+
+@dataclass
+class Setting:
+    """Where the clients trade, and with what."""
+
+    urls: list[str]
+    wallets: list[Any]
+    vault: int
+    market: int
+    lot: Decimal
+    tick: Decimal
+    prices: tuple[int, int]
+    """An order's price is a whole number in this range."""
+    size_step: Decimal
+
+    @property
+    def streams(self) -> list[str]:
+        return [f"trades {self.market}", *(f"account {it['account']}" for it in self.wallets)]
 
 
 @dataclass
@@ -43,6 +64,7 @@ class Action:
 
 @dataclass
 class Record:
+    setting: Setting
     actions: list[Action] = field(default_factory=list)
     outages: list[tuple[float, float]] = field(default_factory=list)
     """Times between which three replicas were certainly not running."""
@@ -54,8 +76,8 @@ class Record:
     heard_fills: list[tuple[int, list[Any]]] = field(default_factory=list)
     """For each socket with a subscription to fills: the account, and the fills in order."""
     socket_errors: list[str] = field(default_factory=list)
-    histories: list[dict[str, list[Any]]] = field(default_factory=list)
-    """Afterwards, from each gateway: every stream in full."""
+    histories: list[dict[str, list[Any]]] = field(default_factory=lambda: [{}, {}])
+    """Every stream in full, as each of two gateways read it back."""
     holdings: list[tuple[int, list[Any], Any]] = field(default_factory=list)
     """Afterwards, from each gateway: an account, its `openOrders` and `clearinghouseState`."""
 
@@ -71,6 +93,22 @@ class Record:
     @property
     def accounts(self) -> set[int]:
         return {it.account for it in self.actions}
+
+    def summary(self) -> str:
+        statuses = Counter(it.status for action in self.actions for it in action.attempts)
+        counts = {
+            "actions": len(self.actions),
+            "acknowledged": sum(it.acknowledged for it in self.actions),
+            "answered twice": sum(len(it.answers) > 1 for it in self.actions),
+            "fills": sum(len(self.events(it, "filled")) for it in self.accounts),
+            "receipts": sum(len(self.events(it, "receipt")) for it in self.accounts),
+            "items followed": sum(map(len, self.followed.values())),
+            "reads": len(self.reads),
+            "hashes": len(self.hashes),
+            "outages": len(self.outages),
+        }
+        listed = ", ".join(f"{count} {name}" for name, count in counts.items())
+        return f"{listed}; attempts by status: {dict(statuses)}"
 
 
 def of_kind(update: Any, kind: str) -> list[Any]:

@@ -6,10 +6,8 @@ from decimal import Decimal
 from itertools import pairwise
 from typing import Any
 
-from chaos_clients import ETH, VAULT
-from chaos_record import LOST, REFUSED, Record, of_kind
+from chaos_record import LOST, REFUSED, Record, Setting, of_kind
 
-LOT, TICK = Decimal("0.0001"), Decimal("0.01")
 EFFECTS = ("placed", "replaced", "cancelled", "queued", "filled")
 
 
@@ -28,28 +26,30 @@ def durable(record: Record) -> Iterator[str]:
     ran = dict(answers(record))
     for action in (it for it in record.actions if it.acknowledged):
         update = ran.get((action.account, action.nonce))
-        if update is None or not agrees(action.signed["action"], action.answers[0], update):
+        wire = action.signed["action"]
+        if update is None or not agrees(record.setting, wire, action.answers[0], update):
             yield f"{action} was acknowledged, but the history has {update}"
 
 
-def agrees(wire: Any, body: Any, update: Any) -> bool:
+def agrees(setting: Setting, wire: Any, body: Any, update: Any) -> bool:
+    lot, tick = setting.lot, setting.tick
     data = body["response"].get("data")
     if wire["type"] == "kestrelCall":
         return [data] == of_kind(update, "queued")
     if wire["type"] == "modify":
         wanted = (wire["oid"], Decimal(wire["order"]["p"]), Decimal(wire["order"]["s"]))
         replaced = of_kind(update, "replaced")
-        return [wanted] == [(r["client_id"], r["price"] * TICK, r["lots"] * LOT) for r in replaced]
+        return [wanted] == [(r["client_id"], r["price"] * tick, r["lots"] * lot) for r in replaced]
     if wire["type"] == "cancel":
         pairs = zip(wire["cancels"], data["statuses"], strict=True)
         told = [cancel["o"] for cancel, status in pairs if status == "success"]
         return told == [it["client_id"] for it in of_kind(update, "cancelled")]
     pairs = zip(wire["orders"], data["statuses"], strict=True)
-    return all(order_agrees(order, status, update) for order, status in pairs)
+    return all(order_agrees(setting, order, status, update) for order, status in pairs)
 
 
-def order_agrees(wire: Any, status: Any, update: Any) -> bool:
-    tag = int(wire["c"], 16)
+def order_agrees(setting: Setting, wire: Any, status: Any, update: Any) -> bool:
+    lot, tick, tag = setting.lot, setting.tick, int(wire["c"], 16)
     placed = [it["order"] for it in of_kind(update, "placed") if int(it["extras"]["tag"]) == tag]
     if not placed:
         return "error" in status
@@ -57,16 +57,16 @@ def order_agrees(wire: Any, status: Any, update: Any) -> bool:
     fills = [it for it in of_kind(update, "filled") if it["client_id"] == order["client_id"]]
     lots = sum(it["lots"] for it in fills)
     sent = (Decimal(wire["p"]), Decimal(wire["s"]), "buy" if wire["b"] else "sell")
-    if sent != (order["price"] * TICK, order["lots"] * LOT, order["side"]):
+    if sent != (order["price"] * tick, order["lots"] * lot, order["side"]):
         return False
     if lots < order["lots"] and wire["t"]["limit"]["tif"] != "Ioc":
         return bool(status == {"resting": {"oid": order["client_id"], "cloid": wire["c"]}})
     if not lots:
         return "error" in status
-    told, average = status.get("filled"), sum(f["price"] * TICK * f["lots"] for f in fills) / lots
+    told, average = status.get("filled"), sum(f["price"] * tick * f["lots"] for f in fills) / lots
     return bool(
         told
-        and (told["oid"], Decimal(told["totalSz"])) == (order["client_id"], lots * LOT)
+        and (told["oid"], Decimal(told["totalSz"])) == (order["client_id"], lots * lot)
         and abs(Decimal(told["avgPx"]) - average) <= Decimal("0.000001")
     )
 
@@ -116,7 +116,7 @@ def agreement(record: Record) -> Iterator[str]:
 
 def calls(record: Record) -> Iterator[str]:
     """Promises 3 and 5: each call settles once, in order, and moves all its money or none."""
-    ran, settled = dict(answers(record)), []
+    ran, settled, vault = dict(answers(record)), [], record.setting.vault
     for account in record.accounts:
         dollars = {
             queued["call"]: int(action.signed["action"]["spend"])
@@ -129,7 +129,7 @@ def calls(record: Record) -> Iterator[str]:
             yield f"account {account} queued {sorted(dollars)}, but has receipts {receipts}"
         owed = [dollars.get(it["call"], 0) * -(10**6) for it in receipts if "Ok" in it["outcome"]]
         transfers = record.events(account, "transfer")
-        paid = [int(it["amount"]) for it in transfers if it["reason"] == {"program": VAULT}]
+        paid = [int(it["amount"]) for it in transfers if it["reason"] == {"program": vault}]
         if paid != owed:
             yield f"account {account} committed {owed}, but paid {paid}"
         settled += [(it["call"], it["settled"]) for it in receipts]
@@ -154,14 +154,15 @@ def streams(record: Record) -> Iterator[str]:
 
 def fills(record: Record) -> Iterator[str]:
     """Each fill is a public trade, and a socket hears an unbroken run of an account's fills."""
-    trades = [it["item"]["trade"] for it in record.history("trades", ETH)]
+    lot = record.setting.lot
+    trades = [it["item"]["trade"] for it in record.history("trades", record.setting.market)]
     public = {(it["seq"], it["price"], it["lots"]) for it in trades}
     own = {account: record.events(account, "filled") for account in record.accounts}
     for fill in (it for each in own.values() for it in each):
         if (fill["trade"], fill["price"], fill["lots"]) not in public:
             yield f"no such trade: {fill}"
     for account, heard in record.heard_fills:
-        truth = [(it["client_id"], it["lots"] * LOT, it["position"] * LOT) for it in own[account]]
+        truth = [(it["client_id"], it["lots"] * lot, it["position"] * lot) for it in own[account]]
         run = [(it["oid"], Decimal(it["sz"]), position_after(it)) for it in heard]
         starts = (at for at, it in enumerate(truth) if it == run[0])
         if run and not any(truth[at : at + len(run)] == run for at in starts):
@@ -175,24 +176,25 @@ def position_after(fill: Any) -> Decimal:
 def reads(record: Record) -> Iterator[str]:
     """A gateway shows what it has acknowledged, and an account is the sum of its history."""
     yield from (text for text, it in record.reads if it in ("unknown", "unknownOid", 400))
+    lot = record.setting.lot
     for account, orders, state in record.holdings:
         shown = {it["oid"]: (Decimal(it["limitPx"]), Decimal(it["sz"])) for it in orders}
-        if shown != (live := live_orders(record.updates(account))):
+        if shown != (live := live_orders(record.setting, record.updates(account))):
             yield f"account {account} shows {shown}, but its history leaves {live}"
         filled = record.events(account, "filled")
         lots = sum(it["lots"] * (1 if it["side"] == "buy" else -1) for it in filled)
-        if sum(Decimal(it["position"]["szi"]) for it in state["assetPositions"]) != lots * LOT:
+        if sum(Decimal(it["position"]["szi"]) for it in state["assetPositions"]) != lots * lot:
             yield f"account {account} shows {state}, but its fills add up to {lots} lots"
 
 
-def live_orders(updates: list[Any]) -> dict[int, tuple[Decimal, Decimal]]:
-    live = {}
+def live_orders(setting: Setting, updates: list[Any]) -> dict[int, tuple[Decimal, Decimal]]:
+    lot, tick, live = setting.lot, setting.tick, {}
     for kind, it in (pair for u in updates for event in u["events"] for pair in event.items()):
         if kind in ("placed", "replaced"):
             order = it.get("order", it)
-            live[order["client_id"]] = (order["price"] * TICK, order["lots"] * LOT)
+            live[order["client_id"]] = (order["price"] * tick, order["lots"] * lot)
         elif kind == "filled" and it["lots_left"]:
-            live[it["client_id"]] = (live[it["client_id"]][0], it["lots_left"] * LOT)
+            live[it["client_id"]] = (live[it["client_id"]][0], it["lots_left"] * lot)
         elif kind in ("filled", "cancelled", "removed"):
             del live[it["client_id"]]
     return live

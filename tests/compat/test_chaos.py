@@ -2,40 +2,36 @@
 
 KESTREL_CHAOS_SECONDS sets a longer run, and KESTREL_CHAOS_SEED the choice of actions and faults.
 Faults wait for outcomes, not for times, so a slow machine only makes the run longer.
+The same tests judge a second record, which `beside.py` makes during a benchmark's faults.
 """
 
 import copy
 import os
+import pickle
+import shlex
 import signal
+import subprocess
+import sys
 import time
-from collections import Counter
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from decimal import Decimal
 from pathlib import Path
 from random import Random
-from threading import Event
-from typing import Any
+from typing import Any, cast
 
 import chaos_clients as clients
 import chaos_rules as rules
 import pytest
-from chaos_record import Action, Attempt, Record, of_kind
-from conftest import Venue, eventually, running
+from chaos_record import Action, Attempt, Record, Setting, of_kind
+from chaos_run import read_the_end, recording
+from conftest import BINARY, Venue, eventually, running
 
 SECONDS = float(os.environ.get("KESTREL_CHAOS_SECONDS", 15))
 SEED = int(os.environ.get("KESTREL_CHAOS_SEED", 1))
 REPLICAS = [f"replica-{it}" for it in range(1, 6)]
 GATEWAYS = ["gateway-1", "gateway-2"]
 Rule = Callable[[Record], Iterator[str]]
-
-
-def ask(url: str, **question: Any) -> Any:
-    def answered() -> list[Any]:
-        status, body = clients.over_http(url, "/info", question)
-        return [body] if status == 200 else []
-
-    return eventually(answered, 60)[0]
 
 
 def has_halted(pid: int) -> bool:
@@ -86,7 +82,7 @@ class Faults:
 
     def leader(self) -> None:
         url = self.random.choice(self.venue.urls)
-        leader = eventually(lambda: ask(url, type="kestrelBoundaries")["leader"], 60)
+        leader = eventually(lambda: clients.ask([url], type="kestrelBoundaries")["leader"], 60)
         with self.down([f"replica-{leader}", self.random.choice(REPLICAS)]):
             time.sleep(self.random.uniform(0.1, 2))
 
@@ -103,9 +99,9 @@ class Faults:
             os.kill(pid, signal.SIGSTOP)
         try:
             eventually(lambda: all(map(has_halted, pids)))
-            start = time.monotonic()
+            start = time.time()
             self.wait_for(lambda action: action.refused, 10)
-            self.record.outages.append((start, time.monotonic()))
+            self.record.outages.append((start, time.time()))
             with self.down(nodes):
                 pass
         finally:
@@ -114,56 +110,34 @@ class Faults:
                     os.kill(pid, signal.SIGCONT)
 
 
-def whole_history(url: str, name: str) -> list[Any]:
-    kind, owner = name.split()
-    items: list[Any] = []
-    while page := ask(url, type="kestrelHistory", stream={kind: int(owner)}, after=len(items)):
-        items += page
-    return items
-
-
-def wind_down(venue: Venue, record: Record, wallets: list[Any]) -> None:
-    """Halts the market, so that nothing more can fill, and reads what the venue ended with."""
-    venue.command("admin", "halt", "ETH")
-    calls = (it for it in record.actions if it.signed["action"]["type"] == "kestrelCall")
-    newest = max(it.answers[0]["response"]["data"]["call"] for it in calls if it.acknowledged)
-    question = {"type": "kestrelReceipt", "user": wallets[0]["address"], "call": newest}
-    eventually(lambda: all(ask(url, **question)["status"] != "queued" for url in venue.urls), 60)
-    names = [f"trades {clients.ETH}", *(f"account {it['account']}" for it in wallets)]
-    for url in venue.urls:
-        record.histories.append({name: whole_history(url, name) for name in names})
-        for wallet in wallets:
-            orders = ask(url, type="openOrders", user=wallet["address"])
-            state = ask(url, type="clearinghouseState", user=wallet["address"])
-            record.holdings.append((wallet["account"], orders, state))
-
-
-@pytest.fixture(scope="module")
-def record(tmp_path_factory: pytest.TempPathFactory) -> Record:
-    record, stop, random = Record(), Event(), Random(SEED)
-    with running(tmp_path_factory.mktemp("chaos"), "--traffic") as venue:
-        wallets, faults = venue.wallets[1:], Faults(venue, record, random)
-        traders = [clients.Trader(venue, record, it, Random(random.random())) for it in wallets]
-        with ThreadPoolExecutor(16) as pool:
-            jobs = [pool.submit(it.run, stop) for it in traders]
-            jobs.append(pool.submit(clients.collect_hashes, venue, record, stop))
-            for name in (f"trades {clients.ETH}", "account 2", "account 3"):
-                jobs.append(pool.submit(clients.follow_stream, venue, record, name, stop))
-            for wallet, kind in zip(wallets, ["userFills", "userEvents"] * 2, strict=False):
-                jobs.append(pool.submit(clients.follow_fills, venue, record, wallet, kind, stop))
-            try:
-                faults.run()
-            finally:
-                stop.set()
-                for job in jobs:
-                    job.result()
-            list(pool.map(clients.Trader.settle_doubts, traders))
-        wind_down(venue, record, wallets)
+def record_on_up(scratch: Path) -> Record:
+    random = Random(SEED)
+    with running(scratch, "--traffic") as venue:
+        lot, tick, step = Decimal("0.0001"), Decimal("0.01"), Decimal("0.1")
+        record = Record(
+            Setting(venue.urls, venue.wallets[1:], 11, 1, lot, tick, (2480, 2520), step)
+        )
+        faults = Faults(venue, record, random)
+        with recording(record, random):
+            faults.run()
+        venue.command("admin", "halt", "ETH")
+        read_the_end(record)
         # A node that stopped by itself would have been started again too.
         assert venue.output.read_text().count("Started again") == faults.kills
-    statuses = Counter(it.status for action in record.actions for it in action.attempts)
-    print(f"\n{faults.count} faults, {len(record.actions)} actions, attempts by status: {statuses}")
+    print(f"\n{faults.count} faults, {record.summary()}")
     return record
+
+
+def record_beside_load(scratch: Path) -> Record:
+    saved, here = scratch / "record", Path(__file__).parent
+    command = shlex.join([sys.executable, str(here / "beside.py"), "--record", str(saved)])
+    subprocess.run([BINARY, "bench", here / "beside.toml", "--beside", command], check=True)
+    return cast(Record, pickle.loads(saved.read_bytes()))
+
+
+@pytest.fixture(scope="module", params=[record_on_up, record_beside_load])
+def record(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Record:
+    return cast(Record, request.param(tmp_path_factory.mktemp("chaos")))
 
 
 @pytest.mark.parametrize("rule", rules.RULES)
@@ -221,7 +195,7 @@ def keep_a_reverted_calls_money(record: Record) -> None:
 
 
 def skip_an_item(record: Record) -> None:
-    del record.followed["account 2"][1]
+    del record.followed[record.setting.streams[1]][1]
 
 
 def repeat_a_fill(record: Record) -> None:

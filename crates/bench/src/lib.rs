@@ -45,6 +45,9 @@ pub struct BenchArgs {
     /// Leave out the scenario's faults of replicas, as when causing them by hand.
     #[arg(long)]
     pub no_replica_faults: bool,
+    /// Run this command's clients through the timed run too. The run fails if the command does.
+    #[arg(long, value_name = "COMMAND")]
+    pub beside: Option<String>,
     /// Load threads on this machine [default: as the scenario needs].
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=256))]
     pub load_threads: Option<u32>,
@@ -126,6 +129,7 @@ pub fn run(args: BenchArgs) -> Result<()> {
         }
         (Some(cluster), Some(lead), None) if part.number > 1 => {
             anyhow::ensure!(args.report.is_none(), "only part 1 writes the report");
+            anyhow::ensure!(args.beside.is_none(), "only part 1 runs a command beside the load");
             let config = ClusterConfig::load(cluster)?;
             println!("Offering part {part} of the load. The lead at {lead} shows the progress.");
             loaders::Loaders::start(&args, &workload.scenario, &config, lead)?.wait()

@@ -5,6 +5,7 @@
 
 mod crew;
 mod faults;
+mod guest;
 mod replicas;
 mod setup;
 mod timed;
@@ -21,6 +22,7 @@ use crate::{BenchArgs, workload::Workload};
 use anyhow::{Context, Result, bail, ensure};
 use crew::Crew;
 use crossbeam_channel::{Receiver, Sender};
+use guest::Guest;
 use kestrel_check::Record;
 use kestrel_local::{LocalCluster, Options};
 use kestrel_net::{Address, ClusterConfig, Linker, NodeName};
@@ -33,6 +35,7 @@ use tokio::{net::TcpListener, runtime::Runtime, sync::mpsc::UnboundedSender};
 use venue::Venue;
 
 const INSPECT_EVERY: Duration = Duration::from_millis(250);
+const GUEST_PATIENCE: Duration = Duration::from_secs(300);
 const SHOW_PRELOAD_EVERY: Duration = Duration::from_secs(5);
 
 /// From a background task.
@@ -57,6 +60,7 @@ struct Lead<'a> {
     mailbox: (Sender<Mail>, Receiver<Mail>),
     loaders: Loaders,
     local: Option<Arc<Mutex<LocalCluster>>>,
+    guest: Option<Guest>,
     crew: Crew,
     venue: Venue<'a>,
     replicas: Replicas,
@@ -126,6 +130,7 @@ fn measure(args: &BenchArgs, workload: &Workload) -> Result<Report> {
         runtime: &runtime,
         mailbox,
         local,
+        guest: None,
         began,
         inspected: began,
         zero: None,
@@ -135,7 +140,9 @@ fn measure(args: &BenchArgs, workload: &Workload) -> Result<Report> {
     let threads = args.layout(scenario).threads();
     lead.say(format!("{replicas} replicas, {gateways} gateways, {threads} load threads here"));
     let programs = lead.set_up(programs)?;
+    lead.guest = args.beside.as_ref().map(|it| Guest::start(it, &lead.config)).transpose()?;
     let observed = lead.run_timed(programs, !args.no_replica_faults)?;
+    lead.await_guest()?;
     // The measurements stand even if the venue cannot be read afterwards.
     if let Err(error) = lead.close() {
         lead.problems.push(format!("the closing checks did not finish: {error:#}"));
@@ -184,7 +191,14 @@ impl Lead<'_> {
                     self.crew.hear(link, message)?;
                     break;
                 }
-                Mail::Saw(record) => self.venue.desk.books.witness.see(record),
+                Mail::Saw(record) => {
+                    if let (Record::NoMajority { from, until }, Some(guest)) =
+                        (&record, &mut self.guest)
+                    {
+                        guest.tell_outage(*from, *until);
+                    }
+                    self.venue.desk.books.witness.see(record);
+                }
                 Mail::MidSettle(fault) => self.crew.cue(&Cue::MidSettle(fault)),
                 Mail::Say(text) => self.say(text),
                 Mail::Interrupted => bail!("interrupted"),
@@ -244,6 +258,20 @@ impl Lead<'_> {
             if std::mem::replace(&mut shown, self.crew.tally.preloaded) != shown {
                 self.say(format!("preloaded {shown} orders"));
             }
+        }
+        Ok(())
+    }
+
+    /// Lets the command of `--beside` finish while the venue is still open.
+    fn await_guest(&mut self) -> Result<()> {
+        // Passes on the last outage.
+        self.turn()?;
+        let Some(mut guest) = self.guest.take() else { return Ok(()) };
+        self.wait_up_to(GUEST_PATIENCE, |_| guest.dismiss().is_some())?;
+        match guest.dismiss() {
+            Some(status) if status.success() => {}
+            Some(status) => self.problems.push(format!("the command beside the load: {status}")),
+            None => self.problems.push("the command beside the load did not end".into()),
         }
         Ok(())
     }
