@@ -42,7 +42,7 @@ pub struct BenchArgs {
     /// Only check the scenario, and say how it would be run.
     #[arg(long)]
     pub dry_run: bool,
-    /// Leave out the scenario's faults of replicas, as when causing them by hand.
+    /// Leave out the scenario's faults of replicas and gateways, as when causing them by hand.
     #[arg(long)]
     pub no_replica_faults: bool,
     /// Run this command's clients through the timed run too. The run fails if the command does.

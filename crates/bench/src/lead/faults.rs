@@ -1,4 +1,4 @@
-//! Causes the scenario's faults of replicas, and repairs them. Load threads fault their own makers.
+//! Causes the scenario's faults of nodes, and repairs them. Load threads fault their own makers.
 
 use super::Mail;
 use super::replicas::Replicas;
@@ -14,7 +14,7 @@ use kestrel_net::{ClusterConfig, Linker, NodeName};
 use kestrel_types::node_wire::{self, Control};
 use kestrel_types::{Millis, NodeId};
 use parking_lot::Mutex;
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::{JoinSet, block_in_place};
@@ -99,9 +99,12 @@ impl Run {
             self.with.mail.send(Mail::MidSettle(index)).ok();
             return Ok(None);
         }
-        let replicas = self.choose(index, fault, leader)?;
         let began = Instant::now();
         let until = (began + Duration::from_secs_f64(fault.for_s)).min(self.end);
+        if fault.target == Target::Gateway {
+            return self.strike_gateway(index, fault.action, until).await.map(|()| None);
+        }
+        let replicas = self.choose(index, fault, leader)?;
         for &id in &replicas {
             self.with.replicas.mark_faulted(id);
             self.begin(fault.action, id, until).await?;
@@ -119,6 +122,17 @@ impl Run {
             self.repair(fault.action, id)?;
         }
         Ok(Some(report))
+    }
+
+    async fn strike_gateway(&self, index: usize, action: Action, until: Instant) -> Result<()> {
+        let mut rng = rng_for(self.seed, Purpose::Faults, index as u64);
+        let gateway = self.with.config.gateways.choose(&mut rng).context("there is no gateway")?;
+        let node = NodeName::Gateway(gateway.id);
+        self.stop(action, node)?;
+        let at_s = self.zero.elapsed().as_secs_f64();
+        self.with.mail.send(Mail::Say(format!("{action:?} at {at_s:.3} s: {node}"))).ok();
+        sleep_until(until).await;
+        self.revive(action, node)
     }
 
     /// Waits for a leader, and if need be until it is settling. A follower can fail without one.
@@ -168,14 +182,9 @@ impl Run {
 
     async fn begin(&self, action: Action, id: NodeId, until: Instant) -> Result<()> {
         let for_ms = (until - Instant::now()).as_millis() as u64;
-        let node = NodeName::Replica(id);
         match action {
-            Action::Kill => self.locally(|cluster| {
-                cluster.kill(node);
-                Ok(())
-            }),
+            Action::Kill | Action::Pause => self.stop(action, NodeName::Replica(id)),
             Action::Wipe => self.locally(|cluster| cluster.wipe(id)),
-            Action::Pause => self.locally(|cluster| cluster.pause(node)),
             Action::Stall => self.control(id, node_wire::Fault::Stall { for_ms }).await,
             Action::Partition => self.control(id, node_wire::Fault::Isolate { for_ms }).await,
         }
@@ -183,11 +192,24 @@ impl Run {
 
     fn repair(&self, action: Action, id: NodeId) -> Result<()> {
         remove_one(&mut self.ledger.lock().faulted, id);
-        match action {
-            Action::Kill | Action::Wipe => {
-                self.locally(|cluster| cluster.restart(NodeName::Replica(id)))
+        self.revive(action, NodeName::Replica(id))
+    }
+
+    /// Pauses a process, or else kills it.
+    fn stop(&self, action: Action, node: NodeName) -> Result<()> {
+        self.locally(|cluster| {
+            if action == Action::Pause {
+                return cluster.pause(node);
             }
-            Action::Pause => self.locally(|cluster| cluster.resume(NodeName::Replica(id))),
+            cluster.kill(node);
+            Ok(())
+        })
+    }
+
+    fn revive(&self, action: Action, node: NodeName) -> Result<()> {
+        match action {
+            Action::Kill | Action::Wipe => self.locally(|cluster| cluster.restart(node)),
+            Action::Pause => self.locally(|cluster| cluster.resume(node)),
             Action::Stall | Action::Partition => Ok(()),
         }
     }

@@ -85,6 +85,11 @@ fn check_fault(scenario: &Scenario, fault: &Fault) -> Result<()> {
     match fault.target {
         Target::Leader => ensure!(fault.count == 1, "there is one leader, so `count` must be 1"),
         Target::Follower => within("count", fault.count, 1..=FOLLOWERS_MAX)?,
+        Target::Gateway => {
+            let known = matches!(fault.action, Action::Kill | Action::Pause);
+            ensure!(known, "for a gateway, `action` must be \"kill\" or \"pause\"");
+            ensure!(fault.count == 1, "a fault strikes one gateway, so `count` must be 1");
+        }
         Target::Makers => {
             within("count", fault.count, 1..=scenario.makers)?;
             let known = matches!(fault.action, Action::Kill | Action::Pause);

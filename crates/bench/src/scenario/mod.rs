@@ -236,5 +236,6 @@ pub enum Action {
 pub enum Target {
     Leader,
     Follower,
+    Gateway,
     Makers,
 }
