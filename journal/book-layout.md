@@ -11,6 +11,8 @@ those only within a line.
 
 ## Layout
 
+This was the first. [The order path](order-path.md) later changed the order, the index and the levels.
+
 | Part | Choice | Rejected on paper, and why |
 |---|---|---|
 | Order | 56 bytes in one arena, on two doubly linked lists: its level's and its stake's | Tombstones in a queue, as `matchcore` has: cheaper cancels, but memory grows with cancels, a sweep meets unbounded dead entries, and compaction is a pause. |
