@@ -4,9 +4,10 @@ use crate::scenario::Scenario;
 use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 
-/// A process may open 20,000 files. This leaves room for holders, and for a dead gateway's share.
+/// A process may open 20,000 files. This leaves room for holders.
 const CONNECTIONS_PER_PROCESS: u32 = 14_000;
-const CONNECTIONS_PER_GATEWAY: u32 = 10_500;
+/// With one gateway dead. Each takes the whole feed, so there should be no more than need be.
+const CONNECTIONS_PER_GATEWAY: u32 = 17_000;
 /// Shares that keep a load thread under about half busy.
 const CONNECTIONS_PER_THREAD: f64 = 5_500.0;
 const REQUESTS_PER_THREAD: f64 = 40_000.0;
@@ -104,9 +105,9 @@ impl Layout {
     }
 }
 
-/// The gateways of a local cluster. There are at least two, so that clients have a choice.
+/// The gateways of a local cluster. The others can take the clients of any one.
 pub fn gateways_for(scenario: &Scenario) -> u32 {
-    (scenario.makers + scenario.watchers).div_ceil(CONNECTIONS_PER_GATEWAY).max(2)
+    (scenario.makers + scenario.watchers).div_ceil(CONNECTIONS_PER_GATEWAY) + 1
 }
 
 #[cfg(test)]

@@ -30,6 +30,8 @@ pub enum Notice<T> {
     /// A followed stream's next item. If it is the update that acknowledges one of this session's
     /// requests, `answers` has that request's number and tag.
     Item { head: BlockHead, item: StreamItem, answers: Option<(u64, T)> },
+    /// A followed market's next trades. Only [`Session::receive_runs`] reports them so.
+    Trades { head: BlockHead, run: TradeRun },
     /// A request is acknowledged by an update outside what the session follows.
     Answered { seq: u64, tag: T, head: BlockHead, update: Update },
     /// A request will never run.
@@ -237,11 +239,40 @@ impl<T> Session<T> {
         bytes: &[u8],
         mut notify: impl FnMut(Notice<T>),
     ) -> Result<(), SessionError> {
+        self.consume(bytes, |notice| {
+            let Notice::Trades { head, run } = notice else {
+                notify(notice);
+                return Ok(());
+            };
+            for trade in run.trades()? {
+                notify(Notice::Item { head, item: StreamItem::Trade(trade), answers: None });
+            }
+            Ok(())
+        })
+    }
+
+    /// Like [`Session::receive`], but leaves runs of trades for the caller to decode or pass on.
+    pub fn receive_runs(
+        &mut self,
+        bytes: &[u8],
+        mut notify: impl FnMut(Notice<T>),
+    ) -> Result<(), SessionError> {
+        self.consume(bytes, |notice| {
+            notify(notice);
+            Ok(())
+        })
+    }
+
+    fn consume(
+        &mut self,
+        bytes: &[u8],
+        mut notify: impl FnMut(Notice<T>) -> Result<(), SessionError>,
+    ) -> Result<(), SessionError> {
         let mut input = std::mem::take(&mut self.input);
         let result = input.feed(bytes, |rest| {
             while let Some(body) = take_frame(rest, GATEWAY_FRAME_BYTES_MAX)? {
                 if let Some(notice) = self.handle(codec::decode(body)?)? {
-                    notify(notice);
+                    notify(notice)?;
                 }
             }
             Ok(())
@@ -274,13 +305,16 @@ impl<T> Session<T> {
                 self.marker = head;
                 None
             }
-            FromGateway::Item(item) => self.advance(&item)?.then(|| {
+            FromGateway::Item(item) => self.advance(item.place(), 1)?.then(|| {
                 let answers = match &item {
                     StreamItem::Update(update) => self.settle_by(update),
                     _ => None,
                 };
                 Notice::Item { head, item, answers }
             }),
+            FromGateway::Trades(run) => self
+                .advance((Stream::Trades(run.market), run.first.0), run.count)?
+                .then_some(Notice::Trades { head, run }),
             FromGateway::Answered(update) => self
                 .settle_by(&update)
                 .map(|(seq, tag)| Notice::Answered { seq, tag, head, update }),
@@ -341,9 +375,8 @@ impl<T> Session<T> {
         }
     }
 
-    /// Moves the item's cursor. False if the item was under way when its stream was given up.
-    fn advance(&mut self, item: &StreamItem) -> Result<bool, SessionError> {
-        let (stream, got) = item.place();
+    /// Moves a cursor past some items. False if they were under way when their stream was given up.
+    fn advance(&mut self, (stream, got): (Stream, u64), count: u32) -> Result<bool, SessionError> {
         let cursor = match (&mut self.updates, &self.identity) {
             (Updates::After(seq), Some(own)) if stream == Stream::Account(own.account) => {
                 &mut seq.0
@@ -356,7 +389,7 @@ impl<T> Session<T> {
         if got != *cursor + 1 {
             return Err(SessionError::Gap { stream, after: *cursor, got });
         }
-        *cursor = got;
+        *cursor += u64::from(count);
         Ok(true)
     }
 

@@ -153,6 +153,8 @@ pub struct Subscription {
     pipe: Pipe,
     after: u64,
     snapshot: Option<(BlockHead, StreamItem)>,
+    /// The rest of a run of trades.
+    trades: std::vec::IntoIter<Trade>,
 }
 
 impl Subscription {
@@ -163,7 +165,9 @@ impl Subscription {
                 FromGateway::Snapshot(book) => {
                     snapshot = Some((pipe.marker, StreamItem::Book(book)))
                 }
-                FromGateway::Subscribed { after, .. } => return Ok(Self { pipe, after, snapshot }),
+                FromGateway::Subscribed { after, .. } => {
+                    return Ok(Self { pipe, after, snapshot, trades: Default::default() });
+                }
                 _ => return Err(ClientError::Unexpected),
             }
         }
@@ -181,8 +185,17 @@ impl Subscription {
         if let Some(snapshot) = self.snapshot.take() {
             return Ok(snapshot);
         }
-        let FromGateway::Item(item) = self.pipe.next_of_stream().await? else {
-            return Err(ClientError::Unexpected);
+        let item = loop {
+            if let Some(trade) = self.trades.next() {
+                break StreamItem::Trade(trade);
+            }
+            match self.pipe.next_of_stream().await? {
+                FromGateway::Item(item) => break item,
+                FromGateway::Trades(run) => {
+                    self.trades = run.trades().expect("a shard writes valid runs").into_iter();
+                }
+                _ => return Err(ClientError::Unexpected),
+            }
         };
         self.after = item.place().1;
         Ok((self.pipe.marker, item))

@@ -5,6 +5,7 @@
 
 use crate::frame::{self, FrameTooLong};
 use crate::{codec, feed::*, node_wire::*, op::Op, query::*, request::*, units::*};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -116,6 +117,36 @@ pub enum FromGateway {
     Status { id: u64, status: ClusterStatus },
     /// Answers a ping. A client should try another gateway if this one is not `serving`.
     Pong { serving: bool },
+    /// A followed market's next trades. It means the same as an item for each.
+    Trades(TradeRun),
+}
+
+/// Consecutive trades of one market and block, in a third of the bytes that their items take.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TradeRun {
+    /// Where.
+    pub market: MarketId,
+    /// The number of the first.
+    pub first: TradeSeq,
+    /// How many there are.
+    pub count: u32,
+    /// Each one's price, size and incoming side, encoded one after another.
+    pub terms: Bytes,
+}
+
+impl TradeRun {
+    /// Decodes the trades.
+    pub fn trades(&self) -> Result<Vec<Trade>, codec::Malformed> {
+        let mut rest = &self.terms[..];
+        let trades = (0..self.count).map(|place| {
+            let (price, lots, taker_side);
+            ((price, lots, taker_side), rest) = codec::decode_prefix(rest)?;
+            let seq = TradeSeq(self.first.0.saturating_add(place.into()));
+            Ok(Trade { market: self.market, seq, price, lots, taker_side })
+        });
+        let trades = trades.collect::<Result<_, codec::Malformed>>()?;
+        codec::decode::<()>(rest).map(|()| trades)
+    }
 }
 
 /// Why a request will never run.

@@ -7,7 +7,7 @@ use crate::swarm::Heard;
 use crate::workload::Ops;
 use kestrel_check::Record;
 use kestrel_client::Notice;
-use kestrel_types::client_wire::ReadError;
+use kestrel_types::client_wire::{ReadError, TradeRun};
 use kestrel_types::*;
 use rustc_hash::FxHashMap;
 use std::time::{Duration, Instant};
@@ -112,6 +112,7 @@ impl Books {
             Notice::Item { head, item: StreamItem::Trade(trade), .. } => {
                 self.traded(client, head, trade);
             }
+            Notice::Trades { head, run } => self.traded_run(client, head, run),
             Notice::Answered { tag, head, update, .. } => {
                 self.answered(tag, at, head, &update, tell);
                 self.witness.see(Record::FirstAnswer { block: head, update });
@@ -144,6 +145,16 @@ impl Books {
             }
             Notice::Reply { id, result } => self.replied(client, id, *result, at),
             _ => {}
+        }
+    }
+
+    fn traded_run(&mut self, client: usize, block: BlockHead, run: TradeRun) {
+        if self.tapes.get_mut(&run.market).is_some_and(|tape| tape.has_had(block, &run)) {
+            return;
+        }
+        match run.trades() {
+            Ok(trades) => trades.into_iter().for_each(|trade| self.traded(client, block, trade)),
+            Err(error) => self.wrong(client, format!("got a {error}")),
         }
     }
 

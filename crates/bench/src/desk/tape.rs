@@ -2,12 +2,15 @@
 //!
 //! A thousand watchers of the hot market get twenty million trades a second between them. The
 //! checker is shown the first copy of each, and the other copies are only compared with that one.
+//! A run of trades with the very bytes of an earlier run is not decoded again.
 
-use kestrel_types::{BlockHead, Trade};
+use kestrel_types::{BlockHead, Trade, client_wire::TradeRun};
 use std::collections::VecDeque;
 
 /// Several seconds of the hot market. A watcher further behind is checked only for gaps.
 const TRADES_KEPT: usize = 1 << 17;
+/// Gateways pass a block on at about the same time. A run that comes later than this is decoded.
+const RUNS_KEPT: usize = 4;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Sighting {
@@ -24,11 +27,22 @@ pub struct Tape {
     pub reader: u32,
     last: u64,
     recent: VecDeque<(BlockHead, Trade)>,
+    runs: VecDeque<(BlockHead, TradeRun)>,
 }
 
 impl Tape {
     pub fn new(reader: u32, after: u64) -> Self {
-        Self { reader, last: after, recent: VecDeque::new() }
+        Self { reader, last: after, recent: VecDeque::new(), runs: VecDeque::new() }
+    }
+
+    /// Whether it was lately asked about just this run.
+    pub fn has_had(&mut self, head: BlockHead, run: &TradeRun) -> bool {
+        let has_had = self.runs.iter().any(|old| (old.0, &old.1) == (head, run));
+        if !has_had {
+            self.runs.truncate(RUNS_KEPT - 1);
+            self.runs.push_front((head, run.clone()));
+        }
+        has_had
     }
 
     pub fn see(&mut self, head: BlockHead, trade: Trade) -> Sighting {
@@ -64,5 +78,16 @@ mod tests {
                 tape.see(BlockHead::default(), trade)
             });
         assert_eq!(sightings, [First, First, Again, Again, Different, Different, First]);
+    }
+
+    #[test]
+    fn a_run_is_skipped_only_if_its_block_and_every_byte_are_the_same() {
+        let mut tape = Tape::new(0, 4);
+        let skipped = [(0, 1), (0, 1), (0, 2), (7, 1), (0, 1)].map(|(count, lots)| {
+            let terms = vec![9, lots, 0].into();
+            let run = TradeRun { market: MarketId(0), first: TradeSeq(5), count: 1, terms };
+            tape.has_had(BlockHead { count, ..BlockHead::default() }, &run)
+        });
+        assert_eq!(skipped, [false, true, false, false, true]);
     }
 }

@@ -242,7 +242,7 @@ impl<T> Swarm<T> {
                         client.silences = 0;
                         hear(number, id, Heard::Notice(notice, at));
                     };
-                    match client.session.receive(&self.inbox[range.start..end], notify) {
+                    match client.session.receive_runs(&self.inbox[range.start..end], notify) {
                         Ok(()) if client.session.output().is_empty() => continue,
                         Ok(()) => {
                             self.session(number);

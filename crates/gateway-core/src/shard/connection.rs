@@ -17,10 +17,17 @@ slotmap::new_key_type! {
 /// How soon output should be written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
-    /// A slow block's items, which have waited a second, and come just before a fast block closes.
+    /// Markets' streams, which no order waits for. Also a slow block's items, which have waited a
+    /// second, and come just before a fast block closes.
     Low,
     /// Everything else.
     High,
+}
+
+impl Urgency {
+    pub(super) fn of(head: BlockHead) -> Self {
+        if head.id.lane == Lane::Slow { Self::Low } else { Self::High }
+    }
 }
 
 /// The key and session that a connection's requests run under.
@@ -163,7 +170,16 @@ impl Connections {
 
     /// Lets `write` add frames that belong to a block, after its marker.
     pub fn send_in(&mut self, conn: ConnId, head: BlockHead, write: impl FnOnce(&mut Vec<u8>)) {
-        let urgency = if head.id.lane == Lane::Slow { Urgency::Low } else { Urgency::High };
+        self.send_with(Urgency::of(head), conn, head, write);
+    }
+
+    pub fn send_with(
+        &mut self,
+        urgency: Urgency,
+        conn: ConnId,
+        head: BlockHead,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) {
         if let Some(connection) = self.writable(conn, urgency) {
             if connection.marker.replace(head.id) != Some(head.id) {
                 frame::put(&FromGateway::Block(head), &mut connection.output);

@@ -3,13 +3,14 @@
 //! Streams are published in the order of their first item in the block. So the connections that
 //! have waited longest are written first, and a long fan-out delays those with time to spare.
 
-use super::{ConnId, Shard, connection::Phase, reads::Purpose, recent::*, streams::*};
+use super::{ConnId, Shard, Urgency, connection::Phase, reads::Purpose, recent::*, streams::*};
 use kestrel_types::{client_wire::*, codec::*, *};
 use std::ops::Range;
 
-/// The positions of [`FromGateway::Item`] and [`FromGateway::Answered`] in their enum.
+/// The positions of some variants of [`FromGateway`].
 const ITEM_TAG: u8 = 4;
 const ANSWERED_TAG: u8 = 5;
+const TRADES_TAG: u8 = 16;
 /// What precedes an item's own encoding in its frame: the length and two tags.
 const ITEM_HEADER_BYTES: usize = frame::HEADER_BYTES + 2;
 /// The capacity that a batch keeps for a later block.
@@ -20,8 +21,9 @@ const BATCH_BYTES_KEPT: usize = 4 << 10;
 struct Batch {
     /// The number of the first.
     first: u64,
+    /// A frame for each item, or of a trade only its [`TradeRun::terms`].
     frames: Vec<u8>,
-    /// Where each frame ends.
+    /// Where each item ends.
     ends: Vec<usize>,
     /// The numbers of the updates that answer requests.
     answers: Vec<(u64, RequestId)>,
@@ -37,6 +39,15 @@ impl Batch {
     fn span(&self, from: u64, to: u64) -> Range<usize> {
         let end_of = |seq: u64| seq.checked_sub(self.first).map_or(0, |at| self.ends[at as usize]);
         end_of(from - 1)..end_of(to)
+    }
+
+    fn write(&self, stream: Stream, from: u64, to: u64, out: &mut Vec<u8>) {
+        let bytes = &self.frames[self.span(from, to)];
+        let Stream::Trades(market) = stream else { return out.extend_from_slice(bytes) };
+        frame::put_with(out, |out| {
+            encode_into(&(TRADES_TAG, market, from, to + 1 - from, bytes.len()), out);
+            out.extend_from_slice(bytes);
+        });
     }
 
     fn clear(&mut self) {
@@ -81,10 +92,15 @@ impl Staged {
         if batch.ends.is_empty() {
             batch.first = place.1;
         }
-        frame::put_with(&mut batch.frames, |out| {
-            out.extend_from_slice(&[ITEM_TAG, kind]);
-            out.extend_from_slice(item);
-        });
+        if let Stream::Trades(_) = place.0 {
+            let (_, terms) = decode_prefix::<(MarketId, TradeSeq)>(item).expect(FEED);
+            batch.frames.extend_from_slice(terms);
+        } else {
+            frame::put_with(&mut batch.frames, |out| {
+                out.extend_from_slice(&[ITEM_TAG, kind]);
+                out.extend_from_slice(item);
+            });
+        }
         batch.ends.push(batch.frames.len());
         self.is_torn |= batch.last() != place.1;
         batch
@@ -211,8 +227,12 @@ impl Shard {
                 }
             } else if *cursor < last {
                 sent_from = std::mem::replace(cursor, last) + 1;
-                let frames = &batch.frames[batch.span(sent_from, last)];
-                self.connections.send_in(conn, head, |out| out.extend_from_slice(frames));
+                let urgency = match stream {
+                    Stream::Account(_) => Urgency::of(head),
+                    Stream::Trades(_) | Stream::Book(_) => Urgency::Low,
+                };
+                let write = |out: &mut _| batch.write(stream, sent_from, last, out);
+                self.connections.send_with(urgency, conn, head, write);
             }
         }
         let Stream::Account(account) = stream else { return };
