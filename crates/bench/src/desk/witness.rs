@@ -1,10 +1,21 @@
 //! Shows what clients send and get to the checker, and writes it to the history file.
+//!
+//! Both happen on a thread of low priority, so that they use the moments when cores are idle and
+//! hold up no request. Every record is still checked: if that thread is far behind, its desk waits.
 
 use anyhow::{Context, Result};
+use crossbeam_channel::{Receiver, Sender};
 use kestrel_check::{Checker, HistoryWriter, Record, Summary};
 use kestrel_types::Millis;
 use std::path::Path;
-use std::time::SystemTime;
+use std::{thread, time::SystemTime};
+
+/// Records are handed over once they hold this many operations and events.
+const BATCH_WEIGHT: usize = 512;
+/// Several seconds of one load thread's records.
+const BATCHES_MAX: usize = 512;
+/// That of a replica's planners, which no acknowledgement waits for either.
+const NICENESS: i32 = 5;
 
 /// The wall clock, which every observer of a run shares.
 pub fn wall_clock() -> Millis {
@@ -12,10 +23,18 @@ pub fn wall_clock() -> Millis {
 }
 
 #[derive(Debug)]
+struct Batch {
+    records: Vec<(Millis, Record)>,
+    wants_summary: bool,
+}
+
+#[derive(Debug)]
 pub struct Witness {
-    checker: Checker,
-    history: Option<HistoryWriter>,
-    trouble: Option<std::io::Error>,
+    records: Vec<(Millis, Record)>,
+    weight: usize,
+    batches: Sender<Batch>,
+    summaries: Receiver<Result<Summary>>,
+    checker: thread::JoinHandle<()>,
     now: Millis,
 }
 
@@ -24,12 +43,18 @@ impl Witness {
     pub fn new(history: Option<&Path>, exact_orders: usize) -> Result<Self> {
         let history = history.map(HistoryWriter::append_to).transpose();
         let history = history.context("cannot open the history")?;
-        Ok(Self {
-            checker: Checker::with_exact_orders_max(exact_orders),
-            history,
-            trouble: None,
-            now: wall_clock(),
-        })
+        let (batches, inbox) = crossbeam_channel::bounded(BATCHES_MAX);
+        let (outbox, summaries) = crossbeam_channel::unbounded();
+        let checker = thread::Builder::new().name("checker".into()).spawn(move || {
+            // Elsewhere, a priority belongs to the whole process.
+            if cfg!(target_os = "linux") {
+                _ = rustix::process::nice(NICENESS);
+            }
+            let checker = Checker::with_exact_orders_max(exact_orders);
+            let last = check(checker, history, &inbox, &outbox);
+            _ = outbox.send(last.context("cannot write the history"));
+        })?;
+        Ok(Self { records: Vec::new(), weight: 0, batches, summaries, checker, now: wall_clock() })
     }
 
     /// Reads the clock for the records that follow. Called between reading sockets and decoding,
@@ -39,25 +64,70 @@ impl Witness {
     }
 
     pub fn see(&mut self, record: Record) {
-        let now = self.now;
-        if let Some(Err(error)) = self.history.as_mut().map(|history| history.write(now, &record)) {
-            (self.history, self.trouble) = (None, Some(error));
+        self.weight += match &record {
+            Record::Sent(request) => request.ops.len(),
+            Record::Update { update, .. } | Record::FirstAnswer { update, .. } => {
+                update.events.len()
+            }
+            Record::Orders { orders, .. } => orders.len(),
+            _ => 0,
         }
-        self.checker.observe(now, record);
+        .max(1);
+        self.records.push((self.now, record));
+        if self.weight >= BATCH_WEIGHT {
+            self.hand_over(false);
+        }
     }
 
-    /// What was gathered since the last call. Fails if the history is no longer being written.
+    fn hand_over(&mut self, wants_summary: bool) {
+        let room = Vec::with_capacity(self.records.len());
+        let records = std::mem::replace(&mut self.records, room);
+        self.weight = 0;
+        // If the thread has ended, its last summary says why.
+        _ = self.batches.send(Batch { records, wants_summary });
+    }
+
+    /// Asks for a summary, and gives those that have come since the last call. Fails if the
+    /// history is no longer being written.
     pub fn summarise(&mut self) -> Result<Summary> {
-        // Flushed each time, so that a run that is killed leaves a history that can be checked.
-        let written = self.trouble.take().map_or(Ok(()), Err);
-        let written = written.and(self.history.as_mut().map_or(Ok(()), HistoryWriter::flush));
-        written.context("cannot write the history")?;
-        Ok(self.checker.take_summary())
+        self.hand_over(true);
+        merged(self.summaries.try_iter())
     }
 
+    /// Waits until everything is checked.
     pub fn finish(mut self) -> Result<Summary> {
-        let mut summary = self.summarise()?;
-        summary.merge(self.checker.into_summary());
-        Ok(summary)
+        self.hand_over(true);
+        drop(self.batches);
+        self.checker.join().ok().context("the checker crashed")?;
+        merged(self.summaries.iter())
     }
+}
+
+/// Gives the last summary once there can be no more batches.
+fn check(
+    mut checker: Checker,
+    mut history: Option<HistoryWriter>,
+    batches: &Receiver<Batch>,
+    summaries: &Sender<Result<Summary>>,
+) -> std::io::Result<Summary> {
+    for Batch { records, wants_summary } in batches {
+        for (at, record) in records {
+            history.as_mut().map_or(Ok(()), |history| history.write(at, &record))?;
+            checker.observe(at, record);
+        }
+        if wants_summary {
+            // Flushed each time, so that a run that is killed leaves a history that can be checked.
+            history.as_mut().map_or(Ok(()), HistoryWriter::flush)?;
+            _ = summaries.send(Ok(checker.take_summary()));
+        }
+    }
+    Ok(checker.into_summary())
+}
+
+fn merged(mut summaries: impl Iterator<Item = Result<Summary>>) -> Result<Summary> {
+    let mut all = summaries.next().transpose()?.unwrap_or_default();
+    for summary in summaries {
+        all.merge(summary?);
+    }
+    Ok(all)
 }

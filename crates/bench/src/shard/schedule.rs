@@ -9,7 +9,7 @@ use crate::workload::{Calls, DrawnCall, Maker, Ops, Seconds, Swing, Workload};
 use kestrel_types::Op;
 use smallvec::smallvec;
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, binary_heap::PeekMut};
 use std::iter::Peekable;
 use std::time::Duration;
 
@@ -88,11 +88,14 @@ impl<'a> Schedule<'a> {
             let ops = smallvec![Op::Withdraw(Box::new(flaky_swing()))];
             return Some(Due { at, client, ops, offer: Offer::Swing });
         }
-        let Reverse((_, client)) = self.turns.pop()?;
+        let mut turn = self.turns.peek_mut()?;
+        let Reverse((_, client)) = *turn;
         let maker = &mut self.makers[client];
         let ops = maker.request(self.workload, time);
-        let next = maker.next_due(self.workload, time);
-        self.turns.extend(next.map(|next| Reverse((next.to_bits(), client))));
+        match maker.next_due(self.workload, time) {
+            Some(next) => *turn = Reverse((next.to_bits(), client)),
+            None => drop(PeekMut::pop(turn)),
+        }
         let bystander = self.first_bystander.is_some_and(|first| client >= first);
         let offer = Offer::Ops { due: at, count: ops.len() as u32, bystander };
         Some(Due { at, client, ops, offer })

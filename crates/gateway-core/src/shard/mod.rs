@@ -2,6 +2,7 @@
 
 mod admission;
 mod connection;
+mod followed;
 mod in_flight;
 mod inbound;
 mod logon;

@@ -125,7 +125,7 @@ impl Shard {
         let mut sample = None;
         for item in chunk.updates.raw() {
             let stream = Stream::Account(decode_prefix(item).expect(FEED).0);
-            let Some(channel) = self.streams.channels.get_mut(&stream) else { continue };
+            let Some(channel) = self.streams.channel(stream) else { continue };
             let Update { head, events } = decode(item).expect(FEED);
             let batch = self.staged.add(channel, (stream, head.seq.0), 0, item);
             if let Some(answer) = head.answer {
@@ -142,7 +142,7 @@ impl Shard {
         let books = chunk.books.raw().map(|item| (2, item));
         for (kind, item) in chunk.trades.raw().map(|item| (1, item)).chain(books) {
             let place = place_of(kind, item);
-            if let Some(channel) = self.streams.channels.get_mut(&place.0) {
+            if let Some(channel) = self.streams.channel(place.0) {
                 self.staged.add(channel, place, kind, item);
             }
         }

@@ -3,7 +3,7 @@
 //! A follower is sent an item only if it is the one after its cursor, be it from history or from
 //! the feed. So the two can overlap freely, and any gap just leads back to history.
 
-use super::{ConnId, Shard, reads::Purpose, recent::Recalled};
+use super::{ConnId, Shard, followed::Followed, reads::Purpose, recent::Recalled};
 use kestrel_types::{client_wire::*, *};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -43,12 +43,27 @@ pub(super) struct Channel {
 
 #[derive(Debug, Default)]
 pub(super) struct Streams {
-    /// Never iterated, so its order does not matter.
+    /// Nothing depends on its order.
     pub channels: FxHashMap<Stream, Channel>,
+    followed: Followed,
     rounds: u64,
 }
 
 impl Streams {
+    /// Quick for the many streams of the feed that nobody here follows.
+    pub fn channel(&mut self, stream: Stream) -> Option<&mut Channel> {
+        self.followed.may_hold(stream).then(|| self.channels.get_mut(&stream))?
+    }
+
+    fn open(&mut self, stream: Stream) -> &mut Channel {
+        if self.followed.is_stale(self.channels.len()) {
+            self.followed = Followed::default();
+            self.channels.keys().for_each(|stream| self.followed.add(*stream));
+        }
+        self.followed.add(stream);
+        self.channels.entry(stream).or_default()
+    }
+
     fn follower(&mut self, stream: Stream, conn: ConnId) -> Option<&mut Follower> {
         self.channels.get_mut(&stream)?.followers.iter_mut().find(|it| it.conn == conn)
     }
@@ -90,7 +105,7 @@ impl Shard {
         if let Some(old) = self.streams.follower(stream, conn) {
             *old = follower;
         } else {
-            self.streams.channels.entry(stream).or_default().followers.push(follower);
+            self.streams.open(stream).followers.push(follower);
             self.connections.all[conn].streams.push(stream);
         }
         round
