@@ -27,9 +27,6 @@ const SILENCE: Duration = Duration::from_secs(2);
 const IDLE_SILENCES: u8 = 4;
 /// Sockets read in one poll, which bounds how long a poll can delay sending.
 const READS_PER_POLL: usize = 128;
-/// The pause after a poll that read all there was, so that a gateway's every write need not wake
-/// the thread. It counts as part of the answers' wait.
-const NAP: Duration = Duration::from_micros(500);
 /// Bytes decoded in one delivery, for the same reason.
 const DELIVERY_BYTES: usize = 8 << 10;
 /// Past this much undecoded input, the rest waits in the sockets.
@@ -201,14 +198,6 @@ impl<T> Swarm<T> {
         }
         let patience =
             if self.arrivals.is_empty() { patience } else { patience.min(self.decode_from - now) };
-        let mut patience = patience;
-        if (1..READS_PER_POLL).contains(&self.events.iter().count())
-            && !patience.is_zero()
-            && std::env::var_os("X_NONAP").is_none()
-        {
-            std::thread::sleep(NAP);
-            patience = patience.saturating_sub(NAP);
-        }
         match self.poll.poll(&mut self.events, Some(patience)) {
             Err(error) if error.kind() == std::io::ErrorKind::Interrupted => return Ok(()),
             other => other?,
