@@ -97,6 +97,7 @@ pub fn run(args: GatewayArgs, routes: impl FnOnce(Handle) -> axum::Router) -> Re
 
     tracing::info!(id = args.id, address = %own.address, http = %own.http, threads, "gateway started");
     let uplink = uplink_task::run(shared, linker, uplink_inbox, shards, to_local);
+    kestrel_priority::Priority::Relay.take();
     runtime::Builder::new_current_thread().enable_all().build()?.block_on(uplink);
     Ok(())
 }

@@ -97,6 +97,7 @@ impl ShardThread {
     }
 
     fn run(mut self, gather: Duration) {
+        kestrel_priority::Priority::Work.take();
         let mut events = Events::with_capacity(EVENTS_MAX);
         let mut report_due = Duration::ZERO;
         let mut has_more = false;

@@ -7,6 +7,7 @@ use kestrel_consensus::Start;
 use kestrel_disk::{Disk, RealDisk};
 use kestrel_log::{Log, Witness};
 use kestrel_net::{ClusterConfig, Linker, NodeName};
+use kestrel_priority::Priority;
 use kestrel_replica::{Config, Stage};
 use kestrel_types::{Genesis, NodeId};
 use std::{path::PathBuf, sync::Arc};
@@ -115,6 +116,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let stages = args.open(&cluster).with_context(in_folder)?;
 
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime.on_thread_start(|| Priority::Relay.take());
     let runtime =
         runtime.worker_threads(cores().min(3)).thread_name("sockets").enable_all().build()?;
     let listener = runtime.block_on(tokio::net::TcpListener::bind(address.listen()?));

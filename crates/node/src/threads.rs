@@ -2,6 +2,7 @@
 
 use crate::wiring::{Wiring, elapsed};
 use crossbeam_channel::Receiver;
+use kestrel_priority::Priority;
 use kestrel_replica::{Input, Kind, Result, Stage};
 
 /// Inputs taken before a stage works on them.
@@ -9,7 +10,7 @@ const BATCH_INPUTS_MAX: usize = 1_024;
 
 /// Runs a stage until it fails.
 pub(crate) fn run(mut stage: Stage, inputs: &Receiver<Input>, mut world: &Wiring) -> Result<()> {
-    yield_to_orders(stage.id().kind);
+    priority(stage.id().kind).take();
     loop {
         let first = match stage.work(&mut world)?.map(|at| at.saturating_sub(elapsed())) {
             Some(wait) if wait.is_zero() => None,
@@ -22,24 +23,13 @@ pub(crate) fn run(mut stage: Stage, inputs: &Receiver<Input>, mut world: &Wiring
     }
 }
 
-/// Lowers the priority of the threads that no acknowledgement waits for.
-fn yield_to_orders(kind: Kind) {
-    let niceness = match kind {
-        Kind::Orderer
-        | Kind::LogWriter
-        | Kind::Decoder
-        | Kind::Executor
-        | Kind::Publisher
-        | Kind::Monitor => {
-            return;
+fn priority(kind: Kind) -> Priority {
+    match kind {
+        Kind::Orderer | Kind::LogWriter | Kind::Decoder | Kind::Publisher => Priority::Relay,
+        Kind::Executor | Kind::Monitor => Priority::Work,
+        Kind::Keeper | Kind::Planner | Kind::LogFetcher | Kind::Librarian => Priority::Soon,
+        Kind::Archivist | Kind::Checkpointer | Kind::Source | Kind::DryRunner => {
+            Priority::Background
         }
-        Kind::Keeper | Kind::Planner | Kind::LogFetcher | Kind::Librarian => 5,
-        Kind::Archivist | Kind::Checkpointer | Kind::Source | Kind::DryRunner => 10,
-    };
-    // Elsewhere, a priority belongs to the whole process.
-    if cfg!(target_os = "linux")
-        && let Err(error) = rustix::process::nice(niceness)
-    {
-        tracing::debug!(%error, "cannot lower a thread's priority");
     }
 }

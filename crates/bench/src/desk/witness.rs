@@ -14,8 +14,6 @@ use std::{thread, time::SystemTime};
 const BATCH_WEIGHT: usize = 512;
 /// Several seconds of one load thread's records.
 const BATCHES_MAX: usize = 512;
-/// That of a replica's planners, which no acknowledgement waits for either.
-const NICENESS: i32 = 5;
 
 /// The wall clock, which every observer of a run shares.
 pub fn wall_clock() -> Millis {
@@ -46,10 +44,7 @@ impl Witness {
         let (batches, inbox) = crossbeam_channel::bounded(BATCHES_MAX);
         let (outbox, summaries) = crossbeam_channel::unbounded();
         let checker = thread::Builder::new().name("checker".into()).spawn(move || {
-            // Elsewhere, a priority belongs to the whole process.
-            if cfg!(target_os = "linux") {
-                _ = rustix::process::nice(NICENESS);
-            }
+            kestrel_priority::Priority::Soon.take();
             let checker = Checker::with_exact_orders_max(exact_orders);
             let last = check(checker, history, &inbox, &outbox);
             _ = outbox.send(last.context("cannot write the history"));

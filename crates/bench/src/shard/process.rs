@@ -71,6 +71,7 @@ pub fn run_process(
 
 impl Process<'_> {
     fn run_thread(&self, share: Share) -> Result<()> {
+        kestrel_priority::Priority::Work.take();
         let link = self.runtime.block_on(self.join(share))?;
         let (cue_sender, cues) = crossbeam_channel::unbounded();
         // Dropping the sender is how the thread learns that the lead is gone.
