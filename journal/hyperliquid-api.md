@@ -44,6 +44,15 @@ network but ccxt signs for the main one, so the signer is recovered under both. 
 wait for a subscription to be confirmed before it orders, while building an account's history takes
 three blocks, so a subscription also sends what happened after it was asked for.
 
+## Who may read an account
+
+Reads carry no signature, so the gateway must judge by where a request comes from. The first design
+showed account data to any caller on loopback whose headers named no other site and no proxy, and had
+a flag to hide it. We guessed that proxies give themselves away. A plain nginx `proxy_pass` does not: it
+rewrites `Host` to the loopback address and adds no header. Through one, another host read an account's
+orders from a gateway with default flags. So the default is now to show them to nobody, and only local
+clusters pass `--local-accounts`.
+
 ## Speed
 
 Single orders, open loop, 5 s, 200 signers, one gateway, one run each, on a 32-core machine that was

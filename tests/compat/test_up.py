@@ -18,7 +18,7 @@ def test_a_first_start_that_is_interrupted_can_be_repeated(tmp_path: Path) -> No
         assert len(venue.info(type="allMids")) == 3
 
 
-def test_abort_messages_and_accounts_can_be_hidden_from_a_proxy(tmp_path: Path) -> None:
+def test_abort_messages_are_hidden_from_a_proxy_and_accounts_by_default(tmp_path: Path) -> None:
     with running(tmp_path, "--traffic") as venue:
 
         def overview(**headers: str) -> str:
@@ -27,12 +27,12 @@ def test_abort_messages_and_accounts_can_be_hidden_from_a_proxy(tmp_path: Path) 
         eventually(lambda: "asked to abort" in overview(), 120)
         assert "asked to abort" not in overview(Via="proxy")
 
-        # A gateway with other flags takes the place of the first, while `up` cannot restart it.
+        # A gateway without flags takes the place of the first, while `up` cannot restart it.
         files = ["--cluster", str(venue.dir / "cluster.toml")]
         os.kill(venue.up, signal.SIGSTOP)
         os.kill(venue.pid("gateway-1"), signal.SIGKILL)
         eventually(lambda: not is_ready(venue.url))
-        with subprocess.Popen([BINARY, "gateway", "--id", "1", "--hide-accounts", *files]) as other:
+        with subprocess.Popen([BINARY, "gateway", "--id", "1", *files]) as other:
             try:
                 eventually(lambda: is_ready(venue.url))
                 question = {"type": "openOrders", "user": venue.wallets[0]["address"]}

@@ -151,7 +151,8 @@ impl LocalCluster {
                 command.args(["--archive-mib", ARCHIVE_MIB]).args(&self.options.replica_args);
             }
             NodeName::Gateway(id) => {
-                command.args(["gateway", "--id", &id.to_string()]).args(&self.options.gateway_args);
+                command.args(["gateway", "--id", &id.to_string(), "--local-accounts"]);
+                command.args(&self.options.gateway_args);
             }
             NodeName::Tool => bail!("a tool is not a node that can be started"),
         }

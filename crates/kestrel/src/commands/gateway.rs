@@ -9,22 +9,23 @@ pub struct GatewayArgs {
     #[command(flatten)]
     gateway: kestrel_gateway::GatewayArgs,
     /// Show any account's orders, fills and balances to whoever reaches the HTTP address, as
-    /// Hyperliquid does. Otherwise they are shown only on loopback
+    /// Hyperliquid does
     #[arg(long)]
     public_accounts: bool,
-    /// Show them to nobody, even on loopback. For a gateway behind a proxy or a tunnel
-    #[arg(long, conflicts_with = "public_accounts")]
-    hide_accounts: bool,
+    /// Show them to callers on this machine, if HTTP is on loopback. A proxy or a tunnel may pass
+    /// for such a caller
+    #[arg(long)]
+    local_accounts: bool,
 }
 
 pub fn run(
-    GatewayArgs { gateway, public_accounts, hide_accounts }: GatewayArgs,
+    GatewayArgs { gateway, public_accounts, local_accounts }: GatewayArgs,
 ) -> anyhow::Result<()> {
     kestrel_gateway::run(gateway, |handle| {
         let own = handle.config().gateway(handle.id());
         let account_data = if public_accounts {
             AccountData::Public
-        } else if !hide_accounts && own.is_ok_and(|own| own.http.is_loopback()) {
+        } else if local_accounts && own.is_ok_and(|own| own.http.is_loopback()) {
             AccountData::Local
         } else {
             AccountData::Hidden
