@@ -95,7 +95,12 @@ pub fn describe(event: &Event, markets: &Markets) -> String {
         }
         Event::Triggered { client_id, .. } => format!("order {client_id} triggered"),
         Event::Transfer { ref amount, reason } => {
-            format!("collateral changed by {}: {}", money(**amount), word(reason))
+            let reason = match reason {
+                TransferReason::Funding(market) => format!("funding in {}", markets.name(market)),
+                TransferReason::Program(program) => format!("program {program}"),
+                plain => word(plain),
+            };
+            format!("collateral changed by {}: {reason}", money(**amount))
         }
         Event::Receipt(ref receipt) => describe_receipt(receipt),
     }
