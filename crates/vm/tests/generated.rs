@@ -1,6 +1,6 @@
 //! A panic in the interpreter would stop every replica, so run it on many random, valid programs.
 //!
-//! `KESTREL_SEEDS` sets how many.
+//! `KESTREL_SEED_COUNT` sets how many.
 
 mod support;
 
@@ -48,7 +48,7 @@ fn generate(seed: u64) -> Option<Vec<u8>> {
 
 #[test]
 fn a_random_program_ends_the_same_way_with_any_limit_that_is_enough() {
-    let seeds = std::env::var("KESTREL_SEEDS").map_or(2_000, |count| count.parse().unwrap());
+    let seeds = std::env::var("KESTREL_SEED_COUNT").map_or(2_000, |count| count.parse().unwrap());
     let mut finished = 0;
     for seed in 0..seeds {
         let Some(wasm) = generate(seed) else { continue };

@@ -7,9 +7,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::{thread, time::Duration};
 
-/// Set `KESTREL_SEEDS` for a longer search.
+/// Set `KESTREL_SEED_COUNT` for a longer search.
 fn for_each_history(check: impl Fn(u64, &Venue)) {
-    let seeds = std::env::var("KESTREL_SEEDS").map_or(25, |count| count.parse().unwrap());
+    let seeds = std::env::var("KESTREL_SEED_COUNT").map_or(25, |count| count.parse().unwrap());
     for seed in 0..seeds {
         println!("seed {seed}");
         check(seed, &random_history(seed));
