@@ -1,13 +1,16 @@
 //! Every build must open, whole, a data folder of each released format.
 //!
-//! A folder in `tests/saved` is one replica's, from a few seconds of `kestrel up --traffic`, merged
-//! and cut with tiny sizes so that it has every kind of file. Never change one to make this pass:
-//! give the format a new version, and save a new folder beside it.
+//! A folder in `tests/saved` is one replica's. `1` is from a few seconds of `kestrel up --traffic`,
+//! merged and cut with tiny sizes so that it has every kind of file. `1-every-operation` is from
+//! `save.sh`. Never change a released one to make this pass: give the format a new version, and save
+//! a new folder beside it.
 
 use kestrel_archive::Archive;
 use kestrel_disk::{Disk, RealDisk, SimDisk};
+use kestrel_log::{Body, Log};
+use kestrel_machine::Machine;
 use kestrel_types::*;
-use std::{fmt::Write, path::Path, sync::Arc};
+use std::{collections::BTreeMap, fmt::Write, path::Path, sync::Arc};
 
 /// A copy in memory, since opening an archive may write to it.
 fn copy_of(folder: &Path) -> Arc<SimDisk> {
@@ -46,9 +49,51 @@ fn contents(disk: Arc<SimDisk>) -> String {
     text
 }
 
+/// A block's items, however it was cut into pieces.
+fn items(chunks: &[Chunk]) -> (Vec<Update>, Vec<Trade>, Vec<BookLevels>, Option<BlockHead>) {
+    (
+        chunks.iter().flat_map(|it| it.updates.iter()).map(Result::unwrap).collect(),
+        chunks.iter().flat_map(|it| it.trades.iter()).map(Result::unwrap).collect(),
+        chunks.iter().flat_map(|it| it.books.iter()).map(Result::unwrap).collect(),
+        chunks.last().and_then(|it| it.close),
+    )
+}
+
+/// Executes the log from its start, and checks that this build would have archived the same.
+/// Gives each boundary's hash, which covers the bytes of every state record.
+fn replay(disk: Arc<SimDisk>) -> String {
+    let (recovered, log) = Log::inspect(disk.clone()).unwrap();
+    let (mut machine, mut text) = (Machine::new(), String::new());
+    let mut blocks = BTreeMap::<_, Vec<_>>::new();
+    for entry in log.read(1, recovered.state.commit, u64::MAX).unwrap() {
+        let Body::Venue(entry) = &entry.body else { continue };
+        if let Some(sealed) = machine.apply(entry).map(|job| job.run()) {
+            writeln!(text, "replayed {} {:032x}", sealed.boundary, sealed.hash.0).unwrap();
+        }
+        while let Some(chunk) = machine.take_output().map(|it| it.encode()) {
+            blocks.entry(chunk.block).or_default().push(chunk);
+        }
+    }
+    let archive = Archive::open(disk, u64::MAX).unwrap().reader();
+    for (block, chunks) in blocks.range(..archive.next().unwrap()) {
+        assert_eq!(items(chunks), items(&archive.blocks(*block, 1).unwrap()[0]), "{block:?}");
+    }
+    text
+}
+
+fn check(name: &str, read: impl Fn(Arc<SimDisk>) -> String) {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/saved").join(name);
+    let expected = std::fs::read_to_string(folder.join("contents.txt")).unwrap_or_default();
+    let found = read(copy_of(&folder));
+    assert!(found == expected, "{name}/contents.txt differs from what was found:\n{found}");
+}
+
 #[test]
 fn a_folder_of_version_1_opens_whole() {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/saved/1");
-    let expected = std::fs::read_to_string(folder.join("contents.txt")).unwrap();
-    assert_eq!(contents(copy_of(&folder)), expected);
+    check("1", contents);
+}
+
+#[test]
+fn every_operation_of_version_1_gives_the_same_records_and_updates_again() {
+    check("1-every-operation", |disk| contents(disk.clone()) + &replay(disk));
 }
