@@ -8,17 +8,19 @@ use std::fs::{File, TryLockError};
 use std::path::Path;
 
 const IDENTITY_FILE: &str = "identity.json";
+const IDENTITY_VERSION: u32 = 1;
 
 /// The replica that a folder belongs to.
 #[derive(Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Owner {
+    version: u32,
     pub cluster: String,
     replica: NodeId,
 }
 
 impl Owner {
     pub fn new(cluster: &ClusterConfig, replica: NodeId) -> Self {
-        Self { cluster: hex::encode(cluster.id), replica }
+        Self { version: IDENTITY_VERSION, cluster: hex::encode(cluster.id), replica }
     }
 }
 
@@ -47,7 +49,11 @@ pub(crate) fn free_bytes(folder: &Path) -> Result<u64> {
 /// Whose a folder is. Fails unless it is a data folder or a finished backup.
 pub(crate) fn owner(folder: &Path) -> Result<Owner> {
     let path = folder.join(IDENTITY_FILE);
-    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&path)?)?);
+    let read = || {
+        let owner: Owner = serde_json::from_slice(&std::fs::read(&path)?)?;
+        ensure!(owner.version == IDENTITY_VERSION, "unknown version {}", owner.version);
+        Ok(owner)
+    };
     read().with_context(|| format!("cannot read {}", path.display()))
 }
 
