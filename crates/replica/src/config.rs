@@ -25,7 +25,8 @@ pub struct Config {
     pub catch_up_boundaries: u64,
     /// The archive's retention.
     pub archive_bytes: u64,
-    /// How many closed blocks a feed can go back.
+    /// How many closed blocks a feed can go back, within a limit on their bytes. It must outlast a
+    /// restart of all replicas, or every client has to resume from the archive.
     pub feed_blocks: usize,
     /// Whether it obeys injected faults.
     pub allow_faults: bool,
@@ -46,7 +47,7 @@ impl Config {
             merge_bytes_per_s: 48 << 20,
             catch_up_boundaries: 2,
             archive_bytes: 1 << 30,
-            feed_blocks: 66,
+            feed_blocks: 3_300,
             allow_faults: false,
             stopwatch: None,
         }

@@ -2,11 +2,12 @@
 
 use crate::{Result, stage::*};
 use kestrel_archive::ArchiveReader;
-use kestrel_types::*;
+use kestrel_types::{node_wire::QUERY_TIMEOUT_MS, *};
 use std::{collections::VecDeque, time::Duration};
 
 const WAITING_MAX: usize = 50_000;
-const PATIENCE: Duration = Duration::from_secs(2);
+/// Under overload every lookup waits this long, so its reply must still be in time after it.
+const PATIENCE: Duration = Duration::from_millis(QUERY_TIMEOUT_MS / 2);
 const POLL: Duration = Duration::from_millis(1);
 
 pub(crate) struct Lookup {
@@ -69,5 +70,58 @@ impl Logic for Librarian {
         let reply = if now > deadline { Err(QueryError::Busy) } else { self.look_up(wanted) };
         caller.reply(world, reply.map(|reply| (head, reply)));
         Ok(AGAIN)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Now, PeerMessage};
+    use kestrel_archive::Archive;
+    use kestrel_disk::SimDisk;
+    use kestrel_types::node_wire::FromReplica;
+    use std::sync::Arc;
+
+    /// A lookup's id is when it was asked, and each that is served takes 10 ms.
+    #[derive(Default)]
+    struct Gateway {
+        now_ms: u64,
+        waits_ms: Vec<u64>,
+    }
+
+    impl World for Gateway {
+        fn now(&self) -> Now {
+            Now { elapsed: Duration::from_millis(self.now_ms), wall: Millis(0) }
+        }
+        fn to_link(&mut self, _: LinkId, message: FromReplica) {
+            if let FromReplica::Reply { id, result: Ok(_) } = message {
+                self.now_ms += 10;
+                self.waits_ms.push(self.now_ms - id);
+            }
+        }
+        fn post(&mut self, _: Input) {}
+        fn to_peer(&mut self, _: NodeId, _: PeerMessage) {}
+        fn to_all_links(&mut self, _: FromReplica) {}
+    }
+
+    #[test]
+    fn an_overloaded_librarian_serves_only_lookups_that_are_still_awaited() {
+        let head = BlockHead { id: BlockId::FIRST, ..BlockHead::default() };
+        let mut archive = Archive::open(Arc::new(SimDisk::new(0)), 1 << 20).unwrap();
+        archive.append(&[Chunk { block: head.id, close: Some(head), ..Chunk::default() }]).unwrap();
+        let (mut librarian, mut gateway) = (Librarian::new(archive.reader()), Gateway::default());
+        while gateway.now_ms < 5 * QUERY_TIMEOUT_MS {
+            for _ in 0..3 {
+                let caller = Caller { link: LinkId(0), id: gateway.now_ms };
+                let stream = Stream::Account(AccountId(1));
+                let wanted = Wanted::History { stream, after: 0, limit: 1, end: 0 };
+                librarian.handle(Lookup { caller, head, wanted }, &mut gateway).unwrap();
+            }
+            let served = gateway.waits_ms.len();
+            while gateway.waits_ms.len() == served {
+                assert_eq!(librarian.work(&mut gateway).unwrap(), AGAIN);
+            }
+        }
+        assert!(gateway.waits_ms.iter().all(|wait| *wait < QUERY_TIMEOUT_MS));
     }
 }

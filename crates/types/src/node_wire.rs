@@ -41,6 +41,8 @@ pub enum FromReplica {
 
 /// Time between pulses.
 pub const PULSE_MS: u64 = 20;
+/// How long a gateway waits for the reply to a query. It drops a later one.
+pub const QUERY_TIMEOUT_MS: u64 = 2_000;
 
 /// What a gateway needs in order to route and to admit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

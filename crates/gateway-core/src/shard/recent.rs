@@ -75,8 +75,8 @@ pub(super) fn place_of(kind: u8, item: &[u8]) -> (Stream, u64) {
 pub(super) enum Recalled {
     /// The items after the cursor. Empty if the cursor is the stream's end as of the last close.
     Page(Vec<(BlockHead, StreamItem)>),
-    /// Only the archive can tell.
-    Unknown,
+    /// Only the archive can tell. The items after this many are at hand, if it is given.
+    Unknown(Option<u64>),
     /// The budget ran out. What was done is not lost.
     Later,
 }
@@ -103,6 +103,7 @@ impl Recent {
 
     /// Looks for a stream's items above `cursor`, and takes the work from `budget`.
     pub fn recall(&self, stream: Stream, cursor: u64, budget: &mut usize) -> Recalled {
+        let mut missing = None;
         for (at, block) in self.blocks.iter().enumerate().rev() {
             if block.index.get().is_none() {
                 if *budget == 0 {
@@ -115,14 +116,14 @@ impl Recent {
             let entries = block.entries(stream);
             let Some(first) = entries.first().map(|entry| block.seq(entry)) else { continue };
             match cursor.checked_sub(first - 1) {
-                None => {}
+                None => missing = Some(first - 1 - cursor),
                 Some(known) if known > entries.len() as u64 => break,
                 Some(known) => {
                     return Recalled::Page(self.page(stream, at, known as usize, budget));
                 }
             }
         }
-        Recalled::Unknown
+        Recalled::Unknown(missing)
     }
 
     fn page(

@@ -217,9 +217,13 @@ impl Shard {
             Recalled::Page(page) if !page.is_empty() || joined <= self.closed => {
                 self.send_page(conn, stream, cursor, page);
             }
-            Recalled::Page(_) | Recalled::Unknown => {
-                let query =
-                    Query::History { stream, after: cursor, limit: self.settings.history_page };
+            recalled => {
+                // Each item can cost the archive a page, so it is asked only for what is missing.
+                let mut limit = self.settings.history_page;
+                if let Recalled::Unknown(Some(missing)) = recalled {
+                    limit = missing.min(limit.into()) as u32;
+                }
+                let query = Query::History { stream, after: cursor, limit };
                 return Some((joined.max(self.closed), query));
             }
         }

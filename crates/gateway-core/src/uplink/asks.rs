@@ -5,7 +5,7 @@ use crate::ToShard;
 use kestrel_types::{node_wire::*, *};
 use std::{cmp::Reverse, time::Duration};
 
-const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+const QUERY_TIMEOUT: Duration = Duration::from_millis(QUERY_TIMEOUT_MS);
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(60);
 /// For this long after a replica could not answer, queries go to others first.
 const PASS_OVER: Duration = Duration::from_secs(1);

@@ -127,6 +127,17 @@ fn a_recent_cursor_needs_no_archive() {
 }
 
 #[test]
+fn the_archive_is_asked_only_for_what_the_gateway_no_longer_has() {
+    let mut rig = Rig::new(1, Settings::default());
+    emit_for_ms(&mut rig, 35_000);
+    let user = rig.add(session(1, 0, Updates::After(UpdateSeq(0))));
+    rig.run_ms(500);
+    let history = rig.venue.history(ACCOUNT);
+    assert_eq!(rig.users[user].updates(), history);
+    assert!((1..history.len() / 8).contains(&rig.venue.items_read.get()));
+}
+
+#[test]
 fn a_read_that_one_replica_fails_goes_to_another() {
     for sound in NODES {
         let mut rig = Rig::new(1, Settings { recent_bytes_max: 0, ..Settings::default() });

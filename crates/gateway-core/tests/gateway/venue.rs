@@ -26,6 +26,8 @@ pub struct Venue {
     pub feed_floor: BlockId,
     /// Updates up to this number are in no archive any more.
     pub archive_floor: u64,
+    /// Items that the archive has been made to read.
+    pub items_read: std::cell::Cell<usize>,
 }
 
 pub fn secret(account: AccountId, key: KeyId) -> kestrel_client::SigningKey {
@@ -44,6 +46,7 @@ impl Venue {
             revoked: BTreeSet::new(),
             feed_floor: BlockId::FIRST,
             archive_floor: 0,
+            items_read: Default::default(),
         }
     }
 
@@ -124,6 +127,7 @@ impl Venue {
             Query::History { after, .. } if after < self.archive_floor => Err(QueryError::TooOld)?,
             Query::History { stream: Stream::Account(of), after, limit } => {
                 let page = self.history(of).into_iter().skip(after as usize).take(limit as usize);
+                self.items_read.set(self.items_read.get() + page.len());
                 Reply::History(page.map(|(head, it)| (head, StreamItem::Update(it))).collect())
             }
             Query::FirstAnswer(lead) if lead.first.0 <= self.archive_floor => {

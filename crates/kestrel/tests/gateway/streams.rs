@@ -72,3 +72,26 @@ async fn a_reader_that_stops_is_dropped_and_resumes_without_loss() -> Result<()>
     assert!(pump(&mut stalled, &mut venue.dial(2).await?, is_last).await?);
     Ok(())
 }
+
+/// As after a slow restart of all replicas, which close blocks for a while before they serve.
+#[tokio::test]
+async fn a_gateway_that_missed_ten_quiet_seconds_keeps_its_clients() -> Result<()> {
+    let mut venue = Venue::start(&[]).await?;
+    let key = venue.open_account().await?;
+    let (mut reader, mut socket) = (session(&key, Updates::FromNow), venue.dial(1).await?);
+    assert!(pump(&mut reader, &mut socket, |it| matches!(it, Notice::Ready(_))).await?);
+
+    let client = venue.client(Some(&key), Some(2)).await?;
+    venue.cluster.pause(NodeName::Gateway(1))?;
+    // A new link must ask for the missed blocks. An old one would still hold them.
+    for id in (1..=3).map(NodeId) {
+        venue.cluster.restart(NodeName::Replica(id))?;
+    }
+    venue.cluster.leader().await?;
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    let last = client.request(vec![order(1, Side::Sell, 1_500)]).await?.update.head.seq;
+    venue.cluster.resume(NodeName::Gateway(1))?;
+    let is_last = |it| matches!(it, Notice::Item { item, .. } if item.place().1 == last.0);
+    assert!(pump(&mut reader, &mut socket, is_last).await?, "the reader was sent away");
+    Ok(())
+}
