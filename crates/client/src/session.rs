@@ -415,3 +415,45 @@ impl<T> Unanswered<T> {
         self.sent = true;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MARKET: MarketId = MarketId(3);
+    const STREAM: Stream = Stream::Trades(MARKET);
+
+    /// The numbers and sizes that a follower at trade 4 gets from runs of these firsts and counts.
+    /// Each run has the terms of two trades.
+    fn follow(runs: &[(u64, u32)]) -> Result<Vec<(u64, u64)>, SessionError> {
+        let (mut session, mut bytes, mut got) = (Session::<()>::guest(), Vec::new(), Vec::new());
+        session.subscribe(STREAM, Some(4));
+        for &(first, count) in runs {
+            let terms = codec::encode(&[1, 2].map(|lots| (Ticks(900), Lots(lots), Side::Sell)));
+            let run =
+                TradeRun { market: MARKET, first: TradeSeq(first), count, terms: terms.into() };
+            frame::put(&FromGateway::Trades(run), &mut bytes);
+        }
+        session.receive(&bytes, |notice| match notice {
+            Notice::Item { item: StreamItem::Trade(it), .. } => got.push((it.seq.0, it.lots.0)),
+            other => panic!("{other:?} is not a trade"),
+        })?;
+        Ok(got)
+    }
+
+    #[test]
+    fn runs_become_numbered_trades() {
+        assert_eq!(follow(&[(5, 2), (7, 2)]), Ok(vec![(5, 1), (6, 2), (7, 1), (8, 2)]));
+    }
+
+    #[test]
+    fn a_run_that_skips_repeats_or_miscounts_is_an_error() {
+        for got in [6, 8] {
+            let gap = SessionError::Gap { stream: STREAM, after: 6, got };
+            assert_eq!(follow(&[(5, 2), (got, 2)]), Err(gap));
+        }
+        for count in [1, 3, u32::MAX] {
+            assert!(matches!(follow(&[(5, count)]), Err(SessionError::Malformed(_))));
+        }
+    }
+}

@@ -1,8 +1,9 @@
 //! One shard's poll loop.
 //!
 //! A busy thread naps between rounds, so that a round reads many sockets and no client's packet
-//! has to wake it. A block's close ends the nap, and goes before any reading. A slow block's
-//! output does not: it is written a little in each round, so that no request misses its block.
+//! has to wake it. A block's close ends the nap, and its first answers go before any reading. The
+//! rest, and then what is less urgent, are written some in each round, so that no request misses
+//! its block while the thread writes.
 
 use crate::{shared::Shared, socket::Socket};
 use kestrel_gateway_core::{ConnId, Shard, ToShard, Urgency};
@@ -22,6 +23,8 @@ const READ_BYTES: usize = 64 << 10;
 /// A round that reads fewer sockets is not followed by a nap.
 const BUSY_SOCKETS: usize = 2;
 
+/// A round's urgent writes, beyond one for each socket that it read. They take about 4 ms.
+const URGENT_WRITES_MAX: usize = 256;
 /// The writes of a round that are not urgent. They take about half a millisecond.
 const LEISURELY_WRITES_MAX: usize = 48;
 
@@ -67,6 +70,8 @@ pub(crate) struct ShardThread {
     sockets: SecondaryMap<ConnId, Socket>,
     readable: VecDeque<ConnId>,
     buffer: Vec<u8>,
+    /// When each fast block arrived whose answers are not all written.
+    fanning_out: Vec<Duration>,
 }
 
 impl ShardThread {
@@ -89,6 +94,7 @@ impl ShardThread {
             sockets: SecondaryMap::new(),
             readable: VecDeque::new(),
             buffer: vec![0; READ_BYTES],
+            fanning_out: Vec::new(),
         };
         let spawned = thread::Builder::new()
             .name(format!("shard-{index}"))
@@ -115,8 +121,9 @@ impl ShardThread {
                 self.take_inputs();
             }
             self.shared.poll(self.index, &mut self.shard, &mut report_due);
-            self.write_urgent();
-            has_more = self.write_some() || !self.readable.is_empty();
+            has_more = self.write_urgent(URGENT_WRITES_MAX + sockets)
+                || self.write_some(Urgency::Low, LEISURELY_WRITES_MAX)
+                || !self.readable.is_empty();
             if sockets >= BUSY_SOCKETS && !has_more {
                 thread::park_timeout((round_start + gather).saturating_sub(self.shared.now()));
             }
@@ -139,11 +146,11 @@ impl ShardThread {
         };
         let clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         self.shard.handle(heard, message);
-        self.write_urgent();
         if head.id.lane == Lane::Fast {
             self.shard.stats.close.record(clock.saturating_sub(Duration::from_millis(head.time.0)));
-            self.shard.stats.fan_out.record(self.shared.now() - heard);
+            self.fanning_out.push(heard);
         }
+        self.write_urgent(URGENT_WRITES_MAX);
     }
 
     fn adopt(&mut self, stream: TcpStream) {
@@ -186,16 +193,20 @@ impl ShardThread {
         self.shard.receive(self.shared.now(), conn, &self.buffer[..count]);
     }
 
-    fn write_urgent(&mut self) {
-        while let Some(conn) = self.shard.next_dirty(Urgency::High) {
-            self.write(conn);
+    /// Says whether there may be more.
+    fn write_urgent(&mut self, count: usize) -> bool {
+        let has_more = self.write_some(Urgency::High, count);
+        if !has_more {
+            for heard in self.fanning_out.drain(..) {
+                self.shard.stats.fan_out.record(self.shared.now() - heard);
+            }
         }
+        has_more
     }
 
     /// Says whether there may be more.
-    fn write_some(&mut self) -> bool {
-        (0..LEISURELY_WRITES_MAX)
-            .all(|_| self.shard.next_dirty(Urgency::Low).map(|conn| self.write(conn)).is_some())
+    fn write_some(&mut self, at_least: Urgency, count: usize) -> bool {
+        (0..count).all(|_| self.shard.next_dirty(at_least).map(|conn| self.write(conn)).is_some())
     }
 
     fn write(&mut self, conn: ConnId) {

@@ -126,3 +126,27 @@ fn merged(mut summaries: impl Iterator<Item = Result<Summary>>) -> Result<Summar
     }
     Ok(all)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use kestrel_types::*;
+
+    #[test]
+    fn every_record_is_checked_and_so_a_gap_before_the_last_is_found() {
+        let mut witness = Witness::new(None, 0).unwrap();
+        let mut all = Summary::default();
+        for seq in (1..=2_000).chain([2_002]) {
+            let (market, seq, bids, asks) = (MarketId(0), BookSeq(seq), Vec::new(), Vec::new());
+            let delta = BookLevels { market, seq, bids, asks };
+            witness.see(Record::Book { reader: 0, block: BlockHead::default(), delta });
+            if seq.0 % 700 == 0 {
+                all.merge(witness.summarise().unwrap());
+            }
+        }
+        all.merge(witness.finish().unwrap());
+        let verdict = all.finish();
+        assert_eq!(verdict.coverage.stream_items, 2_001);
+        assert!(format!("{verdict:?}").contains("item 2002"), "{verdict:?}");
+    }
+}
