@@ -65,7 +65,29 @@ not built: it would hand the gateways tidier traffic than real makers send.
 `crowd` cost the generator 8 cores, against 3.5 for `peak` at the same rate. The guess was the
 sockets. The profile put 58% in user code: 1,200 watchers of the hot market each decode and check
 the same trades. Now the checker sees each trade once on each thread, and other copies are compared
-with that one. Each watcher still decodes its own bytes and checks its own numbering.
+with that one. Each watcher still decoded its own bytes, which took 2.6 cores.
+
+Trades now come [in runs](gateway-fan-out.md#100000-connections). A watcher checks each run's first number against its
+own cursor. If the run's block and bytes equal those of one that its thread has decoded, there is nothing more to learn
+from it. Any other run is decoded, and compared trade by trade as before.
+
+### A thread for the checker
+
+In `crowd`, requests were sent 200 to 500 ms late at p99, by threads that used half a core each. They spent the other half
+waiting for one. Checking is the only part of their work that can wait, so it moved to a thread of low priority, behind a
+queue that holds several seconds. That took 0.8 of 7.2 cores off the sending threads. It saves no CPU, and its effect on
+the tail was not measured alone.
+
+These were tried too, in 15 s runs of `crowd` at 56b756b on one noisy 32-core machine:
+
+| | Order p99, ms | Sent late, p99, ms | Sending threads' cores |
+|---|---|---|---|
+| 16 threads, which nap 0.5 ms after reading so that not every answer wakes them | 592, 505, 217 | 301, 260, 43 | 6.5, 6.4, 6.4 |
+| The same without the nap (`X_NONAP`) | 332 | 91 | 6.6 |
+| 32 threads, with the nap | 443 | 28 | 7.2 |
+
+The nap saved next to nothing and adds to every wait, so it was dropped. More threads send sooner, but take the
+time from the gateways.
 
 ## What it costs
 
