@@ -59,6 +59,8 @@ impl Scenario {
             let mut text = String::new();
             std::fs::File::open(path)?.take(FILE_BYTES_MAX + 1).read_to_string(&mut text)?;
             ensure!(text.len() as u64 <= FILE_BYTES_MAX, "it is over {FILE_BYTES_MAX} bytes");
+            // The defaults are the peak load, which a file that lost its text should not start.
+            ensure!(!text.trim().is_empty(), "it is empty");
             Self::parse(&text)
         };
         read().with_context(|| format!("cannot use the scenario {}", path.display()))

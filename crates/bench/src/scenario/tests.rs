@@ -26,6 +26,12 @@ fn a_file_saved_on_windows_reads_the_same() {
 }
 
 #[test]
+fn an_empty_file_is_refused() {
+    let error = Scenario::load("/dev/null".as_ref()).unwrap_err();
+    assert!(format!("{error:#}").ends_with("it is empty"));
+}
+
+#[test]
 fn a_bad_scenario_is_refused_with_its_cause() {
     for (text, cause) in [
         ("maker = 1", "unknown field `maker`"),
