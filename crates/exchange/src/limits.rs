@@ -17,6 +17,8 @@ pub const LOT_VALUE_MAX: u64 = 10u64.pow(14);
 pub const AMOUNT_MAX: Atoms = Atoms(10i128.pow(24));
 
 pub const POSITION_LOTS_MAX: Lots = Lots(1 << 40);
+/// Reduce-only fills can take exposure past a position limit. No order may leave it above this.
+pub const EXPOSURE_MAX: i64 = 1 << 42;
 pub const MARKET_NAME_BYTES_MAX: usize = 32;
 pub const LOT_DECIMALS_MAX: u8 = 18;
 pub const FEE_MAX: Ppm = Ppm(100_000);

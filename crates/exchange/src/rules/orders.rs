@@ -1,7 +1,7 @@
 //! Placing, replacing and cancelling one order.
 
 use super::matching::Taker;
-use crate::limits::{check, check_size};
+use crate::limits::{EXPOSURE_MAX, check, check_size};
 use crate::state::{StakeId, counted_lots};
 use crate::{Exchange, Output};
 use kestrel_book::{Flags, ORDERS_MAX, Resting, Slot};
@@ -129,7 +129,7 @@ impl Exchange {
         let before = reach.exposure();
         let after = reach.exposure_with(order.side, order.lots.0 as i64 - freed);
         // Whether exposure rises is a coin toss for a maker, so that is tested last.
-        if after as u64 > market.terms().position_max.0 && after > before {
+        if after as u64 > market.terms().position_max.0 && after > before.min(EXPOSURE_MAX) {
             return Err(Reject::PositionLimit);
         }
         check(self.can_price(id) || after <= before, Reject::StalePrice)?;

@@ -19,7 +19,7 @@ pub struct StakeSlot {
     pub stake: Stake,
 }
 
-/// Sizes are below 2⁴², which leaves the low bits of their words for small fields.
+/// Sizes are below 2⁴³, which leaves the low bits of their words for small fields.
 const SIZE_UNIT: i64 = 1 << 16;
 const MARKET_MASK: i64 = MARKETS_MAX as i64 - 1;
 const ISOLATED: i64 = MARKETS_MAX as i64;

@@ -171,3 +171,25 @@ fn a_stale_mark_stops_withdrawals_and_new_risk_but_not_the_way_out() {
     desk.script("mark 0 100\n 3 buy 1@90 #1");
     assert_eq!(desk.apply(4, adjust(-1)), "4 Done");
 }
+
+/// A reduce-only fill raises exposure past `position_max`, and the other side may then match it.
+#[test]
+fn open_sizes_cannot_be_ratcheted_up_without_end() {
+    let mut desk = Desk::new(FREE, &[100], &[10i128.pow(24); 2]);
+    let mut ids = 1..;
+    let mut send = |account, count, text: &str| {
+        let text = text.replace('@', " 68719476735@");
+        let mut orders = ids.by_ref().take(count).map(|id| op(&format!("{text} #{id}")));
+        orders.any(|order| desk.apply(account, order) == "1 PositionLimit")
+    };
+    assert!(!send(1, 16, "buy@99") && !send(1, 16, "sell@101"));
+    let is_stopped = (0..200).any(|_| {
+        send(2, 16, "buy@101 ioc");
+        let refused = send(1, 16, "buy@99");
+        send(2, 16, "sell@100");
+        send(1, 16, "buy@100 ioc reduce");
+        refused || send(1, 32, "sell@101")
+    });
+    let position = &desk.account(1).positions[0];
+    assert!(is_stopped && (1 << 41..1 << 43).contains(&position.bid_lots.0), "{position:?}");
+}

@@ -153,6 +153,7 @@ impl Exchange {
         wallet.stake_mut(market).open[side as usize] +=
             new.counted_lots() - old.map_or(0, |old| old.counted_lots());
         let exposure = wallet.stake(market).exposure();
+        need(new.counted_lots() == 0 || exposure <= 1 << 42, Reject::PositionLimit)?;
         if exposure > before.exposure() {
             let position_max = self.market(market).spec.terms.position_max.0.into();
             need(exposure <= position_max, Reject::PositionLimit)?;
