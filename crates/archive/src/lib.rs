@@ -8,6 +8,7 @@ mod index;
 mod page;
 mod reader;
 mod segment;
+mod shelf;
 
 pub use reader::ArchiveReader;
 
@@ -69,7 +70,7 @@ impl Archive {
 
     /// A handle for reading on any thread. It sees each block once `append` has returned.
     pub fn reader(&self) -> ArchiveReader {
-        ArchiveReader { disk: self.disk.clone(), segments: self.segments.clone() }
+        ArchiveReader { disk: self.disk.clone(), segments: self.segments.clone(), shelf: None }
     }
 
     /// Adds a closed block, given as all its pieces. It is durable after the next [`Self::sync`].

@@ -62,11 +62,6 @@ impl Page {
             .chain(placed(&self.chunk.trades, Stream::Trades))
             .chain(placed(&self.chunk.books, Stream::Book))
     }
-
-    /// The number and encoding of each item of one stream.
-    pub fn items_of(&self, stream: Stream) -> impl Iterator<Item = (u64, &[u8])> {
-        self.items().filter(move |item| item.0 == stream).map(|(_, number, raw)| (number, raw))
-    }
 }
 
 /// Appends a compressed, checksummed frame. `place` says where it belongs, so that a frame

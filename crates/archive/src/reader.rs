@@ -1,7 +1,8 @@
 //! Reading whole blocks, a stream's history, and the first answer to a request.
 
-use crate::page::{Page, damaged};
+use crate::page::damaged;
 use crate::segment::{Pages, Segment};
+use crate::shelf::{Shelf, Sorted};
 use kestrel_disk::Disk;
 use kestrel_types::*;
 use std::{cmp::Ordering, io, sync::Arc};
@@ -16,18 +17,22 @@ const SEARCH_PAGES_MAX: u32 = 20_000;
 pub struct ArchiveReader {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) segments: crate::Segments,
+    pub(crate) shelf: Option<Arc<Shelf>>,
 }
 
 /// One stream's pages within one segment. There is at least one.
-struct Trail {
+struct Trail<'a> {
     stream: Stream,
+    segment: &'a Arc<Segment>,
+    shelf: Option<&'a Shelf>,
     pages: Pages,
     offsets: Vec<u64>,
 }
 
-impl Trail {
-    fn page(&self, at: usize) -> io::Result<Page> {
-        Ok(self.pages.read(self.offsets[at])?.0)
+impl Trail<'_> {
+    fn page(&self, at: usize) -> io::Result<Arc<Sorted>> {
+        let read = || Ok(Arc::new(Sorted::new(&self.pages.read(self.offsets[at])?.0)));
+        self.shelf.map_or_else(read, |shelf| shelf.page(self.segment, self.offsets[at], read))
     }
 
     /// The number of the stream's first item in one of its pages.
@@ -48,6 +53,11 @@ impl Trail {
 }
 
 impl ArchiveReader {
+    /// A reader that keeps the pages of its lookups, up to 256 MiB, until it is dropped.
+    pub fn keeping_pages(&self) -> Self {
+        Self { shelf: Some(Arc::default()), ..self.clone() }
+    }
+
     /// The oldest block kept, unless the archive is empty.
     pub fn first(&self) -> Option<BlockId> {
         self.segments.read().front().map(|segment| segment.first)
@@ -175,12 +185,17 @@ impl ArchiveReader {
         self.segments.read().iter().cloned().collect()
     }
 
-    fn trail(&self, segment: &Segment, stream: Stream) -> io::Result<Option<Trail>> {
+    fn trail<'a>(
+        &'a self,
+        segment: &'a Arc<Segment>,
+        stream: Stream,
+    ) -> io::Result<Option<Trail<'a>>> {
         let offsets = segment.offsets_of(&*self.disk, stream)?;
         if offsets.is_empty() {
             return Ok(None);
         }
-        Ok(Some(Trail { stream, offsets, pages: segment.pages(&*self.disk)? }))
+        let (shelf, pages) = (self.shelf.as_deref(), segment.pages(&*self.disk)?);
+        Ok(Some(Trail { stream, segment, shelf, offsets, pages }))
     }
 }
 

@@ -178,3 +178,22 @@ fn rot_is_found_and_mended_in_place_from_a_peers_copy() {
         assert!(files(&disk) == intact, "seed {seed}: {flips:?}");
     }
 }
+
+#[test]
+fn a_reader_that_keeps_pages_gives_the_same_history_even_after_the_archive_is_refilled() {
+    let mut archive = filled(&Arc::new(SimDisk::new(4)), 2 << 20, &[]);
+    let keeper = archive.reader().keeping_pages();
+    for seed in [4, 5] {
+        let blocks = blocks(seed, 30);
+        archive.clear().unwrap();
+        blocks.iter().for_each(|block| archive.append(block).unwrap());
+        for account in ACCOUNTS {
+            let end = of_account(&blocks, account).len() as u64;
+            let stream = Stream::Account(AccountId(account));
+            for after in [0, end / 2, 0] {
+                let plain = archive.reader().history(stream, after, 3_000, end).unwrap();
+                assert_eq!(keeper.history(stream, after, 3_000, end).unwrap(), plain);
+            }
+        }
+    }
+}

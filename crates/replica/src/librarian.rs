@@ -8,6 +8,9 @@ use std::{collections::VecDeque, time::Duration};
 const WAITING_MAX: usize = 50_000;
 /// Under overload every lookup waits this long, so its reply must still be in time after it.
 const PATIENCE: Duration = Duration::from_millis(QUERY_TIMEOUT_MS / 2);
+/// With this many lookups waiting, pages are kept until [`RUSH_LASTS`] has passed without as many.
+const RUSH: usize = 64;
+const RUSH_LASTS: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(1);
 
 pub(crate) struct Lookup {
@@ -29,22 +32,23 @@ pub(crate) enum Wanted {
 
 pub(crate) struct Librarian {
     archive: ArchiveReader,
+    /// A reader that keeps pages, and until when.
+    rush: Option<(ArchiveReader, Duration)>,
     waiting: VecDeque<(Duration, Lookup)>,
 }
 
 impl Librarian {
     pub fn new(archive: ArchiveReader) -> Self {
-        Self { archive, waiting: VecDeque::new() }
+        Self { archive, rush: None, waiting: VecDeque::new() }
     }
 
     fn look_up(&self, wanted: Wanted) -> std::result::Result<Reply, QueryError> {
+        let archive = self.rush.as_ref().map_or(&self.archive, |(reader, _)| reader);
         match wanted {
             Wanted::History { stream, after, limit, end } => {
-                self.archive.history(stream, after, limit, end).map(Reply::History)
+                archive.history(stream, after, limit, end).map(Reply::History)
             }
-            Wanted::FirstAnswer(request) => {
-                self.archive.first_answer(request).map(Reply::FirstAnswer)
-            }
+            Wanted::FirstAnswer(request) => archive.first_answer(request).map(Reply::FirstAnswer),
         }
     }
 }
@@ -63,9 +67,15 @@ impl Logic for Librarian {
 
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
         let (now, next) = (world.elapsed(), self.archive.next().unwrap_or(BlockId::FIRST));
+        if self.waiting.len() >= RUSH {
+            let (_, until) = self.rush.get_or_insert_with(|| (self.archive.keeping_pages(), now));
+            *until = now + RUSH_LASTS;
+        }
+        self.rush.take_if(|(_, until)| now >= *until);
         let due = self.waiting.pop_front_if(|(deadline, it)| it.head.id < next || now > *deadline);
         let Some((deadline, Lookup { caller, head, wanted })) = due else {
-            return Ok(self.waiting.front().map(|_| now + POLL));
+            let rush_ends = self.rush.as_ref().map(|(_, until)| *until);
+            return Ok(self.waiting.front().map(|_| now + POLL).or(rush_ends));
         };
         let reply = if now > deadline { Err(QueryError::Busy) } else { self.look_up(wanted) };
         caller.reply(world, reply.map(|reply| (head, reply)));
