@@ -75,3 +75,22 @@ all. So there can be more planners than before, for catching up, while fewer run
 no time while it holds a lock stops the matching thread too: one replica in that run took 471 ms to settle.
 
 **The window** grew from 72 to 85 ms, because the held orders now take 13 ms. A block that fits uses no more of it.
+
+## Short time slices
+
+On slower hosts `peak` still gave 115 to 117 ms, with ten cores idle and the ordering threads waiting five times as long as they
+ran. A thread that wakes beside a busy one waits out that one's slice, and an order wakes a dozen. So those
+threads now ask for slices of 0.3 or 0.7 ms. The rival was to rest all planners but the first for 15 ms on either side of each close.
+Both are in c3bdfb6. Order p99 in ms, from 12 s runs on one 32-core EPYC, two to a row, built with fat LTO:
+
+| | `peak` | `crowd` |
+|---|---|---|
+| Default slices (`X_NOSLICE`) | 117.0, 115.2 | 240, 218 |
+| Short slices | 111.3, 111.9 | 293, 267 |
+| And resting planners (`X_PHASE`) | 111.0; 170 with the host contended | 264; 481 with the host contended |
+
+Short slices stay, since `peak` is the contract. They seem to cost `crowd`, where no core is free and threads only take
+turns more often, although a pair on another machine went the other way (303 to 254). Resting the planners gained nothing, and was taken out.
+
+Fat LTO took 3 to 18% off matching in the `speed` example, but did not show in `peak`, and makes a release build take
+214 s instead of 65. It is not used.

@@ -26,7 +26,6 @@ impl Priority {
             Self::Soon => (5, 3_000),
             Self::Background => (10, 3_000),
         };
-        let slice_us = if std::env::var_os("X_NOSLICE").is_some() { 0 } else { slice_us };
         set(niceness, slice_us);
     }
 }

@@ -19,18 +19,11 @@ pub(crate) struct Assignment {
     pub plan: Plan,
     /// When its boundary was sealed, or none if the replica is behind and needs it at once.
     pub sealed_at: Option<Duration>,
-    pub closed_at: Duration,
 }
 
 impl Assignment {
     fn can_spare(&self, planner: u32, now: Duration) -> bool {
         self.sealed_at.is_some_and(|sealed_at| {
-            if std::env::var_os("X_PHASE").is_some() {
-                let ms = now.saturating_sub(self.closed_at).as_millis() % 100;
-                if (ms >= 85 || ms < 15) && now < sealed_at + PACE.end {
-                    return true;
-                }
-            }
             let spent = now.saturating_sub(sealed_at + PACE.start + STAGGER * planner);
             self.plan.progress() >= spent.div_duration_f64(PACE.end - PACE.start)
         })

@@ -82,10 +82,7 @@ impl Executor {
         facts.state_bytes = machine.state_bytes();
         drop(facts);
         world.send(ToPublisher::Resume(machine.head().id));
-        self.plan(
-            Some(Assignment { plan: machine.plan(), sealed_at: None, closed_at: Duration::ZERO }),
-            world,
-        );
+        self.plan(Some(Assignment { plan: machine.plan(), sealed_at: None }), world);
         let (intake, matching) = (Intake::after(position.index, world), Duration::ZERO);
         self.running = Some(Running { machine, position, intake, at_seal: true, matching });
     }
@@ -162,16 +159,7 @@ impl Executor {
         if catch_up {
             return self.hand_back(0, world);
         }
-        self.plan(
-            Some(Assignment {
-                plan: machine.plan(),
-                sealed_at,
-                closed_at: now.saturating_sub(Duration::from_millis(
-                    world.now().wall.0.saturating_sub(machine.head().time.0),
-                )),
-            }),
-            world,
-        );
+        self.plan(Some(Assignment { plan: machine.plan(), sealed_at }), world);
     }
 
     /// Whether the stages behind this one have all the work that they may hold.
