@@ -1,7 +1,7 @@
 # What random faults under peak load found
 
-The simulator and the small process tests were clean long before these runs. Every fault below needed
-size: tens of thousands of connections, or one very busy maker. Each was a client that stopped
+The simulator and the small process tests were clean long before these runs. All faults below but the
+last needed size: tens of thousands of connections, or one very busy maker. Each was a client that stopped
 getting its results.
 
 ## Busy makers never caught up
@@ -61,3 +61,43 @@ With the fix, the same scenario and seed ran its whole twenty minutes without a 
 It also showed how short 1 GiB of archive is at peak load: a client that is away for two minutes cannot
 resume. The default is now half the volume. It stops at 64 GiB, because a rebuild fetches all of it before
 the replica votes, and a search for an old cursor reads one index for each 32 MiB.
+
+## A resumption that never ended
+
+The first peak run with HTTP clients beside the load shared its machine with builds. For 400 s it was clean.
+Then all five replicas were killed, and took 17 s to serve again where they had taken 5. Afterwards
+5,000 to 60,000 of 300,000 operations a second were acknowledged in time, and hardly any refused. The replicas were
+level and agreed. The librarians stayed at a full core each, even half a minute after the load had stopped.
+Cursors then passed the archive's retention, and the run ended with 10.8 million operations unanswered and
+397,000 violations. Nothing false was said, but clients lost fills that they had been promised.
+
+Four things combined:
+
+1. A leader closes blocks while it is still loading. A feed could go back only 66 of them, however empty, so
+   gateways lost their place and sent all 40,000 clients to the archive.
+2. The librarian served its oldest lookup that was under 2 s old, and a gateway gives up after 2 s. Under
+   overload, nearly every reply came just too late and was asked for again.
+3. A lookup read up to the stream's end, although the gateway held all but the first few items.
+4. An item costs a whole page, and clients go on trading while they wait. Once they are further behind than
+   the gateway's memory, about 12 s, their backlog grows faster than the archives can read it.
+
+`scenarios/chaos-restart.toml` causes it at will. These are single runs, on a shared machine:
+
+| Build | Acknowledged within 2 s, 20 s after service resumed | Outcome |
+|---|---|---|
+| Before | 118,000 a second | Stopped, with clients still waiting |
+| A lookup waits 1 s, and reads only what is missing | 63,000 | The same |
+| Those, and pages stay decoded during a rush | 250,000, and rising | Every client caught up |
+| Those two, and a feed goes back 128 MiB | 300,000, from the first seconds | No client had to resume |
+
+The wrong guess was that the second and third causes were enough. They waste work, but the fourth makes the
+state stable. All four changes are kept, since a gateway can still lose its place. Refusing the orders of a
+client that is behind was not tried: cancels must pass, and they are 60% of this load. Refilling a gateway's feed from
+the archive, block by block, would have no such cliff, and is the next step if a longer gap shows one.
+
+## An overflow, found by reading
+
+Packing a stake's sizes into 48 bits rested on their staying below 2⁴². But a reduce-only fill can raise
+exposure past the position limit, and orders on the other side may then match it, since they raise nothing.
+Each round adds 2⁴⁰ lots, so a test with enough margin overflowed a stake, which would stop every replica.
+Random histories with extreme values had never made the 128 rounds. Entry now has an absolute bound.

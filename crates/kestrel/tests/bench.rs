@@ -90,3 +90,12 @@ fn a_bad_scenario_is_refused_with_its_line() {
     assert!(!output.status.success());
     assert!(text(&output).contains("line 2") && text(&output).contains("unknown field `makrs`"));
 }
+
+#[test]
+fn a_command_that_fails_beside_the_load_fails_the_run() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("small.toml"), SMALL).unwrap();
+    let output = kestrel(dir.path(), "bench small.toml --beside false").output().unwrap();
+    let is_named = text(&output).contains("the command beside the load: exit status: 1");
+    assert!(!output.status.success() && is_named, "{}", text(&output));
+}
