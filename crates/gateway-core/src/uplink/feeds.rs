@@ -15,7 +15,8 @@ const BEHIND_MAX: Duration = Duration::from_millis(80);
 const SHUN: Duration = Duration::from_millis(500);
 /// How long every replica must fail to give the open block before the feed skips ahead.
 const LOST_AFTER: Duration = Duration::from_millis(200);
-/// How long after a feed was replaced the gateway keeps to its present ones, if they keep up.
+/// How long after a feed was replaced the gateway keeps to its present ones, if they flow.
+/// A new feed sends the open block again, so changing often would choke links that are full.
 const STAY: Duration = Duration::from_secs(2);
 /// A replica's delay is averaged over about this many blocks.
 const DELAY_BLOCKS: u32 = 20;
@@ -38,6 +39,7 @@ pub(super) struct Source {
     /// How long after the first replica this one is heard to have executed a block, on average.
     delay: Duration,
     is_far: bool,
+    last_chunk_at: Duration,
 }
 
 impl Uplink {
@@ -71,8 +73,9 @@ impl Uplink {
     }
 
     pub(super) fn chunk(&mut self, now: Duration, node: NodeId, chunk: Chunk) {
-        let source = self.links.get_mut(&node).and_then(|link| link.source.place.as_mut());
-        let (Some(source), Some(merged)) = (source, &mut self.merged) else { return };
+        let Some(Link { source, .. }) = self.links.get_mut(&node) else { return };
+        source.last_chunk_at = now;
+        let (Some(source), Some(merged)) = (&mut source.place, &mut self.merged) else { return };
         if chunk.block != source.block {
             return self.feed_failed(now, node);
         }
@@ -178,15 +181,19 @@ impl Uplink {
             let (executed, chasing) = (link.pulse.executed, &mut link.source.chasing);
             chasing.take_if(|(block, _)| *block <= executed);
             if executed < newest && now >= chasing.get_or_insert((newest, now)).1 + BEHIND_MAX {
-                late.push((*node, executed));
+                late.push((*node, executed, now < link.source.last_chunk_at + BEHIND_MAX));
             }
             if !link.pulse.serves {
                 unfit.push(*node);
             }
         }
         unfit.into_iter().for_each(|node| self.unfollow(node));
-        for (node, executed) in late {
-            if let Some((spare, _)) = self.spare_source(now).filter(|spare| spare.1 > executed) {
+        for (node, executed, flows) in late {
+            // The leader's link carries the log, so it only stands in for a feed that has stopped.
+            if let Some((spare, ahead)) = self.spare_source(now)
+                && ahead > executed
+                && (!flows || now >= self.feeds_stay_until && !self.links[&spare].pulse.leads)
+            {
                 self.replace(now, node, spare);
             }
         }
