@@ -80,3 +80,38 @@ at first and was moved back (a6a6375), because events that are freed on another 
 allocation a cache miss. Flat events without boxes would let it leave again. Beyond that lies matching
 markets in parallel, which gains at most 1.67 times while one market has 60% of the flow, and which
 cross margin would have to allow.
+
+## The climb again, and the fall past it
+
+Decoding and encoding did move ([peak-latency](peak-latency.md)). These are two climbs in steps of four seconds at b408b4c, on the
+21 machines of [separate-machines](separate-machines.md), where the generator was at most 1.4 ms late at p99:
+
+| Operations/s | Each second's order p99, ms | Worst call p99, s |
+|---|---|---|
+| 1,500,000 | 114 to 116 | 2.1 |
+| 2,000,000 | 116 to 122 | 2.1 |
+| 2,500,000 | 124 to 156 | 2.1 |
+| 3,000,000 | 124 to 170 | 2.1 |
+| 3,500,000 | 161 to 575 | 3.1 |
+| 4,000,000 | 202 to 1,298, and refusals begin | 3.2 |
+
+So the ceiling is 3,000,000 within 200 ms, and about 4,000,000 at all. The leader's matching thread still sets it, at about 90% busy. No
+other stage passed half a core, planners aside.
+
+Past it, the acknowledged rate still fell, to a mean of 3,000,000 and 3,300,000, with single seconds as low as 2,200,000. We guessed that
+[rationing](overload.md) starved the executor, since 1 MiB is now only 20 ms of matching. It does not (`X_RATION` in 99906e0; 6,000,000
+a second for 12 s):
+
+| Ration | Acknowledged, millions | Call p99, s |
+|---|---|---|
+| 1 MiB | 54.4, 55.5 | 3.4, 3.8 |
+| 2 MiB | 55.0, 53.3 | 3.2, 3.2 |
+| 4 MiB | 43.3 | 9.2 |
+
+The cause is the book. A refused batch takes its cancels with it, and the generator never retries, so their orders rest for good. The
+state grew from 0.1 to 1.2 GB in each climb, and matching a larger book misses the cache more. Two controls agree, one run each. At 3,000,000
+a second, with nothing refused, a book of 10 million orders already queued (p99 835 ms, against 176 with one million). And a flood on a book of 30
+million, which its leak changes less, fluctuated around 3,200,000 from its third second to its twentieth, with no trend.
+
+Nothing was changed for it. In `overload`, two runs acknowledged 4,400,000 and 4,600,000 a second over the flood, and never under 3,600,000.
+Refusals began in its first second, admitted orders had a p99 of 1.2 and 1.3 s, and the leader stayed.

@@ -246,6 +246,19 @@ mod tests {
     const FIVE: Cluster = Cluster { up: 5, leader: 1, far_from: 8 };
     const SEVEN: Cluster = Cluster { up: 7, ..FIVE };
 
+    /// Returns the replicas that the uplink asked for their feeds.
+    fn tick_and_start_feeds(uplink: &mut Uplink, now: Duration) -> Vec<NodeId> {
+        uplink.tick(now);
+        let mut asked = Vec::new();
+        while let Some(effect) = uplink.next_effect() {
+            if let UplinkEffect::Send(node, ToReplica::Follow { .. }) = effect {
+                uplink.receive(now, node, FromReplica::Feed(Ok(BlockId::FIRST)));
+                asked.push(node);
+            }
+        }
+        asked
+    }
+
     /// How many feeds each replica gives to 12 gateways, after ten seconds of each stage.
     fn feeds_given(stages: &[Cluster]) -> [usize; 7] {
         let mut given = [0; 7];
@@ -262,12 +275,7 @@ mod tests {
                     let pulse = Pulse { leads, serves: true, executed, ..Pulse::default() };
                     uplink.receive(now, NodeId(node), FromReplica::Pulse(pulse));
                 }
-                uplink.tick(now);
-                while let Some(effect) = uplink.next_effect() {
-                    if let UplinkEffect::Send(node, ToReplica::Follow { .. }) = effect {
-                        uplink.receive(now, node, FromReplica::Feed(Ok(BlockId::FIRST)));
-                    }
-                }
+                tick_and_start_feeds(&mut uplink, now);
             }
             uplink.sources().for_each(|node| given[node.0 as usize - 1] += 1);
         }
@@ -289,5 +297,38 @@ mod tests {
         assert_eq!(feeds_given(&[one_near]), [0, 12, 4, 4, 4, 0, 0]);
         assert_eq!(feeds_given(&[Cluster { far_from: 5, ..SEVEN }]), [0, 8, 8, 8, 0, 0, 0]);
         assert_eq!(feeds_given(&[one_near, FIVE]), [0, 6, 6, 6, 6, 0, 0]);
+    }
+
+    /// The feeds that a gateway asks for in 3 s, while each replica that it follows seems a block
+    /// behind the others, as it does when its link is full.
+    fn feeds_asked_for(flowing: bool) -> Vec<NodeId> {
+        let mut uplink = Uplink::new(Duration::ZERO, 1, &[], Settings::default());
+        (1..=5).for_each(|node| uplink.link_up(Duration::ZERO, NodeId(node)));
+        let mut asked = Vec::new();
+        for step in 1..=150 {
+            let now = Duration::from_millis(20) * step;
+            for node in (1..=5).map(NodeId) {
+                let followed = uplink.sources().any(|source| source == node);
+                let number = BlockNumber(if followed { 1 } else { 2 });
+                let executed = BlockId { number, lane: Lane::Fast };
+                let pulse =
+                    Pulse { leads: node.0 == 1, serves: true, executed, ..Pulse::default() };
+                uplink.receive(now, node, FromReplica::Pulse(pulse));
+                if followed && flowing {
+                    let chunk = Chunk { block: BlockId::FIRST, ..Chunk::default() };
+                    uplink.receive(now, node, FromReplica::Chunk(chunk));
+                }
+            }
+            asked.extend(tick_and_start_feeds(&mut uplink, now));
+        }
+        asked
+    }
+
+    #[test]
+    fn late_feeds_that_flow_are_changed_seldom_and_never_for_the_leader() {
+        let asked = feeds_asked_for(true);
+        assert_eq!(asked.len(), 4, "the first two, and one every {STAY:?}: {asked:?}");
+        assert!(!asked.contains(&NodeId(1)));
+        assert!(feeds_asked_for(false).len() > 20);
     }
 }
