@@ -39,7 +39,7 @@ lateness (1.4 at p99), the gateway's nap and writes (4 to reach all connections)
 
 ## Which replicas give feeds
 
-Three faults showed, all in how a gateway chooses its two feeds.
+Three faults showed, all in how a gateway chooses its two feeds. The third is still there.
 
 **It kept its first choice.** Gateways start with the replicas, and took whichever served first. The four followers
 sent 30, 117, 0 and 88 MB/s, a new leader kept its feeds, and an observer added later would have got none. Now each
@@ -60,25 +60,30 @@ after a boundary, which waits for two commits. With the leader in another site t
 change gave 188 ms. We suspected BBR of stalling the links between nodes, but Reno did not help `headroom` either (194
 against 192 ms).
 
-**It changed feeds to escape a full link.** With replicas capped at 1 Gbit/s, a replica's pulses queue behind its feed, so
+**It changes feeds to escape a full link.** With replicas capped at 1 Gbit/s, a replica's pulses queue behind its feed, so
 it seems late and the idle ones seem level. Each change sends the open block again, and some went to the leader, whose
-link then starved the log. Gateways received twice the bytes they needed. Now a late feed that still flows is changed at
-most every 2 s, and never for the leader's. One 10 s run each, with 1,500-byte packets:
+link then starved the log. Gateways received twice the bytes they needed. We tried changing a late feed that still flows at
+most every 2 s, and never for the leader's (52746f2). One 10 s run each, with 1,500-byte packets:
 
-| At 1 Gbit/s | Before (b408b4c) | After |
+| At 1 Gbit/s | As it is (b408b4c) | Changing seldom |
 |---|---|---|
 | `headroom`, `--feeds 1`: acknowledged of 20.0 million | 10.4 million, as few as 0.3 a second | 18.6 million, at least 1.5 a second |
-| `peak`: order p99 | 284 ms | 297 ms |
+| `peak`: order p99 | 284 ms; 471 with large packets | 297 ms |
 | `peak`, `--feeds 1` | | 218 ms, with 0.5% refused |
 
-The collapse is gone, but 1 Gbit/s is still too little for eight gateways, even at half its mean capacity. The likely cause
+That ends the collapse, but it was worse on wide links, so it was taken out. Alternating 10 s runs of `headroom` gave 134 and
+648 ms with it, and 120 and 144 without. On another set of machines it gave 119 ms for `peak`, 155 for `headroom`, and
+3,400,000 operations a second in `overload`'s flood. Probably it holds gateways to a follower that executes slowly. A rule is needed that
+tells a full link from a slow replica.
+
+Either way, 1 Gbit/s is too little for eight gateways at peak, although they fill only half of it on average. The likely cause
 is a slow block's output, which leaves for every feed at once, ahead of the next fast block; that was not confirmed.
 Compressing feeds, or sending a gateway only its own accounts' updates, is what to try. Neither was built.
 
 ## Connections
 
 Each gateway has 10,000 makers and 75,000 operations/s, and they share 15,000 calls/s. 8 s runs; the first of each row
-is at 0c52b58's code, and the others at 0e5b8c0.
+is at d07a068 with 0c52b58's change, and the others at 0e5b8c0.
 
 | Gateways | Connections | Order p99, ms |
 |---|---|---|

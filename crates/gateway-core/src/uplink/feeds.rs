@@ -15,8 +15,7 @@ const BEHIND_MAX: Duration = Duration::from_millis(80);
 const SHUN: Duration = Duration::from_millis(500);
 /// How long every replica must fail to give the open block before the feed skips ahead.
 const LOST_AFTER: Duration = Duration::from_millis(200);
-/// How long after a feed was replaced the gateway keeps to its present ones, if they flow.
-/// A new feed sends the open block again, so changing often would choke links that are full.
+/// How long after a feed was replaced the gateway keeps to its present ones, if they keep up.
 const STAY: Duration = Duration::from_secs(2);
 /// A replica's delay is averaged over about this many blocks.
 const DELAY_BLOCKS: u32 = 20;
@@ -39,7 +38,6 @@ pub(super) struct Source {
     /// How long after the first replica this one is heard to have executed a block, on average.
     delay: Duration,
     is_far: bool,
-    last_chunk_at: Duration,
 }
 
 impl Uplink {
@@ -73,9 +71,8 @@ impl Uplink {
     }
 
     pub(super) fn chunk(&mut self, now: Duration, node: NodeId, chunk: Chunk) {
-        let Some(Link { source, .. }) = self.links.get_mut(&node) else { return };
-        source.last_chunk_at = now;
-        let (Some(source), Some(merged)) = (&mut source.place, &mut self.merged) else { return };
+        let source = self.links.get_mut(&node).and_then(|link| link.source.place.as_mut());
+        let (Some(source), Some(merged)) = (source, &mut self.merged) else { return };
         if chunk.block != source.block {
             return self.feed_failed(now, node);
         }
@@ -181,19 +178,15 @@ impl Uplink {
             let (executed, chasing) = (link.pulse.executed, &mut link.source.chasing);
             chasing.take_if(|(block, _)| *block <= executed);
             if executed < newest && now >= chasing.get_or_insert((newest, now)).1 + BEHIND_MAX {
-                late.push((*node, executed, now < link.source.last_chunk_at + BEHIND_MAX));
+                late.push((*node, executed));
             }
             if !link.pulse.serves {
                 unfit.push(*node);
             }
         }
         unfit.into_iter().for_each(|node| self.unfollow(node));
-        for (node, executed, flows) in late {
-            // The leader's link carries the log, so it only stands in for a feed that has stopped.
-            if let Some((spare, ahead)) = self.spare_source(now)
-                && ahead > executed
-                && (!flows || now >= self.feeds_stay_until && !self.links[&spare].pulse.leads)
-            {
+        for (node, executed) in late {
+            if let Some((spare, _)) = self.spare_source(now).filter(|spare| spare.1 > executed) {
                 self.replace(now, node, spare);
             }
         }
@@ -246,19 +239,6 @@ mod tests {
     const FIVE: Cluster = Cluster { up: 5, leader: 1, far_from: 8 };
     const SEVEN: Cluster = Cluster { up: 7, ..FIVE };
 
-    /// Returns the replicas that the uplink asked for their feeds.
-    fn tick_and_start_feeds(uplink: &mut Uplink, now: Duration) -> Vec<NodeId> {
-        uplink.tick(now);
-        let mut asked = Vec::new();
-        while let Some(effect) = uplink.next_effect() {
-            if let UplinkEffect::Send(node, ToReplica::Follow { .. }) = effect {
-                uplink.receive(now, node, FromReplica::Feed(Ok(BlockId::FIRST)));
-                asked.push(node);
-            }
-        }
-        asked
-    }
-
     /// How many feeds each replica gives to 12 gateways, after ten seconds of each stage.
     fn feeds_given(stages: &[Cluster]) -> [usize; 7] {
         let mut given = [0; 7];
@@ -275,7 +255,12 @@ mod tests {
                     let pulse = Pulse { leads, serves: true, executed, ..Pulse::default() };
                     uplink.receive(now, NodeId(node), FromReplica::Pulse(pulse));
                 }
-                tick_and_start_feeds(&mut uplink, now);
+                uplink.tick(now);
+                while let Some(effect) = uplink.next_effect() {
+                    if let UplinkEffect::Send(node, ToReplica::Follow { .. }) = effect {
+                        uplink.receive(now, node, FromReplica::Feed(Ok(BlockId::FIRST)));
+                    }
+                }
             }
             uplink.sources().for_each(|node| given[node.0 as usize - 1] += 1);
         }
@@ -297,38 +282,5 @@ mod tests {
         assert_eq!(feeds_given(&[one_near]), [0, 12, 4, 4, 4, 0, 0]);
         assert_eq!(feeds_given(&[Cluster { far_from: 5, ..SEVEN }]), [0, 8, 8, 8, 0, 0, 0]);
         assert_eq!(feeds_given(&[one_near, FIVE]), [0, 6, 6, 6, 6, 0, 0]);
-    }
-
-    /// The feeds that a gateway asks for in 3 s, while each replica that it follows seems a block
-    /// behind the others, as it does when its link is full.
-    fn feeds_asked_for(flowing: bool) -> Vec<NodeId> {
-        let mut uplink = Uplink::new(Duration::ZERO, 1, &[], Settings::default());
-        (1..=5).for_each(|node| uplink.link_up(Duration::ZERO, NodeId(node)));
-        let mut asked = Vec::new();
-        for step in 1..=150 {
-            let now = Duration::from_millis(20) * step;
-            for node in (1..=5).map(NodeId) {
-                let followed = uplink.sources().any(|source| source == node);
-                let number = BlockNumber(if followed { 1 } else { 2 });
-                let executed = BlockId { number, lane: Lane::Fast };
-                let pulse =
-                    Pulse { leads: node.0 == 1, serves: true, executed, ..Pulse::default() };
-                uplink.receive(now, node, FromReplica::Pulse(pulse));
-                if followed && flowing {
-                    let chunk = Chunk { block: BlockId::FIRST, ..Chunk::default() };
-                    uplink.receive(now, node, FromReplica::Chunk(chunk));
-                }
-            }
-            asked.extend(tick_and_start_feeds(&mut uplink, now));
-        }
-        asked
-    }
-
-    #[test]
-    fn late_feeds_that_flow_are_changed_seldom_and_never_for_the_leader() {
-        let asked = feeds_asked_for(true);
-        assert_eq!(asked.len(), 4, "the first two, and one every {STAY:?}: {asked:?}");
-        assert!(!asked.contains(&NodeId(1)));
-        assert!(feeds_asked_for(false).len() > 20);
     }
 }
