@@ -1,7 +1,7 @@
 //! Keeps a link to one replica up.
 
 use crate::uplink_task::UplinkInput;
-use kestrel_net::{LinkReader, LinkWriter, Linker, ReplicaConfig};
+use kestrel_net::{LinkReader, LinkWriter, Linker, ReplicaConfig, expand};
 use kestrel_types::{NodeId, node_wire::ToReplica};
 use std::{io, time::Duration};
 use tokio::sync::mpsc;
@@ -44,7 +44,7 @@ async fn read(
     uplink: &mpsc::UnboundedSender<UplinkInput>,
 ) -> io::Result<std::convert::Infallible> {
     loop {
-        let message = timeout(SILENCE_MAX, reader.receive()).await??;
+        let message = expand(timeout(SILENCE_MAX, reader.receive()).await??)?;
         _ = uplink.send(UplinkInput::Replica(node, message));
     }
 }

@@ -1,5 +1,6 @@
 //! How the processes of a cluster find, trust and talk to each other.
 
+mod compression;
 mod config;
 mod founding;
 mod framed;
@@ -7,6 +8,7 @@ mod key_file;
 mod replica_link;
 mod tls;
 
+pub use compression::*;
 pub use config::*;
 pub use founding::*;
 pub use framed::*;

@@ -50,6 +50,9 @@ pub struct ReplicaArgs {
     /// How many log entries to keep behind the checkpoint, for replicas that lag
     #[arg(long)]
     retain_entries: Option<u64>,
+    /// Compress what is fed to gateways. It costs time, and pays on narrow links
+    #[arg(long)]
+    compress_feeds: bool,
     /// Obey faults that a test injects. Never use this in production
     #[arg(long)]
     allow_faults: bool,
@@ -127,6 +130,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
         stages: stages.iter().map(Stage::id).zip(senders).collect(),
         peers: Peers::new(linker.clone(), runtime.handle().clone()),
         links: Links::default(),
+        compresses_feeds: args.compress_feeds,
         holds_forwards: false.into(),
         folder: args.data.clone(),
     });

@@ -51,9 +51,9 @@ impl Publisher {
 
     fn publish(&mut self, chunk: Chunk, world: &mut dyn World) {
         assert_eq!(Some(chunk.block), self.open, "a gap in the feed");
-        for (link, _) in self.feeds.iter().filter(|(_, from)| **from <= chunk.block) {
-            world.to_link(*link, FromReplica::Chunk(chunk.clone()));
-        }
+        let due = self.feeds.iter().filter(|(_, from)| **from <= chunk.block);
+        let links: Vec<_> = due.map(|(link, _)| *link).collect();
+        world.feed(&links, FromReplica::Chunk(chunk.clone()));
         let close = chunk.close;
         self.pieces.push(chunk);
         let Some(head) = close else { return };
@@ -78,7 +78,7 @@ impl Publisher {
         let Ok(start) = start else { return };
         for chunk in self.ring.iter().flatten().chain(&self.pieces) {
             if chunk.block >= start {
-                world.to_link(link, FromReplica::Chunk(chunk.clone()));
+                world.feed(&[link], FromReplica::Chunk(chunk.clone()));
             }
         }
         self.feeds.insert(link, start);

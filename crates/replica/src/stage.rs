@@ -27,6 +27,10 @@ pub trait World {
     fn to_peer(&mut self, peer: NodeId, message: PeerMessage);
     /// Sends on a link, in order. A link that loses a message must be closed.
     fn to_link(&mut self, link: LinkId, message: FromReplica);
+    /// Sends a piece of the feed on each of these links.
+    fn feed(&mut self, links: &[LinkId], piece: FromReplica) {
+        links.iter().for_each(|link| self.to_link(*link, piece.clone()));
+    }
     /// Sends on every link.
     fn to_all_links(&mut self, message: FromReplica);
     /// Says whether forwards should be left waiting on their links.

@@ -37,6 +37,8 @@ pub enum FromReplica {
     Reply { id: u64, result: QueryResult },
     /// Answers a control.
     Controlled { id: u64, result: Result<ControlReply, String> },
+    /// Another message, as a Zstandard frame. A link's reader expands it.
+    Compressed(bytes::Bytes),
 }
 
 /// Time between pulses.

@@ -125,6 +125,7 @@ impl Uplink {
             FromReplica::Chunk(chunk) => self.chunk(now, node, chunk),
             FromReplica::Reply { id, result } => self.replied(now, node, id, result),
             FromReplica::Controlled { id, result } => self.controlled(node, id, result),
+            FromReplica::Compressed(_) => self.link_down(now, node),
         }
     }
 

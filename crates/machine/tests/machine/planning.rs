@@ -167,7 +167,7 @@ fn an_addition_that_does_not_fit_changes_no_counter() {
 fn a_plan_is_done_only_once_no_step_is_left() {
     let mut venue = Venue::new(2);
     let program = venue.deploy(deploy(&[]));
-    (0..4).for_each(|_| _ = venue.queue_script(BOB, program, &[]));
+    (0..4).for_each(|_| venue.queue_script(BOB, program, &[]));
     venue.seal_all();
     let plan = venue.machine.plan();
     let quarters = std::iter::from_fn(|| Some(plan.progress()).filter(|_| plan.step()));
