@@ -137,6 +137,7 @@ impl Auditor {
                 env.count("handovers and changes of members")
             }
             FromReplica::Controlled { result: Err(_), .. } => {}
+            FromReplica::Compressed(_) => unreachable!("only a node compresses"),
         }
         None
     }
