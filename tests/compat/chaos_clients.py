@@ -98,7 +98,7 @@ class Trader:
     def settle_doubts(self, sent_before: float = float("inf")) -> None:
         while self.recent and self.recent[0].attempts[0].sent < sent_before:
             action, deadline = self.recent.popleft(), time.time() + 60
-            while not action.refused and not action.answers:
+            while not (action.refused or action.answers or action.past_recall):
                 assert time.time() < deadline, f"still in doubt: {action}"
                 if self.send(action, self.random.randrange(len(self.urls))) != 200:
                     time.sleep(0.05)

@@ -58,6 +58,11 @@ class Action:
         return any(it["status"] == "ok" for it in self.answers)
 
     @property
+    def past_recall(self) -> bool:
+        """Whether the venue said that its first answer, if any, has left the archive."""
+        return any(it.status == 504 and "retention" in str(it.body) for it in self.attempts)
+
+    @property
     def refused(self) -> bool:
         return all(it.status in REFUSED for it in self.attempts)
 
@@ -100,6 +105,7 @@ class Record:
             "actions": len(self.actions),
             "acknowledged": sum(it.acknowledged for it in self.actions),
             "answered twice": sum(len(it.answers) > 1 for it in self.actions),
+            "left in doubt": sum(it.past_recall and not it.answers for it in self.actions),
             "fills": sum(len(self.events(it, "filled")) for it in self.accounts),
             "receipts": sum(len(self.events(it, "receipt")) for it in self.accounts),
             "items followed": sum(map(len, self.followed.values())),

@@ -74,12 +74,15 @@ def order_agrees(setting: Setting, wire: Any, status: Any, update: Any) -> bool:
 def at_most_once(record: Record) -> Iterator[str]:
     """A nonce runs at most once, only if it was sent, and every resend gets the first answer."""
     sent = {(it.account, it.nonce) for it in record.actions}
-    for name, runs in Counter(name for name, _ in answers(record)).items():
+    runs_of = Counter(name for name, _ in answers(record))
+    for name, runs in runs_of.items():
         if runs > 1 or name not in sent:
             yield f"account and nonce {name} ran {runs} times; sent: {name in sent}"
     for action in record.actions:
         if any(it != action.answers[0] for it in action.answers):
             yield f"the answers differ: {action}"
+        if action.past_recall and not action.answers and (action.account, action.nonce) in runs_of:
+            yield f"it ran, but a resend within seconds did not find its answer: {action}"
 
 
 def refusals(record: Record) -> Iterator[str]:

@@ -175,6 +175,10 @@ def run_an_order_twice(record: Record) -> None:
     )
 
 
+def forget_a_fresh_answer(record: Record) -> None:
+    first_order(record).attempts = [Attempt(0, 0, 504, "older than the archive's retention")]
+
+
 def refuse_what_ran(record: Record) -> None:
     first_order(record).attempts = [Attempt(0, 0, 503, None)]
 
@@ -212,6 +216,7 @@ def show_a_dead_order(record: Record) -> None:
     [
         (rules.durable, lose_an_order),
         (rules.at_most_once, run_an_order_twice),
+        (rules.at_most_once, forget_a_fresh_answer),
         (rules.refusals, refuse_what_ran),
         (rules.majority, acknowledge_in_an_outage),
         (rules.agreement, split_a_hash),
