@@ -78,12 +78,16 @@ impl<T: Copy> Arena<T> {
         }
     }
 
+    fn copy(&self, capacity: usize) -> Self {
+        let mut copy = Self::new(capacity);
+        self.iter().for_each(|&item| copy.push(item));
+        copy
+    }
+
     #[cold]
     fn pass_horizon(&mut self, index: usize) {
         if index >= self.capacity {
-            let mut larger = Self::new(2 * index);
-            self.iter().for_each(|&item| larger.push(item));
-            *self = larger;
+            *self = self.copy(2 * index);
         }
         let step = index * size_of::<T>() / STEP_BYTES;
         if step > 0 {
@@ -150,6 +154,12 @@ pub fn prefetch_line(address: *const u8) {
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;
+}
+
+impl<T: Copy> Clone for Arena<T> {
+    fn clone(&self) -> Self {
+        self.copy(self.capacity)
+    }
 }
 
 impl<T> Deref for Arena<T> {

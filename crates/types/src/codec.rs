@@ -196,9 +196,11 @@ impl<T> Packer<T> {
         self.bytes.len()
     }
 
-    /// Takes the run, and leaves the packer empty.
+    /// Takes the run, and leaves the packer empty. Runs are kept for long, so the spare room stays here.
     pub fn take(&mut self) -> Packed<T> {
-        Packed::from_bytes(std::mem::take(&mut self.bytes).into())
+        let run = Bytes::copy_from_slice(&self.bytes);
+        self.bytes.clear();
+        Packed::from_bytes(run)
     }
 }
 

@@ -8,7 +8,7 @@ use super::queries::market_info;
 use super::{Changes, Mirror};
 use crate::Exchange;
 use crate::state::*;
-use kestrel_book::{Arena, prefetch};
+use kestrel_book::prefetch;
 use kestrel_types::*;
 use std::sync::Arc;
 
@@ -18,6 +18,7 @@ const LOOK_AHEAD: usize = 16;
 
 /// A boundary of one exchange as programs read it. The default is the state before that
 /// exchange's first [`Changes`].
+#[derive(Default)]
 pub struct View {
     tables: Arc<SmallTables>,
     markets: Vec<MarketInfo>,
@@ -25,15 +26,7 @@ pub struct View {
     rows: Vec<AccountRow>,
     open_orders: Vec<u32>,
     stakes_of: Vec<StakeList>,
-    stakes: Arena<Stake>,
-}
-
-impl Default for View {
-    fn default() -> Self {
-        let (tables, markets, quotes, rows, open_orders, stakes_of) = Default::default();
-        let stakes = Arena::new(STAKES_RESERVED);
-        Self { tables, markets, quotes, rows, open_orders, stakes_of, stakes }
-    }
+    stakes: Stakes,
 }
 
 impl Exchange {
@@ -43,8 +36,6 @@ impl Exchange {
 
     /// A view of the present boundary, in time that grows with accounts and their stakes.
     pub fn view(&self) -> View {
-        let mut stakes = Arena::new(STAKES_RESERVED);
-        self.stakes.iter().for_each(|slot| stakes.push(slot.stake));
         View {
             tables: self.small_tables(),
             markets: self.markets(),
@@ -52,7 +43,7 @@ impl Exchange {
             rows: self.accounts.iter().map(|account| account.row).collect(),
             open_orders: self.accounts.iter().map(|account| account.open_orders).collect(),
             stakes_of: self.stakes_of.clone(),
-            stakes,
+            stakes: self.stakes.clone(),
         }
     }
 }
@@ -100,8 +91,8 @@ impl View {
         let at = account.0 as usize;
         let Some(&row) = self.rows.get(at) else { return Mirror::default() };
         let list = self.stakes_of[at].0.iter();
-        list.clone().for_each(|&(_, id)| self.stakes.prefetch_whole(id.index()));
-        let stakes = list.map(|&(market, id)| (market, self.stakes[id.index()])).collect();
+        self.stakes.prefetch_all(list.clone().map(|&(_, id)| id));
+        let stakes = list.map(|&(market, id)| (market, self.stakes.get(id).stake)).collect();
         Mirror { row, open_orders: self.open_orders[at].into(), stakes }
     }
 
@@ -144,19 +135,19 @@ impl View {
             }
             // A view that was built after the stake got its room has it already.
             if id.index() == self.stakes.len() {
-                self.stakes.push(Stake::default());
+                self.stakes.add(account, market);
                 self.stakes_of[account.0 as usize].add(market, id);
             }
         }
         for change in journal.positions.iter() {
-            self.stakes[change.id.index()].position = change.new;
+            self.stakes.set_position(change.id, change.new);
         }
         for (at, change) in journal.orders.iter().enumerate() {
             if let Some(later) = journal.orders.get(at + LOOK_AHEAD) {
-                self.stakes.prefetch_at(later.order.group as usize, 0);
+                self.stakes.prefetch(StakeId(later.order.group));
             }
             let ((lots, orders), order) = (change.open_delta(), &change.order);
-            self.stakes[order.group as usize].open[order.side as usize] += lots;
+            self.stakes.add_open(StakeId(order.group), order.side, lots);
             let count = &mut self.open_orders[order.account.0 as usize];
             *count = count.strict_add_signed(orders);
         }

@@ -18,6 +18,7 @@ pub use journal::{Effect, Journal, OrderChange, OrderStep, Savepoint, Spares, St
 pub use market::Market;
 pub use orders::{Doom, counted_lots};
 pub use stake::{Position, Reach, Stake, Standing};
+pub use stakes::Stakes;
 
 use crate::limits::ACCOUNTS_MAX;
 use accounts::Account;
@@ -73,7 +74,7 @@ pub struct Exchange {
     pub(crate) venue: Venue,
     pub(crate) markets: Vec<Market>,
     pub(crate) accounts: Arena<Account>,
-    pub(crate) stakes: stakes::Stakes,
+    pub(crate) stakes: Stakes,
     pub(crate) books: Books,
     pub(crate) extras: BTreeMap<Slot, OrderExtras>,
     pub(crate) dooms: BTreeMap<(AccountId, MarketId), Doom>,
@@ -109,7 +110,7 @@ impl Exchange {
             venue: Venue { time, ..Venue::default() },
             markets: Vec::new(),
             accounts: Arena::new(ACCOUNTS_MAX),
-            stakes: stakes::Stakes::new(),
+            stakes: Stakes::default(),
             books: Books::default(),
             extras: BTreeMap::new(),
             dooms: BTreeMap::new(),

@@ -44,18 +44,21 @@ struct Row {
 struct Line(Position);
 
 /// All stakes. None is ever removed: one that holds nothing has no record, and reads as absent.
+#[derive(Clone)]
 pub struct Stakes {
     rows: Arena<Row>,
     positions: Arena<Line>,
 }
 
-impl Stakes {
-    pub fn new() -> Self {
+impl Default for Stakes {
+    fn default() -> Self {
         let mut positions = Arena::new(STAKES_RESERVED);
         positions.push(Line::default());
         Self { rows: Arena::new(STAKES_RESERVED), positions }
     }
+}
 
+impl Stakes {
     pub fn add(&mut self, account: AccountId, market: MarketId) -> StakeId {
         let words = [0, market.0.into()];
         self.rows.push(Row { words, orders: Chain::default(), account, position: 0 });
@@ -167,7 +170,7 @@ mod tests {
     #[test]
     fn fields_that_share_a_word_keep_apart_at_the_ends_of_their_ranges() {
         let key = (AccountId(7), MarketId(MARKETS_MAX as u16 - 1));
-        let mut stakes = Stakes::new();
+        let mut stakes = Stakes::default();
         let (id, other) = (stakes.add(key.0, key.1), stakes.add(key.0, MarketId(0)));
         stakes.add_open(id, Side::Buy, 1 << 41);
         stakes.add_open(id, Side::Sell, 1);
