@@ -8,7 +8,8 @@ use kestrel_types::*;
 use std::time::Duration;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    _ = (codec::decode::<ToReplica>(bytes), codec::decode::<FromReplica>(bytes));
+    _ = codec::decode::<ToReplica>(bytes);
+    _ = codec::decode::<FromReplica>(bytes).map(kestrel_net::expand);
     let (now, node) = (Duration::from_secs(1), NodeId(1));
     let mut gateway = Gateway::new(now, 1, &[node], Settings::default());
     gateway.uplink.link_up(now, node);

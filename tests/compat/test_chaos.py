@@ -156,6 +156,10 @@ def test_the_run_gave_every_rule_something_to_judge(record: Record) -> None:
     assert any(fills for _, fills in record.heard_fills)
 
 
+def test_no_doubt_is_final_while_the_archive_is_whole(record: Record) -> None:
+    assert [it for it in record.actions if it.past_recall] == []
+
+
 def first_order(record: Record) -> Action:
     return next(it for it in record.actions if "'resting'" in str(it.answers))
 

@@ -4,7 +4,9 @@ use crate::outbox::{Drain, Outbox, outbox};
 use kestrel_replica::LinkId;
 use kestrel_types::node_wire::FromReplica;
 use parking_lot::RwLock;
+use std::cell::LazyCell;
 use std::collections::HashMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tokio::sync::Notify;
@@ -14,25 +16,52 @@ const QUEUE_BYTES_MAX: usize = 256 << 20;
 /// The most links at once.
 const LINKS_MAX: usize = 1_024;
 
+/// Which gateways get their feed compressed.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub(crate) enum Compression {
+    /// Those that are not on loopback
+    Remote,
+    /// All
+    Always,
+    /// None
+    Never,
+}
+
+impl Compression {
+    fn applies_to(self, gateway: IpAddr) -> bool {
+        match self {
+            Self::Remote => !gateway.to_canonical().is_loopback(),
+            Self::Always => true,
+            Self::Never => false,
+        }
+    }
+}
+
 struct Link {
     outbox: Outbox,
+    compressed: bool,
     closed: Arc<Notify>,
 }
 
-#[derive(Default)]
 pub(crate) struct Links {
+    compression: Compression,
     links: RwLock<HashMap<LinkId, Link>>,
     opened: AtomicU64,
 }
 
 impl Links {
+    pub fn new(compression: Compression) -> Self {
+        Self { compression, links: RwLock::default(), opened: AtomicU64::default() }
+    }
+
     /// Adds a link, if there is room. Its task must end it when notified.
-    pub fn open(&self) -> Option<(LinkId, Drain, Arc<Notify>)> {
+    pub fn open(&self, from: IpAddr) -> Option<(LinkId, Drain, Arc<Notify>)> {
+        let compressed = self.compression.applies_to(from);
         let (id, closed) = (LinkId(self.opened.fetch_add(1, Relaxed)), Arc::<Notify>::default());
         let (outbox, drain) = outbox(QUEUE_BYTES_MAX);
         let mut links = self.links.write();
         (links.len() < LINKS_MAX).then(|| {
-            links.insert(id, Link { outbox, closed: closed.clone() });
+            links.insert(id, Link { outbox, compressed, closed: closed.clone() });
             (id, drain, closed)
         })
     }
@@ -51,8 +80,29 @@ impl Links {
         }
     }
 
+    /// Sends a piece of the feed, which is compressed at most once.
+    pub fn feed(&self, ids: &[LinkId], piece: &FromReplica) {
+        let small = LazyCell::new(|| kestrel_net::compress(piece));
+        for &id in ids {
+            let compressed = self.links.read().get(&id).is_some_and(|link| link.compressed);
+            self.send(id, if compressed { small.as_ref().unwrap_or(piece) } else { piece });
+        }
+    }
+
     pub fn send_to_all(&self, message: &FromReplica) {
         let ids: Vec<_> = self.links.read().keys().copied().collect();
         ids.into_iter().for_each(|id| self.send(id, message));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_addresses_off_loopback_are_remote() {
+        let addresses = ["127.0.0.1", "::1", "::ffff:127.0.0.1", "192.0.2.1", "2001:db8::1"];
+        let remote = addresses.map(|it| Compression::Remote.applies_to(it.parse().unwrap()));
+        assert_eq!(remote, [false, false, false, true, true]);
     }
 }

@@ -6,7 +6,7 @@ use kestrel_replica::Input;
 use kestrel_types::node_wire::{FromReplica, ToReplica};
 use kestrel_types::{NodeId, QueryError};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
-use std::{io, time::Duration};
+use std::{io, net::IpAddr, time::Duration};
 use tokio::net::{TcpListener, TcpStream};
 
 const POLL: Duration = Duration::from_millis(1);
@@ -14,7 +14,9 @@ const POLL: Duration = Duration::from_millis(1);
 pub(crate) async fn listen(listener: TcpListener, linker: Linker, wiring: Arc<Wiring>) {
     loop {
         match listener.accept().await {
-            Ok((tcp, _)) => drop(tokio::spawn(serve(tcp, linker.clone(), wiring.clone()))),
+            Ok((tcp, from)) => {
+                drop(tokio::spawn(serve(tcp, from.ip(), linker.clone(), wiring.clone())))
+            }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a link");
                 tokio::time::sleep(Duration::from_millis(100)).await;
@@ -23,7 +25,7 @@ pub(crate) async fn listen(listener: TcpListener, linker: Linker, wiring: Arc<Wi
     }
 }
 
-async fn serve(tcp: TcpStream, linker: Linker, wiring: Arc<Wiring>) {
+async fn serve(tcp: TcpStream, from: IpAddr, linker: Linker, wiring: Arc<Wiring>) {
     let (name, reader, writer) = match linker.accept(tcp).await {
         Ok(link) => link,
         Err(error) => return tracing::debug!(%error, "refused a link"),
@@ -40,7 +42,9 @@ async fn serve(tcp: TcpStream, linker: Linker, wiring: Arc<Wiring>) {
             }
             ended
         }
-        NodeName::Gateway(_) | NodeName::Tool => serve_link(name, reader, writer, &wiring).await,
+        NodeName::Gateway(_) | NodeName::Tool => {
+            serve_link(name, from, reader, writer, &wiring).await
+        }
     };
     if let Err(error) = ended {
         tracing::debug!(%name, %error, "a link ended");
@@ -58,11 +62,12 @@ async fn hear_peer(peer: NodeId, mut reader: LinkReader, wiring: &Wiring) -> io:
 
 async fn serve_link(
     name: NodeName,
+    from: IpAddr,
     mut reader: LinkReader,
     writer: LinkWriter,
     wiring: &Wiring,
 ) -> io::Result<()> {
-    let (link, mut drain, closed) = wiring.links.open().ok_or(io::ErrorKind::QuotaExceeded)?;
+    let (link, mut drain, closed) = wiring.links.open(from).ok_or(io::ErrorKind::QuotaExceeded)?;
     let hear = async {
         loop {
             let message = reader.receive().await?;

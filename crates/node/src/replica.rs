@@ -1,6 +1,13 @@
 //! The `kestrel replica` command.
 
-use crate::{folder, links::Links, listener::listen, peers::Peers, threads, wiring::*};
+use crate::{
+    folder,
+    links::{Compression, Links},
+    listener::listen,
+    peers::Peers,
+    threads,
+    wiring::*,
+};
 use anyhow::{Context, Result};
 use crossbeam_channel::unbounded;
 use kestrel_consensus::Start;
@@ -50,9 +57,9 @@ pub struct ReplicaArgs {
     /// How many log entries to keep behind the checkpoint, for replicas that lag
     #[arg(long)]
     retain_entries: Option<u64>,
-    /// Compress what is fed to gateways. It costs time, and pays on narrow links
-    #[arg(long)]
-    compress_feeds: bool,
+    /// Which gateways get their feed compressed, which halves it and delays it by about 3 ms
+    #[arg(long, value_enum, default_value_t = Compression::Remote)]
+    compress_feeds: Compression,
     /// Obey faults that a test injects. Never use this in production
     #[arg(long)]
     allow_faults: bool,
@@ -129,8 +136,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let wiring = Arc::new(Wiring {
         stages: stages.iter().map(Stage::id).zip(senders).collect(),
         peers: Peers::new(linker.clone(), runtime.handle().clone()),
-        links: Links::default(),
-        compresses_feeds: args.compress_feeds,
+        links: Links::new(args.compress_feeds),
         holds_forwards: false.into(),
         folder: args.data.clone(),
     });

@@ -27,7 +27,6 @@ pub(crate) struct Wiring {
     pub stages: BTreeMap<StageId, Sender<Input>>,
     pub peers: Peers,
     pub links: Links,
-    pub compresses_feeds: bool,
     pub holds_forwards: AtomicBool,
     pub folder: std::path::PathBuf,
 }
@@ -61,9 +60,7 @@ impl World for &Wiring {
     }
 
     fn feed(&mut self, links: &[LinkId], piece: FromReplica) {
-        let wanted = self.compresses_feeds && !links.is_empty();
-        let piece = wanted.then(|| kestrel_net::compress(&piece)).flatten().unwrap_or(piece);
-        links.iter().for_each(|link| self.links.send(*link, &piece));
+        self.links.feed(links, &piece);
     }
 
     fn to_all_links(&mut self, message: FromReplica) {

@@ -76,9 +76,10 @@ impl Publisher {
         });
         world.to_link(link, FromReplica::Feed(start.clone()));
         let Ok(start) = start else { return };
+        // These go as they are: compressing seconds of them would hold up every other feed.
         for chunk in self.ring.iter().flatten().chain(&self.pieces) {
             if chunk.block >= start {
-                world.feed(&[link], FromReplica::Chunk(chunk.clone()));
+                world.to_link(link, FromReplica::Chunk(chunk.clone()));
             }
         }
         self.feeds.insert(link, start);

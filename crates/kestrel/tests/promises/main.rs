@@ -6,6 +6,7 @@
 mod calls;
 mod chaos;
 mod disks;
+mod feeds;
 mod operations;
 mod orders;
 mod traffic;
