@@ -76,9 +76,27 @@ That ends the collapse, but it was worse on wide links, so it was taken out. Alt
 3,400,000 operations a second in `overload`'s flood. Probably it holds gateways to a follower that executes slowly. A rule is needed that
 tells a full link from a slow replica.
 
-Either way, 1 Gbit/s is too little for eight gateways at peak, although they fill only half of it on average. The likely cause
-is a slow block's output, which leaves for every feed at once, ahead of the next fast block; that was not confirmed.
-Compressing feeds, or sending a gateway only its own accounts' updates, is what to try. Neither was built.
+## Compressing feeds
+
+Plain feeds to eight gateways fill only half of 1 Gbit/s on average, and yet it is too little. A slow block's output leaves for
+every feed at once, ahead of the next fast block. So a replica now compresses each piece once, with zstd at level 1.
+
+These are alternating 15 s runs on one 32-core EPYC with eight gateways. A token bucket (`tc tbf`) limited what each replica's
+port sent, which leaves out the log.
+
+| Limit | Load | Plain | Compressed |
+|---|---|---|---|
+| | A follower sends at `peak`, MB/s | 60 | 32 |
+| 1 Gbit/s | `peak`: order p99, ms | 288, 228, 268 | 114, 122, 117 |
+| 40 Gbit/s | `peak`: order p99, and p99.9 | 108, 107; 115, 115 | 111, 110; 126, 125 |
+| 1 Gbit/s | `headroom`: acknowledged, of 30.0 million | 15.7 million | 24.5 million |
+
+It began as an option that was off, because we expected it to cost more than 3 ms. Losing 3 ms on a wide link is better than
+losing 150 on a narrow one, so it is now on for every gateway that is not on loopback. Switching it on only when a link backs
+up was not built: the kernel's socket buffer hides the first 4 MB of a backlog, which is about a whole burst. Blocks that
+a feed has missed go uncompressed, since the same thread serves all other feeds.
+
+`headroom` does not fit such links either way. Sending a gateway only its own accounts' updates is what would be next.
 
 ## Connections
 
