@@ -170,6 +170,11 @@ impl Machine {
         if fitted { Trial::Settled } else { Trial::Stopped }
     }
 
+    /// Whether calls have slipped, and the trial has settled clearly more than has arrived since.
+    pub fn gains_on_backlog(&self) -> bool {
+        self.slow.gains_on_backlog()
+    }
+
     /// The calls settled at the open boundary so far, on trial or for good.
     pub fn settled(&self) -> u32 {
         self.slow.settled() as u32

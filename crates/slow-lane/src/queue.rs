@@ -45,9 +45,12 @@ impl Queued {
         BYTES_PER_CALL + (self.call.input.len() + code_bytes(&self.call)) as u64
     }
 
+    pub fn weight(&self) -> u64 {
+        self.call.gas_limit.0 + WEIGHT_PER_BYTE * self.bytes()
+    }
+
     fn load(&self) -> Load {
-        let weight = self.call.gas_limit.0 + WEIGHT_PER_BYTE * self.bytes();
-        Load { weight, late: self.call.late_gas_limit.0 }
+        Load { weight: self.weight(), late: self.call.late_gas_limit.0 }
     }
 }
 
@@ -123,6 +126,10 @@ impl Queue {
 
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    pub fn weight(&self) -> u64 {
+        self.load.weight
     }
 
     /// The price for the next call.

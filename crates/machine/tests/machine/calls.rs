@@ -128,6 +128,26 @@ fn a_call_that_slips_keeps_its_place_and_reads_the_next_boundary() {
 }
 
 #[test]
+fn a_trial_gains_only_on_calls_that_slipped_and_once_it_has_outrun_the_new_ones() {
+    let (mut venue, program) = with_probe();
+    let gains_after = |venue: &mut Venue, arrivals: u32, sealed: u32| {
+        (0..arrivals).for_each(|_| venue.queue_script(ALICE, program, &[]));
+        venue.reach_boundary();
+        let settled = (0..sealed).find(|_| {
+            assert_eq!(venue.machine.try_settle(Duration::from_secs(1)), Trial::Settled);
+            venue.machine.gains_on_backlog()
+        });
+        venue.seal(sealed);
+        settled.map(|index| index + 1)
+    };
+    assert_eq!(gains_after(&mut venue, 100, 0), None);
+    assert_eq!(gains_after(&mut venue, 0, 10), None, "nothing has slipped yet");
+    assert_eq!(gains_after(&mut venue, 32, 40), Some(35));
+    assert_eq!(gains_after(&mut venue, 90, 82), None, "more arrived than settled");
+    assert_eq!(gains_after(&mut venue, 0, 90), None, "the queue has caught up");
+}
+
+#[test]
 fn gas_is_late_after_reading_what_a_late_call_wrote_even_if_that_was_undone() {
     let (mut venue, program) = with_probe();
     let act = || take(program, Atoms(1));

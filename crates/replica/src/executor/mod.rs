@@ -20,6 +20,7 @@ use kestrel_machine::{BoundaryJob, DryRun, Machine};
 use kestrel_types::{node_wire::*, *};
 use queries::Queries;
 use std::{sync::Arc, time::Duration};
+use trial::Trying;
 
 /// Execution pauses while more boundaries than this wait to be hashed and saved.
 const UNSAVED_BOUNDARIES_MAX: u64 = 8;
@@ -61,7 +62,7 @@ pub(crate) struct Executor {
     config: Arc<Config>,
     board: Board,
     running: Option<Running>,
-    trial: Option<TrialOrder>,
+    trial: Option<Trying>,
     queries: Queries,
     faults: Faults,
 }
@@ -196,7 +197,7 @@ impl Logic for Executor {
                     self.hand_back(base, world);
                 }
             }
-            ToExecutor::Trial(order) => self.trial = Some(order),
+            ToExecutor::Trial(order) => self.trial = Some(Trying::new(order)),
             ToExecutor::Query(caller, at_least, query) => {
                 let serves = self.board.lock().serves();
                 match self.running.as_ref().filter(|_| serves) {
@@ -245,10 +246,12 @@ impl Logic for Executor {
         }
         if let Some(entry) = intake.next(world) {
             self.execute(&entry, world);
-        } else if let Some(order) =
-            self.trial.filter(|it| machine.open_boundary() == Some(it.boundary))
+        } else if let Some(trial) = &mut self.trial
+            && machine.open_boundary() == Some(trial.order.boundary)
         {
-            self.trial.take_if(|_| order.step(machine, world).done);
+            if trial.step(machine, world).done {
+                self.trial = None;
+            }
         } else {
             return Ok(expiry);
         }

@@ -1,11 +1,13 @@
 //! The slow lane as the state machine drives it: admit, settle, seal.
 
+mod backlog;
 mod dry_run;
 mod records;
 
 use crate::{
     block::*, host::Host, output::*, queue::*, settle::*, snapshot::*, storage::*, trace::*, *,
 };
+use backlog::Backlog;
 use bytes::Bytes;
 use kestrel_exchange::{Exchange, Output};
 use kestrel_types::*;
@@ -49,6 +51,7 @@ pub struct SlowLane {
     plan: Plan,
     /// Present from a slow block's first call until its seal.
     block: Option<Block>,
+    backlog: Backlog,
     work: BlockWork,
     stopwatch: Stopwatch,
 }
@@ -71,6 +74,7 @@ impl SlowLane {
             plan: Plan::new(snapshot.clone(), Vec::new(), Arc::default(), stopwatch),
             snapshot,
             block: None,
+            backlog: Backlog::default(),
             work: BlockWork::default(),
             stopwatch,
         }
@@ -144,6 +148,11 @@ impl SlowLane {
             && self.block.as_ref().is_none_or(|block| block.gas < BLOCK_GAS_MAX)
     }
 
+    /// Whether calls have slipped, and the queue would be shorter for a seal now.
+    pub fn gains_on_backlog(&self) -> bool {
+        self.backlog.shrinks(self.queue.weight())
+    }
+
     /// Settles the next call, or gives false and changes nothing if the allowance is too small.
     ///
     /// # Panics
@@ -162,6 +171,9 @@ impl SlowLane {
         if let Some(stop) = attempt.missed {
             self.plan.missed(index, &trace.stops[stop]);
             self.work.reruns += 1;
+        }
+        if settled {
+            self.backlog.settled += self.plan.calls()[index].weight();
         }
         let took = started.map(|started| (self.stopwatch)().saturating_sub(started));
         self.work.cpu += std::mem::take(planning) + took.unwrap_or_default();
@@ -182,6 +194,7 @@ impl SlowLane {
         self.settle_at_least(exchange, count);
         self.plan.close();
         self.plan.lessons().write().sealed(count, self.plan.calls().len());
+        self.backlog.exists = count < self.plan.calls().len();
         let mut block = self.block.take().unwrap_or_else(|| Block::new(exchange, 0));
         block.truncate(exchange, count);
 
@@ -229,6 +242,7 @@ impl SlowLane {
     pub fn open(&mut self, boundary: Boundary, time: Millis) {
         self.plan.close();
         (self.snapshot.boundary, self.snapshot.time) = (boundary, time);
+        (self.backlog.queued_at_boundary, self.backlog.settled) = (self.queue.weight(), 0);
         let calls = self.queue.calls().iter().take(BLOCK_CALLS_MAX).cloned().collect();
         self.plan =
             Plan::new(self.snapshot.clone(), calls, self.plan.lessons().clone(), self.stopwatch);
