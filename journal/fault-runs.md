@@ -1,7 +1,7 @@
 # What random faults under peak load found
 
 The simulator and the small process tests were clean long before these runs. All faults below but the
-last needed size: tens of thousands of connections, or one very busy maker. Each was a client that stopped
+overflow needed size: tens of thousands of connections, or one very busy maker. Each was a client that stopped
 getting its results.
 
 ## Busy makers never caught up
@@ -101,3 +101,35 @@ Packing a stake's sizes into 48 bits rested on their staying below 2⁴². But a
 exposure past the position limit, and orders on the other side may then match it, since they raise nothing.
 Each round adds 2⁴⁰ lots, so a test with enough margin overflowed a stake, which would stop every replica.
 Random histories with extreme values had never made the 128 rounds. Entry now has an absolute bound.
+
+## Earlier clean runs
+
+These had native clients only, except the last.
+
+| Run | Faults | Acknowledged | Result |
+|---|---|---|---|
+| 10 minutes of peak load on 12 virtual machines, at 7c814f6 | Power losses on one, two and all five replicas; partitions; pauses; gateway crashes; a destroyed machine | 184 million requests | No violation, and none unanswered |
+| `chaos.toml` on one shared machine, at 257d6ba | 196 of replicas, and 39 times no majority | 333 million operations | The same |
+| `KESTREL_CHAOS=51,1200 cargo test --test promises every_promise`: 20 minutes of light load over both protocols, at 7c814f6 | 200, with further crashes during recovery | 208,000 requests | No violation, and the model gave the same 695,000 updates. The test's own count of doubts was wrong, and was fixed |
+
+## What three clean runs over both protocols showed
+
+The [runs at f5d9a23 and ac01a19](../docs/checking.md#runs-under-random-faults) broke no rule. The first one's draw had no power
+loss on all five, so its faults were drawn again from 249 s on, with more weight on that.
+
+**The archive sets the time of a rebuild.** `rebuild.toml` keeps at most 1 GiB of it, so it measures mostly the state. Here a wiped
+replica had loaded its state after 7 s, and voted after 108 s, once it had 3 GiB of archive. Others took 26 s for under 1 GiB, and
+58 s for about 2.5. Its synced entries count towards commits meanwhile, but it has no vote. So when two others lost power, the leader
+among them, orders were refused for 3 s. Fetching the newest history first, and voting before the rest has come,
+would shorten that. It was not built.
+
+**A final doubt had become too easy.** f5d9a23 let the HTTP clients give up on a 504 that names the archive's retention, where before every
+doubt had to end in an answer. The rules still failed if the action had run, but no longer if the venue gave up on a fresh one that had not.
+Runs that drop no history now forbid that answer (ac01a19). The three records had 6,269 such answers, all to resends of actions
+that had been answered before. The youngest was 91 s old with 1 GiB of archive, and 287 s with 3 GiB, as the retention predicts.
+
+**One request was in doubt at the end** of the second run on separate machines, although no maker's operation or call was
+unanswered. It was probably the oracle's last price, which is not waited for. No history was kept that could confirm it.
+
+On one machine, all four gateways reached their limit of open files at times, because clients do not move back to one that has
+restarted. No stream went quiet, as one had before.
