@@ -1,0 +1,33 @@
+# Working off a backlog of calls
+
+## The problem
+
+`backlog` wants order p99 back at 125 ms within 3 s of the kill. The survivors caught up in under 2 s, and yet on a slower
+host the following seconds stayed at 140 to 185 ms, until 7 or 8 s after it. `call-flood` had the same plateau for 12 s.
+
+We had blamed catching up, and the restarted replica's load. But the plateau ended when the queue of calls did. Until then every
+window ran to its 85 ms. That length was chosen where the held orders take 13 ms. They take much longer on 8 GB of books, or
+behind the output of 600 rebalances, so the next fast block was late every second.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A shorter window | Not built again: `hot-programs` needs all 85 ms [just to keep up](settling.md) |
+| Shorten the window while the next block is late | Not built. A busy host makes blocks late too, and the queue might then never drain |
+| Once calls have slipped, stop 30 ms before the window's end if the block has settled a sixteenth more than has arrived | Failed 16 of 200 simulator seeds. After a slow commit the whole trial lies within those 30 ms, so with no new calls one settled a second |
+| The same, but after 60% of the time that the trial really has (eb7d2c3) | Chosen |
+
+Calls count by the weight that also sets their price. Counting heads would let a thousand light arrivals keep the window
+full of rebalances. A block that cannot keep up, or that has no backlog, still gets the whole window.
+
+## Result
+
+Each second's order p99 in ms, from the kill on. One run each, on the same 32-core EPYC:
+
+| `backlog` | 0 | 1 | 2 | 3 | 4 | Call p99 is under 2.5 s again from second |
+|---|---|---|---|---|---|---|
+| Before | 1,148 | 379 | 120 | 144 | 107 | 1 |
+| After | 1,137 | 339 | 112 | 112 | 109 | 3 |
+
+So calls pay for it, as the promises allow.
