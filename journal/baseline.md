@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is `9c2c41f6de83`. Later versions are compared with it on `core.toml`.
+The baseline is the commit `9c2c41f6de83`. Later versions are compared with it on `core.toml`.
 
 The whole path first ran at `37bbf8c`, where `smoke.toml` passed with an order p99 of 105 ms and a gap
 of 106 ms when the leader was killed. The baseline is the first commit that was also seen to pass all of

@@ -96,7 +96,12 @@ losing 150 on a narrow one, so it is now on for every gateway that is not on loo
 up was not built: the kernel's socket buffer hides the first 4 MB of a backlog, which is about a whole burst. Blocks that
 a feed has missed go uncompressed, since the same thread serves all other feeds.
 
-`headroom` does not fit such links either way. Sending a gateway only its own accounts' updates is what would be next.
+On the separate machines (ac01a19, alternating 15 s runs) it cost nothing, perhaps because their tunnels use a core for each byte: `peak` gave
+111.8 and 111.6 ms compressed, and 112.8 twice plain. With replicas capped at 1 Gbit/s it gave 117 ms, where plain feeds had given 471.
+At 30 ms between sites, two runs gave 142 ms. A third gave 302, and its near follower's output swung between 21 and 68 MB/s. That looks like
+gateways changing between near and far feeds, but it was not traced.
+
+`headroom` does not fit 1 Gbit/s either way. Sending a gateway only its own accounts' updates is what would be next.
 
 ## Connections
 
