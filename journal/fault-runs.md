@@ -114,8 +114,22 @@ These had native clients only, except the last.
 
 ## What three clean runs over both protocols showed
 
-The [runs at f5d9a23 and ac01a19](../docs/checking.md#runs-under-random-faults) broke no rule. The first one's draw had no power
+These runs, made [like the current ones](../docs/checking.md#runs-under-random-faults), broke no rule. The draw at f5d9a23 had no power
 loss on all five, so its faults were drawn again from 249 s on, with more weight on that.
+
+| | One machine | Separate machines | Separate machines |
+|---|---|---|---|
+| Commit | ac01a19 | ac01a19 | f5d9a23 |
+| Length | 20 minutes | 10 minutes | 10 minutes |
+| Faults of replicas and gateways; of makers | 227; 26 | 45; 14 | 43; 14 |
+| Power losses on one, two and all five replicas | None | 11, 3, 5 | 9, 6, 2 |
+| Wiped disks | 14 | 10 | 2 |
+| Times without a majority | 39 | 8 | 8 |
+| Requests acknowledged; refused | 350 million; 28 million | 177 million; 15 million | 179 million; 14 million |
+| Trades; calls settled | 38 million; 17 million | 19 million; 8.4 million | 19 million; 8.6 million |
+| Boundaries whose hashes were compared | 1,169 | 591 | 594 |
+| HTTP actions; those answered twice | 60,831; 9,173 | 28,166; 5,978 | 30,820; 6,732 |
+| Longest time without an acknowledgement | 9.6 s | 9.0 s | 5.3 s |
 
 **The archive sets the time of a rebuild.** `rebuild.toml` keeps at most 1 GiB of it, so it measures mostly the state. Here a wiped
 replica had loaded its state after 7 s, and voted after 108 s, once it had 3 GiB of archive. Others took 26 s for under 1 GiB, and
@@ -133,3 +147,35 @@ unanswered. It was probably the oracle's last price, which is not waited for. No
 
 On one machine, all four gateways reached their limit of open files at times, because clients do not move back to one that has
 restarted. No stream went quiet, as one had before.
+
+## A backlog of calls that never cleared
+
+The [runs at eb7d2c3](../docs/checking.md#runs-under-random-faults) broke no rule either. But that commit
+[stops a trial early](call-backlog.md) once it gains on a backlog, and on one machine calls paid far more for it than in `backlog`.
+These are single runs of `chaos.toml`, with the same faults and 15,000 calls offered a second:
+
+| | ac01a19 | eb7d2c3 |
+|---|---|---|
+| Call wait, median and p99 | 2.0 s, 15.8 s | 14.1 s, 32.2 s |
+| Calls that slipped | 38% | 99% |
+| Calls refused because the queue was full | 0 | 653,000 |
+| Seconds with a call p99 under 2.5 s, of 1,200 | 486 | 5 |
+| Calls settled in a calm second with a backlog, median | 20,200 | 16,050 |
+| Each second's order p99, median | 134 ms | 139 ms |
+| Cores in use on the whole machine | 23.1 | 26.8 |
+
+A second counts there if it and its neighbours had no refusal and an order p99 under 250 ms, and call p99 had been over 4 s for
+six seconds. There were 62 and 480 of them.
+
+The second run shared its machine with more work, so not all of the difference is the commit's. But 16,050 is what the rule gives:
+the arrivals and a sixteenth. Where keeping up takes 60% of the window, each second of backlog needs about 15 s to clear, and
+needed 3. The last 12 s had an order p99 near 112 ms and settled 16,600 calls a second, with 12 s of them still waiting.
+
+On separate machines settling takes 32 ms, not 59, and every backlog cleared. There 9% of calls slipped, against 3% at ac01a19
+under other faults. A required gain that grows with the backlog would bound the time to clear it. That was not tried.
+
+**Two HTTP actions ended in doubt** on one machine, with the 504 that names the archive's retention, only 20 s after they were first sent.
+That is the documented case of a nonce that is too low: their connections had failed, exactly 128 nonces had run after the next
+higher one, and the account's first update had left the archive. Neither is in the account's history.
+
+One gateway on separate machines, and all four on one machine, reached the limit of open files at times. No stream went quiet.
