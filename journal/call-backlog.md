@@ -30,4 +30,16 @@ Each second's order p99 in ms, from the kill on. One run each, on the same 32-co
 | Before | 1,148 | 379 | 120 | 144 | 107 | 1 |
 | After | 1,137 | 339 | 112 | 112 | 109 | 3 |
 
-So calls pay for it, as the promises allow.
+## What it costs
+
+More than those two runs suggested. Where keeping up already takes 60% of the window, a backlog shrinks by only a sixteenth of a second
+each second. `chaos.toml` has an outage every half minute, and on a machine that was also busy with other work, its queue then never emptied:
+
+| One run each | Before (ac01a19) | After |
+|---|---|---|
+| Calls settled in a calm second with a backlog | 20,200 | 16,050 |
+| Call wait: median, p99 | 2.0 s, 16 s | 14 s, 32 s |
+| Calls refused for a full queue | 0 | 653,258 |
+
+On separate machines, under faults as frequent, every backlog cleared and the median was 1.7 s. The rule stays because orders come first
+and calls may slip. The next step is to ask for a larger gain as the queue nears its bound; that is not built.
