@@ -32,3 +32,16 @@ It ran for 30 minutes at a tenth of its size, starved of cores by other runs, wh
 elections and made its waits meaningless. There was no violation. From the sixth minute on, the five
 replicas together held 4.1 to 5.2 GB of memory and 2.9 to 3.6 GB of disk, with no trend in open files.
 Each one's state grew from 103 to 157 MB, ever more slowly.
+
+## The soak at full size
+
+At eb7d2c3, on a 32-core EPYC, p99, disk and open files were level for the 30 minutes, but memory was not. For one replica:
+
+| Minute | 3 | 8 | 15 | 23 | 30 |
+|---|---|---|---|---|---|
+| State, GB | 0.44 | 0.65 | 0.89 | 1.01 | 1.09 |
+| Memory, GB | 1.7 | 2.4 | 2.7 | 3.0 | 3.2 |
+
+The mix holds the book steady, but not the stakes. Each pair of maker and market keeps its row once it has been used, and its position once it has traded, and this load
+goes on drawing new pairs from ten million. That bounds the state at roughly 1.3 GB. The boundary view holds a second copy of the stakes, which explains most of memory's
+faster growth; the rest was not traced, and no run has reached the bound. Freeing empty stakes, and sharing unchanged ones with the view, are what would help.
