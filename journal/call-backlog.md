@@ -41,5 +41,8 @@ each second. `chaos.toml` has an outage every half minute, and on a machine that
 | Call wait: median, p99 | 2.0 s, 16 s | 14 s, 32 s |
 | Calls refused for a full queue | 0 | 653,258 |
 
+`hot-programs` on a host too slow for it had a call p99 of 10 to 18 s before, and 21 to 24 s after, in three runs each on different
+machines. Part of that is the slower drain once its load has stopped. On those hosts `backlog` is back at 125 ms after 3 or 4 s, where it took 7 to 12.
+
 On separate machines, under faults as frequent, every backlog cleared and the median was 1.7 s. The rule stays because orders come first
 and calls may slip. The next step is to ask for a larger gain as the queue nears its bound; that is not built.
