@@ -79,6 +79,7 @@ impl Change {
                     .or(new.observers.take(&id))
                     .ok_or(ChangeError::NotMember(id))?;
                 new.addresses.remove(&id);
+                new.removed.insert(id);
             }
         }
         Ok(new)

@@ -1,6 +1,8 @@
 //! What the log holds, and the summary of a prefix that lets the prefix be dropped.
 
-use kestrel_types::{BlockNumber, Boundary, Entry, Millis, NodeId, codec::Packed};
+use crate::{format::VERSION, version_1};
+use kestrel_types::codec::{self, Malformed, Packed};
+use kestrel_types::{BlockNumber, Boundary, Entry, Millis, NodeId, Rules};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -55,6 +57,8 @@ pub struct Membership {
     pub observers: BTreeSet<NodeId>,
     /// Where to reach the members that were added after the cluster's creation.
     pub addresses: BTreeMap<NodeId, String>,
+    /// Those who were members once. Their ids are never used again.
+    pub removed: BTreeSet<NodeId>,
 }
 
 impl Membership {
@@ -85,6 +89,8 @@ pub struct Cursor {
     pub time: Millis,
     /// The boundary that awaits its seal, with the calls that are logged as settling at it.
     pub settling: Option<(Boundary, u32)>,
+    /// The rules in force.
+    pub rules: Rules,
 }
 
 impl Cursor {
@@ -99,6 +105,7 @@ impl Cursor {
             }
             Entry::Settle { boundary, calls } => self.settling = Some((boundary, calls)),
             Entry::Seal { .. } => self.settling = None,
+            Entry::Activate(rules) => self.rules = rules,
         }
     }
 }
@@ -116,7 +123,35 @@ pub struct Position {
     pub cursor: Cursor,
 }
 
+/// Why stored bytes give no [`Position`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadPosition {
+    /// They are damaged.
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    /// A later build wrote them.
+    #[error("a log position has format version {0}, but this build reads up to {VERSION}")]
+    Version(u64),
+}
+
 impl Position {
+    /// Its bytes for storing outside the log. Version 1 began with an index, which was never 0, so
+    /// a 0 announces a version.
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(&(0u8, VERSION, self))
+    }
+
+    /// Reads what this or any earlier build stored.
+    pub fn decode(bytes: &[u8]) -> Result<Self, BadPosition> {
+        let [0, versioned @ ..] = bytes else {
+            return Ok(codec::decode::<version_1::Position>(bytes)?.into());
+        };
+        match codec::decode_prefix(versioned)? {
+            (VERSION, rest) => Ok(codec::decode(rest)?),
+            (version, _) => Err(BadPosition::Version(version)),
+        }
+    }
+
     /// Moves past the next entry.
     ///
     /// # Panics

@@ -9,14 +9,14 @@
 //! The salt is random, and seeds every checksum in its segment. So what an earlier use left in a
 //! recycled file is never valid, and no client can write bytes that pass for a batch.
 
-use crate::{HardState, LogEntry, Position};
+use crate::{HardState, LogEntry, Position, version_1};
 use kestrel_types::{NodeId, codec};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The version of this format, and of the entries in it.
-pub(crate) const VERSION: u64 = 1;
+pub(crate) const VERSION: u64 = 2;
 /// No log gets this far, so a higher index or batch number is damage, and sums cannot overflow.
 const NUMBER_MAX: u64 = 1 << 62;
 const MAGIC: u64 = u64::from_le_bytes(*b"KSTRLLOG");
@@ -87,14 +87,18 @@ impl Record<'_> {
     }
 
     /// The record at the start of `bytes` and its size, if it is whole.
-    pub fn decode(bytes: &[u8], salt: u64) -> Option<(Record<'static>, usize)> {
+    pub fn decode(bytes: &[u8], salt: u64, version: u64) -> Option<(Record<'static>, usize)> {
         let (length, rest) = bytes.split_first_chunk()?;
         let (checksum, rest) = rest.split_first_chunk()?;
         let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
         if xxh3_64_with_seed(body, salt) != u64::from_le_bytes(*checksum) {
             return None;
         }
-        let record = codec::decode(body).ok().filter(Record::is_possible)?;
+        let record = match version {
+            1 => codec::decode::<version_1::Record>(body).map(Record::from),
+            _ => codec::decode(body),
+        };
+        let record = record.ok().filter(Record::is_possible)?;
         Some((record, RECORD_HEAD_BYTES + body.len()))
     }
 
@@ -123,13 +127,14 @@ pub(crate) struct Batch {
 
 impl Batch {
     /// The batch at offset `at`, if all of it is valid.
-    pub fn decode(segment: &[u8], at: usize, salt: u64) -> Option<Self> {
+    pub fn decode(segment: &[u8], at: usize, head: &SegmentHead) -> Option<Self> {
+        let SegmentHead { salt, version, .. } = *head;
         let [_, number, length] = open_words(segment.get(at..)?, salt)?;
         let mut at = at + BATCH_HEAD_BYTES;
         let end = at.checked_add(usize::try_from(length).ok()?)?;
         let mut records = Vec::new();
         while at < end {
-            let (record, size) = Record::decode(segment.get(at..end)?, salt)?;
+            let (record, size) = Record::decode(segment.get(at..end)?, salt, version)?;
             records.push((record, at..at + size));
             at += size;
         }

@@ -13,10 +13,11 @@ mod format;
 mod reader;
 mod recover;
 mod segments;
+mod version_1;
 mod witness;
 mod writer;
 
-pub use entry::{Body, Cursor, LogEntry, Membership, Position};
+pub use entry::{BadPosition, Body, Cursor, LogEntry, Membership, Position};
 pub use reader::LogReader;
 pub use recover::{Finding, Recovered};
 pub use witness::Witness;

@@ -116,14 +116,15 @@ impl Replay {
         check_readable(&name, &head, node)?;
         let mut segment = Segment { number, salt: head.salt, file: disk.open(&name)?, highest: 0 };
         let mut at = SEGMENT_HEAD_BYTES;
-        while let Some(batch) = Batch::decode(&bytes, at, head.salt) {
+        while let Some(batch) = Batch::decode(&bytes, at, &head) {
             if self.last_batch.is_some_and(|last| batch.number != last + 1) {
                 return Ok(None);
             }
             // A hole in an earlier segment was found at an earlier start, and is mended here.
             (at, self.last_batch, self.hole) = (batch.end, Some(batch.number), false);
             for (record, bytes) in batch.records {
-                self.apply(record, Place { file: segment.file.clone(), salt: head.salt, bytes });
+                let (file, SegmentHead { salt, version, .. }) = (segment.file.clone(), &head);
+                self.apply(record, Place { file, salt: *salt, version: *version, bytes });
                 segment.highest = segment.highest.max(self.entries.last());
             }
         }
@@ -183,8 +184,11 @@ impl Replay {
 /// A log of another version or replica is a mistake to report, not damage to repair.
 fn check_readable(name: &str, head: &SegmentHead, node: Option<NodeId>) -> io::Result<()> {
     let problem = match node {
-        _ if head.version != VERSION => {
-            format!("{name} has format version {}, but this build reads {VERSION}", head.version)
+        _ if !(1..=VERSION).contains(&head.version) => {
+            format!(
+                "{name} has format version {}, but this build reads up to {VERSION}",
+                head.version
+            )
         }
         Some(node) if node != head.node => {
             format!("{name} belongs to replica {}, not to replica {}", head.node.0, node.0)

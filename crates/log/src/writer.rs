@@ -6,7 +6,7 @@
 
 use crate::{
     HardState, LogReader, Position, Recovered, Witness, Write,
-    format::{self, BATCH_HEAD_BYTES, Record, SEGMENT_HEAD_BYTES},
+    format::{self, BATCH_HEAD_BYTES, Record, SEGMENT_HEAD_BYTES, VERSION},
     reader::{Place, Run},
     recover,
     segments::{self, Segment},
@@ -169,7 +169,10 @@ impl Log {
                 self.older.iter_mut().for_each(|segment| segment.highest = 0);
             }
             for (entry, bytes) in write.entries.iter().zip(&mut spans) {
-                places.put(entry.index, Place { file: file.clone(), salt: *salt, bytes });
+                places.put(
+                    entry.index,
+                    Place { file: file.clone(), salt: *salt, version: VERSION, bytes },
+                );
                 *highest = entry.index.max(*highest);
             }
             if let Some(base) = &write.trim {

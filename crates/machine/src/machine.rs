@@ -96,6 +96,7 @@ impl Machine {
             Entry::Genesis(genesis) => self.found(genesis),
             Entry::Requests(requests) => self.run(&Requests::decode(requests)),
             Entry::Close { block, time } => self.close(*block, *time),
+            Entry::Activate(rules) => panic!("this build cannot activate rules {rules}"),
             Entry::Settle { calls, .. } => self.timed(|machine| {
                 machine.slow.settle_at_least(&mut machine.exchange, *calls as usize);
             }),

@@ -24,6 +24,15 @@ impl Board {
         self.0.lock()
     }
 
+    /// Raises an alarm with this detail, or with `None` clears it.
+    pub fn alarm(&self, name: &'static str, detail: Option<String>) {
+        let mut facts = self.lock();
+        match detail {
+            Some(detail) => facts.alarms.insert(name, detail),
+            None => facts.alarms.remove(name),
+        };
+    }
+
     pub fn time(&self, stage: &'static str, took: Duration) {
         self.lock().timings.entry(stage).or_default().add(took);
     }
@@ -68,6 +77,7 @@ pub(crate) struct Facts {
     pub peers: BTreeMap<NodeId, (Duration, Note)>,
 
     pub timings: BTreeMap<&'static str, Samples>,
+    pub alarms: BTreeMap<&'static str, String>,
 }
 
 impl Facts {

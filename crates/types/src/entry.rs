@@ -4,7 +4,7 @@
 //! After the `Close` of block `10n` come any number of `Settle` and one `Seal` for boundary `n`,
 //! before anything of the next block.
 
-use crate::{codec::Packed, keys::KeyGrant, request::Request, units::*};
+use crate::{codec::Packed, keys::KeyGrant, request::Request, rules::Rules, units::*};
 use serde::{Deserialize, Serialize};
 
 /// What a new cluster starts from.
@@ -30,4 +30,6 @@ pub enum Entry {
     Settle { boundary: Boundary, calls: u32 },
     /// Exactly the first `calls` calls settle, and the state is then that of this boundary.
     Seal { boundary: Boundary, calls: u32 },
+    /// Every later entry runs under these rules.
+    Activate(Rules),
 }

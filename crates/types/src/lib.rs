@@ -18,6 +18,7 @@ pub mod op;
 pub mod query;
 pub mod record;
 pub mod request;
+pub mod rules;
 pub mod table;
 pub mod units;
 
@@ -30,4 +31,5 @@ pub use market::*;
 pub use op::*;
 pub use query::*;
 pub use request::*;
+pub use rules::*;
 pub use units::*;

@@ -158,6 +158,17 @@ pub struct ReplicaStatus {
     pub window_us: u64,
     /// How long its stages take.
     pub timings: Vec<Timing>,
+    /// What an operator should look at.
+    pub alarms: Vec<Alarm>,
+}
+
+/// Trouble that lasts until its cause is gone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alarm {
+    /// Its kind, such as `short_archive`. It is text so that a newer build's alarms show too.
+    pub name: String,
+    /// What is wrong, and what to do.
+    pub detail: String,
 }
 
 /// How long one kind of work takes on one replica.

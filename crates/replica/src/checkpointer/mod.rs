@@ -13,9 +13,9 @@ use crate::{
 };
 use kestrel_checkpoint::{Error, Reply, Stamp, Store};
 use kestrel_disk::Disk;
-use kestrel_log::Position;
+use kestrel_log::{BadPosition, Position};
 use kestrel_machine::Sealed;
-use kestrel_types::{Boundary, codec};
+use kestrel_types::Boundary;
 use recovery::Recovering;
 use std::{sync::Arc, time::Duration};
 
@@ -47,7 +47,10 @@ pub(crate) fn position_at(stamp: &Stamp) -> Result<Position> {
     if stamp.boundary.0 == 0 {
         return Ok(Position::default());
     }
-    Ok(codec::decode(&stamp.position).map_err(|error| Error::Damaged(error.to_string()))?)
+    Position::decode(&stamp.position).map_err(|error| match error {
+        BadPosition::Malformed(_) => Error::Damaged(error.to_string()).into(),
+        BadPosition::Version(_) => std::io::Error::other(error).into(),
+    })
 }
 
 /// Opens the store, or starts an empty one in place of one that is damaged.
@@ -86,7 +89,7 @@ impl Checkpointer {
 
     fn save(&mut self, sealed: Sealed, position: &Position, world: &mut dyn World) -> Result<()> {
         let Sealed { boundary, hash, changes } = sealed;
-        let (started, position) = (world.elapsed(), codec::encode(position).into());
+        let (started, position) = (world.elapsed(), position.encode().into());
         self.store.add_run(Stamp { boundary, hash, position }, &changes)?;
         self.board.time("save_boundary", world.elapsed() - started);
         self.advanced(world);

@@ -138,7 +138,7 @@ impl Executor {
                 self.board.time("seal", world.elapsed() - started);
                 self.sealed(*boundary, job.expect("a seal gives a job"), world);
             }
-            Entry::Genesis(_) | Entry::Settle { .. } => {}
+            Entry::Genesis(_) | Entry::Settle { .. } | Entry::Activate(_) => {}
         }
     }
 

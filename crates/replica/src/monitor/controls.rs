@@ -1,0 +1,46 @@
+//! Passes each operator's command to the stage that carries it out.
+
+use super::Monitor;
+use crate::{executor::ToExecutor, orderer::ToOrderer, peer::Note, stage::*};
+use kestrel_consensus::Change;
+use kestrel_types::{BLOCKS_PER_BOUNDARY, NodeId, node_wire::*};
+use std::time::Duration;
+
+impl Monitor {
+    pub(super) fn control(&mut self, caller: Caller, control: Control, world: &mut dyn World) {
+        let change = |change| ToOrderer::Change(caller, change);
+        match control {
+            Control::Status => {
+                let status = Box::new(self.status(world));
+                caller.controlled(world, Ok(ControlReply::Status(status)));
+            }
+            Control::HandOver { to } => world.send(ToOrderer::HandOver(caller, to)),
+            Control::AddObserver { id, address } => {
+                world.send(change(Change::AddObserver { id, address }))
+            }
+            Control::Promote(id) if !self.is_level_peer(id, world.elapsed()) => {
+                caller.controlled(world, Err(format!("replica {id} is not a level observer")));
+            }
+            Control::Promote(id) => world.send(change(Change::Promote(id))),
+            Control::Remove(id) => world.send(change(Change::Remove(id))),
+            Control::Fault(_) if !self.config.allow_faults => {
+                caller.controlled(
+                    world,
+                    Err("this replica was started without --allow-faults".into()),
+                );
+            }
+            Control::Fault(Fault::Isolate { for_ms }) => {
+                world.isolate(Duration::from_millis(for_ms));
+                caller.controlled(world, Ok(ControlReply::Done));
+            }
+            Control::Fault(fault) => world.send(ToExecutor::Fault(caller, fault)),
+        }
+    }
+
+    /// Whether a peer has the state too. Consensus knows only about its log.
+    fn is_level_peer(&self, peer: NodeId, now: Duration) -> bool {
+        let facts = self.board.lock();
+        let recent = |note: &Note| note.executed.0 + 2 * BLOCKS_PER_BOUNDARY >= facts.committed.0;
+        facts.sound_peers(now).any(|(id, note)| id == peer && recent(note))
+    }
+}

@@ -1,0 +1,127 @@
+//! Trades notes with peers, decides whether this replica is level or has diverged, and answers
+//! operators.
+
+mod agreement;
+mod controls;
+mod status;
+
+pub(crate) use agreement::{DIVERGED_FILE, discard_if_diverged};
+
+use crate::{Config, Now, Result, board::*, peer::*, stage::*};
+use kestrel_disk::Disk;
+use kestrel_types::{node_wire::*, *};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+const NOTE_EVERY: Duration = Duration::from_millis(50);
+const HASHES_PER_NOTE: usize = 4;
+/// A replica is level within this many fast blocks of the newest that it knows of.
+const LEVEL_BLOCKS: u64 = 3;
+
+pub(crate) enum ToMonitor {
+    Note(NodeId, Note),
+    /// A peer's hash that came with one of its runs.
+    PeerHash(NodeId, Boundary, StateHash),
+    PeerLost(NodeId),
+    Control(Caller, Control),
+}
+
+pub(crate) struct Monitor {
+    config: Arc<Config>,
+    board: Board,
+    disk: Arc<dyn Disk>,
+    started: Duration,
+    next_note: Duration,
+    peer_hashes: BTreeMap<NodeId, Hashes>,
+    recovery: Option<Recovery>,
+    disk_bytes: Option<(Duration, u64)>,
+}
+
+impl Monitor {
+    pub fn new(config: &Arc<Config>, board: &Board, disk: Arc<dyn Disk>, now: Now) -> Self {
+        Self {
+            config: config.clone(),
+            board: board.clone(),
+            disk,
+            started: now.elapsed,
+            next_note: now.elapsed,
+            peer_hashes: BTreeMap::new(),
+            recovery: None,
+            disk_bytes: None,
+        }
+    }
+
+    fn send_notes(&self, world: &mut dyn World) {
+        let facts = self.board.lock();
+        let newest = facts.hashes.0.iter().rev().take(HASHES_PER_NOTE);
+        let note = Note {
+            executed: facts.executed.number,
+            hashes: newest.map(|(boundary, hash)| (*boundary, *hash)).collect(),
+            diverged: facts.diverged,
+            checkpoint: facts.checkpoint,
+            runs_after: facts.runs_after,
+            saved: facts.saved,
+            archive: facts.archive,
+        };
+        let peers: Vec<_> =
+            facts.membership.members().filter(|id| *id != self.config.id()).collect();
+        drop(facts);
+        for peer in peers {
+            world.to_peer(peer, PeerMessage(Body::Note(note.clone())));
+        }
+    }
+
+    fn check_level(&mut self, now: Duration) {
+        let mut facts = self.board.lock();
+        let peers = facts.sound_peers(now).map(|(_, note)| note.executed);
+        let newest = peers.fold(facts.committed, BlockNumber::max);
+        let caught_up = facts.executed.number.0 + LEVEL_BLOCKS >= newest.0
+            && facts.executing
+            && facts.leader.is_some()
+            && facts.role != ReplicaRole::Rejoining
+            && !facts.archive_has_gap;
+        if facts.level || !caught_up {
+            return;
+        }
+        facts.level = true;
+        let ((loaded_at, loaded_block), block) = (facts.loaded, facts.executed.number);
+        drop(facts);
+        tracing::info!(%block, "level");
+        self.recovery.get_or_insert(Recovery {
+            level_after_ms: (now - self.started).as_millis() as u64,
+            history_ms: block.0.saturating_sub(loaded_block.0) * BLOCK_MS,
+            replay_ms: now.saturating_sub(loaded_at).as_millis() as u64,
+        });
+    }
+}
+
+impl Logic for Monitor {
+    type Mail = ToMonitor;
+
+    fn handle(&mut self, mail: ToMonitor, world: &mut dyn World) -> Result<()> {
+        match mail {
+            ToMonitor::Note(peer, note) => {
+                let hashes = self.peer_hashes.entry(peer).or_default();
+                note.hashes.iter().for_each(|(boundary, hash)| hashes.add(*boundary, *hash));
+                self.board.lock().peers.insert(peer, (world.elapsed(), note));
+            }
+            ToMonitor::PeerHash(peer, boundary, hash) => {
+                self.peer_hashes.entry(peer).or_default().add(boundary, hash);
+                self.check_hashes(world)?;
+            }
+            ToMonitor::PeerLost(peer) => drop(self.board.lock().peers.remove(&peer)),
+            ToMonitor::Control(caller, control) => self.control(caller, control, world),
+        }
+        Ok(())
+    }
+
+    fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
+        let now = world.elapsed();
+        if now >= self.next_note {
+            self.next_note = now + NOTE_EVERY;
+            self.check_hashes(world)?;
+            self.check_level(now);
+            self.send_notes(world);
+        }
+        Ok(Some(self.next_note))
+    }
+}

@@ -1,0 +1,68 @@
+//! How a replica describes itself to operators.
+
+use super::Monitor;
+use crate::{board::Facts, stage::World};
+use kestrel_types::node_wire::{Alarm, ReplicaRole, ReplicaStatus};
+use std::time::Duration;
+
+const MEASURE_DISK_EVERY: Duration = Duration::from_secs(2);
+
+impl Monitor {
+    pub(super) fn status(&mut self, world: &dyn World) -> ReplicaStatus {
+        let (now, disk_free_bytes) = (world.elapsed(), world.disk_free_bytes());
+        if self.disk_bytes.is_none_or(|(at, _)| now > at + MEASURE_DISK_EVERY) {
+            self.disk_bytes = Some((now, self.disk.used_bytes().unwrap_or_default()));
+        }
+        let facts = self.board.lock();
+        let timings = facts.timings.clone();
+        let mut status = ReplicaStatus {
+            id: self.config.id(),
+            role: role(&facts),
+            pulse: facts.pulse,
+            leader: facts.leader,
+            voters: facts.membership.voters.iter().copied().collect(),
+            observers: facts.membership.observers.iter().copied().collect(),
+            waiting_for: waiting_for(&facts),
+            hashes: facts.hashes.0.iter().map(|(boundary, hash)| (*boundary, *hash)).collect(),
+            checkpoints: facts.checkpoints,
+            state_bytes: facts.state_bytes,
+            disk_bytes: self.disk_bytes.map_or(0, |(_, bytes)| bytes),
+            disk_free_bytes,
+            recovery: self.recovery,
+            slow_blocks: facts.slow_blocks.iter().copied().collect(),
+            checkpoint: facts.checkpoint,
+            queued_calls: facts.queued_calls,
+            window_us: self.config.consensus.timing.settle_window.as_micros() as u64,
+            timings: Vec::new(),
+            alarms: (facts.alarms.iter())
+                .map(|(name, detail)| Alarm { name: (*name).into(), detail: detail.clone() })
+                .collect(),
+        };
+        drop(facts);
+        status.timings =
+            timings.into_iter().map(|(stage, samples)| samples.summary(stage)).collect();
+        status
+    }
+}
+
+fn role(facts: &Facts) -> ReplicaRole {
+    match facts.role {
+        _ if facts.diverged => ReplicaRole::Diverged,
+        ReplicaRole::Follower | ReplicaRole::Observer if !facts.pulse.serves => {
+            ReplicaRole::Rejoining
+        }
+        role => role,
+    }
+}
+
+fn waiting_for(facts: &Facts) -> Option<String> {
+    if facts.diverged {
+        return Some("a restart, which rebuilds its state from its peers".into());
+    }
+    let gap = facts.archive_has_gap.then(|| "the archive's missing blocks, from a peer".into());
+    let behind = (!facts.level).then(|| match facts.leader {
+        Some(_) => format!("execution, at block {} of {}", facts.executed.number, facts.committed),
+        None => "a leader".into(),
+    });
+    facts.consensus_waits_for.clone().or_else(|| facts.state_waits_for.clone()).or(gap).or(behind)
+}
