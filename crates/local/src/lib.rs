@@ -84,7 +84,7 @@ impl LocalCluster {
             }
         };
         let file = dir.join(CLUSTER_FILE_NAME);
-        let resumed = file.exists();
+        let resumed = is_written(&file);
         let (config, ports) = if resumed {
             (ClusterConfig::load(&file)?, None)
         } else {
@@ -95,8 +95,11 @@ impl LocalCluster {
         let processes = HashMap::new();
         let mut cluster =
             Self { processes, options, config, linker, resumed, _ports: ports, temporary };
-        let create: &[&str] =
-            if dir.join(FOUNDING_FILE_NAME).exists() { &["--create"] } else { &[] };
+        let founding = dir.join(FOUNDING_FILE_NAME);
+        if !cluster.has_ever_run() {
+            std::fs::write(&founding, "")?;
+        }
+        let create: &[&str] = if founding.exists() { &["--create"] } else { &[] };
         for replica in cluster.config.replicas.clone() {
             cluster.start_with(NodeName::Replica(replica.id), create)?;
         }
@@ -104,6 +107,13 @@ impl LocalCluster {
             cluster.restart(NodeName::Gateway(gateway.id))?;
         }
         Ok(cluster)
+    }
+
+    /// The logs count too, so that a cluster whose disks were all wiped is not founded anew.
+    fn has_ever_run(&self) -> bool {
+        self.config.replicas.iter().any(|it| {
+            self.data_dir(it.id).exists() || self.log_path(NodeName::Replica(it.id)).exists()
+        })
     }
 
     /// Its cluster file, which also leads to its keys.
@@ -269,7 +279,5 @@ fn found(dir: &Path, options: &Options, ports: &PortLease) -> Result<ClusterConf
             Ok(ReplicaConfig { id: NodeId(id), address: address()?, voter: id <= options.voters })
         })
         .collect::<Result<_>>()?;
-    let config = found_cluster(dir, replicas, gateways)?;
-    std::fs::write(dir.join(FOUNDING_FILE_NAME), "")?;
-    Ok(config)
+    found_cluster(dir, replicas, gateways)
 }

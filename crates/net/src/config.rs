@@ -149,7 +149,7 @@ impl ClusterConfig {
     /// Writes the cluster file into [`ClusterConfig::dir`].
     pub fn save(&self) -> Result<()> {
         self.check()?;
-        Ok(std::fs::write(self.path(), toml::to_string_pretty(self)?)?)
+        crate::files::write_public(&self.path(), &toml::to_string_pretty(self)?)
     }
 
     fn check(&self) -> Result<()> {

@@ -8,29 +8,35 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 /// Creates a cluster's folder: its file, its authority, and a key for every node and role.
+///
+/// The cluster file comes last. Until it is there, a second try keeps the keys of the first.
 pub fn found_cluster(
     dir: &Path,
     replicas: Vec<ReplicaConfig>,
     gateways: Vec<GatewayConfig>,
 ) -> Result<ClusterConfig> {
-    let authority_key = KeyPair::generate()?;
-    let [operator, oracle] = [(); 2].map(|()| KeyFile::generate(AccountId::VENUE));
-    let config = ClusterConfig {
+    let mut config = ClusterConfig {
         version: CLUSTER_FILE_VERSION,
         id: rand::random(),
-        operator: operator.public_bytes(),
-        oracle: oracle.public_bytes(),
-        authority: authority_params().self_signed(&authority_key)?.pem(),
+        operator: [0; 32],
+        oracle: [0; 32],
+        authority: String::new(),
         replicas,
         gateways,
         dir: dir.into(),
     };
-    ensure!(!config.path().exists(), "{} already holds a cluster", dir.display());
+    ensure!(!is_written(&config.path()), "{} already holds a cluster", dir.display());
     std::fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
     std::fs::DirBuilder::new().recursive(true).mode(0o700).create(config.keys_dir())?;
-    write_secret(&authority_key_path(&config), &authority_key.serialize_pem())?;
-    operator.save(&config.operator_key())?;
-    oracle.save(&config.oracle_key())?;
+    if !is_written(&authority_key_path(&config)) {
+        write_secret(&authority_key_path(&config), &KeyPair::generate()?.serialize_pem())?;
+    }
+    config.authority = authority_params().self_signed(&authority_key(&config)?)?.pem();
+    let public = |path: PathBuf| {
+        KeyFile::load_or_generate(&path, AccountId::VENUE).map(|key| key.public_bytes())
+    };
+    (config.operator, config.oracle) =
+        (public(config.operator_key())?, public(config.oracle_key())?);
     issue_missing_certificates(&config)?;
     config.save()?;
     Ok(config)
@@ -38,10 +44,7 @@ pub fn found_cluster(
 
 /// Signs a certificate for each node of the cluster file that has none, and returns their files.
 pub fn issue_missing_certificates(config: &ClusterConfig) -> Result<Vec<PathBuf>> {
-    let key_path = authority_key_path(config);
-    let key = std::fs::read_to_string(&key_path)
-        .with_context(|| format!("cannot read the authority's key {}", key_path.display()))?;
-    let issuer = Issuer::new(authority_params(), KeyPair::from_pem(&key)?);
+    let issuer = Issuer::new(authority_params(), authority_key(config)?);
 
     let replicas = config.replicas.iter().map(|node| (NodeName::Replica(node.id), vec![]));
     let gateways = config.gateways.iter().map(|node| {
@@ -51,7 +54,7 @@ pub fn issue_missing_certificates(config: &ClusterConfig) -> Result<Vec<PathBuf>
     let mut issued = Vec::new();
     for (name, mut hosts) in replicas.chain(gateways).chain([(NodeName::Tool, vec![])]) {
         let path = name.identity_path(config);
-        if !path.exists() {
+        if !is_written(&path) {
             hosts.push(name.dns_name());
             let key = KeyPair::generate()?;
             let mut params = CertificateParams::new(hosts)?;
@@ -62,6 +65,13 @@ pub fn issue_missing_certificates(config: &ClusterConfig) -> Result<Vec<PathBuf>
         }
     }
     Ok(issued)
+}
+
+fn authority_key(config: &ClusterConfig) -> Result<KeyPair> {
+    let path = authority_key_path(config);
+    let key = std::fs::read_to_string(&path)
+        .with_context(|| format!("cannot read the authority's key {}", path.display()))?;
+    Ok(KeyPair::from_pem(&key)?)
 }
 
 fn authority_key_path(config: &ClusterConfig) -> PathBuf {

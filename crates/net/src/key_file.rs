@@ -1,11 +1,10 @@
 //! A user's secret key on disk.
 
+use crate::{is_written, write_secret};
 use anyhow::{Context, Result, ensure};
 use ed25519_dalek::SigningKey;
 use kestrel_types::{AccountId, PublicKey};
 use serde::{Deserialize, Serialize};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 const KEY_FILE_VERSION: u32 = 1;
@@ -44,6 +43,14 @@ impl KeyFile {
         read().with_context(|| format!("cannot use the key file {}", path.display()))
     }
 
+    /// The key in a file, which is first written with a fresh one if there is none.
+    pub fn load_or_generate(path: &Path, account: AccountId) -> Result<Self> {
+        if !is_written(path) {
+            Self::generate(account).save(path)?;
+        }
+        Self::load(path)
+    }
+
     /// Writes a new key file. An existing one is never overwritten.
     pub fn save(&self, path: &Path) -> Result<()> {
         write_secret(path, &toml::to_string(self)?)
@@ -69,15 +76,4 @@ impl std::fmt::Debug for KeyFile {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_struct("KeyFile").field("account", &self.account).finish_non_exhaustive()
     }
-}
-
-/// Creates a file that only its owner can read. Fails if the file exists.
-pub fn write_secret(path: &Path, text: &str) -> Result<()> {
-    let write = || {
-        let mut file =
-            std::fs::File::options().write(true).create_new(true).mode(0o600).open(path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()
-    };
-    write().with_context(|| format!("cannot create {}", path.display()))
 }

@@ -2,6 +2,7 @@
 
 mod compression;
 mod config;
+mod files;
 mod founding;
 mod framed;
 mod key_file;
@@ -10,6 +11,7 @@ mod tls;
 
 pub use compression::*;
 pub use config::*;
+pub use files::{is_written, write_secret};
 pub use founding::*;
 pub use framed::*;
 pub use key_file::*;

@@ -34,13 +34,10 @@ pub fn run(args: InitArgs) -> Result<()> {
     } else {
         found(&args)?
     };
-    let replicas = config.replicas.iter().map(|it| (NodeName::Replica(it.id), &it.address));
-    let gateways = config.gateways.iter().map(|it| (NodeName::Gateway(it.id), &it.address));
     let mut advice = String::new();
-    for (node, address) in replicas.chain(gateways) {
+    for (node, address) in nodes(&config) {
         // A host gets the cluster file and its own nodes' keys, and no other secret.
-        let host =
-            ClusterConfig { dir: config.dir.join("hosts").join(&address.host), ..config.clone() };
+        let host = for_host(&config, address);
         std::fs::create_dir_all(host.keys_dir())?;
         host.save()?;
         std::fs::copy(node.identity_path(&config), node.identity_path(&host))?;
@@ -52,6 +49,15 @@ pub fn run(args: InitArgs) -> Result<()> {
         "{advice}Clients need {}, and a key of their own.",
         file.display()
     )?)
+}
+
+fn nodes(config: &ClusterConfig) -> impl Iterator<Item = (NodeName, &Address)> {
+    let replicas = config.replicas.iter().map(|it| (NodeName::Replica(it.id), &it.address));
+    replicas.chain(config.gateways.iter().map(|it| (NodeName::Gateway(it.id), &it.address)))
+}
+
+fn for_host(config: &ClusterConfig, address: &Address) -> ClusterConfig {
+    ClusterConfig { dir: config.dir.join("hosts").join(&address.host), ..config.clone() }
 }
 
 fn found(args: &InitArgs) -> Result<ClusterConfig> {
@@ -72,5 +78,13 @@ fn found(args: &InitArgs) -> Result<ClusterConfig> {
         address: address(host, GATEWAY_PORT + n),
         http: Address::loopback(HTTP_PORT + n),
     });
-    found_cluster(&args.dir, replicas.collect(), gateways.collect())
+    let (replicas, gateways) = (Vec::from_iter(replicas), Vec::from_iter(gateways));
+    // The same line again finishes a run that was stopped among the hosts' folders.
+    if let Ok(config) = ClusterConfig::load(&args.dir.join(CLUSTER_FILE_NAME))
+        && (&config.replicas, &config.gateways) == (&replicas, &gateways)
+        && nodes(&config).any(|(node, at)| !is_written(&node.identity_path(&for_host(&config, at))))
+    {
+        return Ok(config);
+    }
+    found_cluster(&args.dir, replicas, gateways)
 }

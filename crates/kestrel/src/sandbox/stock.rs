@@ -3,11 +3,13 @@
 use super::Sandbox;
 use crate::commands::ask;
 use anyhow::{Result, bail, ensure};
+use kestrel_client::Client;
 use kestrel_examples::{Load, vault};
 use kestrel_hyperliquid::{Hex, Wallet};
-use kestrel_net::{ClusterConfig, KeyFile, write_secret};
+use kestrel_net::{ClusterConfig, KeyFile, is_written, write_secret};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// Name, decimal places of a lot, and first price.
 const MARKETS: [(&str, u8, &str); 3] = [("BTC", 5, "65000"), ("ETH", 4, "2500"), ("SOL", 2, "150")];
@@ -21,6 +23,8 @@ pub const VAULT: AccountId = AccountId(USERS + 3);
 pub const MANAGER: AccountId = AccountId(1);
 /// It only trades for the simulated traffic, so that the user's vault is left alone.
 pub const TRAFFIC_VAULT: AccountId = AccountId(USERS + 4);
+/// Each vault, and its manager.
+const VAULTS: [(AccountId, AccountId); 2] = [(VAULT, MANAGER), (TRAFFIC_VAULT, MAKER)];
 
 const MILLION: Atoms = Atoms(1_000_000 * 10_i128.pow(Atoms::DECIMALS));
 
@@ -32,34 +36,74 @@ struct Funded {
     private_key: Hex<32>,
 }
 
+/// Adds whatever the venue still lacks. A venue that lacks nothing is only read.
 pub async fn stock(sandbox: &Sandbox) -> Result<()> {
-    let config = sandbox.cluster.config();
-    let operator = sandbox.client(config.operator_key()).await?;
-    let accounts = ask!(operator, Query::Venue, Reply::Venue(it) => it.accounts);
+    let operator = sandbox.client(sandbox.cluster.config().operator_key()).await?;
+    if venue(&operator).await?.accounts > TRAFFIC_VAULT.0 && unfunded(&operator).await?.is_empty() {
+        return Ok(());
+    }
+    let accounts = caught_up(&operator).await?.accounts;
     if accounts <= MANAGER.0 {
-        let actions =
-            listings()?.into_iter().chain(openings(config)?).chain([Admin::FundInsurance(MILLION)]);
-        let ack = operator.request(actions.map(|it| Op::Admin(it.into())).collect()).await?;
-        if let Some(Event::Rejected { reason, .. }) =
-            ack.update.events.iter().find(|it| matches!(it, Event::Rejected { .. }))
-        {
-            bail!("cannot stock the venue: {reason}");
-        }
+        // One request, which is in the log whole or not at all.
+        let actions = listings()?.into_iter().chain(openings(sandbox.cluster.config())?);
+        administer(&operator, actions.chain([Admin::FundInsurance(MILLION)])).await?;
     }
     // Calls settle in order, so all of these can be sent before the first receipt.
     let mut receipts = Vec::new();
-    for (vault, manager) in [(VAULT, MANAGER), (TRAFFIC_VAULT, MAKER)] {
-        if accounts <= vault.0 {
-            let deploy = vault::deploy(&vault::terms(manager));
-            receipts.push(sandbox.trader(manager).await?.queue_call(deploy).await?.1);
-        }
+    for (_, manager) in VAULTS.into_iter().filter(|(vault, _)| accounts <= vault.0) {
+        let deploy = vault::deploy(&vault::terms(manager));
+        receipts.push(sandbox.trader(manager).await?.queue_call(deploy).await?.1);
     }
     for receipt in receipts {
-        let vault = receipt.await?;
-        ensure!(vault.outcome.is_ok(), "cannot deploy the vault: {:?}", vault.outcome);
-        // Money that arrives before the first deposit counts as the manager's.
-        if let Some(account) = vault.program {
-            operator.admin(Admin::Deposit { account, amount: MILLION }).await?;
+        let outcome = receipt.await?.outcome;
+        ensure!(outcome.is_ok(), "cannot deploy the vault: {outcome:?}");
+    }
+    // The receipts came to other clients, so this one's reads may not show them yet.
+    caught_up(&operator).await?;
+    // Money that arrives before the first deposit counts as the manager's.
+    for account in unfunded(&operator).await? {
+        operator.admin(Admin::Deposit { account, amount: MILLION }).await?;
+    }
+    Ok(())
+}
+
+async fn venue(operator: &Client) -> Result<VenueInfo> {
+    Ok(ask!(operator, Query::Venue, Reply::Venue(it) => it))
+}
+
+/// The venue once all that was sent before has had its effect.
+///
+/// A start that was killed may have left a request in the log that has yet to run, or a deployment
+/// in the queue. Looking before those are through would do their work a second time.
+async fn caught_up(operator: &Client) -> Result<VenueInfo> {
+    // This changes nothing, and is answered only after everything before it in the log.
+    operator.admin(Admin::SetLimits(venue(operator).await?.limits)).await?;
+    loop {
+        let venue = venue(operator).await?;
+        if venue.queued_calls == 0 || venue.accounts > TRAFFIC_VAULT.0 {
+            return Ok(venue);
+        }
+        tokio::time::sleep(Duration::from_millis(BLOCK_MS)).await;
+    }
+}
+
+/// The vaults to which nothing has ever happened. One that has holders gets no windfall.
+async fn unfunded(operator: &Client) -> Result<Vec<AccountId>> {
+    let mut unfunded = Vec::new();
+    for (vault, _) in VAULTS {
+        if ask!(operator, Query::StreamEnd(Stream::Account(vault)), Reply::StreamEnd(it) => it) == 0
+        {
+            unfunded.push(vault);
+        }
+    }
+    Ok(unfunded)
+}
+
+async fn administer(operator: &Client, actions: impl Iterator<Item = Admin>) -> Result<()> {
+    let ack = operator.request(actions.map(|it| Op::Admin(it.into())).collect()).await?;
+    for event in &ack.update.events {
+        if let Event::Rejected { reason, .. } = event {
+            bail!("cannot stock the venue: {reason}");
         }
     }
     Ok(())
@@ -81,7 +125,7 @@ fn listings() -> Result<Vec<Admin>> {
 
 fn openings(config: &ClusterConfig) -> Result<Vec<Admin>> {
     let path = config.dir.join("accounts.json");
-    if !path.exists() {
+    if !is_written(&path) {
         let funded = (1..=USERS).map(|account| {
             let wallet = Wallet::generate();
             Funded {
@@ -94,13 +138,10 @@ fn openings(config: &ClusterConfig) -> Result<Vec<Admin>> {
     }
     let funded: Vec<Funded> = serde_json::from_slice(&std::fs::read(path)?)?;
     let open = |account| {
-        let path = config.account_key(account);
-        if !path.exists() {
-            KeyFile::generate(account).save(&path)?;
-        }
+        let key = KeyFile::load_or_generate(&config.account_key(account), account)?;
         let addresses = funded.iter().filter(|it| it.account == account);
         let addresses = addresses.map(|it| PublicKey::Address(it.address.0));
-        let owners = [KeyFile::load(&path)?.public()].into_iter().chain(addresses).collect();
+        let owners = [key.public()].into_iter().chain(addresses).collect();
         Ok(Admin::OpenAccount { owners, deposit: MILLION })
     };
     (1..=TAKER.0).map(AccountId).map(open).collect()

@@ -50,12 +50,9 @@ async fn serve(args: &UpArgs, endpoints: &std::path::Path) -> Result<()> {
     let trading = traffic::trading(&sandbox).await?;
     let config = sandbox.cluster.config();
     let urls = Vec::from_iter(config.gateways.iter().map(|it| format!("http://{}", it.http)));
-    let draft = endpoints.with_extension("tmp");
-    _ = std::fs::remove_file(&draft);
     let addresses =
         json!({"http": urls[0], "all_http": urls, "cluster": config.path(), "vault": stock::VAULT});
-    kestrel_net::write_secret(&draft, &format!("{addresses:#}\n"))?;
-    std::fs::rename(draft, endpoints)?;
+    kestrel_net::write_secret(endpoints, &format!("{addresses:#}\n"))?;
     println!("{}", welcome(&sandbox, &urls[0]));
     tokio::select! {
         Some(outcome) = async { Some(oracle?.await) } => outcome,
