@@ -18,6 +18,7 @@ impl Default for Venue {
         let keys = vec![grant(0, Role::Operator), grant(1, Role::Oracle)];
         let mut venue = Self { machine: Machine::new(), time: Millis(1), requests: 0 };
         venue.machine.apply(&Entry::Genesis(Genesis { keys, time: venue.time }));
+        venue.machine.apply(&Entry::Activate(Rules::NEWEST));
         for (name, tick_value) in [("A", 1), ("B", u32::MAX)] {
             let spec = MarketSpec {
                 name: name.into(),

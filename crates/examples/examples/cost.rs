@@ -27,7 +27,7 @@ impl Stub {
     fn deploy(call: &Call) -> Self {
         let Target::Deploy(wasm) = &call.target else { unreachable!() };
         let start = Instant::now();
-        let code = Code::compile(wasm.clone()).unwrap();
+        let code = Code::compile(wasm.clone(), Rules::NEWEST).unwrap();
         println!(
             "{} bytes compile in {:?}; a start costs {} gas",
             wasm.len(),

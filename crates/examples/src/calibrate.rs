@@ -2,7 +2,7 @@
 
 use crate::{Load, compute};
 use bytes::Bytes;
-use kestrel_types::{AccountId, Boundary, Grant, Millis};
+use kestrel_types::{AccountId, Boundary, Grant, Millis, Rules};
 use kestrel_vm::{Code, Context, Entry, HostCall, Meter, Reply, Run, Step};
 use std::time::Instant;
 
@@ -12,7 +12,8 @@ use std::time::Instant;
 /// load do not, and the mean would count time off the core.
 pub fn spins_per_microsecond() -> f64 {
     const SPINS: u32 = 200_000;
-    let code = Code::compile(Bytes::from_static(compute::WASM)).expect("the example is valid");
+    let code = Code::compile(Bytes::from_static(compute::WASM), Rules::NEWEST)
+        .expect("the example is valid");
     let program = AccountId(1);
     let call = compute::call(program, Load { spin: SPINS, abort: false });
     let context = Context {

@@ -47,6 +47,13 @@ pub enum Trial {
     Stopped,
 }
 
+/// Every log begins under the first rules. A new cluster's second entry activates the newest.
+fn first_exchange(time: Millis) -> Exchange {
+    let mut exchange = Exchange::new(time);
+    exchange.set_rules(Rules::FIRST);
+    exchange
+}
+
 impl Default for Machine {
     fn default() -> Self {
         Self::new()
@@ -58,7 +65,7 @@ impl Machine {
     pub fn new() -> Self {
         let keeper = Arc::new(Keeper::default());
         Self {
-            exchange: Exchange::new(Millis(0)),
+            exchange: first_exchange(Millis(0)),
             slow: SlowLane::new(keeper.views.clone()),
             keys: Keys::default(),
             sessions: Sessions::default(),
@@ -81,11 +88,17 @@ impl Machine {
         self.slow.set_stopwatch(stopwatch);
     }
 
-    /// Executes a committed entry. A seal gives the job that hashes its boundary.
+    /// [`Machine::try_apply`], for an entry that this build made itself.
+    pub fn apply(&mut self, entry: &Entry) -> Option<BoundaryJob> {
+        self.try_apply(entry).expect("a build can execute its own entries")
+    }
+
+    /// Executes a committed entry. A seal gives the job that hashes its boundary. After an error
+    /// nothing has changed, and no later entry may run.
     ///
     /// # Panics
     /// If the entry is out of place in the log. No client's input can cause that.
-    pub fn apply(&mut self, entry: &Entry) -> Option<BoundaryJob> {
+    pub fn try_apply(&mut self, entry: &Entry) -> Result<Option<BoundaryJob>, Unsupported> {
         assert_eq!(self.started, !matches!(entry, Entry::Genesis(_)), "genesis comes first, once");
         let for_boundary = match entry {
             Entry::Settle { boundary, .. } | Entry::Seal { boundary, .. } => Some(*boundary),
@@ -94,9 +107,9 @@ impl Machine {
         assert_eq!(for_boundary, self.open_boundary(), "entry out of place after {:?}", self.head);
         match entry {
             Entry::Genesis(genesis) => self.found(genesis),
-            Entry::Requests(requests) => self.run(&Requests::decode(requests)),
+            Entry::Requests(requests) => self.run(&Requests::decode(requests))?,
             Entry::Close { block, time } => self.close(*block, *time),
-            Entry::Activate(rules) => panic!("this build cannot activate rules {rules}"),
+            Entry::Activate(rules) => self.activate(rules.check()?),
             Entry::Settle { calls, .. } => self.timed(|machine| {
                 machine.slow.settle_at_least(&mut machine.exchange, *calls as usize);
             }),
@@ -104,10 +117,10 @@ impl Machine {
                 let job = self.timed(|machine| machine.seal(*boundary, *calls));
                 self.last_slow_block.settle_us =
                     std::mem::take(&mut self.settling).as_micros() as u64;
-                return Some(job);
+                return Ok(Some(job));
             }
         }
-        None
+        Ok(None)
     }
 
     fn timed<T>(&mut self, settle: impl FnOnce(&mut Self) -> T) -> T {
@@ -119,11 +132,24 @@ impl Machine {
 
     fn found(&mut self, genesis: &Genesis) {
         self.started = true;
-        self.exchange = Exchange::new(genesis.time);
+        self.exchange = first_exchange(genesis.time);
         self.head.time = genesis.time;
         for grant in &genesis.keys {
             self.keys.add_unchecked(AccountId::VENUE, *grant);
         }
+    }
+
+    fn activate(&mut self, rules: Rules) {
+        let at_boundary = self.head.id.number.0.is_multiple_of(BLOCKS_PER_BOUNDARY);
+        assert!(at_boundary && self.ordinal == 0, "rules change only at a boundary");
+        assert!(rules > self.rules(), "rules never go back");
+        self.exchange.set_rules(rules);
+        self.slow.activate(rules);
+    }
+
+    /// The rules in force.
+    pub fn rules(&self) -> Rules {
+        self.exchange.rules()
     }
 
     fn close(&mut self, number: BlockNumber, time: Millis) {
@@ -197,7 +223,8 @@ impl Machine {
         next.number.boundary().filter(|_| next.lane == Lane::Slow)
     }
 
-    /// The work of running the next slow block ahead. Fetch it again after each seal or load.
+    /// The work of running the next slow block ahead. Fetch it again after each seal,
+    /// activation or load.
     pub fn plan(&self) -> Plan {
         self.slow.plan().clone()
     }

@@ -10,17 +10,21 @@ use kestrel_types::{
 };
 use serde::{Deserialize, Serialize};
 
-/// The version of the records of the machine and the slow lane.
-const FORMAT_VERSION: u32 = 1;
-
 /// A record that this version cannot load.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("bad state record: {0}")]
-pub struct BadRecord(pub String);
+pub enum BadRecord {
+    /// The state is under rules that this build lacks.
+    #[error(transparent)]
+    Unsupported(#[from] Unsupported),
+    /// It passed its checksum, but means nothing to this build.
+    #[error("bad state record: {0}")]
+    Malformed(String),
+}
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct ClockRow {
-    version: u32,
+    /// Also the version of every record. No key sorts before this one, so a load knows it first.
+    rules: Rules,
     head: BlockHead,
     /// The running hash of all fills and receipts.
     digest: u128,
@@ -50,7 +54,7 @@ impl OwnChanges {
 
 impl Machine {
     fn clock(&self) -> ClockRow {
-        ClockRow { version: FORMAT_VERSION, head: self.head, digest: self.outbox.digest.0 }
+        ClockRow { rules: self.rules(), head: self.head, digest: self.outbox.digest.0 }
     }
 
     pub(crate) fn take_own_changes(&mut self) -> OwnChanges {
@@ -91,6 +95,12 @@ impl Machine {
     /// Applies a page of a checkpoint to an empty machine, or of the next boundary's changes to
     /// one that stands at a seal. Pages come in key order. After an error, discard the machine.
     pub fn apply_records(&mut self, page: &Records) -> Result<(), BadRecord> {
+        // Later rules may change the rest of this record too, so its first field is read alone.
+        if let Some(([ClockRow::TABLE], Some(clock))) = page.iter().next()
+            && let Ok((rules, _)) = codec::decode_prefix::<Rules>(clock)
+        {
+            self.exchange.set_rules(rules.check()?);
+        }
         let table = |key: &[u8]| key.first().copied().unwrap_or_default();
         let mut fast_lane = page
             .iter()
@@ -102,7 +112,7 @@ impl Machine {
             } else {
                 self.exchange.load_records(fast_lane)
             };
-            loaded.map_err(|error| BadRecord(error.to_string()))?;
+            loaded.map_err(|error| BadRecord::Malformed(error.to_string()))?;
         }
         for (key, value) in page.iter() {
             let loaded = match table(key) {
@@ -111,7 +121,7 @@ impl Machine {
                 _ => self.load_own(key, value),
             };
             loaded.ok_or_else(|| {
-                BadRecord(format!("key {key:02x?} is malformed or of another version"))
+                BadRecord::Malformed(format!("key {key:02x?} is malformed or of another version"))
             })?;
         }
         Ok(())
@@ -120,8 +130,7 @@ impl Machine {
     fn load_own(&mut self, key: &[u8], value: Option<&[u8]>) -> Option<()> {
         match *key.first()? {
             ClockRow::TABLE => {
-                let row =
-                    ClockRow::decode(key, value)?.1.filter(|row| row.version == FORMAT_VERSION)?;
+                let row = ClockRow::decode(key, value)?.1?;
                 (self.head, self.outbox.digest.0) = (row.head, row.digest);
                 self.clock_at_boundary = Some(row);
             }

@@ -11,26 +11,50 @@ const STAGE: usize = 8;
 pub struct Requests {
     batch: Vec<Request>,
     ops: usize,
+    /// The first rules that have all their operations, unless something could not be decoded.
+    needs: Option<Rules>,
 }
 
 impl Requests {
-    /// Leaves out those that are malformed.
+    /// What becomes of a request that cannot be decoded is up to the rules at its place in the log.
     pub fn decode(requests: &Packed<Request>) -> Self {
-        let well_formed = |it: &Request| it.id.seq > 0 && it.ops.len() <= REQUEST_OPS_MAX;
-        let mut batch = Vec::with_capacity(requests.raw().count());
-        batch.extend(requests.iter().flatten().filter(well_formed));
-        Self { ops: batch.iter().map(|it| it.ops.len()).sum(), batch }
+        let (mut batch, mut whole) = (Vec::with_capacity(requests.raw().count()), true);
+        for request in requests.iter_whole() {
+            match request {
+                Ok(it) if it.id.seq > 0 && it.ops.len() <= REQUEST_OPS_MAX => batch.push(it),
+                Ok(_) => {}
+                Err(_) => whole = false,
+            }
+        }
+        let needs = batch.iter().map(|it| Rules::needed_for(&it.ops)).max().unwrap_or(Rules::FIRST);
+        Self {
+            ops: batch.iter().map(|it| it.ops.len()).sum(),
+            batch,
+            needs: whole.then_some(needs),
+        }
     }
 }
 
 impl Machine {
-    /// Executes a committed [`Entry::Requests`] that is already decoded.
-    ///
-    /// # Panics
-    /// If it is out of place in the log.
-    pub fn run(&mut self, Requests { batch, ops }: &Requests) {
+    /// Executes a committed [`Entry::Requests`] that is already decoded, as [`Machine::try_apply`]
+    /// would.
+    pub fn run(&mut self, Requests { batch, ops, needs }: &Requests) -> Result<(), Unsupported> {
         assert!(self.started && self.open_boundary().is_none(), "requests out of place");
-        self.outbox.reserve(batch.len(), *ops);
+        let rules = self.rules();
+        if needs.is_some_and(|needs| needs <= rules) {
+            self.run_batch(batch, *ops);
+        } else if rules.stops_at_unknown_requests() {
+            return Err(Unsupported::Request(rules));
+        } else {
+            // Bytes that meant nothing to the build that logged them may spell a later operation.
+            let known = batch.iter().filter(|it| Rules::needed_for(&it.ops) <= rules);
+            self.run_batch(&known.cloned().collect::<Vec<_>>(), *ops);
+        }
+        Ok(())
+    }
+
+    fn run_batch(&mut self, batch: &[Request], ops: usize) {
+        self.outbox.reserve(batch.len(), ops);
         let mut ahead = batch.iter().flat_map(|it| it.ops.iter().map(|op| (it.account, op)));
         ahead
             .by_ref()

@@ -63,7 +63,7 @@ impl<'a> Host<'a> {
             Target::Program(program) => (*program, Entry::Call),
             Target::Deploy(wasm) => {
                 self.meter.charge(gas::deploy(wasm.len()))?;
-                let code = Code::compile(wasm.clone())
+                let code = Code::compile(wasm.clone(), self.now.exchange.rules)
                     .map_err(|why| Revert::BadProgram(why.to_string()))?;
                 (self.deploy(code, wasm.len()), Entry::Init)
             }

@@ -47,10 +47,15 @@ pub struct Model {
 }
 
 impl Model {
-    /// A new venue.
+    /// A new venue, under the newest rules.
     pub fn new(genesis: &Genesis) -> Self {
+        Self::under(Rules::NEWEST, genesis)
+    }
+
+    /// A new venue, under these rules.
+    pub fn under(rules: Rules, genesis: &Genesis) -> Self {
         let (mut exchange, mut keys) = (Exchange::default(), Keys::default());
-        exchange.now = genesis.time;
+        (exchange.rules, exchange.now) = (rules, genesis.time);
         let venue = exchange.open_account();
         for grant in &genesis.keys {
             keys.grant(venue, *grant);
@@ -66,11 +71,18 @@ impl Model {
         self.last
     }
 
+    /// Puts newer rules in force, right after a seal.
+    pub fn activate(&mut self, rules: Rules) {
+        self.now.activate(rules);
+        self.slow.activate(rules);
+    }
+
     /// Runs the next request of the open fast block.
     pub fn request(&mut self, request: &Request) {
         let Request { account, id, .. } = *request;
         let next = UpdateSeq(self.last_update.get(&account).unwrap_or(&0) + 1);
         let well_formed = request.ops.len() <= REQUEST_OPS_MAX && id.seq > 0;
+        let well_formed = well_formed && Rules::needed_for(&request.ops) <= self.now.exchange.rules;
         let Some(key) = self.keys.get(account, id.key).filter(|_| well_formed) else { return };
         if let Err((first, last)) = key.admit(id, next) {
             return self.open.not_run.push(NotRun { account, id, first, last });

@@ -37,6 +37,7 @@ impl Ledger {
             due: 0,
         };
         ledger.apply(&Entry::Genesis(Genesis { keys, time: START }));
+        ledger.apply(&Entry::Activate(Rules::NEWEST));
         ledger
     }
 

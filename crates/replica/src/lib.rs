@@ -63,6 +63,9 @@ pub enum Error {
     /// Intact state that this build does not understand.
     #[error(transparent)]
     Record(#[from] kestrel_machine::BadRecord),
+    /// An entry that this build cannot execute.
+    #[error(transparent)]
+    Unsupported(#[from] kestrel_types::Unsupported),
 }
 
 /// The result of a stage's step.

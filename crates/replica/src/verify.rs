@@ -42,7 +42,7 @@ pub fn verify(
         for entry in entries {
             position.advance(&entry);
             let Body::Venue(entry) = &entry.body else { continue };
-            if let Some(boundary) = machine.apply(entry).map(|job| job.run()) {
+            if let Some(boundary) = machine.try_apply(entry)?.map(|job| job.run()) {
                 sealed(boundary.boundary, boundary.hash);
             }
             while machine.take_output().is_some() {}

@@ -20,18 +20,32 @@ use std::{
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Wasm {
     bytes: Bytes,
-    /// Filled on first use after a load, so that loading does not wait for the compiler.
+    /// For each version of the rules. Filled on first use after a load or an activation, so that
+    /// neither waits for the compiler.
     #[serde(skip)]
-    compiled: OnceLock<Code>,
+    compiled: [OnceLock<Code>; Rules::NEWEST.0 as usize],
+}
+
+impl Wasm {
+    fn new(code: Code) -> Self {
+        let wasm = Self { bytes: code.wasm().clone(), compiled: Default::default() };
+        wasm.compiled(code.rules()).get_or_init(|| code);
+        wasm
+    }
+
+    fn compiled(&self, rules: Rules) -> &OnceLock<Code> {
+        &self.compiled[(rules.0 - Rules::FIRST.0) as usize]
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct CodeRow(Arc<Wasm>);
 
 impl CodeRow {
-    pub fn code(&self) -> Code {
-        let compile = || Code::compile(self.0.bytes.clone()).expect("deployed code compiles");
-        self.0.compiled.get_or_init(compile).clone()
+    pub fn code(&self, rules: Rules) -> Code {
+        let compile =
+            || Code::compile(self.0.bytes.clone(), rules).expect("deployed code compiles");
+        self.0.compiled(rules).get_or_init(compile).clone()
     }
 }
 
@@ -109,10 +123,7 @@ impl Programs {
         let code = if let Target::DeployCopy(original) = target {
             self.programs[original].code
         } else {
-            let row = CodeRow(Arc::new(Wasm {
-                bytes: compiled.wasm().clone(),
-                compiled: compiled.into(),
-            }));
+            let row = CodeRow(Arc::new(Wasm::new(compiled)));
             self.edits.code.note(id, None, Some(row.clone()));
             self.put_code(id, row);
             id

@@ -20,6 +20,8 @@ pub trait ViewSource: Send + Sync {
 pub(crate) struct Snapshot {
     pub boundary: Boundary,
     pub time: Millis,
+    /// What its calls run under, whenever they were queued.
+    pub rules: Rules,
     pub programs: Arc<RwLock<Programs>>,
     pub storage: Storage,
     pub views: Arc<dyn ViewSource>,
@@ -55,7 +57,7 @@ impl Snapshot {
     fn code(&self, program: AccountId) -> Option<Code> {
         // Compiling, if it is due, must not hold the lock that a seal needs.
         let row = self.programs.read().code(program).cloned();
-        row.map(|row| row.code())
+        row.map(|row| row.code(self.rules))
     }
 
     /// Charges for a call's code, if it deploys any, and gives the code to run.
@@ -66,7 +68,7 @@ impl Snapshot {
             Target::DeployCopy(id) => meter.charge(gas::deploy(0)).and_then(|()| existing(*id)),
             Target::Deploy(wasm) => {
                 meter.charge(gas::deploy(wasm.len()))?;
-                Code::compile(wasm.clone()).map_err(Revert::BadProgram)
+                Code::compile(wasm.clone(), self.rules).map_err(Revert::BadProgram)
             }
         }
     }

@@ -117,6 +117,18 @@ impl<T: DeserializeOwned> Packed<T> {
     pub fn iter(&self) -> impl Iterator<Item = Result<T, Malformed>> {
         self.raw().map(decode)
     }
+
+    /// Each item, and then an error if a damaged length ended the run early.
+    pub fn iter_whole(&self) -> impl Iterator<Item = Result<T, Malformed>> {
+        let mut rest = Some(&self.bytes[..]);
+        std::iter::from_fn(move || {
+            let item = decode_prefix::<&[u8]>(rest.take().filter(|rest| !rest.is_empty())?);
+            Some(item.and_then(|(item, tail)| {
+                rest = Some(tail);
+                decode(item)
+            }))
+        })
+    }
 }
 
 impl<T> Clone for Packed<T> {

@@ -2,7 +2,7 @@
 //!
 //! A log reads `Genesis`, then for each fast block any number of `Requests` and one `Close`.
 //! After the `Close` of block `10n` come any number of `Settle` and one `Seal` for boundary `n`,
-//! before anything of the next block.
+//! before anything of the next block. An `Activate` comes right after a `Seal`, or the `Genesis`.
 
 use crate::{codec::Packed, keys::KeyGrant, request::Request, rules::Rules, units::*};
 use serde::{Deserialize, Serialize};

@@ -3,6 +3,7 @@
 //! An entry runs under the rules in force at its place in the log, so a stored log always replays
 //! to the same state. Code never compares versions: it asks one of the named gates here.
 
+use crate::op::{Admin, Op};
 use serde::{Deserialize, Serialize};
 
 /// A version of all that decides what executing an entry gives, gas prices included.
@@ -14,6 +15,79 @@ impl Rules {
     pub const FIRST: Self = Self(1);
     /// The newest that this build can execute.
     pub const NEWEST: Self = Self(2);
+
+    /// Every version that this build can execute, oldest first.
+    pub fn supported() -> impl Iterator<Item = Self> {
+        (Self::FIRST.0..=Self::NEWEST.0).map(Self)
+    }
+
+    /// These rules, if this build can execute them.
+    pub fn check(self) -> Result<Self, Unsupported> {
+        let known = (Self::FIRST..=Self::NEWEST).contains(&self);
+        known.then_some(self).ok_or(Unsupported::Rules(self))
+    }
+
+    /// The first rules that have all of these operations. Until they are in force, gateways refuse
+    /// the request and leaders keep it out of the log, where an older build could not decode it.
+    pub fn needed_for(ops: &[Op]) -> Self {
+        ops.iter().map(Self::first_with).max().unwrap_or(Self::FIRST)
+    }
+
+    /// There is no wildcard, so that a new operation cannot be forgotten. A new variant of a type
+    /// inside an old operation needs an arm too.
+    fn first_with(op: &Op) -> Self {
+        match op {
+            Op::Place { .. }
+            | Op::Cancel(_)
+            | Op::Replace { .. }
+            | Op::CancelAll { .. }
+            | Op::SetDeadMan { .. }
+            | Op::SetLeverage { .. }
+            | Op::AdjustIsolated { .. }
+            | Op::Withdraw(_)
+            | Op::AddKey(_)
+            | Op::RevokeKey(_)
+            | Op::Call(_)
+            | Op::SetPrices(_) => Self::FIRST,
+            Op::Admin(admin) => match **admin {
+                Admin::OpenAccount { .. }
+                | Admin::Deposit { .. }
+                | Admin::FundInsurance(_)
+                | Admin::ListMarket { .. }
+                | Admin::SetStatus { .. }
+                | Admin::SettleMarket { .. }
+                | Admin::SetTerms { .. }
+                | Admin::SetLimits(_) => Self::FIRST,
+            },
+        }
+    }
+}
+
+/// The gates. Each says what is so since a version; its other branch only replays stored logs.
+impl Rules {
+    /// A logged request that cannot be decoded stops the replica. Under version 1 leaders logged
+    /// whatever gateways sent, and such a request was skipped.
+    pub fn stops_at_unknown_requests(self) -> bool {
+        self >= Self(2)
+    }
+}
+
+/// Intact data that only another build can execute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unsupported {
+    /// Rules that this build lacks.
+    #[error(
+        "rules {0} have been activated, but this build has only rules {first} to {newest}; \
+         run a newer build",
+        first = Rules::FIRST,
+        newest = Rules::NEWEST
+    )]
+    Rules(Rules),
+    /// A logged request that this build's version of these rules does not have.
+    #[error(
+        "the log has a request under rules {0} that this build cannot decode; run a newer build"
+    )]
+    Request(Rules),
 }
 
 impl Default for Rules {

@@ -5,6 +5,7 @@
 #[path = "../tests/support/mod.rs"]
 mod support;
 
+use kestrel_types::Rules;
 use kestrel_vm::{Code, gas};
 use std::time::Instant;
 use support::*;
@@ -46,7 +47,7 @@ fn main() {
         let wasm = program("", &body).wasm().clone();
         let time_one = |_| {
             let start = Instant::now();
-            Code::compile(wasm.clone()).unwrap();
+            Code::compile(wasm.clone(), Rules::NEWEST).unwrap();
             start.elapsed()
         };
         let fastest = (0..3).map(time_one).min().unwrap();

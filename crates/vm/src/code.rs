@@ -4,17 +4,18 @@
 
 use crate::{gas, limits::*};
 use bytes::Bytes;
-use kestrel_types::Gas;
+use kestrel_types::{Gas, Rules};
 use std::sync::Arc;
 use wasmi::{CompilationMode, Config, EnforcedLimits, Engine, ExternType, Module, ValType};
 use wasmparser::{ElementItems, Parser, Payload};
 
-/// A valid, compiled program. Cheap to clone; equal if the WebAssembly is.
+/// A valid, compiled program. Cheap to clone; equal if the WebAssembly and the rules are.
 #[derive(Clone)]
 pub struct Code(Arc<Compiled>);
 
 struct Compiled {
     wasm: Bytes,
+    rules: Rules,
     module: Module,
     shape: Shape,
 }
@@ -32,7 +33,7 @@ struct Shape {
 
 impl Code {
     /// Checks and compiles WebAssembly, or gives the text of a `Revert::BadProgram`.
-    pub fn compile(wasm: Bytes) -> Result<Self, String> {
+    pub fn compile(wasm: Bytes, rules: Rules) -> Result<Self, String> {
         within("bytes of code", wasm.len() as u64, CODE_MAX as u64)?;
         if !wasm.starts_with(b"\0asm") {
             return Err("it is not a WebAssembly binary".into());
@@ -49,12 +50,17 @@ impl Code {
             .and_then(|()| Module::new(&engine, &wasm))
             .map_err(|error| error.to_string())?;
         check_interface(&module)?;
-        Ok(Self(Arc::new(Compiled { wasm, module, shape })))
+        Ok(Self(Arc::new(Compiled { wasm, rules, module, shape })))
     }
 
     /// The WebAssembly.
     pub fn wasm(&self) -> &Bytes {
         &self.0.wasm
+    }
+
+    /// The rules under which it runs. Compiling builds the instructions' prices into the code.
+    pub fn rules(&self) -> Rules {
+        self.0.rules
     }
 
     /// What every start of this program costs, before its first instruction.
@@ -77,7 +83,8 @@ impl Code {
 
 impl PartialEq for Code {
     fn eq(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0) || self.wasm() == other.wasm()
+        Arc::ptr_eq(&self.0, &other.0)
+            || (self.rules(), self.wasm()) == (other.rules(), other.wasm())
     }
 }
 

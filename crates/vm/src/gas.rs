@@ -1,11 +1,10 @@
 //! The price list. One gas is about a nanosecond of one core.
+//!
+//! Prices are part of the rules, so changing one needs a gate on [`crate::Code::rules`].
 
 use crate::{HostCall, Reply};
 use kestrel_types::Gas;
 use wasmi::{CustomFuelCosts, OperatorCost};
-
-/// Names this list and the interpreter's costs. Replicas with different versions would diverge.
-pub const VERSION: u32 = 1;
 
 /// The most gas that one call may use.
 pub const CALL_MAX: Gas = Gas(250_000_000);

@@ -5,7 +5,7 @@ use crate::reply::Answer;
 use crate::request::Request;
 use crate::*;
 use bytes::Bytes;
-use kestrel_types::{AccountId, Atoms, Boundary, Gas, Grant, Millis, Reject, Revert};
+use kestrel_types::{AccountId, Atoms, Boundary, Gas, Grant, Millis, Reject, Revert, Rules};
 use zerocopy::IntoBytes;
 
 /// Which of a program's two functions runs.
@@ -53,6 +53,7 @@ pub enum Step {
 /// One call, with the programs that it has called in turn.
 #[derive(Debug)]
 pub struct Run {
+    rules: Rules,
     meter: Meter,
     /// The running program is last. Frames outlast the call's end, so that the driver can choose
     /// the thread that pays for freeing them.
@@ -93,8 +94,9 @@ impl Run {
         input: &[u8],
         meter: Meter,
     ) -> (Self, Step) {
-        let frames = Vec::with_capacity(1);
-        let mut run = Self { meter, frames, waiting: None, events: Vec::new(), event_bytes: 0 };
+        let (rules, frames) = (code.rules(), Vec::with_capacity(1));
+        let mut run =
+            Self { rules, meter, frames, waiting: None, events: Vec::new(), event_bytes: 0 };
         let stop = run.enter(code, entry, context, input.to_vec());
         let step = run.drive(stop);
         (run, step)
@@ -172,6 +174,7 @@ impl Run {
         context: Context,
         input: Vec<u8>,
     ) -> Result<Stop, Revert> {
+        assert_eq!(code.rules(), self.rules, "a call runs under one version of the rules");
         self.meter.charge(code.start_gas() + gas::copy(input.len()))?;
         self.frames.push(Frame { instance: Instance::new(code)?, context, unfetched: input });
         let frame = self.frames.last_mut().expect("just pushed");

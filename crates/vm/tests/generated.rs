@@ -4,7 +4,7 @@
 
 mod support;
 
-use kestrel_types::Gas;
+use kestrel_types::{Gas, Rules};
 use kestrel_vm::{Code, Meter, Step};
 use rand::{RngCore, SeedableRng};
 
@@ -54,7 +54,7 @@ fn a_random_program_ends_the_same_way_with_any_limit_that_is_enough() {
         let Some(wasm) = generate(seed) else { continue };
         let agree = std::panic::catch_unwind(|| {
             let run = |limit| {
-                let code = Code::compile(wasm.clone().into()).ok()?;
+                let code = Code::compile(wasm.clone().into(), Rules::NEWEST).ok()?;
                 let (run, step) = support::start_with(&code, &[], Meter::new(limit, limit));
                 Some((step, run.meter().used()))
             };

@@ -1,24 +1,21 @@
-//! Gas is part of the replicated state. If a figure here changes, so must `gas::VERSION`.
+//! Gas is part of the replicated state. A figure here may change only under new rules.
 
 mod support;
 
 use kestrel_abi::Op;
 use kestrel_types::{AccountInfo, Atoms};
-use kestrel_vm::{HostCall, OpResult, Reply, Step, Traded, gas};
+use kestrel_vm::{HostCall, OpResult, Reply, Step, Traded};
 use support::*;
 
 #[test]
 fn instructions_cost_what_this_version_says() {
     let used = WORKLOADS.map(|(_, items, body)| finish(&repeated(items, body, 1_000)).1.used().0);
     assert_eq!(
-        (gas::VERSION, used),
-        (
-            1,
-            [
-                15286, 17286, 18286, 23286, 18286, 278289, 18316, 25286, 31316, 42406, 36286,
-                4131286, 65286, 566286, 236286
-            ]
-        )
+        used,
+        [
+            15286, 17286, 18286, 23286, 18286, 278289, 18316, 25286, 31316, 42406, 36286, 4131286,
+            65286, 566286, 236286
+        ]
     );
 }
 
@@ -46,21 +43,18 @@ fn host_calls_cost_what_this_version_says() {
         (run.meter().used().0, run.meter().late().0)
     });
     assert_eq!(
-        (gas::VERSION, used),
-        (
-            1,
-            [
-                (10932, 0),
-                (12612, 0),
-                (10834, 0),
-                (11692, 0),
-                (11532, 0),
-                (11542, 1010),
-                (11532, 1000),
-                (11932, 1400),
-                (17635, 7103)
-            ]
-        )
+        used,
+        [
+            (10932, 0),
+            (12612, 0),
+            (10834, 0),
+            (11692, 0),
+            (11532, 0),
+            (11542, 1010),
+            (11532, 1000),
+            (11932, 1400),
+            (17635, 7103)
+        ]
     );
 }
 

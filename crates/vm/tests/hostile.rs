@@ -3,13 +3,13 @@
 mod support;
 
 use kestrel_abi::{self as abi, Op};
-use kestrel_types::{AccountId, Atoms, Gas, Reject, Revert};
+use kestrel_types::{AccountId, Atoms, Gas, Reject, Revert, Rules};
 use kestrel_vm::{Code, HostCall, Meter, Reply, Step, limits};
 use support::*;
 use zerocopy::IntoBytes;
 
 fn refusal(text: &str) -> String {
-    Code::compile(wat::parse_str(text).unwrap().into()).unwrap_err()
+    Code::compile(wat::parse_str(text).unwrap().into(), Rules::NEWEST).unwrap_err()
 }
 
 fn trap(code: &Code) -> String {
@@ -86,9 +86,15 @@ fn code_outside_the_rules_is_refused_with_its_cause() {
         assert!(message.contains(cause), "{message:?} should mention {cause:?}");
     }
     assert!(
-        Code::compile(vec![0; limits::CODE_MAX + 1].into()).unwrap_err().contains("bytes of code")
+        Code::compile(vec![0; limits::CODE_MAX + 1].into(), Rules::NEWEST)
+            .unwrap_err()
+            .contains("bytes of code")
     );
-    assert!(Code::compile("(module)".into()).unwrap_err().contains("not a WebAssembly binary"));
+    assert!(
+        Code::compile("(module)".into(), Rules::NEWEST)
+            .unwrap_err()
+            .contains("not a WebAssembly binary")
+    );
 }
 
 #[test]
@@ -99,7 +105,9 @@ fn damaged_code_is_refused_or_runs_the_same_twice() {
         state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
         let mut damaged = wasm.to_vec();
         damaged[(state >> 40) as usize % wasm.len()] = (state >> 32) as u8;
-        let run = || Code::compile(damaged.clone().into()).map(|code| start(&code, &[0; 5]).1);
+        let run = || {
+            Code::compile(damaged.clone().into(), Rules::NEWEST).map(|code| start(&code, &[0; 5]).1)
+        };
         let first = run();
         accepted += usize::from(first.is_ok());
         assert_eq!(first, run());
@@ -225,5 +233,7 @@ fn instructions_after_a_functions_end_are_refused() {
     // One function, whose body is `end`, `block`, `end`.
     let wasm =
         b"\0asm\x01\0\0\0\x01\x04\x01\x60\0\0\x03\x02\x01\0\x0a\x07\x01\x05\0\x0b\x02\x40\x0b";
-    assert!(Code::compile(wasm[..].into()).unwrap_err().contains("operators remaining"));
+    assert!(
+        Code::compile(wasm[..].into(), Rules::NEWEST).unwrap_err().contains("operators remaining")
+    );
 }

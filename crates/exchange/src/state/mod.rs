@@ -71,6 +71,8 @@ pub struct Action {
 
 /// The fast lane's whole state.
 pub struct Exchange {
+    /// In no record here: the machine stores them for both lanes.
+    pub(crate) rules: Rules,
     pub(crate) venue: Venue,
     pub(crate) markets: Vec<Market>,
     pub(crate) accounts: Arena<Account>,
@@ -104,9 +106,11 @@ pub struct Exchange {
 }
 
 impl Exchange {
-    /// A venue with account 0 and no markets. Its first [`crate::Changes`] create its records.
+    /// A venue with account 0, no markets and the newest rules. Its first [`crate::Changes`]
+    /// create its records.
     pub fn new(time: Millis) -> Self {
         let mut exchange = Self {
+            rules: Rules::NEWEST,
             venue: Venue { time, ..Venue::default() },
             markets: Vec::new(),
             accounts: Arena::new(ACCOUNTS_MAX),
@@ -133,6 +137,16 @@ impl Exchange {
         };
         exchange.add_account();
         exchange
+    }
+
+    /// The rules in force.
+    pub fn rules(&self) -> Rules {
+        self.rules
+    }
+
+    /// Puts rules in force. Call it only at a boundary.
+    pub fn set_rules(&mut self, rules: Rules) {
+        self.rules = rules;
     }
 
     /// The time of the last close.

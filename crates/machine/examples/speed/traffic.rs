@@ -70,6 +70,7 @@ impl Traffic {
         let key = PublicKey::Ed25519([0; 32]);
         let keys = vec![KeyGrant { key, role: Role::Operator }];
         machine.apply(&Entry::Genesis(Genesis { keys, time: Millis(0) }));
+        machine.apply(&Entry::Activate(Rules::NEWEST));
         for market in 0..MARKETS {
             let terms = MarketTerms::default();
             let spec =

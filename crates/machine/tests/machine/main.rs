@@ -1,5 +1,6 @@
 //! The state machine, driven only through its log and its queries.
 
+mod activation;
 mod admission;
 mod calls;
 mod history;

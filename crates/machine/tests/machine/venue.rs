@@ -87,10 +87,17 @@ pub struct Venue {
 impl Venue {
     /// Has a market, and funded accounts from 1 to `accounts`.
     pub fn new(accounts: u32) -> Self {
+        Self::under(Rules::NEWEST, accounts)
+    }
+
+    pub fn under(rules: Rules, accounts: u32) -> Self {
         let mut venue = Self::default();
         let keys = [(u32::MAX, Role::Operator), (u32::MAX - 1, Role::Oracle)];
         let keys = keys.map(|(number, role)| KeyGrant { key: key(number), role }).into();
         venue.apply(Entry::Genesis(Genesis { keys, time: START }));
+        if rules > Rules::FIRST {
+            venue.apply(Entry::Activate(rules));
+        }
         let terms = MarketTerms::default();
         let spec = MarketSpec { name: "BTC".into(), tick_value: 100, lot_decimals: 0, terms };
         // It sends no prices.

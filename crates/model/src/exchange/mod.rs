@@ -22,6 +22,7 @@ const MILLION: i128 = 1_000_000;
 /// Accounts, markets and books.
 #[derive(Clone, Debug, Default)]
 pub struct Exchange {
+    pub rules: Rules,
     pub now: Millis,
     pub limits: Limits,
     accounts: Vec<Account>,

@@ -91,6 +91,7 @@ impl Comparison {
             tally: Tally::new(),
         };
         all.apply(&Entry::Genesis(script::genesis()));
+        all.apply(&Entry::Activate(Rules::NEWEST));
         all
     }
 

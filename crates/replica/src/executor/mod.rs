@@ -107,20 +107,24 @@ impl Executor {
         }
     }
 
-    fn execute(&mut self, Decoded { entry, requests }: &Decoded, world: &mut dyn World) {
-        let Some(running) = &mut self.running else { return };
+    fn execute(
+        &mut self,
+        Decoded { entry, requests }: &Decoded,
+        world: &mut dyn World,
+    ) -> Result<()> {
+        let Some(running) = &mut self.running else { return Ok(()) };
         running.position.advance(entry);
-        let Body::Venue(entry) = &entry.body else { return };
+        let Body::Venue(entry) = &entry.body else { return Ok(()) };
         if matches!(entry, Entry::Requests(_)) && std::mem::take(&mut self.faults.skip_requests) {
-            return;
+            return Ok(());
         }
         let started = world.elapsed();
         let job = match requests {
             Some(requests) => {
-                running.machine.run(requests);
+                running.machine.run(requests)?;
                 None
             }
-            None => running.machine.apply(entry),
+            None => running.machine.try_apply(entry)?,
         };
         while let Some(output) = running.machine.take_output() {
             world.send(ToPublisher::Output(Box::new(output)));
@@ -138,8 +142,14 @@ impl Executor {
                 self.board.time("seal", world.elapsed() - started);
                 self.sealed(*boundary, job.expect("a seal gives a job"), world);
             }
-            Entry::Genesis(_) | Entry::Settle { .. } | Entry::Activate(_) => {}
+            Entry::Activate(rules) => {
+                tracing::info!(%rules, "activated rules");
+                let plan = running.machine.plan();
+                self.plan(Some(Assignment { plan, sealed_at: None }), world);
+            }
+            Entry::Genesis(_) | Entry::Settle { .. } => {}
         }
+        Ok(())
     }
 
     fn sealed(&mut self, boundary: Boundary, job: BoundaryJob, world: &mut dyn World) {
@@ -245,7 +255,7 @@ impl Logic for Executor {
             return Ok(or_expiry(now + PAUSE));
         }
         if let Some(entry) = intake.next(world) {
-            self.execute(&entry, world);
+            self.execute(&entry, world)?;
         } else if let Some(trial) = &mut self.trial
             && machine.open_boundary() == Some(trial.order.boundary)
         {

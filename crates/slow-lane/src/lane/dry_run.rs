@@ -31,8 +31,12 @@ impl SlowLane {
         Ok(DryRun { snapshot: self.snapshot.clone(), queued, trace: Trace::default() })
     }
 
-    /// Settles a dry run and undoes it, or gives `None` if that would hold up matching.
+    /// Settles a dry run and undoes it, or gives `None` if that would hold up matching, or
+    /// if it was begun under other rules.
     pub fn finish_dry_run(&self, mut run: DryRun, exchange: &mut Exchange) -> Option<Receipt> {
+        if run.snapshot.rules != self.snapshot.rules {
+            return None;
+        }
         let mut block = Block::new(exchange, 1);
         let before = block.mark(exchange);
         let wait = run.snapshot.boundary == self.snapshot.boundary;

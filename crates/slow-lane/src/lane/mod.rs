@@ -63,6 +63,7 @@ impl SlowLane {
         let snapshot = Snapshot {
             boundary: Boundary(0),
             time: Millis(0),
+            rules: Rules::FIRST,
             programs: Arc::default(),
             storage: Storage::default(),
             views,
@@ -242,10 +243,19 @@ impl SlowLane {
     pub fn open(&mut self, boundary: Boundary, time: Millis) {
         self.plan.close();
         (self.snapshot.boundary, self.snapshot.time) = (boundary, time);
+        self.snapshot.rules = self.row.rules;
         (self.backlog.queued_at_boundary, self.backlog.settled) = (self.queue.weight(), 0);
         let calls = self.queue.calls().iter().take(BLOCK_CALLS_MAX).cloned().collect();
         self.plan =
             Plan::new(self.snapshot.clone(), calls, self.plan.lessons().clone(), self.stopwatch);
+    }
+
+    /// Puts rules in force, right after [`SlowLane::open`]. The calls that wait will settle under
+    /// them, so whatever was planned is dropped.
+    pub fn activate(&mut self, rules: Rules) {
+        assert!(self.block.is_none(), "rules change only between slow blocks");
+        self.row.rules = rules;
+        self.open(self.snapshot.boundary, self.snapshot.time);
     }
 
     /// A deployed program.

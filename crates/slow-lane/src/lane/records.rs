@@ -7,25 +7,18 @@ use kestrel_types::{
     table::{Edits, Row},
     *,
 };
-use kestrel_vm::gas;
 use serde::{Deserialize, Serialize};
 use std::ops::RangeFrom;
 
 /// The first bytes of the slow lane's record keys.
 pub const TABLES: RangeFrom<u8> = 0x80..;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct LaneRow {
-    /// Replicas that price gas differently differ in their first hash, before any receipt does.
-    gas_version: u32,
+    /// Names the prices of gas.
+    pub rules: Rules,
     pub last_call: CallId,
     pub fees: Atoms,
-}
-
-impl Default for LaneRow {
-    fn default() -> Self {
-        Self { gas_version: gas::VERSION, last_call: CallId(0), fees: Atoms::ZERO }
-    }
 }
 
 impl Row for LaneRow {
@@ -86,7 +79,7 @@ impl SlowLane {
         match *key.first()? {
             LaneRow::TABLE => {
                 self.row =
-                    LaneRow::decode(key, value)?.1.filter(|row| row.gas_version == gas::VERSION)?;
+                    LaneRow::decode(key, value)?.1.filter(|row| row.rules.check().is_ok())?;
                 self.row_at_boundary = Some(self.row);
             }
             // In key order, the calls that settled come before those that were queued.

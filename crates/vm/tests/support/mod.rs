@@ -2,7 +2,7 @@
 
 #![allow(dead_code, reason = "each user needs only some of it")]
 
-use kestrel_types::{AccountId, Atoms, Boundary, Gas, Grant, Millis, Revert};
+use kestrel_types::{AccountId, Atoms, Boundary, Gas, Grant, Millis, Revert, Rules};
 use kestrel_vm::{Code, Context, Entry, Meter, Output, Run, Step};
 
 pub const SENDER: AccountId = AccountId(1);
@@ -18,7 +18,7 @@ pub fn program(items: &str, body: &str) -> Code {
             {items}
             (func (export "call") (local $a i64) (local $b i64) (local $i i32) {body}))"#
     );
-    Code::compile(wat::parse_str(text).unwrap().into()).unwrap()
+    Code::compile(wat::parse_str(text).unwrap().into(), Rules::NEWEST).unwrap()
 }
 
 /// Puts bytes at the start of memory.

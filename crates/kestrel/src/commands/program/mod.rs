@@ -169,7 +169,7 @@ async fn show(client: &Client, program: AccountId, common: &Plain) -> Result<()>
 /// Checks code here, so that a mistake costs no fee.
 fn load(path: &Path) -> Result<Code> {
     let wasm = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Code::compile(wasm.into())
+    Code::compile(wasm.into(), Rules::NEWEST)
         .map_err(|cause| anyhow!("{} is not a valid program: {cause}", path.display()))
 }
 
