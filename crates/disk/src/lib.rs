@@ -3,6 +3,10 @@
 //! Names are relative paths with `/`, such as `log/00000007`; folders appear as needed. A change
 //! of *names* is durable when its call returns. A change of *contents* is durable only after
 //! [`File::sync`]: until then a power loss may keep all of it, none, or some of its sectors.
+//!
+//! What a process finds at its start need not be durable, however well it reads. The last one may
+//! have died before a sync, or its sync may have failed. Before relying on it, call
+//! [`Disk::sync_names`] for the names, and write the contents again before syncing them.
 
 mod real;
 mod sim;
@@ -29,8 +33,19 @@ pub trait Disk: Debug + Send + Sync {
     /// The files directly in a folder, sorted, without the folder's name. A missing folder is empty.
     fn list(&self, folder: &str) -> io::Result<Vec<String>>;
 
+    /// Makes a folder, and the names in it, as durable as they look.
+    fn sync_names(&self, folder: &str) -> io::Result<()>;
+
+    /// The size of all files in and below a folder.
+    fn folder_bytes(&self, folder: &str) -> io::Result<u64>;
+
+    /// The space left on the volume, which others may be using too.
+    fn free_bytes(&self) -> io::Result<u64>;
+
     /// The size of all files.
-    fn used_bytes(&self) -> io::Result<u64>;
+    fn used_bytes(&self) -> io::Result<u64> {
+        self.folder_bytes("")
+    }
 
     /// A whole file, or `None` if it does not exist.
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
@@ -67,7 +82,7 @@ pub trait File: Debug + Send + Sync {
     /// Its length.
     fn size(&self) -> io::Result<u64>;
 
-    /// Makes its contents and length durable. After a failure their state is unknown, so the
-    /// caller must stop and not try again.
+    /// Makes its contents and length durable. After a failure the caller must stop: Linux marks
+    /// the pages clean, so they read back for a while, and another sync succeeds and writes nothing.
     fn sync(&self) -> io::Result<()>;
 }

@@ -3,7 +3,7 @@
 use crate::{Disk, File};
 use std::{
     fs, io,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -66,8 +66,30 @@ impl Disk for RealDisk {
         Ok(names)
     }
 
-    fn used_bytes(&self) -> io::Result<u64> {
-        folder_bytes(&self.root)
+    fn sync_names(&self, folder: &str) -> io::Result<()> {
+        let volume = fs::metadata(&self.root)?.dev();
+        // Whoever made the folders above may have died before syncing them too.
+        for path in self.root.join(folder).ancestors() {
+            let handle = match fs::File::open(path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => break,
+                other => other?,
+            };
+            if !path.starts_with(&self.root) && handle.metadata()?.dev() != volume {
+                break;
+            }
+            handle.sync_all()?;
+        }
+        Ok(())
+    }
+
+    fn folder_bytes(&self, folder: &str) -> io::Result<u64> {
+        folder_bytes(&self.root.join(folder))
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let volume = rustix::fs::statvfs(&self.root)?;
+        Ok(volume.f_bavail.saturating_mul(volume.f_frsize))
     }
 }
 
@@ -115,7 +137,7 @@ fn make_folder(path: &Path) -> io::Result<()> {
 
 fn folder_bytes(folder: &Path) -> io::Result<u64> {
     let mut total = 0;
-    for entry in fs::read_dir(folder)? {
+    for entry in or_absent(fs::read_dir(folder))?.into_iter().flatten() {
         let entry = entry?;
         // Other threads remove files meanwhile.
         total += match or_absent(entry.metadata())? {

@@ -4,11 +4,13 @@ use crate::{Disk, File};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io, path::Path, sync::Arc};
 
 /// The unit in which unsynced writes survive. Far smaller than a real sector, so that the short
 /// records of a test tear too.
 const SECTOR_BYTES: usize = 32;
+/// What a disk without a capacity says is free.
+const FREE_BYTES_DEFAULT: u64 = 1 << 40;
 
 /// A simulated disk. Clones share it; [`SimDisk::copy`] makes an independent one.
 #[derive(Clone, Debug)]
@@ -18,11 +20,16 @@ pub struct SimDisk {
 
 #[derive(Debug)]
 struct Device {
-    files: BTreeMap<String, Arc<Mutex<Contents>>>,
+    files: BTreeMap<String, Shared>,
     random: ChaCha8Rng,
     capacity: Option<u64>,
     changes_left: Option<u64>,
+    syncs_left: Option<u64>,
+    /// Each name whose change is not durable, with the file that it had before, oldest first.
+    unsynced_names: Vec<(String, Option<Shared>)>,
 }
+
+type Shared = Arc<Mutex<Contents>>;
 
 #[derive(Clone, Debug, Default)]
 struct Contents {
@@ -40,7 +47,7 @@ enum Change {
 #[derive(Debug)]
 struct SimFile {
     device: Arc<Mutex<Device>>,
-    contents: Arc<Mutex<Contents>>,
+    contents: Shared,
 }
 
 impl SimDisk {
@@ -49,8 +56,9 @@ impl SimDisk {
         Self::with(BTreeMap::new(), ChaCha8Rng::seed_from_u64(seed))
     }
 
-    fn with(files: BTreeMap<String, Arc<Mutex<Contents>>>, random: ChaCha8Rng) -> Self {
-        let device = Device { files, random, capacity: None, changes_left: None };
+    fn with(files: BTreeMap<String, Shared>, random: ChaCha8Rng) -> Self {
+        let (capacity, changes_left, syncs_left, unsynced_names) = Default::default();
+        let device = Device { files, random, capacity, changes_left, syncs_left, unsynced_names };
         Self { device: Arc::new(Mutex::new(device)) }
     }
 
@@ -65,20 +73,43 @@ impl SimDisk {
         Self::with(files.collect(), device.random.clone())
     }
 
-    /// Loses, keeps or tears each unsynced write, and ends any failure set by `fail_after`.
+    /// Loses, keeps or tears each unsynced write, loses all that a failed sync left in the cache,
+    /// and ends any failure that was set.
     pub fn lose_power(&self) {
-        let Device { files, random, changes_left, .. } = &mut *self.device.lock();
-        *changes_left = None;
-        files.values().for_each(|contents| contents.lock().lose_power(random));
+        let device = &mut *self.device.lock();
+        (device.changes_left, device.syncs_left) = (None, None);
+        let names = std::mem::take(&mut device.unsynced_names);
+        if !names.is_empty() && device.random.random() {
+            names.into_iter().rev().for_each(|(name, file)| drop(device.bind(name, file)));
+        }
+        device.files.values().for_each(|contents| contents.lock().lose_power(&mut device.random));
+    }
+
+    /// Drops the clean pages from the cache, and with them all that a failed sync left there.
+    pub fn evict(&self) {
+        for contents in self.device.lock().files.values() {
+            let Contents { visible, durable, unsynced } = &mut *contents.lock();
+            visible.clone_from(durable);
+            unsynced.iter().for_each(|change| change.apply(visible));
+        }
     }
 
     /// Lets `changes` more writes, syncs or changes of name succeed, and fails all later ones.
     /// Counting up from 0 crashes a procedure at each of its steps. `None` repairs the disk.
+    ///
+    /// A failed sync either never began, or fails as in [`Self::fail_sync_after`]. A failed change
+    /// of name either never began, or shows without being durable.
     pub fn fail_after(&self, changes: Option<u64>) {
         self.device.lock().changes_left = changes;
     }
 
-    /// Fails writes that would take the files' total size past `bytes`.
+    /// Lets `syncs` more syncs of written data succeed, and fails the next one only, as Linux does.
+    /// Its writes still read back, but no later sync stores them.
+    pub fn fail_sync_after(&self, syncs: Option<u64>) {
+        self.device.lock().syncs_left = syncs;
+    }
+
+    /// Cuts short, and fails, writes that would take the files' total size past `bytes`.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.device.lock().capacity = bytes;
     }
@@ -96,7 +127,7 @@ impl SimDisk {
         Some(((*name).clone(), at as u64))
     }
 
-    fn handle(&self, contents: Arc<Mutex<Contents>>) -> Arc<dyn File> {
+    fn handle(&self, contents: Shared) -> Arc<dyn File> {
         Arc::new(SimFile { device: self.device.clone(), contents })
     }
 }
@@ -109,9 +140,43 @@ impl Device {
         Ok(())
     }
 
-    fn used_bytes(&self) -> u64 {
-        self.files.values().map(|contents| contents.lock().visible.len() as u64).sum()
+    fn folder_bytes(&self, folder: &str) -> u64 {
+        let inside = self.files.iter().filter(|(name, _)| Path::new(name).starts_with(folder));
+        inside.map(|(_, contents)| contents.lock().visible.len() as u64).sum()
     }
+
+    fn free_bytes(&self) -> u64 {
+        self.capacity.map_or(FREE_BYTES_DEFAULT, |most| most.saturating_sub(self.folder_bytes("")))
+    }
+
+    /// Points a name at a file or at none, and returns what it named before.
+    fn bind(&mut self, name: String, file: Option<Shared>) -> Option<Shared> {
+        match file {
+            Some(file) => self.files.insert(name, file),
+            None => self.files.remove(&name),
+        }
+    }
+
+    /// Changes names in one folder, all or none, and then syncs the folder.
+    fn rebind(&mut self, changes: &[(&str, Option<Shared>)]) -> io::Result<()> {
+        let admitted = self.admit_change();
+        if admitted.is_ok() || self.random.random() {
+            for (name, file) in changes {
+                let before = self.bind((*name).to_owned(), file.clone());
+                self.unsynced_names.push(((*name).to_owned(), before));
+            }
+        }
+        admitted.map(|()| self.sync_names(split(changes[0].0).0))
+    }
+
+    fn sync_names(&mut self, folder: &str) {
+        self.unsynced_names.retain(|(name, _)| split(name).0 != folder);
+    }
+}
+
+/// A name's folder, and the rest.
+fn split(name: &str) -> (&str, &str) {
+    name.rsplit_once('/').unwrap_or(("", name))
 }
 
 impl Change {
@@ -130,6 +195,22 @@ fn put(file: &mut Vec<u8>, at: usize, bytes: &[u8]) {
 
 impl Contents {
     fn lose_power(&mut self, random: &mut ChaCha8Rng) {
+        self.write_back_some(random);
+        self.visible.clone_from(&self.durable);
+    }
+
+    /// Gives up on the unsynced writes, but not on the file's length, which the journal holds.
+    fn fail_sync(&mut self, random: &mut ChaCha8Rng) {
+        let resizes = self.unsynced.iter().filter_map(|change| match change {
+            Change::Resize(size) => Some(*size),
+            Change::Write(..) => None,
+        });
+        let sizes = [resizes.min(), Some(self.visible.len())];
+        self.write_back_some(random);
+        self.unsynced.extend(sizes.into_iter().flatten().map(Change::Resize));
+    }
+
+    fn write_back_some(&mut self, random: &mut ChaCha8Rng) {
         let survival = [0.0, 0.5, 0.9, 1.0][random.random_range(0..4)];
         for change in self.unsynced.drain(..) {
             match change {
@@ -144,16 +225,13 @@ impl Contents {
                 Change::Resize(_) => {}
             }
         }
-        self.visible.clone_from(&self.durable);
     }
 }
 
 impl Disk for SimDisk {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let mut device = self.device.lock();
-        device.admit_change()?;
-        let contents = Arc::<Mutex<Contents>>::default();
-        device.files.insert(name.to_owned(), contents.clone());
+        let contents = Shared::default();
+        self.device.lock().rebind(&[(name, Some(contents.clone()))])?;
         Ok(self.handle(contents))
     }
 
@@ -164,43 +242,55 @@ impl Disk for SimDisk {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let mut device = self.device.lock();
-        device.admit_change()?;
-        let contents = device.files.remove(from).ok_or(io::ErrorKind::NotFound)?;
-        device.files.insert(to.to_owned(), contents);
-        Ok(())
+        let contents = device.files.get(from).cloned().ok_or(io::ErrorKind::NotFound)?;
+        device.rebind(&[(from, None), (to, Some(contents))])
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
         let mut device = self.device.lock();
-        device.admit_change()?;
-        device.files.remove(name);
-        Ok(())
+        match device.files.contains_key(name) {
+            true => device.rebind(&[(name, None)]),
+            false => Ok(()),
+        }
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         let device = self.device.lock();
-        let split = device.files.keys().map(|name| name.rsplit_once('/').unwrap_or(("", name)));
+        let split = device.files.keys().map(|name| split(name));
         let folder = folder.trim_end_matches('/');
         Ok(split.filter(|(parent, _)| *parent == folder).map(|(_, name)| name.to_owned()).collect())
     }
 
-    fn used_bytes(&self) -> io::Result<u64> {
-        Ok(self.device.lock().used_bytes())
+    fn sync_names(&self, folder: &str) -> io::Result<()> {
+        let mut device = self.device.lock();
+        device.admit_change()?;
+        [folder, ""].into_iter().for_each(|folder| device.sync_names(folder));
+        Ok(())
+    }
+
+    fn folder_bytes(&self, folder: &str) -> io::Result<u64> {
+        Ok(self.device.lock().folder_bytes(folder))
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(self.device.lock().free_bytes())
     }
 }
 
 impl SimFile {
-    fn change(&self, change: Change, end: u64) -> io::Result<()> {
+    fn change(&self, mut change: Change, end: u64) -> io::Result<()> {
         let mut device = self.device.lock();
         device.admit_change()?;
-        let growth = end.saturating_sub(self.size()?);
-        if growth > 0 && device.capacity.is_some_and(|most| device.used_bytes() + growth > most) {
-            return Err(io::ErrorKind::StorageFull.into());
+        let excess = end.saturating_sub(self.size()? + device.free_bytes()) as usize;
+        match &mut change {
+            _ if excess == 0 => {}
+            Change::Write(_, bytes) if excess < bytes.len() => bytes.truncate(bytes.len() - excess),
+            _ => return Err(io::ErrorKind::StorageFull.into()),
         }
         let mut contents = self.contents.lock();
         change.apply(&mut contents.visible);
         contents.unsynced.push(change);
-        Ok(())
+        if excess == 0 { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
     }
 }
 
@@ -225,8 +315,21 @@ impl File for SimFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.device.lock().admit_change()?;
-        let Contents { durable, unsynced, .. } = &mut *self.contents.lock();
+        let (device, contents) = (&mut *self.device.lock(), &mut *self.contents.lock());
+        if let Err(error) = device.admit_change() {
+            if device.random.random() {
+                contents.fail_sync(&mut device.random);
+            }
+            return Err(error);
+        }
+        if let Some(left) = device.syncs_left.filter(|_| !contents.unsynced.is_empty()) {
+            device.syncs_left = left.checked_sub(1);
+            if left == 0 {
+                contents.fail_sync(&mut device.random);
+                return Err(io::Error::other("a sync has failed"));
+            }
+        }
+        let Contents { durable, unsynced, .. } = contents;
         unsynced.drain(..).for_each(|change| change.apply(durable));
         Ok(())
     }

@@ -14,7 +14,8 @@ fn keeps_the_contract(disk: &dyn Disk) {
     disk.rename("a/x", "a/y").unwrap();
     assert_eq!(disk.list("a").unwrap(), ["w", "y"]);
     assert_eq!(disk.read("a/y").unwrap().unwrap(), b"\0\0cd");
-    assert_eq!(disk.used_bytes().unwrap(), 9);
+    assert_eq!(["", "a/b", "z"].map(|folder| disk.folder_bytes(folder).unwrap()), [9, 4, 0]);
+    ["a", "z"].iter().for_each(|folder| disk.sync_names(folder).unwrap());
     disk.remove("a/y").unwrap();
     disk.remove("a/y").unwrap();
     assert_eq!(disk.read("a/y").unwrap(), None);
@@ -51,10 +52,52 @@ fn replace_is_atomic_at_every_step() {
         let disk = SimDisk::new(steps);
         disk.replace("f", b"old").unwrap();
         disk.fail_after(Some(steps));
-        let expected = if disk.replace("f", b"new").is_ok() { b"new" } else { b"old" };
+        let done = disk.replace("f", b"new").is_ok();
         disk.lose_power();
-        assert_eq!(disk.read("f").unwrap().unwrap(), expected);
+        let found = disk.read("f").unwrap().unwrap();
+        // Only the rename, which is the fourth step, can fail and still take effect.
+        assert!(if found == b"new" { steps >= 3 } else { found == b"old" && !done }, "{steps}");
     }
+}
+
+#[test]
+fn what_a_failed_sync_left_reads_back_but_is_stored_only_if_written_again() {
+    let survives = |seed, again: bool, forget: fn(&SimDisk)| {
+        let disk = SimDisk::new(seed);
+        let file = disk.create("f").unwrap();
+        file.write_at(0, &[1; 500]).unwrap();
+        disk.fail_sync_after(Some(0));
+        file.sync().unwrap_err();
+        assert_eq!(disk.read("f").unwrap().unwrap(), [1; 500]);
+        if again {
+            file.write_at(0, &[1; 500]).unwrap();
+        }
+        file.sync().unwrap();
+        forget(&disk);
+        disk.read("f").unwrap().unwrap() == [1; 500]
+    };
+    for forget in [SimDisk::lose_power, SimDisk::evict] {
+        assert!(!(0..20).all(|seed| survives(seed, false, forget)));
+        assert!((0..20).all(|seed| survives(seed, true, forget)));
+    }
+}
+
+#[test]
+fn a_name_from_a_failed_call_is_durable_only_once_its_folder_is_synced() {
+    let vanishes = |seed, synced: bool| {
+        let disk = SimDisk::new(seed);
+        disk.fail_after(Some(0));
+        disk.create("a/f").unwrap_err();
+        disk.fail_after(None);
+        if synced {
+            disk.sync_names("a").unwrap();
+        }
+        let seen = disk.list("a").unwrap();
+        disk.lose_power();
+        disk.list("a").unwrap() != seen
+    };
+    assert!((0..20).any(|seed| vanishes(seed, false)));
+    assert!(!(0..20).any(|seed| vanishes(seed, true)));
 }
 
 #[test]
@@ -66,4 +109,8 @@ fn a_copy_escapes_later_damage_and_a_full_disk_refuses_to_grow() {
     assert_ne!(disk.read("f").unwrap(), copy.read("f").unwrap());
     disk.set_capacity(Some(10));
     assert_eq!(disk.replace("g", &[0; 3]).unwrap_err().kind(), ErrorKind::StorageFull);
+    assert_eq!(disk.free_bytes().unwrap(), 0);
+    disk.remove("f").unwrap();
+    disk.replace("g", &[0; 3]).unwrap();
+    assert_eq!(disk.free_bytes().unwrap(), 7);
 }
