@@ -121,6 +121,9 @@ impl Segment {
         }
         let segment = Self::empty(first, start);
         segment.scan(&*file, size)?;
+        let mut bytes = vec![0; segment.bytes() as usize];
+        file.read_at(0, &mut bytes)?;
+        file.write_at(0, &bytes)?;
         file.set_size(segment.bytes())?;
         file.sync()?;
         Ok((segment, Some(file)))

@@ -103,6 +103,21 @@ fn history_and_blocks_survive_power_losses_and_replay() {
 }
 
 #[test]
+fn what_a_restart_finds_after_a_failed_sync_outlives_a_power_loss() {
+    let blocks = blocks(0, 6);
+    for seed in 0..8 {
+        let disk = Arc::new(SimDisk::new(seed));
+        let archive = filled(&disk, u64::MAX, &blocks);
+        disk.fail_sync_after(Some(0));
+        archive.sync().unwrap_err();
+        filled(&disk, u64::MAX, &blocks).sync().unwrap();
+        disk.lose_power();
+        let found = filled(&disk, u64::MAX, &[]).reader().blocks(BlockId::FIRST, u64::MAX);
+        assert!(updates(&found.unwrap()) == updates(&blocks), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_first_answer_is_found_exactly_when_the_request_ran() {
     let blocks = blocks(7, 30);
     let archive = filled(&Arc::new(SimDisk::new(7)), 2 << 20, &blocks);

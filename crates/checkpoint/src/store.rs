@@ -63,6 +63,8 @@ pub struct Store {
 impl Store {
     /// Opens the checkpoint, and removes whatever a crash left unfinished.
     pub fn open(disk: Arc<dyn Disk>, tuning: Tuning) -> Result<Self> {
+        // The log is trimmed behind this manifest, so the last one must not come back.
+        disk.sync_names(FOLDER)?;
         let store = Self { tuning, committed: Snapshot::open(disk)?, fresh: Vec::new() };
         store.remove_unused()?;
         Ok(store)

@@ -111,6 +111,23 @@ fn a_crash_at_any_step_leaves_the_last_commit_or_a_later_one() {
 }
 
 #[test]
+fn a_checkpoint_that_a_restart_finds_outlives_a_power_loss() {
+    let history = History::new(0, 3);
+    for (seed, changes) in (0..20).flat_map(|seed| (0..12).map(move |changes| (seed, changes))) {
+        let ((disk, mut store), mut rng) =
+            (history.store_at(2, seed), ChaCha8Rng::seed_from_u64(seed));
+        disk.fail_after(Some(changes));
+        _ = history.advance(&mut store, &mut rng).and_then(|()| store.commit(Boundary(3)));
+        disk.fail_after(None);
+        let found = Store::open(Arc::new(disk.clone()), TINY).unwrap().tip().clone();
+        disk.lose_power();
+        let store = Store::open(Arc::new(disk), TINY).unwrap();
+        assert_eq!(*store.tip(), found, "seed {seed}, {changes} changes");
+        history.assert_held_by(store.committed(), seed);
+    }
+}
+
+#[test]
 fn merging_bounds_the_files_however_long_the_history() {
     let history = History::new(1, 600);
     let (disk, mut store) = history.store_at(600, 1);

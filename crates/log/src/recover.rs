@@ -11,9 +11,9 @@ use crate::{
     segments::{self, Segment},
     witness::Mark,
 };
-use kestrel_disk::Disk;
+use kestrel_disk::{Disk, File};
 use kestrel_types::NodeId;
-use std::io;
+use std::{io, sync::Arc};
 
 /// What opening a log found out about its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +61,15 @@ pub(crate) struct Scan {
     /// Segments that are no part of the log any more, oldest first.
     pub discarded: Vec<u64>,
     pub last_batch: u64,
+    pub tail: Option<Tail>,
+}
+
+/// The last valid batch, which is the only one that may not be durable.
+pub(crate) struct Tail {
+    pub file: Arc<dyn File>,
+    pub offset: u64,
+    /// As they were checked. Reading them again could give what is really on the disk.
+    pub bytes: Vec<u8>,
 }
 
 struct Replay {
@@ -69,6 +78,7 @@ struct Replay {
     base: Position,
     entries: Run<(LogEntry, Place)>,
     last_batch: Option<u64>,
+    tail: Option<Tail>,
     /// Whether a batch was seen that comes after one that is missing.
     hole: bool,
     marks: Vec<Mark>,
@@ -81,6 +91,7 @@ pub(crate) fn scan(disk: &dyn Disk, node: Option<NodeId>, mark: Option<Mark>) ->
         base: Position::default(),
         entries: Run::after(0),
         last_batch: None,
+        tail: None,
         hole: false,
         marks: Vec::new(),
     };
@@ -95,9 +106,9 @@ pub(crate) fn scan(disk: &dyn Disk, node: Option<NodeId>, mark: Option<Mark>) ->
         }
     }
     let damaged = broken || replay.hole || (replay.last_batch.is_none() && !discarded.is_empty());
-    let last_batch = replay.last_batch.unwrap_or(0);
+    let (last_batch, tail) = (replay.last_batch.unwrap_or(0), replay.tail.take());
     let (recovered, places) = replay.judge(damaged, mark);
-    Ok(Scan { recovered, places, segments, discarded, last_batch })
+    Ok(Scan { recovered, places, segments, discarded, last_batch, tail })
 }
 
 impl Replay {
@@ -115,13 +126,14 @@ impl Replay {
         };
         check_readable(&name, &head, node)?;
         let mut segment = Segment { number, salt: head.salt, file: disk.open(&name)?, highest: 0 };
-        let mut at = SEGMENT_HEAD_BYTES;
+        let (mut last_at, mut at) = (0, SEGMENT_HEAD_BYTES);
         while let Some(batch) = Batch::decode(&bytes, at, &head) {
             if self.last_batch.is_some_and(|last| batch.number != last + 1) {
                 return Ok(None);
             }
             // A hole in an earlier segment was found at an earlier start, and is mended here.
-            (at, self.last_batch, self.hole) = (batch.end, Some(batch.number), false);
+            (self.last_batch, self.hole) = (Some(batch.number), false);
+            (last_at, at) = (at, batch.end);
             for (record, bytes) in batch.records {
                 let (file, SegmentHead { salt, version, .. }) = (segment.file.clone(), &head);
                 self.apply(record, Place { file, salt: *salt, version: *version, bytes });
@@ -132,6 +144,8 @@ impl Replay {
         self.hole |= format::holds_batch_after(&bytes[at..], head.salt, last + 1);
         if at > SEGMENT_HEAD_BYTES {
             self.marks.push(Mark { salt: head.salt, batch: last });
+            let (file, bytes) = (segment.file.clone(), bytes[last_at..at].to_vec());
+            self.tail = Some(Tail { file, offset: last_at as u64, bytes });
         }
         Ok(Some(segment))
     }

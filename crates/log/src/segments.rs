@@ -8,7 +8,7 @@ use kestrel_disk::{Disk, File};
 use kestrel_types::NodeId;
 use std::{io, sync::Arc};
 
-const FOLDER: &str = "log";
+pub(crate) const FOLDER: &str = "log";
 const SPARE: &str = "log/spare";
 const DRAFT: &str = "log/next.tmp";
 

@@ -8,7 +8,7 @@ use crate::{
     HardState, LogReader, Position, Recovered, Witness, Write,
     format::{self, BATCH_HEAD_BYTES, Record, SEGMENT_HEAD_BYTES, VERSION},
     reader::{Place, Run},
-    recover,
+    recover::{self, Tail},
     segments::{self, Segment},
     witness::Mark,
 };
@@ -67,8 +67,13 @@ impl Log {
         options: Options,
     ) -> io::Result<(Self, Recovered)> {
         let scan = recover::scan(&*disk, Some(options.node), witness.recall()?)?;
-        // A killed process may have left a whole batch that it never synced.
-        scan.segments.last().map_or(Ok(()), |segment| segment.file.sync())?;
+        disk.sync_names(segments::FOLDER)?;
+        // The last batch may be whole only in the cache. If its sync failed, its pages count as
+        // clean, so syncing again stores nothing unless they are written again.
+        if let Some(Tail { file, offset, bytes }) = &scan.tail {
+            file.write_at(*offset, bytes)?;
+            file.sync()?;
+        }
         for number in scan.discarded.iter().rev() {
             disk.remove(&segments::name(*number))?;
         }

@@ -101,6 +101,20 @@ fn a_crash_at_any_step_keeps_each_finished_write_and_is_never_taken_for_damage()
 }
 
 #[test]
+fn what_a_restart_finds_after_a_failed_sync_outlives_a_power_loss() {
+    for syncs in 0..45 {
+        let machine = Machine::new(syncs);
+        let (mut log, _) = machine.open(0).unwrap();
+        machine.disk.fail_sync_after(Some(syncs));
+        assert!(script().chunks(1).any(|write| log.write(write).is_err()) || syncs >= 30);
+        machine.disk.fail_sync_after(None);
+        let (contents, _) = machine.contents(1);
+        machine.disk.lose_power();
+        assert_eq!(machine.contents(2), (contents, Finding::Witnessed), "seed {syncs}");
+    }
+}
+
+#[test]
 fn no_flipped_bit_or_missing_segment_loses_anything_unnoticed() {
     let whole = Machine::after(30);
     let judge = |machine: Machine| {
