@@ -133,6 +133,11 @@ impl<T> Link<T> {
         self.reconnect();
         match failure {
             Failure::Io(_) => Ok(()),
+            Failure::Session(SessionError::Bye(Goodbye::Version(version)))
+                if self.session.fall_back_to(version) =>
+            {
+                Ok(())
+            }
             Failure::Session(SessionError::Bye(why)) if why.is_transient() => {
                 self.leaderless |= why == Goodbye::NoMajority;
                 Ok(())

@@ -87,6 +87,8 @@ struct Unanswered<T> {
 pub struct Session<T = ()> {
     identity: Option<Box<Identity>>,
     id: SessionId,
+    /// The version of the protocol that the next logon asks for.
+    protocol: u16,
     /// Known once the logon on the current connection has succeeded.
     welcome: Option<Option<KeyId>>,
     next_seq: u64,
@@ -115,6 +117,7 @@ impl<T> Session<T> {
         Self {
             identity: None,
             id: SessionId(0),
+            protocol: CLIENT_PROTOCOL_NEWEST,
             welcome: None,
             next_seq: 1,
             is_retiring: false,
@@ -164,6 +167,15 @@ impl<T> Session<T> {
         self.welcome = None;
         self.input = PartialFrame::default();
         self.output.clear();
+    }
+
+    /// Asks for an older version of the protocol from the next logon on. False if it cannot.
+    pub(crate) fn fall_back_to(&mut self, version: u16) -> bool {
+        let can = (CLIENT_PROTOCOL..self.protocol).contains(&version);
+        if can {
+            self.protocol = version;
+        }
+        can
     }
 
     /// Sends nothing new under this id, because the venue has forgotten it.
@@ -354,7 +366,7 @@ impl<T> Session<T> {
             })
         });
         frame::put(
-            &ToGateway::Logon { version: CLIENT_PROTOCOL, seen: self.seen, credentials },
+            &ToGateway::Logon { version: self.protocol, seen: self.seen, credentials },
             &mut self.output,
         );
     }

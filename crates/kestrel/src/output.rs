@@ -103,7 +103,23 @@ pub fn describe(event: &Event, markets: &Markets) -> String {
             format!("collateral changed by {}: {reason}", money(**amount))
         }
         Event::Receipt(ref receipt) => describe_receipt(receipt),
+        Event::Moved(ref moved) => describe_moved(moved),
     }
+}
+
+pub fn describe_moved(Moved { movement, account, block, repeat }: &Moved) -> String {
+    let what = match movement.funds {
+        Funds::OpenAccount { deposit, .. } => {
+            format!("opened account {account} with {}", money(deposit))
+        }
+        Funds::Deposit { amount, .. } => {
+            format!("deposited {} to account {account}", money(amount))
+        }
+        Funds::FundInsurance(amount) => format!("added {} to the insurance fund", money(amount)),
+        Funds::Withdraw(amount) => format!("withdrew {} from account {account}", money(amount)),
+    };
+    let first = format!("reference {} {what} in block {block}", movement.reference);
+    if *repeat { format!("a repeat, which moved nothing: {first}") } else { first }
 }
 
 pub fn describe_receipt(receipt: &Receipt) -> String {

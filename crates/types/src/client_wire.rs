@@ -9,8 +9,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-/// The version of this protocol.
+/// The oldest version of this protocol that is spoken. A greeting and a logon's signature name it,
+/// since clients of that version accept no other.
 pub const CLIENT_PROTOCOL: u16 = 1;
+/// The newest version that a logon may ask for.
+pub const CLIENT_PROTOCOL_NEWEST: u16 = 2;
 /// The largest frame from a client that has not proved a key.
 pub const GUEST_FRAME_BYTES_MAX: usize = 4 << 10;
 /// The largest frame from a client that has. The rest of a request's room is for its identity.

@@ -1,6 +1,6 @@
 //! What happens to an account. Its events are enough to rebuild its orders and positions.
 
-use crate::{call::Receipt, op::*, units::*};
+use crate::{call::Receipt, movement::Moved, op::*, units::*};
 use serde::{Deserialize, Serialize};
 
 /// An account's part in a trade.
@@ -155,6 +155,10 @@ pub enum Reject {
     TooLarge,
     #[error("too much gas is queued")]
     QueueFull,
+    #[error("the reference has already been used for a different movement")]
+    ReferenceInUse,
+    #[error("the account has made too many small withdrawals; withdraw 10 or more")]
+    TooManySmallWithdrawals,
 }
 
 /// Something that happened to an account.
@@ -202,6 +206,8 @@ pub enum Event {
     Transfer { amount: Box<Atoms>, reason: TransferReason },
     /// Consequence: one of the account's calls settled.
     Receipt(Box<Receipt>),
+    /// Consequence: the reference under which money has just moved, or had moved before.
+    Moved(Box<Moved>),
 }
 
 impl Event {
@@ -214,6 +220,7 @@ impl Event {
                 | Self::Triggered { .. }
                 | Self::Transfer { .. }
                 | Self::Receipt(_)
+                | Self::Moved(_)
         )
     }
 }

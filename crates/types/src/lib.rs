@@ -5,6 +5,7 @@
 
 pub mod call;
 pub mod client_wire;
+mod client_wire_1;
 pub mod codec;
 pub mod decimal;
 pub mod entry;
@@ -13,6 +14,7 @@ pub mod feed;
 pub mod frame;
 pub mod keys;
 pub mod market;
+pub mod movement;
 pub mod node_wire;
 pub mod op;
 pub mod query;
@@ -28,6 +30,7 @@ pub use event::*;
 pub use feed::*;
 pub use keys::*;
 pub use market::*;
+pub use movement::*;
 pub use op::*;
 pub use query::*;
 pub use request::*;

@@ -61,6 +61,8 @@ pub(super) struct Proving {
 #[derive(Debug)]
 pub(super) struct Connection {
     pub phase: Phase,
+    /// The version that its logon asked for.
+    pub protocol: u16,
     /// Set for the gateway's own process, which checks its users' rights to read by itself.
     pub trusted: bool,
     /// The last block that its client has heard of. Its cursors may be that far on.
@@ -87,6 +89,7 @@ impl Connection {
     pub fn new(phase: Phase) -> Self {
         Self {
             phase,
+            protocol: CLIENT_PROTOCOL_NEWEST,
             trusted: false,
             seen: BlockId::default(),
             input: PartialFrame::default(),
@@ -128,6 +131,16 @@ impl Connection {
         self.pending.remove(self.find(account, id)?).map(|(_, ticket)| ticket)
     }
 
+    /// Lets `write` add frames, and puts them into the client's version of the protocol.
+    fn write(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.output.len();
+        write(&mut self.output);
+        if self.protocol == 1 {
+            let frames = self.output.split_off(start);
+            super::version_1::rewrite(&frames, &mut self.output);
+        }
+    }
+
     pub fn unwritten(&self) -> &[u8] {
         &self.output[self.written..]
     }
@@ -164,7 +177,7 @@ impl Connections {
 
     pub fn send(&mut self, conn: ConnId, message: &FromGateway) {
         if let Some(connection) = self.writable(conn, Urgency::High) {
-            frame::put(message, &mut connection.output);
+            connection.write(|out| frame::put(message, out));
         }
     }
 
@@ -185,7 +198,7 @@ impl Connections {
                 frame::put(&FromGateway::Block(head), &mut connection.output);
             }
             connection.seen = connection.seen.max(head.id);
-            write(&mut connection.output);
+            connection.write(write);
         }
     }
 

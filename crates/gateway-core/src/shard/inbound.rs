@@ -29,13 +29,14 @@ impl Shard {
     ) -> Result<(), Goodbye> {
         // Another version's logon may go on in any way after its version.
         if let Ok(((0, version), _)) = decode_prefix::<(u8, u16)>(body)
-            && version != CLIENT_PROTOCOL
+            && !(CLIENT_PROTOCOL..=CLIENT_PROTOCOL_NEWEST).contains(&version)
         {
-            return Err(Goodbye::Version(CLIENT_PROTOCOL));
+            return Err(Goodbye::Version(CLIENT_PROTOCOL_NEWEST));
         }
         match decode(body).map_err(malformed)? {
-            ToGateway::Logon { seen, credentials, .. } => {
-                self.connections.all[conn].seen = seen;
+            ToGateway::Logon { version, seen, credentials } => {
+                let connection = &mut self.connections.all[conn];
+                (connection.protocol, connection.seen) = (version, seen);
                 self.log_on(conn, &challenge, credentials.map(|it| *it))
             }
             _ => Err(Goodbye::OutOfTurn),

@@ -11,6 +11,7 @@ mod reads;
 mod recent;
 mod requests;
 mod streams;
+mod version_1;
 mod watchdog;
 
 pub use connection::{ConnId, Urgency};

@@ -8,9 +8,9 @@ use kestrel_types::{client_wire::*, codec::*, *};
 use std::ops::Range;
 
 /// The positions of some variants of [`FromGateway`].
-const ITEM_TAG: u8 = 4;
+pub(super) const ITEM_TAG: u8 = 4;
 const ANSWERED_TAG: u8 = 5;
-const TRADES_TAG: u8 = 16;
+pub(super) const TRADES_TAG: u8 = 16;
 /// What precedes an item's own encoding in its frame: the length and two tags.
 const ITEM_HEADER_BYTES: usize = frame::HEADER_BYTES + 2;
 /// The capacity that a batch keeps for a later block.

@@ -1,0 +1,45 @@
+//! What a client of protocol version 1 is sent in place of what it could not decode.
+
+use crate::{client_wire::FromGateway, *};
+
+impl FromGateway {
+    /// The same message, with nothing in it that is newer than version 1.
+    pub fn for_version_1(mut self) -> Self {
+        match &mut self {
+            Self::Item(item) => age_item(item),
+            Self::Answered(update) => age_update(update),
+            Self::Reply { result, .. } => match &mut **result {
+                Ok((_, Reply::History(items))) => {
+                    items.iter_mut().for_each(|it| age_item(&mut it.1))
+                }
+                Ok((_, Reply::FirstAnswer(Some((_, update))))) => age_update(update),
+                _ => {}
+            },
+            _ => {}
+        }
+        self
+    }
+}
+
+fn age_item(item: &mut StreamItem) {
+    if let StreamItem::Update(update) = item {
+        age_update(update);
+    }
+}
+
+fn age_update(update: &mut Update) {
+    update.events.retain(|event| !matches!(event, Event::Moved(_)));
+    // The update has to stay, since its number is part of the stream, and none was ever empty.
+    if update.events.is_empty() {
+        update.events.push(Event::Done);
+    }
+    for event in &mut update.events {
+        if let Event::Rejected { reason, .. } = event {
+            *reason = match *reason {
+                Reject::ReferenceInUse => Reject::AlreadyInUse,
+                Reject::TooManySmallWithdrawals => Reject::AmountOutOfRange,
+                known => known,
+            };
+        }
+    }
+}

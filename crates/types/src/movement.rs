@@ -1,0 +1,100 @@
+//! Money that enters or leaves the venue under a reference, and so moves once for it.
+
+use crate::{keys::PublicKey, op::*, table::Key, units::*};
+use serde::{Deserialize, Serialize};
+
+/// The most characters in a [`Reference`].
+pub const REFERENCE_BYTES_MAX: usize = 128;
+
+/// The sender's name for a movement, such as a wire's number or a transaction's hash.
+///
+/// It is compared exactly, since letter case matters in some chains' hashes.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Reference(String);
+
+/// Text that cannot be a [`Reference`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a reference is 1 to {REFERENCE_BYTES_MAX} printable ASCII characters, without spaces")]
+pub struct BadReference;
+
+impl TryFrom<String> for Reference {
+    type Error = BadReference;
+    fn try_from(text: String) -> Result<Self, BadReference> {
+        let fits = (1..=REFERENCE_BYTES_MAX).contains(&text.len());
+        let is_plain = text.bytes().all(|byte| byte.is_ascii_graphic());
+        if fits && is_plain { Ok(Self(text)) } else { Err(BadReference) }
+    }
+}
+
+impl std::str::FromStr for Reference {
+    type Err = BadReference;
+    fn from_str(text: &str) -> Result<Self, BadReference> {
+        text.trim().to_owned().try_into()
+    }
+}
+
+impl std::fmt::Display for Reference {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// It takes up the rest of a record's key, so it must come last.
+impl Key for Reference {
+    fn write(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(self.0.as_bytes());
+    }
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        String::from_utf8(std::mem::take(bytes).into()).ok()?.try_into().ok()
+    }
+}
+
+/// What a movement does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant's text covers its fields")]
+pub enum Funds {
+    /// As [`Admin::OpenAccount`].
+    OpenAccount { owners: Vec<PublicKey>, deposit: Atoms },
+    /// As [`Admin::Deposit`].
+    Deposit { account: AccountId, amount: Atoms },
+    /// As [`Admin::FundInsurance`].
+    FundInsurance(Atoms),
+    /// As [`Op::Withdraw`].
+    Withdraw(Atoms),
+}
+
+impl Funds {
+    /// The operation that does the same without a reference.
+    pub fn unreferenced(&self) -> Op {
+        Op::Admin(Box::new(match self.clone() {
+            Self::OpenAccount { owners, deposit } => Admin::OpenAccount { owners, deposit },
+            Self::Deposit { account, amount } => Admin::Deposit { account, amount },
+            Self::FundInsurance(amount) => Admin::FundInsurance(amount),
+            Self::Withdraw(amount) => return Op::Withdraw(amount.into()),
+        }))
+    }
+}
+
+/// Money to move, once for its reference.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Movement {
+    /// Its name among all that the sending account has ever moved, with any key.
+    pub reference: Reference,
+    /// What to move.
+    pub funds: Funds,
+}
+
+/// A movement that has run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moved {
+    /// What was sent.
+    pub movement: Movement,
+    /// The account that was opened, credited or debited; the venue's for the insurance fund.
+    pub account: AccountId,
+    /// The fast block in which the money moved.
+    pub block: BlockNumber,
+    /// Set if this only answers a later operation with the same reference, which moved nothing.
+    pub repeat: bool,
+}
