@@ -5,15 +5,12 @@
 
 use crate::{
     env::{Env, Event, Place, Wire, ms},
-    host::{Harm, Host, MAJORITY},
+    host::{Harm, Host},
 };
 use kestrel_check::Record;
 use kestrel_log::Log;
 use kestrel_types::{node_wire::*, *};
 use std::{collections::BTreeMap, sync::Arc};
-
-/// Marks the answers to controls that only cause trouble.
-const IGNORED: u64 = u64::MAX;
 
 /// A block's whole output, however it was cut into pieces.
 #[derive(Debug, Default, PartialEq)]
@@ -40,6 +37,8 @@ pub(crate) struct Auditor {
     pub watches: BTreeMap<NodeId, Watch>,
     blocks: BTreeMap<BlockId, Output>,
     term: u64,
+    /// The operator's commands. Each one's place is its id.
+    commands: Vec<Control>,
 }
 
 impl Auditor {
@@ -54,8 +53,12 @@ impl Auditor {
         }
     }
 
-    pub fn control(&self, node: NodeId, control: Control, env: &mut Env) {
-        self.send(node, ToReplica::Control { id: IGNORED, control }, env);
+    /// Gives the leader an operator's command.
+    pub fn command(&mut self, control: Control, env: &mut Env) {
+        let Some(leader) = self.leader() else { return };
+        let id = self.commands.len() as u64;
+        self.commands.push(control.clone());
+        self.send(leader, ToReplica::Control { id, control }, env);
     }
 
     pub fn query(&self, node: NodeId, id: u64, at_least: BlockId, query: Query, env: &mut Env) {
@@ -67,23 +70,17 @@ impl Auditor {
         self.watches.retain(|id, _| hosts[id].process.is_some());
     }
 
-    /// Takes an event, and returns the block that it showed for the first time, if any.
-    pub fn handle(
-        &mut self,
-        event: Event,
-        hosts: &mut BTreeMap<NodeId, Host>,
-        env: &mut Env,
-    ) -> Option<BlockId> {
+    pub fn handle(&mut self, event: Event, hosts: &mut BTreeMap<NodeId, Host>, env: &mut Env) {
         match event {
             Event::Tick => self.poll(hosts, env),
             Event::Closed(wire) => self.watches.retain(|_, watch| watch.wire != wire),
             Event::FromReplica(wire, message) => {
-                let (&node, _) = self.watches.iter().find(|(_, watch)| watch.wire == wire)?;
-                return self.receive(node, message, hosts, env);
+                if let Some((&node, _)) = self.watches.iter().find(|(_, it)| it.wire == wire) {
+                    self.receive(node, message, hosts, env);
+                }
             }
             _ => {}
         }
-        None
     }
 
     fn poll(&mut self, hosts: &BTreeMap<NodeId, Host>, env: &mut Env) {
@@ -110,14 +107,14 @@ impl Auditor {
         message: FromReplica,
         hosts: &mut BTreeMap<NodeId, Host>,
         env: &mut Env,
-    ) -> Option<BlockId> {
-        let watch = self.watches.get_mut(&node)?;
+    ) {
+        let watch = self.watches.get_mut(&node).expect("it was found by its wire");
         match message {
             FromReplica::Pulse(pulse) => {
                 watch.pulse = pulse;
                 if pulse.leads && pulse.term > self.term {
                     self.term = pulse.term;
-                    env.count("leaders");
+                    env.cue("leaders");
                 }
             }
             FromReplica::Feed(start) => {
@@ -125,24 +122,33 @@ impl Auditor {
             }
             FromReplica::Chunk(chunk) => {
                 watch.open.add(chunk);
-                let id = watch.open.head?.id;
-                let output = std::mem::take(&mut watch.open);
-                return self.published(node, id, output, hosts, env).then_some(id);
+                if let Some(head) = watch.open.head {
+                    let output = std::mem::take(&mut watch.open);
+                    self.published(node, head.id, output, hosts, env);
+                }
             }
             FromReplica::Reply { id, result } => _ = watch.replies.insert(id, result),
             FromReplica::Controlled { result: Ok(ControlReply::Status(status)), .. } => {
-                watch.note(*status, hosts.get_mut(&node)?, env);
+                if status.pulse.leads && status.pulse.term == self.term {
+                    env.roster.note_leader(&status);
+                }
+                watch.note(*status, hosts.get_mut(&node).expect("all machines exist"), env);
             }
-            FromReplica::Controlled { result: Ok(_), .. } => {
-                env.count("handovers and changes of members")
+            FromReplica::Controlled { id, result: Ok(_) } => {
+                let control = &self.commands[id as usize];
+                env.roster.note_done(control);
+                env.cue(match control {
+                    Control::AddObserver { .. } => "done: added an observer",
+                    Control::Promote(_) => "done: promoted",
+                    Control::Remove(_) => "done: removed",
+                    _ => "done: handed over",
+                });
             }
             FromReplica::Controlled { result: Err(_), .. } => {}
             FromReplica::Compressed(_) => unreachable!("only a node compresses"),
         }
-        None
     }
 
-    /// Returns whether this is the block's first publication.
     fn published(
         &mut self,
         node: NodeId,
@@ -150,28 +156,31 @@ impl Auditor {
         output: Output,
         hosts: &mut BTreeMap<NodeId, Host>,
         env: &mut Env,
-    ) -> bool {
+    ) {
         if let Some(first) = self.blocks.get(&id) {
             env.count("blocks compared between replicas");
             if *first != output {
                 env.violation(format!("replica {node} published a different {id:?}"));
             }
-            return false;
+            return;
         }
         output.head.into_iter().for_each(|head| env.record(Record::Block(head)));
         self.blocks.insert(id, output);
         hosts.values_mut().for_each(|host| host.founds = false);
+        if id.lane == Lane::Fast && id.number.boundary().is_some() {
+            env.cue("boundaries");
+        }
         // Reading every disk is slow, so fast blocks are sampled.
         if id.lane == Lane::Slow || env.chance(0.1) {
             env.count("blocks looked for on the disks");
-            let holders = hosts.values().filter(|host| may_hold(host, id)).take(MAJORITY).count();
-            if holders < MAJORITY {
+            let majority = env.roster.majority();
+            let holders = hosts.values().filter(|host| may_hold(host, id)).take(majority).count();
+            if holders < majority {
                 env.violation(format!(
                     "replica {node} published {id:?}, which is on {holders} disks"
                 ));
             }
         }
-        true
     }
 }
 

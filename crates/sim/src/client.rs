@@ -86,7 +86,9 @@ impl Client {
         let place = Place::Client(self.number);
         match event {
             Event::Tick => {
-                let think = env.up_to(env.weather.think);
+                // A lull is there for the time that passes, and traffic would make it dear.
+                let slowness = if env.now < env.lull_until { 5 } else { 1 };
+                let think = env.up_to(env.weather.think * slowness);
                 env.after(think, place, Event::Tick);
                 if self.wire.is_none() {
                     let gateway = env.draw(0..GATEWAYS);

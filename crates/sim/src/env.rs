@@ -1,6 +1,6 @@
 //! What all parts of a run share: true time, chance, the events to come and the findings.
 
-use crate::{Outcome, faults::Fault, network::Network, weather::Weather};
+use crate::{Outcome, faults::Fault, marks, network::Network, roster::Roster, weather::Weather};
 use kestrel_check::{Checker, Record, Replay};
 use kestrel_replica::{PeerMessage, StageId};
 use kestrel_types::{
@@ -12,7 +12,7 @@ use rand::{
     distr::uniform::{SampleRange, SampleUniform},
 };
 use rand_chacha::ChaCha8Rng;
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{borrow::Cow, collections::BTreeMap, ops::Range, time::Duration};
 
 /// The wall clock's true reading when a run starts.
 pub(crate) const EPOCH: Millis = Millis(1_800_000_000_000);
@@ -56,6 +56,11 @@ pub(crate) struct Env {
     pub random: ChaCha8Rng,
     pub weather: Weather,
     pub network: Network,
+    pub roster: Roster,
+    /// No new fault is drawn until then.
+    pub lull_until: Duration,
+    /// The rare events that the last step brought.
+    pub cues: Vec<Cow<'static, str>>,
     /// Ordered by time, and then by when they were scheduled.
     agenda: BTreeMap<(Duration, u64), Box<(Place, Event)>>,
     scheduled: u64,
@@ -65,13 +70,25 @@ pub(crate) struct Env {
 }
 
 impl Env {
-    pub fn new(seed: u64) -> Self {
+    pub fn new(seed: u64, adjust: impl FnOnce(Weather) -> Weather) -> Self {
+        marks::listen();
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let weather = Weather::draw(&mut random);
+        let weather = adjust(Weather::draw(&mut random));
         tracing::info!(?weather);
-        let (network, agenda, checker, replay, outcome) = Default::default();
-        let now = Duration::ZERO;
-        Self { now, random, weather, network, agenda, scheduled: 0, checker, replay, outcome }
+        Self {
+            now: Duration::ZERO,
+            random,
+            weather,
+            network: Network::default(),
+            roster: Roster::new(weather.founders),
+            lull_until: Duration::ZERO,
+            cues: Vec::new(),
+            agenda: BTreeMap::new(),
+            scheduled: 0,
+            checker: Checker::default(),
+            replay: Replay::default(),
+            outcome: Outcome::default(),
+        }
     }
 
     pub fn after(&mut self, delay: Duration, place: Place, event: Event) {
@@ -114,8 +131,15 @@ impl Env {
         self.add(what, 1);
     }
 
-    pub fn add(&mut self, what: &'static str, times: u64) {
-        *self.outcome.tally.entry(what).or_default() += times;
+    /// Counts a rare event, at which faults may be aimed.
+    pub fn cue(&mut self, what: impl Into<Cow<'static, str>>) {
+        let what = what.into();
+        self.add(what.clone(), 1);
+        self.cues.push(what);
+    }
+
+    pub fn add(&mut self, what: impl Into<Cow<'static, str>>, times: u64) {
+        *self.outcome.tally.entry(what.into()).or_default() += times;
     }
 
     pub fn counted(&self, what: &str) -> u64 {
@@ -149,7 +173,7 @@ impl Env {
         }
         violations.extend(verdict.violations.iter().map(ToString::to_string));
         let coverage = verdict.coverage;
-        tally.extend([
+        let checked = [
             ("requests acknowledged", coverage.acknowledged),
             ("requests refused", coverage.refused),
             ("requests resent", coverage.resent),
@@ -160,7 +184,8 @@ impl Env {
             ("hashes compared", coverage.hashes_compared),
             ("accounts added up", coverage.accounts_added_up),
             ("updates replayed in the model", coverage.updates_replayed),
-        ]);
+        ];
+        tally.extend(checked.map(|(what, times)| (what.into(), times)));
         Outcome { violations, tally }
     }
 }

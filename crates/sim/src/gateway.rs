@@ -2,7 +2,7 @@
 
 use crate::{
     env::{Env, Event, Place, Wire, ms},
-    host::{FOUNDERS, SPARE},
+    roster::machines,
 };
 use kestrel_gateway_core::{ConnId, Gateway, Settings, Urgency};
 use kestrel_types::NodeId;
@@ -49,15 +49,11 @@ impl GatewayHost {
     }
 }
 
-fn replicas() -> impl Iterator<Item = NodeId> {
-    FOUNDERS.into_iter().chain([SPARE])
-}
-
 impl Running {
     fn new(number: usize, env: &mut Env) -> Self {
         let (feeds, history_page) = (env.draw(1..=2), env.pick(&[3, 2_000]));
         let settings = Settings { feeds, history_page, ..Settings::default() };
-        let logic = Gateway::new(env.now, number as u32, &replicas().collect::<Vec<_>>(), settings);
+        let logic = Gateway::new(env.now, number as u32, &machines().collect::<Vec<_>>(), settings);
         Self { logic, links: BTreeMap::new(), clients: BTreeMap::new() }
     }
 
@@ -69,7 +65,7 @@ impl Running {
         let now = env.now;
         match event {
             Event::Tick => {
-                for node in replicas() {
+                for node in machines() {
                     if self.link(node).is_none()
                         && let Some(wire) = env.dial(place, Place::Replica(node))
                     {

@@ -2,23 +2,29 @@
 
 use crate::{
     env::{Env, Event, Place, ms},
+    faults::Loss,
     process::{Clock, Process},
+    roster::machines,
     weather, workload,
 };
 use kestrel_consensus::Start;
 use kestrel_disk::SimDisk;
 use kestrel_log::{Log, Options, Witness};
 use kestrel_replica::{Config, Kind};
-use kestrel_types::NodeId;
+use kestrel_types::{BlockId, NodeId};
 use rand::Rng;
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-/// The first voters.
-pub(crate) const FOUNDERS: [NodeId; 5] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4), NodeId(5)];
-/// The smallest majority of any membership in a run.
-pub(crate) const MAJORITY: usize = 3;
-/// A machine that may join later.
-pub(crate) const SPARE: NodeId = NodeId(6);
+/// Where a replica's folder is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Site {
+    machine: u8,
+    path: u8,
+}
 
 /// Whether a disk has lost anything that was synced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,10 +47,17 @@ pub(crate) struct Death {
 pub(crate) struct Host {
     pub id: NodeId,
     pub disk: SimDisk,
-    /// Holds the log's witness.
-    memory: SimDisk,
+    site: Site,
+    /// The folders at the other sites.
+    pub left_behind: BTreeMap<Site, SimDisk>,
+    /// Holds the log's witnesses, which the product names by their folder's path.
+    memory: BTreeMap<Site, SimDisk>,
     pub backup: Option<SimDisk>,
     pub harm: Harm,
+    /// The blocks that a fault has damaged in any of its archives.
+    pub rotten: BTreeSet<BlockId>,
+    /// This disk was seen to hold every block before this one.
+    pub intact_before: BlockId,
     /// Whether a failure to store is the simulator's doing.
     pub disk_may_fail: bool,
     /// The process dies after this many more steps of a stage.
@@ -52,7 +65,8 @@ pub(crate) struct Host {
     pub process: Option<Process>,
     /// It is started as a founder until the cluster has been seen to work.
     pub founds: bool,
-    pub starts_at: Duration,
+    /// Unset on a machine that was never used.
+    pub starts_at: Option<Duration>,
 }
 
 impl Host {
@@ -60,25 +74,31 @@ impl Host {
         Self {
             id,
             disk: SimDisk::new(env.random.random()),
-            memory: SimDisk::new(0),
+            site: Site::default(),
+            left_behind: BTreeMap::new(),
+            memory: BTreeMap::new(),
             backup: None,
             harm: Harm::None,
+            rotten: BTreeSet::new(),
+            intact_before: BlockId::FIRST,
             disk_may_fail: false,
             doom: None,
             process: None,
-            founds: id != SPARE,
-            starts_at: Duration::MAX,
+            founds: env.roster.founders.contains(&id),
+            starts_at: None,
         }
     }
 
     pub fn start_after(&mut self, delay: Duration, env: &mut Env) {
-        self.starts_at = env.now + delay;
+        self.starts_at = Some(env.now + delay);
         env.after(delay, Place::Replica(self.id), Event::Tick);
     }
 
     pub fn handle(&mut self, event: Event, env: &mut Env) {
         let result = match (&mut self.process, event) {
-            (None, Event::Tick) if env.now >= self.starts_at => self.start(env).map(|()| None),
+            (None, Event::Tick) if self.starts_at.is_some_and(|at| env.now >= at) => {
+                self.start(env).map(|()| None)
+            }
             (None, _) => return,
             (Some(process), event) => process.handle(event, env),
         };
@@ -98,10 +118,13 @@ impl Host {
     fn start(&mut self, env: &mut Env) -> kestrel_replica::Result<()> {
         tracing::info!("starts");
         let (id, seed) = (self.id, env.random.random());
-        let mut consensus =
-            kestrel_consensus::Config::new(id, seed, FOUNDERS.into(), workload::genesis());
+        // The cluster file may or may not have been brought up to date.
+        let is_edited = !self.founds && env.chance(0.5);
+        let peers = if is_edited { env.roster.voters.clone() } else { env.roster.founders.clone() };
+        let is_listed = peers.contains(&id);
+        let mut consensus = kestrel_consensus::Config::new(id, seed, peers, workload::genesis());
         // Operators leave the flag on, too.
-        if self.founds || (id != SPARE && env.chance(0.2)) {
+        if self.founds || (is_listed && env.chance(0.2)) {
             consensus.start = Start::Create;
         }
         let mut config = Config::new(consensus);
@@ -109,7 +132,8 @@ impl Host {
         let options =
             Options { segment_bytes: env.pick(&[1_000, 8_000]), ..Options::new(id, seed) };
         let disk = Arc::new(self.disk.clone());
-        let log = Log::open(disk.clone(), Witness::on(Arc::new(self.memory.clone())), options)?;
+        let memory = self.memory.entry(self.site).or_insert_with(|| SimDisk::new(0));
+        let log = Log::open(disk.clone(), Witness::on(Arc::new(memory.clone())), options)?;
         let drift = env.weather.drift;
         let clock =
             Clock { nanos_per_micro: env.draw(1_000 - drift..=1_000 + drift), wall_error_ms: 0 };
@@ -139,16 +163,50 @@ impl Host {
         if self.process.take().is_some() {
             let noticed_within = if death.power { ms(1_500) } else { env.weather.delay };
             env.unplug(Place::Replica(self.id), noticed_within);
-            for peer in FOUNDERS.into_iter().chain([SPARE]).filter(|peer| *peer != self.id) {
+            for peer in machines().filter(|peer| *peer != self.id) {
                 let delay = env.up_to(noticed_within);
                 env.after(delay, Place::Replica(peer), Event::PeerLost(self.id));
             }
         }
         if death.power {
             self.disk.lose_power();
-            self.memory = SimDisk::new(0);
+            self.clear_memory();
         }
-        self.start_after(death.down_for, env);
+        // A second death does not cut an absence short.
+        let absent_for = self.starts_at.unwrap_or_default().saturating_sub(env.now);
+        self.start_after(death.down_for.max(absent_for), env);
+    }
+
+    pub fn clear_memory(&mut self) {
+        self.memory.retain(|site, _| site.machine != self.site.machine);
+    }
+
+    /// Goes on with a copy of the folder at another site, in place of any that was there.
+    pub fn move_folder(&mut self, env: &mut Env) {
+        let to = Site { machine: env.draw(0..2), path: env.draw(0..2) };
+        if to != self.site {
+            self.go(to, self.disk.copy());
+        }
+    }
+
+    fn go(&mut self, to: Site, folder: SimDisk) {
+        tracing::info!(id = self.id.0, from = ?self.site, ?to, "moves");
+        self.left_behind.remove(&to);
+        self.left_behind.insert(self.site, std::mem::replace(&mut self.disk, folder));
+        self.site = to;
+    }
+
+    pub fn lose(&mut self, loss: Loss, env: &mut Env) {
+        self.harm = self.harm.max(Harm::Passing);
+        self.intact_before = BlockId::FIRST;
+        match (loss, &self.backup) {
+            (Loss::OldFolder, _) => {
+                let site = env.pick(&Vec::from_iter(self.left_behind.keys().copied()));
+                self.go(site, self.left_behind[&site].clone());
+            }
+            (Loss::Rollback, Some(backup)) => self.disk = backup.copy(),
+            _ => self.disk = SimDisk::new(env.random.random()),
+        }
     }
 
     pub fn repair_disk(&mut self) {

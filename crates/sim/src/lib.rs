@@ -9,22 +9,28 @@
 //! first published.
 
 mod auditor;
+mod budget;
 mod client;
 mod closing;
 mod env;
 mod faults;
 mod gateway;
 mod host;
+mod marks;
 mod network;
+mod plots;
 mod process;
+mod roster;
 mod simulation;
 mod weather;
 mod workload;
 
-use std::collections::BTreeMap;
+pub use weather::Trouble;
+
+use std::{borrow::Cow, collections::BTreeMap};
 
 /// How often each kind of thing happened. A check whose count is zero proved nothing.
-pub type Tally = BTreeMap<&'static str, u64>;
+pub type Tally = BTreeMap<Cow<'static, str>, u64>;
 
 /// What a run found.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -35,28 +41,25 @@ pub struct Outcome {
     pub tally: Tally,
 }
 
-/// Runs one seed. It narrates through `tracing`.
+/// Runs one seed, leaving out some troubles if it draws them. It narrates as `RUST_LOG` says.
 ///
 /// # Panics
 /// If the code under test does.
-pub fn run(seed: u64) -> Outcome {
-    simulation::Simulation::new(env::Env::new(seed)).run()
+pub fn run(seed: u64, without: &[Trouble]) -> Outcome {
+    simulation::Simulation::new(env::Env::new(seed, |weather| weather.without(without))).run()
 }
 
 /// Runs a seed whose only faults leave one replica to execute some boundaries alone, offer them to
 /// the others without their blocks, and then lose its disk.
 pub fn run_lone_executor(seed: u64) -> Outcome {
-    let mut env = env::Env::new(seed);
-    env.weather = env.weather.for_plot(env::ms(8_000));
+    let env = env::Env::new(seed, |weather| weather.for_plot(env::ms(8_000)));
     let mut simulation = simulation::Simulation::new(env);
-    simulation.hatch(faults::lone_executor(), env::ms(1_500));
+    simulation.hatch(plots::lone_executor(), env::ms(1_500));
     simulation.run()
 }
 
 /// Runs a seed in which the operator makes 10,000 deposits of one atom, while replicas keep dying
 /// partway through executing, checkpointing and writing. See the tally of `atoms deposited`.
 pub fn run_deposits(seed: u64) -> Outcome {
-    let mut env = env::Env::new(seed);
-    env.weather = env.weather.for_deposits();
-    simulation::Simulation::new(env).run()
+    simulation::Simulation::new(env::Env::new(seed, weather::Weather::for_deposits)).run()
 }

@@ -1,10 +1,7 @@
 //! The network. Messages between replicas are lost, repeated and reordered one by one. All else
 //! travels on connections, which deliver a prefix in order and then close.
 
-use crate::{
-    env::{Env, Event, Place, Wire},
-    host::MAJORITY,
-};
+use crate::env::{Env, Event, Place, Wire};
 use kestrel_check::Record;
 use kestrel_replica::PeerMessage;
 use kestrel_types::{Millis, NodeId};
@@ -94,7 +91,7 @@ impl Env {
 
     fn note_outage(&mut self) {
         let replicas = self.network.listening.iter().filter(|it| matches!(it, Place::Replica(_)));
-        if replicas.count() < MAJORITY {
+        if replicas.count() < self.roster.majority() {
             // The wall clock rounds down.
             self.network.outage = self.network.outage.or(Some(self.wall() + Millis(1)));
         }
@@ -102,7 +99,7 @@ impl Env {
 
     pub fn plug(&mut self, place: Place) {
         self.network.listening.insert(place);
-        // Any start ends an outage: three disks can sync an entry although no three run at once.
+        // Any start ends an outage: a majority can sync an entry although it never runs at once.
         if matches!(place, Place::Replica(_))
             && let Some(from) = self.network.outage.take()
         {

@@ -6,14 +6,17 @@ use crate::{
     client::Client,
     closing::Closing,
     env::{Env, Event, Place, ms},
-    faults::{self, Fault, Plot},
+    faults::Fault,
     gateway::{GATEWAYS, GatewayHost},
-    host::{FOUNDERS, Host, SPARE},
+    host::Host,
+    marks,
+    plots::{self, Aim, Plot},
+    roster::machines,
     workload::{self, PARTS},
 };
 use kestrel_check::Record;
-use kestrel_types::{BlockId, Lane, NodeId};
-use std::{collections::BTreeMap, time::Duration};
+use kestrel_types::NodeId;
+use std::{borrow::Cow, collections::BTreeMap, time::Duration};
 
 /// From the storm's end until the cluster must have recovered and been read.
 const RECOVERY_MAX: Duration = Duration::from_secs(20);
@@ -26,8 +29,10 @@ pub(crate) struct Simulation {
     pub auditor: Auditor,
     /// The events that each paused process has yet to see.
     pub paused: BTreeMap<Place, Vec<Event>>,
-    /// A plot that waits for the next boundary, so as to strike while it settles.
-    lurking: Option<Plot>,
+    /// How often faults have been aimed at each kind of rare event.
+    aimed_at: BTreeMap<Cow<'static, str>, u32>,
+    /// Until then none is aimed, since each volley brings on more rare events.
+    reloads_until: Duration,
     closing: Option<Closing>,
     over: bool,
 }
@@ -35,8 +40,8 @@ pub(crate) struct Simulation {
 impl Simulation {
     pub fn new(mut env: Env) -> Self {
         env.record(Record::Genesis(workload::genesis()));
-        let ids = FOUNDERS.into_iter().chain([SPARE]);
-        let mut hosts: BTreeMap<_, _> = ids.map(|id| (id, Host::new(id, &mut env))).collect();
+        let mut hosts: BTreeMap<_, _> =
+            machines().map(|id| (id, Host::new(id, &mut env))).collect();
         for host in hosts.values_mut().filter(|host| host.founds) {
             host.start_after(env.millis(0..30), &mut env);
         }
@@ -51,7 +56,8 @@ impl Simulation {
             clients: (0..PARTS.len()).map(Client::new).collect(),
             auditor: Auditor::default(),
             paused: BTreeMap::new(),
-            lurking: None,
+            aimed_at: BTreeMap::new(),
+            reloads_until: ms(500),
             closing: None,
             over: false,
         }
@@ -61,8 +67,33 @@ impl Simulation {
         while !self.over && !self.env.has_violation() {
             let (place, event) = self.env.next_event();
             self.deliver(place, event);
+            marks::take().into_iter().for_each(|message| self.env.cue(format!("path: {message}")));
+            for cue in std::mem::take(&mut self.env.cues) {
+                self.take_aim(cue, place);
+            }
         }
         self.env.judge()
+    }
+
+    /// May strike at once after an event, or within the few steps that it takes to be durable.
+    fn take_aim(&mut self, cue: Cow<'static, str>, place: Place) {
+        let (env, aimed) = (&mut self.env, self.aimed_at.entry(cue.clone()).or_default());
+        // What is done on command comes once, while a path runs on every replica.
+        let rarity = if cue.starts_with("done: ") { 3.0 } else { 0.3 };
+        let odds = (env.weather.aim * rarity / f64::from(1 + *aimed)).min(1.0);
+        let is_stormy = (env.lull_until..env.weather.storm).contains(&env.now);
+        if !is_stormy || env.now < self.reloads_until || !env.chance(odds) {
+            return;
+        }
+        tracing::info!(%cue, "aims at");
+        *aimed += 1;
+        self.reloads_until = env.now + env.millis(100..1_500);
+        env.count("volleys aimed at a rare event");
+        let scene = if let Place::Replica(id) = place { Some(id) } else { None };
+        let plot = plots::volley(Aim { leader: self.auditor.leader(), scene }, env);
+        let within = env.up_to(env.weather.step * 4 + env.weather.sync);
+        let delay = env.pick(&[Duration::ZERO, within]);
+        self.hatch(plot, delay);
     }
 
     fn deliver(&mut self, place: Place, event: Event) {
@@ -73,7 +104,7 @@ impl Simulation {
         let env = &mut self.env;
         match (place, event) {
             (Place::Replica(id), event) => {
-                let host = self.hosts.get_mut(&id).expect("all six exist");
+                let host = self.hosts.get_mut(&id).expect("all machines exist");
                 host.handle(event, env);
                 if host.process.is_none() {
                     self.auditor.forget_the_dead(&self.hosts);
@@ -81,17 +112,7 @@ impl Simulation {
             }
             (Place::Gateway(number), event) => self.gateways[number].handle(event, env),
             (Place::Client(number), event) => self.clients[number].handle(event, env),
-            (Place::Auditor, event) => {
-                if let Some(BlockId { number, lane: Lane::Fast }) =
-                    self.auditor.handle(event, &mut self.hosts, env)
-                    && number.boundary().is_some()
-                    && let Some(plot) = self.lurking.take()
-                {
-                    let delay = env.up_to(env.weather.step * 4 + env.weather.sync);
-                    env.count("faults timed for a boundary");
-                    self.hatch(plot, delay);
-                }
-            }
+            (Place::Auditor, event) => self.auditor.handle(event, &mut self.hosts, env),
             (Place::Fate, Event::Fault(_)) if self.closing.is_some() => {}
             (Place::Fate, Event::Fault(fault)) => self.inflict(fault),
             (Place::Fate, _) if env.now < env.weather.storm => self.rage(),
@@ -117,11 +138,11 @@ impl Simulation {
         }
         let gap = env.up_to(env.weather.fault_gap).min(env.weather.storm - env.now);
         env.after(gap, Place::Fate, Event::Tick);
-        match faults::draw(self.auditor.leader(), env) {
-            Some(plot) if self.lurking.is_none() && env.chance(0.4) => self.lurking = Some(plot),
-            Some(plot) => self.hatch(plot, Duration::ZERO),
-            None => {}
+        if env.now < env.lull_until {
+            return;
         }
+        let plot = plots::draw(Aim { leader: self.auditor.leader(), scene: None }, env);
+        self.hatch(plot, Duration::ZERO);
         if self.env.chance(0.15) {
             self.inflict(Fault::Backup);
         }
@@ -131,6 +152,7 @@ impl Simulation {
     fn heal(&mut self) {
         tracing::info!("heals");
         self.env.weather.calm();
+        self.env.lull_until = Duration::ZERO;
         self.env.network.cuts.clear();
         while let Some(&place) = self.paused.keys().next() {
             self.resume(place);
@@ -141,7 +163,7 @@ impl Simulation {
             host.repair_disk();
             match &mut host.process {
                 Some(process) => process.shell.stall = None,
-                None if host.starts_at < Duration::MAX => host.start_after(ms(1), &mut self.env),
+                None if host.starts_at.is_some() => host.start_after(ms(1), &mut self.env),
                 None => {}
             }
         }

@@ -3,23 +3,86 @@
 //! Most seeds turn most troubles off. That reaches deep states which a little of everything
 //! never would, because the cluster gets far enough between faults.
 
-use crate::{env::ms, faults};
+use crate::env::ms;
 use kestrel_checkpoint::Tuning;
 use kestrel_consensus::Limits;
 use kestrel_replica::Config;
 use rand::{Rng, seq::IndexedRandom};
 use std::time::Duration;
 
+macro_rules! troubles {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        /// A family of faults, which a run has or lacks as a whole.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Trouble { $($(#[$doc])* $name,)* }
+
+        impl Trouble {
+            /// Every one.
+            pub const ALL: &[Self] = &[$(Self::$name),*];
+        }
+    };
+}
+
+troubles! {
+    /// Any number of replicas are killed, or lose power.
+    Kill,
+    /// A replica dies after a chosen step of a chosen stage.
+    MidwayDeath,
+    /// A disk fails after a chosen change.
+    FailingDisk,
+    /// A disk fills.
+    FullDisk,
+    /// A disk is wiped or goes back in time.
+    LostDisk,
+    /// A bit flips in a log or a checkpoint.
+    FlippedBit,
+    /// Bits flip in any number of archives.
+    Rot,
+    /// Folders move between paths and machines, old ones come back, and `/dev/shm` is cleared.
+    Move,
+    /// A process freezes.
+    Pause,
+    /// One stage gets no processor.
+    Stall,
+    /// The network splits.
+    Partition,
+    /// A wall clock jumps by seconds.
+    ClockJump,
+    /// A gateway dies, or a connection breaks.
+    Gateway,
+    /// The operator moves the lead.
+    Handover,
+    /// The operator adds, promotes and removes replicas.
+    Members,
+    /// Replicas stay away for longer than the log is kept, or than any timer waits.
+    Absence,
+    /// A bare majority runs alone, and then changes places with the rest.
+    Turnabout,
+}
+
+impl Trouble {
+    const fn bit(self) -> u32 {
+        1 << self as u32
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Weather {
+    pub founders: usize,
+    /// The operator removes no voter below this.
+    pub voters_min: usize,
     /// How long faults go on.
     pub storm: Duration,
     /// The storm is prolonged until replicas have started this often.
     pub starts_min: u64,
     /// The longest time between faults.
     pub fault_gap: Duration,
-    /// Bit `n` enables the `n`th kind of fault.
-    pub fault_kinds: u32,
+    /// A bit for each [`Trouble`].
+    troubles: u32,
+    /// How likely a rare event is to be followed by faults, the first time that it happens.
+    pub aim: f64,
+    /// The run's one absence that outlasts the product's timers, until it is used.
+    pub long_absence: Option<Duration>,
     /// Of each message between replicas.
     pub loss: f64,
     pub repeat: f64,
@@ -42,10 +105,26 @@ fn one_of<T: Copy>(random: &mut impl Rng, choices: &[T]) -> T {
 
 impl Weather {
     pub fn draw(random: &mut impl Rng) -> Self {
+        let density = one_of(random, &[0.25, 0.25, 0.5, 1.0]);
+        let troubles = Trouble::ALL.iter().filter(|trouble| match trouble {
+            // Rare events must be common for others to be aimed at them.
+            Trouble::Members | Trouble::Turnabout => random.random_bool(0.5),
+            _ => random.random_bool(density),
+        });
+        let troubles = troubles.map(|trouble| trouble.bit()).sum();
+        let long_absence = match random.random_range(0..100) {
+            0..2 => Some(ms(random.random_range(125_000..140_000))),
+            2..30 => Some(ms(random.random_range(32_000..40_000))),
+            _ => None,
+        };
         Self {
+            founders: one_of(random, &[5, 5, 4, 4, 3]),
+            voters_min: one_of(random, &[3, 4, 4]),
+            troubles,
+            aim: one_of(random, &[0.0, 0.1, 0.3, 0.6]),
+            long_absence,
             storm: ms(random.random_range(3_000..9_000)),
             fault_gap: ms(one_of(random, &[300, 800, 1_500, 3_000])),
-            fault_kinds: random.random::<u32>() | one_of(random, &[0, 0, u32::MAX]),
             loss: one_of(random, &[0.0, 0.0, 0.0, 0.01, 0.1, 0.3]),
             repeat: one_of(random, &[0.0, 0.0, 0.02, 0.3]),
             straggle: one_of(random, &[0.0, 0.0, 0.002, 0.05]),
@@ -59,15 +138,33 @@ impl Weather {
         }
     }
 
+    pub fn has(&self, trouble: Trouble) -> bool {
+        self.troubles & trouble.bit() != 0
+    }
+
+    pub fn without(mut self, troubles: &[Trouble]) -> Self {
+        troubles.iter().for_each(|trouble| self.troubles &= !trouble.bit());
+        self
+    }
+
     pub fn for_deposits(self) -> Self {
-        let (storm, fault_gap, fault_kinds) = (ms(8_000), ms(100), faults::MIDWAY_DEATHS);
-        Self { storm, fault_gap, fault_kinds, deposit_batches: 20, starts_min: 20, ..self }
+        let troubles = Trouble::MidwayDeath.bit() | Trouble::FailingDisk.bit();
+        let (storm, fault_gap) = (ms(8_000), ms(500));
+        Self {
+            storm,
+            fault_gap,
+            troubles,
+            deposit_batches: 20,
+            starts_min: 20,
+            founders: 5,
+            ..self
+        }
     }
 
     /// Calm, and without random faults.
     pub fn for_plot(mut self, storm: Duration) -> Self {
         self.calm();
-        Self { storm, fault_kinds: 0, ..self }
+        Self { storm, troubles: 0, founders: 5, ..self }
     }
 
     /// Ends the network's troubles and the slowest disks.

@@ -1,0 +1,62 @@
+//! Hears the product's log, to learn which recovery paths run and when.
+//!
+//! An event's fixed message names its path, so the product needs no hook for the simulator.
+
+use std::{cell::RefCell, fmt::Debug, fmt::Write, sync::Once};
+use tracing::{
+    Level, Subscriber,
+    field::{Field, Visit},
+};
+use tracing_subscriber::{EnvFilter, Layer, filter::filter_fn, layer::Context, prelude::*};
+
+thread_local! {
+    /// A run has one thread, so these are its own.
+    static HEARD: RefCell<Vec<String>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Starts listening, and narrating as `RUST_LOG` says.
+pub(crate) fn listen() {
+    static INSTALLED: Once = Once::new();
+    INSTALLED.call_once(|| {
+        let of_the_product = filter_fn(|event| {
+            let name = event.target().strip_prefix("kestrel_");
+            *event.level() <= Level::DEBUG && name.is_some_and(|name| !name.starts_with("sim"))
+        });
+        let narrator = EnvFilter::try_from_default_env().ok().map(|filter| {
+            tracing_subscriber::fmt::layer().without_time().with_ansi(false).with_filter(filter)
+        });
+        tracing_subscriber::registry().with(Ear.with_filter(of_the_product)).with(narrator).init();
+    });
+    // A run that panicked may have left some.
+    take();
+}
+
+/// The messages since the last call.
+pub(crate) fn take() -> Vec<String> {
+    HEARD.take()
+}
+
+struct Ear;
+
+impl<S: Subscriber> Layer<S> for Ear {
+    fn on_event(&self, event: &tracing::Event<'_>, _: Context<'_, S>) {
+        let mut message = Message::default();
+        event.record(&mut message);
+        HEARD.with_borrow_mut(|heard| heard.push(message.0));
+    }
+}
+
+#[derive(Default)]
+struct Message(String);
+
+impl Visit for Message {
+    fn record_debug(&mut self, field: &Field, value: &dyn Debug) {
+        let written = match field.name() {
+            "message" => write!(self.0, "{value:?}"),
+            // Each verdict on a log is a path of its own.
+            "finding" => write!(self.0, ": {value:?}"),
+            _ => Ok(()),
+        };
+        written.expect("a string takes any text");
+    }
+}

@@ -1,0 +1,186 @@
+//! How faults are drawn: alone, or several at one moment.
+
+use crate::{
+    env::{Env, Place, ms},
+    faults::{Fault, Loss},
+    gateway::GATEWAYS,
+    host::Death,
+    roster::machines,
+    weather::Trouble,
+    workload::PARTS,
+};
+use kestrel_replica::Kind;
+use kestrel_types::NodeId;
+use rand::seq::SliceRandom;
+use std::time::Duration;
+
+const STAGES: [Kind; 8] = [
+    Kind::Orderer,
+    Kind::LogWriter,
+    Kind::Executor,
+    Kind::Executor,
+    Kind::Publisher,
+    Kind::Keeper,
+    Kind::Checkpointer,
+    Kind::Archivist,
+];
+
+/// Faults that belong together, each with its delay.
+pub(crate) type Plot = Vec<(Duration, Fault)>;
+
+/// Whom faults are aimed at.
+#[derive(Clone, Copy)]
+pub(crate) struct Aim {
+    pub leader: Option<NodeId>,
+    /// The replica on which something rare has just happened.
+    pub scene: Option<NodeId>,
+}
+
+/// Up to four troubles at once, or a turnabout.
+pub(crate) fn volley(aim: Aim, env: &mut Env) -> Plot {
+    if env.weather.has(Trouble::Turnabout) && env.chance(0.6) {
+        return turnabout(aim, env);
+    }
+    (0..env.draw(1..=4)).flat_map(|_| draw(aim, env)).collect()
+}
+
+/// One of the troubles that this run has.
+pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
+    let troubles: Vec<_> = Trouble::ALL.iter().copied().filter(|it| env.weather.has(*it)).collect();
+    if troubles.is_empty() {
+        return Plot::new();
+    }
+    let mut cast = [&env.roster.voters[..], &env.roster.observers].concat();
+    cast.shuffle(&mut env.random);
+    let first = env.pick(&[aim.leader, aim.scene.or(aim.leader), aim.scene, None]);
+    cast.sort_by_key(|id| Some(*id) != first);
+    let longest = env.pick(&[50, 500, 3_000]);
+    let (victim, lasts) = (cast[0], env.millis(1..longest));
+    let death = Death { power: env.chance(0.4), down_for: lasts };
+    let (several, gateway) = (cast[..env.draw(2..=cast.len())].to_vec(), env.draw(0..GATEWAYS));
+    let some = if env.chance(0.5) { vec![victim] } else { several.clone() };
+    let each =
+        |fault: &dyn Fn(NodeId) -> Fault| some.iter().map(|id| (ms(0), fault(*id))).collect();
+    let then_kill = |mut plot: Plot, env: &mut Env| {
+        plot.push((env.millis(0..500), Fault::Kill(some.clone(), death)));
+        plot
+    };
+    let fault = match env.pick(&troubles) {
+        Trouble::Kill => Fault::Kill(some, death),
+        Trouble::MidwayDeath => Fault::Doom(victim, env.pick(&STAGES), env.draw(0..12), death),
+        Trouble::FailingDisk => Fault::FailDisk(victim, env.draw(0..60)),
+        Trouble::FullDisk => Fault::FillDisk(victim, env.draw(0..4_000)),
+        Trouble::LostDisk => Fault::Harm(victim, loss(env), death),
+        Trouble::FlippedBit => {
+            let flip = Fault::FlipBit(victim, env.pick(&["log", "checkpoint"]));
+            return then_kill(vec![(ms(0), flip)], env);
+        }
+        Trouble::Rot if env.chance(0.3) => return each(&Fault::Rot),
+        Trouble::Rot => return then_kill(each(&Fault::Rot), env),
+        Trouble::Move if env.chance(0.2) => return each(&Fault::ClearMemory),
+        Trouble::Move => {
+            return each(&|id| Fault::Move(id, Death { power: false, down_for: ms(5) }));
+        }
+        Trouble::Pause => {
+            Fault::Pause(env.pick(&[Place::Replica(victim), Place::Gateway(gateway)]), lasts)
+        }
+        Trouble::Stall if env.chance(0.5) => Fault::Stall(vec![victim], env.pick(&STAGES), lasts),
+        Trouble::Stall => Fault::Stall(several[1..].to_vec(), env.pick(&STAGES), lasts),
+        Trouble::Partition => partition(&cast, lasts, env),
+        Trouble::ClockJump => Fault::JumpClock(victim, env.draw(-5_000..5_000)),
+        Trouble::Gateway if env.chance(0.5) => Fault::KillGateway(gateway, lasts),
+        Trouble::Gateway => {
+            let client = Place::Client(env.draw(0..PARTS.len()));
+            Fault::BreakConnection(env.pick(&[client, Place::Gateway(gateway)]))
+        }
+        Trouble::Handover => Fault::HandOver(env.chance(0.5).then_some(victim)),
+        Trouble::Members => {
+            return (0..env.draw(1..6)).map(|_| (env.millis(0..1_500), Fault::Change)).collect();
+        }
+        Trouble::Absence => {
+            let (absent, mut plot) = (&cast[..env.draw(1..=cast.len().div_ceil(2))], Plot::new());
+            let lasts = absence(ms(0), &mut plot, env);
+            absent.iter().for_each(|id| plot.push((ms(0), leave(*id, absent, lasts, env))));
+            return plot;
+        }
+        Trouble::Turnabout => return turnabout(aim, env),
+    };
+    vec![(ms(0), fault)]
+}
+
+fn loss(env: &mut Env) -> Loss {
+    match env.weather.has(Trouble::Move) && env.chance(0.6) {
+        true => Loss::OldFolder,
+        false => env.pick(&[Loss::Wipe, Loss::Wipe, Loss::Rollback]),
+    }
+}
+
+/// How long an absence lasts: past the log that is kept, and once in some runs past every timer.
+fn absence(from: Duration, plot: &mut Plot, env: &mut Env) -> Duration {
+    let Some(lasts) = env.weather.long_absence.take() else { return env.millis(2_000..5_000) };
+    plot.push((from, Fault::Lull(lasts)));
+    lasts
+}
+
+/// Takes a replica away from all but its `side`, by one means or another.
+fn leave(id: NodeId, side: &[NodeId], lasts: Duration, env: &mut Env) -> Fault {
+    if env.chance(0.7) {
+        return Fault::Away(id, Death { power: env.chance(0.15), down_for: lasts });
+    }
+    let others = machines().filter(|other| !side.contains(other)).map(Place::Replica);
+    Fault::Cut(vec![Place::Replica(id)], others.collect(), true, lasts)
+}
+
+/// A bare majority carries on alone. Then it changes places with the rest, but for some of its
+/// replicas that stay and have something happen to their disks. This is the shape of every loss
+/// through forgetting: what only one side knew must get across by those few.
+fn turnabout(aim: Aim, env: &mut Env) -> Plot {
+    let mut cast = env.roster.voters.clone();
+    cast.shuffle(&mut env.random);
+    if env.chance(0.9) {
+        cast.sort_by_key(|id| Some(*id) != aim.leader);
+    }
+    let majority = cast.len() / 2 + 1;
+    let (first, second) = cast.split_at_mut(majority);
+    first.shuffle(&mut env.random);
+    let (staying, leaving) = first.split_at(env.draw(1..=2).min(majority - 1));
+    let is_long = env.weather.has(Trouble::Absence) && env.chance(0.5);
+    let turn = if is_long { env.millis(2_000..5_000) } else { env.millis(150..700) };
+    let mut plot = vec![(ms(0), Fault::Backup)];
+    second.iter().for_each(|id| plot.push((ms(0), leave(*id, second, turn, env))));
+    let lasts = if is_long { absence(turn, &mut plot, env) } else { env.millis(500..2_500) };
+    leaving.iter().for_each(|id| plot.push((turn, leave(*id, leaving, lasts, env))));
+    let (rots, loss) = (env.weather.has(Trouble::Rot) && env.chance(0.5), loss(env));
+    for &id in staying {
+        let death = Death { power: env.chance(0.2), down_for: ms(20) };
+        match rots {
+            true => plot.extend([(turn, Fault::Rot(id)), (turn, Fault::Away(id, death))]),
+            false => plot.push((turn, Fault::Harm(id, loss, death))),
+        }
+    }
+    plot
+}
+
+/// Splits the replicas, sometimes leaving one as a bridge. Gateways take sides, or reach all.
+fn partition(cast: &[NodeId], lasts: Duration, env: &mut Env) -> Fault {
+    let places = |ids: &[NodeId]| Vec::from_iter(ids.iter().copied().map(Place::Replica));
+    let (split, bridge) = (env.draw(1..=cast.len() / 2), usize::from(env.chance(0.3)));
+    let mut sides = [places(&cast[..split]), places(&cast[split + bridge..])];
+    let outsiders = machines().filter(|id| !cast.contains(id)).map(Place::Replica);
+    for place in (0..GATEWAYS).map(Place::Gateway).chain(outsiders) {
+        sides.get_mut(env.draw(0..4)).into_iter().for_each(|side| side.push(place));
+    }
+    sides.shuffle(&mut env.random);
+    let [from, to] = sides;
+    Fault::Cut(from, to, env.chance(0.6), lasts)
+}
+
+/// Four replicas fall behind, and the fifth stops archiving before they come for its changes.
+pub(crate) fn lone_executor() -> Plot {
+    let (lone, others) = (NodeId(1), (2..=5).map(NodeId).collect());
+    vec![
+        (ms(0), Fault::Stall(others, Kind::Executor, ms(4_500))),
+        (ms(1_300), Fault::Stall(vec![lone], Kind::Archivist, ms(5_000))),
+        (ms(6_000), Fault::Harm(lone, Loss::Wipe, Death { power: false, down_for: ms(100) })),
+    ]
+}
