@@ -9,7 +9,8 @@ use std::time::Duration;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     _ = codec::decode::<ToReplica>(bytes);
-    _ = codec::decode::<FromReplica>(bytes).map(kestrel_net::expand);
+    let version = kestrel_types::LinkVersions::SPOKEN.newest;
+    _ = codec::decode::<FromReplica>(bytes).map(|it| kestrel_net::expand(it, version));
     let (now, node) = (Duration::from_secs(1), NodeId(1));
     let mut gateway = Gateway::new(now, 1, &[node], Settings::default());
     gateway.uplink.link_up(now, node);

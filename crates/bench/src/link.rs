@@ -7,8 +7,7 @@ use crate::measure::Tally;
 use crate::programs::Programs;
 use kestrel_check::Summary;
 use kestrel_net::{LinkReader, LinkWriter};
-use kestrel_types::BlockId;
-use serde::de::DeserializeOwned;
+use kestrel_types::{BlockId, LinkMessage};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tokio::sync::mpsc;
@@ -62,14 +61,18 @@ pub enum Cue {
     Done,
 }
 
+impl LinkMessage for Hello {}
+impl LinkMessage for ToLead {}
+impl LinkMessage for Cue {}
+
 /// Carries messages both ways. `receive` gets `None` once, when the link ends.
 pub fn carry<Out, In>(
     (mut reader, mut writer): (LinkReader, LinkWriter),
     mut receive: impl FnMut(Option<In>) + Send + 'static,
 ) -> (mpsc::UnboundedSender<Out>, JoinHandle<()>)
 where
-    Out: Serialize + Send + Sync + 'static,
-    In: DeserializeOwned,
+    Out: LinkMessage + Send + Sync + 'static,
+    In: LinkMessage,
 {
     tokio::spawn(async move {
         while let Ok(message) = reader.receive().await {

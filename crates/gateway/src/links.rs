@@ -1,7 +1,7 @@
 //! Keeps a link to one replica up.
 
 use crate::uplink_task::UplinkInput;
-use kestrel_net::{LinkReader, LinkWriter, Linker, ReplicaConfig, expand};
+use kestrel_net::{LinkReader, LinkWriter, Linker, ReplicaConfig, complain, expand};
 use kestrel_types::{NodeId, node_wire::ToReplica};
 use std::{io, time::Duration};
 use tokio::sync::mpsc;
@@ -32,7 +32,7 @@ pub(crate) async fn keep_up(
                 _ = uplink.send(UplinkInput::Down(node));
                 tracing::warn!(replica = node.0, %error, "link down");
             }
-            Err(error) => tracing::trace!(replica = node.0, %error, "no link"),
+            Err(error) => complain(&error),
         }
         sleep(REDIAL_AFTER).await;
     }
@@ -44,7 +44,7 @@ async fn read(
     uplink: &mpsc::UnboundedSender<UplinkInput>,
 ) -> io::Result<std::convert::Infallible> {
     loop {
-        let message = expand(timeout(SILENCE_MAX, reader.receive()).await??)?;
+        let message = expand(timeout(SILENCE_MAX, reader.receive()).await??, reader.version)?;
         _ = uplink.send(UplinkInput::Replica(node, message));
     }
 }

@@ -1,8 +1,7 @@
 //! Framed messages over asynchronous streams.
 
 use bytes::{Buf, Bytes, BytesMut};
-use kestrel_types::{codec, frame};
-use serde::{Serialize, de::DeserializeOwned};
+use kestrel_types::{LinkMessage, LinkVersion, frame};
 use std::io;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -15,12 +14,14 @@ pub struct FrameReader<R> {
     buffer: BytesMut,
     /// The longest frame that it accepts.
     pub bytes_max: usize,
+    /// The version in which messages arrive.
+    pub version: LinkVersion,
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// Reads frames of at most `bytes_max` from `stream`.
-    pub fn new(stream: R, bytes_max: usize) -> Self {
-        Self { stream, buffer: BytesMut::new(), bytes_max }
+    pub fn new(stream: R, bytes_max: usize, version: LinkVersion) -> Self {
+        Self { stream, buffer: BytesMut::new(), bytes_max, version }
     }
 
     /// The next frame's body. The end of the stream is an error.
@@ -39,8 +40,8 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 
     /// The next message.
-    pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
-        codec::decode(&self.next_frame().await?).map_err(invalid)
+    pub async fn receive<T: LinkMessage>(&mut self) -> io::Result<T> {
+        T::decode(self.version, &self.next_frame().await?).map_err(invalid)
     }
 }
 
@@ -49,17 +50,19 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 pub struct FrameWriter<W> {
     stream: W,
     buffer: Vec<u8>,
+    /// The version in which messages leave.
+    pub version: LinkVersion,
 }
 
 impl<W: AsyncWrite + Unpin> FrameWriter<W> {
     /// Writes frames to `stream`.
-    pub fn new(stream: W) -> Self {
-        Self { stream, buffer: Vec::new() }
+    pub fn new(stream: W, version: LinkVersion) -> Self {
+        Self { stream, buffer: Vec::new(), version }
     }
 
     /// Adds a message to the next flush.
-    pub fn queue<T: Serialize>(&mut self, message: &T) {
-        frame::put(message, &mut self.buffer);
+    pub fn queue<T: LinkMessage>(&mut self, message: &T) {
+        frame::put_with(&mut self.buffer, |out| message.encode(self.version, out));
     }
 
     /// Adds bytes that are already framed to the next flush.
@@ -80,7 +83,7 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
     }
 
     /// Queues a message and flushes.
-    pub async fn send<T: Serialize>(&mut self, message: &T) -> io::Result<()> {
+    pub async fn send<T: LinkMessage>(&mut self, message: &T) -> io::Result<()> {
         self.queue(message);
         self.flush().await
     }

@@ -1,14 +1,17 @@
 //! How the processes of a cluster find, trust and talk to each other.
 
+mod complaints;
 mod compression;
 mod config;
 mod files;
 mod founding;
 mod framed;
+mod hello;
 mod key_file;
 mod replica_link;
 mod tls;
 
+pub use complaints::*;
 pub use compression::*;
 pub use config::*;
 pub use files::{is_written, write_secret};

@@ -1,20 +1,17 @@
-//! Links to a replica: mutual TLS, then one frame in which the caller names itself.
+//! Links to a replica: mutual TLS, then a hello each way.
 
-use crate::{framed::invalid, tls::mutual_tls, *};
+use crate::{tls::mutual_tls, *};
 use anyhow::{Context, Result, anyhow};
 use kestrel_types::node_wire::{Control, ControlReply, FromReplica, ReplicaStatus, ToReplica};
-use kestrel_types::{NodeId, codec, frame};
-use rustls::{client::verify_server_name, server::ParsedCertificate};
+use kestrel_types::{LinkVersion, LinkVersions, NodeId};
+use rustls::{client::verify_server_name, pki_types::CertificateDer, server::ParsedCertificate};
 use std::{io, time::Duration};
-use tokio::io::{AsyncReadExt, ReadHalf, WriteHalf};
+use tokio::io::{ReadHalf, WriteHalf};
 use tokio::{net::TcpStream, time::timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-/// The version of every protocol between nodes.
-pub const NODE_PROTOCOL_VERSION: u32 = 1;
 /// The longest frame between nodes.
 pub const NODE_FRAME_BYTES_MAX: usize = 256 << 20;
-const HELLO_BYTES_MAX: usize = 64;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The reading half of a link between nodes.
@@ -51,10 +48,9 @@ impl Linker {
         let handshake = async {
             let tcp = TcpStream::connect((at.host.as_str(), at.port)).await?;
             tcp.set_nodelay(true)?;
-            let tls = self.connector.connect(to.server_name(), tcp).await?;
-            let (reader, mut writer) = split(tls.into());
-            writer.send(&(NODE_PROTOCOL_VERSION, self.name)).await?;
-            Ok((reader, writer))
+            let mut tls = self.connector.connect(to.server_name(), tcp).await?;
+            let version = hello::call(&mut tls, (self.name, LinkVersions::SPOKEN), to).await?;
+            Ok(split(tls.into(), version))
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
@@ -64,13 +60,11 @@ impl Linker {
         let handshake = async {
             tcp.set_nodelay(true)?;
             let mut tls = self.acceptor.accept(tcp).await?;
-            let mut hello = [0; HELLO_BYTES_MAX];
-            let bytes = tls.read_u32_le().await? as usize;
-            let too_long = frame::FrameTooLong { bytes, bytes_max: HELLO_BYTES_MAX };
-            let hello = hello.get_mut(..bytes).ok_or_else(|| invalid(too_long))?;
-            tls.read_exact(hello).await?;
-            let name = check_hello(hello, tls.get_ref().1)?;
-            let (reader, writer) = split(tls.into());
+            let certificate = tls.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
+            let admit = |name| check_name(certificate, name).map_err(|error| error.to_string());
+            let (name, version) =
+                hello::answer(&mut tls, (self.name, LinkVersions::SPOKEN), admit).await?;
+            let (reader, writer) = split(tls.into(), version);
             Ok((name, reader, writer))
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
@@ -100,20 +94,12 @@ impl Linker {
     }
 }
 
-fn check_hello(hello: &[u8], tls: &rustls::ServerConnection) -> io::Result<NodeName> {
-    let (version, rest) = codec::decode_prefix::<u32>(hello).map_err(invalid)?;
-    if version != NODE_PROTOCOL_VERSION {
-        return Err(invalid(format!("protocol version {version}, not {NODE_PROTOCOL_VERSION}")));
-    }
-    let name: NodeName = codec::decode(rest).map_err(invalid)?;
-    let certificate = tls.peer_certificates().and_then(<[_]>::first);
-    let certificate = certificate.ok_or_else(|| invalid("the caller has no certificate"))?;
-    let certificate = ParsedCertificate::try_from(certificate).map_err(invalid)?;
-    verify_server_name(&certificate, &name.server_name()).map_err(invalid)?;
-    Ok(name)
+fn check_name(certificate: Option<CertificateDer>, name: NodeName) -> Result<()> {
+    let certificate = certificate.context("the caller has no certificate")?;
+    Ok(verify_server_name(&ParsedCertificate::try_from(&certificate)?, &name.server_name())?)
 }
 
-fn split(tls: TlsStream<TcpStream>) -> (LinkReader, LinkWriter) {
+fn split(tls: TlsStream<TcpStream>, version: LinkVersion) -> (LinkReader, LinkWriter) {
     let (read, write) = tokio::io::split(tls);
-    (FrameReader::new(read, NODE_FRAME_BYTES_MAX), FrameWriter::new(write))
+    (FrameReader::new(read, NODE_FRAME_BYTES_MAX, version), FrameWriter::new(write, version))
 }

@@ -2,10 +2,9 @@
 
 use crate::outbox::{Drain, Outbox, outbox};
 use kestrel_replica::LinkId;
-use kestrel_types::node_wire::FromReplica;
+use kestrel_types::{LinkVersion, node_wire::FromReplica};
 use parking_lot::RwLock;
-use std::cell::LazyCell;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -55,10 +54,10 @@ impl Links {
     }
 
     /// Adds a link, if there is room. Its task must end it when notified.
-    pub fn open(&self, from: IpAddr) -> Option<(LinkId, Drain, Arc<Notify>)> {
+    pub fn open(&self, from: IpAddr, version: LinkVersion) -> Option<(LinkId, Drain, Arc<Notify>)> {
         let compressed = self.compression.applies_to(from);
         let (id, closed) = (LinkId(self.opened.fetch_add(1, Relaxed)), Arc::<Notify>::default());
-        let (outbox, drain) = outbox(QUEUE_BYTES_MAX);
+        let (outbox, drain) = outbox(QUEUE_BYTES_MAX, version);
         let mut links = self.links.write();
         (links.len() < LINKS_MAX).then(|| {
             links.insert(id, Link { outbox, compressed, closed: closed.clone() });
@@ -80,12 +79,17 @@ impl Links {
         }
     }
 
-    /// Sends a piece of the feed, which is compressed at most once.
+    /// Sends a piece of the feed, which is compressed at most once for each link version.
     pub fn feed(&self, ids: &[LinkId], piece: &FromReplica) {
-        let small = LazyCell::new(|| kestrel_net::compress(piece));
+        let mut small = BTreeMap::new();
         for &id in ids {
-            let compressed = self.links.read().get(&id).is_some_and(|link| link.compressed);
-            self.send(id, if compressed { small.as_ref().unwrap_or(piece) } else { piece });
+            let version = |link: &Link| link.compressed.then(|| link.outbox.version());
+            let version = self.links.read().get(&id).and_then(version);
+            let small = version.and_then(|version| {
+                let compress = || kestrel_net::compress(piece, version);
+                small.entry(version).or_insert_with(compress).as_ref()
+            });
+            self.send(id, small.unwrap_or(piece));
         }
     }
 

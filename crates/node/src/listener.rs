@@ -1,7 +1,7 @@
 //! Accepts links, and passes what arrives on them to the stages.
 
 use crate::{peers::ping, wiring::Wiring};
-use kestrel_net::{LinkReader, LinkWriter, Linker, NodeName};
+use kestrel_net::{LinkReader, LinkWriter, Linker, NodeName, complain};
 use kestrel_replica::Input;
 use kestrel_types::node_wire::{FromReplica, ToReplica};
 use kestrel_types::{NodeId, QueryError};
@@ -28,7 +28,7 @@ pub(crate) async fn listen(listener: TcpListener, linker: Linker, wiring: Arc<Wi
 async fn serve(tcp: TcpStream, from: IpAddr, linker: Linker, wiring: Arc<Wiring>) {
     let (name, reader, writer) = match linker.accept(tcp).await {
         Ok(link) => link,
-        Err(error) => return tracing::debug!(%error, "refused a link"),
+        Err(error) => return complain(&error),
     };
     let ended = match name {
         NodeName::Replica(peer) => {
@@ -67,7 +67,8 @@ async fn serve_link(
     writer: LinkWriter,
     wiring: &Wiring,
 ) -> io::Result<()> {
-    let (link, mut drain, closed) = wiring.links.open(from).ok_or(io::ErrorKind::QuotaExceeded)?;
+    let (link, mut drain, closed) =
+        wiring.links.open(from, writer.version).ok_or(io::ErrorKind::QuotaExceeded)?;
     let hear = async {
         loop {
             let message = reader.receive().await?;

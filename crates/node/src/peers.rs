@@ -4,9 +4,9 @@
 //! large frames never sit in front of the log's.
 
 use crate::outbox::{Drain, Outbox, outbox};
-use kestrel_net::{Address, LinkReader, LinkWriter, Linker};
+use kestrel_net::{Address, LinkReader, LinkWriter, Linker, complain};
 use kestrel_replica::PeerMessage;
-use kestrel_types::NodeId;
+use kestrel_types::{LinkVersions, NodeId};
 use parking_lot::{Mutex, RwLock};
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -45,7 +45,7 @@ impl Peers {
     pub fn introduce(&self, id: NodeId, address: Address) {
         self.peers.write().entry(id).or_insert_with(|| {
             let link = || {
-                let (outbox, drain) = outbox(QUEUE_BYTES_MAX);
+                let (outbox, drain) = outbox(QUEUE_BYTES_MAX, LinkVersions::SPOKEN.newest);
                 self.runtime.spawn(dial(self.linker.clone(), id, address.clone(), drain));
                 outbox
             };
@@ -102,7 +102,7 @@ async fn dial(linker: Linker, id: NodeId, address: Address, mut drain: Drain) {
                 _ = drain.write_to(writer) => {}
                 () = until_silent(&mut reader) => {}
             },
-            Err(error) => tracing::debug!(peer = %id, %address, %error, "cannot connect"),
+            Err(error) => complain(&error),
         }
         tokio::time::sleep(REDIAL).await;
         if !drain.discard() {

@@ -20,6 +20,8 @@ pub(crate) const FETCH_POLL: Duration = Duration::from_millis(20);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerMessage(pub(crate) Body);
 
+impl LinkMessage for PeerMessage {}
+
 impl PeerMessage {
     /// Whether it is large and in no hurry, so that it should not share a link with the log.
     pub fn is_bulk(&self) -> bool {

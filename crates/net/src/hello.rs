@@ -1,0 +1,178 @@
+//! The first frame each way on a link, in which both ends agree on a version.
+//!
+//! Every release must read these two frames, so their fields never change. A later one may append
+//! more, which this one passes over.
+
+use crate::{NodeName, framed::invalid};
+use kestrel_types::{LinkVersion, LinkVersions, codec, frame};
+use serde::{Deserialize, Serialize};
+use std::io;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+const FRAME_BYTES_MAX: usize = 1 << 10;
+/// Version 1 knew no ranges. Its hello is that number and a name, and it never answers one.
+const ONLY_1: LinkVersions = LinkVersions { newest: LinkVersion(1), oldest: LinkVersion(1) };
+
+/// From the caller. Keep it within 64 bytes, or version 1 does not log why it hangs up.
+#[derive(Serialize, Deserialize)]
+struct Hello {
+    versions: LinkVersions,
+    name: NodeName,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Answer {
+    versions: LinkVersions,
+    /// Why the caller may not have a link, apart from its versions.
+    refusal: Option<String>,
+}
+
+/// An error that trying again does not cure, so that an operator must hear of it.
+pub(crate) fn refused(why: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::PermissionDenied, why.to_string())
+}
+
+/// The caller's half.
+pub(crate) async fn call(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    (name, ours): (NodeName, LinkVersions),
+    to: NodeName,
+) -> io::Result<LinkVersion> {
+    write(stream, &Hello { versions: ours, name }).await?;
+    let answer = read(stream).await.map_err(|error| match error.kind() {
+        io::ErrorKind::UnexpectedEof => refused(format!(
+            "{to} hung up on the hello, as a release with only {ONLY_1} does, and {name} speaks \
+             {ours}: run the same release on both"
+        )),
+        _ => error,
+    })?;
+    let (Answer { versions, refusal }, _) = codec::decode_prefix(&answer).map_err(invalid)?;
+    let version = agree((name, ours), (to, versions))?;
+    refusal.map_or(Ok(version), |why| Err(refused(format!("{to} refuses the link: {why}"))))
+}
+
+/// The other half. `admit` judges the name that the caller gives.
+pub(crate) async fn answer(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    (name, ours): (NodeName, LinkVersions),
+    admit: impl FnOnce(NodeName) -> Result<(), String>,
+) -> io::Result<(NodeName, LinkVersion)> {
+    let hello = read(stream).await?;
+    if let Ok((LinkVersion(1), caller)) = codec::decode(&hello) {
+        // It would take an answer for a message, and complain only that it is malformed.
+        return Err(no_overlap((name, ours), (caller, ONLY_1)));
+    }
+    let (Hello { versions, name: caller }, _) = codec::decode_prefix(&hello).map_err(invalid)?;
+    let refusal = admit(caller).err();
+    write(stream, &Answer { versions: ours, refusal: refusal.clone() }).await?;
+    let version = agree((name, ours), (caller, versions))?;
+    refusal.map_or(Ok((caller, version)), |why| Err(refused(why)))
+}
+
+type End = (NodeName, LinkVersions);
+
+fn agree(here: End, there: End) -> io::Result<LinkVersion> {
+    here.1.agree(there.1).ok_or_else(|| no_overlap(here, there))
+}
+
+fn no_overlap((name, ours): End, (other, theirs): End) -> io::Error {
+    let older = if theirs.newest < ours.newest { other } else { name };
+    refused(format!("{other} speaks {theirs}, and {name} speaks {ours}: upgrade {older}"))
+}
+
+async fn write(stream: &mut (impl AsyncWrite + Unpin), message: &impl Serialize) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    frame::put(message, &mut bytes);
+    stream.write_all(&bytes).await?;
+    stream.flush().await
+}
+
+/// Reads no further than the frame's end, since what follows is for the link's own reader.
+async fn read(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
+    let bytes = stream.read_u32_le().await? as usize;
+    if bytes > FRAME_BYTES_MAX {
+        return Err(invalid(frame::FrameTooLong { bytes, bytes_max: FRAME_BYTES_MAX }));
+    }
+    let mut body = vec![0; bytes];
+    stream.read_exact(&mut body).await?;
+    Ok(body)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{FrameReader, FrameWriter};
+    use kestrel_types::{LinkMessage, NodeId};
+
+    const REPLICA: NodeName = NodeName::Replica(NodeId(1));
+    const GATEWAY: NodeName = NodeName::Gateway(2);
+
+    fn range(oldest: u32, newest: u32) -> LinkVersions {
+        LinkVersions { oldest: LinkVersion(oldest), newest: LinkVersion(newest) }
+    }
+
+    /// What the caller and the called end each make of it.
+    async fn greet(caller: LinkVersions, called: LinkVersions) -> [Result<u32, String>; 2] {
+        let (mut near, mut far) = tokio::io::duplex(1 << 10);
+        let (called, answered) = tokio::join!(
+            call(&mut near, (GATEWAY, caller), REPLICA),
+            answer(&mut far, (REPLICA, called), |_| Ok(()))
+        );
+        [called, answered.map(|(_, version)| version)]
+            .map(|end| end.map(|version| version.0).map_err(|error| error.to_string()))
+    }
+
+    #[tokio::test]
+    async fn both_ends_take_the_highest_shared_version_or_both_say_who_must_upgrade() {
+        assert_eq!(greet(range(2, 4), range(3, 5)).await, [Ok(4), Ok(4)]);
+        assert_eq!(greet(range(2, 3), range(2, 2)).await, [Ok(2), Ok(2)]);
+        let said = [
+            "replica-1 speaks link versions 3 to 4, and gateway-2 speaks link version 2",
+            "gateway-2 speaks link version 2, and replica-1 speaks link versions 3 to 4",
+        ];
+        let said = said.map(|it| Err(format!("{it}: upgrade gateway-2")));
+        assert_eq!(greet(range(2, 2), range(3, 4)).await, said);
+    }
+
+    #[tokio::test]
+    async fn version_1_is_named_whichever_end_it_is() {
+        let (mut near, mut far) = tokio::io::duplex(1 << 10);
+        write(&mut near, &(1u32, GATEWAY)).await.unwrap();
+        let error = answer(&mut far, (REPLICA, range(2, 2)), |_| Ok(())).await.unwrap_err();
+        assert!(error.to_string().starts_with("gateway-2 speaks link version 1,"), "{error}");
+
+        let hang_up = async move { read(&mut far).await.unwrap() };
+        let (called, hello) =
+            tokio::join!(call(&mut near, (GATEWAY, range(2, 3)), REPLICA), hang_up);
+        assert!(called.unwrap_err().to_string().contains("only link version 1"));
+        assert!(hello[0] == 3 && hello.len() <= 64, "version 1 logs the number that it finds");
+    }
+
+    /// A message that gained its second field in version 3.
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Grown(u8, u8);
+
+    impl LinkMessage for Grown {
+        fn encode(&self, version: LinkVersion, out: &mut Vec<u8>) {
+            out.push(self.0);
+            out.extend((version >= LinkVersion(3)).then_some(self.1));
+        }
+
+        fn decode(version: LinkVersion, bytes: &[u8]) -> Result<Self, codec::Malformed> {
+            match version {
+                LinkVersion(2) => Ok(Self(codec::decode(bytes)?, 0)),
+                _ => codec::decode(bytes),
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_message_takes_the_form_of_its_links_version() {
+        for (version, arrives) in [(LinkVersion(2), Grown(7, 0)), (LinkVersion(3), Grown(7, 8))] {
+            let (near, far) = tokio::io::duplex(1 << 10);
+            FrameWriter::new(near, version).send(&Grown(7, 8)).await.unwrap();
+            let mut reader = FrameReader::new(far, 64, version);
+            assert_eq!(reader.receive::<Grown>().await.unwrap(), arrives);
+        }
+    }
+}
