@@ -50,4 +50,6 @@ pub enum Record {
     Block(BlockHead),
     /// The reply to a query at any moment. Only a replay can judge it.
     Reply { block: BlockHead, query: Box<Query>, reply: Box<Reply> },
+    /// Too many clocks were wrong to be outvoted, so the venue's time may step back.
+    WrongClocks,
 }

@@ -120,7 +120,9 @@ fn pass_unseen_blocks(model: &mut Model, until: BlockHead) -> Option<BlockNumber
         let id = model.head().id.next();
         let early = (until.id.number.0 - id.number.0).saturating_mul(BLOCK_MS);
         match id.lane {
-            Lane::Fast => model.close(Millis(until.time.0.saturating_sub(early))),
+            Lane::Fast => {
+                model.close(Millis(until.time.0.saturating_sub(early)).max(model.head().time))
+            }
             Lane::Slow => model.seal(0),
         };
         guessed = (id.lane == Lane::Fast).then_some(id.number).or(guessed);

@@ -12,7 +12,7 @@ pub struct Config {
     pub seed: u64,
     /// The voters of a new cluster, and otherwise whom to ask about the cluster.
     pub peers: Vec<NodeId>,
-    /// What it logs first, if it leads a cluster that has not begun.
+    /// What it logs first, if it leads a cluster that has not begun. It fills in the time.
     pub genesis: Genesis,
     /// What to make of its disk.
     pub start: Start,

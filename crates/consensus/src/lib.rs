@@ -35,8 +35,14 @@ use std::time::Duration;
 pub struct Now {
     /// Since any fixed moment. It never goes back, and drives every timer.
     pub elapsed: Duration,
-    /// The wall clock, which only stamps blocks.
+    /// The time of day, which only stamps blocks. [`Consensus::tick`] needs the time that the
+    /// voters' clocks allow, or else [`Now::UNKNOWN`].
     pub wall: Millis,
+}
+
+impl Now {
+    /// A time of day at which a leader logs nothing.
+    pub const UNKNOWN: Millis = Millis::ZERO;
 }
 
 /// Something for the caller to do.

@@ -6,12 +6,17 @@
 use crate::{Config, Limits, Now, Overflow, Timing, window::Window};
 use kestrel_log::Cursor;
 use kestrel_types::{
-    BLOCK_MS, BlockNumber, Boundary, Entry, Genesis, Request,
+    BLOCK_MS, BlockNumber, Boundary, Entry, Genesis, Millis, Request, STEP_BACK_MIN,
     codec::{Packed, Packer},
 };
 use std::{collections::VecDeque, time::Duration};
 
 const BLOCK: Duration = Duration::from_millis(BLOCK_MS);
+/// Requests run at the time of the last close. Once that is this old, the next close goes first,
+/// so that what expired during an outage does not run after it.
+const CLOSE_AGE_MAX: Millis = Millis(1_000);
+/// How long the venue's time must stay ahead before it steps back, so that no blip moves it.
+const STEP_BACK_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Sequencer {
     timing: Timing,
@@ -27,6 +32,9 @@ pub(crate) struct Sequencer {
     window: Window,
     /// The calls that the executor has settled in its trial of the open boundary.
     tried: u32,
+    awaits_time: bool,
+    /// Since when the venue's time has been more than [`STEP_BACK_MIN`] ahead.
+    ahead_since: Option<Duration>,
 }
 
 impl Sequencer {
@@ -44,6 +52,8 @@ impl Sequencer {
             close_at: now,
             window: Window::new(&config.timing, executed),
             tried: 0,
+            awaits_time: false,
+            ahead_since: None,
         }
     }
 
@@ -84,6 +94,7 @@ impl Sequencer {
     /// When [`Sequencer::next`] will have an entry, if no input comes.
     pub fn deadline(&self, takes_requests: bool) -> Duration {
         match self.cursor.settling {
+            _ if self.awaits_time => Duration::MAX,
             Some((_, logged)) if self.tried > logged => self.window.deadline().min(self.piece_at),
             Some(_) => self.window.deadline(),
             None if takes_requests && !self.waiting.is_empty() => self.close_at.min(self.piece_at),
@@ -93,9 +104,14 @@ impl Sequencer {
 
     /// The next entry that is due. Unless the log `takes_requests`, blocks close without them.
     pub fn next(&mut self, now: Now, takes_requests: bool) -> Option<Entry> {
+        self.awaits_time = now.wall == Now::UNKNOWN;
+        if self.awaits_time {
+            return None;
+        }
         let due = |at: Duration| now.elapsed >= at;
+        let is_overdue = due(self.close_at) && now.wall > self.cursor.time + CLOSE_AGE_MAX;
         let entry = if !self.cursor.begun {
-            Entry::Genesis(self.genesis.clone())
+            Entry::Genesis(Genesis { time: now.wall, ..self.genesis.clone() })
         } else if let Some((boundary, logged)) = self.cursor.settling {
             let calls = self.tried.max(logged);
             if self.window.is_over(now.elapsed) {
@@ -107,6 +123,7 @@ impl Sequencer {
                 return None;
             }
         } else if takes_requests
+            && !is_overdue
             && !self.waiting.is_empty()
             && (due(self.deadline(true)) || self.waiting_bytes >= self.limits.piece_bytes)
         {
@@ -143,6 +160,20 @@ impl Sequencer {
         self.window.closed(now.elapsed);
         self.tried = 0;
         let block = BlockNumber(self.cursor.block.0 + 1);
-        Entry::Close { block, time: self.cursor.time.max(now.wall) }
+        Entry::Close { block, time: self.close_time(now) }
+    }
+
+    /// The time never goes back a little: it stands still. It steps back only from so far ahead
+    /// that standing still would lock the venue.
+    fn close_time(&mut self, now: Now) -> Millis {
+        let is_ahead = self.cursor.time > now.wall + STEP_BACK_MIN;
+        self.ahead_since = is_ahead.then(|| self.ahead_since.unwrap_or(now.elapsed));
+        let is_stuck = self.ahead_since.is_some_and(|at| now.elapsed >= at + STEP_BACK_AFTER);
+        if is_stuck && self.cursor.rules.time_steps_back() {
+            tracing::warn!(from = %self.cursor.time, to = %now.wall, "stepping the venue's time back");
+            self.ahead_since = None;
+            return now.wall;
+        }
+        self.cursor.time.max(now.wall)
     }
 }

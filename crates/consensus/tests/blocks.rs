@@ -133,3 +133,21 @@ fn a_leader_that_cannot_commit_pushes_back_before_it_overflows() {
     }
     assert!(warned_at.unwrap() + 15 <= taken);
 }
+
+#[test]
+fn without_a_time_nothing_is_logged_and_then_a_close_goes_before_the_requests() {
+    let mut cluster = Cluster::new(1);
+    let leader = cluster.leader().unwrap();
+    cluster.knows_time = false;
+    cluster.run(50);
+    let logged = cluster.entries().count();
+    cluster.forward(leader, b"may have expired");
+    cluster.run(2_000);
+    assert_eq!(cluster.entries().count(), logged);
+    assert!(cluster.process(leader).consensus.deadline() > cluster.now().elapsed, "it spins");
+
+    cluster.knows_time = true;
+    cluster.run(50);
+    let after: Vec<_> = cluster.entries().skip(logged).map(|(_, entry)| entry).collect();
+    assert!(matches!(after[..], [Entry::Close { .. }, Entry::Requests(_), ..]), "{after:?}");
+}

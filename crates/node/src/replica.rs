@@ -16,7 +16,7 @@ use kestrel_log::{Log, Witness};
 use kestrel_net::{ClusterConfig, Linker, NodeName};
 use kestrel_priority::Priority;
 use kestrel_replica::{Config, Stage};
-use kestrel_types::{Genesis, NodeId};
+use kestrel_types::{Genesis, Millis, NodeId};
 use std::{path::PathBuf, sync::Arc};
 
 /// The range of the archive's default size. A rebuild fetches all of it, and a search for an old
@@ -63,12 +63,15 @@ pub struct ReplicaArgs {
     /// Obey faults that a test injects. Never use this in production
     #[arg(long)]
     allow_faults: bool,
+    /// Inject a fault: read the wall clock as this many milliseconds ahead
+    #[arg(long, requires = "allow_faults", allow_negative_numbers = true, hide = true)]
+    clock_error_ms: Option<i64>,
 }
 
 impl ReplicaArgs {
     fn config(&self, cluster: &ClusterConfig, room_bytes: u64) -> Config {
         let voters = cluster.replicas.iter().filter(|it| it.voter).map(|it| it.id).collect();
-        let genesis = Genesis { keys: cluster.genesis_keys(), time: now().wall };
+        let genesis = Genesis { keys: cluster.genesis_keys(), time: Millis::ZERO };
         let mut consensus =
             kestrel_consensus::Config::new(self.id, rand::random(), voters, genesis);
         consensus.start = match (self.create, self.trust_disk) {
@@ -87,6 +90,7 @@ impl ReplicaArgs {
             checkpoint_boundaries: self.checkpoint_every,
             archive_bytes,
             allow_faults: self.allow_faults,
+            clock_error_ms: self.clock_error_ms.unwrap_or(0),
             stopwatch: Some(elapsed),
             ..Config::new(consensus)
         }

@@ -30,6 +30,8 @@ pub struct Config {
     pub feed_blocks: usize,
     /// Whether it obeys injected faults.
     pub allow_faults: bool,
+    /// An injected fault that holds from the start: how far ahead it reads its wall clock.
+    pub clock_error_ms: i64,
     /// Times the calls of slow blocks, for reports only.
     pub stopwatch: Option<Stopwatch>,
 }
@@ -49,6 +51,7 @@ impl Config {
             archive_bytes: 1 << 30,
             feed_blocks: 3_300,
             allow_faults: false,
+            clock_error_ms: 0,
             stopwatch: None,
         }
     }

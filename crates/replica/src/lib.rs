@@ -24,6 +24,7 @@ mod archivist;
 mod backup;
 mod board;
 mod checkpointer;
+mod clock;
 mod config;
 mod decoder;
 mod executor;

@@ -1,6 +1,7 @@
 //! Joins consensus to the log's disk, the peers, the gateways and the executor.
 
 mod admission;
+mod timekeeper;
 
 use crate::{
     Config, Now, Result, board::Board, decoder::*, executor::*, helpers::FetchEntries, peer::*,
@@ -11,6 +12,7 @@ use kestrel_consensus::{Change, Committed, Consensus, Effect, Status};
 use kestrel_log::LogEntry;
 use kestrel_types::{codec::Packed, node_wire::*, *};
 use std::time::Duration;
+use timekeeper::Timekeeper;
 
 /// While no follower is within this of taking over, slow blocks shrink.
 const FAILOVER_LAG_MAX: Duration = Duration::from_secs(5);
@@ -19,6 +21,9 @@ const CONTROL_PATIENCE: Duration = Duration::from_secs(5);
 pub(crate) enum ToOrderer {
     Peer(NodeId, kestrel_consensus::PeerMessage),
     PeerLost(NodeId),
+    Clock(NodeId, crate::clock::Probe),
+    /// An injected fault: how far ahead to read the wall clock.
+    WrongClock(i64),
     Forward {
         term: u64,
         requests: Packed<Request>,
@@ -52,6 +57,7 @@ pub(crate) struct Orderer {
     board: Board,
     wanted: Option<u64>,
     admission: Admission,
+    timekeeper: Timekeeper,
     commands: Vec<(Caller, Outcome, Duration)>,
     pulse: Pulse,
     next_pulse: Duration,
@@ -65,6 +71,7 @@ impl Orderer {
             board: board.clone(),
             wanted: None,
             admission: Admission::default(),
+            timekeeper: Timekeeper::new(config, board),
             commands: Vec::new(),
             pulse: Pulse::default(),
             next_pulse: Duration::ZERO,
@@ -186,6 +193,8 @@ impl Logic for Orderer {
         match mail {
             ToOrderer::Peer(from, message) => self.consensus.receive(now, from, message),
             ToOrderer::PeerLost(peer) => self.consensus.peer_closed(now, peer),
+            ToOrderer::Clock(from, probe) => self.timekeeper.hear(from, probe, world),
+            ToOrderer::WrongClock(ahead_ms) => self.timekeeper.error_ms = ahead_ms,
             ToOrderer::Forward { term, requests } => {
                 self.admission.push(Forward { term, requests, arrived: now.elapsed });
             }
@@ -216,7 +225,7 @@ impl Logic for Orderer {
     }
 
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
-        let now = world.now();
+        let now = self.timekeeper.tick(self.consensus.committed_position(), world);
         self.admit(now);
         self.consensus.tick(now);
         self.feed_executor(world);

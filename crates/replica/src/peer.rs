@@ -33,6 +33,7 @@ impl PeerMessage {
 pub(crate) enum Body {
     Consensus(kestrel_consensus::PeerMessage),
     Note(Note),
+    Clock(crate::clock::Probe),
     Ask(Ticket, Ask),
     State(Ticket, Reply),
     Blocks(Ticket, Vec<Vec<Chunk>>),

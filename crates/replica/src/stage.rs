@@ -204,6 +204,7 @@ impl Input {
     pub fn from_peer(from: NodeId, message: PeerMessage) -> Self {
         match message.0 {
             Body::Consensus(message) => ToOrderer::Peer(from, message).into(),
+            Body::Clock(probe) => ToOrderer::Clock(from, probe).into(),
             Body::Note(note) => ToMonitor::Note(from, note).into(),
             Body::Ask(ticket, ask) => Asked { from, ticket, ask }.into(),
             Body::State(ticket, reply) => ToCheckpointer::Answer(ticket, reply).into(),

@@ -24,7 +24,7 @@ pub enum Entry {
     Genesis(Genesis),
     /// A piece of the open fast block. Its requests run at the time of the last close.
     Requests(Packed<Request>),
-    /// Ends a fast block and advances the venue's time, which never goes back.
+    /// Ends a fast block and sets the venue's time. See [`crate::Rules::time_steps_back`].
     Close { block: BlockNumber, time: Millis },
     /// At least the first `calls` calls settle at this boundary, so followers can start on them.
     Settle { boundary: Boundary, calls: u32 },

@@ -23,6 +23,7 @@ pub mod record;
 pub mod request;
 pub mod rules;
 pub mod table;
+pub mod time;
 pub mod units;
 
 pub use call::*;
@@ -37,4 +38,5 @@ pub use op::*;
 pub use query::*;
 pub use request::*;
 pub use rules::*;
+pub use time::*;
 pub use units::*;

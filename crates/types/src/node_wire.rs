@@ -91,6 +91,8 @@ pub enum Fault {
     AwaitMidSettle,
     /// Leaves out the next piece of requests, so that its state differs from the others'.
     SkipRequests,
+    /// Reads its wall clock as this far ahead of the machine's.
+    WrongClock { ahead_ms: i64 },
 }
 
 /// The answer to a [`Control`].

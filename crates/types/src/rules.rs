@@ -70,6 +70,11 @@ impl Rules {
     pub fn stops_at_unknown_requests(self) -> bool {
         self >= Self(2)
     }
+
+    /// A close with an earlier time steps the venue's time back. Under version 1 it stood still.
+    pub fn time_steps_back(self) -> bool {
+        self >= Self(2)
+    }
 }
 
 /// Intact data that only another build can execute.

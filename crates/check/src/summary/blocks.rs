@@ -11,7 +11,11 @@ const WINDOW: usize = 3_000;
 const PLACES_MAX: u32 = 1 << 22;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Blocks(#[serde(with = "super::pairs")] BTreeMap<BlockId, Seen>);
+pub(crate) struct Blocks {
+    #[serde(with = "super::pairs")]
+    seen: BTreeMap<BlockId, Seen>,
+    pub may_step_back: bool,
+}
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Seen {
@@ -33,17 +37,18 @@ impl Blocks {
     }
 
     pub fn receipt(&mut self, block: BlockId) {
-        self.0.entry(block).and_modify(|seen| seen.receipts += 1);
+        self.seen.entry(block).and_modify(|seen| seen.receipts += 1);
     }
 
     /// Whether this is a slow block of which every receipt was seen.
     pub fn has_all_receipts(&self, block: BlockId) -> bool {
         block.lane == Lane::Slow
-            && self.0.get(&block).is_some_and(|seen| seen.receipts == seen.head.count)
+            && self.seen.get(&block).is_some_and(|seen| seen.receipts == seen.head.count)
     }
 
     pub fn merge(&mut self, other: Self, verdict: &mut Verdict) {
-        for theirs in other.0.into_values() {
+        self.may_step_back |= other.may_step_back;
+        for theirs in other.seen.into_values() {
             let seen = self.entry(theirs.head, verdict);
             seen.receipts += theirs.receipts;
             for (word, bits) in theirs.places.into_iter().enumerate() {
@@ -57,8 +62,8 @@ impl Blocks {
     }
 
     pub fn retire(&mut self, keep: usize, verdict: &mut Verdict) {
-        while self.0.len() > keep
-            && let Some((_, Seen { head, receipts, .. })) = self.0.pop_first()
+        while self.seen.len() > keep
+            && let Some((_, Seen { head, receipts, .. })) = self.seen.pop_first()
         {
             require!(
                 verdict,
@@ -66,14 +71,15 @@ impl Blocks {
                 receipts <= head.count,
                 "{head:?} has {receipts} receipts"
             );
-            if let Some((_, Seen { head: next, .. })) = self.0.first_key_value() {
-                require!(verdict, StreamOrder, head.time <= next.time, "{next:?} follows {head:?}");
+            if let Some((_, Seen { head: next, .. })) = self.seen.first_key_value() {
+                let in_order = head.time <= next.time || self.may_step_back;
+                require!(verdict, StreamOrder, in_order, "{next:?} follows {head:?}");
             }
         }
     }
 
     fn entry(&mut self, head: BlockHead, verdict: &mut Verdict) -> &mut Seen {
-        let seen = self.0.entry(head.id).or_insert_with(|| Seen { head, ..Seen::default() });
+        let seen = self.seen.entry(head.id).or_insert_with(|| Seen { head, ..Seen::default() });
         require!(
             verdict,
             Agreement,

@@ -37,6 +37,7 @@ pub struct Node {
 pub struct Cluster {
     pub ms: u64,
     seed: u64,
+    pub knows_time: bool,
     pub nodes: BTreeMap<u64, Node>,
     /// Messages from the first to the second are lost.
     cut: BTreeSet<(u64, u64)>,
@@ -54,11 +55,19 @@ impl Cluster {
     }
 
     pub fn stopped(seed: u64) -> Self {
-        Self { ms: 0, seed, nodes: BTreeMap::new(), cut: BTreeSet::new(), history: Vec::new() }
+        Self {
+            ms: 0,
+            seed,
+            knows_time: true,
+            nodes: BTreeMap::new(),
+            cut: BTreeSet::new(),
+            history: Vec::new(),
+        }
     }
 
     pub fn now(&self) -> Now {
-        Now { elapsed: Duration::from_millis(self.ms), wall: Millis(1_000_000 + self.ms) }
+        let wall = if self.knows_time { Millis(1_000_000 + self.ms) } else { Now::UNKNOWN };
+        Now { elapsed: Duration::from_millis(self.ms), wall }
     }
 
     pub fn node(&mut self, id: u64) -> &mut Node {

@@ -5,6 +5,7 @@
 
 mod calls;
 mod chaos;
+mod clocks;
 mod disks;
 mod feeds;
 mod operations;

@@ -188,7 +188,7 @@ impl Executor {
                     world.elapsed().saturating_add(Duration::from_millis(for_ms));
             }
             Fault::SkipRequests => self.faults.skip_requests = true,
-            Fault::Isolate { .. } => unreachable!("the monitor isolates"),
+            Fault::Isolate { .. } | Fault::WrongClock { .. } => unreachable!("not the executor's"),
         }
         caller.controlled(world, Ok(ControlReply::Done));
     }

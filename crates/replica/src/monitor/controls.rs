@@ -33,6 +33,10 @@ impl Monitor {
                 world.isolate(Duration::from_millis(for_ms));
                 caller.controlled(world, Ok(ControlReply::Done));
             }
+            Control::Fault(Fault::WrongClock { ahead_ms }) => {
+                world.send(ToOrderer::WrongClock(ahead_ms));
+                caller.controlled(world, Ok(ControlReply::Done));
+            }
             Control::Fault(fault) => world.send(ToExecutor::Fault(caller, fault)),
         }
     }

@@ -1,0 +1,82 @@
+//! No single clock is believed.
+
+use crate::{user::*, venue::*};
+use kestrel_check::Record;
+use kestrel_net::NodeName;
+use kestrel_types::node_wire::{Control, Fault};
+use kestrel_types::*;
+
+const HOURS_8: i64 = 8 * 3_600_000;
+
+impl Venue {
+    async fn set_clock(&self, id: NodeId, ahead_ms: i64) {
+        self.inject(id, Fault::WrongClock { ahead_ms }).await.unwrap();
+    }
+
+    async fn lead_with(&mut self, id: NodeId) {
+        until("a handover", async || {
+            _ = self.operator.client.control(None, Control::HandOver { to: Some(id) }).await;
+            (self.cluster.leader().await.unwrap() == id).then_some(())
+        })
+        .await
+    }
+
+    /// Waits until exactly these replicas raise an alarm.
+    async fn await_alarm(&mut self, name: &str, mut ids: Vec<NodeId>) {
+        ids.sort();
+        let raised = self.cluster.wait_for(name, PATIENCE, |statuses| {
+            let raising = statuses.iter().filter(|it| it.alarms.iter().any(|it| it.name == name));
+            raising.map(|it| it.id).eq(ids.iter().copied()).then_some(())
+        });
+        raised.await.unwrap()
+    }
+
+    /// Checks that blocks from now on carry the true time, and that none so far was ahead of it.
+    async fn assert_on_time(&self) {
+        let from = now();
+        until("the time to pass", async || {
+            (self.operator.query(Query::Venue).await.0.time > from + STEP_BACK_MIN).then_some(())
+        })
+        .await;
+        for (at, record) in self.history.read(<[_]>::to_vec) {
+            if let Record::Block(head) = record {
+                assert!(head.time <= at + CLOCK_TOLERANCE, "{head:?} arrived at {at}");
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_wrong_clocks_of_five_or_one_of_three_move_no_block_and_are_named() {
+    let mut venue = Venue::open(&[RICH]).await;
+    let ids = venue.replicas().await;
+    for ahead_ms in [HOURS_8, -HOURS_8] {
+        venue.set_clock(ids[0], ahead_ms).await;
+        venue.set_clock(ids[1], ahead_ms).await;
+        venue.await_alarm("wrong_clock", ids[..2].into()).await;
+        venue.lead_with(ids[1]).await;
+        venue.assert_on_time().await;
+    }
+    venue.set_clock(ids[1], HOURS_8).await;
+    [ids[0], ids[2]].into_iter().for_each(|id| venue.cluster.kill(NodeName::Replica(id)));
+    venue.lead_with(ids[1]).await;
+    venue.assert_on_time().await;
+    venue.await_alarm("wrong_clock", vec![ids[1]]).await;
+    venue.traders[0].run(vec![place(1, Side::Buy, MARK, 1)]).await;
+
+    venue.set_clock(ids[1], 0).await;
+    venue.await_alarm("wrong_clock", vec![]).await;
+    venue.audit().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cold_start_of_three_ignores_the_one_whose_clock_is_wrong() {
+    let mut venue = Venue::open(&[]).await;
+    (1..=5).for_each(|id| venue.cluster.kill(NodeName::Replica(NodeId(id))));
+    let fast = ["--clock-error-ms", &HOURS_8.to_string()];
+    venue.cluster.start_with(NodeName::Replica(NodeId(1)), &fast).unwrap();
+    (2..=3).for_each(|id| venue.cluster.restart(NodeName::Replica(NodeId(id))).unwrap());
+    venue.lead_with(NodeId(1)).await;
+    venue.assert_on_time().await;
+    venue.audit().await;
+}

@@ -1,0 +1,147 @@
+//! The time that the voters' clocks allow, which is what a leader stamps on blocks.
+//!
+//! Every member keeps asking every voter for its wall clock, so a new leader knows the time before
+//! it is elected. With all voters heard, the time is their median, which a minority cannot move
+//! outside the right clocks. Each voter that is not heard might lie on either side, and so widens
+//! the choice by one reading each way. Among those, the time goes on from where it was.
+//!
+//! A clock is kept as its *offset* from this process's monotonic clock, in milliseconds.
+
+use crate::Now;
+use kestrel_types::{CLOCK_TOLERANCE, Millis, NodeId};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, time::Duration};
+
+const ASK_EVERY: Duration = Duration::from_millis(100);
+/// While the time is not known, blocks may be waiting for it.
+const ASK_AGAIN: Duration = Duration::from_millis(20);
+/// The longest round trip of a reading, and how long the reading then counts.
+const READING_LIFE: Duration = Duration::from_secs(1);
+/// How long the time runs on the monotonic clock alone, which may drift too.
+const COAST_MAX: Duration = Duration::from_secs(3);
+/// How long the other voters get to answer, if the first that do disagree. Those could be two
+/// wrong clocks and a right one.
+const STRAGGLERS_WAIT: Duration = Duration::from_millis(500);
+
+/// A question about a clock, or its answer.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Probe {
+    /// Tells the asker's present process from an earlier one.
+    life: u64,
+    asked: Duration,
+    answer: Option<Millis>,
+}
+
+#[derive(Clone, Copy)]
+struct Reading {
+    offset: i64,
+    /// How far behind the clock it may be.
+    doubt: i64,
+    at: Duration,
+}
+
+/// One replica's view of the voters' clocks.
+pub(crate) struct Clocks {
+    id: NodeId,
+    life: u64,
+    readings: BTreeMap<NodeId, Reading>,
+    asked_at: Option<Duration>,
+    /// The reading that the time follows, as of when it was last chosen.
+    chosen: Option<Reading>,
+    /// Since when a majority has been heard without a break.
+    majority_since: Option<Duration>,
+}
+
+impl Clocks {
+    /// `life` must be new at each start.
+    pub fn new(id: NodeId, life: u64) -> Self {
+        let (readings, asked_at, chosen, majority_since) = Default::default();
+        Self { id, life, readings, asked_at, chosen, majority_since }
+    }
+
+    /// The question for the other voters, when one is due.
+    pub fn ask(&mut self, now: Duration) -> Option<Probe> {
+        let gap = if self.offset(now).is_some() { ASK_EVERY } else { ASK_AGAIN };
+        self.asked_at.is_none_or(|at| now >= at + gap).then(|| {
+            self.asked_at = Some(now);
+            Probe { life: self.life, asked: now, answer: None }
+        })
+    }
+
+    /// Takes a peer's question or answer, and gives what to send back.
+    pub fn hear(&mut self, now: Now, from: NodeId, probe: Probe) -> Option<Probe> {
+        let Some(wall) = probe.answer else {
+            return Some(Probe { answer: Some(now.wall), ..probe });
+        };
+        let round_trip = now.elapsed.checked_sub(probe.asked);
+        let round_trip = round_trip.filter(|it| probe.life == self.life && *it <= READING_LIFE)?;
+        // The clock was read at some moment of the round trip. An earlier reading that still fits
+        // is kept, so that a slow answer does not set the time back.
+        let earliest = offset_of(wall, now.elapsed);
+        let latest = earliest + round_trip.as_millis() as i64;
+        let known = self.readings.get(&from).map(|it| it.offset);
+        let offset = known.filter(|it| (earliest..=latest).contains(it)).unwrap_or(earliest);
+        self.readings.insert(from, Reading { offset, doubt: latest - offset, at: now.elapsed });
+        None
+    }
+
+    /// Chooses the time afresh. `logged` is the venue's time so far, which only breaks a tie.
+    pub fn update(&mut self, now: Now, voters: &[NodeId], logged: Millis) {
+        let (own, now) = (offset_of(now.wall, now.elapsed), now.elapsed);
+        self.readings.insert(self.id, Reading { offset: own, doubt: 0, at: now });
+        self.readings.retain(|_, reading| now <= reading.at + READING_LIFE);
+        let mut heard: Vec<_> =
+            voters.iter().filter_map(|id| self.readings.get(id).copied()).collect();
+        heard.sort_unstable_by_key(|reading| reading.offset);
+        let majority = voters.len() / 2 + 1;
+        if heard.len() < majority {
+            self.majority_since = None;
+            return;
+        }
+        let since = *self.majority_since.get_or_insert(now);
+        let expected = self.chosen.map_or(offset_of(logged, now), |it| it.offset);
+        let median = nearest(&heard[(heard.len() - 1) / 2..=heard.len() / 2], expected);
+        let allowed = &heard[heard.len() - majority..majority];
+        let is_plain = agree(allowed[0].offset, allowed[allowed.len() - 1].offset);
+        let choice = if is_plain || agree(median.offset, expected) {
+            median
+        } else if self.offset(now).is_some() {
+            nearest(allowed, expected)
+        } else if now >= since + STRAGGLERS_WAIT {
+            median
+        } else {
+            return;
+        };
+        self.chosen = Some(Reading { at: now, ..choice });
+    }
+
+    fn offset(&self, now: Duration) -> Option<i64> {
+        self.chosen.filter(|it| now <= it.at + COAST_MAX).map(|it| it.offset)
+    }
+
+    /// The time, unless too few voters have been heard lately.
+    pub fn time(&self, now: Duration) -> Option<Millis> {
+        Some(Millis((now.as_millis() as u64).saturating_add_signed(self.offset(now)?)))
+    }
+
+    /// How many milliseconds this replica's own clock is ahead, if that is past the tolerance.
+    pub fn own_error(&self, now: Duration) -> Option<i64> {
+        let error = self.readings.get(&self.id)?.offset - self.offset(now)?;
+        (!agree(error, error.clamp(0, self.chosen?.doubt))).then_some(error)
+    }
+}
+
+fn offset_of(wall: Millis, elapsed: Duration) -> i64 {
+    wall.0 as i64 - elapsed.as_millis() as i64
+}
+
+fn agree(one: i64, other: i64) -> bool {
+    one.abs_diff(other) <= CLOCK_TOLERANCE.0
+}
+
+fn nearest(readings: &[Reading], to: i64) -> Reading {
+    *readings.iter().min_by_key(|it| it.offset.abs_diff(to)).expect("a majority was heard")
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,83 @@
+//! Trades clock readings with the voters, gives consensus their time, and raises alarms about it.
+
+use crate::{Config, Now, board::Board, clock::*, peer::*, stage::World};
+use kestrel_log::Position;
+use kestrel_types::{Millis, NodeId, STEP_BACK_MIN, clock_error_text};
+
+pub(super) struct Timekeeper {
+    id: NodeId,
+    clocks: Clocks,
+    /// The configured voters, until the log names some.
+    voters: Vec<NodeId>,
+    board: Board,
+    /// An injected fault: added to this machine's wall clock.
+    pub error_ms: i64,
+    was_wrong: bool,
+}
+
+impl Timekeeper {
+    pub fn new(config: &Config, board: &Board) -> Self {
+        Self {
+            id: config.id(),
+            clocks: Clocks::new(config.id(), config.consensus.seed),
+            voters: config.consensus.peers.clone(),
+            board: board.clone(),
+            error_ms: config.clock_error_ms,
+            was_wrong: false,
+        }
+    }
+
+    fn own(&self, world: &dyn World) -> Now {
+        let now = world.now();
+        Now { wall: Millis(now.wall.0.saturating_add_signed(self.error_ms)), ..now }
+    }
+
+    pub fn hear(&mut self, from: NodeId, probe: Probe, world: &mut dyn World) {
+        if let Some(answer) = self.clocks.hear(self.own(world), from, probe) {
+            world.to_peer(from, PeerMessage(Body::Clock(answer)));
+        }
+    }
+
+    /// Does what is due, and gives the time as consensus should see it.
+    pub fn tick(&mut self, committed: &Position, world: &mut dyn World) -> Now {
+        let (own, voters) = (self.own(world), &committed.membership.voters);
+        if !voters.is_empty() && !voters.iter().eq(&self.voters) {
+            self.voters = voters.iter().copied().collect();
+        }
+        self.clocks.update(own, &self.voters, committed.cursor.time);
+        let time = self.clocks.time(own.elapsed);
+        if let Some(probe) = self.clocks.ask(own.elapsed) {
+            for voter in self.voters.iter().filter(|id| **id != self.id) {
+                world.to_peer(*voter, PeerMessage(Body::Clock(probe)));
+            }
+            self.report_own(self.clocks.own_error(own.elapsed));
+            self.report_venue(committed, time);
+        }
+        Now { wall: time.unwrap_or(Now::UNKNOWN), ..own }
+    }
+
+    fn report_own(&mut self, error_ms: Option<i64>) {
+        if error_ms.is_some() && !self.was_wrong {
+            tracing::warn!(error_ms, "this replica's clock differs from the voters'");
+        }
+        self.was_wrong = error_ms.is_some();
+        let detail = |ms| format!("its clock is {} the voters'; set it", clock_error_text(ms));
+        self.board.alarm("wrong_clock", error_ms.map(detail));
+    }
+
+    fn report_venue(&self, committed: &Position, time: Option<Millis>) {
+        let cursor = committed.cursor;
+        let ahead = time.map(|time| cursor.time.0.saturating_sub(time.0));
+        let cure = match cursor.rules.time_steps_back() {
+            true => "the leader is about to step it back",
+            false => "it stands still until newer rules are activated",
+        };
+        let detail = ahead.filter(|ms| *ms > STEP_BACK_MIN.0).map(|ms| {
+            format!(
+                "the venue's time is {} the voters' clocks; {cure}",
+                clock_error_text(ms as i64)
+            )
+        });
+        self.board.alarm("time_ahead", detail);
+    }
+}
