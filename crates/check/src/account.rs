@@ -1,7 +1,7 @@
 //! One account's stream: it must tell one story, and the venue's readings must match that story.
 
 use crate::verdict::{Verdict, require};
-use crate::{Summary, cursor::Cursor, orders::Orders, requests::Requests};
+use crate::{Summary, cursor::Cursor, orders::Orders, references::References, requests::Requests};
 use kestrel_types::*;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -11,6 +11,7 @@ pub(crate) struct Account {
     pub cursor: Cursor,
     pub requests: Requests,
     pub orders: Orders,
+    references: References,
     /// Cross and isolated collateral. Unknown until read, if the stream was joined midway; so
     /// are the markets that `positions` lacks.
     balance: Option<i128>,
@@ -35,6 +36,7 @@ impl Account {
             cursor: Cursor::after(after),
             requests: Requests::default(),
             orders: if after == 0 { Orders::none() } else { Orders::default() },
+            references: References::default(),
             balance: (after == 0).then_some(0),
             positions: BTreeMap::new(),
             calls: VecDeque::new(),
@@ -53,6 +55,9 @@ impl Account {
             && let Some(sent) = self.requests.answered(answer.id, block, update, &mut all.verdict)
         {
             all.majority.acknowledged(sent, at);
+        }
+        if head.answer.is_some() {
+            self.references.answered(update, &mut all.verdict);
         }
         for event in &update.events {
             self.orders.apply(self.id, event, &mut all.verdict);

@@ -26,6 +26,7 @@ mod cursor;
 mod history;
 mod orders;
 mod record;
+mod references;
 mod replay;
 mod requests;
 mod summary;

@@ -204,6 +204,7 @@ fn answers(result: &Event, op: &Op) -> bool {
         (Op::AddKey(_), result) => matches!(result, Event::KeyAdded(_)),
         (Op::RevokeKey(key), result) => *result == Event::KeyRevoked(*key),
         (Op::Admin(_), Event::AccountOpened(_) | Event::MarketListed(_)) => true,
+        (Op::Move(movement), result) => answers(result, &movement.funds.unreferenced()),
         (_, result) => *result == Event::Done,
     }
 }

@@ -71,6 +71,8 @@ pub struct Client {
     gateways: Gateways,
     identity: Option<Identity>,
     key: Option<KeyInfo>,
+    first_session: SessionId,
+    protocol: u16,
     timeout: Duration,
 }
 
@@ -98,9 +100,9 @@ impl Client {
             Ok(result) => result?,
             Err(_) => return Err(ClientError::Unreachable(link.last_failure).into()),
         };
-        let (commands, inbox) = mpsc::unbounded_channel();
-        tokio::spawn(Driver::new(link).run(inbox));
-        Ok(Self { commands, gateways, identity, key, timeout: options.timeout })
+        let (first_session, protocol) = (link.session.id(), link.session.protocol());
+        let (commands, timeout) = (Driver::start(link), options.timeout);
+        Ok(Self { commands, gateways, identity, key, first_session, protocol, timeout })
     }
 
     /// The key's account and rights, as of the first logon.
@@ -111,6 +113,23 @@ impl Client {
     /// Sends a request without waiting. It is rejected if the venue's time passes `expires` first.
     pub fn submit(&self, ops: Vec<Op>, expires: Option<Millis>) -> Pending {
         self.submit_for(ops, expires, None)
+    }
+
+    /// The session of this client's first request. A process that saves it, and the request,
+    /// before sending lets a later process settle that request with [`Client::resend`].
+    pub fn first_session(&self) -> SessionId {
+        self.first_session
+    }
+
+    /// Sends again the first request of an earlier client with the same key. It runs if it has not,
+    /// and otherwise gets its first answer.
+    pub fn resend(&self, session: SessionId, ops: &[Op], expires: Option<Millis>) -> Pending {
+        let Some(identity) = self.identity.clone() else { return self.submit(Vec::new(), None) };
+        let (sender, outcomes) = mpsc::unbounded_channel();
+        let mut session = Session::new(identity, session, Updates::AnswersOnly);
+        session.resend_first(ops, expires, self.waiter(sender, None));
+        let commands = Driver::start(Link::new(self.gateways.clone(), session));
+        Pending { outcomes, _client: Self { commands, ..self.clone() } }
     }
 
     /// Sends a request and waits for its answer. Rejected operations are among its events.
@@ -142,6 +161,34 @@ impl Client {
     pub async fn admin(&self, action: Admin) -> Result<Event> {
         let ack = self.run(Op::Admin(Box::new(action))).await?;
         ack.update.events.into_iter().next().ok_or(ClientError::Unexpected)
+    }
+
+    /// Moves money in or out, once for its reference. After any error but a rejection, call it
+    /// again with the same movement, from any process.
+    pub async fn move_money(&self, movement: Movement) -> Result<Moved> {
+        let events = self.run(Op::Move(movement.into())).await?.update.events;
+        let moved = |event| if let Event::Moved(it) = event { Some(*it) } else { None };
+        events.into_iter().find_map(moved).ok_or(ClientError::Unexpected)
+    }
+
+    /// What has run so far under a reference that `sender` used. The operator's are the venue's.
+    pub async fn movement(&self, sender: AccountId, reference: Reference) -> Result<Option<Moved>> {
+        match self.query(Query::Movement { sender, reference }).await?.1 {
+            Reply::Movement(moved) => Ok(moved),
+            _ => Err(ClientError::Unexpected),
+        }
+    }
+
+    /// The rules in force.
+    pub async fn rules(&self) -> Result<Rules> {
+        // A gateway of the first release has no other rules, and hangs up on the question.
+        if self.protocol == 1 {
+            return Ok(Rules::FIRST);
+        }
+        match self.query(Query::Rules).await?.1 {
+            Reply::Rules(rules) => Ok(rules),
+            _ => Err(ClientError::Unexpected),
+        }
     }
 
     /// Queues a call or a deployment, and waits as long as it takes for its receipt.
@@ -258,11 +305,18 @@ impl Client {
         } else if codec::encode(&ops).len() + ENVELOPE_BYTES > CLIENT_FRAME_BYTES_MAX {
             _ = sender.send(Err(ClientError::Refused(Refusal::TooLarge)));
         } else {
-            let deadline = Some(Instant::now() + self.timeout).into();
-            let waiter = Waiter { outcomes: sender, receipt, deadline };
+            let waiter = self.waiter(sender, receipt);
             _ = self.commands.send(Command::Submit { ops, expires, waiter });
         }
         Pending { outcomes, _client: self.clone() }
+    }
+
+    fn waiter(
+        &self,
+        outcomes: mpsc::UnboundedSender<Result<Ack>>,
+        receipt: Option<Answer<Receipt>>,
+    ) -> Waiter {
+        Waiter { outcomes, receipt, deadline: Some(Instant::now() + self.timeout).into() }
     }
 
     async fn ask(&self, message: ToGateway) -> Result<Notice<()>> {

@@ -53,20 +53,23 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    pub fn new(link: Link<Waiter>) -> Self {
-        let (questions, receipts) = (HashMap::new(), HashMap::new());
-        Self {
+    /// Spawns the task, and gives the way to command it.
+    pub fn start(link: Link<Waiter>) -> mpsc::UnboundedSender<Command> {
+        let driver = Self {
             link,
-            questions,
+            questions: HashMap::new(),
             next_question: 0,
-            receipts,
+            receipts: HashMap::new(),
             session_floor: SessionId(0),
             ended: None,
-        }
+        };
+        let (commands, inbox) = mpsc::unbounded_channel();
+        tokio::spawn(driver.run(inbox));
+        commands
     }
 
     /// Runs until every handle is dropped.
-    pub async fn run(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
+    async fn run(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {

@@ -215,6 +215,18 @@ impl<T> Session<T> {
         seq
     }
 
+    /// Makes the session's first request one that an earlier process may have sent.
+    pub(crate) fn resend_first(&mut self, ops: &[Op], expires: Option<Millis>, tag: T) {
+        assert!(self.next_seq == 1 && !self.is_ready(), "the session is unused");
+        let seq = self.submit(ops, expires, tag);
+        self.unanswered.get_mut(&seq).expect("it was just added").sent = true;
+    }
+
+    /// The version of the protocol that it speaks.
+    pub(crate) fn protocol(&self) -> u16 {
+        self.protocol
+    }
+
     /// Takes back a request if it was never sent, so that it will never run.
     pub fn withdraw(&mut self, seq: u64) -> Option<T> {
         if self.unanswered.get(&seq)?.sent { None } else { self.settle(seq) }

@@ -53,6 +53,7 @@ pub(crate) fn permits(role: Option<Role>, op: &Op) -> bool {
         Op::AddKey(_) | Op::RevokeKey(_) => manages_keys(role),
         Op::SetPrices(_) => role == Some(Role::Oracle),
         Op::Admin(_) => role == Some(Role::Operator),
+        Op::Move(movement) => permits(role, &movement.funds.unreferenced()),
     }
 }
 

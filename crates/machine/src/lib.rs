@@ -9,6 +9,7 @@ mod backlog;
 mod keeper;
 mod keys;
 mod machine;
+mod movements;
 mod outbox;
 mod output;
 mod queries;

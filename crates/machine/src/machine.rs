@@ -4,6 +4,7 @@ use crate::{
     Plan, Stopwatch,
     keeper::{BoundaryJob, Keeper},
     keys::Keys,
+    movements::Movements,
     outbox::Outbox,
     output::Output,
     records::ClockRow,
@@ -23,6 +24,7 @@ pub struct Machine {
     pub(crate) slow: SlowLane,
     pub(crate) keys: Keys,
     pub(crate) sessions: Sessions,
+    pub(crate) movements: Movements,
     pub(crate) streams: Streams,
     pub(crate) outbox: Outbox,
     pub(crate) keeper: Arc<Keeper>,
@@ -69,6 +71,7 @@ impl Machine {
             slow: SlowLane::new(keeper.views.clone()),
             keys: Keys::default(),
             sessions: Sessions::default(),
+            movements: Movements::default(),
             streams: Streams::default(),
             outbox: Outbox::default(),
             keeper,
@@ -246,7 +249,10 @@ impl Machine {
 
     /// The size of the state in memory.
     pub fn state_bytes(&self) -> u64 {
-        let own = self.keys.bytes() + self.sessions.bytes() + self.streams.bytes();
+        let own = self.keys.bytes()
+            + self.sessions.bytes()
+            + self.movements.bytes()
+            + self.streams.bytes();
         own as u64 + self.exchange.state_bytes() + self.slow.state_bytes()
     }
 

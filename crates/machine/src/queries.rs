@@ -67,6 +67,10 @@ impl Machine {
                 Reply::Storage(self.slow.storage(program(*id)?.id, key))
             }
             Query::QueuePlace(call) => Reply::QueuePlace(self.slow.queue_place(*call)),
+            Query::Movement { sender, reference } => {
+                Reply::Movement(self.movements.get(self.known(*sender)?, reference))
+            }
+            Query::Rules => Reply::Rules(self.rules()),
             Query::StreamEnd(stream) => Reply::StreamEnd(match *stream {
                 Stream::Account(account) => self.streams.last(self.known(account)?).0,
                 Stream::Trades(market) => self.exchange.market(market)?.last_trade.0,

@@ -2,7 +2,10 @@
 //!
 //! The machine's own tables sort first, then the exchange's, then the slow lane's.
 
-use crate::{Machine, keeper::Tally, keys::KeyRow, sessions::SessionRow, streams::StreamRow};
+use crate::{
+    Machine, keeper::Tally, keys::KeyRow, movements::MovementRow, sessions::SessionRow,
+    streams::StreamRow,
+};
 use kestrel_types::{
     record::*,
     table::{Edits, Row},
@@ -41,6 +44,7 @@ pub(crate) struct OwnChanges {
     streams: Edits<StreamRow>,
     keys: Edits<KeyRow>,
     sessions: Edits<SessionRow>,
+    movements: Edits<MovementRow>,
 }
 
 impl OwnChanges {
@@ -49,6 +53,7 @@ impl OwnChanges {
         self.streams.net(sink);
         self.keys.net(sink);
         self.sessions.net(sink);
+        self.movements.net(sink);
     }
 }
 
@@ -65,6 +70,7 @@ impl Machine {
             streams: self.streams.take_edits(),
             keys: self.keys.take_edits(),
             sessions: self.sessions.take_edits(),
+            movements: self.movements.take_edits(),
         }
     }
 
@@ -75,6 +81,7 @@ impl Machine {
             streams: self.streams.all(),
             keys: self.keys.all(),
             sessions: self.sessions.all(),
+            movements: self.movements.all(),
         };
         own.net(&mut tally);
         self.exchange.dump(&mut |key, value| tally.change(key, None, Some(value)));
@@ -137,6 +144,10 @@ impl Machine {
             StreamRow::TABLE => {
                 let (account, row) = StreamRow::decode(key, value)?;
                 self.streams.load(account, row?);
+            }
+            MovementRow::TABLE => {
+                let (name, row) = MovementRow::decode(key, value)?;
+                self.movements.load(name, row?)?;
             }
             KeyRow::TABLE => {
                 let (key, row) = KeyRow::decode(key, value)?;

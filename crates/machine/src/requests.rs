@@ -107,12 +107,12 @@ impl Machine {
         self.ordinal += 1;
     }
 
-    fn emit(&mut self, account: AccountId, event: Event) {
+    pub(crate) fn emit(&mut self, account: AccountId, event: Event) {
         self.outbox.open.raw.events.push((account, event));
     }
 
     /// Puts out the operation's events, or gives the reason for a rejection that is still to tell.
-    fn run_op(&mut self, account: AccountId, op: &Op) -> Result<(), Reject> {
+    pub(crate) fn run_op(&mut self, account: AccountId, op: &Op) -> Result<(), Reject> {
         let out = &mut self.outbox.open.raw;
         match op {
             Op::Call(call) => {
@@ -137,6 +137,7 @@ impl Machine {
                     }
                 }
             }
+            Op::Move(movement) => self.run_movement(account, movement)?,
             Op::Withdraw(_) => {
                 self.exchange.apply(account, op, out);
                 self.slow.note_withdrawal(account);

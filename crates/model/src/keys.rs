@@ -53,7 +53,8 @@ impl Key {
             Op::Withdraw(_) => &[Role::Owner],
             Op::AddKey(_) | Op::RevokeKey(_) => &[Role::Owner, Role::Operator],
             Op::SetPrices(_) => &[Role::Oracle],
-            Op::Admin(_) => &[Role::Operator],
+            Op::Move(it) if matches!(it.funds, Funds::Withdraw(_)) => &[Role::Owner],
+            Op::Admin(_) | Op::Move(_) => &[Role::Operator],
             _ => &[Role::Owner, Role::Trader],
         };
         !self.revoked && roles.contains(&self.grant.role)

@@ -11,6 +11,7 @@
 mod exchange;
 mod host;
 mod keys;
+mod movements;
 mod queries;
 mod slow_lane;
 
@@ -41,6 +42,8 @@ pub struct Model {
     now: Lanes,
     slow: SlowLane,
     keys: Keys,
+    /// What each sender has moved under a reference, oldest first.
+    moved: Vec<(AccountId, Moved)>,
     last_update: BTreeMap<AccountId, u64>,
     last: BlockHead,
     open: Block,
@@ -63,7 +66,7 @@ impl Model {
         let now = Lanes { exchange, programs: BTreeMap::new() };
         let last = BlockHead { time: genesis.time, ..BlockHead::default() };
         let (slow, last_update) = (SlowLane::new(&now), BTreeMap::new());
-        Self { now, slow, keys, last_update, last, open: Block::default() }
+        Self { now, slow, keys, moved: Vec::new(), last_update, last, open: Block::default() }
     }
 
     /// The last block that ended.
@@ -140,6 +143,7 @@ impl Model {
                 self.keys.revoke(who, *key)?;
                 exchange.tell(who, Event::KeyRevoked(*key));
             }
+            Op::Move(movement) => self.movement(request, movement)?,
             Op::Call(call) => self.slow.admit(&mut self.now, who, call)?,
             Op::Admin(admin) if let Admin::OpenAccount { owners, .. } = &**admin => {
                 self.keys.check_owners(owners)?;

@@ -39,6 +39,10 @@ impl Model {
             Query::QueuePlace(call) => Reply::QueuePlace(
                 self.slow.queue.iter().position(|it| it.id == call).map(|at| at as u32),
             ),
+            Query::Movement { sender, ref reference } => {
+                exchange.check_account(sender).ok()?;
+                Reply::Movement(self.moved_under(sender, reference))
+            }
             _ => return None,
         })
     }
@@ -62,6 +66,10 @@ impl Model {
             queries
                 .extend(it.storage.keys().map(|key| Query::Storage { program, key: key.clone() }));
         }
+        queries.extend(self.moved.iter().map(|(sender, moved)| Query::Movement {
+            sender: *sender,
+            reference: moved.movement.reference.clone(),
+        }));
         queries.extend(self.slow.queue.back().map(|queued| Query::QueuePlace(queued.id)));
         queries
     }

@@ -18,6 +18,13 @@ pub struct Reference(String);
 #[error("a reference is 1 to {REFERENCE_BYTES_MAX} printable ASCII characters, without spaces")]
 pub struct BadReference;
 
+impl Reference {
+    /// Its text.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
 impl TryFrom<String> for Reference {
     type Error = BadReference;
     fn try_from(text: String) -> Result<Self, BadReference> {

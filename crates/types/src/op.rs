@@ -1,6 +1,6 @@
 //! What a request can ask for. Each operation gets exactly one result [`crate::Event`].
 
-use crate::{call::*, keys::*, market::*, units::*};
+use crate::{call::*, keys::*, market::*, movement::Movement, units::*};
 use serde::{Deserialize, Serialize};
 
 /// How long an order lives.
@@ -106,6 +106,8 @@ pub enum Op {
     SetPrices(Vec<(MarketId, Ticks)>),
     /// Runs the venue. Operator only.
     Admin(Box<Admin>),
+    /// Moves money in or out, unless its reference has already done so.
+    Move(Box<Movement>),
 }
 
 impl Op {

@@ -1,6 +1,8 @@
 //! Questions about the state or its history. An answer is exactly as of one closed block.
 
-use crate::{call::*, feed::*, keys::*, market::*, op::*, request::*, units::*};
+use crate::{
+    call::*, feed::*, keys::*, market::*, movement::*, op::*, request::*, rules::Rules, units::*,
+};
 use serde::{Deserialize, Serialize};
 
 /// The most orders, levels or history items in one reply.
@@ -41,6 +43,10 @@ pub enum Query {
     History { stream: Stream, after: u64, limit: u32 },
     /// From the archive: the first answer to a resent request. Gives [`Reply::FirstAnswer`].
     FirstAnswer(NotRun),
+    /// What has run under a reference that `sender` used. Gives [`Reply::Movement`].
+    Movement { sender: AccountId, reference: Reference },
+    /// The rules in force. Gives [`Reply::Rules`].
+    Rules,
 }
 
 /// The answer to a [`Query`].
@@ -65,6 +71,9 @@ pub enum Reply {
     History(Vec<(BlockHead, StreamItem)>),
     /// None if the request never ran.
     FirstAnswer(Option<(BlockHead, Update)>),
+    /// None if the reference has not run so far.
+    Movement(Option<Moved>),
+    Rules(Rules),
 }
 
 /// Why a query has no answer.

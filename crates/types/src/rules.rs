@@ -49,6 +49,7 @@ impl Rules {
             | Op::RevokeKey(_)
             | Op::Call(_)
             | Op::SetPrices(_) => Self::FIRST,
+            Op::Move(_) => Self::FIRST_WITH_REFERENCES,
             Op::Admin(admin) => match **admin {
                 Admin::OpenAccount { .. }
                 | Admin::Deposit { .. }
@@ -65,6 +66,13 @@ impl Rules {
 
 /// The gates. Each says what is so since a version; its other branch only replays stored logs.
 impl Rules {
+    const FIRST_WITH_REFERENCES: Self = Self(2);
+
+    /// Money can move under a reference, with [`Op::Move`].
+    pub fn has_references(self) -> bool {
+        self >= Self::FIRST_WITH_REFERENCES
+    }
+
     /// A logged request that cannot be decoded stops the replica. Under version 1 leaders logged
     /// whatever gateways sent, and such a request was skipped.
     pub fn stops_at_unknown_requests(self) -> bool {

@@ -20,7 +20,8 @@ use kestrel_types::*;
 
 impl Exchange {
     /// Runs one operation whose rights the caller has checked, and emits exactly one result
-    /// first. Opening an account ignores its owners; keys and calls are `NotPermitted` here.
+    /// first. Opening an account ignores its owners; keys, calls and references are
+    /// `NotPermitted` here.
     #[inline]
     pub fn apply(&mut self, account: AccountId, op: &Op, out: &mut Output) {
         if let Err(reason) = self.run(account, op, out) {
@@ -60,7 +61,9 @@ impl Exchange {
             }
             Op::SetPrices(prices) => self.set_prices(account, prices, out),
             Op::Admin(admin) => self.administer(account, admin, out),
-            Op::AddKey(_) | Op::RevokeKey(_) | Op::Call(_) => Err(Reject::NotPermitted),
+            Op::AddKey(_) | Op::RevokeKey(_) | Op::Call(_) | Op::Move(_) => {
+                Err(Reject::NotPermitted)
+            }
         }
     }
 

@@ -97,6 +97,7 @@ impl Connection {
             Query::Markets
             | Query::Book { .. }
             | Query::Venue
+            | Query::Rules
             | Query::Program(_)
             | Query::Storage { .. }
             | Query::QueuePlace(_) => true,
@@ -106,6 +107,7 @@ impl Connection {
             | Query::Key { account: Some(account), .. }
             | Query::Orders { account, .. }
             | Query::Order { account, .. }
+            | Query::Movement { sender: account, .. }
             | Query::DryRun { sender: account, .. }
             | Query::FirstAnswer(NotRun { account, .. }) => self.may_read(*account),
             Query::Key { account: None, .. } => self.is_operator(),

@@ -23,8 +23,11 @@ impl Shard {
             return Err(Goodbye::SeqNotRising);
         }
         // Cancels, prices and the operator's actions are what keeps an overloaded venue safe.
-        let urgent =
-            ops.iter().all(|op| op.is_cancel() || matches!(op, Op::SetPrices(_) | Op::Admin(_)));
+        let urgent = ops.iter().all(|op| match op {
+            Op::SetPrices(_) | Op::Admin(_) => true,
+            Op::Move(movement) => !matches!(movement.funds, Funds::Withdraw(_)),
+            _ => op.is_cancel(),
+        });
         let is_full =
             self.in_flight.bytes() > self.settings.in_flight_bytes_max || self.reads.is_full();
         let own_ops = connection.ops_in_flight + ops.len() as u64;

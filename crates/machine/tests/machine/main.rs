@@ -4,6 +4,7 @@ mod activation;
 mod admission;
 mod calls;
 mod history;
+mod movements;
 mod planning;
 mod requests;
 mod schedules;

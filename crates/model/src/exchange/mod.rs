@@ -184,7 +184,9 @@ impl Exchange {
                 self.adjust_isolated(who, *market, amount.0)?
             }
             Op::SetPrices(prices) => self.set_prices(prices)?,
-            Op::AddKey(_) | Op::RevokeKey(_) | Op::Call(_) => unreachable!("not the exchange's"),
+            Op::AddKey(_) | Op::RevokeKey(_) | Op::Call(_) | Op::Move(_) => {
+                unreachable!("not the exchange's")
+            }
         }
         self.tell(who, Event::Done);
         Ok(())

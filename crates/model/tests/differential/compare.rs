@@ -206,6 +206,7 @@ impl Comparison {
                 Event::Filled(fill) => variant(&fill.kind),
                 Event::Removed { reason, .. } => format!("Removed:{reason:?}"),
                 Event::Transfer { reason, .. } => variant(reason),
+                Event::Moved(it) if it.repeat => format!("Repeat:{}", variant(&it.movement.funds)),
                 Event::Receipt(receipt) => match &receipt.outcome {
                     Ok(_) if receipt.fills.is_empty() => "Committed".into(),
                     Ok(_) => "CallTraded".into(),

@@ -25,14 +25,22 @@ pub struct World {
     pub log: Writer,
     pub traders: u32,
     pub programs: Vec<AccountId>,
+    movements: Vec<Op>,
     /// What multiplies every size and amount in this history.
     scale: u64,
 }
 
 pub fn history(seed: u64, mix: Mix) -> Vec<Step> {
     let random = ChaCha8Rng::seed_from_u64(seed);
-    let mut world =
-        World { random, mix, log: Writer::new(), traders: 0, programs: vec![], scale: 1 };
+    let mut world = World {
+        random,
+        mix,
+        log: Writer::new(),
+        traders: 0,
+        programs: vec![],
+        movements: vec![],
+        scale: 1,
+    };
     world.set_up();
     for _ in 0..world.range(30..70) {
         for _ in 0..world.range(0..24 * mix.size) {
@@ -116,6 +124,7 @@ impl World {
             let trader = self.trader();
             (trader, KeyId(0), (0..count).map(|_| self.op(trader)).collect())
         };
+        let ops = ops.into_iter().map(|op| self.maybe_referenced(op)).collect();
         let mut request = self.log.fresh(account, key, ops);
         if self.chance(self.mix.admin * 2) {
             request.id.key = KeyId(self.range(0..3));
@@ -131,6 +140,30 @@ impl World {
             let back = self.range(1..30).min(self.log.steps.len());
             if let Step::Request(resend) = &self.log.steps[self.log.steps.len() - back] {
                 self.log.log(resend.clone());
+            }
+        }
+    }
+
+    /// Turns some moves of money into movements: new ones, repeats, and reuses of a reference.
+    fn maybe_referenced(&mut self, op: Op) -> Op {
+        let funds = match op.clone() {
+            Op::Withdraw(amount) => Funds::Withdraw(*amount),
+            Op::Admin(admin) => match *admin {
+                Admin::OpenAccount { owners, deposit } => Funds::OpenAccount { owners, deposit },
+                Admin::Deposit { account, amount } => Funds::Deposit { account, amount },
+                Admin::FundInsurance(amount) => Funds::FundInsurance(amount),
+                _ => return op,
+            },
+            _ => return op,
+        };
+        let reference = self.range(0..8).to_string().parse().unwrap();
+        match self.range(0..4) {
+            0 => op,
+            1 if !self.movements.is_empty() => self.pick(&self.movements.clone()),
+            _ => {
+                let op = Op::Move(Movement { reference, funds }.into());
+                self.movements.push(op.clone());
+                op
             }
         }
     }

@@ -247,3 +247,16 @@ fn a_flat_pool_in_debt_keeps_its_margin_mode_until_the_fund_has_paid() {
     let seen = log.agree();
     assert_eq!((seen["Deleveraged"], seen["MarginMode"], seen["Insurance"]), (1, 1, 1));
 }
+
+#[test]
+fn more_small_withdrawals_than_an_account_has_room_for() {
+    let mut log = venue(1);
+    let amounts = [1; 1_002].into_iter().chain([9_998_999, 9_999_000, 25_000_000, 1, 1, -1]);
+    let withdraw = |(n, amount): (usize, i128)| {
+        let reference = n.to_string().parse().unwrap();
+        Op::Move(Movement { reference, funds: Funds::Withdraw(Atoms(amount)) }.into())
+    };
+    log.ops(1, amounts.enumerate().map(withdraw));
+    let seen = log.agree();
+    assert_eq!((seen["Moved"], seen["TooManySmallWithdrawals"]), (1_003, 5));
+}

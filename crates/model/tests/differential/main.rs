@@ -65,7 +65,8 @@ fn orders_through_price_crashes() {
 fn operators_keys_and_extreme_values() {
     let must_see = "Settled Removed:MarketSettled Expired NotPermitted PriceOutOfRange RateLimit
         SizeOutOfRange AmountOutOfRange SettingOutOfRange OpenOrderLimit PositionLimit LastKey
-        AlreadyInUse MarginMode KeyRevoked StalePrice";
+        AlreadyInUse MarginMode KeyRevoked StalePrice Moved ReferenceInUse Repeat:Deposit
+        Repeat:Withdraw Repeat:OpenAccount Repeat:FundInsurance";
     agree(Mix { size: 1, admin: 6, extreme: 4, calls: 0 }, 0..120, must_see);
 }
 

@@ -1,0 +1,58 @@
+//! Money that moves under a reference, as `docs/requests.md` gives it.
+
+use crate::{Model, exchange::need};
+use kestrel_types::*;
+
+const WITHDRAWALS_FREE: i128 = 1_000;
+const TEN: i128 = 10_000_000;
+
+impl Model {
+    pub(crate) fn moved_under(&self, who: AccountId, reference: &Reference) -> Option<Moved> {
+        self.moved_by(who).find(|it| it.movement.reference == *reference).cloned()
+    }
+
+    fn moved_by(&self, who: AccountId) -> impl Iterator<Item = &Moved> {
+        self.moved.iter().filter(move |(sender, _)| *sender == who).map(|(_, moved)| moved)
+    }
+
+    pub(crate) fn movement(&mut self, request: &Request, sent: &Movement) -> Result<(), Reject> {
+        let who = request.account;
+        if let Some(first) = self.moved_under(who, &sent.reference) {
+            need(first.movement.funds == sent.funds, Reject::ReferenceInUse)?;
+            let result = match sent.funds {
+                Funds::OpenAccount { .. } => Event::AccountOpened(first.account),
+                _ => Event::Done,
+            };
+            self.now.exchange.tell(who, result);
+            self.now.exchange.tell(who, Event::Moved(Box::new(Moved { repeat: true, ..first })));
+            return Ok(());
+        }
+        let account = match sent.funds {
+            Funds::OpenAccount { .. } => AccountId(self.now.exchange.account_ids().len() as u32),
+            Funds::Deposit { account, .. } => account,
+            Funds::FundInsurance(_) => AccountId::VENUE,
+            Funds::Withdraw(amount) => self.check_room(who, amount).map(|()| who)?,
+        };
+        let told = self.now.exchange.events.len();
+        self.operation(request, &sent.funds.unreferenced())?;
+        if !matches!(self.now.exchange.events[told].1, Event::Rejected { .. }) {
+            let block = BlockNumber(self.last.id.number.0 + 1);
+            let moved = Moved { movement: sent.clone(), account, block, repeat: false };
+            for told in [who].into_iter().chain((account != who).then_some(account)) {
+                self.now.exchange.tell(told, Event::Moved(Box::new(moved.clone())));
+            }
+            self.moved.push((who, moved));
+        }
+        Ok(())
+    }
+
+    fn check_room(&self, who: AccountId, amount: Atoms) -> Result<(), Reject> {
+        let (mut count, mut sum) = (1, amount.0.max(0));
+        for earlier in self.moved_by(who) {
+            if let Funds::Withdraw(amount) = earlier.movement.funds {
+                (count, sum) = (count + 1, sum.saturating_add(amount.0));
+            }
+        }
+        need((count - WITHDRAWALS_FREE) * TEN <= sum, Reject::TooManySmallWithdrawals)
+    }
+}
