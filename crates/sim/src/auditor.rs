@@ -8,7 +8,7 @@ use crate::{
     host::{Harm, Host},
 };
 use kestrel_check::Record;
-use kestrel_log::Log;
+use kestrel_log::{Doubt, Log};
 use kestrel_types::{node_wire::*, *};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -166,7 +166,6 @@ impl Auditor {
         }
         output.head.into_iter().for_each(|head| env.record(Record::Block(head)));
         self.blocks.insert(id, output);
-        hosts.values_mut().for_each(|host| host.founds = false);
         if id.lane == Lane::Fast && id.number.boundary().is_some() {
             env.cue("boundaries");
         }
@@ -186,12 +185,16 @@ impl Auditor {
 
 /// Whether a disk has a block's closing entry, or may have had it before it was harmed.
 fn may_hold(host: &Host, block: BlockId) -> bool {
+    host.harm != Harm::None || logged(host).0 >= block
+}
+
+/// The last block in a disk's log, and the doubt that is stored with it.
+fn logged(host: &Host) -> (BlockId, Doubt) {
     let (log, _) = Log::inspect(Arc::new(host.disk.clone())).expect("reads do not fail");
     let mut end = log.base;
     log.entries.iter().for_each(|entry| end.advance(entry));
-    let sealed = end.cursor.settling.is_none();
-    host.harm != Harm::None
-        || (end.cursor.block, sealed) >= (block.number, block.lane == Lane::Slow)
+    let lane = if end.cursor.settling.is_none() { Lane::Slow } else { Lane::Fast };
+    (BlockId { number: end.cursor.block, lane }, log.state.doubt)
 }
 
 impl Output {
@@ -215,7 +218,12 @@ impl Watch {
             env.violation(format!("replica {} has diverged", status.id));
         }
         let rebuilt = status.pulse.serves && status.waiting_for.is_none() && status.checkpoints > 1;
-        if host.harm == Harm::Passing && rebuilt {
+        // The status can be ahead of the disk.
+        let is_stored = |(last, doubt): (BlockId, _)| {
+            doubt != Doubt::Lost && last.number.0 + 1 >= status.pulse.executed.number.0
+        };
+        host.founds &= !rebuilt;
+        if host.harm == Harm::Passing && rebuilt && is_stored(logged(host)) {
             host.harm = Harm::None;
             env.count("replicas rebuilt within the run");
         }

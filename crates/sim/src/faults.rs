@@ -44,7 +44,7 @@ pub(crate) enum Fault {
     KillGateway(usize, Duration),
     BreakConnection(Place),
     HandOver(Option<NodeId>),
-    /// Any change of members.
+    /// Any change of members, and after a while the next.
     Change,
 }
 
@@ -144,9 +144,11 @@ impl Simulation {
     }
 
     fn change_members(&mut self) {
+        let pause = self.env.up_to(self.env.weather.change_gap);
+        self.env.after(pause, Place::Fate, Event::Fault(Fault::Change));
         let control = roster::draw_change(&mut self.env);
         match control {
-            _ if self.auditor.leader().is_none() => return,
+            _ if self.auditor.leader().is_none() || self.env.now < self.env.lull_until => return,
             Control::Remove(id) if !self.affords(Cost::Voter(id)) => return,
             Control::AddObserver { id, .. } => {
                 let host = self.hosts.get_mut(&id).expect("all machines exist");

@@ -63,7 +63,7 @@ pub(crate) struct Host {
     /// The process dies after this many more steps of a stage.
     pub doom: Option<(Kind, u32, Death)>,
     pub process: Option<Process>,
-    /// It is started as a founder until the cluster has been seen to work.
+    /// It is started as a founder until it has been seen to work.
     pub founds: bool,
     /// Unset on a machine that was never used.
     pub starts_at: Option<Duration>,

@@ -94,9 +94,8 @@ pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
             Fault::BreakConnection(env.pick(&[client, Place::Gateway(gateway)]))
         }
         Trouble::Handover => Fault::HandOver(env.chance(0.5).then_some(victim)),
-        Trouble::Members => {
-            return (0..env.draw(1..6)).map(|_| (env.millis(0..1_500), Fault::Change)).collect();
-        }
+        // The operator goes by a clock of its own.
+        Trouble::Members => return Plot::new(),
         Trouble::Absence => {
             let (absent, mut plot) = (&cast[..env.draw(1..=cast.len().div_ceil(2))], Plot::new());
             let lasts = absence(ms(0), &mut plot, env);

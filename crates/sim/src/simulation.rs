@@ -1,7 +1,7 @@
 //! One run: the storm, the healing, and the wait for recovery.
 
 use crate::{
-    Outcome,
+    Outcome, Trouble,
     auditor::Auditor,
     client::Client,
     closing::Closing,
@@ -49,6 +49,9 @@ impl Simulation {
         others.chain([Place::Auditor]).for_each(|place| env.after(ms(30), place, Event::Tick));
         let first_fault = env.pick(&[0, 1_000, 1_000, 2_000]);
         env.after(ms(first_fault), Place::Fate, Event::Tick);
+        if env.weather.has(Trouble::Members) {
+            env.after(ms(300), Place::Fate, Event::Fault(Fault::Change));
+        }
         Self {
             env,
             hosts,
@@ -79,7 +82,7 @@ impl Simulation {
     fn take_aim(&mut self, cue: Cow<'static, str>, place: Place) {
         let (env, aimed) = (&mut self.env, self.aimed_at.entry(cue.clone()).or_default());
         // What is done on command comes once, while a path runs on every replica.
-        let rarity = if cue.starts_with("done: ") { 3.0 } else { 0.3 };
+        let rarity = if cue.starts_with("done: ") { 2.0 } else { 0.1 };
         let odds = (env.weather.aim * rarity / f64::from(1 + *aimed)).min(1.0);
         let is_stormy = (env.lull_until..env.weather.storm).contains(&env.now);
         if !is_stormy || env.now < self.reloads_until || !env.chance(odds) {
@@ -141,7 +144,12 @@ impl Simulation {
         if env.now < env.lull_until {
             return;
         }
-        let plot = plots::draw(Aim { leader: self.auditor.leader(), scene: None }, env);
+        // A cluster that is always down never gets to its rare events.
+        let leader = self.auditor.leader();
+        if leader.is_none() && env.chance(0.6) {
+            return;
+        }
+        let plot = plots::draw(Aim { leader, scene: None }, env);
         self.hatch(plot, Duration::ZERO);
         if self.env.chance(0.15) {
             self.inflict(Fault::Backup);

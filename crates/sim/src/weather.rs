@@ -77,6 +77,8 @@ pub(crate) struct Weather {
     pub starts_min: u64,
     /// The longest time between faults.
     pub fault_gap: Duration,
+    /// The longest time between changes of members.
+    pub change_gap: Duration,
     /// A bit for each [`Trouble`].
     troubles: u32,
     /// How likely a rare event is to be followed by faults, the first time that it happens.
@@ -121,10 +123,11 @@ impl Weather {
             founders: one_of(random, &[5, 5, 4, 4, 3]),
             voters_min: one_of(random, &[3, 4, 4]),
             troubles,
+            change_gap: ms(one_of(random, &[200, 600, 2_000])),
             aim: one_of(random, &[0.0, 0.1, 0.3, 0.6]),
             long_absence,
             storm: ms(random.random_range(3_000..9_000)),
-            fault_gap: ms(one_of(random, &[300, 800, 1_500, 3_000])),
+            fault_gap: ms(one_of(random, &[300, 800, 1_500, 3_000, 3_000])),
             loss: one_of(random, &[0.0, 0.0, 0.0, 0.01, 0.1, 0.3]),
             repeat: one_of(random, &[0.0, 0.0, 0.02, 0.3]),
             straggle: one_of(random, &[0.0, 0.0, 0.002, 0.05]),
