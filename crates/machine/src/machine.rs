@@ -158,9 +158,9 @@ impl Machine {
     fn close(&mut self, number: BlockNumber, time: Millis) {
         let id = self.head.id.next();
         assert_eq!(number, id.number, "fast block gap");
-        let time = time.max(self.head.time);
         self.exchange.close_block(time, &mut self.outbox.open.raw);
-        self.head = BlockHead { id, time, count: std::mem::take(&mut self.ordinal) };
+        self.head =
+            BlockHead { id, time: self.exchange.time(), count: std::mem::take(&mut self.ordinal) };
         self.outbox.close(self.head, &mut self.streams);
     }
 
@@ -173,7 +173,7 @@ impl Machine {
 
         let own = self.take_own_changes();
         let job = self.keeper.sealed(boundary, own, self.exchange.take_changes(), changes);
-        self.slow.open(boundary, self.head.time);
+        self.slow.open(boundary, self.exchange.program_time());
         let (cpu_us, reruns) = (work.cpu.as_micros() as u64, work.reruns);
         self.last_slow_block = SlowBlockCost { boundary, calls, cpu_us, settle_us: 0, reruns };
         job

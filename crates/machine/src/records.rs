@@ -171,6 +171,6 @@ impl Machine {
         } else {
             self.keeper.restored(boundary, self.exchange.view(), hash);
         }
-        self.slow.open(boundary, self.head.time);
+        self.slow.open(boundary, self.exchange.program_time());
     }
 }

@@ -74,7 +74,7 @@ impl<'a> Host<'a> {
             }
         };
         self.program = Some(program);
-        let time = self.boundary.exchange.now;
+        let time = self.boundary.exchange.program_time();
         let context = Context { program, sender: *sender, grant: call.grant, boundary, time };
         let code = &self.now.programs[&program].code;
         let (mut run, mut step) = Run::start(code, entry, context, &call.input, self.meter);

@@ -112,7 +112,7 @@ impl Model {
     /// Closes the open fast block.
     pub fn close(&mut self, time: Millis) -> Block {
         assert_eq!(self.last.id.next().lane, Lane::Fast, "a boundary is open");
-        self.now.exchange.close(time.max(self.last.time));
+        self.now.exchange.close(time);
         self.end_block()
     }
 

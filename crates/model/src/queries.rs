@@ -102,7 +102,7 @@ impl Model {
             cash: Atoms(cash),
             escrow: Atoms(escrow),
             queued_calls: self.slow.queue.len() as u32,
-            liquidations_pending: 0,
+            liquidations_pending: exchange.failing_accounts(),
             oldest_mark: open.map(|market| market.mark_time).min(),
             limits: exchange.limits,
         }

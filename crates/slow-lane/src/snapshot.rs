@@ -96,7 +96,8 @@ fn market_view(view: &View, market: MarketId, depth: usize) -> Option<MarketView
         status: info.status,
         tick_value: info.spec.tick_value,
         mark: info.mark,
-        mark_time: info.mark_time,
+        // On the program's clock, so that the mark's age comes out right.
+        mark_time: info.mark_time + view.program_time_ahead(),
         funding_rate: info.funding_rate,
         bids: best(&book.bids),
         asks: best(&book.asks),

@@ -214,7 +214,7 @@ pub struct VenueInfo {
     pub escrow: Atoms,
     /// Calls waiting to settle.
     pub queued_calls: u32,
-    /// Accounts waiting for the engine to liquidate them.
+    /// The accounts that are failing, and so wait for the engine to liquidate them.
     pub liquidations_pending: u32,
     /// The time of the oldest mark price of an open market.
     pub oldest_mark: Option<Millis>,

@@ -36,6 +36,8 @@ impl Exchange {
         self.books.note_changes(false);
         let applied = self.apply_each(records);
         self.books.note_changes(true);
+        // The records may hold a step back, which makes marks older.
+        self.note_oldest_mark();
         applied
     }
 

@@ -21,8 +21,10 @@ pub struct Changes {
 }
 
 impl Exchange {
-    /// Hands over the journal at a sealed boundary, in time that depends only on the markets.
+    /// Hands over the journal at a sealed boundary. It looks at the markets, and at the accounts
+    /// that have changed since the last close.
     pub fn take_changes(&mut self) -> Changes {
+        self.count_pending();
         let after = self.small_tables();
         let before = std::mem::replace(&mut self.sealed, after.clone());
         let journal = Some(std::mem::replace(&mut self.journal, self.spare_journals.take()));

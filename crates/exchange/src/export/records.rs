@@ -2,7 +2,7 @@
 //!
 //! | Table | Key after the table byte | Value (`postcard`) |
 //! |---|---|---|
-//! | `0x10` | | version, [`Venue`] |
+//! | `0x10` | | version, [`Venue`]; [`SteppedBack`] unless it is the default |
 //! | `0x11` | market | [`Market`] |
 //! | `0x12` | account | [`AccountRow`] |
 //! | `0x13` | account, market | [`Position`], unless it is the default |
@@ -13,7 +13,7 @@
 //! finds it in a live exchange.
 
 use crate::Exchange;
-use crate::state::{AccountRow, Doom, Market, Position, Venue};
+use crate::state::{AccountRow, Doom, Market, Position, SteppedBack, Venue};
 use kestrel_book::{Flags, Resting};
 use kestrel_types::codec::{decode, decode_prefix, encode_into};
 use kestrel_types::*;
@@ -111,11 +111,16 @@ impl<T: Plain> Value for T {
 impl Value for Venue {
     fn write(&self, out: &mut Vec<u8>) {
         encode_into(&(VERSION, self), out);
+        if self.stepped_back != SteppedBack::default() {
+            encode_into(&self.stepped_back, out);
+        }
     }
 }
 
 pub fn read_venue(value: &[u8]) -> Option<Venue> {
-    decode(value.strip_prefix(&[VERSION])?).ok()
+    let (venue, rest) = decode_prefix(value.strip_prefix(&[VERSION])?).ok()?;
+    let stepped_back = if rest.is_empty() { SteppedBack::default() } else { decode(rest).ok()? };
+    Some(Venue { stepped_back, ..venue })
 }
 
 impl Value for (Resting, OrderExtras) {

@@ -71,6 +71,11 @@ impl View {
         self.tables.venue.map(|venue| venue.time).unwrap_or_default()
     }
 
+    /// How far programs' time is ahead of the venue's, after a step back.
+    pub fn program_time_ahead(&self) -> Millis {
+        self.tables.venue.map(|venue| venue.program_time() - venue.time).unwrap_or_default()
+    }
+
     /// Accounts opened by the boundary.
     pub fn account_count(&self) -> u32 {
         self.rows.len() as u32

@@ -9,8 +9,11 @@ use kestrel_book::{Resting, Slot};
 use kestrel_types::*;
 
 impl Exchange {
-    /// Advances time, does the block's bounded work, and ends with [`Self::publish_books`].
+    /// Sets the time, does the block's bounded work, and ends with [`Self::publish_books`].
     pub fn close_block(&mut self, time: Millis, out: &mut Output) {
+        if time < self.venue.time && self.rules.time_steps_back() {
+            self.step_back(time);
+        }
         let before = self.venue.time;
         self.venue.time = time.max(before);
         self.note_oldest_mark();
@@ -19,11 +22,14 @@ impl Exchange {
         self.wind_down_settled(out);
         self.sample_premiums();
         let interval = self.venue.limits.funding_interval.0;
-        if self.venue.time.0 / interval > before.0 / interval {
+        if self.venue.time.0 / interval > before.0 / interval
+            && !std::mem::take(&mut self.venue.stepped_back.skips_funding)
+        {
             self.pay_funding();
         }
         self.liquidate_failing(out);
         self.fire_triggers(out);
+        self.count_pending();
         self.publish_books(out);
         self.block = BlockUse { stamp: self.block.stamp + 1, ..BlockUse::default() };
     }

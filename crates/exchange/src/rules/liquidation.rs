@@ -45,16 +45,6 @@ impl Exchange {
                 }
             }
         }
-        // Clear the liquidated and their counterparties now, so that the count of suspects tells an
-        // operator how many still wait.
-        let mut rest = 0..count;
-        while (1..CLOSE_LIQUIDATION_WORK).contains(&work)
-            && let Some(account) = self.watch.first_suspect(rest.clone())
-        {
-            rest.start = account.0 + 1;
-            self.acquit_if_healthy(account);
-        }
-        self.watch.count_pending();
     }
 
     fn liquidate_pool(&mut self, account: AccountId, pool: Pool, work: &mut u64, out: &mut Output) {

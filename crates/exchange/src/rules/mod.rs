@@ -9,6 +9,7 @@ mod funds;
 mod liquidation;
 mod matching;
 mod orders;
+mod step_back;
 mod sweep;
 mod trade;
 

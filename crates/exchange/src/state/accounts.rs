@@ -187,6 +187,8 @@ impl Exchange {
         self.accounts[account.0 as usize].row = new;
         if new.collateral < old.collateral {
             self.watch.suspect(account);
+        } else {
+            self.watch.doubt_if_failing(account);
         }
         if old.dead_man != new.dead_man {
             if let Some(time) = old.dead_man {

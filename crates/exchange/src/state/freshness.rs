@@ -1,6 +1,6 @@
 //! Whether marks are recent enough for money to depend on them.
 //!
-//! Marks only get newer, so the oldest as of the last close bounds them all. While that one is
+//! Between closes marks only get newer, so the oldest as of the last close bounds them all. While that one is
 //! fresh, no check looks at a market or a stake.
 
 use super::{Exchange, Market, Pool, StakeId};

@@ -44,6 +44,25 @@ pub struct Venue {
     pub limits: Limits,
     /// Where the next search for failing pools starts.
     pub liquidation_cursor: AccountId,
+    /// Stored after the rest, and only once it has happened, as rules 1 have no such thing.
+    #[serde(skip)]
+    pub stepped_back: SteppedBack,
+}
+
+impl Venue {
+    /// Programs were promised a time that never goes back, and have charged interest up to it.
+    pub fn program_time(&self) -> Millis {
+        self.time.max(self.stepped_back.furthest)
+    }
+}
+
+/// What remains of the time having run ahead.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SteppedBack {
+    /// The latest time from which it stepped back.
+    pub furthest: Millis,
+    /// Whether the next funding was already paid on the way ahead.
+    pub skips_funding: bool,
 }
 
 /// The tables that are small enough to copy at every boundary, and so need no journal.

@@ -3,6 +3,9 @@
 //! Invariant: every account with a failing pool is a *suspect*. An account becomes one when its
 //! money or a position changes, or when drift passes the point up to which its last examination
 //! showed it safe. Suspects may be healthy; the rules judge each one exactly.
+//!
+//! The same watch runs the other way, to count the failing accounts exactly: one that was found
+//! failing is *in doubt* again only once it changes, or drift may have saved it.
 
 use super::{Exchange, Pool, headroom::Drift};
 use kestrel_book::prefetch;
@@ -16,40 +19,53 @@ const NEVER: Drift = Drift(u64::MAX);
 
 #[derive(Default)]
 pub struct Watch {
-    /// One bit an account.
-    suspects: Vec<u64>,
+    /// One bit an account: the suspects that need a new examination.
+    doubted: Vec<u64>,
+    /// And those that were failing at their last one.
+    failing: Vec<u64>,
     /// Each account's earliest alarm. Its entries in other buckets are void.
     alarm_of: Vec<Drift>,
     alarms: BTreeMap<Drift, Vec<AccountId>>,
     rung_at: Drift,
-    /// The suspects that the last close left: failing, or not reached.
+    /// The accounts that the last block left failing.
     pub pending: u32,
 }
 
 impl Watch {
     pub fn cover(&mut self, accounts: usize) {
         self.alarm_of.resize(accounts, NEVER);
-        self.suspects.resize(accounts.div_ceil(64), 0);
+        self.doubted.resize(accounts.div_ceil(64), 0);
+        self.failing.resize(accounts.div_ceil(64), 0);
     }
 
     #[inline]
     pub fn suspect(&mut self, account: AccountId) {
-        self.suspects[account.0 as usize / 64] |= 1 << (account.0 % 64);
+        self.doubted[account.0 as usize / 64] |= 1 << (account.0 % 64);
+    }
+
+    /// Notes a change that can only have helped.
+    #[inline]
+    pub fn doubt_if_failing(&mut self, account: AccountId) {
+        let word = account.0 as usize / 64;
+        self.doubted[word] |= self.failing[word] & 1 << (account.0 % 64);
     }
 
     pub fn acquit(&mut self, account: AccountId) {
-        self.suspects[account.0 as usize / 64] &= !(1 << (account.0 % 64));
+        self.judge(account, false);
     }
 
-    pub fn count_pending(&mut self) {
-        self.pending = self.suspects.iter().map(|word| word.count_ones()).sum();
+    fn judge(&mut self, account: AccountId, is_failing: bool) {
+        let (word, bit) = (account.0 as usize / 64, 1 << (account.0 % 64));
+        self.doubted[word] &= !bit;
+        self.failing[word] = self.failing[word] & !bit | if is_failing { bit } else { 0 };
     }
 
     /// The first suspect in a range of account numbers.
     pub fn first_suspect(&self, range: std::ops::Range<u32>) -> Option<AccountId> {
         let mut at = range.start;
         while at < range.end {
-            match self.suspects[at as usize / 64] >> (at % 64) {
+            let word = at as usize / 64;
+            match (self.doubted[word] | self.failing[word]) >> (at % 64) {
                 0 => at = (at | 63) + 1,
                 bits => {
                     return Some(AccountId(at + bits.trailing_zeros())).filter(|a| a.0 < range.end);
@@ -107,13 +123,23 @@ impl Exchange {
 
     /// Whether no pool of a suspect is failing. If so, it is a suspect no more.
     pub(crate) fn acquit_if_healthy(&mut self, account: AccountId) -> bool {
-        let Some(safe) = self.safe_by_bounds(account).or_else(|| self.safe_by_pools(account))
-        else {
-            return false;
-        };
-        self.watch.acquit(account);
-        self.watch.set_alarm(account, self.drift.then(safe));
-        true
+        let verdict = self.safe_by_bounds(account).map_or_else(|| self.safe_by_pools(account), Ok);
+        let (Ok(holds_for) | Err(holds_for)) = verdict;
+        self.watch.judge(account, verdict.is_err());
+        self.watch.set_alarm(account, self.drift.then(holds_for));
+        verdict.is_ok()
+    }
+
+    /// Examines the suspects that are in doubt, and counts the failing. It only brings forward
+    /// work of the next close.
+    pub(crate) fn count_pending(&mut self) {
+        self.ring_alarms();
+        for word in 0..self.watch.doubted.len() {
+            while let bits @ 1.. = self.watch.doubted[word] {
+                self.acquit_if_healthy(AccountId(word as u32 * 64 + bits.trailing_zeros()));
+            }
+        }
+        self.watch.pending = self.watch.failing.iter().map(|word| word.count_ones()).sum();
     }
 
     /// The drift that an account with plenty of free margin survives, without a look at its stakes.
@@ -127,21 +153,21 @@ impl Exchange {
         (free + free >= exposed).then(|| Drift::within(free, exposed + exposed))
     }
 
-    /// The drift that every pool survives; none if one is failing.
-    fn safe_by_pools(&self, account: AccountId) -> Option<Drift> {
+    /// The drift that every pool survives, or else the drift through which one stays failing.
+    fn safe_by_pools(&self, account: AccountId) -> Result<Drift, Drift> {
         let safe = |pool: Pool| {
             let standing = self.standing(pool);
             let buffer = standing.equity - standing.backstop;
             // Each position's backstop is rounded up, and so can move one atom more than its share.
             let rounding = Atoms(self.stakes_of[account.0 as usize].0.len() as i128);
             let moving = standing.notional + standing.backstop;
-            (buffer >= Atoms::ZERO)
-                .then(|| Drift::within((buffer - rounding).max(Atoms::ZERO), moving))
+            let within = |gap: Atoms| Drift::within((gap - rounding).max(Atoms::ZERO), moving);
+            if buffer >= Atoms::ZERO { Ok(within(buffer)) } else { Err(within(-buffer - Atoms(1))) }
         };
         let mut least = safe(Pool::Cross(account))?;
         for pool in self.isolated_pools(account) {
             least = least.min(safe(pool)?);
         }
-        Some(least)
+        Ok(least)
     }
 }

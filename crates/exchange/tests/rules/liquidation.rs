@@ -139,3 +139,26 @@ fn a_settled_market_ends_with_no_orders_and_no_positions() {
          close => 2 removed 2 MarketSettled, 2 removed 1 MarketSettled, 2 removed 3 MarketSettled, 1 Settled 10@90, 2 Settled 10@90, 1 Insurance 50",
     );
 }
+
+#[test]
+fn the_count_of_pending_liquidations_is_exact_while_closes_are_full() {
+    const LONGS: u32 = 24_000;
+    let deposits = (0..LONGS).map(|at| if at % 4 == 0 { 9 } else { 5 }).chain([RICH]);
+    let mut desk = Desk::new(FREE, &[100], &deposits.collect::<Vec<_>>());
+    let maker = LONGS + 1;
+    desk.script(&format!("{maker} sell {LONGS}@100"));
+    for longs in (1..=LONGS).collect::<Vec<_>>().chunks(1_000) {
+        desk.bulk(longs.iter().map(|long| (*long, "buy 1@100".into())));
+        desk.close(1);
+    }
+    desk.script(&format!("{maker} buy {LONGS}@96"));
+    let mut counts = Vec::new();
+    for mark in [96, 96, 100, 96, 96] {
+        desk.script(&format!("mark 0 {mark}\n close"));
+        let is_failing = |it: &AccountInfo| it.maintenance_margin.0 > 0 && it.equity.0 < 2;
+        let failing = (1..=LONGS).map(|id| desk.account(id)).filter(is_failing).count();
+        assert_eq!(desk.exchange.venue().liquidations_pending as usize, failing, "{counts:?}");
+        counts.push(failing);
+    }
+    assert!(counts[1] > 0 && counts[1] < counts[0] && counts[2] == 0, "{counts:?}");
+}

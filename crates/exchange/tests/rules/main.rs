@@ -5,3 +5,4 @@ mod histories;
 mod liquidation;
 mod margin;
 mod matching;
+mod time;

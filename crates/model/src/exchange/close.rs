@@ -19,19 +19,47 @@ fn firing(live: &Live) -> Option<(bool, i64)> {
 impl Exchange {
     /// Ends a fast block, except for its book deltas.
     pub fn close(&mut self, time: Millis) {
-        let before = std::mem::replace(&mut self.now, time);
+        if time < self.now && self.rules.time_steps_back() {
+            self.step_back(time);
+        }
+        let (before, time) = (self.now, time.max(self.now));
+        self.now = time;
         self.fire_dead_man_switches();
         self.remove_doomed();
         self.wind_down();
         self.sample_funding();
         let interval = self.limits.funding_interval.0;
         if time.0 / interval > before.0 / interval {
-            self.markets.iter_mut().for_each(Market::pay_funding);
+            if !self.funding_is_prepaid {
+                self.markets.iter_mut().for_each(Market::pay_funding);
+            }
+            self.funding_is_prepaid = false;
         }
         self.liquidate_failing();
         self.fire_triggers();
         (self.steps, self.removals) = (0, 0);
         self.accounts.iter_mut().for_each(|account| account.ops_in_block = 0);
+    }
+
+    fn step_back(&mut self, to: Millis) {
+        let from = std::mem::replace(&mut self.now, to);
+        self.furthest = self.furthest.max(from);
+        let interval = self.limits.funding_interval.0;
+        self.funding_is_prepaid |= from.0 / interval != to.0 / interval;
+        let stale = i128::from(to.0) - i128::from(self.limits.price_age_max.0) - 1;
+        for market in &mut self.markets {
+            if market.mark_time > to {
+                market.mark_time = Millis(stale.max(0) as u64);
+            }
+        }
+        for at in self.accounts.iter_mut().filter_map(|account| account.dead_man.as_mut()) {
+            *at = Millis(at.0.saturating_sub(from.0 - to.0));
+        }
+    }
+
+    /// The time as programs see it.
+    pub fn program_time(&self) -> Millis {
+        self.now.max(self.furthest)
     }
 
     fn fire_dead_man_switches(&mut self) {

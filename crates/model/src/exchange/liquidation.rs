@@ -33,6 +33,11 @@ impl Exchange {
         }
     }
 
+    pub fn failing_accounts(&self) -> u32 {
+        let fails = |who: &_| self.pools(*who).into_iter().any(|pool| self.is_failing(*who, pool));
+        self.account_ids().into_iter().filter(fails).count() as u32
+    }
+
     fn pools(&self, who: AccountId) -> Vec<Pool> {
         let stakes = self.account(who).wallet.stakes.iter();
         let isolated = stakes.filter_map(|(id, stake)| stake.isolated.map(|_| Pool::Isolated(*id)));

@@ -24,6 +24,9 @@ const MILLION: i128 = 1_000_000;
 pub struct Exchange {
     pub rules: Rules,
     pub now: Millis,
+    /// The latest time that a step back has left.
+    furthest: Millis,
+    funding_is_prepaid: bool,
     pub limits: Limits,
     accounts: Vec<Account>,
     markets: Vec<Market>,

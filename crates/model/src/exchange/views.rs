@@ -168,6 +168,7 @@ impl Exchange {
                 .collect()
         });
         let tick_value = spec.tick_value;
+        let mark_time = mark_time + (self.program_time() - self.now);
         Some(MarketView { status, tick_value, mark, mark_time, funding_rate, bids, asks })
     }
 

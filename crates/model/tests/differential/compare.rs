@@ -111,7 +111,7 @@ impl Comparison {
                 Ok(())
             }
             Step::Close { after_ms, calls } => {
-                let block = self.model.close(self.model.head().time + Millis(after_ms));
+                let block = self.model.close(crate::script::after(&self.model, after_ms));
                 let BlockHead { id, time, .. } = block.head;
                 self.apply(&Entry::Close { block: id.number, time });
                 self.compare(&block)?;
@@ -183,11 +183,7 @@ impl Comparison {
             same_items(what, &got.not_run, &due.not_run)?;
             same(what, got.head, due.head)?;
             for query in &queries {
-                let mut got = machine.query(query).ok().map(|(_, reply)| reply);
-                // The engine may count accounts that it has yet to look at; the model has no list.
-                if let Some(Reply::Venue(venue)) = &mut got {
-                    venue.liquidations_pending = 0;
-                }
+                let got = machine.query(query).ok().map(|(_, reply)| reply);
                 same((what, query), got, self.model.query(query))?;
             }
         }

@@ -42,7 +42,7 @@ pub fn history(seed: u64, mix: Mix) -> Vec<Step> {
         scale: 1,
     };
     world.set_up();
-    for _ in 0..world.range(30..70) {
+    for block in 0..world.range(30..70) {
         for _ in 0..world.range(0..24 * mix.size) {
             world.request();
         }
@@ -51,6 +51,8 @@ pub fn history(seed: u64, mix: Mix) -> Vec<Step> {
             world.log.send(AccountId::VENUE, ORACLE, vec![prices]);
         }
         let after_ms = if world.chance(5) { world.pick(&[0, 900, 6_000]) } else { 100 };
+        // Half of the histories step back, which leaves every mark stale.
+        let after_ms = if seed % 2 == 1 && block % 23 == 13 { -2_500 } else { after_ms };
         let calls = if world.chance(30) { world.range(0..10) } else { u32::MAX };
         world.close(after_ms, calls);
     }
@@ -102,7 +104,7 @@ impl World {
         }
     }
 
-    pub fn close(&mut self, after_ms: u64, calls: u32) {
+    pub fn close(&mut self, after_ms: i64, calls: u32) {
         let updates = self.log.close(after_ms, calls).into_iter().flat_map(|block| block.updates);
         for event in updates.flat_map(|update| update.events) {
             if let Event::Receipt(receipt) = event

@@ -11,7 +11,7 @@ pub enum Step {
     Request(Request),
     /// Closes a block this much later. A boundary then settles at most this many calls.
     Close {
-        after_ms: u64,
+        after_ms: i64,
         calls: u32,
     },
 }
@@ -28,9 +28,14 @@ pub fn genesis() -> Genesis {
     }
 }
 
+/// The model's time, moved either way.
+pub fn after(model: &Model, ms: i64) -> Millis {
+    Millis(model.head().time.0.saturating_add_signed(ms))
+}
+
 /// Closes a block of the model, and the slow block after it if there is one.
-pub fn close(model: &mut Model, after_ms: u64, calls: u32) -> Vec<Block> {
-    let fast = model.close(model.head().time + Millis(after_ms));
+pub fn close(model: &mut Model, after_ms: i64, calls: u32) -> Vec<Block> {
+    let fast = model.close(after(model, after_ms));
     let slow = fast.head.id.number.boundary().map(|_| model.seal(calls.min(model.calls_ready())));
     [fast].into_iter().chain(slow).collect()
 }
@@ -73,7 +78,7 @@ impl Writer {
         self.admin(Admin::OpenAccount { owners: vec![key(2)], deposit: Atoms(deposit) });
     }
 
-    pub fn close(&mut self, after_ms: u64, calls: u32) -> Vec<Block> {
+    pub fn close(&mut self, after_ms: i64, calls: u32) -> Vec<Block> {
         self.steps.push(Step::Close { after_ms, calls });
         close(&mut self.model, after_ms, calls)
     }

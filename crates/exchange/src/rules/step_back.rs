@@ -1,0 +1,35 @@
+//! Brings back a venue whose time has run ahead. See `docs/time.md`.
+
+use crate::Exchange;
+use crate::state::{AccountRow, SteppedBack};
+use kestrel_types::*;
+
+impl Exchange {
+    /// Sets the time back, along with every time that the state holds.
+    pub(super) fn step_back(&mut self, to: Millis) {
+        let (from, limits) = (self.venue.time, self.venue.limits);
+        assert!(to < from, "a step back goes back");
+        let (interval, earlier) = (limits.funding_interval.0, self.venue.stepped_back);
+        self.venue.stepped_back = SteppedBack {
+            furthest: earlier.furthest.max(from),
+            skips_funding: earlier.skips_funding || from.0 / interval > to.0 / interval,
+        };
+        self.venue.time = to;
+
+        // Time may have stood still for hours, so the age of a mark from the future is unknown.
+        let stale = Millis(to.0.saturating_sub(limits.price_age_max.0).saturating_sub(1));
+        for market in self.markets.iter_mut().filter(|market| market.mark_time > to) {
+            market.mark_time = stale;
+        }
+        // A switch keeps the time that it had left. Too early cancels orders; too late loses money.
+        for (at, account) in self.dead_men.clone() {
+            let dead_man = Some(Millis(at.0.saturating_sub((from - to).0)));
+            self.set_account(account, AccountRow { dead_man, ..*self.account_row(account) });
+        }
+    }
+
+    /// The time that programs see, which never goes back.
+    pub fn program_time(&self) -> Millis {
+        self.venue.program_time()
+    }
+}

@@ -1,0 +1,69 @@
+//! A venue whose time ran ahead, and steps back.
+
+use crate::desk::*;
+use kestrel_types::*;
+
+const HOUR: u64 = 3_600_000;
+
+fn close_at(desk: &mut Desk, time: u64) -> String {
+    desk.step(|exchange, out| exchange.close_block(Millis(time), out))
+}
+
+/// Half an hour into the first day, with a long position and the time eight hours ahead.
+fn ahead() -> (Desk, u64) {
+    let (mut desk, now) = (Desk::new(FREE, &[10_000], &[RICH; 3]), HOUR / 2);
+    close_at(&mut desk, now);
+    desk.script("mark 0 10000\n 2 sell 10@10000\n 1 buy 10@10000\n 3 buy 99@10100\n close");
+    close_at(&mut desk, now + 8 * HOUR);
+    desk.script("mark 0 10000");
+    (desk, now + 1_000)
+}
+
+#[test]
+fn a_mark_from_the_future_is_stale_until_the_next_price() {
+    let (mut desk, now) = ahead();
+    close_at(&mut desk, now);
+    desk.script("1 buy 1@9000 => 1 StalePrice\n mark 0 10000\n 1 buy 1@9000");
+    desk.close(5_001);
+    desk.script("1 buy 1@9000 #1 => 1 StalePrice");
+}
+
+#[test]
+fn a_dead_man_switch_keeps_the_time_that_it_had_left() {
+    let (mut desk, now) = ahead();
+    desk.apply(3, Op::SetDeadMan { at: Some(desk.exchange.time() + Millis(10_000)) });
+    assert_eq!([close_at(&mut desk, now), desk.close(9_999)], ["", ""]);
+    assert_eq!(desk.close(1), "3 removed 99 DeadMan");
+}
+
+#[test]
+fn funding_that_was_paid_on_the_way_ahead_is_not_paid_again() {
+    let (mut desk, now) = ahead();
+    let paid = |desk: &Desk| RICH - desk.account(1).equity.0;
+    let once = paid(&desk);
+    assert!(once > 0);
+    close_at(&mut desk, now);
+    for hours in 1..=3 {
+        desk.script("mark 0 10000\n close");
+        close_at(&mut desk, hours * HOUR);
+        assert_eq!(paid(&desk), once * i128::from(hours), "after {hours} hours");
+    }
+}
+
+#[test]
+fn the_time_that_programs_see_waits_for_the_venues() {
+    let (mut desk, now) = ahead();
+    let furthest = desk.exchange.time();
+    close_at(&mut desk, now);
+    assert_eq!((desk.exchange.time(), desk.exchange.program_time()), (Millis(now), furthest));
+    desk.close(9 * HOUR);
+    assert_eq!(desk.exchange.program_time(), desk.exchange.time());
+}
+
+#[test]
+fn under_the_first_rules_time_stands_still_instead() {
+    let (mut desk, now) = ahead();
+    desk.exchange.set_rules(Rules::FIRST);
+    close_at(&mut desk, now);
+    assert_eq!(desk.exchange.time(), Millis(HOUR / 2 + 8 * HOUR));
+}
