@@ -6,7 +6,8 @@
 //! [`ToShard`] and [`ToUplink`] messages, in order. [`Gateway`] joins one of each.
 //!
 //! A gateway keeps nothing that matters, and holds to three rules:
-//! - Nothing of a block reaches a client before the block's last piece has arrived.
+//! - Nothing of a block reaches a client before the block's last piece has arrived, and two
+//!   replicas have vouched for it. A reply needs two as well.
 //! - A request is refused only if it is not a resend and was never forwarded, or if the log shows
 //!   that it did not run and no longer can.
 //! - A stream's items reach a client in order, with no gap or repeat.

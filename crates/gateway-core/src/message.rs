@@ -23,6 +23,8 @@ pub struct Route {
     pub leadership: Leadership,
     /// How far the leader's execution is behind its log, rounded down to a tenth of a second.
     pub lag_ms: u32,
+    /// Whether results that the leader has are waiting for a second replica.
+    pub awaits_second: bool,
 }
 
 /// From the uplink to a shard.
@@ -33,8 +35,10 @@ pub enum ToShard {
     Route(Route),
     /// The feed starts at this block. If it had started before, blocks were missed.
     FeedStart(BlockId),
-    /// The feed's next piece.
+    /// The feed's next piece. Nobody has vouched for a block until its close comes.
     Chunk(Chunk),
+    /// The open block's pieces so far were wrong. It starts again.
+    Retract,
     /// Answers a query.
     Reply { token: u64, result: Box<QueryResult> },
     /// Answers a control.
@@ -49,7 +53,7 @@ pub enum ToShard {
 pub enum ToUplink {
     /// Requests for the leader of a route's epoch.
     Forward { epoch: u64, requests: Packed<Request> },
-    /// A query for any level replica.
+    /// A query for any level replicas.
     Query { token: u64, at_least: BlockId, query: Box<Query> },
     /// A control for one replica, or for the leader.
     Control { token: u64, node: Option<NodeId>, control: Control },

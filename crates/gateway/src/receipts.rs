@@ -26,6 +26,11 @@ impl RecentReceipts {
         self.sealed = chunk.close.map_or(self.sealed, |head| head.id);
     }
 
+    /// Drops the pieces of the block that is not sealed.
+    pub fn retract(&mut self) {
+        self.pieces.retain(|(block, _)| *block <= self.sealed);
+    }
+
     /// The last receipts of sealed blocks, oldest first.
     pub fn decode(&self) -> Vec<Receipt> {
         let sealed = self.pieces.iter().rev().filter(|(block, _)| *block <= self.sealed);

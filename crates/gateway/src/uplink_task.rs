@@ -123,7 +123,11 @@ impl Task {
                         _ = self.shared.blocks.send(*head)
                     }
                     ToShard::Route(route) => tracing::debug!(?route, "route changed"),
-                    ToShard::FeedStart(block) => tracing::info!(?block, "feed started"),
+                    ToShard::FeedStart(block) => {
+                        self.shared.receipts.lock().retract();
+                        tracing::info!(?block, "feed started");
+                    }
+                    ToShard::Retract => self.shared.receipts.lock().retract(),
                     _ => {}
                 }
                 _ = self.local.send(LocalInput::Uplink(message));

@@ -256,6 +256,11 @@ impl Machine {
         own as u64 + self.exchange.state_bytes() + self.slow.state_bytes()
     }
 
+    /// An injected fault: changes the state so that only its hash shows it, differently for each `salt`.
+    pub fn corrupt(&mut self, salt: u64) {
+        self.outbox.digest.add(kestrel_slow_lane::Digest(salt.into()));
+    }
+
     /// Checks that all money equals deposits less withdrawals. Scans every account.
     pub fn check_conservation(&self) -> Result<(), String> {
         let (fast, mut slow) = (self.exchange.money(), VenueInfo::default());

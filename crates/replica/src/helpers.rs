@@ -3,7 +3,7 @@
 use crate::{Result, board::Board, checkpointer::*, executor::*, orderer::*, stage::*};
 use kestrel_log::{Log, LogReader, Position, Write};
 use kestrel_machine::{BoundaryJob, DryRun};
-use kestrel_types::NodeId;
+use kestrel_types::{BlockId, NodeId};
 
 /// Writes all that has queued up under one sync.
 pub(crate) struct LogWriter {
@@ -83,7 +83,8 @@ impl Logic for Keeper {
     }
 }
 
-pub(crate) struct ComputeDryRun(pub Caller, pub Box<DryRun>);
+/// The block is the first at which it may settle.
+pub(crate) struct ComputeDryRun(pub Caller, pub Box<DryRun>, pub BlockId);
 
 pub(crate) struct DryRunner;
 
@@ -91,9 +92,9 @@ impl Logic for DryRunner {
     type Mail = ComputeDryRun;
 
     fn handle(&mut self, mail: ComputeDryRun, world: &mut dyn World) -> Result<()> {
-        let ComputeDryRun(caller, mut run) = mail;
+        let ComputeDryRun(caller, mut run, finish_at) = mail;
         run.compute();
-        world.send(ToExecutor::Computed(caller, run));
+        world.send(ToExecutor::Computed(caller, run, finish_at));
         Ok(())
     }
 }

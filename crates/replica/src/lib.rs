@@ -37,6 +37,7 @@ mod planner;
 mod publisher;
 mod stage;
 mod verify;
+mod wrong;
 
 pub use backup::copy_state;
 pub use config::Config;

@@ -2,10 +2,13 @@
 //!
 //! It touches no disk, so a block's closing piece waits for nothing but the pieces before it.
 
-use crate::{Config, Result, archivist::ToArchivist, board::Board, stage::*};
+mod voucher;
+
+use crate::{Config, Result, archivist::ToArchivist, board::Board, stage::*, wrong};
 use kestrel_machine::Output;
 use kestrel_types::{node_wire::FromReplica, *};
 use std::collections::{BTreeMap, VecDeque};
+use voucher::Voucher;
 
 /// The most bytes of closed blocks that are kept for feeds to resume from.
 const RING_BYTES_MAX: usize = 128 << 20;
@@ -21,6 +24,10 @@ pub(crate) enum ToPublisher {
     Suspend,
     Follow(LinkId, Option<BlockId>),
     Unfollow(LinkId),
+    Vouch(LinkId, Option<BlockId>),
+    LinkClosed(LinkId),
+    /// Injects a wrong update, which names this replica.
+    Spoil(NodeId),
 }
 
 pub(crate) struct Publisher {
@@ -34,6 +41,8 @@ pub(crate) struct Publisher {
     pieces: Vec<Chunk>,
     /// The first block that each feed wants.
     feeds: BTreeMap<LinkId, BlockId>,
+    voucher: Voucher,
+    spoils: Option<NodeId>,
 }
 
 impl Publisher {
@@ -46,11 +55,15 @@ impl Publisher {
             open: None,
             pieces: Vec::new(),
             feeds: BTreeMap::new(),
+            voucher: Voucher::new(config, board),
+            spoils: None,
         }
     }
 
-    fn publish(&mut self, chunk: Chunk, world: &mut dyn World) {
+    fn publish(&mut self, mut chunk: Chunk, world: &mut dyn World) {
         assert_eq!(Some(chunk.block), self.open, "a gap in the feed");
+        self.spoils.take_if(|replica| wrong::spoil(&mut chunk, *replica));
+        self.voucher.add(&chunk, world);
         let due = self.feeds.iter().filter(|(_, from)| **from <= chunk.block);
         let links: Vec<_> = due.map(|(link, _)| *link).collect();
         world.feed(&links, FromReplica::Chunk(chunk.clone()));
@@ -87,9 +100,7 @@ impl Publisher {
 }
 
 fn size(block: &[Chunk]) -> usize {
-    let size =
-        |it: &Chunk| it.updates.bytes().len() + it.trades.bytes().len() + it.books.bytes().len();
-    block.iter().map(size).sum()
+    block.iter().map(Chunk::item_bytes).sum()
 }
 
 impl Logic for Publisher {
@@ -103,6 +114,7 @@ impl Logic for Publisher {
             }
             ToPublisher::Resume(executed) => {
                 self.open = Some(executed.next());
+                self.voucher.resume();
                 self.board.lock().executed = executed;
             }
             ToPublisher::Suspend => {
@@ -115,6 +127,12 @@ impl Logic for Publisher {
             }
             ToPublisher::Follow(link, from) => self.follow(link, from, world),
             ToPublisher::Unfollow(link) => drop(self.feeds.remove(&link)),
+            ToPublisher::Vouch(link, from) => self.voucher.subscribe(link, from, world),
+            ToPublisher::LinkClosed(link) => {
+                self.feeds.remove(&link);
+                self.voucher.unsubscribe(link);
+            }
+            ToPublisher::Spoil(replica) => self.spoils = Some(replica),
         }
         Ok(())
     }

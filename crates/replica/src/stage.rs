@@ -223,8 +223,10 @@ impl Input {
             ToReplica::Forward { term, requests } => ToOrderer::Forward { term, requests }.into(),
             ToReplica::Follow { from } => ToPublisher::Follow(link, from).into(),
             ToReplica::Unfollow => ToPublisher::Unfollow(link).into(),
-            ToReplica::Query { id, at_least, query } => {
-                ToExecutor::Query(Caller { link, id }, at_least, Box::new(query)).into()
+            ToReplica::Vouch { from } => ToPublisher::Vouch(link, from).into(),
+            ToReplica::Query { id, at_least, finish_at, query } => {
+                ToExecutor::Query(Caller { link, id }, at_least, Box::new((query, finish_at)))
+                    .into()
             }
             ToReplica::Control { id, control } => {
                 ToMonitor::Control(Caller { link, id }, control).into()
@@ -234,6 +236,6 @@ impl Input {
 
     /// A gateway's or a tool's link has ended, after its last message.
     pub fn link_closed(link: LinkId) -> [Self; 1] {
-        [ToPublisher::Unfollow(link).into()]
+        [ToPublisher::LinkClosed(link).into()]
     }
 }

@@ -62,7 +62,7 @@ impl Auditor {
     }
 
     pub fn query(&self, node: NodeId, id: u64, at_least: BlockId, query: Query, env: &mut Env) {
-        self.send(node, ToReplica::Query { id, at_least, query }, env);
+        self.send(node, ToReplica::Query { id, at_least, finish_at: at_least, query }, env);
     }
 
     /// Stops watching processes that have died, so that nothing stale is said of their heirs.
@@ -145,6 +145,7 @@ impl Auditor {
                 });
             }
             FromReplica::Controlled { result: Err(_), .. } => {}
+            FromReplica::Vouches(_) => unreachable!("it asks for none"),
             FromReplica::Compressed(_) => unreachable!("only a node compresses"),
         }
     }

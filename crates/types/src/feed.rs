@@ -125,6 +125,18 @@ pub struct Chunk {
     pub close: Option<BlockHead>,
 }
 
+impl Chunk {
+    /// The size of its updates, trades and book deltas.
+    pub fn item_bytes(&self) -> usize {
+        self.updates.bytes().len() + self.trades.bytes().len() + self.books.bytes().len()
+    }
+
+    /// Whether it says nothing at all.
+    pub fn is_empty(&self) -> bool {
+        self.item_bytes() == 0 && self.not_run.is_empty() && self.close.is_none()
+    }
+}
+
 /// A numbered stream that can be followed and resumed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -8,6 +8,7 @@ pub mod client_wire;
 mod client_wire_1;
 pub mod codec;
 pub mod decimal;
+pub mod digest;
 pub mod entry;
 pub mod event;
 pub mod feed;
@@ -27,6 +28,7 @@ pub mod time;
 pub mod units;
 
 pub use call::*;
+pub use digest::*;
 pub use entry::*;
 pub use event::*;
 pub use feed::*;

@@ -1,6 +1,6 @@
 //! The protocol between a replica and the gateways and tools that connect to it.
 
-use crate::{codec::Packed, feed::*, query::*, request::Request, units::*};
+use crate::{codec::Packed, digest::BlockDigest, feed::*, query::*, request::Request, units::*};
 use serde::{Deserialize, Serialize};
 
 /// What a gateway or tool sends.
@@ -17,10 +17,14 @@ pub enum ToReplica {
     Follow { from: Option<BlockId> },
     /// Ends the feed.
     Unfollow,
-    /// Asks a question, to be answered as of block `at_least` or later.
-    Query { id: u64, at_least: BlockId, query: Query },
+    /// Asks a question, to be answered as of block `at_least` or later. A dry run starts there,
+    /// and settles at `finish_at` or later, so that replicas of any speed can name the same block.
+    Query { id: u64, at_least: BlockId, finish_at: BlockId, query: Query },
     /// Asks something of this replica itself.
     Control { id: u64, control: Control },
+    /// Asks for [`FromReplica::Vouches`]: at once for the blocks from `from` on that the replica
+    /// remembers, and then for each block that it closes.
+    Vouch { from: Option<BlockId> },
 }
 
 /// What a replica sends.
@@ -39,6 +43,17 @@ pub enum FromReplica {
     Controlled { id: u64, result: Result<ControlReply, String> },
     /// Another message, as a Zstandard frame. A link's reader expands it.
     Compressed(bytes::Bytes),
+    /// What blocks that it executed put out.
+    Vouches(Vouches),
+}
+
+/// A replica's word for blocks that it has executed itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vouches {
+    /// Whether it is its cluster's only voter, so that its word is enough.
+    pub is_sole_voter: bool,
+    /// Each block's digest.
+    pub digests: Vec<(BlockId, BlockDigest)>,
 }
 
 /// Time between pulses.
@@ -93,6 +108,12 @@ pub enum Fault {
     SkipRequests,
     /// Reads its wall clock as this far ahead of the machine's.
     WrongClock { ahead_ms: i64 },
+    /// Changes its state in a way of its own, which only the hash shows.
+    WrongState,
+    /// Keeps its state right, but changes the next update that it puts out and archives.
+    WrongOutput,
+    /// Keeps its state right, but answers queries wrongly.
+    WrongReplies { for_ms: u64 },
 }
 
 /// The answer to a [`Control`].

@@ -35,6 +35,8 @@ pub(super) struct InFlight {
     first: Ticket,
     /// The first that has not been forwarded in this epoch.
     unsent: Ticket,
+    /// Those before this one wait only for a second replica, and are no load.
+    loads_from: Ticket,
     ops: u64,
     urgent_ops: u64,
     bytes: usize,
@@ -52,6 +54,32 @@ impl InFlight {
 
     pub fn oldest(&self) -> Option<&Flight> {
         self.flights.front()?.as_ref()
+    }
+
+    /// The oldest that still counts as load.
+    pub fn oldest_load(&self) -> Option<&Flight> {
+        self.get(self.loads_from)
+    }
+
+    /// Stops counting the oldest load, if it was forwarded and `is_done`. Returns its operations.
+    pub fn excuse(&mut self, is_done: impl FnOnce(&Flight) -> bool) -> Option<u32> {
+        let flight =
+            self.oldest_load().filter(|it| self.loads_from < self.unsent && is_done(it))?;
+        let (ops, urgent) = (flight.ops, flight.urgent);
+        self.loads_from += 1;
+        self.unload(ops, urgent);
+        Some(ops)
+    }
+
+    pub fn is_load(&self, ticket: Ticket) -> bool {
+        ticket >= self.loads_from
+    }
+
+    fn unload(&mut self, ops: u32, urgent: bool) {
+        self.ops -= u64::from(ops);
+        self.urgent_ops -= u64::from(ops) * u64::from(urgent);
+        let end = self.first + self.flights.len() as u64;
+        self.loads_from = (self.loads_from..end).find(|it| self.get(*it).is_some()).unwrap_or(end);
     }
 
     pub fn get(&self, ticket: Ticket) -> Option<&Flight> {
@@ -73,8 +101,9 @@ impl InFlight {
     /// Removes a request, unless it is gone already.
     pub fn release(&mut self, ticket: Ticket) -> Option<Flight> {
         let flight = self.flights.get_mut(ticket.checked_sub(self.first)? as usize)?.take()?;
-        self.ops -= u64::from(flight.ops);
-        self.urgent_ops -= u64::from(flight.ops) * u64::from(flight.urgent);
+        if self.is_load(ticket) {
+            self.unload(flight.ops, flight.urgent);
+        }
         self.bytes -= flight.bytes.len();
         while self.flights.pop_front_if(|flight| flight.is_none()).is_some() {
             self.first += 1;

@@ -117,6 +117,7 @@ impl Shard {
             ToShard::Route(route) => self.set_route(route),
             ToShard::FeedStart(block) => self.start_feed(block),
             ToShard::Chunk(chunk) => self.stage(chunk),
+            ToShard::Retract => self.retract(),
             ToShard::Reply { token, result } => self.replied(token, *result),
             ToShard::Controlled { token, result } => {
                 self.tell(token, |id| FromGateway::Controlled { id, result });
@@ -133,6 +134,7 @@ impl Shard {
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_EVERY;
             self.admission.tick(now);
+            self.excuse_executed();
             self.reads.wake();
             self.expire_logons();
             self.trim_backlogs();

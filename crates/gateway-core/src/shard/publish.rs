@@ -68,7 +68,8 @@ pub(super) struct Staged {
     streams: Vec<Stream>,
     batches: Vec<Batch>,
     not_run: Vec<NotRun>,
-    /// Set if a stream's numbers jump, as when one of the merged feeds has diverged.
+    /// Set if an item is malformed or a stream's numbers jump. Such a block is retracted, unless
+    /// two replicas share the fault.
     is_torn: bool,
 }
 
@@ -80,7 +81,7 @@ impl Staged {
         place: (Stream, u64),
         kind: u8,
         item: &[u8],
-    ) -> &mut Batch {
+    ) -> Result<&mut Batch, Malformed> {
         let at = *channel.batch.get_or_insert_with(|| {
             self.streams.push(place.0);
             self.streams.len() - 1
@@ -93,7 +94,7 @@ impl Staged {
             batch.first = place.1;
         }
         if let Stream::Trades(_) = place.0 {
-            let (_, terms) = decode_prefix::<(MarketId, TradeSeq)>(item).expect(FEED);
+            let (_, terms) = decode_prefix::<(MarketId, TradeSeq)>(item)?;
             batch.frames.extend_from_slice(terms);
         } else {
             frame::put_with(&mut batch.frames, |out| {
@@ -102,8 +103,8 @@ impl Staged {
             });
         }
         batch.ends.push(batch.frames.len());
-        self.is_torn |= batch.last() != place.1;
-        batch
+        self.is_torn |= batch.first.wrapping_add(batch.ends.len() as u64 - 1) != place.1;
+        Ok(batch)
     }
 }
 
@@ -122,12 +123,30 @@ impl Shard {
 
     pub(super) fn stage(&mut self, chunk: Chunk) {
         self.recent.add(&chunk, self.settings.recent_bytes_max);
+        self.staged.is_torn |= self.sort(&chunk).is_err();
+        match chunk.close {
+            Some(head) if self.staged.is_torn => self.start_feed(head.id.next()),
+            Some(head) => self.publish(head),
+            None => {}
+        }
+    }
+
+    /// Forgets what was staged of the open block.
+    pub(super) fn retract(&mut self) {
+        self.recent.drop_open();
+        for stream in std::mem::take(&mut self.staged).streams {
+            self.streams.unstage(stream);
+        }
+    }
+
+    /// Nobody has vouched for these bytes yet, so they may be anything.
+    fn sort(&mut self, chunk: &Chunk) -> Result<(), Malformed> {
         let mut sample = None;
         for item in chunk.updates.raw() {
-            let stream = Stream::Account(decode_prefix(item).expect(FEED).0);
+            let stream = Stream::Account(decode_prefix(item)?.0);
             let Some(channel) = self.streams.channel(stream) else { continue };
-            let Update { head, events } = decode(item).expect(FEED);
-            let batch = self.staged.add(channel, (stream, head.seq.0), 0, item);
+            let Update { head, events } = decode(item)?;
+            let batch = self.staged.add(channel, (stream, head.seq.0), 0, item)?;
             if let Some(answer) = head.answer {
                 batch.answers.push((head.seq.0, answer.id));
                 sample = sample
@@ -141,20 +160,16 @@ impl Shard {
         }
         let books = chunk.books.raw().map(|item| (2, item));
         for (kind, item) in chunk.trades.raw().map(|item| (1, item)).chain(books) {
-            let place = place_of(kind, item);
+            let place = place_of(kind, item)?;
             if let Some(channel) = self.streams.channel(place.0) {
-                self.staged.add(channel, place, kind, item);
+                self.staged.add(channel, place, kind, item)?;
             }
         }
         let is_followed =
             |it: &NotRun| self.streams.channels.contains_key(&Stream::Account(it.account));
-        self.staged.not_run.extend(chunk.not_run.into_iter().filter(is_followed));
+        self.staged.not_run.extend(chunk.not_run.iter().copied().filter(is_followed));
         sample.and_then(|(conn, account, id)| self.time_execution(conn, account, id));
-        match chunk.close {
-            Some(head) if self.staged.is_torn => self.start_feed(head.id.next()),
-            Some(head) => self.publish(head),
-            None => {}
-        }
+        Ok(())
     }
 
     fn time_execution(&mut self, conn: ConnId, account: AccountId, id: RequestId) -> Option<()> {

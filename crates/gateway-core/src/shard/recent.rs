@@ -34,7 +34,7 @@ impl Block {
             let mut rest = &run.bytes()[..];
             while let Ok((item, tail)) = decode_prefix::<&[u8]>(rest) {
                 let at = (run.bytes().len() - rest.len()) as u32;
-                index.push((place_of((number % 3) as u8, item).0, number, at));
+                index.push((place_of((number % 3) as u8, item).expect(FEED).0, number, at));
                 rest = tail;
             }
         }
@@ -56,20 +56,20 @@ impl Block {
 
     fn seq(&self, entry: &Entry) -> u64 {
         let (kind, item) = self.item(entry);
-        place_of(kind, item).1
+        place_of(kind, item).expect(FEED).1
     }
 }
 
-pub(super) const FEED: &str = "a replica's feed is well formed";
+const FEED: &str = "a block that replicas vouch for is well formed";
 
 /// The stream and number of an encoded item. `kind` is its position in [`StreamItem`].
-pub(super) fn place_of(kind: u8, item: &[u8]) -> (Stream, u64) {
-    let ((owner, seq), _) = decode_prefix::<(u32, u64)>(item).expect(FEED);
-    match kind {
+pub(super) fn place_of(kind: u8, item: &[u8]) -> Result<(Stream, u64), Malformed> {
+    let ((owner, seq), _) = decode_prefix::<(u32, u64)>(item)?;
+    Ok(match kind {
         0 => (Stream::Account(AccountId(owner)), seq),
         1 => (Stream::Trades(MarketId(owner as u16)), seq),
         _ => (Stream::Book(MarketId(owner as u16)), seq),
-    }
+    })
 }
 
 pub(super) enum Recalled {
@@ -99,6 +99,10 @@ impl Recent {
         while self.bytes > bytes_max || self.blocks.len() > BLOCKS_MAX {
             self.bytes -= self.blocks.pop_front().map_or(0, |block| block.bytes());
         }
+    }
+
+    pub fn drop_open(&mut self) {
+        self.open = Block::default();
     }
 
     /// Looks for a stream's items above `cursor`, and takes the work from `budget`.

@@ -6,6 +6,12 @@ use kestrel_types::{client_wire::*, *};
 use smallvec::SmallVec;
 use std::time::Duration;
 
+/// Requests wait this long for a second replica before that counts as overload after all: the
+/// leader may simply be faster than every other replica.
+const SECOND_WAIT_MAX: Duration = Duration::from_secs(5);
+/// A leader without lag has executed a request, and closed its block, this long after it came.
+const EXECUTED_AFTER: Duration = Duration::from_millis(2 * BLOCK_MS);
+
 /// A decoded [`ToGateway::Request`].
 pub(super) struct Incoming<'a> {
     pub seq: u64,
@@ -66,7 +72,7 @@ impl Shard {
     }
 
     fn has_room(&self, urgent: bool, own_ops: u64) -> bool {
-        let oldest = self.in_flight.oldest().map_or(self.now, |flight| flight.admitted);
+        let oldest = self.in_flight.oldest_load().map_or(self.now, |flight| flight.admitted);
         let lag = Duration::from_millis(self.route.lag_ms.into());
         let load = Load {
             age: self.now.saturating_sub(oldest).max(lag),
@@ -74,6 +80,18 @@ impl Shard {
             ops_if_all_alike: own_ops * self.connections.all.len() as u64,
         };
         self.admission.admits(&self.settings, self.now, load)
+    }
+
+    /// Counts as finished what the leader must have executed, while no second replica has.
+    pub(super) fn excuse_executed(&mut self) {
+        let waited = |flight: &Flight| self.now.saturating_sub(flight.admitted);
+        let is_brief = self.in_flight.oldest().is_some_and(|it| waited(it) < SECOND_WAIT_MAX);
+        if self.route.awaits_second && is_brief {
+            let executed = EXECUTED_AFTER + Duration::from_millis(self.route.lag_ms.into());
+            while let Some(ops) = self.in_flight.excuse(|flight| waited(flight) >= executed) {
+                self.admission.finished(ops);
+            }
+        }
     }
 
     fn refuse(&mut self, conn: ConnId, seq: u64, why: Refusal) {
@@ -138,8 +156,11 @@ impl Shard {
 
     /// The log has shown a request's fate, so it needs no more forwarding. False if that is old news.
     pub(super) fn land(&mut self, ticket: Ticket) -> bool {
+        let is_load = self.in_flight.is_load(ticket);
         let Some(flight) = self.release(ticket) else { return false };
-        self.admission.finished(flight.ops);
+        if is_load {
+            self.admission.finished(flight.ops);
+        }
         self.stats.acknowledge.record(self.now.saturating_sub(flight.admitted));
         true
     }

@@ -86,6 +86,15 @@ impl Streams {
         }
     }
 
+    /// Notes that a stream's staged items were dropped.
+    pub fn unstage(&mut self, stream: Stream) {
+        let channel = self.channels.get_mut(&stream).expect("a staged channel stays");
+        channel.batch = None;
+        if channel.followers.is_empty() {
+            self.channels.remove(&stream);
+        }
+    }
+
     pub fn leave(&mut self, stream: Stream, conn: ConnId) {
         let Some(channel) = self.channels.get_mut(&stream) else { return };
         channel.followers.retain(|follower| follower.conn != conn);

@@ -4,14 +4,13 @@
 //! Those whose blocks keep arriving late, as from another site, come after the rest. A gateway
 //! takes another's feed whenever that is quicker, and goes back to its own when it can.
 
-use super::{Link, Uplink, UplinkEffect, merge::Place};
-use crate::ToShard;
+use super::{Link, Uplink, merge::Place};
 use kestrel_types::{node_wire::ToReplica, *};
 use std::{cmp::Reverse, time::Duration};
 
 /// How long a feed may lack a block that another replica has closed.
 const BEHIND_MAX: Duration = Duration::from_millis(80);
-/// How long a replica is passed over after it could not give the feed.
+/// How long a replica is passed over after it could not give the feed, or vouched for another.
 const SHUN: Duration = Duration::from_millis(500);
 /// How long every replica must fail to give the open block before the feed skips ahead.
 const LOST_AFTER: Duration = Duration::from_millis(200);
@@ -22,6 +21,8 @@ const DELAY_BLOCKS: u32 = 20;
 /// A replica is far once its delay is this much over the least of any follower, and near again
 /// at half of it.
 const FAR: Duration = Duration::from_millis(10);
+/// While more than this waits for a block's vouches, the rest is left with the replicas.
+const HELD_BYTES_MAX: usize = 256 << 20;
 
 /// One link's part in the feed.
 #[derive(Debug, Default)]
@@ -35,6 +36,8 @@ pub(super) struct Source {
     /// The block that it last could not give, and since when.
     lacks: Option<(Option<BlockId>, Duration)>,
     shunned_until: Duration,
+    /// When it last had a part in a block that came wrong.
+    suspected_at: Option<Duration>,
     /// How long after the first replica this one is heard to have executed a block, on average.
     delay: Duration,
     is_far: bool,
@@ -62,8 +65,7 @@ impl Uplink {
             Ok(block) if open.is_none_or(|open| block <= open) => {
                 (source.place, source.lacks) = (Some(Place::start_of(block)), None);
                 if open.is_none() {
-                    self.merged = source.place;
-                    self.effects.push_back(UplinkEffect::Broadcast(ToShard::FeedStart(block)));
+                    self.start_feed(block);
                 }
             }
             _ => self.feed_failed(now, node),
@@ -76,24 +78,41 @@ impl Uplink {
         if chunk.block != source.block {
             return self.feed_failed(now, node);
         }
-        if let Some(chunk) = merged.merge(source, chunk) {
-            self.head = chunk.close.or(self.head);
-            self.effects.push_back(UplinkEffect::Broadcast(ToShard::Chunk(chunk)));
+        if let (Some(chunk), Some(gate)) = (merged.merge(source, chunk), &mut self.gate) {
+            gate.push(chunk);
+            self.release(now);
         }
     }
 
     fn feed_failed(&mut self, now: Duration, node: NodeId) {
-        self.unfollow(node);
+        self.shun(now, node);
         let open = self.open_block();
         if let Some(link) = self.links.get_mut(&node) {
             link.source.lacks.take_if(|(block, _)| *block != open);
             link.source.lacks.get_or_insert((open, now));
+        }
+    }
+
+    pub(super) fn shun(&mut self, now: Duration, node: NodeId) {
+        self.unfollow(node);
+        if let Some(link) = self.links.get_mut(&node) {
             link.source.shunned_until = now + SHUN;
         }
     }
 
-    fn unfollow(&mut self, node: NodeId) {
+    pub(super) fn suspect(&mut self, now: Duration, node: NodeId) {
+        self.unfollow(node);
         if let Some(link) = self.links.get_mut(&node) {
+            link.source.suspected_at = Some(now);
+        }
+    }
+
+    fn unfollow_all(&mut self) {
+        self.sources().collect::<Vec<_>>().into_iter().for_each(|node| self.unfollow(node));
+    }
+
+    fn unfollow(&mut self, node: NodeId) {
+        if let Some(link) = self.links.get_mut(&node).filter(|link| link.source.wanted) {
             (link.source.wanted, link.source.place, link.source.chasing) = (false, None, None);
             self.send(node, ToReplica::Unfollow);
         }
@@ -142,13 +161,19 @@ impl Uplink {
     }
 
     /// The best replica whose feed is not taken: level, and then first in rank.
+    ///
+    /// A block that came wrong is taken from those that vouch for it, each in turn: even a replica
+    /// with the right digest may send other bytes.
     fn spare_source(&self, now: Duration) -> Option<(NodeId, BlockId)> {
-        let spare = self.links.iter().filter(|(_, link)| {
-            link.serves(now) && !link.source.wanted && now >= link.source.shunned_until
+        let spare = self.links.iter().filter(|(node, link)| {
+            let is_free = !link.source.wanted && now >= link.source.shunned_until;
+            link.serves(now) && is_free && !self.dissents(**node)
         });
         let newest = spare.clone().map(|(_, link)| link.pulse.executed.number.0).max()?;
         let best = spare.max_by_key(|(node, link)| {
-            (link.pulse.executed.number.0 + 1 >= newest, Reverse(self.rank(now, **node)))
+            let trust = || (self.has_vouched(**node), Reverse(link.source.suspected_at));
+            let is_level = link.pulse.executed.number.0 + 1 >= newest;
+            (self.is_retaking.then(trust), is_level, Reverse(self.rank(now, **node)))
         });
         best.map(|(node, link)| (*node, link.pulse.executed))
     }
@@ -190,31 +215,43 @@ impl Uplink {
                 self.replace(now, node, spare);
             }
         }
-        self.skip_ahead_if_lost(now, newest);
-        // The first feed decides where the merged one starts.
-        let wanted = if self.merged.is_some() { self.settings.feeds } else { 1 };
+        if self.is_unvouchable(now) || self.is_lost(now) {
+            self.skip_ahead(now);
+        }
+        if self.gate.as_ref().is_some_and(|gate| gate.held_bytes() > HELD_BYTES_MAX) {
+            return self.unfollow_all();
+        }
+        // The first feed decides where the merged one starts. And only a block that comes from one
+        // feed shows which was wrong.
+        let merges = self.merged.is_some() && !self.is_retaking;
+        let wanted = if merges { self.settings.feeds } else { 1 };
         while self.links.values().filter(|link| link.source.wanted).count() < wanted {
             let Some((spare, _)) = self.spare_source(now) else { break };
             self.follow(spare);
         }
-        if self.merged.is_some() {
+        if merges {
             self.spread(now, newest);
         }
     }
 
-    /// Starts the feed afresh if every replica that is past the open block has failed to give it.
-    fn skip_ahead_if_lost(&mut self, now: Duration, newest: BlockId) {
-        let Some(open) = self.open_block().filter(|open| *open <= newest) else { return };
-        let mut past = self.links.values().filter(|it| it.serves(now) && it.pulse.executed >= open);
+    /// Whether every replica that is past the open block has failed to give it.
+    fn is_lost(&self, now: Duration) -> bool {
+        let Some(open) = self.open_block() else { return false };
+        let past = self.links.iter().filter(|(node, link)| {
+            link.serves(now) && link.pulse.executed >= open && !self.dissents(**node)
+        });
         let has_failed = |(block, at)| block == Some(open) && now >= at + LOST_AFTER;
-        if past.all(|link| link.source.lacks.is_some_and(has_failed)) {
-            let sources = self.sources().collect::<Vec<_>>();
-            sources.into_iter().for_each(|node| self.unfollow(node));
-            self.links
-                .values_mut()
-                .for_each(|link| (link.source.lacks, link.source.shunned_until) = (None, now));
-            self.merged = None;
+        let mut lacks = past.map(|(_, link)| link.source.lacks).peekable();
+        lacks.peek().is_some() && lacks.all(|lack| lack.is_some_and(has_failed))
+    }
+
+    /// Starts the feed afresh. Clients resume from the archives.
+    fn skip_ahead(&mut self, now: Duration) {
+        self.unfollow_all();
+        for Link { source, .. } in self.links.values_mut() {
+            (source.lacks, source.shunned_until) = (None, now);
         }
+        (self.merged, self.gate) = (None, None);
     }
 
     pub(super) fn sources(&self) -> impl Iterator<Item = NodeId> {
@@ -225,7 +262,7 @@ impl Uplink {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Settings;
+    use crate::{Settings, UplinkEffect};
     use kestrel_types::node_wire::{FromReplica, Pulse};
 
     /// The replicas up to a number serve, one leads, and those from a number on are 15 ms later.

@@ -1,6 +1,6 @@
 //! Makes one feed out of several that cut the same blocks into different pieces.
 //!
-//! All replicas put out the same items in the same order, so a place in a block is four counts.
+//! Sound replicas put out the same items in the same order, so a place in a block is four counts.
 //! Of each piece, only what lies beyond the merged place is passed on. Feeds can therefore overlap,
 //! stall or restart at the open block, and shards never notice.
 
@@ -44,12 +44,7 @@ impl Place {
                 *self = *source;
             }
         }
-        let is_empty = chunk.updates.is_empty()
-            && chunk.trades.is_empty()
-            && chunk.books.is_empty()
-            && chunk.not_run.is_empty()
-            && chunk.close.is_none();
-        (is_current && !is_empty).then_some(chunk)
+        (is_current && !chunk.is_empty()).then_some(chunk)
     }
 }
 

@@ -1,8 +1,12 @@
 //! The half of a gateway that faces the replicas.
 
-mod asks;
+mod controls;
 mod feeds;
+mod gate;
 mod merge;
+mod queries;
+mod release;
+mod vouches;
 
 use crate::{Leadership, Route, Settings, ToShard, ToUplink};
 use kestrel_types::{client_wire::ClusterStatus, node_wire::*, *};
@@ -29,6 +33,7 @@ struct Link {
     pulse: Pulse,
     heard: Duration,
     source: feeds::Source,
+    is_sole_voter: bool,
     failed_query_at: Option<Duration>,
     status: Option<ReplicaStatus>,
     status_due: Duration,
@@ -45,7 +50,8 @@ impl Link {
     }
 }
 
-/// Finds the leader, makes one feed out of the replicas' feeds, and routes queries.
+/// Finds the leader, makes one feed out of the replicas' feeds, and routes queries. It passes on
+/// only what two replicas agree on, unless the cluster has a single voter.
 #[derive(Debug)]
 pub struct Uplink {
     id: u32,
@@ -58,11 +64,19 @@ pub struct Uplink {
     /// When a leader was last heard.
     led_at: Duration,
     merged: Option<merge::Place>,
+    /// There while `merged` is, and no further on.
+    gate: Option<gate::Gate>,
+    vouches: vouches::Tally,
+    /// Whether the gate's block came wrong, and is being taken again.
+    is_retaking: bool,
+    /// Since when replicas have agreed on a later block than the gate's, but not on that.
+    overtaken_at: Option<Duration>,
     feeds_stay_until: Duration,
     /// Up to when the replicas' delays have been counted.
     timed_at: Duration,
     head: Option<BlockHead>,
-    asks: BTreeMap<u64, asks::Ask>,
+    asks: BTreeMap<u64, controls::Ask>,
+    inquiries: BTreeMap<u64, queries::Inquiry>,
     last_ask: u64,
     effects: VecDeque<UplinkEffect>,
 }
@@ -79,10 +93,15 @@ impl Uplink {
             target: None,
             led_at: now,
             merged: None,
+            gate: None,
+            vouches: vouches::Tally::default(),
+            is_retaking: false,
+            overtaken_at: None,
             feeds_stay_until: now,
             timed_at: now,
             head: None,
             asks: BTreeMap::new(),
+            inquiries: BTreeMap::new(),
             last_ask: 0,
             effects: VecDeque::new(),
         }
@@ -97,6 +116,7 @@ impl Uplink {
     pub fn link_up(&mut self, now: Duration, node: NodeId) {
         self.link_down(now, node);
         self.links.insert(node, Link::default());
+        self.ask_for_vouches(node);
     }
 
     /// A link is gone, with whatever was under way on it.
@@ -105,6 +125,7 @@ impl Uplink {
             self.target.take_if(|(leader, _)| *leader == node);
             self.effects
                 .retain(|effect| !matches!(effect, UplinkEffect::Send(to, _) if *to == node));
+            self.forget_queries_to(node);
             self.tick(now);
         }
     }
@@ -123,6 +144,7 @@ impl Uplink {
             }
             FromReplica::Feed(start) => self.feed_started(now, node, start),
             FromReplica::Chunk(chunk) => self.chunk(now, node, chunk),
+            FromReplica::Vouches(vouches) => self.vouched(now, node, vouches),
             FromReplica::Reply { id, result } => self.replied(now, node, id, result),
             FromReplica::Controlled { id, result } => self.controlled(node, id, result),
             FromReplica::Compressed(_) => self.link_down(now, node),
@@ -156,7 +178,8 @@ impl Uplink {
     pub fn tick(&mut self, now: Duration) {
         self.tend_route(now);
         self.tend_feeds(now);
-        self.tend_asks(now);
+        self.tend_queries(now);
+        self.tend_controls(now);
     }
 
     /// The next thing to do.
@@ -190,7 +213,7 @@ impl Uplink {
     }
 
     fn tend_route(&mut self, now: Duration) {
-        let mut route = self.route;
+        let mut route = Route { awaits_second: false, ..self.route };
         if let Some(node) = self.leader(now) {
             let Link { pulse, heard, .. } = self.links[&node];
             if self.target.replace((node, pulse.term)) != Some((node, pulse.term)) {
@@ -198,6 +221,7 @@ impl Uplink {
             }
             self.led_at = heard;
             (route.leadership, route.lag_ms) = (Leadership::Led, pulse.lag_ms / 100 * 100);
+            route.awaits_second = self.awaits_second(now, node);
         } else if now < self.led_at + self.settings.hold {
             route.leadership = Leadership::Electing;
         } else {

@@ -5,13 +5,17 @@ mod rig;
 mod rights;
 mod streams;
 mod venue;
+mod vouching;
 
 use kestrel_gateway_core::Settings;
 use kestrel_types::{client_wire::*, *};
 use rand::Rng;
 use rig::*;
+use venue::Wrong;
 
 const USERS: usize = 4;
+const WRONG: [Wrong; 5] =
+    [Wrong::Output, Wrong::Feed, Wrong::Garbage, Wrong::NotRun, Wrong::Replies];
 
 fn disturb(rig: &mut Rig) {
     let (user, node) = (rig.rng.random_range(0..USERS), NODES[rig.rng.random_range(0..3)]);
@@ -63,8 +67,10 @@ fn every_answer_is_true_and_every_stream_whole_whatever_fails() {
                 if account == 1 { Updates::AnswersOnly } else { Updates::After(UpdateSeq(0)) };
             rig.add(session(account, 0, updates));
         }
+        let wrong = WRONG.get(seed as usize % 7).copied();
         for _ in 0..600 {
             disturb(&mut rig);
+            rig.replicas.get_mut(&NODES[seed as usize / 9 % 3]).unwrap().wrong = wrong;
             rig.run_ms(10);
         }
         heal(&mut rig);

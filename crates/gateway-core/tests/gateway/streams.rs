@@ -134,14 +134,17 @@ fn the_archive_is_asked_only_for_what_the_gateway_no_longer_has() {
     rig.run_ms(500);
     let history = rig.venue.history(ACCOUNT);
     assert_eq!(rig.users[user].updates(), history);
-    assert!((1..history.len() / 8).contains(&rig.venue.items_read.get()));
+    let most_read = rig.replicas.values().map(|replica| replica.items_read).max().unwrap();
+    assert!((1..history.len() / 8).contains(&most_read));
 }
 
 #[test]
 fn a_read_that_one_replica_fails_goes_to_another() {
-    for sound in NODES {
+    for failing in NODES {
         let mut rig = Rig::new(1, Settings { recent_bytes_max: 0, ..Settings::default() });
-        rig.replicas.iter_mut().for_each(|(node, replica)| replica.fails_queries = *node != sound);
+        rig.replicas
+            .iter_mut()
+            .for_each(|(node, replica)| replica.fails_queries = *node == failing);
         emit_for_ms(&mut rig, 200);
         let user = rig.add(session(1, 0, Updates::After(UpdateSeq(0))));
         rig.run_ms(2_000);

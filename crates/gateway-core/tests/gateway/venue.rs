@@ -1,15 +1,54 @@
 //! A toy venue, and replicas that serve it, each at its own pace and in its own pieces.
 
-use kestrel_types::{node_wire::*, *};
+use kestrel_types::{codec::Packed, node_wire::*, *};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 #[derive(Default)]
 struct Block {
     head: BlockHead,
     updates: Vec<Update>,
     not_run: Vec<NotRun>,
+}
+
+/// How a replica is wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wrong {
+    /// It puts out other updates, and vouches for them.
+    Output,
+    /// It vouches for the right updates, but sends others.
+    Feed,
+    /// It vouches for the right updates, but sends bytes that are none.
+    Garbage,
+    /// It leaves out each block's requests that did not run, and vouches for that.
+    NotRun,
+    /// Its replies are wrong, and its keys those of others.
+    Replies,
+}
+
+impl Block {
+    /// Some of the block's items, as a replica has them.
+    fn piece(&self, updates: Range<usize>, not_run: Range<usize>, wrong: Option<Wrong>) -> Chunk {
+        let mut updates = self.updates[updates].to_vec();
+        if matches!(wrong, Some(Wrong::Output | Wrong::Feed)) {
+            updates.iter_mut().for_each(|update| update.events.push(Event::KeyRevoked(KeyId(0))));
+        }
+        let updates = match wrong {
+            Some(Wrong::Garbage) => Packed::from_bytes(b"\x01\xff".repeat(updates.len()).into()),
+            _ => updates.iter().collect(),
+        };
+        let not_run = if wrong == Some(Wrong::NotRun) { 0..0 } else { not_run };
+        let not_run = self.not_run[not_run].into();
+        Chunk { block: self.head.id, updates, not_run, ..Chunk::default() }
+    }
+
+    fn digest(&self, wrong: Option<Wrong>) -> BlockDigest {
+        let wrong = wrong.filter(|it| matches!(it, Wrong::Output | Wrong::NotRun));
+        let whole = self.piece(0..self.updates.len(), 0..self.not_run.len(), wrong);
+        BlockDigest::of(&[Chunk { close: Some(self.head), ..whole }]).unwrap()
+    }
 }
 
 /// Every account has keys 0 and 1. A request does nothing but get its answer, or revoke a key.
@@ -26,8 +65,6 @@ pub struct Venue {
     pub feed_floor: BlockId,
     /// Updates up to this number are in no archive any more.
     pub archive_floor: u64,
-    /// Items that the archive has been made to read.
-    pub items_read: std::cell::Cell<usize>,
 }
 
 pub fn secret(account: AccountId, key: KeyId) -> kestrel_client::SigningKey {
@@ -46,7 +83,6 @@ impl Venue {
             revoked: BTreeSet::new(),
             feed_floor: BlockId::FIRST,
             archive_floor: 0,
-            items_read: Default::default(),
         }
     }
 
@@ -101,10 +137,6 @@ impl Venue {
         closed.map(|(block, update)| (self.blocks[*block].head, update.clone())).collect()
     }
 
-    fn head(&self) -> BlockHead {
-        self.open().checked_sub(1).map_or(BlockHead::default(), |last| self.blocks[last].head)
-    }
-
     fn answer(&self, query: Query) -> Result<Reply, QueryError> {
         Ok(match query {
             Query::Key { account: Some(account), key } => {
@@ -127,7 +159,6 @@ impl Venue {
             Query::History { after, .. } if after < self.archive_floor => Err(QueryError::TooOld)?,
             Query::History { stream: Stream::Account(of), after, limit } => {
                 let page = self.history(of).into_iter().skip(after as usize).take(limit as usize);
-                self.items_read.set(self.items_read.get() + page.len());
                 Reply::History(page.map(|(head, it)| (head, StreamItem::Update(it))).collect())
             }
             Query::FirstAnswer(lead) if lead.first.0 <= self.archive_floor => {
@@ -148,6 +179,20 @@ impl Venue {
 pub struct Replica {
     pub is_frozen: bool,
     pub fails_queries: bool,
+    pub is_sole_voter: bool,
+    pub wrong: Option<Wrong>,
+    /// It closes no block from this one on, but is alive.
+    pub stalled_at: Option<BlockId>,
+    /// It vouches for no block before this one.
+    pub skipped_before: BlockId,
+    /// Its archive lacks the updates up to this number.
+    pub archive_floor: u64,
+    /// Items that its archive has been made to read.
+    pub items_read: usize,
+    /// The most items that it puts in a page of history, if fewer than asked for.
+    pub page_max: Option<u32>,
+    /// The next block to vouch for.
+    vouches: Option<usize>,
     pub inbox: VecDeque<ToReplica>,
     pub outbox: VecDeque<FromReplica>,
     /// The block, and how many of its updates and of its requests not run have been sent.
@@ -165,47 +210,78 @@ impl Replica {
                 ToReplica::Follow { from } => {
                     let from = from.unwrap_or(venue.open_id());
                     let at = venue.blocks.iter().position(|block| block.head.id == from);
-                    self.feed = at.filter(|_| from >= venue.feed_floor).map(|at| (at, 0, 0));
+                    let floor = venue.feed_floor.max(self.skipped_before);
+                    self.feed = at.filter(|_| from >= floor).map(|at| (at, 0, 0));
                     let start = self.feed.map(|_| from).ok_or(QueryError::TooOld);
                     self.outbox.push_back(FromReplica::Feed(start));
                 }
                 ToReplica::Unfollow => self.feed = None,
-                ToReplica::Query { id, at_least, query } => {
+                ToReplica::Vouch { from } => {
+                    let is_before = |block: &Block| block.head.id < from.unwrap_or(venue.open_id());
+                    self.vouches = Some(venue.blocks.partition_point(is_before));
+                }
+                ToReplica::Query { id, at_least, query, .. } => {
                     self.queries.push((id, at_least, query))
                 }
                 ToReplica::Forward { .. } | ToReplica::Control { .. } => {}
             }
         }
-        let head = venue.head();
-        for (id, _, query) in self.queries.extract_if(.., |(_, at_least, _)| *at_least <= head.id) {
-            let result = if self.fails_queries {
-                Err(QueryError::Unavailable)
-            } else {
-                venue.answer(query).map(|reply| (head, reply))
-            };
+        let is_executed = |block: &Block| self.stalled_at.is_none_or(|at| block.head.id < at);
+        let open = venue.blocks[..venue.open()].partition_point(is_executed);
+        let head = venue.blocks[..open].last().map(|block| block.head).unwrap_or_default();
+        let is_due = |(_, at_least, _): &mut (_, BlockId, _)| *at_least <= head.id;
+        for (id, _, query) in self.queries.extract_if(.., is_due).collect::<Vec<_>>() {
+            let result = self.answer(venue, query).map(|reply| (head, reply));
             self.outbox.push_back(FromReplica::Reply { id, result });
         }
-        while self.send_piece(venue, rng) {}
+        if let Some(from) = self.vouches {
+            let blocks = venue.blocks[from.min(open)..open].iter();
+            let own = blocks.filter(|block| block.head.id >= self.skipped_before);
+            let digests = own.map(|block| (block.head.id, block.digest(self.wrong))).collect();
+            let vouches = Vouches { is_sole_voter: self.is_sole_voter, digests };
+            self.outbox.push_back(FromReplica::Vouches(vouches));
+            self.vouches = Some(from.max(open));
+        }
+        while self.send_piece(venue, open, rng) {}
         let pulse = Pulse { term, leads, serves: true, executed: head.id, lag_ms: 0 };
         self.outbox.push_back(FromReplica::Pulse(pulse));
     }
 
-    fn send_piece(&mut self, venue: &Venue, rng: &mut ChaCha8Rng) -> bool {
-        let Some((at, updates, not_run)) = self.feed else { return false };
+    fn answer(&mut self, venue: &Venue, mut query: Query) -> Result<Reply, QueryError> {
+        match &mut query {
+            _ if self.fails_queries => return Err(QueryError::Unavailable),
+            Query::History { after, .. } if *after < self.archive_floor => Err(QueryError::TooOld)?,
+            Query::History { limit, .. } => *limit = self.page_max.unwrap_or(*limit),
+            _ => {}
+        }
+        let mut reply = venue.answer(query)?;
+        if let Reply::History(page) = &reply {
+            self.items_read += page.len();
+        }
+        if self.wrong == Some(Wrong::Replies) {
+            match &mut reply {
+                Reply::Key(key) => key.id.0 ^= 1,
+                Reply::History(page) => page.iter_mut().for_each(|(head, _)| head.count += 1),
+                Reply::FirstAnswer(answer) => *answer = None,
+                _ => return Err(QueryError::Rejected(Reject::UnknownAccount)),
+            }
+        }
+        Ok(reply)
+    }
+
+    fn send_piece(&mut self, venue: &Venue, open: usize, rng: &mut ChaCha8Rng) -> bool {
+        let Some((at, updates, not_run)) = self.feed.filter(|it| it.0 <= open) else {
+            return false;
+        };
         let block = &venue.blocks[at];
         let to_update = rng.random_range(updates..=block.updates.len());
         let to_not_run = rng.random_range(not_run..=block.not_run.len());
         let is_whole = (to_update, to_not_run) == (block.updates.len(), block.not_run.len());
-        let close = (is_whole && at < venue.open()).then_some(block.head);
-        self.outbox.push_back(FromReplica::Chunk(Chunk {
-            block: block.head.id,
-            updates: block.updates[updates..to_update].iter().collect(),
-            not_run: block.not_run[not_run..to_not_run].into(),
-            close,
-            ..Chunk::default()
-        }));
+        let close = (is_whole && at < open).then_some(block.head);
+        let piece = block.piece(updates..to_update, not_run..to_not_run, self.wrong);
+        self.outbox.push_back(FromReplica::Chunk(Chunk { close, ..piece }));
         self.feed =
             Some(if close.is_some() { (at + 1, 0, 0) } else { (at, to_update, to_not_run) });
-        at < venue.open()
+        at < open
     }
 }

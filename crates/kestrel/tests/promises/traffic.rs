@@ -70,7 +70,8 @@ impl Venue {
         let address = &self.cluster.config().replica(id).unwrap().address;
         let (mut reader, mut writer) = self.cluster.linker().connect(id, address).await.unwrap();
         let query = Query::History { stream: Stream::Trades(MARKET), after: 0, limit: PAGE_MAX };
-        writer.send(&ToReplica::Query { id: 0, at_least: BlockId::FIRST, query }).await.unwrap();
+        let (at_least, finish_at) = Default::default();
+        writer.send(&ToReplica::Query { id: 0, at_least, finish_at, query }).await.unwrap();
         loop {
             if let FromReplica::Reply { result, .. } = reader.receive().await.unwrap() {
                 let Ok((_, Reply::History(trades))) = result else { panic!("{result:?}") };

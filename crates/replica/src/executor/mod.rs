@@ -34,8 +34,9 @@ pub(crate) enum ToExecutor {
     /// Answers [`crate::orderer::ToOrderer::Want`] for this index.
     Committed(u64, Batch),
     Trial(TrialOrder),
-    Query(Caller, BlockId, Box<Query>),
-    Computed(Caller, Box<DryRun>),
+    /// The first block to answer it at, and in the box the first to settle a dry run at.
+    Query(Caller, BlockId, Box<(Query, BlockId)>),
+    Computed(Caller, Box<DryRun>, BlockId),
     Fault(Caller, Fault),
     Diverged,
 }
@@ -55,6 +56,7 @@ struct Running {
 struct Faults {
     stalled_until: Duration,
     skip_requests: bool,
+    mishears_until: Duration,
     await_settling: Vec<Caller>,
 }
 
@@ -188,6 +190,15 @@ impl Executor {
                     world.elapsed().saturating_add(Duration::from_millis(for_ms));
             }
             Fault::SkipRequests => self.faults.skip_requests = true,
+            Fault::WrongState => match &mut self.running {
+                Some(running) => running.machine.corrupt(self.config.id().0),
+                None => return caller.controlled(world, Err("it has no state".into())),
+            },
+            Fault::WrongOutput => world.send(ToPublisher::Spoil(self.config.id())),
+            Fault::WrongReplies { for_ms } => {
+                self.faults.mishears_until =
+                    world.elapsed().saturating_add(Duration::from_millis(for_ms));
+            }
             Fault::Isolate { .. } | Fault::WrongClock { .. } => unreachable!("not the executor's"),
         }
         caller.controlled(world, Ok(ControlReply::Done));
@@ -208,7 +219,10 @@ impl Logic for Executor {
                 }
             }
             ToExecutor::Trial(order) => self.trial = Some(Trying::new(order)),
-            ToExecutor::Query(caller, at_least, query) => {
+            ToExecutor::Query(caller, at_least, mut query) => {
+                if world.elapsed() < self.faults.mishears_until {
+                    query.0 = crate::wrong::mishear(query.0);
+                }
                 let serves = self.board.lock().serves();
                 match self.running.as_ref().filter(|_| serves) {
                     Some(it) => {
@@ -217,8 +231,9 @@ impl Logic for Executor {
                     None => caller.reply(world, Err(QueryError::Unavailable)),
                 }
             }
-            ToExecutor::Computed(caller, run) => {
-                self.queries.computed(caller, run, world.elapsed())
+            ToExecutor::Computed(caller, run, finish_at) => {
+                let head = self.running.as_ref().map(|it| it.machine.head().id).unwrap_or_default();
+                self.queries.computed(caller, run, finish_at, head, world.elapsed())
             }
             ToExecutor::Fault(caller, fault) => self.inject(caller, fault, world),
             ToExecutor::Diverged => {

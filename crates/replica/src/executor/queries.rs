@@ -14,7 +14,8 @@ const BUDGET: Duration = Duration::from_millis(10);
 const STEP_QUERIES_MAX: usize = 64;
 
 enum Question {
-    Query(Box<Query>),
+    /// With the first block to settle a dry run at.
+    Query(Box<(Query, BlockId)>),
     Computed(Box<DryRun>),
 }
 
@@ -39,30 +40,39 @@ impl Queries {
         &mut self,
         caller: Caller,
         at_least: BlockId,
-        query: Box<Query>,
+        query: Box<(Query, BlockId)>,
         head: BlockId,
         world: &mut dyn World,
     ) {
         if self.ready.len() + self.early.len() >= PARKED_MAX {
             return caller.reply(world, Err(QueryError::Busy));
         }
-        let queue = if at_least <= head { &mut self.ready } else { &mut self.early };
         let (question, deadline) = (Question::Query(query), world.elapsed() + PATIENCE);
-        queue.push_back(Parked { caller, at_least, question, deadline });
+        self.queue(Parked { caller, at_least, question, deadline }, head);
     }
 
-    pub fn computed(&mut self, caller: Caller, run: Box<DryRun>, now: Duration) {
+    pub fn computed(
+        &mut self,
+        caller: Caller,
+        run: Box<DryRun>,
+        at_least: BlockId,
+        head: BlockId,
+        now: Duration,
+    ) {
         self.dry_runs -= 1;
-        let (at_least, question) = (BlockId::default(), Question::Computed(run));
-        self.ready.push_back(Parked { caller, at_least, question, deadline: now + PATIENCE });
+        let question = Question::Computed(run);
+        self.queue(Parked { caller, at_least, question, deadline: now + PATIENCE }, head);
+    }
+
+    fn queue(&mut self, parked: Parked, head: BlockId) {
+        if parked.at_least <= head { &mut self.ready } else { &mut self.early }.push_back(parked);
     }
 
     /// Notes that a block has just ended.
     pub fn reached(&mut self, head: BlockId, now: Duration) {
         self.budget_ends = now + BUDGET;
         for parked in std::mem::take(&mut self.early) {
-            if parked.at_least <= head { &mut self.ready } else { &mut self.early }
-                .push_back(parked);
+            self.queue(parked, head);
         }
     }
 
@@ -102,14 +112,15 @@ impl Queries {
     fn answer_one(
         &mut self,
         caller: Caller,
-        query: Query,
+        (query, finish_at): (Query, BlockId),
         machine: &mut Machine,
         world: &mut dyn World,
     ) -> Result<Option<(BlockHead, Reply)>, QueryError> {
         let wanted = match query {
             Query::DryRun { .. } if self.dry_runs >= DRY_RUNS_MAX => return Err(QueryError::Busy),
             Query::DryRun { sender, call } => {
-                world.send(ComputeDryRun(caller, Box::new(machine.start_dry_run(sender, call)?)));
+                let run = Box::new(machine.start_dry_run(sender, call)?);
+                world.send(ComputeDryRun(caller, run, finish_at));
                 self.dry_runs += 1;
                 return Ok(None);
             }

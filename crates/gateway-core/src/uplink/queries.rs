@@ -1,0 +1,241 @@
+//! Puts each query to two replicas, and answers it exactly once, when two say the same.
+//!
+//! A replica can answer only for the block at which it stands. Two that are asked together mostly
+//! stand at the same one. If they did not, they are asked again for a block that none has reached,
+//! and each answers as it passes that block, however far apart they are.
+
+use super::{Uplink, UplinkEffect};
+use crate::ToShard;
+use kestrel_types::{node_wire::*, *};
+use std::{cmp::Reverse, time::Duration};
+
+const TIMEOUT: Duration = Duration::from_millis(QUERY_TIMEOUT_MS);
+/// For this long after a replica could not answer or was contradicted, queries go to others first.
+const PASS_OVER: Duration = Duration::from_secs(1);
+/// A replica that is more blocks behind than this is not counted on.
+const LAG_BLOCKS_MAX: u64 = 2;
+
+/// A shard's query that has no agreed answer yet.
+#[derive(Debug)]
+pub(super) struct Inquiry {
+    shard: usize,
+    token: u64,
+    query: Query,
+    deadline: Duration,
+    /// Replies and rejections, of all rounds.
+    answers: Vec<(NodeId, QueryResult)>,
+    /// Replicas whose archives do not reach back far enough.
+    too_old: Vec<NodeId>,
+    round: Round,
+}
+
+/// One attempt to get answers for the same block.
+#[derive(Debug, Default)]
+struct Round {
+    /// From 0.
+    number: u64,
+    started: Duration,
+    at_least: BlockId,
+    finish_at: BlockId,
+    asked: Vec<NodeId>,
+    awaited: Vec<NodeId>,
+    answered: usize,
+    /// Why a replica could not answer for now.
+    trouble: Option<QueryError>,
+}
+
+impl Inquiry {
+    /// Prepares to ask for a block beyond `newest`, and further beyond each time.
+    fn next_round(&mut self, now: Duration, newest: BlockId) {
+        let heads = self.answers.iter().filter_map(|(_, it)| Some(it.as_ref().ok()?.0.id));
+        let ahead = |block: BlockId, count| (0..count).fold(block, |block, _| block.next());
+        let number = self.round.number + 1;
+        let at_least = ahead(heads.fold(newest, BlockId::max), number);
+        // A dry run gets as long to compute as the slowest took.
+        let took = now.saturating_sub(self.round.started).as_millis() as u64;
+        let finish_at = ahead(at_least, took.div_ceil(BLOCK_MS));
+        self.round = Round { number, started: now, at_least, finish_at, ..Round::default() };
+    }
+
+    /// What to say when no replica is left to ask, of `replicas` in all.
+    fn failure(&self, witnesses: usize, replicas: usize) -> QueryError {
+        // `TooOld` is final. If one archive has the items, an absent replica may be the second.
+        let lacking = if self.answers.is_empty() {
+            witnesses
+        } else {
+            witnesses.max(replicas.saturating_sub(1))
+        };
+        match &self.round.trouble {
+            Some(trouble) => trouble.clone(),
+            None if self.too_old.len() >= lacking => QueryError::TooOld,
+            None => QueryError::Unavailable,
+        }
+    }
+}
+
+/// Whether two replicas say the same. Builds may end a page of history in different places, so
+/// two pages agree as far as the shorter goes.
+fn agree(one: &QueryResult, other: &QueryResult) -> bool {
+    match (one, other) {
+        (Ok((head, Reply::History(one))), Ok((other_head, Reply::History(other)))) => {
+            head == other_head
+                && one.is_empty() == other.is_empty()
+                && one.iter().zip(other).all(|(one, other)| one == other)
+        }
+        _ => one == other,
+    }
+}
+
+/// Whether one of two answers must be wrong, since they are for the same block.
+fn contradict(one: &QueryResult, other: &QueryResult) -> bool {
+    matches!((one, other), (Ok((a, _)), Ok((b, _))) if a.id == b.id) && !agree(one, other)
+}
+
+/// Leaves of `result` only what `other`, which agrees with it, has too.
+fn common(mut result: QueryResult, other: &QueryResult) -> QueryResult {
+    if let (Ok((_, Reply::History(page))), Ok((_, Reply::History(other)))) = (&mut result, other) {
+        page.truncate(other.len());
+    }
+    result
+}
+
+impl Uplink {
+    pub(super) fn query(
+        &mut self,
+        now: Duration,
+        (shard, token): (usize, u64),
+        at_least: BlockId,
+        query: Query,
+    ) {
+        // Even a client without a cursor reads whatever any gateway is known to have acknowledged.
+        let at_least = at_least.max(self.newest(now)).max(self.head.unwrap_or_default().id);
+        let round = Round { started: now, at_least, ..Round::default() };
+        let (deadline, answers, too_old) = (now + TIMEOUT, Vec::new(), Vec::new());
+        let mut inquiry = Inquiry { shard, token, query, deadline, answers, too_old, round };
+        self.last_ask += 1;
+        match self.pursue(now, self.last_ask, &mut inquiry) {
+            Ok(()) => drop(self.inquiries.insert(self.last_ask, inquiry)),
+            Err(error) => self.conclude(&inquiry, Err(error)),
+        }
+    }
+
+    pub(super) fn replied(&mut self, now: Duration, node: NodeId, id: u64, result: QueryResult) {
+        if matches!(result, Err(QueryError::Busy | QueryError::Unavailable)) {
+            self.pass_over(now, node);
+        }
+        let Some(mut inquiry) = self.inquiries.remove(&id) else { return };
+        inquiry.round.awaited.retain(|awaited| *awaited != node);
+        match result {
+            Err(trouble @ (QueryError::Busy | QueryError::Unavailable)) => {
+                inquiry.round.trouble = Some(trouble);
+            }
+            Err(QueryError::TooOld) if inquiry.too_old.contains(&node) => {}
+            Err(QueryError::TooOld) => inquiry.too_old.push(node),
+            result if self.sole_voter() == Some(node) => return self.conclude(&inquiry, result),
+            result => {
+                let mut others = inquiry.answers.iter().filter(|(other, _)| *other != node);
+                if let Some((_, other)) = others.find(|(_, other)| agree(&result, other)) {
+                    let result = common(result, other);
+                    return self.conclude(&inquiry, result);
+                }
+                // Either may be the wrong one, and other replicas can spare later queries the delay.
+                for (other, _) in inquiry.answers.iter().filter(|it| contradict(&result, &it.1)) {
+                    tracing::debug!(%node, %other, "two replicas gave different replies");
+                    self.pass_over(now, node);
+                    self.pass_over(now, *other);
+                }
+                inquiry.round.answered += 1;
+                inquiry.answers.push((node, result));
+            }
+        }
+        match self.pursue(now, id, &mut inquiry) {
+            Ok(()) => drop(self.inquiries.insert(id, inquiry)),
+            Err(error) => self.conclude(&inquiry, Err(error)),
+        }
+    }
+
+    /// A link is gone, with the queries that were under way on it.
+    pub(super) fn forget_queries_to(&mut self, node: NodeId) {
+        for Inquiry { round, .. } in self.inquiries.values_mut() {
+            if round.awaited.contains(&node) {
+                round.awaited.retain(|other| *other != node);
+                round.asked.retain(|other| *other != node);
+            }
+        }
+    }
+
+    /// Replaces replicas that have gone or fallen behind, and fails what is late.
+    pub(super) fn tend_queries(&mut self, now: Duration) {
+        let mut inquiries = std::mem::take(&mut self.inquiries);
+        inquiries.retain(|id, inquiry| {
+            let pursued = self.pursue(now, *id, inquiry);
+            pursued.map_err(|error| self.conclude(inquiry, Err(error))).is_ok()
+        });
+        self.inquiries = inquiries;
+    }
+
+    /// Sees to it that enough answers can be expected, or says why there will be none.
+    fn pursue(&mut self, now: Duration, id: u64, inquiry: &mut Inquiry) -> Result<(), QueryError> {
+        if now >= inquiry.deadline {
+            return Err(QueryError::Unavailable);
+        }
+        let (newest, witnesses) = (self.newest(now), 2 - usize::from(self.sole_voter().is_some()));
+        loop {
+            let round = &inquiry.round;
+            let awaited = round.awaited.iter().filter_map(|node| self.links.get(node));
+            let awaited = awaited.filter(|link| link.serves(now));
+            let is_level =
+                |executed: BlockId| executed.number.0 + LAG_BLOCKS_MAX >= newest.number.0;
+            let expected = awaited.clone().filter(|link| is_level(link.pulse.executed)).count();
+            let none_awaited = awaited.count() == 0;
+            // The answers so far may differ because a replica is wrong, so each round asks more.
+            let wanted = witnesses + round.number as usize;
+            if round.answered >= 2 && expected == 0 {
+                inquiry.next_round(now, newest);
+            } else if round.answered + expected >= wanted && expected > 0 {
+                return Ok(());
+            } else if let Some(node) = self.best_unasked(now, inquiry, is_level) {
+                let Round { at_least, finish_at, asked, awaited, .. } = &mut inquiry.round;
+                asked.push(node);
+                awaited.push(node);
+                let (at_least, finish_at, query) = (*at_least, *finish_at, inquiry.query.clone());
+                self.send(node, ToReplica::Query { id, at_least, finish_at, query });
+            } else if none_awaited {
+                return Err(inquiry.failure(witnesses, self.replicas.len()));
+            } else {
+                return Ok(());
+            }
+        }
+    }
+
+    fn best_unasked(
+        &self,
+        now: Duration,
+        inquiry: &Inquiry,
+        is_level: impl Fn(BlockId) -> bool,
+    ) -> Option<NodeId> {
+        let unasked = self.links.iter().filter(|(node, link)| {
+            link.serves(now)
+                && !inquiry.round.asked.contains(node)
+                && !inquiry.too_old.contains(node)
+        });
+        // A feed's source is watched for falling behind, and spares the leader where it can.
+        let best = unasked.max_by_key(|(_, link)| {
+            let trouble = link.failed_query_at.filter(|at| now < *at + PASS_OVER);
+            let is_level = is_level(link.pulse.executed);
+            (link.is_sole_voter, is_level, Reverse(trouble), link.source.wanted, !link.pulse.leads)
+        });
+        best.map(|(node, _)| *node)
+    }
+
+    fn pass_over(&mut self, now: Duration, node: NodeId) {
+        if let Some(link) = self.links.get_mut(&node) {
+            link.failed_query_at = Some(now);
+        }
+    }
+
+    fn conclude(&mut self, &Inquiry { shard, token, .. }: &Inquiry, result: QueryResult) {
+        let message = ToShard::Reply { token, result: Box::new(result) };
+        self.effects.push_back(UplinkEffect::Shard(shard, message));
+    }
+}
