@@ -98,7 +98,10 @@ impl Checker {
             Record::NoMajority { from, until } => self.summary.majority.outages.push((from, until)),
             Record::Block(block) => self.summary.blocks.see(block, None, &mut self.summary.verdict),
             Record::WrongClocks => self.summary.blocks.may_step_back = true,
-            Record::Orders { .. } | Record::Genesis(_) | Record::Reply { .. } => {}
+            Record::Orders { .. }
+            | Record::Genesis(_)
+            | Record::Reply { .. }
+            | Record::Rules { .. } => {}
         }
         self.summary.trim();
     }

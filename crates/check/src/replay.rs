@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, HashMap};
 #[derive(Debug, Default)]
 pub struct Replay {
     genesis: Option<Genesis>,
+    rules: BTreeMap<Boundary, Rules>,
     sent: HashMap<(AccountId, RequestId), Request>,
     blocks: BTreeMap<BlockId, Seen>,
 }
@@ -44,6 +45,7 @@ impl Replay {
     pub fn observe(&mut self, record: Record) {
         match record {
             Record::Genesis(genesis) => self.genesis = Some(genesis),
+            Record::Rules { since, rules } => _ = self.rules.insert(since, rules),
             Record::Sent(request) => {
                 _ = self.sent.entry((request.account, request.id)).or_insert(request)
             }
@@ -78,10 +80,14 @@ impl Replay {
     /// Runs the model, and adds its findings to `verdict`. It stops after the first block that
     /// differs, since all later ones would.
     pub fn finish(self, verdict: &mut Verdict) -> Result<(), Incomplete> {
-        let mut model = Model::new(self.genesis.as_ref().ok_or(Incomplete::NoGenesis)?);
+        let first = match self.rules.get(&Boundary(0)) {
+            None if self.rules.is_empty() => Rules::NEWEST,
+            first => first.copied().unwrap_or(Rules::FIRST),
+        };
+        let mut model = Model::under(first, self.genesis.as_ref().ok_or(Incomplete::NoGenesis)?);
         let mut guessed = None;
         for seen in self.blocks.values().filter(|seen| seen.head.id >= BlockId::FIRST) {
-            guessed = pass_unseen_blocks(&mut model, seen.head).or(guessed);
+            guessed = pass_unseen_blocks(&mut model, seen.head, &self.rules).or(guessed);
             let BlockHead { id, time, count } = seen.head;
             let block = match id.lane {
                 Lane::Fast => {
@@ -114,10 +120,22 @@ impl Replay {
 
 /// Blocks of which nobody saw anything are taken to be empty and on time. If they were not empty,
 /// the numbers in the next block will not match. Returns the last block whose time was guessed.
-fn pass_unseen_blocks(model: &mut Model, until: BlockHead) -> Option<BlockNumber> {
+/// Rules are activated on the way.
+fn pass_unseen_blocks(
+    model: &mut Model,
+    until: BlockHead,
+    rules: &BTreeMap<Boundary, Rules>,
+) -> Option<BlockNumber> {
     let mut guessed = None;
-    while model.head().id.next() < until.id {
-        let id = model.head().id.next();
+    loop {
+        let (last, id) = (model.head().id, model.head().id.next());
+        let sealed = last.number.boundary().filter(|_| last.lane == Lane::Slow);
+        if let Some(rules) = sealed.and_then(|boundary| rules.get(&boundary)) {
+            model.activate(*rules);
+        }
+        if id >= until.id {
+            return guessed;
+        }
         let early = (until.id.number.0 - id.number.0).saturating_mul(BLOCK_MS);
         match id.lane {
             Lane::Fast => {
@@ -127,7 +145,6 @@ fn pass_unseen_blocks(model: &mut Model, until: BlockHead) -> Option<BlockNumber
         };
         guessed = (id.lane == Lane::Fast).then_some(id.number).or(guessed);
     }
-    guessed
 }
 
 impl Seen {

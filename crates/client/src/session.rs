@@ -345,7 +345,7 @@ impl<T> Session<T> {
             FromGateway::Refused { seq, why } => {
                 self.settle(seq).map(|tag| Notice::Refused { seq, tag, why })
             }
-            FromGateway::InDoubt { seq, why: why @ Doubt::TooOld } => {
+            FromGateway::InDoubt { seq, why: why @ (Doubt::TooOld | Doubt::RulesNotActive) } => {
                 self.settle(seq).map(|tag| Notice::InDoubt { seq, tag: Some(tag), why })
             }
             FromGateway::InDoubt { seq, why } => Some(Notice::InDoubt { seq, tag: None, why }),

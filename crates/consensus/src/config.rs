@@ -1,6 +1,6 @@
 //! Settings. The defaults suit round trips of up to about 100 ms.
 
-use kestrel_types::{Genesis, NodeId};
+use kestrel_types::{Genesis, NodeId, Rules};
 use std::time::Duration;
 
 /// What a replica needs to be told.
@@ -16,6 +16,8 @@ pub struct Config {
     pub genesis: Genesis,
     /// What to make of its disk.
     pub start: Start,
+    /// The newest rules that it supports. A cluster that it founds starts under them.
+    pub rules: Rules,
     /// Its timers.
     pub timing: Timing,
     /// Its bounds.
@@ -26,7 +28,7 @@ impl Config {
     /// The defaults.
     pub fn new(id: NodeId, seed: u64, peers: Vec<NodeId>, genesis: Genesis) -> Self {
         let (start, timing, limits) = Default::default();
-        Self { id, seed, peers, genesis, start, timing, limits }
+        Self { id, seed, peers, genesis, start, rules: Rules::NEWEST, timing, limits }
     }
 }
 

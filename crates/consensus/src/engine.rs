@@ -68,7 +68,7 @@ impl Engine {
         let mut raft = Raft::new(&config, store, &silent).expect("ids start at 1");
         let HardState { term, vote, commit, doubt } = state;
         raft.load_state(&eraftpb::HardState { term, vote, commit, ..Default::default() });
-        let health = Health { lag: None, checkpoint: checkpoint.index };
+        let health = Health { checkpoint: checkpoint.index, ..Health::default() };
         let mut engine = Self {
             raft,
             outbox,

@@ -1,11 +1,13 @@
 //! What a replica does and knows only while it leads. It is dropped with the term.
 
+mod activation;
+
 use crate::{
     Change, ChangeError, Config, Effect, Now, Timing, election::AwakeClock, engine::Engine,
     message::Health, sequencer::Sequencer,
 };
 use kestrel_log::Body;
-use kestrel_types::NodeId;
+use kestrel_types::{NodeId, Rules};
 use std::{collections::BTreeMap, time::Duration};
 
 /// How many times [`Timing::level`] a leader may lag before it makes way for a level follower.
@@ -33,8 +35,11 @@ pub(crate) struct Leading {
     /// While this is set nothing is logged, so that the successor can get level.
     handover_until: Option<Duration>,
     tenure_until: Duration,
-    /// The members may change once this is committed: the last change, or this term's first entry.
+    /// The members or the rules may change once this is committed: the last change of either, or
+    /// this term's first entry.
     settled_index: u64,
+    /// Rules that wait for the next boundary.
+    activating: Option<Rules>,
 }
 
 impl Leading {
@@ -52,6 +57,7 @@ impl Leading {
             handover_until: None,
             tenure_until: clock.now + TENURE,
             settled_index: last,
+            activating: None,
         }
     }
 
@@ -127,13 +133,17 @@ impl Leading {
         Ok(())
     }
 
+    fn is_busy(&self, engine: &Engine) -> bool {
+        engine.committed().index < self.settled_index || self.handover_until.is_some()
+    }
+
     pub fn change(
         &mut self,
         engine: &mut Engine,
         now: Duration,
         change: Change,
     ) -> Result<u64, ChangeError> {
-        if engine.committed().index < self.settled_index || self.handover_until.is_some() {
+        if self.is_busy(engine) || self.activating.is_some() {
             return Err(ChangeError::Busy);
         }
         let index = engine.store().last().index + 1;
@@ -148,6 +158,9 @@ impl Leading {
             }
             _ => {}
         }
+        if let Change::Promote(id) = change {
+            self.check_support(engine, now, id, self.sequencer.cursor().rules)?;
+        }
         engine.append(Body::Members(members));
         self.settled_index = index;
         Ok(index)
@@ -157,9 +170,9 @@ impl Leading {
         if self.handover_until.take_if(|until| clock.now >= *until).is_some() {
             engine.hand_over(None);
         }
-        while self.handover_until.is_none()
-            && let Some(entry) = self.sequencer.next(now, takes_requests(engine))
-        {
+        while self.handover_until.is_none() {
+            self.activate_if_due(engine, clock.now);
+            let Some(entry) = self.sequencer.next(now, takes_requests(engine)) else { break };
             engine.append(Body::Venue(entry));
         }
         let (committed, executed) = (engine.committed().cursor.block, engine.executed);

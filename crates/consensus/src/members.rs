@@ -1,7 +1,7 @@
 //! Changes of membership. Each adds or removes at most one voter, so old and new majorities meet.
 
 use kestrel_log::Membership;
-use kestrel_types::NodeId;
+use kestrel_types::{NodeId, Rules};
 
 /// The most voters and observers together.
 const MEMBERS_MAX: usize = 32;
@@ -43,6 +43,10 @@ pub enum ChangeError {
     NotVoter(NodeId),
     #[error("replica {0} is unreachable or has not caught up")]
     NotLevel(NodeId),
+    #[error("replica {0} is unreachable, so nothing shows which rules it supports")]
+    Unreachable(NodeId),
+    #[error("replica {0} does not support rules {1}; upgrade it first")]
+    Lacks(NodeId, Rules),
     #[error("no other voter is reachable and caught up")]
     NoSuccessor,
     #[error("replica {0} leads; hand over first")]

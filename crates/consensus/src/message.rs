@@ -36,6 +36,8 @@ pub(crate) struct Health {
     pub lag: Option<Duration>,
     /// The index of its newest durable checkpoint.
     pub checkpoint: u64,
+    /// The newest rules that it supports.
+    pub rules: kestrel_types::Rules,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use crate::{
 };
 use kestrel_log::{Doubt, LogEntry, Position, Recovered};
 use kestrel_types::{
-    BlockNumber, Boundary, NodeId, Request, codec::Packed, node_wire::ReplicaRole,
+    BlockNumber, Boundary, NodeId, Request, Rules, codec::Packed, node_wire::ReplicaRole,
 };
 use std::time::Duration;
 
@@ -33,6 +33,7 @@ impl Consensus {
     pub fn new(config: Config, log: Recovered, checkpoint: &Position, now: Now) -> Self {
         tracing::info!(finding = ?log.finding, doubt = ?log.state.doubt, "opened the log");
         let mut engine = Engine::new(config.id, config.limits, log, checkpoint);
+        engine.health.rules = config.rules;
         let empty = engine.store().last().index == 0;
         match config.start {
             // Still in doubt: the flag may have been left on a replica that was then wiped.
@@ -238,6 +239,19 @@ impl Consensus {
         self.clock.advance(now.elapsed);
         let leading = self.leading.as_mut().ok_or(ChangeError::NotLeader)?;
         leading.change(&mut self.engine, self.clock.now, change)
+    }
+
+    /// Has newer rules logged at the next boundary. They are in force once the cursor of
+    /// [`Consensus::committed_position`] has them. A change of leader before then calls it off.
+    pub fn activate(&mut self, now: Now, rules: Rules) -> Result<(), ChangeError> {
+        self.clock.advance(now.elapsed);
+        let leading = self.leading.as_mut().ok_or(ChangeError::NotLeader)?;
+        leading.activate(&self.engine, self.clock.now, rules)
+    }
+
+    /// On the leader, the rules at the end of its log. No forward will run under older ones.
+    pub fn rules_for_forwards(&self) -> Option<Rules> {
+        Some(self.leading.as_ref()?.sequencer.cursor().rules)
     }
 
     /// Does what is due. Call it after each batch of inputs, and at the deadline.

@@ -57,6 +57,18 @@ impl Sequencer {
         }
     }
 
+    pub fn cursor(&self) -> Cursor {
+        self.cursor
+    }
+
+    /// The entry that puts newer rules in force.
+    pub fn activate(&mut self, rules: kestrel_types::Rules) -> Entry {
+        assert!(self.cursor.at_boundary && rules > self.cursor.rules, "an activation out of place");
+        let entry = Entry::Activate(rules);
+        self.cursor.advance(&entry);
+        entry
+    }
+
     pub fn has_room(&self) -> bool {
         self.waiting_bytes < self.limits.backlog_bytes / 2
     }

@@ -23,6 +23,8 @@ pub struct Settings {
     pub recent_bytes_max: usize,
     /// The most items in one page of the archive's history.
     pub history_page: u32,
+    /// Names the gateway's binary, for the status.
+    pub build: &'static str,
 }
 
 impl Default for Settings {
@@ -37,6 +39,7 @@ impl Default for Settings {
             all_backlog_bytes_max: 256 << 20,
             recent_bytes_max: 128 << 20,
             history_page: kestrel_types::PAGE_MAX,
+            build: "",
         }
     }
 }

@@ -9,7 +9,7 @@ use std::task::{Context, Poll};
 use std::{io, net::SocketAddr, pin::Pin, sync::Arc, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -21,23 +21,30 @@ const HANDSHAKES_MAX: usize = 1_024;
 const FILES_DIVISOR: u64 = 4;
 
 /// Starts serving on the current runtime. Handlers can extract `ConnectInfo<SocketAddr>`.
+/// After `stop` it takes no new request, and the task ends once the others have their answers.
 pub(crate) fn spawn(
     listener: std::net::TcpListener,
     tls: Option<Arc<ServerConfig>>,
     router: Router,
-) -> io::Result<()> {
+    stop: impl Future<Output = ()> + Send + 'static,
+) -> io::Result<JoinHandle<io::Result<()>>> {
     listener.set_nonblocking(true)?;
     let tcp = PlainListener { tcp: TcpListener::from_std(listener)?, open: Arc::new(()) };
     let service = router.into_make_service_with_connect_info::<SocketAddr>();
     // Only a tapped listener gives its addresses to `ConnectInfo`.
-    match tls {
-        None => tokio::spawn(axum::serve(tcp.tap_io(|_| {}), service).into_future()),
+    Ok(match tls {
+        None => tokio::spawn(
+            axum::serve(tcp.tap_io(|_| {}), service).with_graceful_shutdown(stop).into_future(),
+        ),
         Some(config) => {
             let listener = TlsListener { tcp, acceptor: config.into(), handshakes: JoinSet::new() };
-            tokio::spawn(axum::serve(listener.tap_io(|_| {}), service).into_future())
+            tokio::spawn(
+                axum::serve(listener.tap_io(|_| {}), service)
+                    .with_graceful_shutdown(stop)
+                    .into_future(),
+            )
         }
-    };
-    Ok(())
+    })
 }
 
 /// Turns clients away before they take the files that native clients and links need.
@@ -174,7 +181,7 @@ mod tests {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let connect = async |address| TcpStream::connect(address).await.unwrap();
         let address = listener.local_addr().unwrap();
-        spawn(listener, None, Router::new()).unwrap();
+        spawn(listener, None, Router::new(), std::future::pending()).unwrap();
         let (silent, mut served) = (connect(address).await, connect(address).await);
         let mut busy = connect(address).await;
         ask(&mut served).await;

@@ -23,14 +23,18 @@ pub use kestrel_gateway_core::{Counters, Latencies, Stats};
 
 use anyhow::{Context, Result};
 use kestrel_gateway_core::Settings;
-use kestrel_net::{ClusterConfig, DEFAULT_CLUSTER_FILE, Linker, NodeName, gateway_tls};
-use shard_thread::ShardThread;
+use kestrel_net::{
+    ClusterConfig, DEFAULT_CLUSTER_FILE, Linker, NodeName, build_name, gateway_tls, stop_request,
+};
+use shard_thread::{Mailbox, ShardThread};
 use shared::Shared;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 use tokio::{runtime, sync::mpsc};
 
 /// Threads that serve HTTP.
 const HTTP_THREADS: usize = 2;
+/// The longest that a stop waits for clients to move, and for HTTP requests to be answered.
+const STOP_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Runs a gateway, which serves clients and keeps nothing that matters
 #[derive(Clone, Debug, clap::Args)]
@@ -57,8 +61,8 @@ pub struct GatewayArgs {
     pub backlog_kib: u32,
 }
 
-/// Runs a gateway until the process is ended. `routes` builds what it serves over HTTP, and is
-/// called within that runtime.
+/// Runs a gateway until SIGTERM, after which it sends its clients to the others. `routes` builds
+/// what it serves over HTTP, and is called within that runtime.
 pub fn run(args: GatewayArgs, routes: impl FnOnce(Handle) -> axum::Router) -> Result<()> {
     let config = ClusterConfig::load(&args.cluster)?;
     let own = config.gateway(args.id)?.clone();
@@ -68,6 +72,7 @@ pub fn run(args: GatewayArgs, routes: impl FnOnce(Handle) -> axum::Router) -> Re
     let settings = Settings {
         feeds: args.feeds.into(),
         backlog_bytes_max: args.backlog_kib as usize * 1024,
+        build: build_name(),
         ..Settings::default()
     };
     let (to_uplink, uplink_inbox) = mpsc::unbounded_channel();
@@ -81,7 +86,7 @@ pub fn run(args: GatewayArgs, routes: impl FnOnce(Handle) -> axum::Router) -> Re
         .map(|index| ShardThread::spawn(index, shared.clone(), native_tls.clone(), gather))
         .collect::<Result<Vec<_>, _>>()
         .context("cannot start the threads for clients")?;
-    listener::spawn(native, shards.clone())?;
+    let stop_accepting = listener::spawn(native, shards.clone())?;
 
     let http_runtime = runtime::Builder::new_multi_thread()
         .worker_threads(HTTP_THREADS)
@@ -90,14 +95,34 @@ pub fn run(args: GatewayArgs, routes: impl FnOnce(Handle) -> axum::Router) -> Re
         .build()?;
     let (to_local, local_inbox) = mpsc::unbounded_channel();
     http_runtime.spawn(local_shard::run(threads, shared.clone(), local_inbox));
-    http_runtime.block_on(async {
+    let (request, http) = http_runtime.block_on(async {
         let router = routes(Handle::new(shared.clone(), to_local.clone()));
-        http::spawn(web, (!own.http.is_loopback()).then_some(tls), router)
+        let tls = (!own.http.is_loopback()).then_some(tls);
+        anyhow::Ok((stop_request()?, http::spawn(web, tls, router, stop_request()?)?))
     })?;
 
-    tracing::info!(id = args.id, address = %own.address, http = %own.http, threads, "gateway started");
-    let uplink = uplink_task::run(shared, linker, uplink_inbox, shards, to_local);
+    tracing::info!(id = args.id, address = %own.address, http = %own.http, threads, build = build_name(), "gateway started");
+    let uplink = uplink_task::run(shared, linker, uplink_inbox, shards.clone(), to_local);
+    let stop = async {
+        request.await;
+        tracing::info!("stopping on request");
+        stop_accepting();
+        let shards: Vec<_> = shards.iter().map(Mailbox::leave).collect();
+        let gone = async {
+            for has_left in shards {
+                _ = has_left.await;
+            }
+            _ = http.await;
+        };
+        _ = tokio::time::timeout(STOP_PATIENCE, gone).await;
+    };
     kestrel_priority::Priority::Relay.take();
-    runtime::Builder::new_current_thread().enable_all().build()?.block_on(uplink);
-    Ok(())
+    let result = runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        tokio::select! {
+            unsupported = uplink => Err(unsupported).context("the gateway has stopped"),
+            () = stop => Ok(()),
+        }
+    });
+    http_runtime.shutdown_background();
+    result
 }

@@ -6,7 +6,13 @@ use kestrel_net::Address;
 use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 use std::time::{Duration, Instant};
-use std::{io, net::TcpListener, os::fd::AsRawFd, sync::LazyLock, thread};
+use std::{
+    io,
+    net::{Shutdown, TcpListener},
+    os::fd::AsRawFd,
+    sync::LazyLock,
+    thread,
+};
 
 /// Connections that may wait to be accepted. The kernel may allow fewer.
 const BACKLOG: i32 = 65_535;
@@ -42,7 +48,9 @@ pub(crate) fn bind(address: &Address) -> Result<TcpListener> {
     bind().with_context(|| format!("cannot listen on {address}"))
 }
 
-pub(crate) fn spawn(listener: TcpListener, shards: Vec<Mailbox>) -> io::Result<()> {
+/// Returns a function that stops it, so that later clients try another gateway at once.
+pub(crate) fn spawn(listener: TcpListener, shards: Vec<Mailbox>) -> io::Result<impl FnOnce()> {
+    let socket = Socket::from(listener.try_clone()?);
     let accept = move || {
         let mut warned: Option<Instant> = None;
         for (stream, shard) in listener.incoming().zip(shards.iter().cycle()) {
@@ -53,6 +61,8 @@ pub(crate) fn spawn(listener: TcpListener, shards: Vec<Mailbox>) -> io::Result<(
                     tracing::warn!("turning clients away: raise the limit on open files");
                     warned = Some(Instant::now());
                 }
+                // The socket has been shut down.
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput => return,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client");
                     thread::sleep(PAUSE_AFTER_ERROR);
@@ -60,5 +70,6 @@ pub(crate) fn spawn(listener: TcpListener, shards: Vec<Mailbox>) -> io::Result<(
             }
         }
     };
-    thread::Builder::new().name("accept".into()).spawn(accept).map(drop)
+    thread::Builder::new().name("accept".into()).spawn(accept)?;
+    Ok(move || _ = socket.shutdown(Shutdown::Read))
 }

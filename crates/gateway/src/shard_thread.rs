@@ -13,6 +13,7 @@ use mio::{Events, Interest, Poll, Token, Waker};
 use slotmap::{Key, KeyData, SecondaryMap};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{collections::VecDeque, io, net::TcpStream, sync::Arc, thread};
+use tokio::sync::oneshot;
 
 /// No connection has this token: a slot's version is odd.
 const WAKER: Token = Token(0);
@@ -31,6 +32,7 @@ const LEISURELY_WRITES_MAX: usize = 48;
 enum Input {
     Uplink(ToShard),
     Client(TcpStream),
+    Leave(oneshot::Sender<()>),
 }
 
 /// The way to a shard's thread.
@@ -54,6 +56,13 @@ impl Mailbox {
         self.send(Input::Client(stream));
     }
 
+    /// Sends the shard's clients to other gateways. The result ends once all have gone.
+    pub fn leave(&self) -> oneshot::Receiver<()> {
+        let (left, has_left) = oneshot::channel();
+        self.send(Input::Leave(left));
+        has_left
+    }
+
     fn send(&self, input: Input) {
         self.inputs.send(input).expect("a shard's thread never ends");
         self.waker.wake().expect("a shard's poll is open");
@@ -72,6 +81,7 @@ pub(crate) struct ShardThread {
     buffer: Vec<u8>,
     /// When each fast block arrived whose answers are not all written.
     fanning_out: Vec<Duration>,
+    left: Option<oneshot::Sender<()>>,
 }
 
 impl ShardThread {
@@ -95,6 +105,7 @@ impl ShardThread {
             readable: VecDeque::new(),
             buffer: vec![0; READ_BYTES],
             fanning_out: Vec::new(),
+            left: None,
         };
         let spawned = thread::Builder::new()
             .name(format!("shard-{index}"))
@@ -124,6 +135,9 @@ impl ShardThread {
             has_more = self.write_urgent(URGENT_WRITES_MAX + sockets)
                 || self.write_some(Urgency::Low, LEISURELY_WRITES_MAX)
                 || !self.readable.is_empty();
+            if let Some(left) = self.left.take_if(|_| self.shard.is_empty()) {
+                _ = left.send(());
+            }
             if sockets >= BUSY_SOCKETS && !has_more {
                 thread::park_timeout((round_start + gather).saturating_sub(self.shared.now()));
             }
@@ -135,6 +149,10 @@ impl ShardThread {
             match input {
                 Input::Client(stream) => self.adopt(stream),
                 Input::Uplink(message) => self.obey(message),
+                Input::Leave(left) => {
+                    self.shard.leave();
+                    self.left = Some(left);
+                }
             }
         }
     }

@@ -3,7 +3,7 @@
 use crate::{links, local_shard::LocalInput, shard_thread::Mailbox, shared::Shared};
 use kestrel_gateway_core::{Counters, ToShard, ToUplink, Uplink, UplinkEffect};
 use kestrel_net::{ClusterConfig, Linker, ReplicaConfig};
-use kestrel_types::{Chunk, Lane, NodeId, node_wire::*};
+use kestrel_types::{Chunk, Lane, NodeId, Unsupported, node_wire::*};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use tokio::{sync::mpsc, task::JoinHandle};
@@ -31,13 +31,14 @@ struct Task {
     local: mpsc::UnboundedSender<LocalInput>,
 }
 
+/// Ends only if rules are activated whose events and replies this build might misread.
 pub(crate) async fn run(
     shared: Arc<Shared>,
     linker: Linker,
     mut inbox: mpsc::UnboundedReceiver<UplinkInput>,
     shards: Vec<Mailbox>,
     local: mpsc::UnboundedSender<LocalInput>,
-) {
+) -> Unsupported {
     tokio::spawn(log_stages(shared.clone()));
     tokio::spawn(watch_cluster_file(shared.clone()));
     let uplink = Uplink::new(shared.now(), shared.id, &[], shared.settings);
@@ -58,6 +59,11 @@ pub(crate) async fn run(
             }
         }
         while let Some(effect) = task.uplink.next_effect() {
+            if let UplinkEffect::Broadcast(ToShard::Route(route)) = &effect
+                && let Err(unsupported) = route.rules.check()
+            {
+                return unsupported;
+            }
             task.perform(effect);
         }
     }

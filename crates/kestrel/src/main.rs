@@ -35,9 +35,9 @@ enum Command {
     Key(Connected<key::KeyCommand>),
     /// Run the venue: accounts, deposits, markets, prices and limits
     Admin(Connected<admin::AdminCommand>),
-    /// Show every replica's role, lag and state hash
+    /// Show every replica's role, lag and state hash, and every node's build and rules
     Status(Plain),
-    /// Hand over leadership, and add or remove replicas
+    /// Hand over leadership, add or remove replicas, and activate newer rules
     Cluster(Connected<cluster::ClusterCommand>),
     /// Write the keys and the cluster file for a set of hosts
     Init(init::InitArgs),

@@ -176,6 +176,17 @@ impl LocalCluster {
         self.processes.remove(&node);
     }
 
+    /// Asks a node to stop as a service manager would, and waits until it has.
+    pub fn stop(&mut self, node: NodeName) -> Result<()> {
+        let mut process = self.processes.remove(&node).context("it is not running")?;
+        process.terminate().with_context(|| format!("{node} did not stop cleanly"))
+    }
+
+    /// Starts nodes from another binary from now on.
+    pub fn use_binary(&mut self, binary: impl Into<PathBuf>) {
+        self.options.binary = binary.into();
+    }
+
     /// Crashes a replica and erases its data.
     pub fn wipe(&mut self, id: NodeId) -> Result<()> {
         self.kill(NodeName::Replica(id));

@@ -1,15 +1,17 @@
 //! One child process, which dies with its owner.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
 
 /// Set for a child that should exit when its standard input closes, as it does if the parent is
 /// killed without a chance to clean up.
 const EXIT_WITH_PARENT: &str = "KESTREL_EXIT_WITH_PARENT";
 const OBITUARY_LINES: usize = 12;
+const STOP_PATIENCE: Duration = Duration::from_secs(60);
 
 /// Makes this process exit when the [`crate::LocalCluster`] that started it is gone.
 pub fn exit_with_parent_if_asked() {
@@ -46,6 +48,18 @@ impl Process {
 
     pub(crate) fn signal(&self, signal: Signal) -> Result<()> {
         Ok(kill_process(Pid::from_child(&self.child), signal)?)
+    }
+
+    /// Sends SIGTERM, and waits until it has ended well.
+    pub(crate) fn terminate(&mut self) -> Result<()> {
+        self.signal(Signal::TERM)?;
+        let deadline = Instant::now() + STOP_PATIENCE;
+        while self.child.try_wait()?.is_none() {
+            ensure!(Instant::now() < deadline, "it still runs after {STOP_PATIENCE:?}");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        ensure!(self.succeeded(), "{}", self.obituary().unwrap_or_default());
+        Ok(())
     }
 
     /// Whether it has ended, and well.

@@ -2,7 +2,7 @@
 
 use crate::{format::VERSION, version_1};
 use kestrel_types::codec::{self, Malformed, Packed};
-use kestrel_types::{BlockNumber, Boundary, Entry, Millis, NodeId, Rules};
+use kestrel_types::{BLOCKS_PER_BOUNDARY, BlockNumber, Boundary, Entry, Millis, NodeId, Rules};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -91,11 +91,17 @@ pub struct Cursor {
     pub settling: Option<(Boundary, u32)>,
     /// The rules in force.
     pub rules: Rules,
+    /// The boundary after which they were activated.
+    pub rules_since: Boundary,
+    /// Whether no block has begun since the genesis or the last seal, so that rules may change.
+    pub at_boundary: bool,
 }
 
 impl Cursor {
     /// Moves past an entry.
     pub fn advance(&mut self, entry: &Entry) {
+        self.at_boundary =
+            matches!(entry, Entry::Genesis(_) | Entry::Seal { .. } | Entry::Activate(_));
         match *entry {
             Entry::Genesis(ref genesis) => (self.begun, self.time) = (true, genesis.time),
             Entry::Requests(_) => {}
@@ -105,7 +111,10 @@ impl Cursor {
             }
             Entry::Settle { boundary, calls } => self.settling = Some((boundary, calls)),
             Entry::Seal { .. } => self.settling = None,
-            Entry::Activate(rules) => self.rules = rules,
+            Entry::Activate(rules) => {
+                (self.rules, self.rules_since) =
+                    (rules, Boundary(self.block.0 / BLOCKS_PER_BOUNDARY));
+            }
         }
     }
 }

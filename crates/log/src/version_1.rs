@@ -73,7 +73,14 @@ impl From<Membership> for crate::Membership {
 
 impl From<Position> for crate::Position {
     fn from(Position { index, term, membership, begun, block, time, settling }: Position) -> Self {
-        let cursor = crate::Cursor { begun, block, time, settling, rules: Rules::FIRST };
+        let cursor = crate::Cursor {
+            begun,
+            block,
+            time,
+            settling,
+            rules: Rules::FIRST,
+            ..Default::default()
+        };
         Self { index, term, membership: membership.into(), cursor }
     }
 }

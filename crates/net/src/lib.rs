@@ -8,6 +8,7 @@ mod founding;
 mod framed;
 mod hello;
 mod key_file;
+mod process;
 mod replica_link;
 mod tls;
 
@@ -18,6 +19,7 @@ pub use files::{is_written, write_secret};
 pub use founding::*;
 pub use framed::*;
 pub use key_file::*;
+pub use process::*;
 pub use replica_link::*;
 pub use tls::*;
 

@@ -13,10 +13,10 @@ use crossbeam_channel::unbounded;
 use kestrel_consensus::Start;
 use kestrel_disk::{Disk, RealDisk};
 use kestrel_log::{Log, Witness};
-use kestrel_net::{ClusterConfig, Linker, NodeName};
+use kestrel_net::{ClusterConfig, Linker, NodeName, build_name, stop_request};
 use kestrel_priority::Priority;
-use kestrel_replica::{Config, Stage};
-use kestrel_types::{Genesis, Millis, NodeId};
+use kestrel_replica::{Config, Input, Stage};
+use kestrel_types::{Genesis, Millis, NodeId, Rules};
 use std::{path::PathBuf, sync::Arc};
 
 /// The range of the archive's default size. A rebuild fetches all of it, and a search for an old
@@ -60,6 +60,11 @@ pub struct ReplicaArgs {
     /// Which gateways get their feed compressed, which halves it and delays it by about 3 ms
     #[arg(long, value_enum, default_value_t = Compression::Remote)]
     compress_feeds: Compression,
+    /// Support no rules newer than these, as an older build would. It holds an activation back,
+    /// and a new cluster starts under them
+    #[arg(long, value_name = "VERSION", default_value_t = Rules::NEWEST.0, overrides_with = "rules")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(Rules::NEWEST.0)))]
+    rules: u32,
     /// Obey faults that a test injects. Never use this in production
     #[arg(long)]
     allow_faults: bool,
@@ -79,6 +84,7 @@ impl ReplicaArgs {
             (_, true) => Start::TrustDisk,
             _ => Start::Resume,
         };
+        consensus.rules = Rules(self.rules);
         if let Some(entries) = self.retain_entries {
             consensus.limits.retain_entries = entries;
         }
@@ -89,6 +95,7 @@ impl ReplicaArgs {
             load_threads: load_threads(),
             checkpoint_boundaries: self.checkpoint_every,
             archive_bytes,
+            build: build_name().into(),
             allow_faults: self.allow_faults,
             clock_error_ms: self.clock_error_ms.unwrap_or(0),
             stopwatch: Some(elapsed),
@@ -119,7 +126,7 @@ pub(crate) fn load_threads() -> usize {
     cores().min(4)
 }
 
-/// Runs a replica. It returns only if the replica has to stop.
+/// Runs a replica. It returns after SIGTERM, once another leads, or if the replica has to stop.
 pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let cluster = ClusterConfig::load(&args.cluster)?;
     let address = &cluster.replica(args.id)?.address;
@@ -137,7 +144,9 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
 
     let (senders, receivers): (Vec<_>, Vec<_>) = stages.iter().map(|_| unbounded()).unzip();
+    let (ended, end) = unbounded();
     let wiring = Arc::new(Wiring {
+        ended,
         stages: stages.iter().map(Stage::id).zip(senders).collect(),
         peers: Peers::new(linker.clone(), runtime.handle().clone()),
         links: Links::new(args.compress_feeds),
@@ -149,20 +158,25 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     }
     runtime.spawn(listen(listener, linker, wiring.clone()));
 
-    let (failed, failure) = unbounded();
+    let (request, stages_of) = (runtime.block_on(async { stop_request() })?, wiring.clone());
+    runtime.spawn(async move {
+        request.await;
+        stages_of.post(Input::leave());
+    });
+
     for (stage, inputs) in stages.into_iter().zip(receivers) {
-        let (wiring, failed) = (wiring.clone(), failed.clone());
+        let wiring = wiring.clone();
         let name = format!("{:?}", stage.id().kind).to_lowercase();
         std::thread::Builder::new().name(name).spawn(move || {
             let run = std::panic::AssertUnwindSafe(|| threads::run(stage, &inputs, &wiring));
-            let _ = failed.send(match std::panic::catch_unwind(run) {
+            let _ = wiring.ended.send(match std::panic::catch_unwind(run) {
                 Ok(result) => result.map_err(anyhow::Error::from),
                 Err(_) => Err(anyhow::anyhow!("one of its invariants is broken")),
             });
         })?;
     }
-    tracing::info!(id = %args.id, %address, "started");
-    let result = failure.recv()?.context("the replica has stopped");
+    tracing::info!(id = %args.id, %address, build = build_name(), "started");
+    let result = end.recv()?.context("the replica has stopped");
     runtime.shutdown_background();
     result
 }

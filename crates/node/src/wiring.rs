@@ -25,6 +25,8 @@ pub(crate) fn now() -> Now {
 
 pub(crate) struct Wiring {
     pub stages: BTreeMap<StageId, Sender<Input>>,
+    /// The first thing sent here ends the process.
+    pub ended: Sender<anyhow::Result<()>>,
     pub peers: Peers,
     pub links: Links,
     pub holds_forwards: AtomicBool,
@@ -76,6 +78,10 @@ impl World for &Wiring {
             Ok(address) => self.peers.introduce(peer, address),
             Err(error) => tracing::error!(%peer, %error, "a member has no usable address"),
         }
+    }
+
+    fn exit(&mut self) {
+        let _ = self.ended.send(Ok(()));
     }
 
     fn isolate(&mut self, time: Duration) {

@@ -28,6 +28,8 @@ pub struct Config {
     /// How many closed blocks a feed can go back, within a limit on their bytes. It must outlast a
     /// restart of all replicas, or every client has to resume from the archive.
     pub feed_blocks: usize,
+    /// Names its binary, for the status.
+    pub build: String,
     /// Whether it obeys injected faults.
     pub allow_faults: bool,
     /// An injected fault that holds from the start: how far ahead it reads its wall clock.
@@ -50,6 +52,7 @@ impl Config {
             catch_up_boundaries: 2,
             archive_bytes: 1 << 30,
             feed_blocks: 3_300,
+            build: String::new(),
             allow_faults: false,
             clock_error_ms: 0,
             stopwatch: None,

@@ -84,6 +84,8 @@ pub fn open(
     let mut archive = Archive::open(disk.clone(), config.archive_bytes)?;
     monitor::discard_if_diverged(&disk, &mut archive, &config)?;
     let checkpointer = checkpointer::Checkpointer::open(&config, &board, disk.clone())?;
+    let positions = [&recovered.base, &checkpointer.position()?];
+    orderer::check_rules(positions, &recovered.entries, config.consensus.rules)?;
     let consensus =
         Consensus::new(config.consensus.clone(), recovered, &checkpointer.position()?, now);
     let mut stages: Vec<Stage> = vec![

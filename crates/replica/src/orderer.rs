@@ -1,7 +1,11 @@
 //! Joins consensus to the log's disk, the peers, the gateways and the executor.
 
 mod admission;
+mod leaving;
+mod screening;
 mod timekeeper;
+
+pub(crate) use screening::Screened;
 
 use crate::{
     Config, Now, Result, board::Board, decoder::*, executor::*, helpers::FetchEntries, peer::*,
@@ -9,8 +13,8 @@ use crate::{
 };
 use admission::{Admission, Forward};
 use kestrel_consensus::{Change, Committed, Consensus, Effect, Status};
-use kestrel_log::LogEntry;
-use kestrel_types::{codec::Packed, node_wire::*, *};
+use kestrel_log::{LogEntry, Position};
+use kestrel_types::{node_wire::*, *};
 use std::time::Duration;
 use timekeeper::Timekeeper;
 
@@ -26,7 +30,7 @@ pub(crate) enum ToOrderer {
     WrongClock(i64),
     Forward {
         term: u64,
-        requests: Packed<Request>,
+        requests: Screened,
     },
     Written(u64),
     Fetched(NodeId, Vec<LogEntry>),
@@ -39,11 +43,14 @@ pub(crate) enum ToOrderer {
     Checkpointed(u64),
     HandOver(Caller, Option<NodeId>),
     Change(Caller, Change),
+    Activate(Caller, Rules),
+    Leave,
 }
 
 /// What an operator's command waits for.
 enum Outcome {
     Leader(Option<NodeId>),
+    Rules(Rules),
     /// The change that the leader of a term logged at an index.
     Members {
         term: u64,
@@ -61,6 +68,8 @@ pub(crate) struct Orderer {
     commands: Vec<(Caller, Outcome, Duration)>,
     pulse: Pulse,
     next_pulse: Duration,
+    newest_rules: Rules,
+    leaving: Option<leaving::Leaving>,
 }
 
 impl Orderer {
@@ -75,6 +84,8 @@ impl Orderer {
             commands: Vec::new(),
             pulse: Pulse::default(),
             next_pulse: Duration::ZERO,
+            newest_rules: config.consensus.rules,
+            leaving: None,
         }
     }
 
@@ -121,6 +132,7 @@ impl Orderer {
         (facts.role, facts.leader) = (status.role, status.leader);
         facts.consensus_waits_for.clone_from(&status.waiting_for);
         facts.committed = committed.cursor.block;
+        facts.rules_since = committed.cursor.rules_since;
         let new_members = facts.membership != committed.membership;
         if new_members {
             facts.membership.clone_from(&committed.membership);
@@ -132,9 +144,16 @@ impl Orderer {
         let lag_ms =
             (lag + self.admission.delay(now.elapsed)).as_millis().try_into().unwrap_or(u32::MAX);
         let (term, leads, serves) = (status.term, status.leads, facts.serves());
-        let pulse = Pulse { term, leads, serves, executed: facts.executed, lag_ms };
+        let pulse = Pulse {
+            term,
+            leads,
+            serves,
+            executed: facts.executed,
+            lag_ms,
+            rules: committed.cursor.rules,
+        };
         facts.pulse = pulse;
-        let usable = facts.executing && !facts.diverged;
+        let usable = facts.executing && !facts.diverged && self.leaving.is_none();
         let restored = facts.restored(self.id, now.elapsed);
         drop(facts);
 
@@ -171,6 +190,7 @@ impl Orderer {
             let done = match *outcome {
                 Outcome::Leader(Some(to)) => status.leader == Some(to),
                 Outcome::Leader(None) => status.leader.is_some_and(|leader| leader != self.id),
+                Outcome::Rules(rules) => committed.cursor.rules >= rules,
                 Outcome::Members { term, index } => {
                     committed.term == term && committed.index >= index
                 }
@@ -185,6 +205,21 @@ impl Orderer {
     }
 }
 
+/// Fails if any of these positions or entries has rules newer than `newest`.
+pub(crate) fn check_rules<'a>(
+    positions: impl IntoIterator<Item = &'a Position>,
+    entries: &[LogEntry],
+    newest: Rules,
+) -> Result<()> {
+    let activated = entries.iter().filter_map(|entry| match entry.body {
+        kestrel_log::Body::Venue(Entry::Activate(rules)) => Some(rules),
+        _ => None,
+    });
+    let rules = positions.into_iter().map(|it| it.cursor.rules).chain(activated).max();
+    rules.unwrap_or_default().check_up_to(newest)?;
+    Ok(())
+}
+
 impl Logic for Orderer {
     type Mail = ToOrderer;
 
@@ -196,7 +231,10 @@ impl Logic for Orderer {
             ToOrderer::Clock(from, probe) => self.timekeeper.hear(from, probe, world),
             ToOrderer::WrongClock(ahead_ms) => self.timekeeper.error_ms = ahead_ms,
             ToOrderer::Forward { term, requests } => {
-                self.admission.push(Forward { term, requests, arrived: now.elapsed });
+                if let Some(rules) = self.consensus.rules_for_forwards() {
+                    let requests = requests.under(rules);
+                    self.admission.push(Forward { term, requests, arrived: now.elapsed });
+                }
             }
             ToOrderer::Written(number) => self.consensus.written(now, number),
             ToOrderer::Fetched(peer, entries) => self.consensus.fetched(now, peer, entries),
@@ -210,6 +248,13 @@ impl Logic for Orderer {
             ToOrderer::HandOver(caller, to) => {
                 let begun = self.consensus.hand_over(now, to).map(|()| Outcome::Leader(to));
                 self.await_outcome(caller, begun, world);
+            }
+            ToOrderer::Activate(caller, rules) => {
+                let begun = self.consensus.activate(now, rules).map(|()| Outcome::Rules(rules));
+                self.await_outcome(caller, begun, world);
+            }
+            ToOrderer::Leave => {
+                self.leaving.get_or_insert_with(|| leaving::Leaving::new(now.elapsed));
             }
             ToOrderer::Change(caller, change) => {
                 let term = self.consensus.status(now).term;
@@ -228,13 +273,19 @@ impl Logic for Orderer {
         let now = self.timekeeper.tick(self.consensus.committed_position(), world);
         self.admit(now);
         self.consensus.tick(now);
-        self.feed_executor(world);
-        while let Some(effect) = self.consensus.poll() {
-            self.carry_out(effect, world);
+        let effects: Vec<_> = std::iter::from_fn(|| self.consensus.poll()).collect();
+        for effect in &effects {
+            // It stops before the write, so that it never helps to commit what it cannot execute.
+            if let Effect::Write(write) = effect {
+                check_rules(write.reset.as_deref(), &write.entries, self.newest_rules)?;
+            }
         }
+        self.feed_executor(world);
+        effects.into_iter().for_each(|effect| self.carry_out(effect, world));
         let status = self.consensus.status(now);
         self.report(now, &status, world);
         self.finish_commands(&status, world);
+        self.leave(now, &status, world);
         world.hold_forwards(!self.admission.has_room());
         Ok(Some(self.consensus.deadline().min(self.next_pulse)))
     }

@@ -43,6 +43,8 @@ pub(crate) enum Body {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Note {
     pub executed: BlockNumber,
+    /// The rules in force. A build that lacks them may be unable to decode the log that says so.
+    pub rules: Rules,
     pub hashes: Vec<(Boundary, StateHash)>,
     pub diverged: bool,
     pub checkpoint: Boundary,

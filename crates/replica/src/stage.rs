@@ -37,6 +37,8 @@ pub trait World {
     fn hold_forwards(&mut self, _hold: bool) {}
     /// Says where a member can be reached.
     fn introduce(&mut self, _peer: NodeId, _address: &str) {}
+    /// Says that the replica is ready for the stop that [`Input::leave`] asked for.
+    fn exit(&mut self) {}
     /// Drops everything to and from other replicas for a time.
     fn isolate(&mut self, _time: Duration) {}
     /// The space left on the disk, for the status.
@@ -220,7 +222,9 @@ impl Input {
     /// A message from a gateway or a tool.
     pub fn from_link(link: LinkId, message: ToReplica) -> Self {
         match message {
-            ToReplica::Forward { term, requests } => ToOrderer::Forward { term, requests }.into(),
+            ToReplica::Forward { term, requests } => {
+                ToOrderer::Forward { term, requests: Screened::new(requests) }.into()
+            }
             ToReplica::Follow { from } => ToPublisher::Follow(link, from).into(),
             ToReplica::Unfollow => ToPublisher::Unfollow(link).into(),
             ToReplica::Vouch { from } => ToPublisher::Vouch(link, from).into(),
@@ -232,6 +236,11 @@ impl Input {
                 ToMonitor::Control(Caller { link, id }, control).into()
             }
         }
+    }
+
+    /// The operator wants the replica stopped. It makes way, and then calls [`World::exit`].
+    pub fn leave() -> Self {
+        ToOrderer::Leave.into()
     }
 
     /// A gateway's or a tool's link has ended, after its last message.

@@ -172,6 +172,8 @@ pub enum Refusal {
     /// Only a client says this, of a request that it never sent.
     #[error("no gateway could take the request")]
     Unreachable,
+    #[error("it needs newer rules than those in force; see `kestrel cluster activate`")]
+    RulesNotActive,
 }
 
 /// Why a request's fate is unknown.
@@ -187,6 +189,10 @@ pub enum Doubt {
     /// Only a client says this, when it stops waiting.
     #[error("no answer came in time")]
     TimedOut,
+    /// A resend needs newer rules than this gateway knows to be in force, so it was not passed on.
+    /// Another gateway may have heard of an activation first. This is final.
+    #[error("it needs newer rules than those in force; see `kestrel cluster activate`")]
+    RulesNotActive,
 }
 
 /// Why a query or a subscription failed.
@@ -238,6 +244,8 @@ pub enum Goodbye {
     Stuck,
     #[error("the gateway is far behind the last block that the client has seen")]
     Behind,
+    #[error("the gateway is stopping")]
+    Stopping,
 }
 
 impl Goodbye {
@@ -246,7 +254,14 @@ impl Goodbye {
         use Goodbye::*;
         matches!(
             self,
-            LogonTimeout | SlowReader | Overloaded | NoMajority | FeedLost | Stuck | Behind
+            LogonTimeout
+                | SlowReader
+                | Overloaded
+                | NoMajority
+                | FeedLost
+                | Stuck
+                | Behind
+                | Stopping
         )
     }
 }
@@ -262,6 +277,12 @@ pub struct ClusterStatus {
     pub feeds: Vec<NodeId>,
     /// Every configured replica, with its recent status if it is reachable.
     pub replicas: Vec<(NodeId, Option<ReplicaStatus>)>,
+    /// Names the gateway's binary.
+    pub build: String,
+    /// The newest rules that the gateway supports.
+    pub newest_rules: crate::Rules,
+    /// The rules in force.
+    pub rules: crate::Rules,
 }
 
 /// Takes the first frame off `bytes` once all of it has arrived, and returns its body.

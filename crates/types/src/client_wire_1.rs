@@ -1,11 +1,15 @@
 //! What a client of protocol version 1 is sent in place of what it could not decode.
 
-use crate::{client_wire::FromGateway, *};
+use crate::{
+    client_wire::{FromGateway, Goodbye},
+    *,
+};
 
 impl FromGateway {
     /// The same message, with nothing in it that is newer than version 1.
     pub fn for_version_1(mut self) -> Self {
         match &mut self {
+            Self::Bye(why @ Goodbye::Stopping) => *why = Goodbye::FeedLost,
             Self::Item(item) => age_item(item),
             Self::Answered(update) => age_update(update),
             Self::Reply { result, .. } => match &mut **result {

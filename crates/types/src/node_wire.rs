@@ -1,6 +1,8 @@
 //! The protocol between a replica and the gateways and tools that connect to it.
 
-use crate::{codec::Packed, digest::BlockDigest, feed::*, query::*, request::Request, units::*};
+use crate::{
+    codec::Packed, digest::BlockDigest, feed::*, query::*, request::Request, rules::Rules, units::*,
+};
 use serde::{Deserialize, Serialize};
 
 /// What a gateway or tool sends.
@@ -74,6 +76,8 @@ pub struct Pulse {
     pub executed: BlockId,
     /// How far its execution is behind its log.
     pub lag_ms: u32,
+    /// The rules in force, as far as it knows the log to be committed.
+    pub rules: Rules,
 }
 
 /// An operator's or a test's command to one replica.
@@ -92,6 +96,8 @@ pub enum Control {
     Remove(NodeId),
     /// Injects a fault. Refused unless the replica was started with faults allowed.
     Fault(Fault),
+    /// Puts newer rules in force at the next boundary, if every voter supports them. Leader only.
+    Activate(Rules),
 }
 
 /// A fault that cannot be caused from outside the process.
@@ -183,6 +189,12 @@ pub struct ReplicaStatus {
     pub timings: Vec<Timing>,
     /// What an operator should look at.
     pub alarms: Vec<Alarm>,
+    /// Names its binary.
+    pub build: String,
+    /// The newest rules that it supports. Those in force are in its pulse.
+    pub newest_rules: Rules,
+    /// The boundary after which the rules in force were activated.
+    pub rules_since: Boundary,
 }
 
 /// Trouble that lasts until its cause is gone.

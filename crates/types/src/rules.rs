@@ -23,8 +23,13 @@ impl Rules {
 
     /// These rules, if this build can execute them.
     pub fn check(self) -> Result<Self, Unsupported> {
-        let known = (Self::FIRST..=Self::NEWEST).contains(&self);
-        known.then_some(self).ok_or(Unsupported::Rules(self))
+        self.check_up_to(Self::NEWEST)
+    }
+
+    /// These rules, if a build whose newest are `newest` can execute them.
+    pub fn check_up_to(self, newest: Self) -> Result<Self, Unsupported> {
+        let known = (Self::FIRST..=newest).contains(&self);
+        known.then_some(self).ok_or(Unsupported::Rules { active: self, newest })
     }
 
     /// The first rules that have all of these operations. Until they are in force, gateways refuse
@@ -90,12 +95,15 @@ impl Rules {
 pub enum Unsupported {
     /// Rules that this build lacks.
     #[error(
-        "rules {0} have been activated, but this build has only rules {first} to {newest}; \
-         run a newer build",
-        first = Rules::FIRST,
-        newest = Rules::NEWEST
+        "rules {active} have been activated, but this build supports only rules up to {newest}; \
+         run a newer build"
     )]
-    Rules(Rules),
+    Rules {
+        /// The rules in force.
+        active: Rules,
+        /// The newest that this build has.
+        newest: Rules,
+    },
     /// A logged request that this build's version of these rules does not have.
     #[error(
         "the log has a request under rules {0} that this build cannot decode; run a newer build"

@@ -6,7 +6,7 @@
 use kestrel_consensus::{Committed, Config, Consensus, Effect, Now, PeerMessage, Start, Status};
 use kestrel_disk::SimDisk;
 use kestrel_log::{Body, Log, LogEntry, Options, Position, Witness, Write};
-use kestrel_types::{Entry, Genesis, Millis, NodeId, codec::Packer};
+use kestrel_types::{Entry, Genesis, Millis, NodeId, Rules, codec::Packer};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -37,6 +37,8 @@ pub struct Node {
 pub struct Cluster {
     pub ms: u64,
     seed: u64,
+    /// The newest rules of the replicas that are started from now on.
+    pub rules: Rules,
     pub knows_time: bool,
     pub nodes: BTreeMap<u64, Node>,
     /// Messages from the first to the second are lost.
@@ -59,6 +61,7 @@ impl Cluster {
             ms: 0,
             seed,
             knows_time: true,
+            rules: Rules::NEWEST,
             nodes: BTreeMap::new(),
             cut: BTreeSet::new(),
             history: Vec::new(),
@@ -96,7 +99,7 @@ impl Cluster {
         let (now, seed) = (self.now(), (self.seed << 32) + self.ms * 8 + id);
         let genesis = Genesis { keys: Vec::new(), time: Millis(1) };
         let mut config = Config::new(NodeId(id), seed, (1..=5).map(NodeId).collect(), genesis);
-        config.start = start;
+        (config.start, config.rules) = (start, self.rules);
         config.limits.cache_bytes = 1_000;
         config.limits.retain_entries = 5;
         let node = self.node(id);

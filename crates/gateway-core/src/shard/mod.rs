@@ -5,6 +5,7 @@ mod connection;
 mod followed;
 mod in_flight;
 mod inbound;
+mod leaving;
 mod logon;
 mod publish;
 mod reads;
@@ -36,6 +37,8 @@ pub struct Shard {
     settings: Settings,
     now: Duration,
     next_sweep: Duration,
+    /// Zero unless the gateway is stopping.
+    leaving_per_sweep: usize,
     connections: Connections,
     /// Connections by the time of their greeting, until their logon is due.
     greeted: VecDeque<(Duration, ConnId)>,
@@ -138,6 +141,7 @@ impl Shard {
             self.reads.wake();
             self.expire_logons();
             self.trim_backlogs();
+            self.send_some_away();
         }
         // Without a feed, a request's answer could pass unseen.
         if self.open.is_some() {

@@ -37,10 +37,16 @@ impl Shard {
         let is_full =
             self.in_flight.bytes() > self.settings.in_flight_bytes_max || self.reads.is_full();
         let own_ops = connection.ops_in_flight + ops.len() as u64;
+        let is_too_new = Rules::needed_for(ops) > self.route.rules;
         let admitted = match connection.caller() {
             // No gateway takes such a request, so even its resend cannot have run.
             _ if !(1..=REQUEST_OPS_MAX).contains(&ops.len()) => Err(Refusal::OpCount),
             None => Err(Refusal::NoKey),
+            Some(_) if is_too_new && resend => {
+                self.doubt(conn, seq, Doubt::RulesNotActive);
+                return Ok(());
+            }
+            Some(_) if is_too_new => Err(Refusal::RulesNotActive),
             Some(_) if resend && is_full => return Err(Goodbye::Overloaded),
             Some(caller) if resend => Ok(caller),
             _ if self.route.leadership == Leadership::NoMajority => Err(Refusal::NoMajority),

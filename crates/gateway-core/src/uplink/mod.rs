@@ -198,6 +198,9 @@ impl Uplink {
             head: self.head,
             feeds: self.sources().collect(),
             replicas: self.replicas.iter().map(|node| (*node, status_of(node))).collect(),
+            build: self.settings.build.into(),
+            newest_rules: Rules::NEWEST,
+            rules: self.route.rules,
         }
     }
 
@@ -227,6 +230,7 @@ impl Uplink {
         } else {
             route.leadership = Leadership::NoMajority;
         }
+        route.rules = self.links.values().map(|link| link.pulse.rules).max().unwrap_or(route.rules);
         if route != self.route {
             self.route = route;
             self.effects.push_back(UplinkEffect::Broadcast(ToShard::Route(route)));

@@ -243,7 +243,8 @@ impl Replica {
             self.vouches = Some(from.max(open));
         }
         while self.send_piece(venue, open, rng) {}
-        let pulse = Pulse { term, leads, serves: true, executed: head.id, lag_ms: 0 };
+        let pulse =
+            Pulse { term, leads, serves: true, executed: head.id, lag_ms: 0, rules: Rules::NEWEST };
         self.outbox.push_back(FromReplica::Pulse(pulse));
     }
 

@@ -3,7 +3,7 @@
 use super::*;
 use crate::output::{or_dash, table, word};
 use kestrel_types::node_wire::{Control, ReplicaStatus};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
@@ -27,10 +27,31 @@ pub enum ClusterCommand {
         /// The replica
         id: NodeId,
     },
+    /// Wait until every member and gateway is back in service, so that the next may be restarted
+    Wait {
+        /// Wait only for this replica
+        #[arg(long, value_name = "ID")]
+        replica: Option<NodeId>,
+        /// Fail after this long
+        #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+        at_most: u32,
+    },
+    /// Put newer rules in force at the next boundary. After it, no older build can run
+    Activate {
+        /// Their version [default: the newest that any node supports]
+        rules: Option<u32>,
+    },
 }
 
-pub async fn run(command: ClusterCommand, Plain { output, connect }: Plain) -> Result<()> {
+pub async fn run(command: ClusterCommand, plain: Plain) -> Result<()> {
+    let Plain { output, connect } = &plain;
     let control = match command {
+        ClusterCommand::Wait { replica, at_most } => {
+            return upgrade::wait(replica, Duration::from_secs(at_most.into()), plain).await;
+        }
+        ClusterCommand::Activate { rules } => {
+            return upgrade::activate(rules.map(Rules), plain).await;
+        }
         ClusterCommand::HandOver { to } => Control::HandOver { to },
         ClusterCommand::AddObserver { id } => {
             Control::AddObserver { id, address: connect.config()?.replica(id)?.address.to_string() }
@@ -44,11 +65,12 @@ pub async fn run(command: ClusterCommand, Plain { output, connect }: Plain) -> R
 
 pub async fn status(Plain { output, connect }: Plain) -> Result<()> {
     let status = connect.connect_guest().await?.status().await?;
+    let builds = upgrade::Survey::take(&connect).await?.describe(&status);
     output.print(&status, || {
         let leader = status
             .leader
             .map_or("no leader: orders are refused".into(), |id| format!("leader {id}"));
-        format!("{}\n{leader}", replica_table(&status.replicas))
+        format!("{}\n\n{builds}\n{leader}", replica_table(&status.replicas))
     })
 }
 

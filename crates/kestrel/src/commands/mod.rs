@@ -9,6 +9,7 @@ pub mod program;
 pub mod show;
 pub mod stream;
 pub mod trade;
+pub mod upgrade;
 
 use crate::markets::Markets;
 use crate::output::{Output, describe};

@@ -11,6 +11,7 @@ mod feeds;
 mod operations;
 mod orders;
 mod traffic;
+mod upgrades;
 mod user;
 mod venue;
 mod wallet;

@@ -74,7 +74,7 @@ fn the_hash_a_checkpoint_and_a_boundarys_changes_all_name_the_rules() {
 #[test]
 fn rules_that_the_build_lacks_are_refused_in_a_log_and_in_records() {
     let (mut venue, _) = with_calls_due();
-    let lacking = Unsupported::Rules(UNKNOWN);
+    let lacking = Unsupported::Rules { active: UNKNOWN, newest: Rules::NEWEST };
     assert_eq!(venue.machine.try_apply(&Entry::Activate(UNKNOWN)).err(), Some(lacking));
 
     let mut records = Records::default();

@@ -52,10 +52,16 @@ fn the_least_recent_session_is_forgotten_but_cannot_run_again() {
 
 #[test]
 fn bad_requests_are_skipped_and_their_neighbours_run() {
-    let mut venue = Venue::new(1);
+    Rules::supported().for_each(skips_bad_requests);
+}
+
+fn skips_bad_requests(rules: Rules) {
+    let mut venue = Venue::under(rules, 1);
     let good = in_session(1, 1);
     let mut packer = Packer::default();
-    packer.push_raw(&[0xff; 9]);
+    if !rules.stops_at_unknown_requests() {
+        packer.push_raw(&[0xff; 9]);
+    }
     packer.push(&Request { account: AccountId(u32::MAX), ..good.clone() });
     packer.push(&Request { id: RequestId { key: KeyId(9), ..good.id }, ..good.clone() });
     packer.push(&Request { ops: vec![Op::cancel(ClientOrderId(1)); 1_001].into(), ..good.clone() });

@@ -23,6 +23,7 @@ impl Monitor {
             }
             Control::Promote(id) => world.send(change(Change::Promote(id))),
             Control::Remove(id) => world.send(change(Change::Remove(id))),
+            Control::Activate(rules) => world.send(ToOrderer::Activate(caller, rules)),
             Control::Fault(_) if !self.config.allow_faults => {
                 caller.controlled(
                     world,

@@ -55,6 +55,7 @@ impl Monitor {
         let newest = facts.hashes.0.iter().rev().take(HASHES_PER_NOTE);
         let note = Note {
             executed: facts.executed.number,
+            rules: facts.pulse.rules,
             hashes: newest.map(|(boundary, hash)| (*boundary, *hash)).collect(),
             diverged: facts.diverged,
             checkpoint: facts.checkpoint,
@@ -100,6 +101,7 @@ impl Logic for Monitor {
     fn handle(&mut self, mail: ToMonitor, world: &mut dyn World) -> Result<()> {
         match mail {
             ToMonitor::Note(peer, note) => {
+                note.rules.check_up_to(self.config.consensus.rules)?;
                 let hashes = self.peer_hashes.entry(peer).or_default();
                 note.hashes.iter().for_each(|(boundary, hash)| hashes.add(*boundary, *hash));
                 self.board.lock().peers.insert(peer, (world.elapsed(), note));

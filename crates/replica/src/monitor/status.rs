@@ -33,6 +33,9 @@ impl Monitor {
             checkpoint: facts.checkpoint,
             queued_calls: facts.queued_calls,
             window_us: self.config.consensus.timing.settle_window.as_micros() as u64,
+            build: self.config.build.clone(),
+            newest_rules: self.config.consensus.rules,
+            rules_since: facts.rules_since,
             timings: Vec::new(),
             alarms: (facts.alarms.iter())
                 .map(|(name, detail)| Alarm { name: (*name).into(), detail: detail.clone() })

@@ -1,0 +1,167 @@
+//! The commands of a rolling upgrade: seeing each node's build, waiting for nodes, and activating.
+
+use super::*;
+use crate::output::{or_dash, table};
+use futures_util::future::join_all;
+use kestrel_client::{ClientError, Options};
+use kestrel_net::{ClusterConfig, NodeName};
+use kestrel_types::client_wire::ClusterStatus;
+use kestrel_types::node_wire::{Control, ReplicaRole, ReplicaStatus};
+use std::time::{Duration, Instant};
+
+/// How long one gateway has to say how it is.
+const GATEWAY_PATIENCE: Duration = Duration::from_secs(1);
+/// A gateway has a fresh status of each replica after this long.
+const STATUS_AGE_MAX: Duration = Duration::from_millis(300);
+const ASK_EVERY: Duration = Duration::from_millis(100);
+
+/// The cluster as each gateway sees it, if that gateway answers.
+pub struct Survey(Vec<(u32, Option<ClusterStatus>)>);
+
+impl Survey {
+    pub async fn take(connect: &ConnectArgs) -> Result<Self> {
+        let config = connect.config()?;
+        let ids = match connect.gateway {
+            Some(id) => vec![config.gateway(id)?.id],
+            None => config.gateways.iter().map(|it| it.id).collect(),
+        };
+        let ask = async |config: &ClusterConfig, id| {
+            let options = Options { gateway: Some(id), timeout: GATEWAY_PATIENCE };
+            Client::connect_with(config, None, options).await.ok()?.status().await.ok()
+        };
+        Ok(Self(join_all(ids.into_iter().map(async |id| (id, ask(&config, id).await))).await))
+    }
+
+    fn gateways(&self) -> impl Iterator<Item = (NodeName, Option<&ClusterStatus>)> {
+        self.0.iter().map(|(id, status)| (NodeName::Gateway(*id), status.as_ref()))
+    }
+
+    /// The view of a gateway that hears a leader, and that leader's status.
+    fn led(&self) -> Option<(&ClusterStatus, &ReplicaStatus)> {
+        let mut views = self.0.iter().flat_map(|(_, view)| view);
+        views.find_map(|view| Some((view, replica(view, view.leader?)?)))
+    }
+
+    /// Each node that must support rules before they are activated, with its newest if it answers.
+    /// A gateway that is down is left out: it stops by itself if it returns too old.
+    fn electorate(
+        &self,
+        view: &ClusterStatus,
+        voters: &[NodeId],
+    ) -> Vec<(NodeName, Option<Rules>)> {
+        let newest = |id| replica(view, id).map(|it| it.newest_rules);
+        let voters = voters.iter().map(|id| (NodeName::Replica(*id), newest(*id)));
+        let gateways =
+            self.gateways().filter_map(|(name, it)| Some((name, Some(it?.newest_rules))));
+        voters.chain(gateways).collect()
+    }
+
+    /// A table of builds, and a line about the rules.
+    pub fn describe(&self, view: &ClusterStatus) -> String {
+        let replicas = view.replicas.iter().map(|(id, status)| {
+            let facts = status.as_ref().map(|it| (&it.build, it.newest_rules, it.pulse.rules));
+            (NodeName::Replica(*id), facts)
+        });
+        let gateways = (self.gateways())
+            .map(|(name, view)| (name, view.map(|it| (&it.build, it.newest_rules, it.rules))));
+        let rows = replicas.chain(gateways).map(|(name, facts)| {
+            let build = facts.map_or("unreachable", |it| it.0).to_string();
+            [name.to_string(), build, or_dash(facts.map(|it| it.1)), or_dash(facts.map(|it| it.2))]
+        });
+        let builds = table(["node", "build", "newest rules", "active rules"], rows);
+        let Some((view, leader)) = self.led() else { return builds };
+        let (active, nodes) = (leader.pulse.rules, self.electorate(view, &leader.voters));
+        let waiting = match newest(&nodes).filter(|newest| *newest > active) {
+            None => String::new(),
+            Some(rules) => match lacking(&nodes, rules) {
+                None => format!("; rules {rules} are waiting for `kestrel cluster activate`"),
+                Some(names) => format!("; rules {rules} are waiting for {names} to support them"),
+            },
+        };
+        format!("{builds}\nrules {active} since boundary {}{waiting}", leader.rules_since)
+    }
+
+    /// The first thing that is not back yet.
+    fn missing(&self, only: Option<NodeId>) -> Option<String> {
+        let Some((view, leader)) = self.led() else { return Some("a leader".into()) };
+        let members = leader.voters.iter().chain(&leader.observers).copied();
+        for id in only.map_or_else(|| members.collect(), |id| vec![id]) {
+            let Some(status) = replica(view, id) else { return Some(format!("replica {id}")) };
+            if !status.pulse.serves || status.role == ReplicaRole::Rejoining {
+                let what = status.waiting_for.as_deref().unwrap_or("its vote");
+                return Some(format!("replica {id}, which waits for {what}"));
+            }
+        }
+        let serves = |view: &ClusterStatus| view.leader.is_some() && view.head.is_some();
+        let mut gateways = self.gateways().filter(|_| only.is_none());
+        gateways.find(|(_, view)| !view.is_some_and(serves)).map(|(name, _)| name.to_string())
+    }
+}
+
+fn replica(view: &ClusterStatus, id: NodeId) -> Option<&ReplicaStatus> {
+    view.replicas.iter().find(|(node, _)| *node == id)?.1.as_ref()
+}
+
+fn newest(nodes: &[(NodeName, Option<Rules>)]) -> Option<Rules> {
+    nodes.iter().filter_map(|(_, rules)| *rules).max()
+}
+
+fn lacking(nodes: &[(NodeName, Option<Rules>)], rules: Rules) -> Option<String> {
+    let names = nodes
+        .iter()
+        .filter(|(_, newest)| *newest < Some(rules))
+        .map(|(name, newest)| newest.map_or(format!("{name} (unreachable)"), |_| name.to_string()));
+    Some(names.collect::<Vec<_>>().join(", ")).filter(|names| !names.is_empty())
+}
+
+/// Waits until one replica, or every member and gateway, is back in service.
+pub async fn wait(only: Option<NodeId>, patience: Duration, plain: Plain) -> Result<()> {
+    if let Some(id) = only {
+        plain.connect.config()?.replica(id)?;
+    }
+    let deadline = Instant::now() + patience;
+    while let Some(missing) = Survey::take(&plain.connect).await?.missing(only) {
+        anyhow::ensure!(Instant::now() < deadline, "waited {patience:?} for {missing}");
+        tokio::time::sleep(ASK_EVERY).await;
+    }
+    plain.output.print(&"ready", || "ready".into())
+}
+
+/// Activates these rules, or the newest that any node supports. Running it again does no harm.
+pub async fn activate(wanted: Option<Rules>, Plain { output, connect }: Plain) -> Result<()> {
+    let client = connect.connect_operator().await?;
+    let deadline = Instant::now() + Duration::from_secs(connect.timeout);
+    // The leader checks the voters again. Only this can check every gateway.
+    let everywhere = ConnectArgs { gateway: None, ..connect };
+    loop {
+        let survey = Survey::take(&everywhere).await?;
+        let mut obstacle = "there is no leader".to_string();
+        if let Some((view, leader)) = survey.led() {
+            let (active, nodes) = (leader.pulse.rules, survey.electorate(view, &leader.voters));
+            let rules = wanted.or(newest(&nodes)).unwrap_or(active);
+            anyhow::ensure!(
+                rules >= active,
+                "rules {active} are in force, and rules never go back"
+            );
+            if rules == active {
+                let since = leader.rules_since;
+                let facts = serde_json::json!({ "rules": rules, "since": since });
+                return output.print(&facts, || format!("rules {rules} since boundary {since}"));
+            }
+            if let Some(names) = lacking(&nodes, rules) {
+                bail!("rules {rules} are not supported by {names}; upgrade every node first");
+            }
+            // A change of leader or of members gets in the way only for a moment.
+            obstacle = match client.control(None, Control::Activate(rules)).await {
+                Ok(_) => {
+                    tokio::time::sleep(STATUS_AGE_MAX).await;
+                    continue;
+                }
+                Err(ClientError::Control(why)) => why,
+                Err(error) => return Err(error.into()),
+            };
+        }
+        anyhow::ensure!(Instant::now() < deadline, "{obstacle}");
+        tokio::time::sleep(ASK_EVERY).await;
+    }
+}

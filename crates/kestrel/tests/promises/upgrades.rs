@@ -1,0 +1,110 @@
+//! Rolling upgrades, rollbacks and activations. `--rules` makes this binary stand in for an older
+//! one; `scripts/upgrade.sh` does the same with builds that really differ.
+
+use crate::traffic::*;
+use crate::user::until;
+use crate::venue::*;
+use kestrel_check::Record;
+use kestrel_examples::probe;
+use kestrel_local::Options;
+use kestrel_net::NodeName;
+use kestrel_types::*;
+
+const OLD: &str = "--rules=1";
+
+fn new() -> String {
+    format!("--rules={}", Rules::NEWEST)
+}
+
+async fn old_venue(observers: u64) -> Venue {
+    let mut options = Options::new(env!("CARGO_BIN_EXE_kestrel")).allowing_faults();
+    options.observers = observers;
+    options.replica_args.push(OLD.into());
+    Venue::open_with(&[RICH; 2], options).await
+}
+
+impl Venue {
+    async fn command(&self, line: &str) -> Result<String, String> {
+        let file = self.cluster.config().path();
+        let cluster = ["--cluster", file.to_str().unwrap()];
+        kestrel(&line.split(' ').chain(cluster).collect::<Vec<_>>()).await
+    }
+
+    /// Stops a node and starts it again, as the runbook says.
+    async fn roll(&mut self, node: NodeName, flags: &[&str]) {
+        tokio::task::block_in_place(|| self.cluster.stop(node)).unwrap();
+        self.cluster.start_with(node, flags).unwrap();
+        self.command("cluster wait").await.unwrap();
+    }
+
+    async fn upgrade(&mut self, id: u64) {
+        self.roll(NodeName::Replica(NodeId(id)), &[&new()]).await;
+    }
+
+    async fn activate(&self) {
+        let said = self.command("cluster activate --json").await.unwrap();
+        let said: serde_json::Value = serde_json::from_str(&said).unwrap();
+        assert_eq!(said["rules"], Rules::NEWEST.0);
+        let since = Boundary(said["since"].as_u64().unwrap());
+        self.history.add(Record::Rules { since, rules: Rules::NEWEST });
+    }
+
+    /// Waits until a node stops by itself, and checks that it says why.
+    async fn assert_stops_for_want_of_rules(&mut self) {
+        let last_words = until("it to stop", async || self.cluster.check_alive().err()).await;
+        let why = "have been activated, but this build supports only rules up to 1";
+        assert!(last_words.to_string().contains(why), "{last_words}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upgrade_rolls_forward_and_back_and_is_activated_with_nothing_refused() {
+    let mut venue = old_venue(0).await;
+    let (program, traffic) = (venue.deploy_probe().await, Traffic::start(&venue));
+    for id in 1..=5 {
+        venue.upgrade(id).await;
+    }
+    for id in [1, 2] {
+        venue.roll(NodeName::Gateway(id), &[]).await;
+    }
+    let status = venue.command("status").await.unwrap();
+    assert!(status.contains("are waiting for `kestrel cluster activate`"), "{status}");
+
+    let leader = venue.replicas().await[0];
+    venue.roll(NodeName::Replica(leader), &[OLD]).await;
+    assert!(venue.log_of(leader).contains("handing over"));
+    let refusal = venue.command("cluster activate").await.unwrap_err();
+    assert!(refusal.contains(&format!("not supported by replica-{leader}")), "{refusal}");
+    venue.upgrade(leader.0).await;
+
+    // Calls are queued at every boundary, so some wait across the activation.
+    let (trader, call) = (venue.traders[0].clone(), probe::call(program, &[], Grant::default()));
+    let calls = (0..30).map(async |at| {
+        tokio::time::sleep(std::time::Duration::from_millis(at * 100)).await;
+        assert!(trader.call(call.clone()).await.outcome.is_ok());
+    });
+    tokio::join!(futures_util::future::join_all(calls), venue.activate());
+    assert_eq!(traffic.stop().await, 0);
+
+    venue.cluster.start_with(NodeName::Replica(leader), &[OLD]).unwrap();
+    venue.assert_stops_for_want_of_rules().await;
+    venue.cluster.start_with(NodeName::Replica(leader), &[&new()]).unwrap();
+    venue.audit().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_observer_does_not_hold_an_activation_back_but_stops_at_it() {
+    let mut venue = old_venue(1).await;
+    venue.command("cluster add-observer 6").await.unwrap();
+    for id in 1..=5 {
+        venue.upgrade(id).await;
+    }
+    venue.activate().await;
+    venue.assert_stops_for_want_of_rules().await;
+
+    // With an empty folder it can hear of the rules only from its peers.
+    venue.cluster.wipe(NodeId(6)).unwrap();
+    venue.cluster.restart(NodeName::Replica(NodeId(6))).unwrap();
+    venue.assert_stops_for_want_of_rules().await;
+    venue.audit().await;
+}
