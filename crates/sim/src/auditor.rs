@@ -165,7 +165,10 @@ impl Auditor {
             }
             return;
         }
-        output.head.into_iter().for_each(|head| env.record(Record::Block(head)));
+        if let Some(head) = output.head {
+            env.record(Record::Block(head));
+            env.check_not_ahead(head);
+        }
         self.blocks.insert(id, output);
         if id.lane == Lane::Fast && id.number.boundary().is_some() {
             env.cue("boundaries");

@@ -32,7 +32,8 @@ pub(crate) struct Client {
     progress: Progress,
     /// A request that must be acknowledged before the next, while it is unanswered.
     awaited: Option<u64>,
-    submitted: u64,
+    /// When each request was first sent. Their numbers start at 1.
+    submitted: Vec<Millis>,
     orders: u64,
     /// The last update of its account that it has seen.
     updated: u64,
@@ -58,7 +59,7 @@ impl Client {
             wire: None,
             progress: Progress::Opening,
             awaited: None,
-            submitted: 0,
+            submitted: Vec::new(),
             orders: 0,
             updated: 0,
         }
@@ -138,9 +139,9 @@ impl Client {
 
     fn submit(&mut self, ops: Vec<Op>, expires: Option<Millis>, env: &mut Env) -> Option<u64> {
         ops.first()?;
-        self.submitted += 1;
+        self.submitted.push(env.wall());
         let key = KeyId((self.part == Part::Oracle).into());
-        let id = RequestId { key, session: self.session.id(), seq: self.submitted };
+        let id = RequestId { key, session: self.session.id(), seq: self.submitted.len() as u64 };
         let request = Request { account: self.part.account(), id, expires, ops: ops.into() };
         env.record(Record::Sent(request.clone()));
         Some(self.session.submit(&request.ops.clone(), expires, request))
@@ -155,7 +156,7 @@ impl Client {
         match &error {
             SessionError::Bye(why) if why.is_transient() => {}
             // Its account may not be open yet.
-            SessionError::Bye(Goodbye::UnknownKey) if self.submitted == 0 => {}
+            SessionError::Bye(Goodbye::UnknownKey) if self.submitted.is_empty() => {}
             _ => env.violation(format!("{:?} was cut off: {error}", self.part)),
         }
         self.hang_up(env);
@@ -177,11 +178,11 @@ impl Client {
                     StreamItem::Trade(trade) => Record::Trade { reader, block, trade },
                     StreamItem::Book(delta) => Record::Book { reader, block, delta },
                 });
-                answers.into_iter().for_each(|(seq, _)| self.acknowledged(seq));
+                answers.into_iter().for_each(|(seq, _)| self.acknowledged(seq, block, env));
             }
             Notice::Answered { seq, head: block, update, .. } => {
                 env.record(Record::FirstAnswer { block, update });
-                self.acknowledged(seq);
+                self.acknowledged(seq, block, env);
             }
             Notice::Refused { seq, tag, .. } => {
                 env.record(Record::Refused { account: tag.account, id: tag.id });
@@ -199,7 +200,8 @@ impl Client {
         }
     }
 
-    fn acknowledged(&mut self, seq: u64) {
+    fn acknowledged(&mut self, seq: u64, block: BlockHead, env: &mut Env) {
+        env.check_not_behind(block, self.submitted[seq as usize - 1]);
         if self.awaited.take_if(|awaited| *awaited == seq).is_some() {
             self.progress = match self.progress {
                 Progress::Opening => Progress::Depositing(0),

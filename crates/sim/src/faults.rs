@@ -22,6 +22,10 @@ pub(crate) enum Fault {
     Doom(NodeId, Kind, u32, Death),
     /// Fails the disk after this many more changes.
     FailDisk(NodeId, u64),
+    /// Fails one sync, after this many more. What it covered still reads back from the cache.
+    FailSync(NodeId, u64),
+    /// Drops the clean pages from the cache.
+    Evict(NodeId),
     FillDisk(NodeId, u64),
     /// Copies every disk, for a later rollback.
     Backup,
@@ -41,6 +45,7 @@ pub(crate) enum Fault {
     /// Prolongs the storm with no new faults, so that the product's patience runs out.
     Lull(Duration),
     JumpClock(NodeId, i64),
+    WildClock(NodeId, i64),
     KillGateway(usize, Duration),
     BreakConnection(Place),
     HandOver(Option<NodeId>),
@@ -64,6 +69,9 @@ impl Fault {
             Self::Kill(..) | Self::Away(..) => "fault: kill",
             Self::Doom(..) => "fault: death at a chosen step",
             Self::FailDisk(..) => "fault: failing disk",
+            Self::FailSync(..) => "fault: failed sync",
+            Self::Evict(_) => "fault: emptied cache",
+            Self::WildClock(..) => "fault: wild clock",
             Self::FillDisk(..) => "fault: full disk",
             Self::Harm(_, Loss::Wipe, _) => "fault: wiped disk",
             Self::Harm(_, Loss::Rollback, _) => "fault: rolled-back disk",
@@ -134,6 +142,9 @@ impl Simulation {
             Fault::Away(id, _)
             | Fault::Doom(id, ..)
             | Fault::FailDisk(id, _)
+            | Fault::FailSync(id, _)
+            | Fault::Evict(id)
+            | Fault::WildClock(id, _)
             | Fault::FillDisk(id, _)
             | Fault::Harm(id, ..)
             | Fault::FlipBit(id, _)
@@ -177,6 +188,15 @@ impl Simulation {
             (&Fault::FailDisk(_, changes), _) => {
                 host.disk.fail_after(Some(changes));
                 host.disk_may_fail = true;
+            }
+            (&Fault::FailSync(_, syncs), _) => {
+                host.disk.fail_sync_after(Some(syncs));
+                host.disk_may_fail = true;
+            }
+            (Fault::Evict(_), _) => host.disk.evict(),
+            (&Fault::WildClock(_, error_ms), process) => {
+                host.wild_error_ms = Some(error_ms);
+                process.iter_mut().for_each(|it| it.shell.clock.wall_error_ms = error_ms);
             }
             (&Fault::FillDisk(_, room), _) => {
                 host.disk.set_capacity(host.disk.used_bytes().ok().map(|used| used + room));

@@ -1,15 +1,16 @@
 //! A replica's machine: its disk and memory, and the processes that live and die on it.
 
 use crate::{
+    clocks::Clock,
     env::{Env, Event, Place, ms},
     faults::Loss,
-    process::{Clock, Process},
+    process::Process,
     roster::machines,
     weather, workload,
 };
 use kestrel_consensus::Start;
 use kestrel_disk::SimDisk;
-use kestrel_log::{Log, Options, Witness};
+use kestrel_log::{Finding, Log, Options, Witness};
 use kestrel_replica::{Config, Kind};
 use kestrel_types::{BlockId, NodeId};
 use rand::Rng;
@@ -63,6 +64,8 @@ pub(crate) struct Host {
     /// The process dies after this many more steps of a stage.
     pub doom: Option<(Kind, u32, Death)>,
     pub process: Option<Process>,
+    /// Set while its wall clock is wild, which a restart does not cure.
+    pub wild_error_ms: Option<i64>,
     /// It is started as a founder until it has been seen to work.
     pub founds: bool,
     /// Unset on a machine that was never used.
@@ -84,6 +87,7 @@ impl Host {
             disk_may_fail: false,
             doom: None,
             process: None,
+            wild_error_ms: None,
             founds: env.roster.founders.contains(&id),
             starts_at: None,
         }
@@ -134,9 +138,11 @@ impl Host {
         let disk = Arc::new(self.disk.clone());
         let memory = self.memory.entry(self.site).or_insert_with(|| SimDisk::new(0));
         let log = Log::open(disk.clone(), Witness::on(Arc::new(memory.clone())), options)?;
-        let drift = env.weather.drift;
-        let clock =
-            Clock { nanos_per_micro: env.draw(1_000 - drift..=1_000 + drift), wall_error_ms: 0 };
+        if log.1.finding == Finding::Damaged && self.harm == Harm::None {
+            env.violation(format!("replica {id} finds its log damaged on a sound disk"));
+        }
+        let mut clock = Clock::draw(env);
+        clock.wall_error_ms = self.wild_error_ms.unwrap_or(clock.wall_error_ms);
         let stages = kestrel_replica::open(config, disk, log, clock.read(env.now))?;
         self.process = Some(Process::new(id, clock, stages, env));
         env.plug(Place::Replica(id));
@@ -211,6 +217,7 @@ impl Host {
 
     pub fn repair_disk(&mut self) {
         self.disk.fail_after(None);
+        self.disk.fail_sync_after(None);
         self.disk.set_capacity(None);
         self.disk_may_fail = false;
     }

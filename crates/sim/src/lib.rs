@@ -11,6 +11,7 @@
 mod auditor;
 mod budget;
 mod client;
+mod clocks;
 mod closing;
 mod env;
 mod faults;

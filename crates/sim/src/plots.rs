@@ -1,6 +1,7 @@
 //! How faults are drawn: alone, or several at one moment.
 
 use crate::{
+    clocks::wild_error_ms,
     env::{Env, Place, ms},
     faults::{Fault, Loss},
     gateway::GATEWAYS,
@@ -69,6 +70,16 @@ pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
         Trouble::Kill => Fault::Kill(some, death),
         Trouble::MidwayDeath => Fault::Doom(victim, env.pick(&STAGES), env.draw(0..12), death),
         Trouble::FailingDisk => Fault::FailDisk(victim, env.draw(0..60)),
+        Trouble::FailedSync => {
+            let (syncs, later) = (env.draw(0..6), env.millis(300..2_000));
+            let mut plot: Plot = each(&|id| Fault::FailSync(id, syncs));
+            match env.chance(0.5) {
+                true => plot.push((later, Fault::Kill(some, Death { power: true, ..death }))),
+                false => plot.extend(some.iter().map(|id| (later, Fault::Evict(*id)))),
+            }
+            return plot;
+        }
+        Trouble::WildClock => return wild_clock(env),
         Trouble::FullDisk => Fault::FillDisk(victim, env.draw(0..4_000)),
         Trouble::LostDisk => Fault::Harm(victim, loss(env), death),
         Trouble::FlippedBit => {
@@ -105,6 +116,16 @@ pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
         Trouble::Turnabout => return turnabout(aim, env),
     };
     vec![(ms(0), fault)]
+}
+
+/// Sets one of the run's wild clocks anew, and often gives its replica the lead.
+pub(crate) fn wild_clock(env: &mut Env) -> Plot {
+    let id = NodeId(env.draw(1..=env.weather.wild_clocks));
+    let mut plot = vec![(ms(0), Fault::WildClock(id, wild_error_ms(env)))];
+    if env.chance(0.6) {
+        plot.push((env.millis(0..300), Fault::HandOver(Some(id))));
+    }
+    plot
 }
 
 fn loss(env: &mut Env) -> Loss {

@@ -1,33 +1,15 @@
 //! One life of a replica's process: its stages, scheduled as threads might be.
 
-use crate::env::{EPOCH, Env, Event, Place, Wire};
+use crate::{
+    clocks::Clock,
+    env::{Env, Event, Place, Wire},
+};
 use kestrel_replica::{Input, Kind, LinkId, Now, PeerMessage, Stage, StageId, World};
-use kestrel_types::{Millis, NodeId, node_wire::FromReplica};
+use kestrel_types::{NodeId, node_wire::FromReplica};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
-
-/// A machine's clocks.
-#[derive(Clone, Copy)]
-pub(crate) struct Clock {
-    /// How far it goes in a true microsecond.
-    pub nanos_per_micro: u64,
-    pub wall_error_ms: i64,
-}
-
-impl Clock {
-    pub fn read(self, true_time: Duration) -> Now {
-        let elapsed = Duration::from_nanos(true_time.as_micros() as u64 * self.nanos_per_micro);
-        let wall = (EPOCH.0 + elapsed.as_millis() as u64).saturating_add_signed(self.wall_error_ms);
-        Now { elapsed, wall: Millis(wall) }
-    }
-
-    /// The true time at which it reads `elapsed`.
-    fn when(self, elapsed: Duration) -> Duration {
-        Duration::from_micros((elapsed.as_nanos() as u64).div_ceil(self.nanos_per_micro))
-    }
-}
 
 #[derive(Default)]
 struct Thread {

@@ -15,7 +15,7 @@ use crate::{
     workload::{self, PARTS},
 };
 use kestrel_check::Record;
-use kestrel_types::NodeId;
+use kestrel_types::{NodeId, STEP_BACK_MIN};
 use std::{borrow::Cow, collections::BTreeMap, time::Duration};
 
 /// From the storm's end until the cluster must have recovered and been read.
@@ -51,6 +51,14 @@ impl Simulation {
         env.after(ms(first_fault), Place::Fate, Event::Tick);
         if env.weather.has(Trouble::Members) {
             env.after(ms(300), Place::Fate, Event::Fault(Fault::Change));
+        }
+        if env.time_tolerance().is_none_or(|tolerance| tolerance >= STEP_BACK_MIN) {
+            env.record(Record::WrongClocks);
+        }
+        if env.weather.has(Trouble::WildClock) && env.chance(0.3) {
+            // So early that it is there at the genesis.
+            let (_, fault) = plots::wild_clock(&mut env).remove(0);
+            env.after(ms(0), Place::Fate, Event::Fault(fault));
         }
         Self {
             env,

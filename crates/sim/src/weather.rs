@@ -30,6 +30,8 @@ troubles! {
     MidwayDeath,
     /// A disk fails after a chosen change.
     FailingDisk,
+    /// A sync fails as on Linux, and the cache hides that until later.
+    FailedSync,
     /// A disk fills.
     FullDisk,
     /// A disk is wiped or goes back in time.
@@ -46,8 +48,10 @@ troubles! {
     Stall,
     /// The network splits.
     Partition,
-    /// A wall clock jumps by seconds.
+    /// Any number of wall clocks drift, and jump by seconds.
     ClockJump,
+    /// A minority of wall clocks are off by up to decades.
+    WildClock,
     /// A gateway dies, or a connection breaks.
     Gateway,
     /// The operator moves the lead.
@@ -95,6 +99,8 @@ pub(crate) struct Weather {
     pub step: Duration,
     /// How far a clock's rate may be off, in thousandths.
     pub drift: u64,
+    /// The replicas up to this id may have wild clocks.
+    pub wild_clocks: u64,
     /// The longest time between one client's requests.
     pub think: Duration,
     /// The operator's requests of 500 deposits, each sent until it is acknowledged.
@@ -111,6 +117,8 @@ impl Weather {
         let troubles = Trouble::ALL.iter().filter(|trouble| match trouble {
             // Rare events must be common for others to be aimed at them.
             Trouble::Members | Trouble::Turnabout => random.random_bool(0.5),
+            // It rules out others.
+            Trouble::WildClock => random.random_bool(0.25),
             _ => random.random_bool(density),
         });
         let troubles = troubles.map(|trouble| trouble.bit()).sum();
@@ -136,9 +144,26 @@ impl Weather {
             step: Duration::from_micros(one_of(random, &[100, 1_000, 8_000])),
             drift: one_of(random, &[0, 0, 10, 250]),
             think: ms(one_of(random, &[60, 200, 400])),
+            wild_clocks: one_of(random, &[1, 1, 1, 1, 1, 1, 1, 2]),
             deposit_batches: 0,
             starts_min: 0,
         }
+        .with_right_clocks_in_the_majority()
+    }
+
+    /// The venue's time is only promised while right clocks are most of those that a leader hears.
+    fn with_right_clocks_in_the_majority(mut self) -> Self {
+        if !self.has(Trouble::WildClock) {
+            return self;
+        }
+        if self.wild_clocks == 2 {
+            // The other three must then all be heard.
+            self.calm();
+            self.troubles &= Trouble::WildClock.bit() | Trouble::Gateway.bit();
+            self.founders = 5;
+        }
+        (self.founders, self.voters_min) = (self.founders.max(4), 4);
+        self.without(&[Trouble::ClockJump])
     }
 
     pub fn has(&self, trouble: Trouble) -> bool {
