@@ -2,11 +2,13 @@
 
 use crate::driver::{Answer, Command, Driver, Waiter};
 use crate::link::{Gateways, Link};
+use crate::venue_clock::{VenueClock, wall_clock};
 use crate::{Blocks, ClientError, Identity, Notice, Session, Subscription};
 use kestrel_net::{ClusterConfig, KeyFile, client_tls};
 use kestrel_types::node_wire::{Control, ControlReply};
 use kestrel_types::{client_wire::*, *};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
@@ -15,10 +17,6 @@ type Result<T> = std::result::Result<T, ClientError>;
 /// A session id from the time in milliseconds, with random low bits against a clash.
 pub fn new_session_id() -> SessionId {
     SessionId(wall_clock().0 << 20 | rand::random_range(0..1 << 20))
-}
-
-fn wall_clock() -> Millis {
-    Millis(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
 }
 
 /// How a [`Client`] connects.
@@ -74,6 +72,7 @@ pub struct Client {
     first_session: SessionId,
     protocol: u16,
     timeout: Duration,
+    clock: Arc<Mutex<VenueClock>>,
 }
 
 impl Client {
@@ -102,7 +101,24 @@ impl Client {
         };
         let (first_session, protocol) = (link.session.id(), link.session.protocol());
         let (commands, timeout) = (Driver::start(link), options.timeout);
-        Ok(Self { commands, gateways, identity, key, first_session, protocol, timeout })
+        let clock = Arc::new(Mutex::new(VenueClock::new(wall_clock(), Instant::now())));
+        let client =
+            Self { commands, gateways, identity, key, first_session, protocol, timeout, clock };
+        if key.is_some_and(|key| key.role == Role::Oracle) {
+            // Its first price needs the venue's time. If this fails, that price's answer brings it.
+            _ = client.query(Query::Venue).await;
+        }
+        Ok(client)
+    }
+
+    /// The venue's time, for expiries and dead-man switches. It is this machine's until a query or a
+    /// [`Client::request`] has been answered.
+    pub fn venue_time(&self) -> Millis {
+        self.clock.lock().expect("no holder panics").read(Instant::now())
+    }
+
+    fn saw(&self, head: BlockHead, sent: Instant) {
+        self.clock.lock().expect("no holder panics").see(head.time, sent, Instant::now());
     }
 
     /// The key's account and rights, as of the first logon.
@@ -134,12 +150,13 @@ impl Client {
 
     /// Sends a request and waits for its answer. Rejected operations are among its events.
     ///
-    /// One with prices expires after 5 s by this machine's clock. A mark's age counts from when it
+    /// One with prices expires after 5 s of the venue's time. A mark's age counts from when it
     /// is set, so one that an outage held up would pass for fresh.
     pub async fn request(&self, ops: Vec<Op>) -> Result<Ack> {
         let has_prices = ops.iter().any(|op| matches!(op, Op::SetPrices(_)));
-        let expires = has_prices.then(|| wall_clock() + Limits::default().price_age_max);
-        self.submit(ops, expires).wait().await
+        let expires = has_prices.then(|| self.venue_time() + Limits::default().price_age_max);
+        let sent = Instant::now();
+        self.submit(ops, expires).wait().await.inspect(|ack| self.saw(ack.head, sent))
     }
 
     /// Runs one operation. Its rejection is an error.
@@ -213,8 +230,11 @@ impl Client {
     /// Asks a question. The reply is exact for the block that comes with it.
     pub async fn query(&self, query: Query) -> Result<(BlockHead, Reply)> {
         let message = ToGateway::Query { id: 0, at_least: BlockId::default(), query: query.into() };
+        let sent = Instant::now();
         match self.ask(message).await? {
-            Notice::Reply { result, .. } => Ok((*result)?),
+            Notice::Reply { result, .. } => {
+                Ok((*result).inspect(|(head, _)| self.saw(*head, sent))?)
+            }
             _ => Err(ClientError::Unexpected),
         }
     }

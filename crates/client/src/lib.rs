@@ -25,6 +25,7 @@ mod link;
 mod session;
 mod socket;
 mod subscription;
+mod venue_clock;
 
 pub use args::ConnectArgs;
 pub use client::{Ack, Client, Options, Pending, new_session_id};

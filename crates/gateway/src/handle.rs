@@ -45,6 +45,11 @@ impl Handle {
         self.shared.status.lock().clone()
     }
 
+    /// The last block that this gateway has passed on.
+    pub fn head(&self) -> Option<BlockHead> {
+        self.shared.status.lock().head
+    }
+
     /// Counters and latencies since the start, up to a quarter of a second old.
     pub fn stats(&self) -> Stats {
         self.shared.stats.lock().0.clone()

@@ -23,7 +23,7 @@ pub struct Tracked {
     pub extras: OrderExtras,
     pub first_lots: Lots,
     pub placed: Millis,
-    pub changed: Millis,
+    pub changed: BlockHead,
     /// In Hyperliquid's words.
     pub status: &'static str,
 }
@@ -70,10 +70,12 @@ impl Ledger {
         })
     }
 
-    /// The fills after a time, and the present state of the orders that changed since.
-    pub fn changes_after(&self, time: Millis) -> Changes {
-        let orders = self.closed.iter().chain(self.open.values()).filter(|it| it.changed > time);
-        let fills = self.fills.iter().filter(|it| it.head.time > time);
+    /// The fills after a block, and the present state of the orders that changed since. Times
+    /// would not do, as they can step back.
+    pub fn changes_after(&self, block: BlockId) -> Changes {
+        let orders =
+            self.closed.iter().chain(self.open.values()).filter(|it| it.changed.id > block);
+        let fills = self.fills.iter().filter(|it| it.head.id > block);
         Changes { orders: orders.copied().collect(), fills: fills.copied().collect() }
     }
 
@@ -87,7 +89,7 @@ impl Ledger {
         for event in &update.events {
             match event {
                 Event::Placed { order, extras, .. } => {
-                    self.admit(*order, extras.as_deref().copied().unwrap_or_default(), head.time);
+                    self.admit(*order, extras.as_deref().copied().unwrap_or_default(), head);
                 }
                 Event::Filled(fill) => {
                     let order = fill.client_id.and_then(|id| self.open.get(&id));
@@ -99,20 +101,21 @@ impl Ledger {
                 Event::Receipt(receipt) => keep(&mut self.receipts, (receipt.call, update.head)),
                 _ => {}
             }
-            changes.orders.extend(self.follow(event, head.time));
+            changes.orders.extend(self.follow(event, head));
         }
         self.cursor = Some(update.head.seq.0);
         changes
     }
 
-    fn admit(&mut self, order: Order, extras: OrderExtras, time: Millis) {
+    fn admit(&mut self, order: Order, extras: OrderExtras, head: BlockHead) {
         let (first_lots, status) = (order.lots, "open");
-        let tracked = Tracked { order, extras, first_lots, placed: time, changed: time, status };
+        let tracked =
+            Tracked { order, extras, first_lots, placed: head.time, changed: head, status };
         self.open.insert(order.client_id, tracked);
     }
 
     /// Applies an event to the order that it is about, if any, and returns that order.
-    fn follow(&mut self, event: &Event, time: Millis) -> Option<Tracked> {
+    fn follow(&mut self, event: &Event, head: BlockHead) -> Option<Tracked> {
         let (id, status, lots) = match *event {
             Event::Placed { order, .. } => (order.client_id, "open", Some(order.lots)),
             Event::Replaced { client_id, lots, .. } => (client_id, "open", Some(lots)),
@@ -133,7 +136,7 @@ impl Ledger {
             Event::Triggered { .. } => it.extras.trigger = None,
             _ => {}
         }
-        (it.status, it.changed, it.order.lots) = (status, time, lots.unwrap_or(it.order.lots));
+        (it.status, it.changed, it.order.lots) = (status, head, lots.unwrap_or(it.order.lots));
         it.first_lots = it.first_lots.max(it.order.lots);
         let tracked = *it;
         if !matches!(status, "open" | "triggered") {
@@ -157,7 +160,7 @@ impl Ledger {
         // sizes and prices, so replaying over them still ends at the truth.
         let mut fresh = Self::default();
         for it in venue.orders(account).await? {
-            fresh.admit(it.order, it.extras, Millis::ZERO);
+            fresh.admit(it.order, it.extras, BlockHead::default());
         }
         let (mut depth, later_end) = (UPDATES_READ_MAX.min(end), venue.stream_end(stream).await?);
         loop {

@@ -126,7 +126,7 @@ pub async fn order_states(venue: &Venue, orders: &[Tracked]) -> Result<Vec<Value
     let markets = venue.listings(orders.iter().map(|it| it.order.market)).await?;
     let state = |it: &Tracked| {
         let order = order(&markets.get(it.order.market)?.spec, it);
-        Ok(json!({"order": order, "status": it.status, "statusTimestamp": it.changed}))
+        Ok(json!({"order": order, "status": it.status, "statusTimestamp": it.changed.time}))
     };
     orders.iter().map(state).collect()
 }

@@ -77,9 +77,17 @@ impl Venue {
         }
     }
 
-    /// The venue's time, or this machine's while a new gateway has not heard of a block.
+    /// The newest block. What is judged by the time goes by this, and not by the gateway's clock.
+    pub async fn head(&self) -> Result<BlockHead> {
+        match self.handle.head() {
+            Some(head) => Ok(head),
+            None => Ok(self.query(Query::Venue).await?.0),
+        }
+    }
+
+    /// A time to show: the venue's, or this machine's while a new gateway has not heard of a block.
     pub fn time(&self) -> Millis {
-        self.handle.status().head.map_or_else(wall_clock, |head| head.time)
+        self.handle.head().map_or_else(wall_clock, |head| head.time)
     }
 
     /// The markets as they were at most `age` ago. Any number of callers cost one query per `age`.
@@ -163,6 +171,6 @@ impl Venue {
     }
 }
 
-pub fn wall_clock() -> Millis {
+fn wall_clock() -> Millis {
     Millis(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
 }

@@ -10,7 +10,7 @@ mod statuses;
 
 use crate::error::{ApiError, Result, invalid};
 use crate::signing::{SOURCES, Signed};
-use crate::{Api, venue::Venue, venue::wall_clock};
+use crate::{Api, venue::Venue};
 use action::Action;
 use items::Batch;
 use kestrel_client::{ClientError, Refusal};
@@ -75,7 +75,7 @@ async fn run(venue: &Venue, mut signed: Signed) -> Result<Value> {
     if signed.vault_address.is_some() {
         return invalid("vaultAddress is not supported: a vault is a program, so call it.");
     }
-    let now = wall_clock().0;
+    let now = venue.head().await?.time.0;
     if signed.nonce >= now + DAY_MS {
         return invalid(NONCE_OUT_OF_RANGE);
     }

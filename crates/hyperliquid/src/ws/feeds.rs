@@ -74,7 +74,7 @@ impl Feed {
                 }
             }
             Self::UserEvents { user } | Self::UserFills { user } | Self::OrderUpdates { user } => {
-                let asked = venue.time();
+                let asked = venue.head().await?.id;
                 let Some(account) = caller.account(user).await? else {
                     return invalid(format!("User {user} does not exist."));
                 };
@@ -102,7 +102,7 @@ impl Feed {
     async fn user(
         &self,
         venue: &Venue,
-        asked: Millis,
+        asked: BlockId,
         mut ledger: Ledger,
         mut items: Subscription,
         outbox: &Outbox,
@@ -203,7 +203,7 @@ async fn book(
                 }
                 time = Some(head.time);
             }
-            Err(_) => time = time.and(venue.handle.status().head.map(|head| head.time)),
+            Err(_) => time = time.and(venue.handle.head().map(|head| head.time)),
         }
         let Some(time) = time else { continue };
         let best_bids = Vec::from_iter(bids.values().rev().take(shapes::BOOK_DEPTH).copied());
