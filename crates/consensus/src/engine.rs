@@ -2,8 +2,9 @@
 //!
 //! Its timers are never ticked, because it draws their lengths from an unseeded source. After
 //! every call, [`Engine::absorb`] takes what the call produced, so between calls the crate holds
-//! no entry or message of its own, and the members in force are those of the commit index.
+//! no entry or message of its own, and its members are those of the log.
 
+mod quorum;
 mod translate;
 
 use crate::{
@@ -12,18 +13,22 @@ use crate::{
     outbox::Outbox,
     store::{Store, stub},
 };
-use kestrel_log::{Body, Doubt, HardState, LogEntry, Membership, Position, Recovered};
+use kestrel_log::{
+    Body, Doubt, HardState, Incarnations, LogEntry, Membership, Position, Recovered,
+};
 use kestrel_types::{BlockNumber, NodeId};
 use raft::{
     ProgressState, Raft, StateRole, Storage,
-    eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, MessageType},
+    eraftpb::{self, MessageType},
 };
+use std::collections::BTreeSet;
 
 pub(crate) struct Engine {
     raft: Raft<Store>,
     pub outbox: Outbox,
     committed: Position,
-    doubt: Doubt,
+    /// The committed and the pending members that the crate was last given.
+    enforced: (Membership, Option<Membership>),
     /// This replica's, for its answers to heartbeats.
     pub health: Health,
     /// The last fast block that this replica has executed.
@@ -42,7 +47,7 @@ enum Bodies {
 
 impl Engine {
     pub fn new(id: NodeId, limits: Limits, log: Recovered, checkpoint: &Position) -> Self {
-        let (mut outbox, mut state) = (Outbox::new(log.state), log.state);
+        let (mut outbox, mut state) = (Outbox::new(log.state.clone()), log.state);
         let mut store = Store::new(log.base, log.entries, limits.piece_bytes);
         // A checkpoint is of committed entries, so it outranks a log that lacks its last one.
         if checkpoint.index > store.base().index
@@ -66,20 +71,19 @@ impl Engine {
         let committed = store.position(state.commit);
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         let mut raft = Raft::new(&config, store, &silent).expect("ids start at 1");
-        let HardState { term, vote, commit, doubt } = state;
+        let HardState { term, vote, commit, .. } = state;
         raft.load_state(&eraftpb::HardState { term, vote, commit, ..Default::default() });
         let health = Health { checkpoint: checkpoint.index, ..Health::default() };
         let mut engine = Self {
             raft,
             outbox,
             committed,
-            doubt,
+            enforced: Default::default(),
             health,
             executed: BlockNumber(0),
             covered: 0,
             limits,
         };
-        engine.enforce_members();
         engine.absorb(Bodies::None);
         engine
     }
@@ -113,12 +117,11 @@ impl Engine {
     }
 
     pub fn doubt(&self) -> Doubt {
-        self.doubt
+        self.outbox.state().doubt
     }
 
-    pub fn set_doubt(&mut self, doubt: Doubt) {
-        self.doubt = doubt;
-        self.absorb(Bodies::None);
+    pub fn incarnations(&self) -> &Incarnations {
+        &self.outbox.state().incarnations
     }
 
     /// Whether the disk is so far behind that no more entries should be taken.
@@ -127,13 +130,15 @@ impl Engine {
     }
 
     /// Gives an empty log the first entry that every founder writes alike.
-    pub fn found(&mut self, voters: &[NodeId]) {
-        let voters = voters.iter().copied().collect();
+    pub fn found(&mut self, voters: BTreeSet<NodeId>) {
+        assert_eq!(self.store().last().index, 0, "only an empty log founds a cluster");
         let body = Body::Members(Membership { index: 1, voters, ..Membership::default() });
         let entry = LogEntry { index: 1, term: 1, body };
         self.raft.become_follower(self.term().max(1), raft::INVALID_ID);
         self.raft.raft_log.append(&[stub(&entry)]);
         self.raft.raft_log.commit_to(1);
+        // The others may have elected a leader since they answered.
+        self.outbox.set_doubt(Doubt::Unproven);
         self.absorb(Bodies::Entries(vec![entry]));
     }
 
@@ -182,6 +187,12 @@ impl Engine {
 
     /// Stands for election, starting with a pre-vote.
     pub fn stand(&mut self) {
+        assert_eq!(self.doubt(), Doubt::None, "a replica in doubt never stands");
+        let voters = self.raft.prs().conf().voters();
+        assert!(
+            self.members().voters.iter().all(|id| voters.contains(id.0)),
+            "a voter is left out"
+        );
         self.command(MessageType::MsgHup, self.id());
     }
 
@@ -203,6 +214,12 @@ impl Engine {
 
     /// As leader, adds an entry. It is sent by the next [`Engine::broadcast`].
     pub fn append(&mut self, body: Body) {
+        assert!(self.is_leader(), "only a leader makes entries");
+        assert_eq!(self.doubt(), Doubt::None, "a replica in doubt never leads");
+        if matches!(body, Body::Members(_)) {
+            assert_eq!(self.pending_members(), None, "one change at a time");
+            assert_eq!(self.committed.term, self.term(), "a change follows a commit in its term");
+        }
         let entry = LogEntry { index: self.store().last().index + 1, term: self.term(), body };
         assert!(self.raft.append_entry(&mut [stub(&entry)]), "the crate was given no size limit");
         self.absorb(Bodies::Entries(vec![entry]));
@@ -264,6 +281,7 @@ impl Engine {
         let by_count = safe.saturating_sub(self.limits.retain_entries);
         let through = store.within(self.limits.retain_bytes, safe).max(by_count);
         if through > store.base().index {
+            assert!(through <= safe, "trimming entry {through}, which no checkpoint covers");
             store.trim(through);
             self.outbox.trim(store.base().clone());
         }
@@ -272,17 +290,22 @@ impl Engine {
     /// Moves the crate's new entries, commit index and messages to where they belong.
     fn absorb(&mut self, bodies: Bodies) {
         self.absorb_log(bodies);
-        while self.committed.index < self.raft.raft_log.committed {
-            let members = self.members().index;
+        let members = self.members().index;
+        // Other members can mean that more is committed, which can mean other members.
+        loop {
             let indexes = self.committed.index + 1..=self.raft.raft_log.committed;
             self.raft.store().range(indexes).for_each(|entry| self.committed.advance(entry));
-            if self.members().index != members {
-                self.enforce_members();
+            if !self.enforce_members() {
+                break;
             }
         }
+        if self.members().index != members {
+            tracing::info!(voters = ?self.members().voters, "committed a change of members");
+        }
+        assert_eq!(self.committed.index, self.raft.raft_log.committed, "committed past the log");
         self.raft.raft_log.applied = self.committed.index;
-        let (term, vote, commit) = (self.term(), self.raft.vote, self.committed.index);
-        self.outbox.set_state(HardState { term, vote, commit, doubt: self.doubt });
+        self.outbox.set_promise(self.raft.term, self.raft.vote);
+        self.outbox.set_commit(self.committed.index);
         for message in std::mem::take(&mut self.raft.msgs) {
             let says = translate::outward(&message, self);
             self.outbox.send(NodeId(message.to), Message::Raft { term: message.term, says });
@@ -297,46 +320,33 @@ impl Engine {
     }
 
     fn absorb_log(&mut self, bodies: Bodies) {
+        let leads = self.is_leader();
         let log = &mut self.raft.raft_log;
         let mut offered = match bodies {
             Bodies::Entries(entries) => entries.into_iter(),
             Bodies::Position(base) if log.unstable.snapshot.is_some() => {
+                assert!(base.index >= self.committed.index, "skipping back to {}", base.index);
+                tracing::debug!(index = base.index, "skipped ahead in the log");
                 log.stable_snap(base.index);
                 log.store.reset(base.clone());
                 self.outbox.reset(base.clone());
-                self.committed = base;
-                return self.enforce_members();
+                // The crate now has the snapshot's stand-in for the members.
+                (self.committed, self.enforced) = (base, Default::default());
+                return;
             }
             Bodies::Position(_) | Bodies::None => Vec::new().into_iter(),
         };
         for &eraftpb::Entry { index, term, .. } in &log.unstable.entries {
+            assert!(index > self.committed.index, "overwriting committed entry {index}");
             // The only entry that the crate makes itself is a new leader's empty one.
             let entry = offered.find(|entry| entry.index == index);
+            assert!(entry.is_some() || leads, "entry {index} has no body");
             let entry = entry.unwrap_or(LogEntry { index, term, body: Body::Noop });
             self.outbox.put(entry.clone());
             log.store.put(entry);
         }
         if let Some(&eraftpb::Entry { index, term, .. }) = log.unstable.entries.last() {
             log.stable_entries(index, term);
-        }
-    }
-
-    /// Brings the crate's members to those of the commit index, one change at a time.
-    fn enforce_members(&mut self) {
-        let Membership { voters, observers, .. } = self.members();
-        let tracked = self.raft.prs().iter().map(|(id, _)| NodeId(*id));
-        let gone = tracked.filter(|id| !self.members().contains(*id));
-        let changes: Vec<_> = (voters.iter().map(|id| (ConfChangeType::AddNode, *id)))
-            .chain(observers.iter().map(|id| (ConfChangeType::AddLearnerNode, *id)))
-            .chain(gone.map(|id| (ConfChangeType::RemoveNode, id)))
-            .collect();
-        for (change_type, NodeId(node_id)) in changes {
-            let single = ConfChangeSingle { change_type, node_id, ..Default::default() };
-            let change = ConfChangeV2 { changes: vec![single].into(), ..Default::default() };
-            self.raft.apply_conf_change(&change).expect("voters are added before any is removed");
-        }
-        if self.is_leader() && !self.members().voters.contains(&self.id()) {
-            self.step_down();
         }
     }
 }

@@ -35,6 +35,8 @@ pub enum ChangeError {
     TooMany,
     #[error("replica {0} is already a member")]
     AlreadyMember(NodeId),
+    #[error("replica {0} was removed, and an id is never used again; give it a new one")]
+    WasRemoved(NodeId),
     #[error("replica {0} is not a member")]
     NotMember(NodeId),
     #[error("replica {0} is not an observer")]
@@ -64,6 +66,9 @@ impl Change {
             Self::AddObserver { id, .. } if old.contains(id) => {
                 return Err(ChangeError::AlreadyMember(id));
             }
+            Self::AddObserver { id, .. } if old.removed.contains(&id) => {
+                return Err(ChangeError::WasRemoved(id));
+            }
             Self::AddObserver { address, .. } if address.len() > ADDRESS_BYTES_MAX => {
                 return Err(ChangeError::AddressTooLong);
             }
@@ -86,6 +91,8 @@ impl Change {
                 new.removed.insert(id);
             }
         }
+        assert!(new.voters.is_disjoint(&new.observers), "a member is both: {new:?}");
+        assert!(new.members().all(|id| !new.removed.contains(&id)), "back from removal: {new:?}");
         Ok(new)
     }
 }

@@ -2,14 +2,17 @@
 //!
 //! These replace the `raft` crate's protobuf messages, whose parser is then never run.
 
-use crate::rejoin::{Nonce, Report};
-use kestrel_log::{LogEntry, Position};
+use kestrel_log::{Incarnation, Incarnations, LogEntry, Membership, Position};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// A message between two replicas' [`crate::Consensus`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PeerMessage(pub(crate) Message);
+pub struct PeerMessage {
+    /// All that the sender knows of, its own included.
+    pub(crate) incarnations: Incarnations,
+    pub(crate) message: Message,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -17,9 +20,41 @@ pub(crate) enum Message {
         term: u64,
         says: Says,
     },
-    /// From a replica whose disk is in doubt.
-    Ask(Nonce),
-    Report(Box<Report>),
+    /// From a replica whose disk is in doubt, with the number of its call of the roll.
+    Ask(u64),
+    /// The answer, and the incarnation that asked.
+    Report(Incarnation, Box<Report>),
+}
+
+/// A replica's answer to one in doubt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub call: u64,
+    pub holds: Cover,
+    pub commit: u64,
+    pub leads: bool,
+    pub disk: Disk,
+    /// The members as of `commit`. A founder gives the voters that it would begin with.
+    pub members: Membership,
+    /// Later ones in its log.
+    pub pending: Option<Membership>,
+}
+
+/// What a replica knows about its own disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Disk {
+    /// Nothing shows that it has lost data.
+    Whole,
+    /// It is empty, and was told to create a cluster. If there already is one, it is lost.
+    Founding,
+    Lost,
+}
+
+/// A term and an entry that are no lower than any promise that matters.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Cover {
+    pub term: u64,
+    pub last: EntryId,
 }
 
 /// Names an entry. The order is Raft's "at least as up to date".
@@ -32,7 +67,7 @@ pub(crate) struct EntryId {
 /// What a follower tells the leader about its executor.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Health {
-    /// `None` if it has no usable state.
+    /// `None` if it has no usable state, or its disk is in doubt.
     pub lag: Option<Duration>,
     /// The index of its newest durable checkpoint.
     pub checkpoint: u64,

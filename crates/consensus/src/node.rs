@@ -5,10 +5,10 @@ use crate::{
     election::{AwakeClock, Election},
     engine::Engine,
     leading::Leading,
-    message::{Message, Says},
-    rejoin::{Cover, Nonce, Rejoin, Report},
+    message::{Cover, Disk, Message, Report, Says},
+    rejoin::Rejoin,
 };
-use kestrel_log::{Doubt, LogEntry, Position, Recovered};
+use kestrel_log::{Doubt, Incarnations, LogEntry, Membership, Position, Recovered};
 use kestrel_types::{
     BlockNumber, Boundary, NodeId, Request, Rules, codec::Packed, node_wire::ReplicaRole,
 };
@@ -34,41 +34,72 @@ impl Consensus {
         tracing::info!(finding = ?log.finding, doubt = ?log.state.doubt, "opened the log");
         let mut engine = Engine::new(config.id, config.limits, log, checkpoint);
         engine.health.rules = config.rules;
-        let empty = engine.store().last().index == 0;
-        match config.start {
-            // Still in doubt: the flag may have been left on a replica that was then wiped.
-            Start::Create if empty && engine.term() == 0 => {
-                engine.found(&config.peers);
-                engine.set_doubt(Doubt::Unproven);
-            }
-            Start::TrustDisk => engine.set_doubt(Doubt::None),
-            Start::Create | Start::Resume => {}
+        if config.start == Start::TrustDisk && engine.doubt() != Doubt::None {
+            engine.outbox.edit_incarnations().renew(config.id, config.seed);
+            engine.outbox.set_doubt(Doubt::None);
         }
-        let rejoin = (engine.doubt() != Doubt::None).then(|| {
-            let (lost, members) = (engine.doubt() == Doubt::Lost, engine.members().clone());
-            Rejoin::new(config.id, config.seed, lost, config.peers.clone(), members)
-        });
-        Self {
+        let mut this = Self {
             clock: AwakeClock::new(now.elapsed, &config.timing),
             election: Election::new(config.id, config.seed, config.timing),
             leading: None,
-            rejoin,
+            rejoin: None,
             ask_at: Duration::ZERO,
             seen: (engine.term(), None),
             engine,
             config,
+        };
+        if this.engine.doubt() != Doubt::None {
+            this.begin_rejoin();
         }
+        this
+    }
+
+    fn begin_rejoin(&mut self) {
+        let (id, peers) = (self.config.id, self.config.peers.clone());
+        self.engine.outbox.edit_incarnations().renew(id, self.config.seed);
+        self.rejoin = Some(Rejoin::new(id, peers, &self.report(0)));
     }
 
     /// Takes a message from an authenticated peer.
     pub fn receive(&mut self, now: Now, from: NodeId, message: PeerMessage) {
         self.clock.advance(now.elapsed);
-        match message.0 {
+        let PeerMessage { incarnations, message } = message;
+        if self.engine.members().removed.contains(&from) {
+            return;
+        }
+        self.learn(&incarnations);
+        let (sender, known) = (incarnations.of(from), self.engine.incarnations());
+        match message {
+            // Even an earlier incarnation is answered, which is how it learns that it is one.
+            Message::Ask(call) => {
+                let report = Message::Report(sender, self.report(call).into());
+                self.engine.outbox.send(from, report);
+            }
+            _ if sender < known.of(from) => {}
             Message::Raft { term, says } => self.receive_raft(from, term, says),
-            Message::Ask(nonce) => self.report(from, nonce),
-            Message::Report(report) => self.update_rejoin(|rejoin| rejoin.hear(from, *report)),
+            Message::Report(asker, _) if asker != known.of(self.config.id) => {}
+            Message::Report(_, report) => self.update_rejoin(|rejoin| rejoin.hear(from, &report)),
         }
         self.react();
+    }
+
+    /// Stores a peer's knowledge of incarnations. If that includes a later one of this replica,
+    /// then this disk is old, whatever its witness said.
+    fn learn(&mut self, theirs: &Incarnations) {
+        let (id, engine) = (self.config.id, &mut self.engine);
+        if !engine.incarnations().lacks_any_of(theirs) {
+            return;
+        }
+        let is_outlived = theirs.of(id) > engine.incarnations().of(id);
+        engine.outbox.edit_incarnations().merge(theirs);
+        if is_outlived && self.config.start == Start::TrustDisk {
+            engine.outbox.edit_incarnations().renew(id, self.config.seed);
+        } else if is_outlived {
+            tracing::warn!("this replica has since run from another folder, so this one is old");
+            engine.outbox.set_doubt(Doubt::Lost);
+            engine.step_down();
+            self.begin_rejoin();
+        }
     }
 
     fn receive_raft(&mut self, from: NodeId, term: u64, says: Says) {
@@ -85,6 +116,9 @@ impl Consensus {
                 return;
             }
             Says::AskVote { last, .. } if last >= engine.store().last() => {
+                if rejoin.is_some() {
+                    tracing::debug!(%from, "may back a candidate while in doubt");
+                }
                 self.election.yield_turn(now);
             }
             Says::TakeOver if rejoin.is_some() => return,
@@ -108,23 +142,42 @@ impl Consensus {
         }
     }
 
-    fn report(&mut self, to: NodeId, nonce: Nonce) {
-        let engine = &mut self.engine;
-        let report = Report {
-            nonce,
-            holds: Cover { term: engine.term(), last: engine.store().last() },
-            leads: engine.is_leader().then(|| engine.committed().index),
-            lost: engine.doubt() == Doubt::Lost,
-            members: engine.members().clone(),
-        };
-        engine.outbox.send(to, Message::Report(report.into()));
+    fn is_founding(&self) -> bool {
+        self.config.start == Start::Create && self.engine.term() == 0
+    }
+
+    fn report(&self, call: u64) -> Report {
+        let engine = &self.engine;
+        let last = engine.store().last();
+        let is_founding = self.is_founding();
+        let founders = || self.config.peers.iter().copied().collect();
+        Report {
+            call,
+            holds: Cover { term: engine.term(), last },
+            commit: engine.committed().index,
+            leads: engine.is_leader(),
+            disk: match engine.doubt() {
+                _ if is_founding => Disk::Founding,
+                Doubt::Lost => Disk::Lost,
+                Doubt::Unproven | Doubt::None => Disk::Whole,
+            },
+            members: match is_founding {
+                true => Membership { voters: founders(), ..Membership::default() },
+                false => engine.members().clone(),
+            },
+            pending: engine.pending_members().cloned(),
+        }
     }
 
     fn update_rejoin(&mut self, update: impl FnOnce(&mut Rejoin)) {
+        let is_founding = self.is_founding();
         let Some(rejoin) = &mut self.rejoin else { return };
         let had_cover = rejoin.cover().is_some();
         update(rejoin);
         if let (false, Some(cover)) = (had_cover, rejoin.cover()) {
+            if let Some(voters) = rejoin.founders().filter(|_| is_founding) {
+                self.engine.found(voters.clone());
+            }
             self.engine.abstain_through(cover.term);
         }
     }
@@ -135,7 +188,7 @@ impl Consensus {
         let (last, committed) = (engine.store().last(), engine.committed().cursor.block);
         if self.rejoin.take_if(|rejoin| rejoin.is_over(last, committed)).is_some() {
             tracing::info!(index = last.index, "rejoined");
-            engine.set_doubt(Doubt::None);
+            engine.outbox.set_doubt(Doubt::None);
         }
         let (term, leader) = (engine.term(), engine.leader());
         if (term, leader) == self.seen {
@@ -147,6 +200,8 @@ impl Consensus {
         } else if term != self.seen.0 && leader.is_none() {
             self.election.entered_term(self.clock.now);
         }
+        assert!(term >= self.seen.0, "the term went back");
+        assert!(!engine.is_leader() || self.rejoin.is_none(), "elected while in doubt");
         self.leading = engine.is_leader().then(|| Leading::new(&self.config, engine, &self.clock));
         self.seen = (term, leader);
     }
@@ -238,7 +293,9 @@ impl Consensus {
     pub fn change(&mut self, now: Now, change: Change) -> Result<u64, ChangeError> {
         self.clock.advance(now.elapsed);
         let leading = self.leading.as_mut().ok_or(ChangeError::NotLeader)?;
-        leading.change(&mut self.engine, self.clock.now, change)
+        let index = leading.change(&mut self.engine, self.clock.now, change)?;
+        tracing::info!(index, "logged a change of members");
+        Ok(index)
     }
 
     /// Has newer rules logged at the next boundary. They are in force once the cursor of
@@ -283,8 +340,8 @@ impl Consensus {
         if !self.election.is_loyal(self.clock.now) {
             let mut question = None;
             self.update_rejoin(|rejoin| question = Some(rejoin.ask()));
-            if let Some((nonce, peers)) = question {
-                peers.into_iter().for_each(|to| self.engine.outbox.send(to, Message::Ask(nonce)));
+            if let Some((call, peers)) = question {
+                peers.into_iter().for_each(|to| self.engine.outbox.send(to, Message::Ask(call)));
             }
         }
     }
@@ -294,7 +351,7 @@ impl Consensus {
         let engine = &self.engine;
         let may = self.leading.is_none()
             && self.rejoin.is_none()
-            && engine.members().voters.contains(&engine.id())
+            && engine.is_voter()
             && engine.outbox.is_synced();
         may.then(|| self.election.turn(engine.members(), engine.health.lag))
     }

@@ -1,14 +1,15 @@
 //! Orders what leaves a replica behind what it must first make durable.
 //!
 //! Two rules. Nothing of Raft's is said before the term and vote are durable. And no entry is
-//! acknowledged before it is durable. All else goes at once: a leader sends while it syncs, and a
-//! follower answers heartbeats however slow its disk is.
+//! acknowledged, nor a roll called or answered, before all else is durable too, which includes the
+//! incarnations. The rest goes at once: a leader sends while it syncs, and a follower answers
+//! heartbeats however slow its disk is.
 
 use crate::{
     Effect,
     message::{EntryId, Message, PeerMessage, Says},
 };
-use kestrel_log::{HardState, LogEntry, Position, Write};
+use kestrel_log::{Doubt, HardState, Incarnations, LogEntry, Position, Write};
 use kestrel_types::NodeId;
 use std::collections::VecDeque;
 
@@ -28,7 +29,7 @@ pub(crate) struct Outbox {
     next: Write,
     /// The last write, issued or being gathered, that has anything in it.
     latest: u64,
-    /// The last write that changes more of the hard state than the commit index.
+    /// The last write that changes the term, the vote or the doubt.
     latest_promise: u64,
     durable: u64,
     flights: VecDeque<Flight>,
@@ -62,17 +63,46 @@ impl Outbox {
         &mut self.next
     }
 
-    /// A new commit index alone is not worth a sync. It goes with the next write.
-    pub fn set_state(&mut self, state: HardState) {
-        if state != (HardState { commit: state.commit, ..self.next.state }) {
+    /// The hard state, durable or not.
+    pub fn state(&self) -> &HardState {
+        &self.next.state
+    }
+
+    pub fn set_promise(&mut self, term: u64, vote: u64) {
+        let HardState { term: old_term, vote: old_vote, .. } = self.next.state;
+        if (term, vote) != (old_term, old_vote) {
+            assert!(term >= old_term, "the term went back from {old_term} to {term}");
+            assert!(term > old_term || old_vote == 0, "a second vote in term {term}");
             self.latest_promise = self.edit().number;
+            (self.next.state.term, self.next.state.vote) = (term, vote);
         }
-        self.next.state = state;
+    }
+
+    pub fn set_doubt(&mut self, doubt: Doubt) {
+        if doubt != self.next.state.doubt {
+            self.latest_promise = self.edit().number;
+            self.next.state.doubt = doubt;
+        }
+    }
+
+    /// A new commit index alone is not worth a sync. It goes with the next write, and so with any
+    /// entry that was logged because of it.
+    pub fn set_commit(&mut self, commit: u64) {
+        assert!(commit >= self.next.state.commit, "the commit index went back to {commit}");
+        self.next.state.commit = commit;
+    }
+
+    pub fn edit_incarnations(&mut self) -> &mut Incarnations {
+        &mut self.edit().state.incarnations
     }
 
     pub fn put(&mut self, entry: LogEntry) {
         let entries = &mut self.edit().entries;
         entries.truncate(entries.partition_point(|earlier| earlier.index < entry.index));
+        assert!(
+            entries.last().is_none_or(|last| last.index + 1 == entry.index),
+            "a gap in a write"
+        );
         entries.push(entry);
     }
 
@@ -89,9 +119,10 @@ impl Outbox {
         let needs = match message {
             Message::Raft { says: Says::Appended(_), .. } => self.latest,
             Message::Raft { .. } => self.latest_promise,
-            Message::Ask(_) | Message::Report(_) => 0,
+            Message::Ask(_) | Message::Report(..) => self.latest,
         };
-        let effect = Effect::Send { to, message: PeerMessage(message) };
+        let incarnations = self.state().incarnations.clone();
+        let effect = Effect::Send { to, message: PeerMessage { incarnations, message } };
         if needs <= self.durable {
             self.effects.push_back(effect);
         } else if self.held.len() < HELD_MAX {
@@ -101,8 +132,9 @@ impl Outbox {
 
     /// Issues the write that has been gathered, if any.
     pub fn flush(&mut self) {
-        let Write { number, state, .. } = self.next;
+        let number = self.next.number;
         if self.latest == number {
+            let state = self.state().clone();
             let following = Write { number: number + 1, state, ..Write::default() };
             let write = std::mem::replace(&mut self.next, following);
             let last = write.entries.last().map(|e| EntryId { term: e.term, index: e.index });
@@ -114,6 +146,7 @@ impl Outbox {
 
     /// Releases what waited for the writes up to `number`, and returns those writes.
     pub fn written(&mut self, number: u64) -> Vec<Flight> {
+        assert!(number < self.next.number, "write {number} was never issued");
         self.durable = self.durable.max(number);
         let released = self.held.extract_if(.., |(needs, _)| *needs <= number);
         self.effects.extend(released.map(|(_, effect)| effect));

@@ -4,7 +4,7 @@
 //! messages on their way out, so the crate never copies or encodes a request.
 
 use crate::message::EntryId;
-use kestrel_log::{Body, LogEntry, Position};
+use kestrel_log::{Body, LogEntry, Membership, Position};
 use raft::{
     GetEntriesContext, RaftState, Storage, StorageError,
     eraftpb::{self, ConfState, EntryType, Snapshot},
@@ -23,6 +23,8 @@ pub(crate) struct Store {
     slots: VecDeque<Slot>,
     /// Entries from this index on are whole. Those before it are durable, and only outlined.
     whole_from: u64,
+    /// The index of the last change of members, if one was ever kept.
+    members_at: u64,
     /// Old entries that were read from disk for the appends being built.
     pub on_loan: Vec<LogEntry>,
     /// Where to send a follower that is behind the base.
@@ -41,9 +43,9 @@ pub(crate) fn stub(entry: &LogEntry) -> eraftpb::Entry {
 
 impl Store {
     pub fn new(base: Position, outlines: Vec<LogEntry>, append_bytes: u64) -> Self {
-        let (slots, on_loan) = Default::default();
+        let (base_end, slots, whole_from, members_at, on_loan, skip_to) = Default::default();
         let mut store =
-            Self { base, base_end: 0, slots, whole_from: 0, on_loan, skip_to: 0, append_bytes };
+            Self { base, base_end, slots, whole_from, members_at, on_loan, skip_to, append_bytes };
         outlines.into_iter().for_each(|entry| store.put(entry));
         store.whole_from = store.last().index + 1;
         store
@@ -114,7 +116,17 @@ impl Store {
         self.base.index + 1 + self.slots.partition_point(|slot| slot.end < end) as u64
     }
 
+    /// The members as of the last entry, committed or not.
+    pub fn newest_members(&self) -> &Membership {
+        match self.slot(self.members_at).map(|slot| &slot.entry.body) {
+            Some(Body::Members(members)) => members,
+            Some(_) => unreachable!("entry {} changes no members", self.members_at),
+            None => &self.base.membership,
+        }
+    }
+
     pub fn position(&self, index: u64) -> Position {
+        assert!((self.base.index..=self.last().index).contains(&index), "{index} is not kept");
         let mut position = self.base.clone();
         self.range(self.base.index + 1..=index).for_each(|entry| position.advance(entry));
         position
@@ -122,7 +134,19 @@ impl Store {
 
     /// Makes `entry` the last.
     pub fn put(&mut self, entry: LogEntry) {
+        assert!(entry.index > self.base.index, "entry {} is behind the base", entry.index);
         self.slots.truncate((entry.index - self.base.index - 1) as usize);
+        let last = self.last();
+        assert_eq!(entry.index, last.index + 1, "a gap in the log");
+        assert!(entry.term >= last.term, "entry {} is older than the one before", entry.index);
+        if let Body::Members(members) = &entry.body {
+            assert_eq!(members.index, entry.index, "members name their own entry");
+            assert!(!members.voters.is_empty(), "a cluster has a voter");
+            self.members_at = entry.index;
+        } else if self.members_at >= entry.index {
+            let is_change = |slot: &&Slot| matches!(slot.entry.body, Body::Members(_));
+            self.members_at = self.slots.iter().rfind(is_change).map_or(0, |slot| slot.entry.index);
+        }
         self.whole_from = self.whole_from.min(entry.index);
         let end = self.end(u64::MAX) + entry.size();
         self.slots.push_back(Slot { entry, end });
@@ -130,6 +154,7 @@ impl Store {
 
     pub fn reset(&mut self, base: Position) {
         self.slots.clear();
+        self.members_at = 0;
         self.whole_from = base.index + 1;
         self.base = base;
     }

@@ -10,6 +10,7 @@
 
 mod entry;
 mod format;
+mod incarnation;
 mod reader;
 mod recover;
 mod segments;
@@ -18,6 +19,7 @@ mod witness;
 mod writer;
 
 pub use entry::{BadPosition, Body, Cursor, LogEntry, Membership, Position};
+pub use incarnation::{Incarnation, Incarnations};
 pub use reader::LogReader;
 pub use recover::{Finding, Recovered};
 pub use witness::Witness;
@@ -26,7 +28,7 @@ pub use writer::{Log, Options};
 use serde::{Deserialize, Serialize};
 
 /// What a replica has promised, saved with every batch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HardState {
     /// The highest term that it has seen.
     pub term: u64,
@@ -36,6 +38,8 @@ pub struct HardState {
     pub commit: u64,
     /// Whether it may have promised more than this disk shows.
     pub doubt: Doubt,
+    /// Its own incarnation, and the latest of each peer that it has heard of.
+    pub incarnations: Incarnations,
 }
 
 /// How far a disk can be trusted to hold all that its replica promised.

@@ -5,7 +5,7 @@
 //! An invalid last batch may be a torn write that was never acknowledged; the witness knows.
 
 use crate::{
-    Doubt, HardState, LogEntry, Position,
+    Doubt, HardState, Incarnation, LogEntry, Position,
     format::{self, Batch, Record, SEGMENT_HEAD_BYTES, SegmentHead, VERSION},
     reader::{Place, Run},
     segments::{self, Segment},
@@ -20,7 +20,7 @@ use std::{io, sync::Arc};
 pub enum Finding {
     /// The witness confirms that it is the disk last written.
     Witnessed,
-    /// It is valid, but there is no witness, as after a reboot.
+    /// It is valid, but no witness saw it last, as after a reboot or a stay on another host.
     Unwitnessed,
     /// It holds no log.
     Blank,
@@ -84,7 +84,11 @@ struct Replay {
     marks: Vec<Mark>,
 }
 
-pub(crate) fn scan(disk: &dyn Disk, node: Option<NodeId>, mark: Option<Mark>) -> io::Result<Scan> {
+pub(crate) fn scan(
+    disk: &dyn Disk,
+    node: Option<NodeId>,
+    witnessed: Option<(Mark, Incarnation)>,
+) -> io::Result<Scan> {
     let mut replay = Replay {
         state: HardState::default(),
         last: 0,
@@ -107,6 +111,9 @@ pub(crate) fn scan(disk: &dyn Disk, node: Option<NodeId>, mark: Option<Mark>) ->
     }
     let damaged = broken || replay.hole || (replay.last_batch.is_none() && !discarded.is_empty());
     let (last_batch, tail) = (replay.last_batch.unwrap_or(0), replay.tail.take());
+    // A witness of an earlier incarnation missed a stay elsewhere, and so proves nothing either way.
+    let own = node.map(|node| replay.state.incarnations.of(node));
+    let mark = witnessed.filter(|(_, of)| Some(*of) >= own).map(|(mark, _)| mark);
     let (recovered, places) = replay.judge(damaged, mark);
     Ok(Scan { recovered, places, segments, discarded, last_batch, tail })
 }

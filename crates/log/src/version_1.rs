@@ -1,6 +1,6 @@
-//! Reads what version 1 stored. Its positions named no rules and no removed replicas.
+//! Reads what version 1 stored. It named no rules, removed replicas or incarnations.
 
-use crate::{HardState, format};
+use crate::{Doubt, HardState, Incarnations, format};
 use kestrel_types::{BlockNumber, Boundary, Entry, Millis, NodeId, Rules};
 use serde::Deserialize;
 use std::{
@@ -13,7 +13,7 @@ pub(crate) enum Record {
     Reset(Position),
     Entry { index: u64, term: u64, body: Body },
     Trim(Position),
-    State { state: HardState, last: u64 },
+    State { term: u64, vote: u64, commit: u64, doubt: Doubt, last: u64 },
 }
 
 #[derive(Deserialize)]
@@ -50,7 +50,10 @@ impl From<Record> for format::Record<'static> {
                 Self::Entry(Cow::Owned(crate::LogEntry { index, term, body: body.into() }))
             }
             Record::Trim(base) => Self::Trim(Cow::Owned(base.into())),
-            Record::State { state, last } => Self::State { state, last },
+            Record::State { term, vote, commit, doubt, last } => {
+                let incarnations = Incarnations::default();
+                Self::State { state: HardState { term, vote, commit, doubt, incarnations }, last }
+            }
         }
     }
 }

@@ -3,9 +3,14 @@
 //! An old copy of a data folder is valid in every byte. Only something that was not copied with
 //! it can tell. The witness names the last synced batch, before anyone is told of that batch. It
 //! lives in memory-backed storage, so it costs no sync and outlasts the process but not the boot.
+//!
+//! It knows only its own path on its own host. For the rest, see [`crate::Incarnations`].
 
-use crate::format::{open_words, seal_words};
-use kestrel_disk::{Disk, File, RealDisk};
+use crate::{
+    Incarnation,
+    format::{open_words, seal_words},
+};
+use kestrel_disk::{Disk, RealDisk};
 use std::{
     fs, io,
     os::unix::fs::{DirBuilderExt, MetadataExt},
@@ -14,7 +19,7 @@ use std::{
 };
 use xxhash_rust::xxh3::xxh3_128;
 
-const VERSION: u64 = 1;
+const VERSION: u64 = 2;
 
 /// A synced batch. The salt tells apart two histories that reached the same number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +33,8 @@ pub(crate) struct Mark {
 pub struct Witness {
     disk: Arc<dyn Disk>,
     name: String,
-    file: Option<Arc<dyn File>>,
+    /// Whether `disk` is this user's folder of witnesses.
+    is_shared: bool,
 }
 
 impl Witness {
@@ -38,12 +44,12 @@ impl Witness {
         let data = data.canonicalize()?;
         let disk = RealDisk::new(private_folder()?)?;
         let name = format!("{:032x}", xxh3_128(data.as_os_str().as_encoded_bytes()));
-        Ok(Self { disk: Arc::new(disk), name, file: None })
+        Ok(Self { disk: Arc::new(disk), name, is_shared: true })
     }
 
     /// A witness on a disk of its own.
     pub fn on(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, name: "witness".to_owned(), file: None }
+        Self { disk, name: "witness".to_owned(), is_shared: false }
     }
 
     /// Erases it, as a reboot does.
@@ -51,22 +57,27 @@ impl Witness {
         self.disk.remove(&self.name)
     }
 
-    pub(crate) fn recall(&self) -> io::Result<Option<Mark>> {
-        let words = self.disk.read(&self.name)?.and_then(|bytes| open_words(&bytes, VERSION));
-        Ok(words.map(|[salt, batch]| Mark { salt, batch }))
+    pub(crate) fn recall(&self) -> io::Result<Option<(Mark, Incarnation)>> {
+        let bytes = self.disk.read(&self.name)?.unwrap_or_default();
+        let version_1 = || open_words(&bytes, 1).map(|[salt, batch]| [salt, batch, 0, 0]);
+        let words = open_words(&bytes, VERSION).or_else(version_1);
+        Ok(words.map(|[salt, batch, number, seed]| {
+            (Mark { salt, batch }, Incarnation { number, seed })
+        }))
     }
 
-    pub(crate) fn note(&mut self, mark: Mark) -> io::Result<()> {
-        let file = match &mut self.file {
-            Some(file) => file,
-            absent => absent.insert(match self.disk.open(&self.name) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                    self.disk.create(&self.name)?
+    pub(crate) fn note(&self, mark: Mark, of: Incarnation) -> io::Result<()> {
+        // Opened each time, since logind empties `/dev/shm` when a user logs out.
+        let file = match self.disk.open(&self.name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                if self.is_shared {
+                    private_folder()?;
                 }
-                other => other?,
-            }),
+                self.disk.create(&self.name)?
+            }
+            other => other?,
         };
-        file.write_at(0, &seal_words(&[mark.salt, mark.batch], VERSION))?;
+        file.write_at(0, &seal_words(&[mark.salt, mark.batch, of.number, of.seed], VERSION))?;
         // Free in memory. Anywhere else, a stale mark must not outlive a power loss.
         file.sync()
     }

@@ -92,7 +92,7 @@ impl Log {
         };
         let Recovered { state, base, entries, .. } = &scan.recovered;
         let reset = entries.is_empty().then(|| base.clone().into());
-        log.write(&[Write { state: *state, reset, ..Write::default() }])?;
+        log.write(&[Write { state: state.clone(), reset, ..Write::default() }])?;
         Ok((log, scan.recovered))
     }
 
@@ -115,11 +115,14 @@ impl Log {
             self.older.push_back(std::mem::replace(&mut self.current, next));
             self.offset = SEGMENT_HEAD_BYTES;
         }
-        let spans = self.encode(writes, *state);
+        let spans = self.encode(writes, state.clone());
         self.current.file.write_at(self.offset as u64, &self.buffer)?;
         self.current.file.sync()?;
         self.last_batch += 1;
-        self.witness.note(Mark { salt: self.current.salt, batch: self.last_batch })?;
+        self.witness.note(
+            Mark { salt: self.current.salt, batch: self.last_batch },
+            state.incarnations.of(self.options.node),
+        )?;
         self.publish(writes, spans);
 
         self.offset += self.buffer.len();

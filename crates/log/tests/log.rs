@@ -189,3 +189,12 @@ fn a_real_folder_is_vouched_for_until_its_witness_is_forgotten() {
     assert_eq!(open(2), Finding::Unwitnessed);
     witness().forget().unwrap();
 }
+
+#[test]
+fn a_witness_that_is_erased_under_a_running_log_comes_back() {
+    let machine = Machine::new(0);
+    let (mut log, _) = machine.open(0).unwrap();
+    machine.memory.remove("witness").unwrap();
+    log.write(&script()[..1]).unwrap();
+    assert_eq!(machine.contents(1).1, Finding::Witnessed);
+}

@@ -2,9 +2,10 @@
 
 use super::{Bodies, Engine};
 use crate::{
-    message::{Ballot, EntryId, Says},
+    message::{Ballot, EntryId, Health, Says},
     store::stub,
 };
+use kestrel_log::Doubt;
 use kestrel_types::NodeId;
 use raft::{
     CAMPAIGN_TRANSFER,
@@ -75,7 +76,11 @@ pub(super) fn outward(m: &Message, engine: &Engine) -> Says {
         }
         MsgAppendResponse => Says::Appended(m.index),
         MsgHeartbeat => Says::Heartbeat { covered: engine.covered },
-        MsgHeartbeatResponse => Says::Alive(engine.health),
+        MsgHeartbeatResponse => {
+            // One in doubt is not level, so it is neither promoted nor handed the lead.
+            let lag = engine.health.lag.filter(|_| engine.doubt() == Doubt::None);
+            Says::Alive(Health { lag, ..engine.health })
+        }
         MsgRequestPreVote => ask(Ballot::Pre),
         MsgRequestVote if m.context == CAMPAIGN_TRANSFER => ask(Ballot::Handover),
         MsgRequestVote => ask(Ballot::Real),

@@ -8,6 +8,7 @@ mod chaos;
 mod clocks;
 mod disks;
 mod feeds;
+mod forgetting;
 mod operations;
 mod orders;
 mod traffic;

@@ -7,7 +7,7 @@ use kestrel_net::NodeName;
 use kestrel_types::node_wire::{Fault, ReplicaRole, ReplicaStatus};
 use kestrel_types::*;
 
-async fn cluster_command(venue: &Venue, command: &str, id: NodeId) -> Result<String, String> {
+pub async fn cluster_command(venue: &Venue, command: &str, id: NodeId) -> Result<String, String> {
     let file = venue.cluster.config().path();
     kestrel(&["cluster", command, &id.to_string(), "--cluster", file.to_str().unwrap()]).await
 }

@@ -1,0 +1,131 @@
+//! The roll call: a bound on a replica's forgotten promises, found without a leader.
+//!
+//! Every commit and every election took a majority of some membership. If fewer than a majority
+//! of each membership's disks have lost data, one voter of each such majority remembers. So the
+//! roll is every voter of every membership that may be in force, and all of them must answer.
+//!
+//! Those memberships are the newest that anyone knows to be committed, and each later one in
+//! anyone's log. A pending one counts because it may have committed without its holder hearing
+//! so. None can be missed, since each change was logged by a majority of the voters before it.
+
+use crate::message::{Cover, Disk, Report};
+use kestrel_log::Membership;
+use kestrel_types::NodeId;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// One answer may predate a commit by a leader that then lost its disk before it answered. So
+/// a bound takes a second call of the same roll, begun after the first has ended.
+const CALLS: u32 = 2;
+
+pub(crate) struct Roll {
+    committed: Membership,
+    pending: Vec<Membership>,
+    /// Whether any entry after the founding one is known to be committed.
+    begun: bool,
+    /// This replica's own answer, which stands for every call.
+    own: (NodeId, Disk),
+    /// Numbers the calls, so that each answer is known to be later than its call began.
+    pub call: u64,
+    answers: BTreeMap<NodeId, Disk>,
+    /// The calls that have ended since the last bound, or since the roll last grew.
+    calls_ended: u32,
+    highest: Cover,
+    /// Whether the last call found too few whole disks to elect a leader without the lost ones.
+    pub needs_the_lost: bool,
+}
+
+impl Roll {
+    pub fn new(id: NodeId, own: &Report) -> Self {
+        let mut roll = Self {
+            committed: own.members.clone(),
+            pending: Vec::new(),
+            begun: false,
+            own: (id, own.disk),
+            call: 0,
+            answers: BTreeMap::new(),
+            calls_ended: 0,
+            highest: Cover::default(),
+            needs_the_lost: false,
+        };
+        roll.learn(own);
+        roll
+    }
+
+    pub fn committed(&self) -> &Membership {
+        &self.committed
+    }
+
+    fn memberships(&self) -> impl Iterator<Item = &Membership> {
+        self.pending.iter().chain([&self.committed])
+    }
+
+    pub fn voters(&self) -> BTreeSet<NodeId> {
+        self.memberships().flat_map(|members| &members.voters).copied().collect()
+    }
+
+    fn learn(&mut self, report: &Report) {
+        let before = self.voters();
+        self.begun |= report.commit > 1;
+        if report.members.index > self.committed.index {
+            self.committed = report.members.clone();
+        }
+        self.pending.extend(report.pending.clone().filter(|it| !self.pending.contains(it)));
+        self.pending.retain(|pending| pending.index > self.committed.index);
+        if !self.voters().is_subset(&before) {
+            self.calls_ended = 0;
+        }
+    }
+
+    pub fn hear(&mut self, from: NodeId, report: &Report) {
+        self.learn(report);
+        // Founders whose cluster files differ would each write a first entry of their own.
+        let is_rival = report.disk == Disk::Founding
+            && self.committed.index == 0
+            && report.members != self.committed;
+        if report.call == self.call && !is_rival {
+            self.answers.insert(from, report.disk);
+            let Cover { term, last } = report.holds;
+            self.highest =
+                Cover { term: self.highest.term.max(term), last: self.highest.last.max(last) };
+        }
+    }
+
+    /// Ends the call if everyone has answered, and gives the bound if that completes one.
+    pub fn end_call(&mut self) -> Option<Cover> {
+        if self.committed.voters.is_empty() || !self.absent().is_empty() || self.is_hopeless() {
+            return None;
+        }
+        let is_short = |it: &Membership| it.voters.len() - self.lost_of(it) < it.majority();
+        let needs_the_lost = self.memberships().any(is_short);
+        self.needs_the_lost = needs_the_lost;
+        self.answers.clear();
+        self.call += 1;
+        self.calls_ended = (self.calls_ended + 1) % CALLS;
+        (self.calls_ended == 0).then(|| std::mem::take(&mut self.highest))
+    }
+
+    /// Whether some majority may have nobody left who remembers.
+    pub fn is_hopeless(&self) -> bool {
+        self.memberships().any(|members| self.lost_of(members) >= members.majority())
+    }
+
+    fn answer(&self, id: NodeId) -> Option<Disk> {
+        if id == self.own.0 { Some(self.own.1) } else { self.answers.get(&id).copied() }
+    }
+
+    pub fn is_lost(&self, id: NodeId) -> bool {
+        match self.answer(id) {
+            Some(Disk::Lost) => true,
+            Some(Disk::Founding) => self.begun,
+            Some(Disk::Whole) | None => false,
+        }
+    }
+
+    fn lost_of(&self, members: &Membership) -> usize {
+        members.voters.iter().filter(|id| self.is_lost(**id)).count()
+    }
+
+    pub fn absent(&self) -> Vec<NodeId> {
+        self.voters().into_iter().filter(|id| self.answer(*id).is_none()).collect()
+    }
+}

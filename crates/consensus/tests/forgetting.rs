@@ -1,0 +1,195 @@
+//! Disks that forget just after the members changed, and folders that were left behind.
+
+mod cluster;
+
+use cluster::Cluster;
+use kestrel_consensus::{Change, ChangeError, Start};
+use kestrel_disk::SimDisk;
+use kestrel_types::{NodeId, node_wire::ReplicaRole};
+
+fn propose(cluster: &mut Cluster, change: Change) -> Result<u64, ChangeError> {
+    let (leader, now) = (cluster.leader().unwrap(), cluster.now());
+    cluster.process(leader).consensus.change(now, change)
+}
+
+/// Returns at the moment that the leader commits it, before any follower knows.
+fn commit(cluster: &mut Cluster, change: Change) {
+    let (leader, index) = (cluster.leader().unwrap(), propose(cluster, change).unwrap());
+    cluster.run_until(|cluster| cluster.process(leader).consensus.commit_index() >= index);
+}
+
+fn add_observer(id: u64) -> Change {
+    Change::AddObserver { id: NodeId(id), address: format!("host-{id}") }
+}
+
+fn order(cluster: &mut Cluster) {
+    cluster.forward(cluster.leader().unwrap(), b"order");
+    cluster.run_until(|cluster| cluster.committed_items() == [b"order"]);
+}
+
+fn assert_waits_for(cluster: &mut Cluster, id: u64, words: &str) {
+    cluster.run(5_000);
+    assert_eq!(cluster.leader(), None);
+    let status = cluster.status(id);
+    assert_eq!(status.role, ReplicaRole::Rejoining);
+    assert!(status.waiting_for.as_ref().unwrap().contains(words), "{status:?}");
+}
+
+#[test]
+fn a_roll_call_waits_for_a_voter_whose_promotion_is_not_known_to_be_committed() {
+    let mut cluster = Cluster::new(1);
+    let [a, b, c, d, e] = cluster.roles();
+    cluster.start(6, Start::Resume);
+    commit(&mut cluster, add_observer(6));
+    commit(&mut cluster, Change::Remove(NodeId(e)));
+    cluster.run(500);
+    [d, e].into_iter().for_each(|id| cluster.kill(id));
+    commit(&mut cluster, Change::Promote(NodeId(6)));
+    cluster.kill(c);
+    order(&mut cluster);
+
+    [a, b, 6].into_iter().for_each(|id| cluster.kill(id));
+    [a, b].into_iter().for_each(|id| cluster.node(id).disk = SimDisk::new(0));
+    [a, b, c, d].into_iter().for_each(|id| cluster.start(id, Start::Resume));
+    assert_waits_for(&mut cluster, a, "replicas 6");
+    cluster.start(6, Start::Resume);
+    cluster.run(2_000);
+    cluster.assert_level([a, b, c, d, 6]);
+}
+
+#[test]
+fn a_voter_that_is_being_removed_cannot_complete_a_majority_of_those_who_stay() {
+    let mut cluster = Cluster::new(2);
+    let [_, _, leaving, d, e] = cluster.roles();
+    propose(&mut cluster, Change::Remove(NodeId(leaving))).unwrap();
+    cluster.isolate(&[d, e]);
+    cluster.forward(cluster.leader().unwrap(), b"order");
+    cluster.run(2_000);
+    assert_eq!(cluster.committed_items(), [b""; 0]);
+}
+
+#[test]
+fn a_removed_id_is_never_used_again() {
+    let mut cluster = Cluster::new(3);
+    let [_, gone, ..] = cluster.roles();
+    commit(&mut cluster, Change::Remove(NodeId(gone)));
+    let refusal = ChangeError::WasRemoved(NodeId(gone));
+    assert_eq!(propose(&mut cluster, add_observer(gone)), Err(refusal));
+}
+
+/// The replica runs for a while from a copy of its folder, under another witness. It then goes
+/// back to a first folder and witness that know nothing of that.
+#[test]
+fn a_folder_that_was_left_behind_has_no_vote_although_its_own_witness_agrees() {
+    for has_leader in [true, false] {
+        let mut cluster = Cluster::new(4);
+        let [a, b, moved, d, e] = cluster.roles();
+        cluster.kill(moved);
+        let first = (cluster.node(moved).disk.copy(), cluster.node(moved).memory.copy());
+        cluster.node(moved).memory = SimDisk::new(0);
+        if !has_leader {
+            [a, b, d, e].into_iter().for_each(|id| cluster.lose_power(id));
+            [a, b, d, e].into_iter().for_each(|id| cluster.start(id, Start::Resume));
+        }
+        cluster.start(moved, Start::Resume);
+        cluster.run(2_000);
+        cluster.assert_level(1..=5);
+        [d, e].into_iter().for_each(|id| cluster.kill(id));
+        cluster.run(1_000);
+        order(&mut cluster);
+
+        [a, b, moved].into_iter().for_each(|id| cluster.kill(id));
+        (cluster.node(moved).disk, cluster.node(moved).memory) = first;
+        [moved, d, e].into_iter().for_each(|id| cluster.start(id, Start::Resume));
+        assert_waits_for(&mut cluster, moved, "its disk is empty, old or damaged");
+        cluster.start(a, Start::Resume);
+        cluster.run(2_000);
+        cluster.assert_level([a, moved, d, e]);
+    }
+}
+
+#[test]
+fn a_witness_that_was_left_behind_does_not_vouch_for_a_later_but_old_copy() {
+    let mut cluster = Cluster::new(5);
+    let [a, b, moved, d, e] = cluster.roles();
+    cluster.kill(moved);
+    let first_host = std::mem::replace(&mut cluster.node(moved).memory, SimDisk::new(0));
+    cluster.start(moved, Start::Resume);
+    cluster.run(1_000);
+    [d, e].into_iter().for_each(|id| cluster.kill(id));
+    let copy = cluster.node(moved).disk.copy();
+    order(&mut cluster);
+
+    [a, b, moved].into_iter().for_each(|id| cluster.kill(id));
+    (cluster.node(moved).disk, cluster.node(moved).memory) = (copy, first_host);
+    [moved, d, e].into_iter().for_each(|id| cluster.start(id, Start::Resume));
+    assert_waits_for(&mut cluster, moved, "not proven to be current");
+}
+
+#[test]
+fn three_wiped_disks_wait_for_an_operator_even_if_told_to_create() {
+    let mut cluster = Cluster::new(6);
+    let [a, b, c, d, e] = cluster.roles();
+    cluster.isolate(&[d, e]);
+    order(&mut cluster);
+    for id in [a, b, c] {
+        cluster.kill(id);
+        cluster.node(id).disk = SimDisk::new(0);
+    }
+    cluster.heal();
+    [a, b, c].into_iter().for_each(|id| cluster.start(id, Start::Create));
+    assert_waits_for(&mut cluster, a, "an operator");
+}
+
+#[test]
+fn current_folders_come_back_from_another_host_without_an_operator() {
+    let mut cluster = Cluster::new(7);
+    let first_hosts = [1, 2, 3].map(|id| {
+        cluster.kill(id);
+        let first_host = std::mem::replace(&mut cluster.node(id).memory, SimDisk::new(0));
+        cluster.start(id, Start::Resume);
+        cluster.run(1_000);
+        first_host
+    });
+    for _ in 0..5 {
+        cluster.run(2_000);
+        cluster.checkpoint();
+    }
+    (1..=3).for_each(|id| cluster.kill(id));
+    for (id, first_host) in (1..).zip(first_hosts) {
+        cluster.node(id).memory = first_host;
+        cluster.start(id, Start::Resume);
+    }
+    cluster.run(2_000);
+    cluster.assert_level(1..=5);
+}
+
+#[test]
+fn an_observer_in_doubt_is_not_promoted() {
+    let mut cluster = Cluster::new(8);
+    cluster.node(6).restores = false;
+    cluster.start(6, Start::Resume);
+    commit(&mut cluster, add_observer(6));
+    cluster.run(1_000);
+    let promote = Change::Promote(NodeId(6));
+    assert_eq!(propose(&mut cluster, promote.clone()), Err(ChangeError::NotLevel(NodeId(6))));
+    cluster.node(6).restores = true;
+    cluster.run(100);
+    commit(&mut cluster, promote);
+}
+
+#[test]
+fn a_follower_that_skipped_ahead_still_needs_a_majority() {
+    let mut cluster = Cluster::new(9);
+    let [_, late, ..] = cluster.roles();
+    cluster.isolate(&[late]);
+    cluster.run(2_000);
+    cluster.checkpoint();
+    cluster.run(200);
+    cluster.heal();
+    cluster.run(500);
+    cluster.assert_level([late]);
+    cluster.isolate(&[late]);
+    cluster.run(2_000);
+    assert_ne!(cluster.status(late).leader, Some(NodeId(late)));
+}
