@@ -2,9 +2,11 @@
 
 mod allocator;
 mod commands;
+mod interrupt;
 mod markets;
 mod output;
 mod sandbox;
+mod sending;
 
 use anyhow::Result;
 use clap::Parser;

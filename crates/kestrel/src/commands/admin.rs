@@ -1,8 +1,10 @@
 //! The operator's and the oracle's commands. Each goes through the log.
 
 use super::key::parse_public_key;
+use super::new_key::{self, Opening};
+use super::reference::{self, ReferenceArg};
 use super::*;
-use kestrel_net::{ClusterConfig, KeyFile};
+use kestrel_net::ClusterConfig;
 use std::path::PathBuf;
 
 #[derive(clap::Subcommand)]
@@ -18,6 +20,8 @@ pub enum AdminCommand {
         /// A first deposit
         #[arg(long, default_value = "0", value_parser = parse_money)]
         deposit: Atoms,
+        #[command(flatten)]
+        reference: ReferenceArg,
     },
     /// Credit money that has arrived for an account
     Deposit {
@@ -26,12 +30,24 @@ pub enum AdminCommand {
         /// How much
         #[arg(value_parser = parse_money)]
         amount: Atoms,
+        #[command(flatten)]
+        reference: ReferenceArg,
     },
     /// Add outside money to the insurance fund
     Insure {
         /// How much
         #[arg(value_parser = parse_money)]
         amount: Atoms,
+        #[command(flatten)]
+        reference: ReferenceArg,
+    },
+    /// Show whether money has moved under a reference
+    Reference {
+        /// The reference
+        reference: Reference,
+        /// Look among this account's withdrawals [default: among the operator's movements]
+        #[arg(long)]
+        account: Option<AccountId>,
     },
     /// List a market
     ///
@@ -156,79 +172,68 @@ impl LimitsArgs {
 }
 
 pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Result<()> {
-    let client = match command {
-        AdminCommand::Price(_) => connect.connect_or(ClusterConfig::oracle_key).await?,
-        _ => connect.connect_operator().await?,
+    let sender = match command {
+        AdminCommand::Price(_) => Sender::connect(&connect, ClusterConfig::oracle_key).await?,
+        _ => Sender::connect(&connect, ClusterConfig::operator_key).await?,
     };
-    let markets = Markets::load(&client).await?;
-    let set_status = |it: OneMarket, status| {
-        anyhow::Ok(Admin::SetStatus { market: markets.find(&it.market)?.id, status })
-    };
+    let markets = Markets::load(&sender.client).await?;
     let priced = |it: MarketPrice| {
         let market = markets.find(&it.market)?;
         anyhow::Ok((market.id, parse_price(market, &it.price)?))
     };
-    let action = match command {
-        AdminCommand::OpenAccount { owner, new_key, deposit } => {
-            return report(
-                &open_account(&client, owner, new_key, deposit).await?,
-                &markets,
-                output,
-            );
+    let move_money = |funds, it: ReferenceArg| sender.move_money(funds, it.reference, None);
+    let once = async |action: Admin| {
+        let op = Op::Admin(action.into());
+        sender.once(&op, op.clone(), None).await
+    };
+    let set = |action: Admin| sender.again(Op::Admin(action.into()), None);
+    let set_status = async |it: OneMarket, status| {
+        set(Admin::SetStatus { market: markets.find(&it.market)?.id, status }).await
+    };
+    let answered = match command {
+        AdminCommand::OpenAccount { owner: owners, new_key: None, deposit, reference } => {
+            move_money(Funds::OpenAccount { owners, deposit }, reference).await
         }
-        AdminCommand::Price(it) => {
-            let op = Op::SetPrices(vec![priced(it)?]);
-            return report(&client.request(vec![op]).await?, &markets, output);
+        AdminCommand::OpenAccount { owner: owners, new_key: Some(path), deposit, reference } => {
+            let opening = Opening { owners, deposit, reference: reference.reference };
+            new_key::open_account(&sender, opening, &path).await
         }
-        AdminCommand::Deposit { account, amount } => Admin::Deposit { account, amount },
-        AdminCommand::Insure { amount } => Admin::FundInsurance(amount),
+        AdminCommand::Deposit { account, amount, reference } => {
+            move_money(Funds::Deposit { account, amount }, reference).await
+        }
+        AdminCommand::Insure { amount, reference } => {
+            move_money(Funds::FundInsurance(amount), reference).await
+        }
+        AdminCommand::Reference { reference, account } => {
+            let account = account.unwrap_or(AccountId::VENUE);
+            return reference::show(&sender.client, account, reference, output).await;
+        }
+        AdminCommand::Price(it) => sender.again(Op::SetPrices(vec![priced(it)?]), None).await,
         AdminCommand::List { name, lot_decimals, tick, mark, terms } => {
             let mut spec =
                 MarketSpec { name, tick_value: 1, lot_decimals, terms: Default::default() };
             spec.tick_value = spec.prices().parse(&tick).context("bad tick for such lots")?;
             spec.terms = terms.over(&spec)?;
-            Admin::ListMarket { mark: Ticks(spec.prices().parse(&mark).context("bad mark")?), spec }
+            let mark = Ticks(spec.prices().parse(&mark).context("bad mark")?);
+            once(Admin::ListMarket { spec, mark }).await
         }
-        AdminCommand::Open(it) => set_status(it, MarketStatus::Open)?,
-        AdminCommand::CancelOnly(it) => set_status(it, MarketStatus::CancelOnly)?,
-        AdminCommand::Halt(it) => set_status(it, MarketStatus::Halted)?,
+        AdminCommand::Open(it) => set_status(it, MarketStatus::Open).await,
+        AdminCommand::CancelOnly(it) => set_status(it, MarketStatus::CancelOnly).await,
+        AdminCommand::Halt(it) => set_status(it, MarketStatus::Halted).await,
         AdminCommand::Settle(it) => {
             let (market, price) = priced(it)?;
-            Admin::SettleMarket { market, price }
+            once(Admin::SettleMarket { market, price }).await
         }
         AdminCommand::Terms { market, terms } => {
             let market = markets.find(&market)?;
-            Admin::SetTerms { market: market.id, terms: terms.over(&market.spec)? }
+            set(Admin::SetTerms { market: market.id, terms: terms.over(&market.spec)? }).await
         }
         AdminCommand::Limits(limits) => {
-            Admin::SetLimits(limits.over(ask!(client, Query::Venue, Reply::Venue(it) => it.limits)))
+            let old = ask!(sender.client, Query::Venue, Reply::Venue(it) => it.limits);
+            set(Admin::SetLimits(limits.over(old))).await
         }
     };
-    report(&client.request(vec![Op::Admin(action.into())]).await?, &markets, output)
-}
-
-async fn open_account(
-    client: &Client,
-    mut owners: Vec<PublicKey>,
-    new_key: Option<PathBuf>,
-    deposit: Atoms,
-) -> Result<Ack> {
-    // The secret is saved before the money moves, and learns its account's number afterwards.
-    let mut key = KeyFile::generate(AccountId::VENUE);
-    if let Some(path) = &new_key {
-        key.save(path)?;
-        owners.push(key.public());
-    }
-    let ack =
-        client.request(vec![Op::Admin(Admin::OpenAccount { owners, deposit }.into())]).await?;
-    if let (Some(path), Some(Event::AccountOpened(account))) = (new_key, ack.update.events.first())
-    {
-        key.account = *account;
-        let draft = path.with_added_extension("new");
-        key.save(&draft)?;
-        std::fs::rename(draft, path)?;
-    }
-    Ok(ack)
+    answered?.report(&markets, output)
 }
 
 fn parse_rate(text: &str) -> Result<Ppm> {

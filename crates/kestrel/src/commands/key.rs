@@ -52,7 +52,8 @@ pub async fn run(command: KeyCommand, Plain { output, connect }: Plain) -> Resul
         KeyCommand::Add { public, role } => Op::AddKey(KeyGrant { key: public, role }.into()),
         KeyCommand::Revoke { id } => Op::RevokeKey(id),
     };
-    report(&connect.connect().await?.request(vec![op]).await?, &Markets(Vec::new()), output)
+    let sender = Sender::trader(&connect).await?;
+    sender.once(&op, op.clone(), None).await?.report(&Markets(Vec::new()), output)
 }
 
 pub fn parse_public_key(text: &str) -> Result<PublicKey> {

@@ -5,16 +5,19 @@ pub mod cluster;
 pub mod gateway;
 pub mod init;
 pub mod key;
+mod new_key;
 pub mod program;
+mod reference;
 pub mod show;
 pub mod stream;
 pub mod trade;
 pub mod upgrade;
 
 use crate::markets::Markets;
-use crate::output::{Output, describe};
-use anyhow::{Context, Result, bail};
-use kestrel_client::{Ack, Client, ConnectArgs};
+use crate::output::Output;
+use crate::sending::Sender;
+use anyhow::{Context, Result};
+use kestrel_client::{Client, ConnectArgs};
 use kestrel_types::{decimal::Scale, *};
 
 /// The flags of every command that talks to a cluster.
@@ -51,23 +54,6 @@ fn parse_word<T: serde::de::DeserializeOwned>(text: &str) -> Result<T> {
 /// The account that was named, or else the key's own.
 fn account_or_own(account: Option<AccountId>, client: &Client) -> Result<AccountId> {
     account.or(client.key().map(|key| key.account)).context("name an account or give a key")
-}
-
-/// Prints an acknowledgement, and fails if its operation had no effect.
-fn report(ack: &Ack, markets: &Markets, output: Output) -> Result<()> {
-    #[derive(serde::Serialize)]
-    struct Json<'a> {
-        block: BlockHead,
-        events: &'a [Event],
-    }
-    output.print(&Json { block: ack.head, events: &ack.update.events }, || {
-        let lines = ack.update.events.iter().map(|event| describe(event, markets) + "\n");
-        format!("{}durable in block {}", lines.collect::<String>(), ack.head.id.number)
-    })?;
-    match ack.update.events.first() {
-        Some(event @ (Event::Rejected { .. } | Event::Gone(_))) => bail!(describe(event, markets)),
-        _ => Ok(()),
-    }
 }
 
 /// Asks a query, and takes the reply apart with a pattern.

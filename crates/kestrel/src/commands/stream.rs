@@ -1,7 +1,7 @@
 //! Commands that read the numbered streams.
 
 use super::*;
-use crate::output::word;
+use crate::output::{describe, word};
 use kestrel_client::{ClientError, ReadError};
 
 /// How far back a stream is shown when no cursor is given.

@@ -1,6 +1,8 @@
 //! Commands that change a trader's own account.
 
+use super::reference::{self, ReferenceArg};
 use super::*;
+use crate::sending::Answered;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 #[derive(clap::Subcommand)]
@@ -23,6 +25,13 @@ pub enum TradeCommand {
     Isolate(With<IsolateArgs>),
     /// Take money out of the venue
     Withdraw(With<WithdrawArgs>),
+    /// Show whether a withdrawal has run under a reference
+    Reference {
+        /// The reference
+        reference: Reference,
+        #[command(flatten)]
+        common: Plain,
+    },
 }
 
 #[derive(clap::Args)]
@@ -39,6 +48,11 @@ pub struct With<A: clap::Args> {
 /// Arguments that stand for one operation.
 trait ToOp: clap::Args {
     async fn to_op(&self, client: &Client, markets: &Markets) -> Result<Op>;
+
+    /// Most only set or remove something, and so do no harm twice.
+    async fn send(&self, op: Op, sender: &Sender, expires: Option<Millis>) -> Result<Answered> {
+        sender.again(op, expires).await
+    }
 }
 
 #[derive(clap::Args)]
@@ -108,6 +122,16 @@ impl ToOp for OrderArgs {
         };
         let extras = trigger.map(|_| Box::new(OrderExtras { tag: None, trigger }));
         Ok(Op::Place { order, extras })
+    }
+
+    async fn send(&self, op: Op, sender: &Sender, expires: Option<Millis>) -> Result<Answered> {
+        // A retry makes up another id, and finds another mark to bound a market order.
+        let mut meaning = op.clone();
+        if let Op::Place { order, .. } = &mut meaning {
+            order.client_id = self.id.unwrap_or_default();
+            order.price = if self.price.is_some() { order.price } else { Ticks(0) };
+        }
+        sender.once(&meaning, op, expires).await
     }
 }
 
@@ -219,6 +243,10 @@ impl ToOp for IsolateArgs {
             amount: self.amount.into(),
         })
     }
+
+    async fn send(&self, op: Op, sender: &Sender, expires: Option<Millis>) -> Result<Answered> {
+        sender.once(&op, op.clone(), expires).await
+    }
 }
 
 #[derive(clap::Args)]
@@ -226,11 +254,18 @@ pub struct WithdrawArgs {
     /// How much
     #[arg(value_parser = parse_money)]
     amount: Atoms,
+    #[command(flatten)]
+    reference: ReferenceArg,
 }
 
 impl ToOp for WithdrawArgs {
     async fn to_op(&self, _: &Client, _: &Markets) -> Result<Op> {
         Ok(Op::Withdraw(self.amount.into()))
+    }
+
+    async fn send(&self, _: Op, sender: &Sender, expires: Option<Millis>) -> Result<Answered> {
+        let reference = self.reference.reference.clone();
+        sender.move_money(Funds::Withdraw(self.amount), reference, expires).await
     }
 }
 
@@ -244,15 +279,19 @@ pub async fn run(command: TradeCommand) -> Result<()> {
         TradeCommand::Leverage(it) => send(it).await,
         TradeCommand::Isolate(it) => send(it).await,
         TradeCommand::Withdraw(it) => send(it).await,
+        TradeCommand::Reference { reference, common } => {
+            let client = common.connect.connect().await?;
+            reference::show(&client, account_or_own(None, &client)?, reference, common.output).await
+        }
     }
 }
 
 async fn send(With { args, expires_in, common }: With<impl ToOp>) -> Result<()> {
-    let client = common.connect.connect().await?;
-    let markets = Markets::load(&client).await?;
-    let op = args.to_op(&client, &markets).await?;
+    let sender = Sender::trader(&common.connect).await?;
+    let markets = Markets::load(&sender.client).await?;
+    let op = args.to_op(&sender.client, &markets).await?;
     let expires = expires_in.map(|ms| now() + Millis(ms.into()));
-    report(&client.submit(vec![op], expires).wait().await?, &markets, common.output)
+    args.send(op, &sender, expires).await?.report(&markets, common.output)
 }
 
 fn parse_size(market: &MarketInfo, text: &str) -> Result<Lots> {

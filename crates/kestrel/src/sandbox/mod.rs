@@ -5,6 +5,7 @@ mod stock;
 mod traffic;
 pub mod up;
 
+use crate::interrupt::unless_interrupted;
 use anyhow::Result;
 use kestrel_client::Client;
 use kestrel_local::{LocalCluster, Options};
@@ -37,14 +38,8 @@ impl Sandbox {
 
 /// Runs `work` until it ends or the user interrupts it. Either way its cluster is then stopped.
 async fn until_interrupted(work: impl Future<Output = Result<()>>) -> Result<()> {
-    use tokio::signal::unix::{SignalKind, signal};
-    let (mut interrupt, mut terminate) =
-        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    tokio::select! {
-        done = work => return done,
-        _ = interrupt.recv() => {}
-        _ = terminate.recv() => {}
-    }
-    eprintln!("Stopped.");
-    Ok(())
+    unless_interrupted(work).await?.unwrap_or_else(|| {
+        eprintln!("Stopped.");
+        Ok(())
+    })
 }

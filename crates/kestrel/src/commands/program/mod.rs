@@ -5,9 +5,10 @@ mod receipt;
 
 use super::{Plain, ask, parse_money};
 use crate::output::{facts, money};
+use crate::sending::Sender;
 use anyhow::{Context, Result, anyhow, ensure};
 use input::{Example, Input};
-use kestrel_client::Client;
+use kestrel_client::{Client, ClientError};
 use kestrel_types::*;
 use kestrel_vm::{Code, gas};
 use std::path::{Path, PathBuf};
@@ -125,7 +126,8 @@ pub async fn run(command: ProgramCommand) -> Result<()> {
             let sender = super::account_or_own(None, &client)?;
             let receipt =
                 ask!(client, Query::DryRun { sender, call }, Reply::DryRun(receipt) => receipt);
-            receipt::report(&client, &receipt, &args.terms, receipt::Of::DryRun).await
+            let markets = receipt::markets_for(&client, &receipt).await;
+            receipt::report(&receipt, markets, &args.terms, receipt::Of::DryRun)
         }
         ProgramCommand::Show { program, common } => {
             show(&common.connect.connect().await?, program, &common).await
@@ -147,12 +149,28 @@ async fn submit(call: Call, terms: &Terms) -> Result<()> {
     } else {
         receipt::Of::Deployment
     };
-    let client = terms.common.connect.connect().await?;
-    let (ack, receipt) = client.queue_call(call).await?;
-    if let Some(Event::Queued { call, ahead }) = ack.update.events.first() {
-        eprintln!("call {call} is queued behind {ahead} others");
-    }
-    receipt::report(&client, &receipt.await?, terms, of).await
+    let (sender, op) = (Sender::trader(&terms.common.connect).await?, Op::Call(call.into()));
+    let answered = sender.once(&op, op.clone(), None).await?;
+    let call = match answered.ack.update.events.first() {
+        Some(&Event::Queued { call, ahead }) => {
+            eprintln!("call {call} is queued behind {ahead} others");
+            call
+        }
+        Some(&Event::Rejected { reason, .. }) => {
+            return answered.settle_after(|| Err(ClientError::Rejected(reason).into()));
+        }
+        _ => return Err(ClientError::Unexpected.into()),
+    };
+    let receipt = answered.receipt(&sender.client, call).await?;
+    let markets = match &receipt {
+        Ok(receipt) => receipt::markets_for(&sender.client, receipt).await,
+        Err(_) => None,
+    };
+    answered.settle_after(|| {
+        let receipt =
+            receipt.with_context(|| format!("call {call} ran, but its receipt is lost"))?;
+        receipt::report(&receipt, markets, terms, of)
+    })
 }
 
 async fn show(client: &Client, program: AccountId, common: &Plain) -> Result<()> {

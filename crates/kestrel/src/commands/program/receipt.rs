@@ -15,10 +15,13 @@ pub enum Of {
     DryRun,
 }
 
+/// What it takes to show a receipt's fills. The call has settled, so a failure must not hide it.
+pub async fn markets_for(client: &Client, receipt: &Receipt) -> Option<Markets> {
+    if receipt.fills.is_empty() { None } else { Markets::load(client).await.ok() }
+}
+
 /// Prints the receipt, and fails if its call reverted.
-pub async fn report(client: &Client, receipt: &Receipt, terms: &Terms, of: Of) -> Result<()> {
-    // The call has settled, so nothing that fails now may hide its receipt.
-    let markets = if receipt.fills.is_empty() { None } else { Markets::load(client).await.ok() };
+pub fn report(receipt: &Receipt, markets: Option<Markets>, terms: &Terms, of: Of) -> Result<()> {
     terms.common.output.print(receipt, || {
         let mut lines = vec![headline(receipt, of), costs(receipt)];
         if let Some(output) = receipt.outcome.as_ref().ok().filter(|output| !output.is_empty()) {

@@ -1,0 +1,83 @@
+//! A small file by which a command tells a later run of itself what it had begun.
+//!
+//! A note is locked for as long as its command runs. So one that can be locked was left behind, and
+//! equal commands that run side by side never take each other for earlier runs.
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::fs::{File, TryLockError};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+const NOTE_VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct Stored<T> {
+    version: u32,
+    content: T,
+}
+
+/// A note that this process holds. Dropping it leaves the file for the next run.
+pub struct Note<T> {
+    pub content: T,
+    path: PathBuf,
+    _lock: File,
+}
+
+impl<T: Serialize + DeserializeOwned> Note<T> {
+    /// Writes a note that only its owner can read. It appears whole, durable and already locked.
+    pub fn write(path: &Path, content: T) -> Result<Self> {
+        let write = || -> Result<File> {
+            let mut draft = tempfile::NamedTempFile::new_in(folder_of(path))?;
+            draft.as_file().lock()?;
+            let stored = Stored { version: NOTE_VERSION, content: &content };
+            draft.write_all(&serde_json::to_vec(&stored)?)?;
+            draft.as_file().sync_all()?;
+            let file = draft.persist_noclobber(path).map_err(io::Error::from)?;
+            File::open(folder_of(path))?.sync_all()?;
+            Ok(file)
+        };
+        let _lock = write().with_context(|| format!("cannot create {}", path.display()))?;
+        Ok(Self { content, path: path.into(), _lock })
+    }
+
+    /// Takes over a note, unless there is none or its command still runs.
+    pub fn take(path: &Path) -> Result<Option<Self>> {
+        let take = || {
+            let mut file = match File::open(path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+                file => file?,
+            };
+            match file.try_lock() {
+                Err(TryLockError::WouldBlock) => return Ok(None),
+                locked => locked?,
+            }
+            // Its command may have finished between the opening and the lock.
+            if file.metadata()?.nlink() == 0 {
+                return Ok(None);
+            }
+            let mut text = String::new();
+            file.read_to_string(&mut text)?;
+            let Stored { version, content } = serde_json::from_str(&text)?;
+            anyhow::ensure!(version == NOTE_VERSION, "unknown version {version}");
+            Ok(Some(Self { content, path: path.into(), _lock: file }))
+        };
+        take().with_context(|| format!("cannot read {}, which an earlier run left", path.display()))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Removes it for good: one that came back after a power loss would swallow an equal command.
+    pub fn remove(self) -> Result<()> {
+        std::fs::remove_file(&self.path)
+            .and_then(|()| File::open(folder_of(&self.path))?.sync_all())
+            .with_context(|| format!("cannot remove {}", self.path.display()))
+    }
+}
+
+pub fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
