@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::output::{or_dash, table};
+use anyhow::bail;
 use futures_util::future::join_all;
 use kestrel_client::{ClientError, Options};
 use kestrel_net::{ClusterConfig, NodeName};

@@ -1,9 +1,13 @@
 //! The command line, as a user drives it against `kestrel up`.
 
+mod doubts;
+mod starts;
+mod tripwire;
+
 use rustix::process::{Pid, Signal, kill_process};
 use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 fn kestrel(dir: &Path, line: &str) -> Command {
@@ -13,27 +17,39 @@ fn kestrel(dir: &Path, line: &str) -> Command {
     command
 }
 
+fn outcome(output: Output) -> (bool, String) {
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    (output.status.success(), text.split_whitespace().collect::<Vec<_>>().join(" "))
+}
+
 /// `kestrel up`, running in a folder.
 struct Up<'a> {
     dir: &'a Path,
     child: Child,
+    /// Each node's name and process id, as it printed them.
+    nodes: String,
 }
 
 impl<'a> Up<'a> {
     fn start(dir: &'a Path) -> Self {
         let mut child = kestrel(dir, "up --no-oracle").stdout(Stdio::piped()).spawn().unwrap();
-        let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
-        assert!(lines.any(|line| line.unwrap().contains("Ctrl-C")), "the venue did not start");
-        let up = Self { dir, child };
+        let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
+        let nodes = lines.find_map(|line| Some(line.split_once("Process ids")?.1.to_owned()));
+        assert!(lines.any(|line| line.contains("Ctrl-C")), "the venue did not start");
+        let up = Self { dir, child, nodes: nodes.unwrap() };
         up.play("admin limits --price-age-ms 3600000 => done");
         up
     }
 
     /// Whether a command succeeded, and all that it printed with runs of spaces folded.
     fn run(&self, line: &str) -> (bool, String) {
-        let output = kestrel(self.dir, line).output().unwrap();
-        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-        (output.status.success(), text.split_whitespace().collect::<Vec<_>>().join(" "))
+        outcome(kestrel(self.dir, line).output().unwrap())
+    }
+
+    fn json(&self, line: &str) -> serde_json::Value {
+        let (succeeded, text) = self.run(&format!("{line} --json"));
+        assert!(succeeded, "{line}\ngave: {text}");
+        serde_json::from_str(&text).unwrap()
     }
 
     /// Plays lines of `command => expected text`. After `!>` the command must fail, and after `~>`

@@ -1,0 +1,218 @@
+//! Commands that lose their answer, and are run again.
+
+use crate::tripwire::{Caught, Tripwire};
+use crate::*;
+
+const UNIT: i64 = 1_000_000;
+
+/// How a command comes to be in doubt.
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    /// Three replicas freeze as its request arrives, and thaw once it has given up.
+    Freeze,
+    /// Its request runs, and it gets this signal before the answer.
+    AnswerLost(Signal),
+    /// Its request is lost, and it gets this signal.
+    RequestLost(Signal),
+}
+
+impl Up<'_> {
+    /// Starts a command, and stops its request on the way.
+    fn catch(&self, line: &str) -> (Child, Caught) {
+        let wire = Tripwire::before(&self.dir.join("kestrel-data/cluster.toml"));
+        let mut command = kestrel(self.dir, &format!("{line} --gateway 1"));
+        command.env("KESTREL_CLUSTER", &wire.cluster).stdout(Stdio::piped()).stderr(Stdio::piped());
+        (command.spawn().unwrap(), wire.wait())
+    }
+
+    /// Runs a command into a doubt, and gives what it said.
+    fn doubt(&self, line: &str, fault: Fault) -> String {
+        let (child, mut request) = self.catch(line);
+        let followers = if let Fault::Freeze = fault { self.followers() } else { Vec::new() };
+        let signal_three = |signal| {
+            followers.iter().take(3).for_each(|pid| kill_process(*pid, signal).unwrap());
+        };
+        signal_three(Signal::STOP);
+        if let Fault::Freeze | Fault::AnswerLost(_) = fault {
+            request.pass();
+        }
+        if let Fault::AnswerLost(_) = fault {
+            self.flush();
+        }
+        if let Fault::AnswerLost(signal) | Fault::RequestLost(signal) = fault {
+            kill_process(Pid::from_child(&child), signal).unwrap();
+        }
+        let (succeeded, text) = outcome(child.wait_with_output().unwrap());
+        signal_three(Signal::CONT);
+        assert!(!succeeded, "{line}\ngave: {text}");
+        self.flush();
+        text
+    }
+
+    /// Returns once a request that is sent now has run.
+    fn flush(&self) {
+        self.play("dead-man 0 --gateway 1 --key kestrel-data/keys/account-8.key ~> done");
+    }
+
+    fn followers(&self) -> Vec<Pid> {
+        let leader = format!("replica-{}", self.json("status")["leader"]);
+        let nodes = self.nodes.split(',').flat_map(|node| node.trim().split_once(' '));
+        let followers = nodes.filter(|(name, _)| name.starts_with("replica") && *name != leader);
+        followers.map(|(_, pid)| Pid::from_raw(pid.parse().unwrap()).unwrap()).collect()
+    }
+
+    fn total(&self, field: &str) -> i64 {
+        self.json("venue")[field].as_i64().unwrap()
+    }
+
+    /// Checks what a script does to all deposits less withdrawals.
+    fn moves(&self, units: i64, script: impl FnOnce()) {
+        let before = self.total("net_deposits");
+        script();
+        assert_eq!(self.total("net_deposits") - before, units * UNIT);
+    }
+
+    /// Runs a command line that a command in doubt printed.
+    fn follow_advice(&self, text: &str) -> String {
+        let line = text.rsplit_once(env!("CARGO_BIN_EXE_kestrel")).expect(text).1.replace('\'', "");
+        let (succeeded, text) = self.run(&line);
+        assert!(succeeded, "{line}\ngave: {text}");
+        text
+    }
+}
+
+#[test]
+fn a_deposit_in_doubt_behind_three_frozen_replicas_is_credited_once_when_run_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let mut said = String::new();
+    up.moves(1_000, || {
+        said = up.doubt("admin deposit 2 1000 --timeout 3", Fault::Freeze);
+        up.play("admin deposit 2 1_000.0 => done");
+    });
+    assert!(said.contains("in doubt") && said.contains("--reference cli-"), "{said}");
+    up.moves(0, || assert!(up.follow_advice(&said).contains("a repeat")));
+    up.moves(2_000, || up.play("admin deposit 2 1000 => done \n admin deposit 2 1000 => done"));
+}
+
+#[test]
+fn every_movement_of_money_runs_once_however_its_command_was_stopped() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let open = format!("admin open-account --deposit 7 --owner {}", "ab".repeat(32));
+    for (line, units) in
+        [("admin deposit 2 7", 7), ("admin insure 7", 7), (&open, 7), ("withdraw 7", -7)]
+    {
+        up.moves(units, || {
+            up.doubt(line, Fault::AnswerLost(Signal::KILL));
+            up.play(&format!("{line} => a repeat"));
+        });
+        up.moves(units, || _ = up.follow_advice(&up.doubt(line, Fault::RequestLost(Signal::INT))));
+        // Both doubts are settled, so this one is new.
+        up.moves(units, || up.play(&format!("{line} => durable")));
+    }
+    // A command that still waits is not in doubt, so an equal one beside it is a second deposit.
+    up.moves(14, || {
+        let (mut waiting, mut request) = up.catch("admin deposit 2 7 --timeout 60");
+        up.play("admin deposit 2 7 => done");
+        request.pass();
+        up.flush();
+        waiting.kill().and_then(|()| waiting.wait()).unwrap();
+    });
+    // Another key settles it, but not one that may not deposit.
+    let (_, public) = up.run("key new kestrel-data/keys/second.key --account 0");
+    up.moves(0, || {
+        up.play(&format!(
+            "key add {public} --role operator --key kestrel-data/keys/operator.key => added
+             admin deposit 2 7 --key kestrel-data/keys/oracle.key !> may not
+             admin deposit 2 7 --key kestrel-data/keys/second.key => a repeat"
+        ));
+    });
+}
+
+#[test]
+fn a_reference_runs_once_across_gateways_a_failover_and_a_restart() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    up.moves(5, || {
+        up.play(
+            "admin reference wire-1 => has not run
+             admin deposit 99 10 --reference wire-1 !> unknown account
+             admin deposit 2 10 --reference wire-1 --gateway 1 => reference wire-1 deposited 10
+             admin deposit 2 10 --reference wire-1 --gateway 2 => a repeat, which moved nothing
+             admin deposit 2 11 --reference wire-1 !> already been used for a different movement
+             admin insure 10 --reference wire-1 !> already been used for a different movement
+             admin deposit 2 10 --reference wire-ü !> printable ASCII
+             withdraw 5 --reference wire-1 as2 => reference wire-1 withdrew 5 from account 2
+             cluster hand-over => done
+             withdraw 5 --reference wire-1 as2 ~> a repeat
+             events as2 => reference wire-1 deposited 10 to account 2
+             admin reference wire-1 --account 2 --key kestrel-data/keys/account-1.key !> needs the",
+        );
+    });
+    drop(up);
+    let up = Up::start(dir.path());
+    up.moves(0, || {
+        up.play(
+            r#"admin deposit 2 10 --reference wire-1 --json => "repeat":true
+               admin reference wire-1 => deposited 10 to account 2
+               admin reference wire-1 --account 2 => withdrew 5
+               reference wire-1 as2 => withdrew 5"#,
+        );
+    });
+}
+
+#[test]
+fn an_opening_in_doubt_leaves_no_wrong_key_file_and_is_finished_by_running_it_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let faults = [Fault::Freeze, Fault::AnswerLost(Signal::KILL), Fault::RequestLost(Signal::TERM)];
+    for (account, fault) in (13..).zip(faults) {
+        let line = format!("admin open-account --new-key {account}.key --timeout 3 --deposit 60");
+        up.moves(60, || {
+            up.doubt(&line, fault);
+            assert!(!dir.path().join(format!("{account}.key")).exists(), "after {fault:?}");
+            up.play(&format!(
+                "{line}0 !> holds the key of an opening in doubt
+                 {line} --key kestrel-data/keys/oracle.key !> may not
+                 {line} => account {account} opened
+                 account --key {account}.key => collateral 60
+                 {line} !> already exists, with a key of account {account}"
+            ));
+        });
+    }
+    up.play(
+        "admin open-account --new-key ann.key --reference ann => account 16 opened
+         admin open-account --new-key ann.key --reference ann => a repeat
+         admin open-account --new-key bob.key --reference ann !> already been used",
+    );
+    let names = dir.path().read_dir().unwrap().map(|it| it.unwrap().file_name());
+    let mut names = Vec::from_iter(names);
+    names.sort();
+    assert_eq!(names, ["13.key", "14.key", "15.key", "ann.key", "kestrel-data"]);
+}
+
+#[test]
+fn orders_calls_and_listings_in_doubt_happen_once_and_a_cancel_is_never_taken_for_a_retry() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    up.play("order sell 1 BTC 65000 as2 => accepted \n leverage SOL 5 --isolated => done");
+    for fault in [Fault::AnswerLost(Signal::INT), Fault::RequestLost(Signal::TERM)] {
+        let said = up.doubt("order buy 0.1 BTC", fault);
+        up.play("admin price BTC 65001 => done");
+        assert!(up.follow_advice(&said).contains("bought 0.1 BTC"));
+    }
+    let terms = r#"{"manager":1,"band_ppm":50000,"anyone_may_trade":false}"#;
+    for (line, answer) in [
+        ("isolate SOL 100", "a repeat"),
+        (&format!("program deploy --copy 11 --example vault {terms}"), "deployed as program 13"),
+        ("admin list DOGE --lot-decimals 0 --tick 0.0001 --mark 0.1", "market 3 listed"),
+    ] {
+        let text = up.follow_advice(&up.doubt(line, Fault::AnswerLost(Signal::INT)));
+        assert!(text.contains(answer), "{text}");
+    }
+    up.play("account => BTC 0.2 \n account => SOL 0 0 0 0 5 100 \n program show 14 !> unknown");
+
+    assert!(up.doubt("cancel-all", Fault::AnswerLost(Signal::INT)).contains("does no harm"));
+    up.play("order buy 1 ETH 2000 --id 5 => accepted \n cancel-all => order 5 removed");
+}
