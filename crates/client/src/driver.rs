@@ -182,8 +182,7 @@ impl Driver {
         let is_lost_control =
             |_: &u64, it: &mut Question| it.sent && matches!(it.message, ToGateway::Control { .. });
         for (_, question) in self.questions.extract_if(is_lost_control) {
-            let lost = "the connection was lost before the replica answered";
-            _ = question.answer.send(Err(ClientError::Control(lost.into())));
+            _ = question.answer.send(Err(ClientError::Control(CONTROL_UNANSWERED.into())));
         }
         for question in self.questions.values_mut() {
             self.link.session.send(&question.message);

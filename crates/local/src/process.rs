@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
+use std::fs::{File, TryLockError};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -10,6 +11,7 @@ use std::time::{Duration, Instant};
 /// Set for a child that should exit when its standard input closes, as it does if the parent is
 /// killed without a chance to clean up.
 const EXIT_WITH_PARENT: &str = "KESTREL_EXIT_WITH_PARENT";
+const PREDECESSOR_WAIT: Duration = Duration::from_secs(10);
 const OBITUARY_LINES: usize = 12;
 const STOP_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -33,7 +35,8 @@ impl Process {
     /// Starts a command, appending its output to `log`.
     pub fn spawn(mut command: Command, log: &Path) -> Result<Self> {
         std::fs::create_dir_all(log.parent().context("a log needs a folder")?)?;
-        let output = std::fs::File::options().create(true).append(true).open(log)?;
+        let output = File::options().create(true).append(true).open(log)?;
+        wait_for_predecessor(&output);
         command.env(EXIT_WITH_PARENT, "1").stdin(Stdio::piped());
         // Its own group, so that Ctrl-C reaches only the parent, which then stops it.
         command.stdout(output.try_clone()?).stderr(output).process_group(0);
@@ -76,6 +79,17 @@ impl Process {
             "{status}\n{}",
             lines[lines.len().saturating_sub(OBITUARY_LINES)..].join("\n")
         ))
+    }
+}
+
+/// Locks a log. The child inherits the lock with its output, and so holds it until it is gone.
+///
+/// The children of a parent that was killed take a moment to notice, and until then keep their
+/// ports and folders. If one stays for longer, the new child's own error says what it lacks.
+fn wait_for_predecessor(log: &File) {
+    let deadline = Instant::now() + PREDECESSOR_WAIT;
+    while matches!(log.try_lock(), Err(TryLockError::WouldBlock)) && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(5));
     }
 }
 

@@ -24,6 +24,8 @@ pub const GATEWAY_FRAME_BYTES_MAX: usize = 256 << 20;
 pub const QUERIES_MAX: usize = 256;
 /// The most streams that one connection may follow.
 pub const SUBSCRIPTIONS_MAX: usize = 4_096;
+/// The error of a control whose answer was lost, so that it may have had its effect.
+pub const CONTROL_UNANSWERED: &str = "the replica does not answer";
 
 /// What a client sends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

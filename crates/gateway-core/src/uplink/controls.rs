@@ -2,6 +2,7 @@
 
 use super::{Uplink, UplinkEffect};
 use crate::ToShard;
+use kestrel_types::client_wire::CONTROL_UNANSWERED;
 use kestrel_types::{node_wire::*, *};
 use std::time::Duration;
 
@@ -36,7 +37,7 @@ impl Uplink {
     }
 
     fn fail(&mut self, shard: usize, token: u64) {
-        let result = Err("the replica does not answer".into());
+        let result = Err(CONTROL_UNANSWERED.into());
         self.effects.push_back(UplinkEffect::Shard(shard, ToShard::Controlled { token, result }));
     }
 

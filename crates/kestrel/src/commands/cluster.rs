@@ -59,7 +59,8 @@ pub async fn run(command: ClusterCommand, plain: Plain) -> Result<()> {
         ClusterCommand::Promote { id } => Control::Promote(id),
         ClusterCommand::Remove { id } => Control::Remove(id),
     };
-    connect.connect_operator().await?.control(None, control).await?;
+    let operator = connect.connect_operator().await?;
+    crate::sending::control(operator.control(None, control)).await?;
     output.print(&"done", || "done".into())
 }
 

@@ -3,13 +3,15 @@
 use crate::interrupt::unless_interrupted;
 use anyhow::Result;
 use kestrel_client::ClientError;
-use kestrel_types::Reference;
+use kestrel_types::{Reference, client_wire::CONTROL_UNANSWERED};
 
 /// How to find out, without doing the thing twice.
 #[derive(Clone, Debug)]
 pub enum Advice {
     /// The command only sets or removes something.
     Harmless,
+    /// The command changes the cluster, whose status shows the outcome.
+    Status,
     /// A note lets the same line find the first answer.
     Noted,
     /// The venue knows the movement by its reference.
@@ -34,6 +36,7 @@ impl std::fmt::Display for InDoubt {
             Advice::Harmless => {
                 ("Running it twice does no harm, so to settle it run it again", None)
             }
+            Advice::Status => ("If `kestrel status` does not show its effect, run it again", None),
             Advice::Noted => ("To settle it, run it again here. It takes effect only once", None),
             Advice::Referenced(it) => {
                 ("To settle it, run this from anywhere. The money moves only once", Some(it))
@@ -72,6 +75,7 @@ pub async fn answer<T>(
         Some(Err(error @ (ClientError::Ended(_) | ClientError::Unreachable(_)))) => {
             error.to_string()
         }
+        Some(Err(ClientError::Control(why))) if why == CONTROL_UNANSWERED => why,
         Some(outcome) => return Ok(outcome),
     };
     Err(InDoubt { cause, advice: advice.clone() }.into())
@@ -80,4 +84,9 @@ pub async fn answer<T>(
 /// Waits for the answer to something that does no harm if it is done twice.
 pub async fn harmless<T>(work: impl Future<Output = Result<T, ClientError>>) -> Result<T> {
     Ok(answer(&Advice::Harmless, work).await??)
+}
+
+/// Waits for the answer to a control.
+pub async fn control<T>(work: impl Future<Output = Result<T, ClientError>>) -> Result<T> {
+    Ok(answer(&Advice::Status, work).await??)
 }

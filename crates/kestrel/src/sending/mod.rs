@@ -9,13 +9,13 @@ mod doubt;
 mod note;
 mod unsettled;
 
-pub use doubt::{InDoubt, harmless};
+pub use doubt::{InDoubt, control};
 pub use note::Note;
 
 use crate::markets::Markets;
 use crate::output::{Output, describe};
 use anyhow::{Context, Result, bail, ensure};
-use doubt::{Advice, answer};
+use doubt::{Advice, answer, harmless};
 use kestrel_client::{Ack, Client, ClientError, ConnectArgs, Doubt};
 use kestrel_net::ClusterConfig;
 use kestrel_types::*;

@@ -61,10 +61,6 @@ impl Up<'_> {
         followers.map(|(_, pid)| Pid::from_raw(pid.parse().unwrap()).unwrap()).collect()
     }
 
-    fn total(&self, field: &str) -> i64 {
-        self.json("venue")[field].as_i64().unwrap()
-    }
-
     /// Checks what a script does to all deposits less withdrawals.
     fn moves(&self, units: i64, script: impl FnOnce()) {
         let before = self.total("net_deposits");
@@ -215,4 +211,6 @@ fn orders_calls_and_listings_in_doubt_happen_once_and_a_cancel_is_never_taken_fo
 
     assert!(up.doubt("cancel-all", Fault::AnswerLost(Signal::INT)).contains("does no harm"));
     up.play("order buy 1 ETH 2000 --id 5 => accepted \n cancel-all => order 5 removed");
+    let said = up.doubt("cluster hand-over", Fault::RequestLost(Signal::INT));
+    assert!(said.contains("`kestrel status`") && up.follow_advice(&said) == "done", "{said}");
 }

@@ -17,6 +17,11 @@ fn kestrel(dir: &Path, line: &str) -> Command {
     command
 }
 
+/// JSON gives money as text.
+fn number(value: &serde_json::Value) -> i64 {
+    value.to_string().trim_matches('"').parse().unwrap()
+}
+
 fn outcome(output: Output) -> (bool, String) {
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     (output.status.success(), text.split_whitespace().collect::<Vec<_>>().join(" "))
@@ -50,6 +55,11 @@ impl<'a> Up<'a> {
         let (succeeded, text) = self.run(&format!("{line} --json"));
         assert!(succeeded, "{line}\ngave: {text}");
         serde_json::from_str(&text).unwrap()
+    }
+
+    /// A number of `kestrel venue`.
+    fn total(&self, field: &str) -> i64 {
+        number(&self.json("venue")[field])
     }
 
     /// Plays lines of `command => expected text`. After `!>` the command must fail, and after `~>`

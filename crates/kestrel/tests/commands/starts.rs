@@ -42,7 +42,7 @@ impl Folder {
     fn has_totals(&self, check: impl Fn(&dyn Fn(&str) -> i64) -> bool) -> bool {
         let output = kestrel(self.dir.path(), "venue --json --timeout 1").output().unwrap();
         let totals = serde_json::from_slice::<Value>(&output.stdout);
-        totals.is_ok_and(|it| check(&|field| it[field].as_i64().unwrap()))
+        totals.is_ok_and(|it| check(&|field| number(&it[field])))
     }
 
     /// Starts it to the end, and checks that it has everything once.
@@ -50,14 +50,12 @@ impl Folder {
         let up = Up::start(self.dir.path());
         // This settles after any deployment that is still queued.
         up.play("program call 11 !> reverted");
-        let venue = up.json("venue");
-        let totals =
-            ["accounts", "net_deposits", "insurance"].map(|it| venue[it].as_i64().unwrap());
+        let totals = ["accounts", "net_deposits", "insurance"].map(|it| up.total(it));
         assert_eq!(totals, [13, 13 * MILLION, MILLION]);
         assert_eq!(up.json("markets").as_array().unwrap().len(), 3);
         for (vault, manager) in [(11, 1), (12, 9)] {
             assert_eq!(up.json(&format!("program show {vault}"))["deployer"], manager);
-            assert_eq!(up.json(&format!("account {vault}"))["collateral"], MILLION);
+            assert_eq!(number(&up.json(&format!("account {vault}"))["collateral"]), MILLION);
         }
         let wallets = std::fs::read(self.path("accounts.json")).unwrap();
         for wallet in serde_json::from_slice::<Vec<Value>>(&wallets).unwrap() {
