@@ -5,7 +5,8 @@
 
 use crate::{
     env::{Env, Event, Place, Wire, ms},
-    host::{Harm, Host},
+    faults::Fault,
+    host::{Death, Harm, Host},
 };
 use kestrel_check::Record;
 use kestrel_log::{Doubt, Log};
@@ -55,10 +56,15 @@ impl Auditor {
 
     /// Gives the leader an operator's command.
     pub fn command(&mut self, control: Control, env: &mut Env) {
-        let Some(leader) = self.leader() else { return };
+        if let Some(leader) = self.leader() {
+            self.command_at(leader, control, env);
+        }
+    }
+
+    pub fn command_at(&mut self, node: NodeId, control: Control, env: &mut Env) {
         let id = self.commands.len() as u64;
         self.commands.push(control.clone());
-        self.send(leader, ToReplica::Control { id, control }, env);
+        self.send(node, ToReplica::Control { id, control }, env);
     }
 
     pub fn query(&self, node: NodeId, id: u64, at_least: BlockId, query: Query, env: &mut Env) {
@@ -112,6 +118,10 @@ impl Auditor {
         match message {
             FromReplica::Pulse(pulse) => {
                 watch.pulse = pulse;
+                let lacks = |id: &&NodeId| hosts[id].best_build < pulse.rules;
+                if let Some(id) = env.roster.staying.iter().find(lacks) {
+                    env.violation(format!("voter {id} never had the rules in force"));
+                }
                 if pulse.leads && pulse.term > self.term {
                     self.term = pulse.term;
                     env.cue("leaders");
@@ -124,7 +134,9 @@ impl Auditor {
                 watch.open.add(chunk);
                 if let Some(head) = watch.open.head {
                     let output = std::mem::take(&mut watch.open);
-                    self.published(node, head.id, output, hosts, env);
+                    if !hosts[&node].errs {
+                        self.published(node, head.id, output, hosts, env);
+                    }
                 }
             }
             FromReplica::Reply { id, result } => _ = watch.replies.insert(id, result),
@@ -141,7 +153,9 @@ impl Auditor {
                     Control::AddObserver { .. } => "done: added an observer",
                     Control::Promote(_) => "done: promoted",
                     Control::Remove(_) => "done: removed",
-                    _ => "done: handed over",
+                    Control::Activate(_) => "done: activated",
+                    Control::HandOver { .. } => "done: handed over",
+                    _ => "faults that a replica injected",
                 });
             }
             FromReplica::Controlled { result: Err(_), .. } => {}
@@ -214,12 +228,24 @@ impl Output {
 
 impl Watch {
     fn note(&mut self, status: ReplicaStatus, host: &mut Host, env: &mut Env) {
-        for &(boundary, hash) in status.hashes.iter().filter(|(at, _)| Some(*at) > self.hashed) {
+        let hashes = status.hashes.iter().filter(|(at, _)| !host.errs && Some(*at) > self.hashed);
+        for &(boundary, hash) in hashes {
             env.record(Record::Hash { node: status.id, boundary, hash });
         }
         self.hashed = self.hashed.max(status.hashes.last().map(|(boundary, _)| *boundary));
-        if status.role == ReplicaRole::Diverged {
-            env.violation(format!("replica {} has diverged", status.id));
+        if status.rules_since > Boundary(0) {
+            env.record(Record::Rules { since: status.rules_since, rules: status.pulse.rules });
+        }
+        match status.role {
+            // The runbook's cure.
+            ReplicaRole::Diverged if host.errs && env.chance(0.2) => {
+                let restart = Fault::Away(status.id, Death { power: false, down_for: ms(10) });
+                env.after(ms(0), Place::Fate, Event::Cure(restart));
+            }
+            ReplicaRole::Diverged if !host.errs => {
+                env.violation(format!("replica {} has diverged", status.id));
+            }
+            _ => {}
         }
         let rebuilt = status.pulse.serves && status.waiting_for.is_none() && status.checkpoints > 1;
         // The status can be ahead of the disk.

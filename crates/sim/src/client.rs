@@ -3,12 +3,13 @@
 use crate::{
     env::{Env, Event, Place, Wire, ms},
     gateway::GATEWAYS,
-    workload::{MARKET, PARTS, Part, deposit_batch},
+    weather::Trouble,
+    workload::{MARKET, PARTS, Part, deposit_batch, query},
 };
 use kestrel_check::Record;
 use kestrel_client::{Identity, Notice, Session, SessionError};
 use kestrel_types::{
-    client_wire::{Goodbye, Updates},
+    client_wire::{Doubt, Goodbye, ToGateway, Updates},
     *,
 };
 
@@ -34,6 +35,8 @@ pub(crate) struct Client {
     awaited: Option<u64>,
     /// When each request was first sent. Their numbers start at 1.
     submitted: Vec<Millis>,
+    /// Each query, with the last block that it had heard of then. Its place is its id.
+    asked: Vec<(Query, BlockId)>,
     orders: u64,
     /// The last update of its account that it has seen.
     updated: u64,
@@ -43,10 +46,9 @@ impl Client {
     pub fn new(number: usize) -> Self {
         let part = PARTS[number];
         let identity = Identity { account: part.account(), key: part.key().clone() };
-        // The operator follows the account that it shares with the oracle.
         let updates =
-            if part == Part::Oracle { Updates::AnswersOnly } else { Updates::After(UpdateSeq(0)) };
-        let mut session = Session::new(identity, SessionId(1), updates);
+            if part.follows() { Updates::After(UpdateSeq(0)) } else { Updates::AnswersOnly };
+        let mut session = Session::new(identity, SessionId(1 + number as u64), updates);
         session.watch_blocks(true);
         if let Part::Trader(AccountId(2 | 3)) = part {
             session.subscribe(Stream::Trades(MARKET), Some(0));
@@ -60,6 +62,7 @@ impl Client {
             progress: Progress::Opening,
             awaited: None,
             submitted: Vec::new(),
+            asked: Vec::new(),
             orders: 0,
             updated: 0,
         }
@@ -78,9 +81,7 @@ impl Client {
 
     /// Whether it follows a stream and has not yet seen item `last` of it.
     pub fn is_behind(&self, stream: Stream, last: u64) -> bool {
-        self.part != Part::Oracle
-            && stream == Stream::Account(self.part.account())
-            && self.updated < last
+        self.part.follows() && stream == Stream::Account(self.part.account()) && self.updated < last
     }
 
     pub fn handle(&mut self, event: Event, env: &mut Env) {
@@ -132,6 +133,12 @@ impl Client {
                 let expires = env.chance(0.2).then(|| env.wall() + Millis(300));
                 let ops = self.part.routine(&mut self.orders, env);
                 self.submit(ops, expires, env);
+                if env.chance(0.15) {
+                    let (id, at_least) = (self.asked.len() as u64, self.session.seen());
+                    let query = query(self.part.account(), env);
+                    self.asked.push((query.clone(), at_least));
+                    self.session.send(&ToGateway::Query { id, at_least, query: query.into() });
+                }
             }
             Progress::Done => {}
         }
@@ -170,14 +177,19 @@ impl Client {
                 resent.for_each(|(_, request)| env.record(Record::Sent(request.clone())));
             }
             Notice::Item { head: block, item, answers } => {
-                env.record(match item {
+                let record = match item {
                     StreamItem::Update(update) => {
                         self.updated = update.head.seq.0;
+                        let repeats = update.events.iter().filter(
+                            |it| matches!(it, kestrel_types::Event::Moved(moved) if moved.repeat),
+                        );
+                        env.add("movements repeated by reference", repeats.count() as u64);
                         Record::Update { block, update }
                     }
                     StreamItem::Trade(trade) => Record::Trade { reader, block, trade },
                     StreamItem::Book(delta) => Record::Book { reader, block, delta },
-                });
+                };
+                env.record(record);
                 answers.into_iter().for_each(|(seq, _)| self.acknowledged(seq, block, env));
             }
             Notice::Answered { seq, head: block, update, .. } => {
@@ -188,6 +200,16 @@ impl Client {
                 env.record(Record::Refused { account: tag.account, id: tag.id });
                 self.awaited.take_if(|awaited| *awaited == seq);
             }
+            Notice::Reply { id, result } if let Ok((block, reply)) = *result.clone() => {
+                let (query, at_least) = self.asked[id as usize].clone();
+                if block.id < at_least {
+                    env.violation(format!("{query:?} was answered before {at_least:?}: {block:?}"));
+                }
+                env.record(Record::Reply { block, query: query.into(), reply: reply.into() });
+            }
+            // Sending the reference again settles it.
+            Notice::InDoubt { why: Doubt::RulesNotActive, .. }
+                if env.weather.has(Trouble::Upgrade) => {}
             // The archive's retention is never reached here.
             Notice::InDoubt { seq, tag: Some(_), why } => {
                 env.violation(format!("{:?} was left in doubt of request {seq}: {why}", self.part));

@@ -133,7 +133,7 @@ fn is_behind(client: &Client, replies: &[Reply]) -> bool {
 fn record(block: BlockHead, replies: &[Reply], env: &mut Env) {
     if let [Reply::Venue(venue), ..] = replies {
         let since_opening = venue.net_deposits.0 - FIRST_DEPOSITS.iter().sum::<i128>();
-        env.add("atoms deposited", since_opening as u64);
+        env.add("atoms deposited", since_opening.max(0) as u64);
     }
     for pair in readings().zip(replies.iter().cloned()) {
         env.record(match pair {

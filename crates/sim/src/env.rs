@@ -43,12 +43,16 @@ pub(crate) enum Event {
     Step(StageId),
     Peer(NodeId, PeerMessage),
     PeerLost(NodeId),
+    /// A replica gets SIGTERM.
+    Leave,
     Opened(Wire),
     Bytes(Wire, Vec<u8>),
     ToReplica(Wire, ToReplica),
     FromReplica(Wire, FromReplica),
     Closed(Wire),
     Fault(Fault),
+    /// An act of the operator, which unlike a fault may come after the storm.
+    Cure(Fault),
 }
 
 pub(crate) struct Env {
@@ -183,6 +187,7 @@ impl Env {
             ("calls reverted", coverage.calls_reverted),
             ("hashes compared", coverage.hashes_compared),
             ("accounts added up", coverage.accounts_added_up),
+            ("readings replayed in the model", coverage.readings_replayed),
             ("updates replayed in the model", coverage.updates_replayed),
         ];
         tally.extend(checked.map(|(what, times)| (what.into(), times)));

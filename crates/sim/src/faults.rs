@@ -10,7 +10,10 @@ use crate::{
 };
 use kestrel_disk::Disk;
 use kestrel_replica::Kind;
-use kestrel_types::{NodeId, node_wire::Control};
+use kestrel_types::{
+    NodeId,
+    node_wire::{self, Control},
+};
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -51,6 +54,11 @@ pub(crate) enum Fault {
     HandOver(Option<NodeId>),
     /// Any change of members, and after a while the next.
     Change,
+    /// Any step of an upgrade, and after a while the next.
+    Upgrade,
+    Err(NodeId, node_wire::Fault),
+    /// A gateway gets SIGTERM.
+    DrainGateway(usize),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -88,7 +96,13 @@ impl Fault {
             Self::JumpClock(..) => "fault: clock jump",
             Self::KillGateway(..) => "fault: gateway kill",
             Self::BreakConnection(_) => "fault: broken connection",
-            Self::Backup | Self::Resume(_) | Self::HandOver(_) | Self::Change => return None,
+            Self::Err(_, node_wire::Fault::WrongReplies { .. }) => "fault: wrong replies",
+            Self::Err(_, node_wire::Fault::WrongOutput) => "fault: wrong output",
+            Self::Err(..) => "fault: wrong state",
+            Self::DrainGateway(_) => "fault: gateway stop",
+            Self::Upgrade | Self::Backup | Self::Resume(_) | Self::HandOver(_) | Self::Change => {
+                return None;
+            }
         })
     }
 }
@@ -96,7 +110,11 @@ impl Fault {
 impl Simulation {
     pub(crate) fn inflict(&mut self, fault: Fault) {
         let fault = match fault {
-            Fault::Harm(id, ..) | Fault::FlipBit(id, _) if !self.affords(Cost::Disk(id)) => return,
+            Fault::Harm(id, ..) | Fault::FlipBit(id, _) | Fault::Err(id, _)
+                if !self.affords(Cost::Disk(id)) =>
+            {
+                return;
+            }
             Fault::Rot(id) if !self.rot(id) => return,
             Fault::Harm(id, Loss::OldFolder, death) if self.hosts[&id].left_behind.is_empty() => {
                 Fault::Harm(id, Loss::Rollback, death)
@@ -135,6 +153,13 @@ impl Simulation {
             }
             Fault::HandOver(to) => self.auditor.command(Control::HandOver { to }, env),
             Fault::Change => self.change_members(),
+            Fault::Upgrade => self.upgrade(),
+            Fault::Err(id, wrong) => {
+                let host = self.hosts.get_mut(&id).expect("all machines exist");
+                (host.errs, host.harm) = (true, Harm::Lasting);
+                self.auditor.command_at(id, Control::Fault(wrong), env);
+            }
+            Fault::DrainGateway(number) => self.gateways[number].drain(),
             Fault::Rot(_) => {}
             Fault::Kill(ref ids, _) | Fault::Stall(ref ids, ..) => {
                 ids.iter().for_each(|id| self.strike(*id, &fault));

@@ -14,13 +14,14 @@ pub(crate) const GATEWAYS: usize = 2;
 pub(crate) struct GatewayHost {
     number: usize,
     running: Option<Running>,
-    pub starts_at: Duration,
+    starts_at: Duration,
 }
 
 struct Running {
     logic: Gateway,
     links: BTreeMap<Wire, NodeId>,
     clients: BTreeMap<Wire, ConnId>,
+    is_draining: bool,
 }
 
 impl GatewayHost {
@@ -31,6 +32,20 @@ impl GatewayHost {
     pub fn die(&mut self, down_for: Duration, env: &mut Env) {
         (self.running, self.starts_at) = (None, env.now + down_for);
         env.unplug(Place::Gateway(self.number), ms(50));
+    }
+
+    pub fn drain(&mut self) {
+        if let Some(running) = &mut self.running {
+            running.logic.shard.leave();
+            running.is_draining = true;
+        }
+    }
+
+    pub fn heal(&mut self, env: &mut Env) {
+        if self.running.as_ref().is_some_and(|running| running.is_draining) {
+            self.die(Duration::ZERO, env);
+        }
+        self.starts_at = Duration::ZERO;
     }
 
     pub fn handle(&mut self, event: Event, env: &mut Env) {
@@ -54,7 +69,7 @@ impl Running {
         let (feeds, history_page) = (env.draw(1..=2), env.pick(&[3, 2_000]));
         let settings = Settings { feeds, history_page, ..Settings::default() };
         let logic = Gateway::new(env.now, number as u32, &machines().collect::<Vec<_>>(), settings);
-        Self { logic, links: BTreeMap::new(), clients: BTreeMap::new() }
+        Self { logic, links: BTreeMap::new(), clients: BTreeMap::new(), is_draining: false }
     }
 
     fn link(&self, node: NodeId) -> Option<Wire> {

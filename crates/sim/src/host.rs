@@ -6,13 +6,14 @@ use crate::{
     faults::Loss,
     process::Process,
     roster::machines,
-    weather, workload,
+    weather::{self, Trouble},
+    workload,
 };
 use kestrel_consensus::Start;
 use kestrel_disk::SimDisk;
 use kestrel_log::{Finding, Log, Options, Witness};
 use kestrel_replica::{Config, Kind};
-use kestrel_types::{BlockId, NodeId};
+use kestrel_types::{BlockId, NodeId, Rules};
 use rand::Rng;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -64,6 +65,13 @@ pub(crate) struct Host {
     /// The process dies after this many more steps of a stage.
     pub doom: Option<(Kind, u32, Death)>,
     pub process: Option<Process>,
+    /// The newest rules of the build that is installed, and of any that ever was.
+    pub build: Rules,
+    pub best_build: Rules,
+    /// What follows once the process has stopped on request.
+    exit: Option<Death>,
+    /// Whether it has been made to compute something wrong, so that its word proves nothing.
+    pub errs: bool,
     /// Set while its wall clock is wild, which a restart does not cure.
     pub wild_error_ms: Option<i64>,
     /// It is started as a founder until it has been seen to work.
@@ -74,6 +82,9 @@ pub(crate) struct Host {
 
 impl Host {
     pub fn new(id: NodeId, env: &mut Env) -> Self {
+        let founds = env.roster.founders.contains(&id);
+        let is_old = env.weather.has(Trouble::Upgrade) && (founds || env.chance(0.5));
+        let build = if is_old { Rules::FIRST } else { Rules::NEWEST };
         Self {
             id,
             disk: SimDisk::new(env.random.random()),
@@ -87,8 +98,12 @@ impl Host {
             disk_may_fail: false,
             doom: None,
             process: None,
+            build,
+            best_build: build,
+            exit: None,
+            errs: false,
             wild_error_ms: None,
-            founds: env.roster.founders.contains(&id),
+            founds,
             starts_at: None,
         }
     }
@@ -106,6 +121,9 @@ impl Host {
             (None, _) => return,
             (Some(process), event) => process.handle(event, env),
         };
+        if self.process.as_ref().is_some_and(|process| process.shell.has_exited) {
+            return self.die(self.exit.expect("it stops only on request"), env);
+        }
         match (result, &mut self.doom) {
             (Ok(Some(ran)), Some((kind, steps, death))) if ran == *kind => {
                 let death = *death;
@@ -131,7 +149,8 @@ impl Host {
         if self.founds || (is_listed && env.chance(0.2)) {
             consensus.start = Start::Create;
         }
-        let mut config = Config::new(consensus);
+        consensus.rules = self.build;
+        let mut config = Config { allow_faults: true, ..Config::new(consensus) };
         weather::shrink(&mut config, &mut env.random);
         let options =
             Options { segment_bytes: env.pick(&[1_000, 8_000]), ..Options::new(id, seed) };
@@ -153,6 +172,14 @@ impl Host {
     /// A replica whose storage fails stops, and its supervisor starts it again.
     fn fail(&mut self, error: &kestrel_replica::Error, env: &mut Env) {
         tracing::info!(%error, "stops");
+        if matches!(error, kestrel_replica::Error::Unsupported(_)) {
+            env.cue("stops for want of the rules in force");
+            if env.counted("an activation is asked for") == 0 {
+                env.violation(format!("replica {} stopped with no activation: {error}", self.id));
+            }
+            self.install(Rules::NEWEST);
+            return self.die(Death { power: false, down_for: env.millis(1..800) }, env);
+        }
         env.count("stops on a storage error");
         if !self.disk_may_fail && self.harm != Harm::Lasting {
             env.violation(format!("replica {} stopped on a sound disk: {error}", self.id));
@@ -160,6 +187,16 @@ impl Host {
         let death =
             Death { power: self.disk_may_fail && env.chance(0.5), down_for: env.millis(1..800) };
         self.die(death, env);
+    }
+
+    /// Takes effect at the next start.
+    pub fn install(&mut self, build: Rules) {
+        (self.build, self.best_build) = (build, self.best_build.max(build));
+    }
+
+    pub fn ask_to_stop(&mut self, death: Death, env: &mut Env) {
+        self.exit = Some(death);
+        env.after(Duration::ZERO, Place::Replica(self.id), Event::Leave);
     }
 
     pub fn die(&mut self, death: Death, env: &mut Env) {

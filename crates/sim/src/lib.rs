@@ -23,6 +23,7 @@ mod plots;
 mod process;
 mod roster;
 mod simulation;
+mod upgrades;
 mod weather;
 mod workload;
 

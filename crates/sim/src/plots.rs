@@ -11,7 +11,7 @@ use crate::{
     workload::PARTS,
 };
 use kestrel_replica::Kind;
-use kestrel_types::NodeId;
+use kestrel_types::{NodeId, node_wire};
 use rand::seq::SliceRandom;
 use std::time::Duration;
 
@@ -99,6 +99,18 @@ pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
         Trouble::Stall => Fault::Stall(several[1..].to_vec(), env.pick(&STAGES), lasts),
         Trouble::Partition => partition(&cast, lasts, env),
         Trouble::ClockJump => Fault::JumpClock(victim, env.draw(-5_000..5_000)),
+        Trouble::WrongResult => {
+            use node_wire::Fault::*;
+            let replies = WrongReplies { for_ms: lasts.as_millis() as u64 };
+            Fault::Err(
+                env.weather.erring,
+                env.pick(&[WrongState, SkipRequests, WrongOutput, replies]),
+            )
+        }
+        Trouble::Gateway if env.chance(0.2) => {
+            let kill = Fault::KillGateway(gateway, lasts);
+            return vec![(ms(0), Fault::DrainGateway(gateway)), (env.millis(0..200), kill)];
+        }
         Trouble::Gateway if env.chance(0.5) => Fault::KillGateway(gateway, lasts),
         Trouble::Gateway => {
             let client = Place::Client(env.draw(0..PARTS.len()));
@@ -106,7 +118,7 @@ pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
         }
         Trouble::Handover => Fault::HandOver(env.chance(0.5).then_some(victim)),
         // The operator goes by a clock of its own.
-        Trouble::Members => return Plot::new(),
+        Trouble::Members | Trouble::Upgrade => return Plot::new(),
         Trouble::Absence => {
             let (absent, mut plot) = (&cast[..env.draw(1..=cast.len().div_ceil(2))], Plot::new());
             let lasts = absence(ms(0), &mut plot, env);

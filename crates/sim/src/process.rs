@@ -26,6 +26,7 @@ pub(crate) struct Shell {
     /// Stages of this kind get no processor until then.
     pub stall: Option<(Kind, Duration)>,
     links: BTreeSet<Wire>,
+    pub has_exited: bool,
 }
 
 pub(crate) struct Process {
@@ -37,7 +38,7 @@ impl Process {
     pub fn new(id: NodeId, clock: Clock, stages: Vec<Stage>, env: &mut Env) -> Self {
         let stages: BTreeMap<_, _> = stages.into_iter().map(|stage| (stage.id(), stage)).collect();
         let (threads, links) = Default::default();
-        let mut shell = Shell { id, clock, threads, stall: None, links };
+        let mut shell = Shell { id, clock, threads, stall: None, links, has_exited: false };
         stages.keys().for_each(|stage| shell.wake(*stage, Duration::ZERO, env));
         Self { stages, shell }
     }
@@ -49,6 +50,7 @@ impl Process {
             Event::Step(stage) => return self.step(stage, env),
             Event::Peer(from, message) => shell.post([Input::from_peer(from, message)], env),
             Event::PeerLost(peer) => shell.post(Input::peer_lost(peer), env),
+            Event::Leave => shell.post([Input::leave()], env),
             Event::Opened(wire) => _ = shell.links.insert(wire),
             Event::ToReplica(wire, message) if shell.links.contains(&wire) => {
                 shell.post([Input::from_link(LinkId(wire.0), message)], env);
@@ -137,6 +139,10 @@ impl World for Surroundings<'_> {
 
     fn to_link(&mut self, link: LinkId, message: FromReplica) {
         self.send(Wire(link.0), message);
+    }
+
+    fn exit(&mut self) {
+        self.shell.has_exited = true;
     }
 
     fn to_all_links(&mut self, message: FromReplica) {

@@ -15,7 +15,10 @@ use crate::{
     workload::{self, PARTS},
 };
 use kestrel_check::Record;
-use kestrel_types::{NodeId, STEP_BACK_MIN};
+use kestrel_types::{
+    Boundary, NodeId, Rules, STEP_BACK_MIN,
+    node_wire::{self, Control},
+};
 use std::{borrow::Cow, collections::BTreeMap, time::Duration};
 
 /// From the storm's end until the cluster must have recovered and been read.
@@ -51,6 +54,10 @@ impl Simulation {
         env.after(ms(first_fault), Place::Fate, Event::Tick);
         if env.weather.has(Trouble::Members) {
             env.after(ms(300), Place::Fate, Event::Fault(Fault::Change));
+        }
+        if env.weather.has(Trouble::Upgrade) {
+            env.record(Record::Rules { since: Boundary(0), rules: Rules::FIRST });
+            env.after(ms(300), Place::Fate, Event::Fault(Fault::Upgrade));
         }
         if env.time_tolerance().is_none_or(|tolerance| tolerance >= STEP_BACK_MIN) {
             env.record(Record::WrongClocks);
@@ -125,7 +132,7 @@ impl Simulation {
             (Place::Client(number), event) => self.clients[number].handle(event, env),
             (Place::Auditor, event) => self.auditor.handle(event, &mut self.hosts, env),
             (Place::Fate, Event::Fault(_)) if self.closing.is_some() => {}
-            (Place::Fate, Event::Fault(fault)) => self.inflict(fault),
+            (Place::Fate, Event::Fault(fault) | Event::Cure(fault)) => self.inflict(fault),
             (Place::Fate, _) if env.now < env.weather.storm => self.rage(),
             (Place::Fate, _) => self.await_recovery(),
         }
@@ -173,7 +180,9 @@ impl Simulation {
         while let Some(&place) = self.paused.keys().next() {
             self.resume(place);
         }
-        self.gateways.iter_mut().for_each(|gateway| gateway.starts_at = Duration::ZERO);
+        self.gateways.iter_mut().for_each(|gateway| gateway.heal(&mut self.env));
+        let truthful = Control::Fault(node_wire::Fault::WrongReplies { for_ms: 0 });
+        self.auditor.command_at(self.env.weather.erring, truthful, &mut self.env);
         for host in self.hosts.values_mut() {
             host.doom = None;
             host.repair_disk();

@@ -7,6 +7,7 @@ use crate::env::ms;
 use kestrel_checkpoint::Tuning;
 use kestrel_consensus::Limits;
 use kestrel_replica::Config;
+use kestrel_types::NodeId;
 use rand::{Rng, seq::IndexedRandom};
 use std::time::Duration;
 
@@ -58,6 +59,10 @@ troubles! {
     Handover,
     /// The operator adds, promotes and removes replicas.
     Members,
+    /// The operator upgrades and rolls back builds, and activates newer rules.
+    Upgrade,
+    /// One replica computes a wrong state, output or reply.
+    WrongResult,
     /// Replicas stay away for longer than the log is kept, or than any timer waits.
     Absence,
     /// A bare majority runs alone, and then changes places with the rest.
@@ -81,7 +86,7 @@ pub(crate) struct Weather {
     pub starts_min: u64,
     /// The longest time between faults.
     pub fault_gap: Duration,
-    /// The longest time between changes of members.
+    /// The longest time between the operator's steps.
     pub change_gap: Duration,
     /// A bit for each [`Trouble`].
     troubles: u32,
@@ -99,6 +104,8 @@ pub(crate) struct Weather {
     pub step: Duration,
     /// How far a clock's rate may be off, in thousandths.
     pub drift: u64,
+    /// The replica that may compute wrong results.
+    pub erring: NodeId,
     /// The replicas up to this id may have wild clocks.
     pub wild_clocks: u64,
     /// The longest time between one client's requests.
@@ -144,6 +151,7 @@ impl Weather {
             step: Duration::from_micros(one_of(random, &[100, 1_000, 8_000])),
             drift: one_of(random, &[0, 0, 10, 250]),
             think: ms(one_of(random, &[60, 200, 400])),
+            erring: NodeId(random.random_range(1..=3)),
             wild_clocks: one_of(random, &[1, 1, 1, 1, 1, 1, 1, 2]),
             deposit_batches: 0,
             starts_min: 0,

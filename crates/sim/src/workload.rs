@@ -19,19 +19,22 @@ pub(crate) const FIRST_DEPOSITS: [i128; 3] = [1 << 50, 1 << 50, 1 << 30];
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Part {
     Operator,
+    /// Another process with the operator's key, which sends the same movements.
+    Custody,
     Oracle,
     Trader(AccountId),
 }
 
-pub(crate) const PARTS: [Part; 5] = [
+pub(crate) const PARTS: [Part; 6] = [
     Part::Operator,
+    Part::Custody,
     Part::Oracle,
     Part::Trader(TRADERS[0]),
     Part::Trader(TRADERS[1]),
     Part::Trader(TRADERS[2]),
 ];
 
-static KEYS: LazyLock<[SigningKey; 5]> =
+static KEYS: LazyLock<[SigningKey; PARTS.len()]> =
     LazyLock::new(|| std::array::from_fn(|number| SigningKey::from_bytes(&[number as u8; 32])));
 
 pub(crate) fn genesis() -> Genesis {
@@ -45,8 +48,14 @@ impl Part {
         if let Self::Trader(account) = self { account } else { AccountId::VENUE }
     }
 
+    /// Whether it follows its account. Of those that share the venue's, the operator does.
+    pub fn follows(self) -> bool {
+        !matches!(self, Self::Custody | Self::Oracle)
+    }
+
     pub fn key(self) -> &'static SigningKey {
-        &KEYS[PARTS.iter().position(|part| *part == self).expect("it is one of them")]
+        let holder = if self == Self::Custody { Self::Operator } else { self };
+        &KEYS[PARTS.iter().position(|part| *part == holder).expect("it is one of them")]
     }
 
     fn public_key(self) -> PublicKey {
@@ -71,14 +80,16 @@ impl Part {
             Self::Trader(account) if account == TRADERS[0] => {
                 vec![Op::Call(probe::deploy(&[]).into())]
             }
-            Self::Oracle | Self::Trader(_) => self.parting(),
+            Self::Custody | Self::Oracle | Self::Trader(_) => self.parting(),
         }
     }
 
     /// The request that shows the venue to work again after the storm.
     pub fn parting(self) -> Vec<Op> {
         match self {
-            Self::Operator => vec![Op::Admin(Admin::SetLimits(Limits::default()).into())],
+            Self::Operator | Self::Custody => {
+                vec![Op::Admin(Admin::SetLimits(Limits::default()).into())]
+            }
             Self::Oracle => vec![Op::SetPrices(vec![(MARKET, Ticks(MARK))])],
             Self::Trader(_) => vec![Op::cancel(ClientOrderId(0))],
         }
@@ -90,11 +101,19 @@ impl Part {
             Self::Operator if env.weather.deposit_batches == 0 && env.chance(0.2) => {
                 vec![deposit(env.pick(&TRADERS))]
             }
+            Self::Operator | Self::Custody
+                if env.weather.deposit_batches == 0 && env.chance(0.2) =>
+            {
+                vec![movement(|amount| Funds::Deposit { account: TRADERS[1], amount }, env)]
+            }
             Self::Oracle if env.chance(0.3) => {
                 let swing = env.pick(&[2, 2, 2, 80]);
                 vec![Op::SetPrices(vec![(MARKET, Ticks(env.draw(MARK - swing..=MARK + swing)))])]
             }
-            Self::Operator | Self::Oracle => Vec::new(),
+            Self::Operator | Self::Custody | Self::Oracle => Vec::new(),
+            Self::Trader(_) if env.weather.deposit_batches == 0 && env.chance(0.05) => {
+                vec![movement(Funds::Withdraw, env)]
+            }
             Self::Trader(account) if env.chance(0.25) => vec![call(account, orders, env)],
             Self::Trader(_) => (0..env.draw(1..=3)).map(|_| trade(orders, env)).collect(),
         }
@@ -107,6 +126,25 @@ pub(crate) fn deposit_batch() -> Vec<Op> {
 
 fn deposit(account: AccountId) -> Op {
     Op::Admin(Admin::Deposit { account, amount: Atoms(1) }.into())
+}
+
+/// Takes one of the last few seconds' references, so that most are sent again. A few come back with
+/// another amount.
+fn movement(funds: impl Fn(Atoms) -> Funds, env: &mut Env) -> Op {
+    let number = env.now.as_secs().saturating_sub(env.draw(0..4));
+    let reference = format!("wire-{number}").parse().expect("it is short and plain");
+    let amount = Atoms(i128::from(number + env.pick(&[1, 1, 1, 1, 1, 2])));
+    Op::Move(Movement { reference, funds: funds(amount) }.into())
+}
+
+/// Something to read between requests.
+pub(crate) fn query(account: AccountId, env: &mut Env) -> Query {
+    match env.draw(0..4) {
+        0 => Query::Account(account),
+        1 => Query::Orders { account, after: OrderId(0), limit: PAGE_MAX },
+        2 => Query::Book { market: MARKET, depth: 3 },
+        _ => Query::Venue,
+    }
 }
 
 fn trade(orders: &mut u64, env: &mut Env) -> Op {
