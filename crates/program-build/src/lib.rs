@@ -26,18 +26,20 @@ pub fn create(folder: &Path, kestrel: Option<&str>) -> Result<()> {
     );
     ensure!(!folder.exists(), "{} already exists", folder.display());
     let (library, test_library) = (source(kestrel, "program")?, source(kestrel, "program-test")?);
+    // Half a crate would stand in the way of a second try, so it gets its name only once whole.
+    let draft = folder.with_file_name(format!(".{name}.draft"));
     for (file, text) in TEMPLATE {
         let text = text
             .replace("PACKAGE_NAME", name)
             .replace("CRATE_NAME", &name.replace('-', "_"))
             .replace("TEST_LIBRARY_SOURCE", &test_library)
             .replace("LIBRARY_SOURCE", &library);
-        let path = folder.join(file);
-        std::fs::create_dir_all(path.parent().unwrap_or(folder))
+        let path = draft.join(file);
+        std::fs::create_dir_all(path.parent().unwrap_or(&draft))
             .and_then(|()| std::fs::write(&path, text))
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    Ok(())
+    std::fs::rename(draft, folder).with_context(|| format!("cannot create {}", folder.display()))
 }
 
 /// Where a manifest finds one of Kestrel's crates. A JSON string is a TOML string too.

@@ -1,6 +1,7 @@
 //! Gateways and the client library, on real processes.
 
 mod access;
+mod movements;
 mod requests;
 mod streams;
 mod venue;
