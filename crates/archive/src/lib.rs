@@ -1,156 +1,234 @@
 //! Keeps every block's output, so that fills and receipts outlive the log that produced them.
 //!
-//! The archive is a run of consecutive blocks, in segment files of small checksummed pages. Each
-//! segment has an index from a stream to the pages that mention it. Only the pages are the truth:
-//! an index is rebuilt from them whenever it is missing or damaged.
+//! The archive is a set of segments, each a run of consecutive blocks in small checksummed pages,
+//! with an index from a stream to the pages that mention it. Only the pages are the truth: an
+//! index is rebuilt from them whenever it is missing or damaged.
+//!
+//! Between two segments there may be a *hole*: blocks that were skipped, torn or damaged. Blocks
+//! can be added in any order, so one method fills them all. A hole never costs the blocks around
+//! it, and no read passes over one that could hold its answer.
 
 mod index;
 mod page;
 mod reader;
+mod retention;
 mod segment;
 mod shelf;
 
 pub use reader::ArchiveReader;
+pub use retention::drop_oldest_unopened;
 
 use kestrel_disk::{Disk, File};
 use kestrel_types::{BlockId, Chunk};
 use parking_lot::RwLock;
 use segment::Segment;
-use std::{collections::VecDeque, io, ops::Range, sync::Arc};
+use std::{io, sync::Arc};
 
-const SEGMENT_BYTES_MAX: u64 = 32 << 20;
+/// A set of blocks, as runs of consecutive ones.
+pub type Blocks = rangemap::RangeSet<BlockId>;
+
+/// The folder of the data folder that holds every file of this crate.
+pub const FOLDER: &str = "archive";
+/// A segment ends with the block that takes it past this size, unless the archive is small.
+pub const SEGMENT_BYTES_MAX: u64 = 32 << 20;
+
 /// Syncing this often keeps the log's syncs from queueing behind a burst of writes.
 const SYNC_BYTES: u64 = 1 << 20;
-/// Retention drops whole segments, so it is this fine.
-const SEGMENTS_MIN: u64 = 8;
+/// One for the newest blocks, and the others for holes that are being filled.
+const OPEN_SEGMENTS_MAX: usize = 3;
 
-type Segments = Arc<RwLock<VecDeque<Arc<Segment>>>>;
+/// What the writer shows to readers.
+#[derive(Debug, Default)]
+struct Catalogue {
+    /// In order. None is empty, and no two overlap.
+    segments: Vec<Arc<Segment>>,
+    /// Blocks before this one were dropped on purpose.
+    start: BlockId,
+    /// Later blocks that are missing, and not expected to turn up.
+    lost: Blocks,
+}
 
-/// The writing side of an archive.
+/// A segment that is not sealed, and its file.
+type Open = (Arc<Segment>, Arc<dyn File>);
+
+/// The writing side of an archive. After any error it must be dropped.
 #[derive(Debug)]
 pub struct Archive {
     disk: Arc<dyn Disk>,
-    segments: Segments,
-    /// The last segment and its file, unless it is sealed.
-    open: Option<(Arc<Segment>, Arc<dyn File>)>,
+    catalogue: Arc<RwLock<Catalogue>>,
+    /// The one written longest ago is first.
+    open: Vec<Open>,
     retention_bytes: u64,
+    segment_bytes_max: u64,
     scrubbed: Option<BlockId>,
 }
 
 impl Archive {
     /// Opens or creates the archive, which keeps about its newest `retention_bytes`.
     ///
-    /// Blocks from the first torn or damaged page of the last segment on are dropped, so check
-    /// [`ArchiveReader::next`] before appending.
+    /// Every intact block is kept, and is durable on return. See [`ArchiveReader::held`].
     pub fn open(disk: Arc<dyn Disk>, retention_bytes: u64) -> io::Result<Self> {
-        let mut segments = VecDeque::<Arc<Segment>>::new();
-        let mut open: Option<(Arc<Segment>, _)> = None;
-        for first in segment::list(&*disk)? {
-            if segments.back().is_some_and(|last| last.next() != first) {
-                // What follows a hole can be fetched again; a hole could never be noticed later.
-                segment::remove(&*disk, first)?;
-                continue;
-            }
-            let (segment, file) = Segment::recover(&*disk, first)?;
-            let segment = Arc::new(segment);
-            if let Some((earlier, file)) = open.take() {
-                earlier.seal(&*disk, &file)?;
-            }
-            open = file.map(|file| (segment.clone(), file));
-            segments.push_back(segment);
-        }
-        Ok(Self {
+        disk.sync_names(FOLDER)?;
+        segment::remove_drafts(&*disk)?;
+        let firsts = segment::list(&*disk, segment::PAGES)?;
+        let start = retention::read_start(&*disk)?.or(firsts.first().copied());
+        let catalogue = Catalogue { start: start.unwrap_or(BlockId::FIRST), ..<_>::default() };
+        let mut this = Self {
             disk,
-            segments: Arc::new(RwLock::new(segments)),
-            open,
+            catalogue: Arc::new(RwLock::new(catalogue)),
+            open: Vec::new(),
             retention_bytes,
+            segment_bytes_max: SEGMENT_BYTES_MAX,
             scrubbed: None,
-        })
+        };
+        // Newest first: after a crash in a salvage, its finished parts outrank their source.
+        let mut held = Blocks::new();
+        for first in firsts.into_iter().rev() {
+            match Segment::load(&*this.disk, first)?.filter(|it| !held.overlaps(&it.blocks())) {
+                Some(sealed) => {
+                    held.insert(sealed.blocks());
+                    this.enter(Arc::new(sealed));
+                }
+                None => {
+                    this.salvage(first, |block| !held.contains(&block))?;
+                    held = this.reader().held();
+                }
+            }
+        }
+        Ok(this)
     }
 
     /// A handle for reading on any thread. It sees each block once `append` has returned.
     pub fn reader(&self) -> ArchiveReader {
-        ArchiveReader { disk: self.disk.clone(), segments: self.segments.clone(), shelf: None }
+        ArchiveReader { disk: self.disk.clone(), catalogue: self.catalogue.clone(), shelf: None }
     }
 
     /// Adds a closed block, given as all its pieces. It is durable after the next [`Self::sync`].
     ///
-    /// A block before [`ArchiveReader::next`] is ignored, so that replaying the log is harmless.
-    /// One beyond it restarts the archive there, since streams must have no holes.
+    /// A block that is already here is ignored, so that replaying the log is harmless.
     pub fn append(&mut self, block: &[Chunk]) -> io::Result<()> {
         let head = block.last().and_then(|chunk| chunk.close);
         let head = head.ok_or_else(|| io::Error::other("only a closed block can be archived"))?;
-        match self.reader().next() {
-            Some(next) if head.id < next => return Ok(()),
-            Some(next) if head.id > next => self.clear()?,
-            _ => {}
+        if self.reader().holder(head.id).is_some() {
+            return Ok(());
         }
-        let (segment, file) = match self.open.take() {
-            Some(open) => open,
-            None => {
-                let (segment, file) = Segment::create(&*self.disk, head.id)?;
-                let segment = Arc::new(segment);
-                self.segments.write().push_back(segment.clone());
-                (segment, file)
-            }
+        let (segment, file) = match self.open.iter().position(|(it, _)| it.next() == head.id) {
+            Some(at) => self.open.remove(at),
+            None => Segment::create(&*self.disk, head.id)?,
         };
         let before = segment.bytes();
         segment.append(&file, &page::cut(head, block))?;
+        if segment.first == head.id {
+            self.enter(segment.clone());
+        }
         if segment.bytes() / SYNC_BYTES > before / SYNC_BYTES {
             file.sync()?;
         }
-        if segment.bytes() < SEGMENT_BYTES_MAX.min(self.retention_bytes / SEGMENTS_MIN) {
-            self.open = Some((segment, file));
-            return Ok(());
+        let closes_hole = self.reader().holder(segment.next()).is_some();
+        if closes_hole || segment.bytes() >= self.segment_bytes() {
+            segment.seal(&*self.disk, &file)?;
+            return self.trim();
         }
-        segment.seal(&*self.disk, &file)?;
-        while self.reader().bytes() > self.retention_bytes && self.segments.read().len() > 1 {
-            self.drop_oldest()?;
-        }
-        Ok(())
+        self.keep_open((segment, file))
     }
 
     /// Makes every appended block durable.
     pub fn sync(&self) -> io::Result<()> {
-        self.open.as_ref().map_or(Ok(()), |(_, file)| file.sync())
+        self.open.iter().try_for_each(|(_, file)| file.sync())
+    }
+
+    /// The blocks that would go on the end of a segment, and not start a new one.
+    pub fn open_ends(&self) -> impl Iterator<Item = BlockId> {
+        self.open.iter().rev().map(|(segment, _)| segment.next())
+    }
+
+    /// Says which missing blocks to stop expecting. A read that needs one is then too old, and no
+    /// longer unavailable.
+    pub fn set_lost(&mut self, lost: Blocks) {
+        self.catalogue.write().lost = lost;
     }
 
     /// Checks the segment after the one that was checked last, as a reader of all of it would.
-    pub fn scrub(&mut self) -> io::Result<()> {
-        let segments = self.segments.read().clone();
+    /// Returns its size.
+    pub fn scrub(&mut self) -> io::Result<u64> {
+        let segments = self.catalogue.read().segments.clone();
         let next = segments.iter().find(|segment| Some(segment.first) > self.scrubbed);
-        let Some(segment) = next.or(segments.front()) else { return Ok(()) };
+        let Some(segment) = next.or(segments.first()) else { return Ok(0) };
         self.scrubbed = Some(segment.first);
-        segment.scrub(&*self.disk)
+        segment.scrub(&*self.disk).map(|()| segment.bytes())
     }
 
-    /// Rebuilds the indexes that were found damaged, and names each run of blocks that needs
-    /// [`Archive::repair`]. Damage is found by reading and by [`Archive::scrub`].
-    pub fn damaged(&mut self) -> io::Result<Vec<Range<BlockId>>> {
-        let segments = self.segments.read().clone();
-        segments.iter().try_for_each(|segment| segment.repair_index(&*self.disk))?;
-        Ok(segments.iter().filter_map(|segment| segment.damaged_blocks()).collect())
-    }
-
-    /// Writes a peer's copy of a damaged run of blocks over it. Returns false, and changes
-    /// nothing, if they are not what was there.
-    pub fn repair(&mut self, blocks: &[Vec<Chunk>]) -> io::Result<bool> {
-        let first = blocks.first().and_then(|block| block.first()).map(|chunk| chunk.block);
-        let holder = self.segments.read().iter().rfind(|it| Some(it.first) <= first).cloned();
-        holder.map_or(Ok(false), |segment| segment.repair_pages(&*self.disk, blocks))
-    }
-
-    /// Drops every block.
-    pub fn clear(&mut self) -> io::Result<()> {
-        self.open = None;
-        while !self.segments.read().is_empty() {
-            self.drop_oldest()?;
+    /// Takes the damage that reading and [`Self::scrub`] have found out of the archive. An index
+    /// is rebuilt, and a damaged block becomes a hole.
+    pub fn isolate_damage(&mut self) -> io::Result<()> {
+        for segment in self.segments_where(Segment::is_damaged) {
+            self.rebuild(&segment, |_| true)?;
         }
         Ok(())
     }
 
-    fn drop_oldest(&mut self) -> io::Result<()> {
-        let oldest: Option<BlockId> = self.segments.write().pop_front().map(|s| s.first);
-        oldest.map_or(Ok(()), |first| segment::remove(&*self.disk, first))
+    /// Drops this block and all later ones, because they are wrong.
+    pub fn truncate(&mut self, from: BlockId) -> io::Result<()> {
+        for segment in self.segments_where(|it| it.next() > from).iter().rev() {
+            self.rebuild(segment, |block| block < from)?;
+        }
+        Ok(())
+    }
+
+    /// Drops every block, because they are wrong. All of them then count as missing.
+    pub fn clear(&mut self) -> io::Result<()> {
+        for segment in self.segments_where(|_| true) {
+            self.remove(&segment)?;
+        }
+        self.set_start(BlockId::FIRST)
+    }
+
+    fn segments_where(&self, test: impl Fn(&Segment) -> bool) -> Vec<Arc<Segment>> {
+        self.catalogue.read().segments.iter().filter(|it| test(it)).cloned().collect()
+    }
+
+    /// Readers see the old segment, which refuses them, or a hole, or the new ones.
+    fn rebuild(&mut self, segment: &Segment, keep: impl Fn(BlockId) -> bool) -> io::Result<()> {
+        self.withdraw(segment);
+        self.salvage(segment.first, keep)
+    }
+
+    fn salvage(&mut self, first: BlockId, keep: impl Fn(BlockId) -> bool) -> io::Result<()> {
+        for (segment, file) in segment::salvage(&*self.disk, first, keep)? {
+            self.enter(segment.clone());
+            match self.reader().holder(segment.next()) {
+                Some(_) => segment.seal(&*self.disk, &file)?,
+                None => self.keep_open((segment, file))?,
+            }
+        }
+        Ok(())
+    }
+
+    fn keep_open(&mut self, open: Open) -> io::Result<()> {
+        self.open.push(open);
+        if self.open.len() > OPEN_SEGMENTS_MAX {
+            let (segment, file) = self.open.remove(0);
+            segment.seal(&*self.disk, &file)?;
+        }
+        Ok(())
+    }
+
+    fn enter(&mut self, segment: Arc<Segment>) {
+        let segments = &mut self.catalogue.write().segments;
+        let at = segments.partition_point(|it| it.first < segment.first);
+        assert!(segments[..at].last().is_none_or(|it| it.next() <= segment.first), "an overlap");
+        assert!(segments.get(at).is_none_or(|it| segment.next() <= it.first), "an overlap");
+        segments.insert(at, segment);
+    }
+
+    fn withdraw(&mut self, segment: &Segment) {
+        self.catalogue.write().segments.retain(|it| it.first != segment.first);
+        self.open.retain(|(it, _)| it.first != segment.first);
+        segment.retire();
+    }
+
+    fn remove(&mut self, segment: &Segment) -> io::Result<()> {
+        self.withdraw(segment);
+        segment::remove(&*self.disk, segment.first)
     }
 }

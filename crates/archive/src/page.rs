@@ -3,6 +3,7 @@
 use kestrel_disk::File;
 use kestrel_types::codec::{self, Packed, Packer};
 use kestrel_types::*;
+use lz4_flex::block::get_maximum_output_size;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -10,6 +11,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// Reading one account's item costs a page, while compression and the index favour large ones.
 const PAGE_BYTES: usize = 16 << 10;
 const HEADER_BYTES: usize = 12;
+/// No byte of LZ4 stands for more than this many.
+const LZ4_RATIO_MAX: usize = 255;
 
 #[derive(Serialize, Deserialize)]
 pub struct Page {
@@ -82,20 +85,54 @@ pub fn read_frame<T: DeserializeOwned>(
 ) -> io::Result<(T, u64)> {
     let mut header = [0; HEADER_BYTES];
     file.read_at(offset, &mut header)?;
-    let [a, b, c, d, checksum @ ..] = header;
+    let [a, b, c, d, ..] = header;
     let length = u32::from_le_bytes([a, b, c, d]);
     let start = offset + HEADER_BYTES as u64;
     let end = start + u64::from(length);
     if end > limit {
         return Err(damaged("a frame runs past the end of its file"));
     }
-    let mut body = vec![0; length as usize];
-    file.read_at(start, &mut body)?;
-    if xxh3_64_with_seed(&body, place) != u64::from_le_bytes(checksum) {
-        return Err(damaged("a frame fails its checksum"));
+    let mut frame = header.to_vec();
+    frame.resize(HEADER_BYTES + length as usize, 0);
+    file.read_at(start, &mut frame[HEADER_BYTES..])?;
+    let (value, _) =
+        parse_frame(&frame, place).ok_or_else(|| damaged("a frame fails its check"))?;
+    Ok((value, end))
+}
+
+/// The frame at the start of `bytes` and its size, if it is intact.
+pub fn parse_frame<T: DeserializeOwned>(bytes: &[u8], place: u64) -> Option<(T, usize)> {
+    let (length, checksum, rest) = split_frame(bytes)?;
+    let body = rest.get(..length)?;
+    // A search for the next frame tries every offset, and most should fail before the checksum.
+    let (plain, _) = lz4_flex::block::uncompressed_size(body).ok()?;
+    let fits = plain <= length * LZ4_RATIO_MAX && length <= 4 + get_maximum_output_size(plain);
+    if !fits || xxh3_64_with_seed(body, place) != checksum {
+        return None;
     }
-    let bytes = lz4_flex::decompress_size_prepended(&body).map_err(damaged)?;
-    Ok((codec::decode(&bytes).map_err(damaged)?, end))
+    let value = codec::decode(&lz4_flex::decompress_size_prepended(body).ok()?).ok()?;
+    Some((value, HEADER_BYTES + length))
+}
+
+/// How many frames some damaged bytes were, if their lengths or the last checksum still say so.
+pub fn count_frames(bytes: &[u8], place: impl Fn(usize) -> u64) -> Option<usize> {
+    let (mut at, mut count) = (0, 0);
+    while at < bytes.len() {
+        let (length, checksum, rest) = split_frame(&bytes[at..])?;
+        let is_last = checksum == xxh3_64_with_seed(rest, place(at));
+        let length = if is_last { rest.len() } else { length };
+        (at, count) = (at + HEADER_BYTES + rest.get(..length)?.len(), count + 1);
+        if length == 0 {
+            return None;
+        }
+    }
+    Some(count)
+}
+
+fn split_frame(bytes: &[u8]) -> Option<(usize, u64, &[u8])> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (checksum, rest) = rest.split_first_chunk()?;
+    Some((u32::from_le_bytes(*length) as usize, u64::from_le_bytes(*checksum), rest))
 }
 
 pub fn damaged(cause: impl std::fmt::Display) -> io::Error {
@@ -104,5 +141,6 @@ pub fn damaged(cause: impl std::fmt::Display) -> io::Error {
 
 /// Whether an error is about the bytes, and not about the disk.
 pub fn is_damage(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    matches!(error.kind(), InvalidData | UnexpectedEof | NotFound)
 }

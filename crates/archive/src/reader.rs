@@ -3,9 +3,11 @@
 use crate::page::damaged;
 use crate::segment::{Pages, Segment};
 use crate::shelf::{Shelf, Sorted};
+use crate::{Blocks, Catalogue};
 use kestrel_disk::Disk;
 use kestrel_types::*;
-use std::{cmp::Ordering, io, sync::Arc};
+use parking_lot::RwLock;
+use std::{cmp::Ordering, io, ops::Range, sync::Arc};
 
 /// Keeps a reply well within a client's frame, however large its items are.
 const HISTORY_BYTES_MAX: usize = 1 << 20;
@@ -16,16 +18,27 @@ const SEARCH_PAGES_MAX: u32 = 20_000;
 #[derive(Clone, Debug)]
 pub struct ArchiveReader {
     pub(crate) disk: Arc<dyn Disk>,
-    pub(crate) segments: crate::Segments,
+    pub(crate) catalogue: Arc<RwLock<Catalogue>>,
     pub(crate) shelf: Option<Arc<Shelf>>,
 }
+
+/// A segment as a read found it. Its hole is fixed before its index is read, so one that is filled
+/// meanwhile still counts.
+struct Stop {
+    segment: Arc<Segment>,
+    /// What to answer for blocks right before it, if those are not here.
+    hole_before: Option<QueryError>,
+}
+
+/// What a search found, unless the blocks that would tell are not here.
+type Found<T> = io::Result<Result<T, QueryError>>;
 
 /// One stream's pages within one segment. There is at least one.
 struct Trail<'a> {
     stream: Stream,
     segment: &'a Arc<Segment>,
     shelf: Option<&'a Shelf>,
-    pages: Pages,
+    pages: Pages<'a>,
     offsets: Vec<u64>,
 }
 
@@ -38,6 +51,12 @@ impl Trail<'_> {
     /// The number of the stream's first item in one of its pages.
     fn first_number(&self, at: usize) -> io::Result<u64> {
         let number = self.page(at)?.items_of(self.stream).next().map(|(number, _)| number);
+        number.ok_or_else(|| damaged("an index names the wrong page"))
+    }
+
+    fn last_number(&self) -> io::Result<u64> {
+        let page = self.page(self.offsets.len() - 1)?;
+        let number = page.items_of(self.stream).last().map(|(number, _)| number);
         number.ok_or_else(|| damaged("an index names the wrong page"))
     }
 
@@ -60,28 +79,57 @@ impl ArchiveReader {
 
     /// The oldest block kept, unless the archive is empty.
     pub fn first(&self) -> Option<BlockId> {
-        self.segments.read().front().map(|segment| segment.first)
+        self.catalogue.read().segments.first().map(|segment| segment.first)
     }
 
     /// The block after the newest, unless the archive is empty.
     pub fn next(&self) -> Option<BlockId> {
-        self.segments.read().back().map(|segment| segment.next())
+        self.catalogue.read().segments.last().map(|segment| segment.next())
+    }
+
+    /// The first block that has not aged out. It need not be here.
+    pub fn start(&self) -> BlockId {
+        self.catalogue.read().start
+    }
+
+    /// The blocks that are here, as far as damage has been found.
+    pub fn held(&self) -> Blocks {
+        self.catalogue.read().segments.iter().map(|segment| segment.blocks()).collect()
     }
 
     /// Its size on disk.
     pub fn bytes(&self) -> u64 {
-        self.segments.read().iter().map(|segment| segment.bytes()).sum()
+        self.catalogue.read().segments.iter().map(|segment| segment.bytes()).sum()
     }
 
-    /// Whole blocks from `from` on, as pieces that [`crate::Archive::append`] and feeds accept:
-    /// at least one, and about `bytes_max` stored bytes. Empty if `from` is not kept.
+    /// Where the part of `blocks` starts that is in the newest segment with any of them. Copying
+    /// backwards in such steps gives segments of a useful size.
+    pub fn newest_part(&self, blocks: Range<BlockId>) -> BlockId {
+        let segments = &self.catalogue.read().segments;
+        let newest = segments.iter().rfind(|segment| segment.first < blocks.end);
+        newest.map_or(blocks.start, |segment| segment.first.max(blocks.start))
+    }
+
+    /// Whether this block is here with other contents.
+    pub fn contradicts(&self, block: &[Chunk]) -> bool {
+        let Some(head) = block.last().and_then(|chunk| chunk.close) else { return false };
+        let stored = self.blocks(head.id, 0).unwrap_or_default();
+        let pages = || crate::page::cut(head, block).into_iter().map(|page| page.chunk);
+        stored.into_iter().next().is_some_and(|stored| !pages().eq(stored))
+    }
+
+    pub(crate) fn holder(&self, block: BlockId) -> Option<Arc<Segment>> {
+        let segments = &self.catalogue.read().segments;
+        let after = segments.partition_point(|segment| segment.first <= block);
+        segments[..after].last().filter(|segment| block < segment.next()).cloned()
+    }
+
+    /// Whole, consecutive blocks from `from` on, as pieces that [`crate::Archive::append`] and
+    /// feeds accept: at least one, and about `bytes_max` stored bytes. Empty if `from` is not here.
     pub fn blocks(&self, from: BlockId, bytes_max: u64) -> io::Result<Vec<Vec<Chunk>>> {
         let (mut blocks, mut block, mut bytes) = (Vec::new(), Vec::new(), 0);
-        let segments = self.snapshot();
-        let holder = segments.iter().rfind(|segment| segment.first <= from);
-        let Some((segment, Some(mut offset))) = holder.map(|s| (s, s.landmark(from))) else {
-            return Ok(blocks);
-        };
+        let Some(segment) = self.holder(from) else { return Ok(blocks) };
+        let Some(mut offset) = segment.landmark(from) else { return Ok(blocks) };
         let pages = match segment.pages(&*self.disk) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(blocks),
             other => other?,
@@ -126,33 +174,43 @@ impl ArchiveReader {
         stream: Stream,
         from: u64,
         wanted: usize,
-    ) -> io::Result<Option<Vec<(BlockHead, StreamItem)>>> {
-        let segments = self.snapshot();
-        let mut start = None;
-        for (at, segment) in segments.iter().enumerate().rev() {
-            if let Some(trail) = self.trail(segment, stream)?
-                && trail.first_number(0)? <= from
-            {
-                start = Some(at);
+    ) -> Found<Vec<(BlockHead, StreamItem)>> {
+        let stops = self.stops();
+        // Without a start, the first hole that the stream is not seen before may have `from`.
+        let (mut start, mut hole) = (None, None);
+        for (at, Stop { segment, hole_before }) in stops.iter().enumerate().rev() {
+            if let Some(trail) = self.trail(segment, stream)? {
+                if trail.first_number(0)? <= from {
+                    start = Some(at);
+                    break;
+                }
+                hole = None;
+            }
+            hole = worse(hole, hole_before);
+        }
+        let Some(start) = start else { return Ok(Err(hole.unwrap_or(QueryError::TooOld))) };
+        let (mut items, mut bytes, mut due, mut hole) = (Vec::new(), 0, from, None);
+        for (at, Stop { segment, hole_before }) in stops.iter().enumerate().skip(start) {
+            hole = worse(hole, hole_before).filter(|_| at > start);
+            let Some(trail) = self.trail(segment, stream)? else { continue };
+            // A hole is harmless if the stream's numbers show that it has nothing there.
+            if hole.is_some() && trail.first_number(0)? > due {
                 break;
             }
-        }
-        let Some(start) = start else { return Ok(None) };
-        let (mut items, mut bytes) = (Vec::new(), 0);
-        for segment in &segments[start..] {
-            let Some(trail) = self.trail(segment, stream)? else { continue };
+            hole = None;
             for at in trail.page_of(from)?..trail.offsets.len() {
                 let page = trail.page(at)?;
-                for (_, raw) in page.items_of(stream).filter(|(number, _)| *number >= from) {
+                for (number, raw) in page.items_of(stream).filter(|(number, _)| *number >= from) {
                     items.push((page.head, decode_item(stream, raw).map_err(damaged)?));
-                    bytes += raw.len();
+                    (bytes, due) = (bytes + raw.len(), number.saturating_add(1));
                     if items.len() == wanted || bytes >= HISTORY_BYTES_MAX {
-                        return Ok(Some(items));
+                        return Ok(Ok(items));
                     }
                 }
             }
         }
-        Err(damaged("a stream ends before its last number"))
+        let error = hole.ok_or_else(|| damaged("a stream ends before its last number"))?;
+        Ok(if items.is_empty() { Err(error) } else { Ok(items) })
     }
 
     /// Answers [`Query::FirstAnswer`]. The block with update `request.last` must be archived.
@@ -160,29 +218,43 @@ impl ArchiveReader {
         if request.last < request.first.max(UpdateSeq(1)) {
             return Ok(None);
         }
-        let search = || {
-            let mut budget = SEARCH_PAGES_MAX;
-            for segment in self.snapshot().iter().rev() {
-                let Some(trail) = self.trail(segment, Stream::Account(request.account))? else {
-                    continue;
-                };
-                match search(&trail, request.id, &mut budget)? {
-                    Search::Found(answer) => return Ok(Some(Some(*answer))),
-                    Search::Skipped => return Ok(Some(None)),
-                    Search::GaveUp => return Ok(None),
-                    Search::Earlier if trail.first_number(0)? <= request.first.0.max(1) => {
-                        return Ok(Some(None));
-                    }
-                    Search::Earlier => {}
-                }
-            }
-            Ok(None)
-        };
-        answer(search())
+        answer(self.find_answer(request))
     }
 
-    fn snapshot(&self) -> Vec<Arc<Segment>> {
-        self.segments.read().iter().cloned().collect()
+    fn find_answer(&self, request: NotRun) -> Found<Option<(BlockHead, Update)>> {
+        let (mut budget, mut unseen) = (SEARCH_PAGES_MAX, request.last.0);
+        // The holes since the account was last seen, and those that had updates which matter.
+        let (mut hole, mut doubt) = (None, None);
+        for Stop { segment, hole_before } in self.stops().iter().rev() {
+            if let Some(trail) = self.trail(segment, Stream::Account(request.account))? {
+                if hole.is_some() && trail.last_number()? < unseen {
+                    doubt = worse(doubt, &hole);
+                }
+                let first = trail.first_number(0)?;
+                match search(&trail, request.id, &mut budget)? {
+                    Search::Found(answer) => return Ok(Ok(Some(*answer))),
+                    Search::GaveUp => return Ok(Err(QueryError::TooOld)),
+                    Search::Earlier if first > request.first.0.max(1) => {}
+                    Search::Earlier | Search::Skipped => return Ok(doubt.map_or(Ok(None), Err)),
+                }
+                (hole, unseen) = (None, unseen.min(first - 1));
+            }
+            hole = worse(hole, hole_before);
+        }
+        Ok(Err(worse(doubt, &hole).unwrap_or(QueryError::TooOld)))
+    }
+
+    fn stops(&self) -> Vec<Stop> {
+        let Catalogue { segments, start, lost } = &*self.catalogue.read();
+        let mut due = BlockId::FIRST;
+        let stop = |segment: &Arc<Segment>| {
+            let hole = std::mem::replace(&mut due, segment.next())..segment.first;
+            let wanted = hole.start.max(*start)..hole.end;
+            let expected = !wanted.is_empty() && lost.gaps(&wanted).next().is_some();
+            let error = if expected { QueryError::Unavailable } else { QueryError::TooOld };
+            Stop { segment: segment.clone(), hole_before: (!hole.is_empty()).then_some(error) }
+        };
+        segments.iter().map(stop).collect()
     }
 
     fn trail<'a>(
@@ -199,17 +271,19 @@ impl ArchiveReader {
     }
 }
 
-/// `None` means that what was asked for is no longer kept.
-fn answer<T>(found: io::Result<Option<T>>) -> Result<T, QueryError> {
-    match found {
-        Ok(found) => found.ok_or(QueryError::TooOld),
-        // Retention removed the segment during the read.
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Err(QueryError::TooOld),
-        Err(error) => {
+/// Of two holes, one that may yet be filled decides the answer, since asking again can help.
+fn worse(one: Option<QueryError>, other: &Option<QueryError>) -> Option<QueryError> {
+    if one == Some(QueryError::Unavailable) { one } else { other.clone().or(one) }
+}
+
+fn answer<T>(found: Found<T>) -> Result<T, QueryError> {
+    found.unwrap_or_else(|error| {
+        // Otherwise the segment was dropped or rebuilt during the read.
+        if error.kind() != io::ErrorKind::NotFound {
             tracing::error!(%error, "cannot read the archive");
-            Err(QueryError::Unavailable)
         }
-    }
+        Err(QueryError::Unavailable)
+    })
 }
 
 fn decode_item(stream: Stream, raw: &[u8]) -> Result<StreamItem, codec::Malformed> {

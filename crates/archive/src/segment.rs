@@ -3,32 +3,35 @@
 //! `.pages` is a frame with the format's version, then pages. `.index` is the bucket frames, a
 //! frame with the [`Table`], and that frame's offset as eight bytes.
 
-mod repair;
+mod salvage;
+mod scrub;
+
+pub use salvage::salvage;
 
 use crate::index::{self, BUCKETS, Bucket};
 use crate::page::{self, Page, damaged, is_damage};
+use crate::{FOLDER, Open};
 use kestrel_disk::{Disk, File};
 use kestrel_types::{BlockId, BlockNumber, Lane, Stream};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
-use std::{io, sync::Arc};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{io, ops::Range, sync::Arc};
 
-const FOLDER: &str = "archive";
 const VERSION: u32 = 1;
+pub const PAGES: &str = "pages";
+const INDEX: &str = "index";
+/// Ends the name of what is left of a damaged block.
+pub const DAMAGED: &str = "damaged";
+/// No cluster gets this far, so a file with a higher number is not a segment.
+const ORDINAL_MAX: u64 = 1 << 62;
 
 #[derive(Debug)]
 pub struct Segment {
     pub first: BlockId,
     state: RwLock<State>,
-    damage: Arc<Mutex<Damage>>,
-}
-
-/// What readers have found to be damaged.
-#[derive(Clone, Copy, Debug, Default)]
-struct Damage {
-    /// The offset of a page.
-    page: Option<u64>,
-    index: bool,
+    /// Whether a reader has found damage in it.
+    damaged: AtomicBool,
 }
 
 #[derive(Debug)]
@@ -36,6 +39,8 @@ struct State {
     table: Table,
     /// Empty once they are in the index file.
     buckets: Vec<Bucket>,
+    /// Whether it has left the archive. Its files' names may then be another segment's.
+    retired: bool,
 }
 
 /// What stays in memory of every segment.
@@ -55,7 +60,7 @@ fn ordinal(block: BlockId) -> u64 {
     block.number.0 * 2 + u64::from(block.lane == Lane::Slow)
 }
 
-fn name(first: BlockId, ending: &str) -> String {
+pub fn name(first: BlockId, ending: &str) -> String {
     format!("{FOLDER}/{:020}.{ending}", ordinal(first))
 }
 
@@ -69,98 +74,92 @@ fn header(first: BlockId) -> Vec<u8> {
     header
 }
 
-/// The first block of each segment on the disk, in order.
-pub fn list(disk: &dyn Disk) -> io::Result<Vec<BlockId>> {
+/// An intact head of another version is a mistake to report, and not damage.
+fn check_version(bytes: &[u8], first: BlockId) -> io::Result<()> {
+    match page::parse_frame(bytes, place(first, 0)) {
+        Some((VERSION, _)) | None => Ok(()),
+        Some((other, _)) => Err(io::Error::other(format!("archive version {other}"))),
+    }
+}
+
+/// The blocks that files with this ending are named after, in order.
+pub fn list(disk: &dyn Disk, ending: &str) -> io::Result<Vec<BlockId>> {
     let names = disk.list(FOLDER)?;
-    let ordinals = names.iter().filter_map(|name| name.strip_suffix(".pages")?.parse::<u64>().ok());
-    let lane = |n| if n % 2 == 0 { Lane::Fast } else { Lane::Slow };
-    Ok(ordinals.map(|n| BlockId { number: BlockNumber(n / 2), lane: lane(n) }).collect())
+    let block = |file: &String| {
+        let n = file.split_once('.')?.0.parse::<u64>().ok().filter(|n| *n < ORDINAL_MAX)?;
+        let lane = if n % 2 == 0 { Lane::Fast } else { Lane::Slow };
+        let block = BlockId { number: BlockNumber(n / 2), lane };
+        (name(block, ending) == format!("{FOLDER}/{file}")).then_some(block)
+    };
+    Ok(names.iter().filter_map(block).collect())
 }
 
 pub fn remove(disk: &dyn Disk, first: BlockId) -> io::Result<()> {
-    ["index.tmp", "index", "pages"].iter().try_for_each(|ending| disk.remove(&name(first, ending)))
+    [INDEX, PAGES].iter().try_for_each(|ending| disk.remove(&name(first, ending)))
+}
+
+/// Removes the unfinished files that a crash left, and indexes whose pages are gone.
+pub fn remove_drafts(disk: &dyn Disk) -> io::Result<()> {
+    for draft in disk.list(FOLDER)?.iter().filter(|name| name.ends_with(".tmp")) {
+        disk.remove(&format!("{FOLDER}/{draft}"))?;
+    }
+    let firsts = list(disk, PAGES)?;
+    let mut orphans = list(disk, INDEX)?.into_iter().filter(|it| firsts.binary_search(it).is_err());
+    orphans.try_for_each(|first| remove(disk, first))
 }
 
 impl Segment {
-    fn empty(first: BlockId, pages_end: u64) -> Self {
+    fn new(first: BlockId, table: Table, buckets: Vec<Bucket>) -> Self {
+        let state = RwLock::new(State { table, buckets, retired: false });
+        Self { first, state, damaged: false.into() }
+    }
+
+    fn empty(first: BlockId) -> Self {
+        let pages_end = header(first).len() as u64;
         let table = Table { next: first, pages_end, landmarks: vec![], bucket_offsets: vec![] };
-        Self {
-            first,
-            state: RwLock::new(State { table, buckets: vec![Bucket::default(); BUCKETS] }),
-            damage: Arc::default(),
-        }
+        Self::new(first, table, vec![Bucket::default(); BUCKETS])
     }
 
-    pub fn create(disk: &dyn Disk, first: BlockId) -> io::Result<(Self, Arc<dyn File>)> {
-        let header = header(first);
-        disk.remove(&name(first, "index"))?;
-        let file = disk.create(&name(first, "pages"))?;
-        file.write_at(0, &header)?;
-        Ok((Self::empty(first, header.len() as u64), file))
+    pub fn create(disk: &dyn Disk, first: BlockId) -> io::Result<Open> {
+        disk.remove(&name(first, INDEX))?;
+        let file = disk.create(&name(first, PAGES))?;
+        file.write_at(0, &header(first))?;
+        Ok((Arc::new(Self::empty(first)), file))
     }
 
-    /// Loads a segment. One without a sound index is scanned, and comes with its open file.
-    pub fn recover(disk: &dyn Disk, first: BlockId) -> io::Result<(Self, Option<Arc<dyn File>>)> {
-        let file = disk.open(&name(first, "pages"))?;
-        let size = file.size()?;
-        let start = match page::read_frame::<u32>(&*file, place(first, 0), 0, size) {
-            Ok((VERSION, start)) => start,
-            Ok((other, _)) => return Err(io::Error::other(format!("archive version {other}"))),
-            Err(error) if is_damage(&error) => {
-                return Self::create(disk, first).map(|(segment, file)| (segment, Some(file)));
-            }
-            Err(error) => return Err(error),
+    /// Loads a sealed segment, unless its head or its index does not fit. See [`salvage`].
+    pub fn load(disk: &dyn Disk, first: BlockId) -> io::Result<Option<Self>> {
+        let load = || {
+            let (file, table) = (disk.open(&name(first, PAGES))?, read_table(disk, first)?);
+            let mut head = header(first);
+            file.read_at(0, &mut head)?;
+            let fits = head == header(first) && table.pages_end == file.size()?;
+            Ok((fits && table.next > first).then(|| Self::new(first, table, Vec::new())))
         };
-        match read_table(disk, first) {
-            Ok(table) if table.pages_end == size => {
-                let state = RwLock::new(State { table, buckets: Vec::new() });
-                return Ok((Self { first, state, damage: Arc::default() }, None));
-            }
-            Err(e) if !is_damage(&e) && e.kind() != io::ErrorKind::NotFound => return Err(e),
-            _ => disk.remove(&name(first, "index"))?,
-        }
-        let segment = Self::empty(first, start);
-        segment.scan(&*file, size)?;
-        let mut bytes = vec![0; segment.bytes() as usize];
-        file.read_at(0, &mut bytes)?;
-        file.write_at(0, &bytes)?;
-        file.set_size(segment.bytes())?;
-        file.sync()?;
-        Ok((segment, Some(file)))
-    }
-
-    fn scan(&self, file: &dyn File, size: u64) -> io::Result<()> {
-        let (mut offset, mut offsets, mut pages) = (self.bytes(), Vec::new(), Vec::new());
-        loop {
-            let (page, end): (Page, _) =
-                match page::read_frame(file, place(self.first, offset), offset, size) {
-                    Err(error) if is_damage(&error) => return Ok(()),
-                    other => other?,
-                };
-            let closes = page.chunk.close.is_some();
-            offsets.push(std::mem::replace(&mut offset, end));
-            pages.push(page);
-            if closes {
-                self.note_block(&std::mem::take(&mut pages), &std::mem::take(&mut offsets), end);
-            }
-        }
+        load().or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) })
     }
 
     /// Writes one block's pages.
     pub fn append(&self, file: &Arc<dyn File>, pages: &[Page]) -> io::Result<()> {
+        let (start, (bytes, offsets)) = (self.bytes(), self.frame(pages));
+        file.write_at(start, &bytes)?;
+        self.note_block(pages, &offsets, start + bytes.len() as u64);
+        Ok(())
+    }
+
+    /// The bytes that would add these pages, and the offset of each.
+    fn frame(&self, pages: &[Page]) -> (Vec<u8>, Vec<u64>) {
         let (start, mut bytes, mut offsets) = (self.bytes(), Vec::new(), Vec::new());
         for page in pages {
             let offset = start + bytes.len() as u64;
             offsets.push(offset);
             page::put_frame(page, place(self.first, offset), &mut bytes);
         }
-        file.write_at(start, &bytes)?;
-        self.note_block(pages, &offsets, start + bytes.len() as u64);
-        Ok(())
+        (bytes, offsets)
     }
 
     fn note_block(&self, pages: &[Page], offsets: &[u64], end: u64) {
-        let State { table, buckets } = &mut *self.state.write();
+        let State { table, buckets, .. } = &mut *self.state.write();
         for (page, offset) in pages.iter().zip(offsets) {
             for (stream, ..) in page.items() {
                 let (bucket, name) = index::locate(stream);
@@ -186,14 +185,31 @@ impl Segment {
         table.bucket_offsets.push(table_offset);
         page::put_frame(&table, place(self.first, table_offset), &mut bytes);
         bytes.extend_from_slice(&table_offset.to_le_bytes());
-        disk.replace(&name(self.first, "index"), &bytes)?;
-        *self.state.write() = State { table, buckets: Vec::new() };
+        disk.replace(&name(self.first, INDEX), &bytes)?;
+        *self.state.write() = State { table, buckets: Vec::new(), retired: false };
         Ok(())
     }
 
     /// The block after its last.
     pub fn next(&self) -> BlockId {
         self.state.read().table.next
+    }
+
+    pub fn blocks(&self) -> Range<BlockId> {
+        self.first..self.next()
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.damaged.load(Relaxed)
+    }
+
+    /// Waits for readers of its index, and turns later ones away.
+    pub fn retire(&self) {
+        self.state.write().retired = true;
+    }
+
+    fn noting_damage<T>(&self, read: io::Result<T>) -> io::Result<T> {
+        read.inspect_err(|error| _ = self.damaged.fetch_or(is_damage(error), Relaxed))
     }
 
     /// Its size on disk.
@@ -203,10 +219,10 @@ impl Segment {
     }
 
     /// Opens its pages as they are now.
-    pub fn pages(&self, disk: &dyn Disk) -> io::Result<Pages> {
+    pub fn pages(&self, disk: &dyn Disk) -> io::Result<Pages<'_>> {
         let end = self.state.read().table.pages_end;
-        let file = disk.open(&name(self.first, "pages"))?;
-        Ok(Pages { first: self.first, file, end, damage: self.damage.clone() })
+        let file = self.noting_damage(disk.open(&name(self.first, PAGES)))?;
+        Ok(Pages { segment: self, file, end })
     }
 
     /// Where to start reading for a block. Its own pages are at or after that.
@@ -219,19 +235,23 @@ impl Segment {
     pub fn offsets_of(&self, disk: &dyn Disk, stream: Stream) -> io::Result<Vec<u64>> {
         let (bucket, owner) = index::locate(stream);
         let state = self.state.read();
+        if state.retired {
+            return Err(io::ErrorKind::NotFound.into());
+        }
         if let Some(bucket) = state.buckets.get(bucket) {
             return Ok(bucket.pages(owner));
         }
         let [start, end] = [bucket, bucket + 1].map(|n| state.table.bucket_offsets[n]);
-        let file = disk.open(&name(self.first, "index"))?;
-        let (bucket, _) = page::read_frame::<Bucket>(&*file, place(self.first, start), start, end)
-            .inspect_err(|error| self.damage.lock().index |= is_damage(error))?;
+        let read = disk.open(&name(self.first, INDEX)).and_then(|file| {
+            page::read_frame::<Bucket>(&*file, place(self.first, start), start, end)
+        });
+        let (bucket, _) = self.noting_damage(read)?;
         Ok(bucket.pages(owner))
     }
 }
 
 fn read_table(disk: &dyn Disk, first: BlockId) -> io::Result<Table> {
-    let file = disk.open(&name(first, "index"))?;
+    let file = disk.open(&name(first, INDEX))?;
     let mut offset = [0; 8];
     let end = file.size()?.checked_sub(8).ok_or_else(|| damaged("an index is cut short"))?;
     file.read_at(end, &mut offset)?;
@@ -240,20 +260,16 @@ fn read_table(disk: &dyn Disk, first: BlockId) -> io::Result<Table> {
 }
 
 /// A segment's pages, open for reading.
-pub struct Pages {
-    first: BlockId,
+pub struct Pages<'a> {
+    segment: &'a Segment,
     file: Arc<dyn File>,
     pub end: u64,
-    damage: Arc<Mutex<Damage>>,
 }
 
-impl Pages {
+impl Pages<'_> {
     /// The page at an offset, and the offset of the next.
     pub fn read(&self, offset: u64) -> io::Result<(Page, u64)> {
-        let read = page::read_frame(&*self.file, place(self.first, offset), offset, self.end);
-        if read.as_ref().is_err_and(is_damage) {
-            self.damage.lock().page.get_or_insert(offset);
-        }
-        read
+        let place = place(self.segment.first, offset);
+        self.segment.noting_damage(page::read_frame(&*self.file, place, offset, self.end))
     }
 }

@@ -16,6 +16,9 @@ pub use sim::SimDisk;
 
 use std::{fmt::Debug, io, sync::Arc};
 
+/// What is free on a disk with no known limit.
+const UNBOUNDED_BYTES: u64 = 1 << 40;
+
 /// A replica's data folder.
 pub trait Disk: Debug + Send + Sync {
     /// Makes an empty file, in place of any of that name.

@@ -1,6 +1,6 @@
 //! A folder of the operating system's file system.
 
-use crate::{Disk, File};
+use crate::{Disk, File, UNBOUNDED_BYTES};
 use std::{
     fs, io,
     os::unix::fs::{FileExt, MetadataExt},
@@ -89,6 +89,10 @@ impl Disk for RealDisk {
 
     fn free_bytes(&self) -> io::Result<u64> {
         let volume = rustix::fs::statvfs(&self.root)?;
+        // Some file systems report zeros for all that they do not know, which must not read as full.
+        if volume.f_blocks == 0 {
+            return Ok(UNBOUNDED_BYTES);
+        }
         Ok(volume.f_bavail.saturating_mul(volume.f_frsize))
     }
 }

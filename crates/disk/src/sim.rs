@@ -1,6 +1,6 @@
 //! A disk in memory that misbehaves on request, in a way that its seed fixes.
 
-use crate::{Disk, File};
+use crate::{Disk, File, UNBOUNDED_BYTES};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -9,8 +9,6 @@ use std::{collections::BTreeMap, io, path::Path, sync::Arc};
 /// The unit in which unsynced writes survive. Far smaller than a real sector, so that the short
 /// records of a test tear too.
 const SECTOR_BYTES: usize = 32;
-/// What a disk without a capacity says is free.
-const FREE_BYTES_DEFAULT: u64 = 1 << 40;
 
 /// A simulated disk. Clones share it; [`SimDisk::copy`] makes an independent one.
 #[derive(Clone, Debug)]
@@ -146,7 +144,7 @@ impl Device {
     }
 
     fn free_bytes(&self) -> u64 {
-        self.capacity.map_or(FREE_BYTES_DEFAULT, |most| most.saturating_sub(self.folder_bytes("")))
+        self.capacity.map_or(UNBOUNDED_BYTES, |most| most.saturating_sub(self.folder_bytes("")))
     }
 
     /// Points a name at a file or at none, and returns what it named before.

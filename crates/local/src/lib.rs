@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 /// Exists until a new cluster has had a leader, so that an interrupted first start can be repeated.
 const FOUNDING_FILE_NAME: &str = "founding";
 
-/// Replicas share one volume here, so none may size its archive by it.
+/// A cluster for trying things out should not take most of its machine's disk.
 const ARCHIVE_MIB: &str = "1024";
 
 /// The shape of a local cluster.

@@ -22,6 +22,7 @@ pub use entry::{BadPosition, Body, Cursor, LogEntry, Membership, Position};
 pub use incarnation::{Incarnation, Incarnations};
 pub use reader::LogReader;
 pub use recover::{Finding, Recovered};
+pub use segments::{FOLDER, remove_spares};
 pub use witness::Witness;
 pub use writer::{Log, Options};
 

@@ -8,7 +8,8 @@ use kestrel_disk::{Disk, File};
 use kestrel_types::NodeId;
 use std::{io, sync::Arc};
 
-pub(crate) const FOLDER: &str = "log";
+/// The folder of the data folder that holds the log.
+pub const FOLDER: &str = "log";
 const SPARE: &str = "log/spare";
 const DRAFT: &str = "log/next.tmp";
 
@@ -42,6 +43,11 @@ pub(crate) fn start(disk: &dyn Disk, node: NodeId, number: u64, salt: u64) -> io
     file.sync()?;
     disk.rename(DRAFT, &name(number))?;
     Ok(Segment { number, salt, file, highest: 0 })
+}
+
+/// Frees the space of the files that hold no part of the log. It must not be open.
+pub fn remove_spares(disk: &dyn Disk) -> io::Result<()> {
+    [SPARE, DRAFT].iter().try_for_each(|name| disk.remove(name))
 }
 
 /// Keeps a trimmed segment as the spare if one of its size is wanted, and otherwise removes it.

@@ -19,10 +19,8 @@ use kestrel_replica::{Config, Input, Stage};
 use kestrel_types::{Genesis, Millis, NodeId, Rules};
 use std::{path::PathBuf, sync::Arc};
 
-/// The range of the archive's default size. A rebuild fetches all of it, and a search for an old
-/// cursor reads an index for each 32 MiB.
-const ARCHIVE_BYTES_MIN: u64 = 1 << 30;
-const ARCHIVE_BYTES_MAX: u64 = 64 << 30;
+/// What a start on a full disk needs, a few times over.
+const BALLAST_BYTES: u64 = 1 << 20;
 
 /// Run one replica or observer
 #[derive(Debug, clap::Args)]
@@ -74,7 +72,7 @@ pub struct ReplicaArgs {
 }
 
 impl ReplicaArgs {
-    fn config(&self, cluster: &ClusterConfig, room_bytes: u64) -> Config {
+    fn config(&self, cluster: &ClusterConfig) -> Config {
         let voters = cluster.replicas.iter().filter(|it| it.voter).map(|it| it.id).collect();
         let genesis = Genesis { keys: cluster.genesis_keys(), time: Millis::ZERO };
         let mut consensus =
@@ -88,14 +86,13 @@ impl ReplicaArgs {
         if let Some(entries) = self.retain_entries {
             consensus.limits.retain_entries = entries;
         }
-        let archive_bytes = self.archive_bytes(room_bytes);
-        tracing::info!(mib = archive_bytes >> 20, "the archive's retention");
         Config {
             planners: self.planners.map_or((cores() * 3 / 4).clamp(2, 8), usize::from),
             load_threads: load_threads(),
             checkpoint_boundaries: self.checkpoint_every,
-            archive_bytes,
             build: build_name().into(),
+            archive_bytes: self.archive_mib.map(|mib| mib << 20),
+            ballast_bytes: BALLAST_BYTES,
             allow_faults: self.allow_faults,
             clock_error_ms: self.clock_error_ms.unwrap_or(0),
             stopwatch: Some(elapsed),
@@ -103,18 +100,13 @@ impl ReplicaArgs {
         }
     }
 
-    fn archive_bytes(&self, room_bytes: u64) -> u64 {
-        let share = (room_bytes / 2).clamp(ARCHIVE_BYTES_MIN, ARCHIVE_BYTES_MAX);
-        self.archive_mib.map_or(share, |mib| mib << 20)
-    }
-
     fn open(&self, cluster: &ClusterConfig) -> Result<Vec<Stage>> {
-        let disk = Arc::new(RealDisk::new(&self.data)?);
+        let disk: Arc<dyn Disk> = Arc::new(RealDisk::new(&self.data)?);
+        let config = self.config(cluster);
+        kestrel_replica::make_room(&disk, &config)?;
         let options = kestrel_log::Options::new(self.id, rand::random());
-        let (log, recovered) = Log::open(disk.clone(), Witness::for_folder(&self.data)?, options)?;
-        // With what the folder already holds, so that a restart finds the same room.
-        let room_bytes = folder::free_bytes(&self.data)? + disk.used_bytes()?;
-        Ok(kestrel_replica::open(self.config(cluster, room_bytes), disk, (log, recovered), now())?)
+        let log = Log::open(disk.clone(), Witness::for_folder(&self.data)?, options)?;
+        Ok(kestrel_replica::open(config, disk, log, now())?)
     }
 }
 
@@ -179,23 +171,4 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let result = end.recv()?.context("the replica has stopped");
     runtime.shutdown_background();
     result
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use clap::{Args, Command, FromArgMatches};
-
-    #[test]
-    fn the_archive_takes_half_the_room_unless_told_its_size() {
-        let gib = |flags: &str, room_gib: u64| {
-            let line = format!("replica --cluster c --id 1 --data d {flags}");
-            let command = ReplicaArgs::augment_args(Command::new("replica"));
-            let args =
-                ReplicaArgs::from_arg_matches(&command.get_matches_from(line.split_whitespace()));
-            args.unwrap().archive_bytes(room_gib << 30) >> 30
-        };
-        assert_eq!([0, 50, 4_000].map(|room| gib("", room)), [1, 25, 64]);
-        assert_eq!(gib("--archive-mib 1024 --archive-mib 204800", 50), 200);
-    }
 }

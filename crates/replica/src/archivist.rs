@@ -1,14 +1,24 @@
-//! Writes the archive, and fetches from peers the blocks that this replica did not execute.
+//! Writes the archive, and fills its holes from whichever peer has each block.
+//!
+//! A hole holds up nothing that is executed after it, and nothing is ever deleted because of one.
 
-mod repair;
+mod holes;
 
-use crate::{Config, Result, board::*, checkpointer::ToCheckpointer, peer::*, stage::*};
-use kestrel_archive::Archive;
-use kestrel_types::{BlockId, Boundary, Chunk};
+use crate::{
+    Config, Result, board::*, checkpointer::ToCheckpointer, peer::*, room::Room, stage::*,
+};
+use holes::Holes;
+use kestrel_archive::{Archive, Blocks};
+use kestrel_types::{BlockId, Boundary, Chunk, NodeId};
 use std::{collections::VecDeque, time::Duration};
 
-/// After this long among peers of which none has the missing blocks, the archive starts afresh.
+/// How long a checkpoint waits for blocks that too few replicas have, while none of them arrives.
 const SOURCE_PATIENCE: Duration = Duration::from_secs(30);
+/// For this long all voters must lack a block before clients are told that it is gone.
+const LOSS_PATIENCE: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// Rot should be found before other copies have it too, but not at the log's expense.
+const SCRUB_BYTES_PER_S: u64 = 1 << 20;
 
 pub(crate) enum ToArchivist {
     /// A block that was executed here.
@@ -18,85 +28,156 @@ pub(crate) enum ToArchivist {
     /// The blocks up to this boundary will be skipped if they can be fetched first. Replaces the
     /// last such wish.
     Prefetch(Boundary),
-    /// Asks for [`ToCheckpointer::Archived`] once every block up to this boundary is durable.
+    /// Asks for [`ToCheckpointer::Archived`] once the blocks up to this boundary are durable.
     Sync(Boundary),
     Answer(Ticket, Vec<Vec<Chunk>>),
 }
 
 pub(crate) struct Archivist {
+    id: NodeId,
     archive: Archive,
+    room: Room,
     board: Board,
     asker: Asker,
-    repairer: repair::Repairer,
     executed: VecDeque<Vec<Chunk>>,
+    executed_before: BlockId,
     /// Every block before this one must come from a peer, unless it is here already.
     skipped_before: BlockId,
     prefetch_before: BlockId,
-    /// Blocks before this one count as present, although nobody had them.
-    lost_before: BlockId,
-    sourceless_since: Option<Duration>,
+    /// See [`Holes::survey`].
+    owed_from: BlockId,
+    /// When a fetch last began or brought something.
+    progress_at: Duration,
+    hopeless_since: Option<Duration>,
+    scrub_every: Duration,
+    scrub_at: Option<Duration>,
     sync: Option<Boundary>,
 }
 
 impl Archivist {
-    pub fn new(config: &Config, board: &Board, archive: Archive) -> Self {
+    /// `disk_lost` says that the disk is known to be empty, old or damaged.
+    pub fn new(
+        config: &Config,
+        board: &Board,
+        mut archive: Archive,
+        room: Room,
+        disk_lost: bool,
+    ) -> Result<Self> {
+        archive.set_segment_bytes(config.archive_segment_bytes);
+        archive.set_start(archive.reader().start())?;
+        let checkpoint = last_block(board.lock().checkpoint);
         let this = Self {
+            id: config.id(),
             archive,
+            room,
             board: board.clone(),
             asker: Asker::new(board, config.consensus.seed),
-            repairer: repair::Repairer::new(config, board),
             executed: VecDeque::new(),
-            skipped_before: BlockId::FIRST,
+            executed_before: BlockId::FIRST,
+            skipped_before: checkpoint.next(),
             prefetch_before: BlockId::FIRST,
-            lost_before: BlockId::FIRST,
-            sourceless_since: None,
+            owed_from: if disk_lost { BlockId::FIRST } else { checkpoint.next() },
+            progress_at: Duration::ZERO,
+            hopeless_since: None,
+            scrub_every: config.scrub_every,
+            scrub_at: None,
             sync: None,
         };
-        this.report();
-        this
+        // Peers take even the first note as all that this disk has.
+        this.report(Duration::ZERO);
+        Ok(this)
     }
 
-    /// Posts what the archive holds, and returns whether it has a gap.
-    fn report(&self) -> bool {
-        let (reader, next) = (self.archive.reader(), self.next());
-        let (kept, has_gap) = (reader.first().zip(reader.next()), next < self.skipped_before);
+    fn store(&mut self, block: &[Chunk], world: &mut dyn World) -> Result<()> {
+        let (id, started, reader) = (block[0].block, world.elapsed(), self.archive.reader());
+        // Output that was archived before a restart, and never agreed on, may have been wrong.
+        if id >= self.skipped_before && reader.contradicts(block) {
+            tracing::error!(block = %id.number, "replacing archived blocks that replay differently");
+            self.archive.truncate(id)?;
+        }
+        if id >= reader.start() {
+            self.archive.append(block)?;
+        }
+        self.executed_before = self.executed_before.max(id.next());
+        self.board.time("archive_block", world.elapsed() - started);
+        Ok(())
+    }
+
+    fn scrub(&mut self, now: Duration) -> Result<()> {
+        if now >= *self.scrub_at.get_or_insert(now + self.scrub_every) {
+            let pause = Duration::from_secs(self.archive.scrub()? / SCRUB_BYTES_PER_S);
+            self.scrub_at = Some(now + pause.max(self.scrub_every));
+        }
+        Ok(self.archive.isolate_damage()?)
+    }
+
+    /// Posts what the archive holds and lacks.
+    fn report(&self, now: Duration) -> Holes {
+        let reader = self.archive.reader();
+        let (held, start) = (reader.held(), reader.start());
+        let passed = self.skipped_before.max(self.executed_before).max(start);
+        let end = held.get(&passed).map_or(passed, |run| run.end);
         let mut facts = self.board.lock();
-        (facts.archive, facts.archived_before, facts.archive_has_gap) = (kept, next, has_gap);
-        has_gap
-    }
-
-    fn next(&self) -> BlockId {
-        self.archive.reader().next().unwrap_or(BlockId::FIRST).max(self.lost_before)
-    }
-
-    /// Unlike filling a gap, this never leaves a hole, and never gives the archive up.
-    fn prefetch(&mut self, world: &mut dyn World) {
-        let (now, next) = (world.elapsed(), self.next());
-        if !self.asker.is_waiting(now) && self.asker.choose(now, |note| note.has_block(next)) {
-            self.asker.ask(Ask::Blocks(next), world);
-        }
-    }
-
-    fn fetch(&mut self, world: &mut dyn World) -> Result<()> {
-        let (now, next) = (world.elapsed(), self.next());
-        if self.asker.is_waiting(now) {
-            return Ok(());
-        }
-        // Of the peers that have something new, only those that leave the smallest hole will do.
-        let start = |note: &Note| note.archive.filter(|it| it.1 > next).map(|it| it.0.max(next));
-        let facts = self.board.lock();
-        let best = facts.sound_peers(now).filter_map(|(_, note)| start(note)).min();
-        let alone = facts.leader.is_none();
+        let holes = Holes::survey(&facts, self.id, now, &held, start..end, self.owed_from);
+        (facts.archive, facts.archive_start, facts.archived_before) = (held, start, end);
+        (facts.archive_has_gap, facts.archive_is_owed) = (holes.can_be_filled, holes.are_owed);
         drop(facts);
-        if self.asker.choose(now, |note| best.is_some() && start(note) == best) {
-            self.asker.ask(Ask::Blocks(next), world);
+        self.board.alarm("archive_short", holes.describe());
+        holes
+    }
+
+    /// Tells readers, and the next start, which blocks to stop waiting for.
+    fn give_up(&mut self, holes: &Holes, now: Duration) -> Result<()> {
+        if holes.all_heard && !holes.aged_out.is_empty() {
+            let aged_out = holes.aged_out.first().filter(|it| it.start == holes.start);
+            aged_out.map_or(Ok(()), |run| self.archive.set_start(run.end))?;
         }
-        if alone {
-            self.sourceless_since = None;
-        } else if now > *self.sourceless_since.get_or_insert(now) + SOURCE_PATIENCE {
-            tracing::error!(block = %next.number, "no peer can give the archive's missing blocks");
-            self.archive.clear()?;
-            self.lost_before = self.skipped_before;
+        let hopeless = holes.all_heard && !holes.can_be_filled && !holes.missing.is_empty();
+        self.hopeless_since = hopeless.then(|| self.hopeless_since.unwrap_or(now));
+        self.archive.set_lost(match self.hopeless_since {
+            Some(since) if now >= since + LOSS_PATIENCE => &holes.aged_out | &holes.missing,
+            _ => holes.aged_out.clone(),
+        });
+        Ok(())
+    }
+
+    /// Asks for the most urgent blocks that any peer has.
+    fn fetch(&mut self, holes: &Holes, world: &mut dyn World) {
+        let now = world.elapsed();
+        if self.asker.is_waiting(now) {
+            return;
+        }
+        let ahead = holes.end..self.prefetch_before;
+        if !ahead.is_empty() && self.asker.choose(now, |note| note.has_block(ahead.start)) {
+            return self.asker.ask(Ask::Blocks(ahead), world);
+        }
+        // With room to spare, even what once aged out here is worth having again.
+        let older = (!holes.can_be_filled && self.room.has_spare()).then_some(&holes.older);
+        let wanted = older.unwrap_or(&holes.missing);
+        if !self.asker.choose(now, |note| note.archive.intersection(wanted).next().is_some()) {
+            return;
+        }
+        let facts = self.board.lock();
+        let source = self.asker.source().and_then(|id| facts.peers.get(&id));
+        let offered = source.map_or_else(Blocks::new, |(_, note)| &note.archive & wanted);
+        drop(facts);
+        // The newest come first, since the fewest replicas have them and clients want them most.
+        let go_on = self.archive.open_ends().find_map(|next| Some(next..offered.get(&next)?.end));
+        let ask = go_on.map(Ask::Blocks).or_else(|| offered.last().cloned().map(Ask::NewestBlocks));
+        ask.into_iter().for_each(|ask| self.asker.ask(ask, world));
+    }
+
+    /// A checkpoint lets peers trim their logs, which may be all that can still give blocks that
+    /// few archives have. So it waits for those, but not for ever: the disk would fill.
+    fn sync(&mut self, holes: &Holes, world: &mut dyn World) -> Result<()> {
+        let now = world.elapsed();
+        if !holes.are_at_risk || self.board.lock().leader.is_none() {
+            self.progress_at = now;
+        }
+        let waits = holes.are_at_risk && now < self.progress_at + SOURCE_PATIENCE;
+        if let Some(boundary) = self.sync.take_if(|it| last_block(*it) < holes.end && !waits) {
+            self.archive.sync()?;
+            world.send(ToCheckpointer::Archived(boundary));
         }
         Ok(())
     }
@@ -113,50 +194,33 @@ impl Logic for Archivist {
             }
             ToArchivist::Prefetch(boundary) => self.prefetch_before = last_block(boundary).next(),
             ToArchivist::Sync(boundary) => self.sync = Some(boundary),
-            ToArchivist::Answer(ticket, blocks) if self.asker.accepts(ticket) => {
-                let next = self.next();
-                let leaves_hole = |block: &Vec<Chunk>| block[0].block > next;
-                if blocks.first().is_none_or(|it| leaves_hole(it) && next >= self.skipped_before) {
-                    self.asker.drop_source(world.elapsed());
-                    return Ok(());
-                }
-                self.sourceless_since = None;
+            ToArchivist::Answer(ticket, _) if !self.asker.accepts(ticket) => {}
+            ToArchivist::Answer(_, blocks) if blocks.is_empty() => {
+                self.asker.drop_source(world.elapsed());
+            }
+            ToArchivist::Answer(_, blocks) => {
+                self.progress_at = world.elapsed();
                 blocks.iter().try_for_each(|block| self.archive.append(block))?;
                 // Left unsynced, a long fetch would pile up in front of the log's syncs.
                 self.archive.sync()?;
-            }
-            ToArchivist::Answer(ticket, blocks) => {
-                self.repairer.receive(ticket, blocks, &mut self.archive, world)?;
             }
         }
         Ok(())
     }
 
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
-        let next = self.next();
-        let ready = self.executed.pop_front_if(|block| block[0].block <= next);
-        if let Some(block) = &ready {
-            let started = world.elapsed();
-            self.archive.append(block)?;
-            self.board.time("archive_block", world.elapsed() - started);
+        self.room.fit(&mut self.archive, world.elapsed())?;
+        if let Some(block) = self.executed.pop_front() {
+            self.store(&block, world)?;
         }
-        let next = self.next();
-        if let Some(boundary) = self.sync.take_if(|boundary| last_block(*boundary) < next) {
-            self.archive.sync()?;
-            world.send(ToCheckpointer::Archived(boundary));
-        }
-        let has_gap = self.report();
-        if ready.is_some() {
-            return Ok(AGAIN);
-        }
-        self.sourceless_since.take_if(|_| !has_gap);
-        if has_gap {
-            self.fetch(world)?;
-        } else if next < self.prefetch_before {
-            self.prefetch(world);
-        } else {
-            return self.repairer.work(&mut self.archive, world);
-        }
-        Ok(Some(world.elapsed() + FETCH_POLL))
+        let now = world.elapsed();
+        self.scrub(now)?;
+        let holes = self.report(now);
+        self.give_up(&holes, now)?;
+        self.sync(&holes, world)?;
+        self.fetch(&holes, world);
+        let busy = !holes.missing.is_empty() || holes.end < self.prefetch_before;
+        let pause = if busy { FETCH_POLL } else { LOOK_EVERY };
+        Ok(if self.executed.is_empty() { Some(now + pause) } else { AGAIN })
     }
 }

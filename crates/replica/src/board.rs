@@ -3,6 +3,7 @@
 //! They steer pacing, routing and reports. No result depends on them.
 
 use crate::peer::Note;
+use kestrel_archive::Blocks;
 use kestrel_log::Membership;
 use kestrel_types::{node_wire::*, *};
 use parking_lot::{Mutex, MutexGuard};
@@ -57,10 +58,16 @@ pub(crate) struct Facts {
     pub queued_calls: u32,
     pub slow_blocks: VecDeque<SlowBlockCost>,
     pub hashes: Hashes,
-    pub archive: Option<(BlockId, BlockId)>,
+    pub archive: Blocks,
+    pub archive_start: BlockId,
+    /// Each block before this one is in the archive, or is left to peers to give.
     pub archived_before: BlockId,
-    /// Whether the archive lacks blocks that will not be executed here.
+    /// Whether the archive lacks blocks that a peer can give.
     pub archive_has_gap: bool,
+    /// Whether it lacks blocks without which this disk must not count as whole.
+    pub archive_is_owed: bool,
+    /// The most that each thing may take which is kept only for peers that lag.
+    pub spare_bytes: Option<u64>,
 
     // From the checkpointer.
     pub runs_after: Boundary,
@@ -89,22 +96,23 @@ impl Facts {
 
     /// The last fast block that both the state and the archive have, for rejoining.
     ///
-    /// What no voter can give counts as restored while there is no leader. Only a leader can bring
-    /// the peers any further, and this replica's vote or log may be needed to elect one.
+    /// A state that no voter can give counts as restored while there is no leader. Only a leader can
+    /// bring the peers any further, and this replica's vote or log may be needed to elect one.
     pub fn restored(&self, id: NodeId, now: Duration) -> Option<BlockNumber> {
-        if self.executing && !self.archive_has_gap {
-            return Some(self.executed.number.min(self.archived_before.number));
+        if self.executing {
+            let reached = self.executed.number.min(self.archived_before.number);
+            return (!self.archive_is_owed).then_some(reached);
         }
-        let has_more = |note: &Note| match self.executing {
-            true => note.archive.is_some_and(|(_, end)| end > self.archived_before),
-            false => note.saved > self.saved,
-        };
         let has_nothing = |peer: &NodeId| {
-            let note = self.peers.get(peer).filter(|(heard, _)| now < *heard + SILENCE_MAX);
-            note.is_some_and(|(_, note)| note.diverged || !has_more(note))
+            self.note_of(*peer, now).is_some_and(|note| note.diverged || note.saved <= self.saved)
         };
         let mut others = self.membership.voters.iter().filter(|peer| **peer != id);
         (self.leader.is_none() && others.all(has_nothing)).then_some(self.committed)
+    }
+
+    /// A peer's latest note, unless it has gone silent.
+    pub fn note_of(&self, peer: NodeId, now: Duration) -> Option<&Note> {
+        self.peers.get(&peer).filter(|(heard, _)| now < *heard + SILENCE_MAX).map(|(_, note)| note)
     }
 
     /// The latest notes of the peers that are alive and have not diverged.
@@ -167,22 +175,21 @@ mod tests {
     #[test]
     fn a_replica_is_restored_only_with_its_state_and_archive_unless_no_voter_has_them() {
         let (now, end) = (Duration::ZERO, last_block(Boundary(3)).next());
-        let note =
-            Note { saved: Boundary(3), archive: Some((BlockId::FIRST, end)), ..Note::default() };
+        let note = Note { saved: Boundary(3), ..Note::default() };
         let mut facts = Facts { committed: BlockNumber(35), ..Facts::default() };
         facts.membership.voters = (1..=3).map(NodeId).collect();
         facts.peers = [2, 3].map(|id| (NodeId(id), (now, note.clone()))).into();
         assert_eq!(facts.restored(NodeId(1), now), None, "without a state");
 
-        (facts.executing, facts.executed) = (true, last_block(Boundary(3)));
-        facts.archive_has_gap = true;
-        assert_eq!(facts.restored(NodeId(1), now), None, "without the archive");
-
-        facts.peers.values_mut().for_each(|(_, note)| note.archive = None);
+        facts.peers.values_mut().for_each(|(_, note)| note.saved = Boundary(0));
         assert_eq!(facts.restored(NodeId(1), now), Some(BlockNumber(35)), "nobody has it");
         assert_eq!(facts.restored(NodeId(1), now + SILENCE_MAX), None, "an absentee may have it");
 
-        (facts.archive_has_gap, facts.archived_before) = (false, end);
+        (facts.executing, facts.executed) = (true, last_block(Boundary(3)));
+        (facts.archive_is_owed, facts.archived_before) = (true, end);
+        assert_eq!(facts.restored(NodeId(1), now), None, "without the archive");
+
+        facts.archive_is_owed = false;
         assert_eq!(facts.restored(NodeId(1), now), Some(BlockNumber(30)));
     }
 }

@@ -3,6 +3,7 @@
 use kestrel_checkpoint::Tuning;
 use kestrel_machine::Stopwatch;
 use kestrel_types::NodeId;
+use std::time::Duration;
 
 /// A replica's settings.
 #[derive(Clone)]
@@ -23,8 +24,14 @@ pub struct Config {
     pub merge_bytes_per_s: u64,
     /// It takes a peer's recorded changes once that peer is this many boundaries ahead.
     pub catch_up_boundaries: u64,
-    /// The archive's retention.
-    pub archive_bytes: u64,
+    /// The archive's retention. By default it is half the room on the volume, from 1 to 64 GiB.
+    pub archive_bytes: Option<u64>,
+    /// The most that one of its segments should have.
+    pub archive_segment_bytes: u64,
+    /// The shortest pause between checking two of them for rot.
+    pub scrub_every: Duration,
+    /// Space that is held back for a start on a full disk.
+    pub ballast_bytes: u64,
     /// How many closed blocks a feed can go back, within a limit on their bytes. It must outlast a
     /// restart of all replicas, or every client has to resume from the archive.
     pub feed_blocks: usize,
@@ -50,7 +57,10 @@ impl Config {
             checkpoint_tuning: Tuning::default(),
             merge_bytes_per_s: 48 << 20,
             catch_up_boundaries: 2,
-            archive_bytes: 1 << 30,
+            archive_bytes: None,
+            archive_segment_bytes: kestrel_archive::SEGMENT_BYTES_MAX,
+            scrub_every: Duration::from_secs(2),
+            ballast_bytes: 0,
             feed_blocks: 3_300,
             build: String::new(),
             allow_faults: false,

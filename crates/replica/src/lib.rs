@@ -35,6 +35,7 @@ mod orderer;
 mod peer;
 mod planner;
 mod publisher;
+mod room;
 mod stage;
 mod verify;
 mod wrong;
@@ -43,14 +44,14 @@ pub use backup::copy_state;
 pub use config::Config;
 pub use kestrel_consensus::Now;
 pub use peer::PeerMessage;
+pub use room::make_room;
 pub use stage::{Input, Kind, LinkId, Stage, StageId, Wake, World};
 pub use verify::{Verified, verify};
 
 use board::Board;
-use kestrel_archive::Archive;
 use kestrel_consensus::Consensus;
 use kestrel_disk::Disk;
-use kestrel_log::{Log, Recovered};
+use kestrel_log::{Doubt, Log, Recovered};
 use std::sync::Arc;
 
 /// Why a replica must stop. What is on its disk stays consistent.
@@ -81,11 +82,12 @@ pub fn open(
     now: Now,
 ) -> Result<Vec<Stage>> {
     let (config, board) = (Arc::new(config), Board::default());
-    let mut archive = Archive::open(disk.clone(), config.archive_bytes)?;
+    let mut archive = room::open_archive(&disk, &config)?;
     monitor::discard_if_diverged(&disk, &mut archive, &config)?;
     let checkpointer = checkpointer::Checkpointer::open(&config, &board, disk.clone())?;
     let positions = [&recovered.base, &checkpointer.position()?];
     orderer::check_rules(positions, &recovered.entries, config.consensus.rules)?;
+    let (room, doubt) = (room::Room::new(&config, &board, disk.clone()), recovered.state.doubt);
     let consensus =
         Consensus::new(config.consensus.clone(), recovered, &checkpointer.position()?, now);
     let mut stages: Vec<Stage> = vec![
@@ -99,7 +101,7 @@ pub fn open(
         publisher::Publisher::new(&config, &board).into(),
         librarian::Librarian::new(archive.reader()).into(),
         peer::Source::new(&board, disk.clone(), archive.reader()).into(),
-        archivist::Archivist::new(&config, &board, archive).into(),
+        archivist::Archivist::new(&config, &board, archive, room, doubt == Doubt::Lost)?.into(),
         checkpointer.into(),
         monitor::Monitor::new(&config, &board, disk, now).into(),
     ];

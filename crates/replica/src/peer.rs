@@ -1,12 +1,12 @@
 //! What replicas say to each other, and both ends of fetching state or archive from a peer.
 
 use crate::{Result, board::*, stage::*};
-use kestrel_archive::ArchiveReader;
+use kestrel_archive::{ArchiveReader, Blocks};
 use kestrel_checkpoint::{Reply, Request};
 use kestrel_disk::Disk;
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 /// The stored bytes of archive in one answer.
 const BLOCKS_BYTES: u64 = 1 << 20;
@@ -51,8 +51,10 @@ pub(crate) struct Note {
     /// It has every run after this boundary, up to `saved`.
     pub runs_after: Boundary,
     pub saved: Boundary,
-    /// Its archive's first block, and the block after its last.
-    pub archive: Option<(BlockId, BlockId)>,
+    /// The blocks that it can give.
+    pub archive: Blocks,
+    /// Its retention has dropped those before this one.
+    pub archive_start: BlockId,
 }
 
 impl Note {
@@ -61,7 +63,7 @@ impl Note {
     }
 
     pub fn has_block(&self, block: BlockId) -> bool {
-        self.archive.is_some_and(|(first, end)| (first..end).contains(&block))
+        self.archive.contains(&block)
     }
 }
 
@@ -72,8 +74,10 @@ pub(crate) struct Ticket(u64);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Ask {
     State(Request),
-    /// Archived blocks from this one on, or from the oldest if that is later.
-    Blocks(BlockId),
+    /// The first few of these archived blocks.
+    Blocks(Range<BlockId>),
+    /// The same, but starting with the source's newest segment that has any of them.
+    NewestBlocks(Range<BlockId>),
 }
 
 pub(crate) struct Asked {
@@ -94,12 +98,13 @@ impl Source {
         Self { board: board.clone(), disk, archive }
     }
 
-    fn blocks(&self, from: BlockId) -> Vec<Vec<Chunk>> {
-        let from = self.archive.first().map_or(from, |first| first.max(from));
-        self.archive.blocks(from, BLOCKS_BYTES).unwrap_or_else(|error| {
+    fn blocks(&self, wanted: Range<BlockId>) -> Vec<Vec<Chunk>> {
+        let mut blocks = self.archive.blocks(wanted.start, BLOCKS_BYTES).unwrap_or_else(|error| {
             tracing::error!(%error, "cannot read the archive for a peer");
             Vec::new()
-        })
+        });
+        blocks.retain(|block| block[0].block < wanted.end);
+        blocks
     }
 }
 
@@ -110,7 +115,11 @@ impl Logic for Source {
         if !self.board.lock().diverged {
             let answer = match ask {
                 Ask::State(it) => Body::State(ticket, kestrel_checkpoint::answer(&*self.disk, it)),
-                Ask::Blocks(from) => Body::Blocks(ticket, self.blocks(from)),
+                Ask::Blocks(wanted) => Body::Blocks(ticket, self.blocks(wanted)),
+                Ask::NewestBlocks(wanted) => {
+                    let from = self.archive.newest_part(wanted.clone());
+                    Body::Blocks(ticket, self.blocks(from..wanted.end))
+                }
             };
             world.to_peer(from, PeerMessage(answer));
         }

@@ -12,11 +12,11 @@ use std::{fs, time::Duration};
 const WATCH: Duration = Duration::from_secs(4);
 
 impl Venue {
-    fn kill_all(&mut self, ids: &[NodeId]) {
+    pub fn kill_all(&mut self, ids: &[NodeId]) {
         ids.iter().for_each(|id| self.cluster.kill(NodeName::Replica(*id)));
     }
 
-    fn start_all(&mut self, ids: &[NodeId]) {
+    pub fn start_all(&mut self, ids: &[NodeId]) {
         ids.iter().for_each(|id| self.cluster.restart(NodeName::Replica(*id)).unwrap());
     }
 

@@ -179,7 +179,6 @@ impl Checkpointer {
         let ahead = notes.clone().map(|note| note.checkpoint.0.saturating_sub(tip.0)).max();
         let archived_before = facts.archived_before;
         let archive_follows = cut_off
-            || facts.archive_has_gap
             || archived_before > last_block(Boundary(tip.0 + 1))
             || notes.clone().any(|note| note.has_block(archived_before));
         let sources = notes.filter(|note| archive_follows && note.has_run_after(tip));

@@ -61,7 +61,8 @@ impl Monitor {
             checkpoint: facts.checkpoint,
             runs_after: facts.runs_after,
             saved: facts.saved,
-            archive: facts.archive,
+            archive: facts.archive.clone(),
+            archive_start: facts.archive_start,
         };
         let peers: Vec<_> =
             facts.membership.members().filter(|id| *id != self.config.id()).collect();

@@ -1,0 +1,90 @@
+//! Drops the oldest blocks, and remembers that it did.
+//!
+//! The file `start` names the first block that was not dropped on purpose. Without it, a first
+//! segment that went missing would look like one that had aged out.
+
+use crate::{Archive, page, segment};
+use kestrel_disk::Disk;
+use kestrel_types::BlockId;
+use std::io;
+
+const START: &str = "archive/start";
+const START_VERSION: u32 = 1;
+/// Retention drops whole segments, so it is this fine.
+const SEGMENTS_MIN: u64 = 8;
+/// Segments grow with the archive from this size, so that none is most of a young one.
+const YOUNG_SEGMENT_BYTES: u64 = 1 << 20;
+
+impl Archive {
+    /// Changes how much is kept, and drops what is beyond it at once.
+    pub fn set_retention(&mut self, bytes: u64) -> io::Result<()> {
+        self.retention_bytes = bytes;
+        if self.reader().bytes() > bytes { self.trim() } else { Ok(()) }
+    }
+
+    /// Makes segments end earlier than at [`crate::SEGMENT_BYTES_MAX`].
+    pub fn set_segment_bytes(&mut self, bytes: u64) {
+        self.segment_bytes_max = bytes;
+    }
+
+    /// Records durably that the blocks before this one have aged out.
+    pub fn set_start(&mut self, start: BlockId) -> io::Result<()> {
+        self.catalogue.write().start = start;
+        write_start(&*self.disk, start)
+    }
+
+    pub(crate) fn segment_bytes(&self) -> u64 {
+        let young = YOUNG_SEGMENT_BYTES.max(self.reader().bytes() / 4);
+        young.min(self.retention_bytes / SEGMENTS_MIN).min(self.segment_bytes_max)
+    }
+
+    /// Drops the segments beyond retention, and damaged bytes whose blocks are back or too old.
+    pub(crate) fn trim(&mut self) -> io::Result<()> {
+        let (reader, segments) = (self.reader(), self.segments_where(|_| true));
+        let (mut start, mut bytes) = (reader.start(), reader.bytes());
+        for oldest in segments.iter().take(segments.len().saturating_sub(1)) {
+            if bytes <= self.retention_bytes {
+                break;
+            }
+            (start, bytes) = (start.max(oldest.next()), bytes - oldest.bytes());
+            self.remove(oldest)?;
+        }
+        // Older blocks that were fetched again are looked after like the rest.
+        let start = reader.held().get(&start).map_or(start, |run| run.start);
+        if start != reader.start() {
+            self.set_start(start)?;
+        }
+        for block in segment::list(&*self.disk, segment::DAMAGED)? {
+            if block < start || reader.holder(block).is_some() {
+                self.disk.remove(&segment::name(block, segment::DAMAGED))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Drops the oldest segment of an archive that is not open, since opening it may need space.
+/// Returns false if there is none.
+pub fn drop_oldest_unopened(disk: &dyn Disk) -> io::Result<bool> {
+    let firsts = segment::list(disk, segment::PAGES)?;
+    let Some(oldest) = firsts.first() else { return Ok(false) };
+    // Needs no space, and leaves the next start to be taken from the oldest segment.
+    disk.remove(START)?;
+    segment::remove(disk, *oldest).map(|()| true)
+}
+
+/// None if the file is damaged, or was never written, as in a folder of the first release.
+pub(crate) fn read_start(disk: &dyn Disk) -> io::Result<Option<BlockId>> {
+    let Some(bytes) = disk.read(START)? else { return Ok(None) };
+    match page::parse_frame(&bytes, 0) {
+        Some(((START_VERSION, start), _)) => Ok(Some(start)),
+        Some(((other, _), _)) => Err(io::Error::other(format!("{START} has version {other}"))),
+        None => Ok(None),
+    }
+}
+
+fn write_start(disk: &dyn Disk, start: BlockId) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    page::put_frame(&(START_VERSION, start), 0, &mut bytes);
+    disk.replace(START, &bytes)
+}
