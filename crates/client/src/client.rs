@@ -1,10 +1,10 @@
 //! The handle that users hold.
 
 use crate::driver::{Answer, Command, Driver, Waiter};
-use crate::link::{Gateways, Link};
 use crate::venue_clock::{VenueClock, wall_clock};
-use crate::{Blocks, ClientError, Identity, Notice, Session, Subscription};
-use kestrel_net::{ClusterConfig, KeyFile, client_tls};
+use crate::{Blocks, ClientError, Identity, Notice, Session, Subscription, sign_control};
+use crate::{gateways::Gateways, link::Link};
+use kestrel_net::{ClusterConfig, KeyFile};
 use kestrel_types::node_wire::{Control, ControlReply};
 use kestrel_types::{client_wire::*, *};
 use std::sync::{Arc, Mutex};
@@ -87,12 +87,7 @@ impl Client {
         key: Option<&KeyFile>,
         options: Options,
     ) -> anyhow::Result<Self> {
-        let list = match options.gateway {
-            Some(id) => vec![cluster.gateway(id)?.clone()],
-            None => cluster.gateways.clone(),
-        };
-        anyhow::ensure!(!list.is_empty(), "the cluster file names no gateway");
-        let gateways = Gateways { list: list.into(), tls: client_tls(cluster)?.into() };
+        let gateways = Gateways::follow(cluster, options.gateway)?;
         let identity = key.map(|key| Identity { account: key.account, key: key.signing_key() });
         let mut link = Link::new(gateways.clone(), session(&identity, Updates::FromNow));
         let key = match timeout(options.timeout, log_on(&mut link)).await {
@@ -286,6 +281,19 @@ impl Client {
 
     /// Gives an operator's command to one replica, or to the leader.
     pub async fn control(&self, node: Option<NodeId>, control: Control) -> Result<ControlReply> {
+        // A gateway of the first release knows no signatures.
+        let signer = self.identity.as_ref().filter(|_| !control.is_public() && self.protocol > 1);
+        let Some(Identity { key, .. }) = signer else { return self.pass_on(node, control).await };
+        match self.pass_on(node, Control::Challenge).await? {
+            ControlReply::Challenge(it) if node.is_none_or(|node| node == it.node) => {
+                let signed = sign_control(key, &self.gateways.cluster_id(), it, &control);
+                self.pass_on(Some(it.node), signed).await
+            }
+            _ => Err(ClientError::Unexpected),
+        }
+    }
+
+    async fn pass_on(&self, node: Option<NodeId>, control: Control) -> Result<ControlReply> {
         match self.ask(ToGateway::Control { id: 0, node, control }).await? {
             Notice::Controlled { result, .. } => result.map_err(ClientError::Control),
             _ => Err(ClientError::Unexpected),

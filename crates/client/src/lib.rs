@@ -19,8 +19,10 @@
 
 mod args;
 mod client;
+mod controls;
 mod driver;
 mod error;
+mod gateways;
 mod link;
 mod session;
 mod socket;
@@ -29,6 +31,7 @@ mod venue_clock;
 
 pub use args::ConnectArgs;
 pub use client::{Ack, Client, Options, Pending, new_session_id};
+pub use controls::sign_control;
 pub use ed25519_dalek::SigningKey;
 pub use error::ClientError;
 pub use kestrel_types::client_wire::{ClusterStatus, Doubt, Goodbye, ReadError, Refusal, Updates};

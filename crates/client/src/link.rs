@@ -1,57 +1,25 @@
 //! Keeps a [`Session`] connected to some gateway that serves.
 //!
-//! It moves on to the next gateway when the connection fails, stays silent after a ping, or says
-//! that it has no leader.
+//! It moves on to the next gateway when the connection fails, stays silent after a ping, says
+//! that it has no leader, or is no longer vouched for by the cluster file.
 
+use crate::gateways::{Dial, Gateways, Reached, Socket};
 use crate::{Notice, Session, SessionError, new_session_id};
-use kestrel_net::{GatewayConfig, NodeName, tokio_rustls::TlsConnector};
 use kestrel_types::{SessionId, client_wire::*};
-use std::{collections::VecDeque, io, pin::Pin, sync::Arc, time::Duration};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
-use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use std::{collections::VecDeque, io, time::Duration};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::time::{Instant, sleep_until};
 
 const PING_EVERY: Duration = Duration::from_millis(500);
 /// Pings that a connection may leave in silence. Counted, not timed, so that a caller who stops
 /// polling for a while does not blame the gateway.
 const SILENT_PINGS_MAX: u32 = 6;
-const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The mean pause after every gateway has failed.
 const RETRY_MS: u64 = 100;
 const READ_BYTES: usize = 32 << 10;
 
-trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
-impl<S: AsyncRead + AsyncWrite + Send + Sync + Unpin> Socket for S {}
-
-type Dial = Pin<Box<dyn Future<Output = io::Result<Box<dyn Socket>>> + Send + Sync>>;
-
-/// The gateways that a client may use.
-#[derive(Clone)]
-pub(crate) struct Gateways {
-    pub list: Arc<[GatewayConfig]>,
-    pub tls: TlsConnector,
-}
-
-impl Gateways {
-    fn dial(&self, index: usize, pause: Duration) -> Dial {
-        let (GatewayConfig { id, address, .. }, tls) = (self.list[index].clone(), self.tls.clone());
-        let connect = async move {
-            let tcp = TcpStream::connect((address.host.as_str(), address.port)).await?;
-            crate::tune_socket(&tcp)?;
-            Ok(if address.is_loopback() {
-                Box::new(tcp) as Box<dyn Socket>
-            } else {
-                Box::new(tls.connect(NodeName::Gateway(id).server_name(), tcp).await?)
-            })
-        };
-        Box::pin(async move {
-            sleep(pause).await;
-            timeout(DIAL_TIMEOUT, connect).await?
-        })
-    }
-}
-
 struct Connection {
+    reached: Reached,
     reader: ReadHalf<Box<dyn Socket>>,
     writer: WriteHalf<Box<dyn Socket>>,
     buffer: Vec<u8>,
@@ -93,7 +61,7 @@ pub(crate) struct Link<T> {
 
 impl<T> Link<T> {
     pub fn new(gateways: Gateways, session: Session<T>) -> Self {
-        let current = rand::random_range(0..gateways.list.len());
+        let current = rand::random_range(0..gateways.count());
         Self {
             session,
             notices: VecDeque::new(),
@@ -108,19 +76,22 @@ impl<T> Link<T> {
 
     /// Whether every gateway was just tried in vain, and one said that there is no majority.
     pub fn lacks_majority(&self) -> bool {
-        self.leaderless && self.failures >= self.gateways.list.len()
+        self.leaderless && self.failures >= self.gateways.count()
     }
 
     /// Makes one step of progress. It may be cancelled. An error is final.
     pub async fn step(&mut self) -> Result<(), SessionError> {
         let result = match &mut self.state {
             State::Dialling(dial) => match dial.await {
-                Ok(socket) => {
-                    self.state = State::Connected(Connection::new(socket));
+                Ok((socket, reached)) => {
+                    self.state = State::Connected(Connection::new(socket, reached));
                     Ok(())
                 }
                 Err(error) => Err(error.into()),
             },
+            State::Connected(connection) if self.gateways.take_change() => {
+                self.gateways.check(&connection.reached).map_err(Failure::from)
+            }
             State::Connected(connection) => {
                 connection.exchange(&mut self.session, &mut self.notices).await
             }
@@ -129,7 +100,10 @@ impl<T> Link<T> {
             (self.failures, self.leaderless) = (0, false);
         }
         let Err(failure) = result else { return Ok(()) };
-        self.last_failure = format!("{}: {failure}", self.gateways.list[self.current].address);
+        self.last_failure = match &self.state {
+            State::Connected(it) => format!("{}: {failure}", it.reached.gateway.address),
+            State::Dialling(_) => failure.to_string(),
+        };
         self.reconnect();
         match failure {
             Failure::Io(_) => Ok(()),
@@ -157,8 +131,8 @@ impl<T> Link<T> {
     fn reconnect(&mut self) {
         self.session.disconnected();
         self.failures += 1;
-        self.current = (self.current + 1) % self.gateways.list.len();
-        let rested = self.failures.is_multiple_of(self.gateways.list.len());
+        self.current = self.current.wrapping_add(1);
+        let rested = self.failures.is_multiple_of(self.gateways.count());
         let pause = if rested { rand::random_range(0..2 * RETRY_MS) } else { 0 };
         self.state =
             State::Dialling(self.gateways.dial(self.current, Duration::from_millis(pause)));
@@ -166,10 +140,19 @@ impl<T> Link<T> {
 }
 
 impl Connection {
-    fn new(socket: Box<dyn Socket>) -> Self {
+    fn new(socket: Box<dyn Socket>, reached: Reached) -> Self {
         let (reader, writer) = tokio::io::split(socket);
         let (buffer, ping_at) = (Vec::with_capacity(READ_BYTES), Instant::now() + PING_EVERY);
-        Self { reader, writer, buffer, unflushed: false, is_mute: false, ping_at, silent_pings: 0 }
+        Self {
+            reached,
+            reader,
+            writer,
+            buffer,
+            unflushed: false,
+            is_mute: false,
+            ping_at,
+            silent_pings: 0,
+        }
     }
 
     async fn exchange<T>(

@@ -12,6 +12,7 @@ mod links;
 mod listener;
 mod local_shard;
 mod receipts;
+mod removals;
 mod shard_thread;
 mod shared;
 mod socket;
@@ -24,7 +25,7 @@ pub use kestrel_gateway_core::{Counters, Latencies, Stats};
 use anyhow::{Context, Result};
 use kestrel_gateway_core::Settings;
 use kestrel_net::{
-    ClusterConfig, DEFAULT_CLUSTER_FILE, Linker, NodeName, build_name, gateway_tls, stop_request,
+    ClusterConfig, DEFAULT_CLUSTER_FILE, Linker, NodeName, build_name, stop_request,
 };
 use shard_thread::{Mailbox, ShardThread};
 use shared::Shared;
@@ -67,7 +68,7 @@ pub fn run(args: GatewayArgs, routes: impl FnOnce(Handle) -> axum::Router) -> Re
     let config = ClusterConfig::load(&args.cluster)?;
     let own = config.gateway(args.id)?.clone();
     let linker = Linker::new(&config, NodeName::Gateway(args.id))?;
-    let tls = gateway_tls(&config, args.id)?;
+    let tls = linker.gateway_tls();
     let (native, web) = (listener::bind(&own.address)?, listener::bind(&own.http)?);
     let settings = Settings {
         feeds: args.feeds.into(),

@@ -1,9 +1,10 @@
 //! Keeps a link to one replica up.
 
-use crate::uplink_task::UplinkInput;
+use crate::{shared::Shared, uplink_task::UplinkInput};
 use kestrel_net::{LinkReader, LinkWriter, Linker, ReplicaConfig, complain, expand};
-use kestrel_types::{NodeId, node_wire::ToReplica};
-use std::{io, time::Duration};
+use kestrel_types::NodeId;
+use kestrel_types::node_wire::{FromReplica, ToReplica};
+use std::{io, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -15,12 +16,8 @@ const QUEUE_MAX: usize = 1 << 17;
 const WRITE_BYTES: usize = 256 << 10;
 
 /// Runs until it is aborted.
-pub(crate) async fn keep_up(
-    linker: Linker,
-    replica: ReplicaConfig,
-    uplink: mpsc::UnboundedSender<UplinkInput>,
-) {
-    let node = replica.id;
+pub(crate) async fn keep_up(linker: Linker, replica: ReplicaConfig, shared: Arc<Shared>) {
+    let (node, uplink) = (replica.id, &shared.to_uplink);
     loop {
         match linker.connect(node, &replica.address).await {
             Ok((reader, writer)) => {
@@ -28,9 +25,13 @@ pub(crate) async fn keep_up(
                 let (sender, queue) = mpsc::channel(QUEUE_MAX);
                 _ = uplink.send(UplinkInput::Up(node, sender));
                 let Err(error) =
-                    tokio::try_join!(read(node, reader, &uplink), write(writer, queue));
+                    tokio::try_join!(read(node, reader, &linker, &shared), write(writer, queue));
                 _ = uplink.send(UplinkInput::Down(node));
                 tracing::warn!(replica = node.0, %error, "link down");
+                // Most likely a certificate has changed, and then all links end at once.
+                if error.kind() == io::ErrorKind::PermissionDenied {
+                    continue;
+                }
             }
             Err(error) => complain(&error),
         }
@@ -41,11 +42,14 @@ pub(crate) async fn keep_up(
 async fn read(
     node: NodeId,
     mut reader: LinkReader,
-    uplink: &mpsc::UnboundedSender<UplinkInput>,
+    linker: &Linker,
+    shared: &Shared,
 ) -> io::Result<std::convert::Infallible> {
     loop {
-        let message = expand(timeout(SILENCE_MAX, reader.receive()).await??, reader.version)?;
-        _ = uplink.send(UplinkInput::Replica(node, message));
+        match expand(timeout(SILENCE_MAX, reader.receive()).await??, reader.version)? {
+            FromReplica::Removed(removed) => shared.removals.hear(node, removed, linker),
+            message => _ = shared.to_uplink.send(UplinkInput::Replica(node, message)),
+        }
     }
 }
 

@@ -2,14 +2,13 @@
 
 use crate::{links, local_shard::LocalInput, shard_thread::Mailbox, shared::Shared};
 use kestrel_gateway_core::{Counters, ToShard, ToUplink, Uplink, UplinkEffect};
-use kestrel_net::{ClusterConfig, Linker, ReplicaConfig};
+use kestrel_net::{Linker, ReplicaConfig};
 use kestrel_types::{Chunk, Lane, NodeId, Unsupported, node_wire::*};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use tokio::{sync::mpsc, task::JoinHandle};
 
 const TICK: Duration = Duration::from_millis(10);
-const REREAD_EVERY: Duration = Duration::from_secs(1);
 const LOG_EVERY: Duration = Duration::from_secs(5);
 
 pub(crate) enum UplinkInput {
@@ -40,7 +39,7 @@ pub(crate) async fn run(
     local: mpsc::UnboundedSender<LocalInput>,
 ) -> Unsupported {
     tokio::spawn(log_stages(shared.clone()));
-    tokio::spawn(watch_cluster_file(shared.clone()));
+    tokio::spawn(watch_cluster_file(shared.clone(), linker.clone()));
     let uplink = Uplink::new(shared.now(), shared.id, &[], shared.settings);
     let (diallers, links) = (BTreeMap::new(), BTreeMap::new());
     let mut task = Task { shared, linker, uplink, diallers, links, shards, local };
@@ -100,8 +99,8 @@ impl Task {
         self.uplink.set_replicas(&replicas.iter().map(|replica| replica.id).collect::<Vec<_>>());
         for replica in replicas {
             self.diallers.entry(replica.id).or_insert_with(|| {
-                let (linker, inbox) = (self.linker.clone(), self.shared.to_uplink.clone());
-                (replica.clone(), tokio::spawn(links::keep_up(linker, replica, inbox)))
+                let (linker, shared) = (self.linker.clone(), self.shared.clone());
+                (replica.clone(), tokio::spawn(links::keep_up(linker, replica, shared)))
             });
         }
     }
@@ -143,17 +142,12 @@ impl Task {
 }
 
 /// Lets a running gateway reach replicas that are added to the cluster file, or moved.
-async fn watch_cluster_file(shared: Arc<Shared>) {
-    loop {
-        sleep(REREAD_EVERY).await;
-        let path = shared.config.path();
-        // A file that is being rewritten may be unreadable, or cut short, for a moment.
-        if let Ok(Ok(config)) =
-            tokio::task::spawn_blocking(move || ClusterConfig::load(&path)).await
-            && config.id == shared.config.id
-        {
-            _ = shared.to_uplink.send(UplinkInput::Replicas(config.replicas));
-        }
+async fn watch_cluster_file(shared: Arc<Shared>, linker: Linker) {
+    let mut changes = linker.changes();
+    tokio::spawn(linker.follow_files());
+    while changes.changed().await.is_ok() {
+        let replicas = changes.borrow().config().replicas.clone();
+        _ = shared.to_uplink.send(UplinkInput::Replicas(replicas));
     }
 }
 

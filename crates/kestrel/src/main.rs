@@ -43,6 +43,9 @@ enum Command {
     Cluster(Connected<cluster::ClusterCommand>),
     /// Write the keys and the cluster file for a set of hosts
     Init(init::InitArgs),
+    /// Renew and retire the nodes' certificates and their authority
+    #[command(subcommand)]
+    Certs(certs::CertsCommand),
     /// Run a gateway, which serves clients and keeps nothing that matters
     Gateway(gateway::GatewayArgs),
     /// Run a load scenario, and check every promise meanwhile
@@ -83,6 +86,7 @@ fn run(command: Command) -> Result<()> {
         Command::Status(common) => block_on(cluster::status(common)),
         Command::Cluster(args) => block_on(cluster::run(args.command, args.common)),
         Command::Init(args) => init::run(args),
+        Command::Certs(command) => certs::run(command),
         Command::Gateway(args) => gateway::run(args),
         Command::Bench(args) => kestrel_bench::run(args),
         Command::Replica(args) => kestrel_node::run_replica(args),

@@ -121,6 +121,13 @@ impl LocalCluster {
         &self.config
     }
 
+    /// Reads the cluster file and the tool's certificate again, after they were changed.
+    pub fn reload(&mut self) -> Result<()> {
+        self.config = ClusterConfig::load(&self.config.path())?;
+        self.linker = Linker::new(&self.config, NodeName::Tool)?;
+        Ok(())
+    }
+
     /// Whether its folder already held a cluster.
     pub fn resumed(&self) -> bool {
         self.resumed

@@ -1,5 +1,6 @@
 //! The cluster file: who the nodes are and where. It holds no secret, so clients get a copy.
 
+use crate::{Certificate, LowestSerials, NodeName, OperatorKey, Origin};
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_types::{AccountId, KeyGrant, NodeId, PublicKey, Role};
 use serde::{Deserialize, Serialize};
@@ -7,8 +8,9 @@ use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
-/// The format of the cluster file.
-pub const CLUSTER_FILE_VERSION: u32 = 1;
+/// The newest format of the cluster file. A file has version 1, which clients of every release
+/// read, until it needs `operators`, `last_serial` or `lowest_serial`.
+pub const CLUSTER_FILE_VERSION: u32 = 2;
 /// The cluster file's name within a cluster's folder.
 pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
 
@@ -27,8 +29,17 @@ pub struct ClusterConfig {
     /// The oracle's first public key.
     #[serde(with = "hex")]
     pub oracle: [u8; 32],
-    /// The certificate, in PEM, that signs every node's.
+    /// The certificate, in PEM, that signs every node's. There are two while one replaces the other.
     pub authority: String,
+    /// The keys that may sign controls, if not just `operator`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub operators: Option<Vec<OperatorKey>>,
+    /// The serial of the last certificates that were signed, if not the first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_serial: Option<u32>,
+    /// Which certificates were replaced or withdrawn.
+    #[serde(default, skip_serializing_if = "LowestSerials::is_empty")]
+    pub lowest_serial: LowestSerials,
     /// Replicas and observers.
     #[serde(rename = "replica")]
     pub replicas: Vec<ReplicaConfig>,
@@ -38,6 +49,9 @@ pub struct ClusterConfig {
     /// The folder that the file was read from. Keys are in `keys/` there.
     #[serde(skip)]
     pub dir: PathBuf,
+    /// The file itself, which running processes read again.
+    #[serde(skip)]
+    pub origin: Option<Origin>,
 }
 
 /// One replica or observer.
@@ -137,13 +151,17 @@ impl std::fmt::Display for Address {
 impl ClusterConfig {
     /// Reads and checks a cluster file.
     pub fn load(path: &Path) -> Result<Self> {
-        let read = || -> Result<Self> {
-            let mut config: Self = toml::from_str(&std::fs::read_to_string(path)?)?;
-            config.dir = path.parent().unwrap_or(Path::new("")).into();
-            config.check()?;
-            Ok(config)
-        };
+        let read =
+            || Self::parse(Origin { path: path.into(), text: std::fs::read_to_string(path)? });
         read().with_context(|| format!("cannot use the cluster file {}", path.display()))
+    }
+
+    pub(crate) fn parse(origin: Origin) -> Result<Self> {
+        let mut config: Self = toml::from_str(&origin.text)?;
+        config.dir = origin.path.parent().unwrap_or(Path::new("")).into();
+        config.origin = Some(origin);
+        config.check()?;
+        Ok(config)
     }
 
     /// Writes the cluster file into [`ClusterConfig::dir`].
@@ -154,10 +172,11 @@ impl ClusterConfig {
 
     fn check(&self) -> Result<()> {
         ensure!(
-            self.version == CLUSTER_FILE_VERSION,
-            "it has version {}, and this build reads version {CLUSTER_FILE_VERSION}",
+            (1..=CLUSTER_FILE_VERSION).contains(&self.version),
+            "it has version {}, and this build reads versions 1 to {CLUSTER_FILE_VERSION}",
             self.version
         );
+        Certificate::authorities(self)?;
         let (mut replicas, mut gateways) = (BTreeSet::from([0]), BTreeSet::from([0]));
         for id in self.replicas.iter().map(|replica| replica.id.0) {
             ensure!(replicas.insert(id), "replica id {id} is zero or used twice");
@@ -183,6 +202,18 @@ impl ClusterConfig {
     pub fn gateway(&self, id: u32) -> Result<&GatewayConfig> {
         let found = self.gateways.iter().find(|gateway| gateway.id == id);
         found.with_context(|| format!("the cluster file has no gateway {id}"))
+    }
+
+    /// Everyone who should hold a certificate.
+    pub fn names(&self) -> Vec<NodeName> {
+        let replicas = self.replicas.iter().map(|it| NodeName::Replica(it.id));
+        let gateways = self.gateways.iter().map(|it| NodeName::Gateway(it.id));
+        replicas.chain(gateways).chain([NodeName::Tool]).collect()
+    }
+
+    /// The keys that may sign controls.
+    pub fn operators(&self) -> Vec<OperatorKey> {
+        self.operators.clone().unwrap_or_else(|| vec![OperatorKey(self.operator)])
     }
 
     /// The venue account's first keys: the operator's, then the oracle's.

@@ -18,6 +18,11 @@ pub fn write_secret(path: &Path, text: &str) -> Result<()> {
         .with_context(|| format!("cannot create {}", path.display()))
 }
 
+/// Creates or replaces a file that only its owner can read.
+pub fn replace_secret(path: &Path, text: &str) -> Result<()> {
+    write_whole(path, text, 0o600, true).with_context(|| format!("cannot write {}", path.display()))
+}
+
 /// Creates or replaces a file that anyone may read.
 pub(crate) fn write_public(path: &Path, text: &str) -> Result<()> {
     write_whole(path, text, 0o666, true).with_context(|| format!("cannot write {}", path.display()))

@@ -2,29 +2,36 @@
 
 use bytes::{Buf, Bytes, BytesMut};
 use kestrel_types::{LinkMessage, LinkVersion, frame};
-use std::io;
+use std::{future, io, pin::Pin};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const READ_BYTES_MIN: usize = 16 << 10;
 
+/// Ends, with the reason, once the other end of a link is no longer to be believed.
+pub(crate) type Lapse = Pin<Box<dyn Future<Output = String> + Send + Sync>>;
+
 /// Reads frames. Its methods may be cancelled without losing bytes.
-#[derive(Debug)]
 pub struct FrameReader<R> {
     stream: R,
     buffer: BytesMut,
+    pub(crate) lapse: Lapse,
     /// The longest frame that it accepts.
     pub bytes_max: usize,
     /// The version in which messages arrive.
     pub version: LinkVersion,
+    /// Where the replica that dialled says that it listens.
+    pub caller_address: Option<crate::Address>,
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// Reads frames of at most `bytes_max` from `stream`.
     pub fn new(stream: R, bytes_max: usize, version: LinkVersion) -> Self {
-        Self { stream, buffer: BytesMut::new(), bytes_max, version }
+        let lapse = Box::pin(future::pending());
+        Self { stream, buffer: BytesMut::new(), lapse, bytes_max, version, caller_address: None }
     }
 
-    /// The next frame's body. The end of the stream is an error.
+    /// The next frame's body. The end of the stream is an error. So is the end of the other end's
+    /// rights, of the kind [`io::ErrorKind::PermissionDenied`].
     pub async fn next_frame(&mut self) -> io::Result<Bytes> {
         loop {
             let body = frame::first(&self.buffer, self.bytes_max).map_err(invalid)?;
@@ -33,7 +40,15 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
                 return Ok(self.buffer.split_to(length).freeze());
             }
             self.buffer.reserve(READ_BYTES_MIN);
-            if self.stream.read_buf(&mut self.buffer).await? == 0 {
+            let count = tokio::select! {
+                biased;
+                why = &mut self.lapse => {
+                    self.lapse = Box::pin(future::ready(why.clone()));
+                    return Err(crate::hello::refused(why));
+                }
+                count = self.stream.read_buf(&mut self.buffer) => count?,
+            };
+            if count == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
         }

@@ -3,7 +3,7 @@
 //! Every release must read these two frames, so their fields never change. A later one may append
 //! more, which this one passes over.
 
-use crate::{NodeName, framed::invalid};
+use crate::{Address, NodeName, framed::invalid};
 use kestrel_types::{LinkVersion, LinkVersions, codec, frame};
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -13,11 +13,13 @@ const FRAME_BYTES_MAX: usize = 1 << 10;
 /// Version 1 knew no ranges. Its hello is that number and a name, and it never answers one.
 const ONLY_1: LinkVersions = LinkVersions { newest: LinkVersion(1), oldest: LinkVersion(1) };
 
-/// From the caller. Keep it within 64 bytes, or version 1 does not log why it hangs up.
-#[derive(Serialize, Deserialize)]
-struct Hello {
-    versions: LinkVersions,
-    name: NodeName,
+/// From the caller. Version 1 logs why it hangs up on one of up to 64 bytes.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub versions: LinkVersions,
+    pub name: NodeName,
+    /// Where a replica listens, for a peer that has not heard of it yet.
+    pub address: Option<Address>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -35,10 +37,11 @@ pub(crate) fn refused(why: impl ToString) -> io::Error {
 /// The caller's half.
 pub(crate) async fn call(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    (name, ours): (NodeName, LinkVersions),
+    hello: Hello,
     to: NodeName,
 ) -> io::Result<LinkVersion> {
-    write(stream, &Hello { versions: ours, name }).await?;
+    write(stream, &hello).await?;
+    let Hello { versions: ours, name, .. } = hello;
     let answer = read(stream).await.map_err(|error| match error.kind() {
         io::ErrorKind::UnexpectedEof => refused(format!(
             "{to} hung up on the hello, as a release with only {ONLY_1} does, and {name} speaks \
@@ -56,17 +59,17 @@ pub(crate) async fn answer(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     (name, ours): (NodeName, LinkVersions),
     admit: impl FnOnce(NodeName) -> Result<(), String>,
-) -> io::Result<(NodeName, LinkVersion)> {
+) -> io::Result<(Hello, LinkVersion)> {
     let hello = read(stream).await?;
     if let Ok((LinkVersion(1), caller)) = codec::decode(&hello) {
         // It would take an answer for a message, and complain only that it is malformed.
         return Err(no_overlap((name, ours), (caller, ONLY_1)));
     }
-    let (Hello { versions, name: caller }, _) = codec::decode_prefix(&hello).map_err(invalid)?;
-    let refusal = admit(caller).err();
+    let (hello, _) = codec::decode_prefix::<Hello>(&hello).map_err(invalid)?;
+    let refusal = admit(hello.name).err();
     write(stream, &Answer { versions: ours, refusal: refusal.clone() }).await?;
-    let version = agree((name, ours), (caller, versions))?;
-    refusal.map_or(Ok((caller, version)), |why| Err(refused(why)))
+    let version = agree((name, ours), (hello.name, hello.versions))?;
+    refusal.map_or(Ok((hello, version)), |why| Err(refused(why)))
 }
 
 type End = (NodeName, LinkVersions);
@@ -111,11 +114,15 @@ mod tests {
         LinkVersions { oldest: LinkVersion(oldest), newest: LinkVersion(newest) }
     }
 
+    fn hello(versions: LinkVersions) -> Hello {
+        Hello { versions, name: GATEWAY, address: None }
+    }
+
     /// What the caller and the called end each make of it.
     async fn greet(caller: LinkVersions, called: LinkVersions) -> [Result<u32, String>; 2] {
         let (mut near, mut far) = tokio::io::duplex(1 << 10);
         let (called, answered) = tokio::join!(
-            call(&mut near, (GATEWAY, caller), REPLICA),
+            call(&mut near, hello(caller), REPLICA),
             answer(&mut far, (REPLICA, called), |_| Ok(()))
         );
         [called, answered.map(|(_, version)| version)]
@@ -142,10 +149,9 @@ mod tests {
         assert!(error.to_string().starts_with("gateway-2 speaks link version 1,"), "{error}");
 
         let hang_up = async move { read(&mut far).await.unwrap() };
-        let (called, hello) =
-            tokio::join!(call(&mut near, (GATEWAY, range(2, 3)), REPLICA), hang_up);
+        let (called, sent) = tokio::join!(call(&mut near, hello(range(2, 3)), REPLICA), hang_up);
         assert!(called.unwrap_err().to_string().contains("only link version 1"));
-        assert!(hello[0] == 3 && hello.len() <= 64, "version 1 logs the number that it finds");
+        assert!(sent[0] == 3 && sent.len() <= 64, "version 1 logs the number that it finds");
     }
 
     /// A message that gained its second field in version 3.

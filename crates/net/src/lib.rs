@@ -1,27 +1,41 @@
 //! How the processes of a cluster find, trust and talk to each other.
 
+mod amend;
+mod authority;
+mod certificate;
 mod complaints;
 mod compression;
 mod config;
+mod credentials;
 mod files;
 mod founding;
 mod framed;
 mod hello;
 mod key_file;
+mod name;
 mod process;
 mod replica_link;
+mod reread;
 mod tls;
+mod trust;
 
+pub use amend::*;
+pub use authority::*;
+pub use certificate::Certificate;
 pub use complaints::*;
 pub use compression::*;
 pub use config::*;
-pub use files::{is_written, write_secret};
+pub use credentials::{Credentials, Roll};
+pub use files::{is_written, replace_secret, write_secret};
 pub use founding::*;
 pub use framed::*;
 pub use key_file::*;
+pub use name::*;
 pub use process::*;
 pub use replica_link::*;
+pub use reread::*;
 pub use tls::*;
+pub use trust::*;
 
 /// Where `kestrel up` keeps its cluster unless told otherwise.
 pub const DEFAULT_DIR: &str = "kestrel-data";

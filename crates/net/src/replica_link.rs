@@ -1,18 +1,23 @@
 //! Links to a replica: mutual TLS, then a hello each way.
+//!
+//! A link lasts only as long as the rights of its other end: after that, reading it fails.
 
-use crate::{tls::mutual_tls, *};
+use crate::credentials::{Current, follow_files};
+use crate::hello::{Hello, refused};
+use crate::*;
 use anyhow::{Context, Result, anyhow};
 use kestrel_types::node_wire::{Control, ControlReply, FromReplica, ReplicaStatus, ToReplica};
 use kestrel_types::{LinkVersion, LinkVersions, NodeId};
-use rustls::{client::verify_server_name, pki_types::CertificateDer, server::ParsedCertificate};
-use std::{io, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 use tokio::io::{ReadHalf, WriteHalf};
-use tokio::{net::TcpStream, time::timeout};
+use tokio::{net::TcpStream, sync::watch, time::timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// The longest frame between nodes.
 pub const NODE_FRAME_BYTES_MAX: usize = 256 << 20;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How often an open link is checked for a certificate that has expired meanwhile.
+const EXPIRY_CHECK_EVERY: Duration = Duration::from_secs(5);
 
 /// The reading half of a link between nodes.
 pub type LinkReader = FrameReader<ReadHalf<TlsStream<TcpStream>>>;
@@ -23,15 +28,43 @@ pub type LinkWriter = FrameWriter<WriteHalf<TlsStream<TcpStream>>>;
 #[derive(Clone)]
 pub struct Linker {
     name: NodeName,
-    connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    credentials: watch::Sender<Credentials>,
 }
 
 impl Linker {
     /// Loads the node's certificate.
     pub fn new(config: &ClusterConfig, name: NodeName) -> Result<Self> {
-        let (client, server) = mutual_tls(config, name)?;
-        Ok(Self { name, connector: client.into(), acceptor: server.into() })
+        Ok(Self { name, credentials: watch::Sender::new(Credentials::load(config, name)?) })
+    }
+
+    /// Takes up changes to the cluster file and to the node's certificate, for ever.
+    pub fn follow_files(&self) -> impl Future<Output = ()> + use<> {
+        follow_files(self.credentials.clone())
+    }
+
+    /// Whose it is.
+    pub fn name(&self) -> NodeName {
+        self.name
+    }
+
+    /// What is in force now. Do not hold on to it.
+    pub fn credentials(&self) -> watch::Ref<'_, Credentials> {
+        self.credentials.borrow()
+    }
+
+    /// Tells of every later change to that.
+    pub fn changes(&self) -> watch::Receiver<Credentials> {
+        self.credentials.subscribe()
+    }
+
+    /// Takes up what the log says about replicas.
+    pub fn set_roll(&self, roll: Roll) {
+        self.credentials.send_if_modified(|it| std::mem::replace(&mut it.roll, roll) != it.roll);
+    }
+
+    /// What a gateway shows to clients.
+    pub fn gateway_tls(&self) -> Arc<rustls::ServerConfig> {
+        tls::gateway_tls(Arc::new(Current(self.changes())))
     }
 
     /// Opens a link to a replica, and checks that it is that replica.
@@ -45,29 +78,55 @@ impl Linker {
         to: NodeName,
         at: &Address,
     ) -> io::Result<(LinkReader, LinkWriter)> {
+        let own = self.credentials().clone();
+        let mut address = None;
+        if let NodeName::Replica(id) = to {
+            own.check_replica(id).map_err(refused)?;
+        }
+        if let NodeName::Replica(id) = self.name {
+            address = own.config().replica(id).ok().map(|it| it.address.clone());
+        }
         let handshake = async {
             let tcp = TcpStream::connect((at.host.as_str(), at.port)).await?;
             tcp.set_nodelay(true)?;
-            let mut tls = self.connector.connect(to.server_name(), tcp).await?;
-            let version = hello::call(&mut tls, (self.name, LinkVersions::SPOKEN), to).await?;
-            Ok(split(tls.into(), version))
+            let connector = TlsConnector::from(own.tls.0.clone());
+            let mut tls = connector.connect(to.server_name(), tcp).await?;
+            let theirs = Certificate::shown(tls.get_ref().1)?;
+            own.judge(to, &theirs).map_err(|why| refused(format!("{why:#}")))?;
+            let hello = Hello { versions: LinkVersions::SPOKEN, name: self.name, address };
+            let version = hello::call(&mut tls, hello, to).await?;
+            let (mut reader, writer) = split(tls.into(), version);
+            let shown = Some(own.identity.certificate.clone());
+            reader.lapse = Box::pin(lapse(self.changes(), (to, theirs), shown));
+            Ok((reader, writer))
         };
-        timeout(HANDSHAKE_TIMEOUT, handshake).await?
+        timeout(HANDSHAKE_TIMEOUT, handshake).await?.map_err(|error| name_refusal(error, to))
     }
 
     /// Accepts a link, and returns the name that the caller proved.
     pub async fn accept(&self, tcp: TcpStream) -> io::Result<(NodeName, LinkReader, LinkWriter)> {
+        let (acceptor, from) = (self.credentials().tls.1.clone(), tcp.peer_addr()?.ip());
         let handshake = async {
             tcp.set_nodelay(true)?;
-            let mut tls = self.acceptor.accept(tcp).await?;
-            let certificate = tls.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
-            let admit = |name| check_name(certificate, name).map_err(|error| error.to_string());
-            let (name, version) =
+            let mut tls = TlsAcceptor::from(acceptor).accept(tcp).await?;
+            let theirs = Certificate::shown(tls.get_ref().1)?;
+            let admit =
+                |name| self.credentials().judge(name, &theirs).map_err(|e| format!("{e:#}"));
+            let (Hello { name, address, .. }, version) =
                 hello::answer(&mut tls, (self.name, LinkVersions::SPOKEN), admit).await?;
-            let (reader, writer) = split(tls.into(), version);
+            if let NodeName::Gateway(_) = name {
+                // Nobody waits for this.
+                self.credentials.send_if_modified(|it| {
+                    it.gateways.insert(name, theirs.clone());
+                    false
+                });
+            }
+            let (mut reader, writer) = split(tls.into(), version);
+            reader.lapse = Box::pin(lapse(self.changes(), (name, theirs), None));
+            reader.caller_address = address;
             Ok((name, reader, writer))
         };
-        timeout(HANDSHAKE_TIMEOUT, handshake).await?
+        timeout(HANDSHAKE_TIMEOUT, handshake).await?.map_err(|error| name_refusal(error, from))
     }
 
     /// Sends one control to a replica over a new link, and waits for its answer.
@@ -94,9 +153,38 @@ impl Linker {
     }
 }
 
-fn check_name(certificate: Option<CertificateDer>, name: NodeName) -> Result<()> {
-    let certificate = certificate.context("the caller has no certificate")?;
-    Ok(verify_server_name(&ParsedCertificate::try_from(&certificate)?, &name.server_name())?)
+/// Waits until the other end has lost its rights. A link that this node dialled also ends once it
+/// has a newer certificate than it has `shown`, so that none is left to cut when that is retired.
+async fn lapse(
+    mut credentials: watch::Receiver<Credentials>,
+    (name, theirs): (NodeName, Certificate),
+    shown: Option<Certificate>,
+) -> String {
+    loop {
+        {
+            let now = credentials.borrow_and_update();
+            if let Err(why) = now.judge(name, &theirs) {
+                return format!("{why:#}");
+            }
+            if shown.as_ref().is_some_and(|shown| *shown != now.identity.certificate) {
+                return format!("{} has a new certificate", now.name);
+            }
+        }
+        // A link may outlive its linker.
+        if let Ok(Err(_)) = timeout(EXPIRY_CHECK_EVERY, credentials.changed()).await {
+            tokio::time::sleep(EXPIRY_CHECK_EVERY).await;
+        }
+    }
+}
+
+/// Makes a handshake that failed over a certificate a refusal, which operators get to see.
+fn name_refusal(error: io::Error, other: impl std::fmt::Display) -> io::Error {
+    match error.get_ref().and_then(|it| it.downcast_ref()) {
+        Some(why @ (rustls::Error::InvalidCertificate(_) | rustls::Error::AlertReceived(_))) => {
+            refused(format!("{other} and this node do not trust the same authority ({why})"))
+        }
+        _ => error,
+    }
 }
 
 fn split(tls: TlsStream<TcpStream>, version: LinkVersion) -> (LinkReader, LinkWriter) {

@@ -8,6 +8,7 @@ mod offline;
 mod outbox;
 mod peers;
 mod replica;
+mod rights;
 mod threads;
 mod wiring;
 

@@ -1,12 +1,13 @@
 //! Accepts links, and passes what arrives on them to the stages.
 
+use crate::rights::{Rights, Verdict};
 use crate::{peers::ping, wiring::Wiring};
 use kestrel_net::{LinkReader, LinkWriter, Linker, NodeName, complain};
 use kestrel_replica::Input;
 use kestrel_types::node_wire::{FromReplica, ToReplica};
 use kestrel_types::{NodeId, QueryError};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
-use std::{io, net::IpAddr, time::Duration};
+use std::{io, net::IpAddr, time::Duration, time::Instant};
 use tokio::net::{TcpListener, TcpStream};
 
 const POLL: Duration = Duration::from_millis(1);
@@ -32,7 +33,7 @@ async fn serve(tcp: TcpStream, from: IpAddr, linker: Linker, wiring: Arc<Wiring>
     };
     let ended = match name {
         NodeName::Replica(peer) => {
-            wiring.peers.link_accepted(peer);
+            wiring.peers.link_accepted(peer, reader.caller_address.clone());
             // Only reading ends the link, so that every message that did arrive is heard.
             let pings = tokio::spawn(ping(writer));
             let ended = hear_peer(peer, reader, &wiring).await;
@@ -43,11 +44,15 @@ async fn serve(tcp: TcpStream, from: IpAddr, linker: Linker, wiring: Arc<Wiring>
             ended
         }
         NodeName::Gateway(_) | NodeName::Tool => {
-            serve_link(name, from, reader, writer, &wiring).await
+            serve_link(Rights::new(name, &linker), from, reader, writer, &wiring).await
         }
     };
-    if let Err(error) = ended {
-        tracing::debug!(%name, %error, "a link ended");
+    match ended {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            tracing::warn!(%name, %error, "closed a link that has no right to go on");
+        }
+        Err(error) => tracing::debug!(%name, %error, "a link ended"),
+        Ok(()) => {}
     }
 }
 
@@ -61,7 +66,7 @@ async fn hear_peer(peer: NodeId, mut reader: LinkReader, wiring: &Wiring) -> io:
 }
 
 async fn serve_link(
-    name: NodeName,
+    mut rights: Rights<'_>,
     from: IpAddr,
     mut reader: LinkReader,
     writer: LinkWriter,
@@ -69,9 +74,18 @@ async fn serve_link(
 ) -> io::Result<()> {
     let (link, mut drain, closed) =
         wiring.links.open(from, writer.version).ok_or(io::ErrorKind::QuotaExceeded)?;
+    let name = rights.caller;
+    wiring.peers.removals().inspect(|removals| wiring.links.send(link, removals));
     let hear = async {
         loop {
-            let message = reader.receive().await?;
+            let message = match rights.judge(reader.receive().await?, Instant::now()) {
+                Ok(Verdict::Pass(message)) => message,
+                Ok(Verdict::Answer(answer)) => {
+                    wiring.links.send(link, &answer);
+                    continue;
+                }
+                Err(why) => return Err(io::Error::new(io::ErrorKind::PermissionDenied, why)),
+            };
             while matches!(message, ToReplica::Forward { .. })
                 && wiring.holds_forwards.load(Relaxed)
             {

@@ -4,11 +4,13 @@
 //! large frames never sit in front of the log's.
 
 use crate::outbox::{Drain, Outbox, outbox};
-use kestrel_net::{Address, LinkReader, LinkWriter, Linker, complain};
+use kestrel_log::Membership;
+use kestrel_net::{Address, LinkReader, LinkWriter, Linker, NodeName, Roll, complain};
 use kestrel_replica::PeerMessage;
-use kestrel_types::{LinkVersions, NodeId};
+use kestrel_types::{LinkVersions, NodeId, node_wire::FromReplica};
 use parking_lot::{Mutex, RwLock};
 use std::collections::HashMap;
+use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
@@ -19,6 +21,8 @@ const PING_EVERY: Duration = Duration::from_millis(500);
 /// TCP alone would back off for minutes in a long partition, and stay silent well past its end.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
 const REDIAL: Duration = Duration::from_millis(50);
+/// How long a link that is being replaced stays open and unused.
+const OVERLAP: Duration = Duration::from_secs(1);
 
 struct Peer {
     address: Address,
@@ -26,9 +30,20 @@ struct Peer {
     bulk: Outbox,
 }
 
+/// Where replicas are, apart from what the cluster file says.
+#[derive(Default)]
+struct Addresses {
+    /// By the log.
+    logged: HashMap<NodeId, Address>,
+    /// By their own word, while they have a link to this one. A replica that was long away can so
+    /// answer a leader that was added meanwhile.
+    given: HashMap<NodeId, Address>,
+}
+
 pub(crate) struct Peers {
-    linker: Linker,
+    pub linker: Linker,
     runtime: Handle,
+    addresses: Mutex<Addresses>,
     peers: RwLock<HashMap<NodeId, Peer>>,
     /// How many links each peer has to this replica.
     inbound: Mutex<HashMap<NodeId, usize>>,
@@ -36,21 +51,65 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
+    /// Starts dialling the replicas of the cluster file.
     pub fn new(linker: Linker, runtime: Handle) -> Self {
-        let (peers, inbound, isolated_until) = Default::default();
-        Self { linker, runtime, peers, inbound, isolated_until }
+        let (addresses, peers, inbound, isolated_until) = Default::default();
+        let this = Self { linker, runtime, addresses, peers, inbound, isolated_until };
+        this.redial(|_| {});
+        this
     }
 
-    /// Starts dialling a peer, unless its address is known already.
+    /// Dials the replicas that the cluster file gains or moves, and drops those that it loses.
+    pub async fn follow_files(&self) {
+        let mut changes = self.linker.changes();
+        changes.mark_changed();
+        self.runtime.spawn(self.linker.follow_files());
+        while changes.changed().await.is_ok() {
+            self.redial(|_| {});
+        }
+    }
+
+    /// Notes where the log says that a replica is.
     pub fn introduce(&self, id: NodeId, address: Address) {
-        self.peers.write().entry(id).or_insert_with(|| {
-            let link = || {
-                let (outbox, drain) = outbox(QUEUE_BYTES_MAX, LinkVersions::SPOKEN.newest);
-                self.runtime.spawn(dial(self.linker.clone(), id, address.clone(), drain));
-                outbox
-            };
-            Peer { live: link(), bulk: link(), address }
+        self.redial(|known| drop(known.logged.insert(id, address)));
+    }
+
+    /// Ends all links with those whom these members leave without rights.
+    pub fn set_members(&self, members: &Membership) {
+        let founders = members.members().filter(|id| !members.addresses.contains_key(id)).collect();
+        self.linker.set_roll(Roll { removed: members.removed.clone(), founders });
+    }
+
+    /// What gateways need to know of that, if anything.
+    pub fn removals(&self) -> Option<FromReplica> {
+        let removed = self.linker.credentials().roll().removed.clone();
+        (!removed.is_empty()).then_some(FromReplica::Removed(removed))
+    }
+
+    /// Makes a change, and then dials exactly the replicas that have an address and rights.
+    fn redial(&self, change: impl FnOnce(&mut Addresses)) {
+        let mut known = self.addresses.lock();
+        change(&mut known);
+        let own = self.linker.credentials().clone();
+        let mut wanted = known.given.clone();
+        wanted.extend(known.logged.clone());
+        wanted.extend(own.config().replicas.iter().map(|it| (it.id, it.address.clone())));
+        wanted.retain(|id, _| {
+            NodeName::Replica(*id) != self.linker.name() && own.check_replica(*id).is_ok()
         });
+
+        let mut peers = self.peers.write();
+        peers.retain(|id, peer| wanted.get(id) == Some(&peer.address));
+        for (id, address) in wanted {
+            peers.entry(id).or_insert_with(|| {
+                let link = || {
+                    let (outbox, drain) = outbox(QUEUE_BYTES_MAX, LinkVersions::SPOKEN.newest);
+                    self.runtime.spawn(dial(self.linker.clone(), id, address.clone(), drain));
+                    outbox
+                };
+                Peer { live: link(), bulk: link(), address }
+            });
+        }
     }
 
     pub fn send(&self, to: NodeId, message: &PeerMessage) {
@@ -62,8 +121,10 @@ impl Peers {
         }
     }
 
-    pub fn link_accepted(&self, from: NodeId) {
-        *self.inbound.lock().entry(from).or_default() += 1;
+    pub fn link_accepted(&self, from: NodeId, address: Option<Address>) {
+        let mut inbound = self.inbound.lock();
+        *inbound.entry(from).or_default() += 1;
+        self.redial(|known| known.given.extend(address.map(|address| (from, address))));
     }
 
     /// Says whether it was the peer's last. An old link may end long after a new one has begun.
@@ -71,6 +132,9 @@ impl Peers {
         let mut inbound = self.inbound.lock();
         let links = inbound.entry(from).or_insert(1);
         *links -= 1;
+        if *links == 0 {
+            self.redial(|known| drop(known.given.remove(&from)));
+        }
         *links == 0
     }
 
@@ -84,24 +148,37 @@ impl Peers {
 }
 
 /// Keeps a link that a peer dialled alive, until it fails.
-pub(crate) async fn ping(mut writer: LinkWriter) -> std::io::Result<()> {
+pub(crate) async fn ping(mut writer: LinkWriter) -> io::Result<()> {
     loop {
         writer.send(&()).await?;
         tokio::time::sleep(PING_EVERY).await;
     }
 }
 
-async fn until_silent(reader: &mut LinkReader) {
-    while let Ok(Ok(_)) = tokio::time::timeout(SILENCE_MAX, reader.next_frame()).await {}
+async fn until_silent(reader: &mut LinkReader) -> io::Result<()> {
+    loop {
+        tokio::time::timeout(SILENCE_MAX, reader.next_frame()).await??;
+    }
 }
 
 async fn dial(linker: Linker, id: NodeId, address: Address, mut drain: Drain) {
     loop {
         match linker.connect(id, &address).await {
-            Ok((mut reader, writer)) => tokio::select! {
-                _ = drain.write_to(writer) => {}
-                () = until_silent(&mut reader) => {}
-            },
+            Ok((mut reader, writer)) => {
+                let ended = tokio::select! {
+                    ended = drain.write_to(writer) => ended,
+                    ended = until_silent(&mut reader) => ended,
+                };
+                if ended.is_err_and(|error| error.kind() == ErrorKind::PermissionDenied) {
+                    // A certificate has changed. If the peer were left without a link even for a
+                    // moment, it would take this replica for dead and call an election.
+                    tokio::spawn(async move {
+                        tokio::time::sleep(OVERLAP).await;
+                        drop(reader);
+                    });
+                    continue;
+                }
+            }
             Err(error) => complain(&error),
         }
         tokio::time::sleep(REDIAL).await;

@@ -145,9 +145,8 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
         holds_forwards: false.into(),
         folder: args.data.clone(),
     });
-    for peer in cluster.replicas.iter().filter(|peer| peer.id != args.id) {
-        wiring.peers.introduce(peer.id, peer.address.clone());
-    }
+    let follower = wiring.clone();
+    runtime.spawn(async move { follower.peers.follow_files().await });
     runtime.spawn(listen(listener, linker, wiring.clone()));
 
     let (request, stages_of) = (runtime.block_on(async { stop_request() })?, wiring.clone());

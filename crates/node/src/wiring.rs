@@ -84,6 +84,15 @@ impl World for &Wiring {
         let _ = self.ended.send(Ok(()));
     }
 
+    fn set_members(&mut self, members: &kestrel_log::Membership) {
+        self.peers.set_members(members);
+        self.peers.removals().inspect(|removals| self.links.send_to_all(removals));
+    }
+
+    fn alarms(&self) -> Vec<kestrel_types::node_wire::Alarm> {
+        self.peers.linker.credentials().alarms()
+    }
+
     fn isolate(&mut self, time: Duration) {
         self.peers.isolate(time);
     }

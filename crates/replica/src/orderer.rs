@@ -159,6 +159,7 @@ impl Orderer {
 
         if new_members {
             committed.membership.addresses.iter().for_each(|(id, at)| world.introduce(*id, at));
+            world.set_members(&committed.membership);
         }
         self.consensus.set_executed(pulse.executed.number);
         self.consensus.set_restored(restored);

@@ -39,6 +39,12 @@ pub trait World {
     fn introduce(&mut self, _peer: NodeId, _address: &str) {}
     /// Says that the replica is ready for the stop that [`Input::leave`] asked for.
     fn exit(&mut self) {}
+    /// Says who the committed members are, whenever they change.
+    fn set_members(&mut self, _members: &kestrel_log::Membership) {}
+    /// Trouble that only the driver can see, for the status.
+    fn alarms(&self) -> Vec<Alarm> {
+        Vec::new()
+    }
     /// Drops everything to and from other replicas for a time.
     fn isolate(&mut self, _time: Duration) {}
     /// The space left on the disk, for the status.

@@ -160,7 +160,7 @@ impl Auditor {
             }
             FromReplica::Controlled { result: Err(_), .. } => {}
             FromReplica::Vouches(_) => unreachable!("it asks for none"),
-            FromReplica::Compressed(_) => unreachable!("only a node compresses"),
+            FromReplica::Compressed(_) | FromReplica::Removed(_) => unreachable!("only nodes do"),
         }
     }
 

@@ -47,6 +47,8 @@ pub enum FromReplica {
     Compressed(bytes::Bytes),
     /// What blocks that it executed put out.
     Vouches(Vouches),
+    /// The replicas that the log has removed, if any. Sent when a link opens, and on each change.
+    Removed(std::collections::BTreeSet<NodeId>),
 }
 
 /// A replica's word for blocks that it has executed itself.
@@ -98,6 +100,10 @@ pub enum Control {
     Fault(Fault),
     /// Puts newer rules in force at the next boundary, if every voter supports them. Leader only.
     Activate(Rules),
+    /// Gives [`ControlReply::Challenge`].
+    Challenge,
+    /// Another control, which the operator has signed for that challenge.
+    Signed(Box<crate::SignedControl>),
 }
 
 /// A fault that cannot be caused from outside the process.
@@ -129,6 +135,8 @@ pub enum ControlReply {
     Done,
     /// How the replica is.
     Status(Box<ReplicaStatus>),
+    /// What to sign with the next control on this link.
+    Challenge(crate::Challenge),
 }
 
 /// A replica's part in the cluster.

@@ -120,7 +120,7 @@ fn would_block_is_none(result: io::Result<usize>) -> io::Result<Option<usize>> {
 mod tests {
     use super::*;
     use kestrel_net::rustls::{ServerConnection, StreamOwned};
-    use kestrel_net::{Address, GatewayConfig, found_cluster, gateway_tls};
+    use kestrel_net::{Address, GatewayConfig, Linker, found_cluster};
 
     #[test]
     fn more_than_the_buffers_hold_crosses_tls_both_ways() {
@@ -135,7 +135,8 @@ mod tests {
         let sent: Vec<u8> = (0..8_000_000_u32).map(|n| (n % 251) as u8).collect();
         let mut echo = vec![0; sent.len()];
         let server = std::thread::spawn(move || {
-            let tls = ServerConnection::new(gateway_tls(&config, 1).unwrap()).unwrap();
+            let linker = Linker::new(&config, NodeName::Gateway(1)).unwrap();
+            let tls = ServerConnection::new(linker.gateway_tls()).unwrap();
             let mut stream = StreamOwned::new(tls, listener.accept().unwrap().0);
             stream.read_exact(&mut echo).unwrap();
             stream.write_all(&echo).unwrap();

@@ -147,7 +147,7 @@ impl Uplink {
             FromReplica::Vouches(vouches) => self.vouched(now, node, vouches),
             FromReplica::Reply { id, result } => self.replied(now, node, id, result),
             FromReplica::Controlled { id, result } => self.controlled(node, id, result),
-            FromReplica::Compressed(_) => self.link_down(now, node),
+            FromReplica::Compressed(_) | FromReplica::Removed(_) => self.link_down(now, node),
         }
     }
 

@@ -1,6 +1,6 @@
 //! Writes a new cluster's files, with a folder to copy to each host.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use kestrel_net::*;
 use kestrel_types::NodeId;
 use std::{io::Write, path::PathBuf};
@@ -11,7 +11,8 @@ const HTTP_PORT: u16 = 7300;
 
 #[derive(clap::Args)]
 #[command(after_help = "Example: kestrel init prod --replicas r1,r2,r3,r4,r5 --gateways g1,g2\n\n\
-    To add a node later, add it to prod/cluster.toml and run `kestrel init prod` again.")]
+    To add or remove a node later, edit prod/cluster.toml and run `kestrel init prod` again. To \
+    replace a stolen certificate, delete it from prod/keys first.")]
 pub struct InitArgs {
     /// The folder to write. Keep it safe: it holds the authority's and the operator's keys
     dir: PathBuf,
@@ -27,28 +28,42 @@ pub struct InitArgs {
 }
 
 pub fn run(args: InitArgs) -> Result<()> {
+    let mut news = String::new();
     let config = if args.replicas.is_empty() {
-        let config = ClusterConfig::load(&args.dir.join(CLUSTER_FILE_NAME))?;
-        issue_missing_certificates(&config)?;
-        config
+        let mut authority =
+            Authority::open(ClusterConfig::load(&args.dir.join(CLUSTER_FILE_NAME))?)?;
+        let (signed, withdrawn) = authority.reconcile()?;
+        news.extend(
+            signed.iter().map(|it| format!("{it}: signed; any earlier certificate is void\n")),
+        );
+        news.extend(
+            withdrawn.iter().map(|it| format!("{it}: not in the file; its certificate is void\n")),
+        );
+        authority.config
     } else {
         found(&args)?
     };
-    let mut advice = String::new();
-    for (node, address) in nodes(&config) {
-        // A host gets the cluster file and its own nodes' keys, and no other secret.
-        let host = for_host(&config, address);
-        std::fs::create_dir_all(host.keys_dir())?;
-        host.save()?;
-        std::fs::copy(node.identity_path(&config), node.identity_path(&host))?;
-        advice += &format!("{node} at {address}: copy {} to that host\n", host.dir.display());
-    }
-    let file = config.path();
+    let (advice, file) = (write_host_folders(&config)?, config.path());
     Ok(writeln!(
         std::io::stdout(),
-        "{advice}Clients need {}, and a key of their own.",
+        "{news}{advice}Clients need {}, and a key of their own.",
         file.display()
     )?)
+}
+
+/// Gives each host the cluster file and its own nodes' keys, and no other secret. Says what to copy.
+pub fn write_host_folders(config: &ClusterConfig) -> Result<String> {
+    let mut advice = String::new();
+    for (node, address) in nodes(config) {
+        let (host, path) = (for_host(config, address), node.identity_path(config));
+        std::fs::create_dir_all(host.keys_dir())?;
+        host.save()?;
+        let pem = std::fs::read_to_string(&path);
+        let pem = pem.with_context(|| format!("cannot read {}", path.display()))?;
+        replace_secret(&node.identity_path(&host), &pem)?;
+        advice += &format!("{node} at {address}: copy {} to that host\n", host.dir.display());
+    }
+    Ok(advice)
 }
 
 fn nodes(config: &ClusterConfig) -> impl Iterator<Item = (NodeName, &Address)> {

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::output::{table, word};
-use kestrel_net::KeyFile;
+use kestrel_net::{Authority, ClusterConfig, KeyFile, OperatorKey, REREAD_EVERY, SETTLE_TIME};
 use std::path::PathBuf;
 
 #[derive(clap::Subcommand)]
@@ -53,7 +53,52 @@ pub async fn run(command: KeyCommand, Plain { output, connect }: Plain) -> Resul
         KeyCommand::Revoke { id } => Op::RevokeKey(id),
     };
     let sender = Sender::trader(&connect).await?;
-    sender.once(&op, op.clone(), None).await?.report(&Markets(Vec::new()), output)
+    let operator = operator_concerned(&op, &sender.client).await?;
+    let is_added = matches!(op, Op::AddKey(_));
+    sender.once(&op, op.clone(), None).await?.report(&Markets(Vec::new()), output)?;
+    match operator {
+        Some(key) => note_operator(connect.config()?, key, is_added).await,
+        None => Ok(()),
+    }
+}
+
+/// The operator's key that `op` adds or revokes, if it does.
+async fn operator_concerned(op: &Op, client: &Client) -> Result<Option<OperatorKey>> {
+    let grant = match op {
+        Op::AddKey(grant) => Some(**grant),
+        Op::RevokeKey(id) if client.key().is_some_and(|own| own.role == Role::Operator) => {
+            let keys = ask!(client, Query::Keys(AccountId::VENUE), Reply::Keys(it) => it);
+            keys.into_iter().find(|(other, _)| other == id).map(|(_, grant)| grant)
+        }
+        _ => None,
+    };
+    Ok(match grant {
+        Some(KeyGrant { key: PublicKey::Ed25519(key), role: Role::Operator }) => {
+            Some(OperatorKey(key))
+        }
+        _ => None,
+    })
+}
+
+/// Replicas take controls only from the keys in their cluster file, so it has to follow.
+async fn note_operator(mut config: ClusterConfig, key: OperatorKey, is_added: bool) -> Result<()> {
+    let mut operators = config.operators();
+    operators.retain(|other| *other != key);
+    operators.extend(is_added.then_some(key));
+    if !Authority::key_path(&config).exists() {
+        let keys = Vec::from_iter(operators.iter().map(|it| hex::encode(it.0)));
+        eprintln!("For `kestrel cluster`, set this in every replica's cluster file:");
+        eprintln!("operators = {keys:?}");
+        return Ok(());
+    }
+    config.operators = Some(operators);
+    let advice = super::init::write_host_folders(&config.amend()?)?;
+    eprint!(
+        "The cluster file's `operators` has changed, which `kestrel cluster` goes by.\n{advice}"
+    );
+    // Replicas on this machine read that very file, and have taken it up when this returns.
+    tokio::time::sleep(SETTLE_TIME + 3 * REREAD_EVERY).await;
+    Ok(())
 }
 
 pub fn parse_public_key(text: &str) -> Result<PublicKey> {

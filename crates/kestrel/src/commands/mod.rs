@@ -1,6 +1,7 @@
 //! One module for each group of commands.
 
 pub mod admin;
+pub mod certs;
 pub mod cluster;
 pub mod gateway;
 pub mod init;

@@ -12,6 +12,7 @@ mod feeds;
 mod forgetting;
 mod operations;
 mod orders;
+mod rights;
 mod traffic;
 mod upgrades;
 mod user;

@@ -24,7 +24,7 @@ async fn old_venue(observers: u64) -> Venue {
 }
 
 impl Venue {
-    async fn command(&self, line: &str) -> Result<String, String> {
+    pub async fn command(&self, line: &str) -> Result<String, String> {
         let file = self.cluster.config().path();
         let cluster = ["--cluster", file.to_str().unwrap()];
         kestrel(&line.split(' ').chain(cluster).collect::<Vec<_>>()).await

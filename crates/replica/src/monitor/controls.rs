@@ -24,6 +24,9 @@ impl Monitor {
             Control::Promote(id) => world.send(change(Change::Promote(id))),
             Control::Remove(id) => world.send(change(Change::Remove(id))),
             Control::Activate(rules) => world.send(ToOrderer::Activate(caller, rules)),
+            Control::Challenge | Control::Signed(_) => {
+                caller.controlled(world, Err("a signed control cannot hold another".into()));
+            }
             Control::Fault(_) if !self.config.allow_faults => {
                 caller.controlled(
                     world,

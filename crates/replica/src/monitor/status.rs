@@ -42,6 +42,7 @@ impl Monitor {
                 .collect(),
         };
         drop(facts);
+        status.alarms.extend(world.alarms());
         status.timings =
             timings.into_iter().map(|(stage, samples)| samples.summary(stage)).collect();
         status
