@@ -9,7 +9,7 @@ mod translate;
 
 use crate::{
     Limits,
-    message::{EntryId, Health, Message, Says},
+    message::{Health, Message, Says},
     outbox::Outbox,
     store::{Store, stub},
 };
@@ -154,24 +154,28 @@ impl Engine {
     /// Takes a peer's message. While `loyal` to a leader, it refuses to vote for another.
     pub fn receive(&mut self, from: NodeId, term: u64, says: Says, loyal: bool) {
         self.raft.election_elapsed = if loyal { 0 } else { self.raft.election_timeout() };
-        if let Says::Mismatch { after, hint } = says
+        // Without a new incarnation, as when a machine is restored together with its memory.
+        if let Says::Mismatch { hint, .. } = says
             && term == self.term()
+            && hint.index < self.matched(from)
         {
-            self.allow_for_loss(from, after, hint);
+            self.discount(from);
         }
         let (message, bodies) = translate::inward(from, self.id(), term, says);
         self.step(message, bodies);
     }
 
-    /// The crate believes that a follower keeps what it acknowledged, and would ignore one that
-    /// has lost its disk for ever. Lowering a follower's mark is always safe.
-    fn allow_for_loss(&mut self, follower: NodeId, after: u64, hint: EntryId) {
-        if let Some(progress) = self.raft.mut_prs().get_mut(follower.0)
-            && hint.index < progress.matched
+    /// Stops counting the vote or the acknowledgements of a peer that may have forgotten them.
+    /// The crate believes that a follower keeps what it acknowledged, and would never resend it.
+    pub fn discount(&mut self, peer: NodeId) {
+        let next = self.store().last().index + 1;
+        if self.raft.state == StateRole::Candidate && self.raft.prs().votes().contains_key(&peer.0)
         {
+            self.step_down();
+        } else if let Some(progress) = self.raft.mut_prs().get_mut(peer.0) {
             progress.matched = 0;
             progress.become_probe();
-            progress.next_idx = after + 1;
+            progress.next_idx = next;
         }
     }
 

@@ -87,11 +87,13 @@ impl Consensus {
     /// then this disk is old, whatever its witness said.
     fn learn(&mut self, theirs: &Incarnations) {
         let (id, engine) = (self.config.id, &mut self.engine);
-        if !engine.incarnations().lacks_any_of(theirs) {
+        let outlived = engine.incarnations().outlived_in(theirs);
+        if outlived.is_empty() {
             return;
         }
-        let is_outlived = theirs.of(id) > engine.incarnations().of(id);
         engine.outbox.edit_incarnations().merge(theirs);
+        outlived.iter().filter(|peer| **peer != id).for_each(|peer| engine.discount(*peer));
+        let is_outlived = outlived.contains(&id);
         if is_outlived && self.config.start == Start::TrustDisk {
             engine.outbox.edit_incarnations().renew(id, self.config.seed);
         } else if is_outlived {

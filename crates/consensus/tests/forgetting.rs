@@ -193,3 +193,20 @@ fn a_follower_that_skipped_ahead_still_needs_a_majority() {
     cluster.run(2_000);
     assert_ne!(cluster.status(late).leader, Some(NodeId(late)));
 }
+
+#[test]
+fn an_acknowledgement_stops_counting_once_its_sender_returns_in_doubt() {
+    let mut cluster = Cluster::new(10);
+    let [leader, b, c, d, e] = cluster.roles();
+    cluster.isolate(&[b, d, e]);
+    cluster.forward(leader, b"order");
+    cluster.run(50);
+    cluster.kill(c);
+    cluster.node(c).disk = SimDisk::new(0);
+    cluster.start(c, Start::Resume);
+    cluster.run(20);
+    cluster.heal();
+    cluster.isolate(&[d, e]);
+    cluster.run(2_000);
+    assert_eq!(cluster.committed_items(), [b""; 0]);
+}

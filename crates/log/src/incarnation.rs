@@ -31,9 +31,9 @@ impl Incarnations {
         self.0.insert(id, Incarnation { number: self.of(id).number.saturating_add(1), seed });
     }
 
-    /// Whether `other` knows of any later incarnation.
-    pub fn lacks_any_of(&self, other: &Self) -> bool {
-        other.0.iter().any(|(id, theirs)| *theirs > self.of(*id))
+    /// The replicas of which `other` knows a later incarnation.
+    pub fn outlived_in(&self, other: &Self) -> Vec<NodeId> {
+        other.0.keys().copied().filter(|id| other.of(*id) > self.of(*id)).collect()
     }
 
     /// Takes the later of each.

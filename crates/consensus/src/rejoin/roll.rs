@@ -7,15 +7,14 @@
 //! Those memberships are the newest that anyone knows to be committed, and each later one in
 //! anyone's log. A pending one counts because it may have committed without its holder hearing
 //! so. None can be missed, since each change was logged by a majority of the voters before it.
+//!
+//! One call is enough. A majority may still be forming around an old vote or acknowledgement, but
+//! whoever joins it after answering also brings word of the asker's new incarnation.
 
 use crate::message::{Cover, Disk, Report};
 use kestrel_log::Membership;
 use kestrel_types::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
-
-/// One answer may predate a commit by a leader that then lost its disk before it answered. So
-/// a bound takes a second call of the same roll, begun after the first has ended.
-const CALLS: u32 = 2;
 
 pub(crate) struct Roll {
     committed: Membership,
@@ -27,8 +26,6 @@ pub(crate) struct Roll {
     /// Numbers the calls, so that each answer is known to be later than its call began.
     pub call: u64,
     answers: BTreeMap<NodeId, Disk>,
-    /// The calls that have ended since the last bound, or since the roll last grew.
-    calls_ended: u32,
     highest: Cover,
     /// Whether the last call found too few whole disks to elect a leader without the lost ones.
     pub needs_the_lost: bool,
@@ -43,7 +40,6 @@ impl Roll {
             own: (id, own.disk),
             call: 0,
             answers: BTreeMap::new(),
-            calls_ended: 0,
             highest: Cover::default(),
             needs_the_lost: false,
         };
@@ -64,16 +60,12 @@ impl Roll {
     }
 
     fn learn(&mut self, report: &Report) {
-        let before = self.voters();
         self.begun |= report.commit > 1;
         if report.members.index > self.committed.index {
             self.committed = report.members.clone();
         }
         self.pending.extend(report.pending.clone().filter(|it| !self.pending.contains(it)));
         self.pending.retain(|pending| pending.index > self.committed.index);
-        if !self.voters().is_subset(&before) {
-            self.calls_ended = 0;
-        }
     }
 
     pub fn hear(&mut self, from: NodeId, report: &Report) {
@@ -90,7 +82,7 @@ impl Roll {
         }
     }
 
-    /// Ends the call if everyone has answered, and gives the bound if that completes one.
+    /// Ends the call if everyone has answered, and gives the bound that it found.
     pub fn end_call(&mut self) -> Option<Cover> {
         if self.committed.voters.is_empty() || !self.absent().is_empty() || self.is_hopeless() {
             return None;
@@ -100,8 +92,7 @@ impl Roll {
         self.needs_the_lost = needs_the_lost;
         self.answers.clear();
         self.call += 1;
-        self.calls_ended = (self.calls_ended + 1) % CALLS;
-        (self.calls_ended == 0).then(|| std::mem::take(&mut self.highest))
+        Some(std::mem::take(&mut self.highest))
     }
 
     /// Whether some majority may have nobody left who remembers.
