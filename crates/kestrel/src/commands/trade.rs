@@ -199,8 +199,8 @@ pub struct DeadManArgs {
 }
 
 impl ToOp for DeadManArgs {
-    async fn to_op(&self, _: &Client, _: &Markets) -> Result<Op> {
-        let at = now() + Millis(u64::from(self.seconds) * 1_000);
+    async fn to_op(&self, client: &Client, _: &Markets) -> Result<Op> {
+        let at = client.venue_time() + Millis(u64::from(self.seconds) * 1_000);
         Ok(Op::SetDeadMan { at: (self.seconds > 0).then_some(at) })
     }
 }
@@ -290,7 +290,7 @@ async fn send(With { args, expires_in, common }: With<impl ToOp>) -> Result<()> 
     let sender = Sender::trader(&common.connect).await?;
     let markets = Markets::load(&sender.client).await?;
     let op = args.to_op(&sender.client, &markets).await?;
-    let expires = expires_in.map(|ms| now() + Millis(ms.into()));
+    let expires = expires_in.map(|ms| sender.client.venue_time() + Millis(ms.into()));
     args.send(op, &sender, expires).await?.report(&markets, common.output)
 }
 

@@ -2,6 +2,7 @@
 
 use crate::{user::*, venue::*};
 use kestrel_check::Record;
+use kestrel_local::Options;
 use kestrel_net::NodeName;
 use kestrel_types::node_wire::{Control, Fault};
 use kestrel_types::*;
@@ -78,5 +79,31 @@ async fn a_cold_start_of_three_ignores_the_one_whose_clock_is_wrong() {
     (2..=3).for_each(|id| venue.cluster.restart(NodeName::Replica(NodeId(id))).unwrap());
     venue.lead_with(NodeId(1)).await;
     venue.assert_on_time().await;
+    venue.audit().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_venue_that_every_clock_took_ahead_steps_back_and_trades_again() {
+    let mut options = Options::new(env!("CARGO_BIN_EXE_kestrel")).allowing_faults();
+    options.replica_args.extend(["--clock-error-ms".into(), HOURS_8.to_string()]);
+    let mut venue = Venue::open_with(&[RICH], options).await;
+    venue.history.add(Record::WrongClocks);
+    let (trader, stuck) = (venue.traders[0].clone(), venue.operator.query(Query::Venue).await.0);
+    assert!(stuck.time > now() + Millis(3_600_000));
+    let switch = Op::SetDeadMan { at: Some(stuck.time + Millis(600_000)) };
+    trader.run(vec![place(1, Side::Buy, MARK, 1), switch]).await;
+
+    for id in 1..=5 {
+        venue.set_clock(NodeId(id), 0).await;
+    }
+    until("the step back", async || {
+        (venue.operator.query(Query::Venue).await.0.time <= now()).then_some(())
+    })
+    .await;
+    venue.await_alarm("time_ahead", vec![]).await;
+    let due = trader.client.account(trader.account).await.unwrap().dead_man.unwrap();
+    assert!((now()..now() + Millis(600_000)).contains(&due), "the switch is due at {due}");
+    venue.oracle.run(vec![Op::SetPrices(vec![(MARKET, Ticks(MARK))])]).await;
+    trader.run(vec![place(2, Side::Buy, MARK, 1), Op::Withdraw(Atoms(1).into())]).await;
     venue.audit().await;
 }
