@@ -36,6 +36,8 @@ pub(crate) struct Engine {
     /// An index that a majority's checkpoints have reached.
     pub covered: u64,
     pub limits: Limits,
+    /// What the disk can spare for log behind the checkpoint.
+    pub spare_bytes: u64,
 }
 
 /// The bodies behind the stubs that the crate was given.
@@ -83,6 +85,7 @@ impl Engine {
             executed: BlockNumber(0),
             covered: 0,
             limits,
+            spare_bytes: u64::MAX,
         };
         engine.absorb(Bodies::None);
         engine
@@ -283,7 +286,8 @@ impl Engine {
         let store = self.raft.mut_store();
         store.skip_to = covered;
         let by_count = safe.saturating_sub(self.limits.retain_entries);
-        let through = store.within(self.limits.retain_bytes, safe).max(by_count);
+        let retained = self.limits.retain_bytes.min(self.spare_bytes);
+        let through = store.within(retained, safe).max(by_count);
         if through > store.base().index {
             assert!(through <= safe, "trimming entry {through}, which no checkpoint covers");
             store.trim(through);

@@ -283,6 +283,11 @@ impl Consensus {
         self.engine.health.checkpoint = index;
     }
 
+    /// Limits the log that is kept behind the checkpoint further, while disk space is short.
+    pub fn set_spare_bytes(&mut self, bytes: u64) {
+        self.engine.spare_bytes = bytes;
+    }
+
     /// Starts handing leadership to a voter, or to the most level one.
     pub fn hand_over(&mut self, now: Now, to: Option<NodeId>) -> Result<(), ChangeError> {
         self.clock.advance(now.elapsed);

@@ -144,7 +144,11 @@ impl Batch {
 
 /// Whether `bytes` hold the head of any batch numbered above `number`.
 pub(crate) fn holds_batch_after(bytes: &[u8], salt: u64, number: u64) -> bool {
-    memchr::memmem::find_iter(bytes, &salt.to_le_bytes())
-        .filter_map(|at| open_words(&bytes[at..], salt))
-        .any(|[_, found, _]| found > number)
+    batch_heads(bytes, salt).iter().any(|(_, found)| *found > number)
+}
+
+/// The offset and number of each batch whose head is intact.
+pub(crate) fn batch_heads(bytes: &[u8], salt: u64) -> Vec<(usize, u64)> {
+    let head = |at| open_words(&bytes[at..], salt).map(|[_, number, _]| (at, number));
+    memchr::memmem::find_iter(bytes, &salt.to_le_bytes()).filter_map(head).collect()
 }

@@ -8,6 +8,7 @@
 //! shows that this disk is the one last written, the hard state carries a [`Doubt`] that
 //! consensus must clear before the replica votes.
 
+mod bridge;
 mod entry;
 mod format;
 mod incarnation;

@@ -1,11 +1,12 @@
 //! Reading a log back at start, and judging it. Nothing here changes the disk.
 //!
 //! Batches are numbered without gaps across segments, and one is synced before the next begins.
-//! So an invalid batch with a later one behind it is damage, and the log is kept only up to it.
+//! So an invalid batch with a later one behind it is damage. Unless the checkpoint
+//! [bridges](crate::bridge) it, the log counts only up to there.
 //! An invalid last batch may be a torn write that was never acknowledged; the witness knows.
 
 use crate::{
-    Doubt, HardState, Incarnation, LogEntry, Position,
+    Doubt, HardState, Incarnation, LogEntry, Position, bridge,
     format::{self, Batch, Record, SEGMENT_HEAD_BYTES, SegmentHead, VERSION},
     reader::{Place, Run},
     segments::{self, Segment},
@@ -26,7 +27,7 @@ pub enum Finding {
     Blank,
     /// It ends before the last batch that the witness saw.
     Behind,
-    /// A synced batch is damaged or missing. What came after it is dropped.
+    /// A synced batch that matters is damaged or missing. What came after it is set aside.
     Damaged,
 }
 
@@ -60,6 +61,8 @@ pub(crate) struct Scan {
     pub segments: Vec<Segment>,
     /// Segments that are no part of the log any more, oldest first.
     pub discarded: Vec<u64>,
+    /// Segments before damage that was bridged.
+    pub passed: Vec<u64>,
     pub last_batch: u64,
     pub tail: Option<Tail>,
 }
@@ -89,6 +92,26 @@ pub(crate) fn scan(
     node: Option<NodeId>,
     witnessed: Option<(Mark, Incarnation)>,
 ) -> io::Result<Scan> {
+    let whole = scan_from(disk, node, witnessed, None)?;
+    if whole.recovered.finding == Finding::Damaged
+        && let Some(start) = bridge::last_unbroken(disk)?
+    {
+        let rest = scan_from(disk, node, witnessed, Some(start))?;
+        if rest.recovered.finding != Finding::Damaged {
+            tracing::warn!("went on past damage in the log, which the checkpoint covers");
+            return Ok(rest);
+        }
+    }
+    Ok(whole)
+}
+
+/// Replays the log from its beginning, or from an offset in a segment.
+fn scan_from(
+    disk: &dyn Disk,
+    node: Option<NodeId>,
+    witnessed: Option<(Mark, Incarnation)>,
+    start: Option<(u64, usize)>,
+) -> io::Result<Scan> {
     let mut replay = Replay {
         state: HardState::default(),
         last: 0,
@@ -100,8 +123,11 @@ pub(crate) fn scan(
         marks: Vec::new(),
     };
     let (mut segments, mut discarded, mut broken) = (Vec::new(), Vec::new(), false);
-    for number in segments::list(disk)? {
-        let segment = if broken { None } else { replay.segment(disk, number, node)? };
+    let (first, offset) = start.unwrap_or((0, SEGMENT_HEAD_BYTES));
+    let (passed, numbers): (_, Vec<_>) = segments::list(disk)?.iter().partition(|it| **it < first);
+    for number in numbers {
+        let at = if number == first { offset } else { SEGMENT_HEAD_BYTES };
+        let segment = if broken { None } else { replay.segment(disk, number, at, node)? };
         // Damage before the first valid batch matters only if live entries are missing for it.
         broken = segment.is_none() && replay.last_batch.is_some();
         match segment {
@@ -114,8 +140,11 @@ pub(crate) fn scan(
     // A witness of an earlier incarnation missed a stay elsewhere, and so proves nothing either way.
     let own = node.map(|node| replay.state.incarnations.of(node));
     let mark = witnessed.filter(|(_, of)| Some(*of) >= own).map(|(mark, _)| mark);
+    if let Some(checkpoint) = start.and_then(|_| bridge::checkpoint(disk)) {
+        replay.start_at(checkpoint);
+    }
     let (recovered, places) = replay.judge(damaged, mark);
-    Ok(Scan { recovered, places, segments, discarded, last_batch, tail })
+    Ok(Scan { recovered, places, segments, discarded, passed, last_batch, tail })
 }
 
 impl Replay {
@@ -124,6 +153,7 @@ impl Replay {
         &mut self,
         disk: &dyn Disk,
         number: u64,
+        start: usize,
         node: Option<NodeId>,
     ) -> io::Result<Option<Segment>> {
         let name = segments::name(number);
@@ -133,7 +163,7 @@ impl Replay {
         };
         check_readable(&name, &head, node)?;
         let mut segment = Segment { number, salt: head.salt, file: disk.open(&name)?, highest: 0 };
-        let (mut last_at, mut at) = (0, SEGMENT_HEAD_BYTES);
+        let (mut last_at, mut at) = (0, start);
         while let Some(batch) = Batch::decode(&bytes, at, &head) {
             if self.last_batch.is_some_and(|last| batch.number != last + 1) {
                 return Ok(None);
@@ -149,7 +179,7 @@ impl Replay {
         }
         let last = self.last_batch.unwrap_or(0);
         self.hole |= format::holds_batch_after(&bytes[at..], head.salt, last + 1);
-        if at > SEGMENT_HEAD_BYTES {
+        if at > start {
             self.marks.push(Mark { salt: head.salt, batch: last });
             let (file, bytes) = (segment.file.clone(), bytes[last_at..at].to_vec());
             self.tail = Some(Tail { file, offset: last_at as u64, bytes });
@@ -173,6 +203,16 @@ impl Replay {
                 self.base = base.into_owned();
             }
             Record::State { state, last } => (self.state, self.last) = (state, last),
+        }
+    }
+
+    /// Lets a checkpoint stand in for missing entries. If the log had not committed as far, its
+    /// entries could be of another leader than the checkpoint's.
+    fn start_at(&mut self, checkpoint: Position) {
+        let covered = self.entries.before..=self.state.commit.min(self.entries.last());
+        if self.entries.before > self.base.index && covered.contains(&checkpoint.index) {
+            self.entries.trim(checkpoint.index);
+            self.base = checkpoint;
         }
     }
 

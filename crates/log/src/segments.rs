@@ -11,6 +11,7 @@ use std::{io, sync::Arc};
 /// The folder of the data folder that holds the log.
 pub const FOLDER: &str = "log";
 const SPARE: &str = "log/spare";
+const ASIDE: &str = ".damaged";
 const DRAFT: &str = "log/next.tmp";
 
 #[derive(Debug)]
@@ -45,14 +46,26 @@ pub(crate) fn start(disk: &dyn Disk, node: NodeId, number: u64, salt: u64) -> io
     Ok(Segment { number, salt, file, highest: 0 })
 }
 
+/// Takes a segment that follows damage out of the log. Its entries may be their last copy.
+pub(crate) fn set_aside(disk: &dyn Disk, number: u64, seed: u64) -> io::Result<()> {
+    tracing::error!(number, "setting a log segment aside");
+    // Segments' numbers are used again, and an earlier one may still be here.
+    disk.rename(&name(number), &format!("{}.{seed:016x}{ASIDE}", name(number)))
+}
+
+pub(crate) fn list_aside(disk: &dyn Disk) -> io::Result<Vec<String>> {
+    let names = disk.list(FOLDER)?.into_iter().filter(|name| name.ends_with(ASIDE));
+    Ok(names.map(|name| format!("{FOLDER}/{name}")).collect())
+}
+
 /// Frees the space of the files that hold no part of the log. It must not be open.
 pub fn remove_spares(disk: &dyn Disk) -> io::Result<()> {
     [SPARE, DRAFT].iter().try_for_each(|name| disk.remove(name))
 }
 
 /// Keeps a trimmed segment as the spare if one of its size is wanted, and otherwise removes it.
-pub(crate) fn retire(disk: &dyn Disk, segment: &Segment, full_bytes: u64) -> io::Result<()> {
-    if disk.open(SPARE).is_err() && segment.file.size()? >= full_bytes {
+pub(crate) fn retire(disk: &dyn Disk, segment: &Segment, wanted_bytes: u64) -> io::Result<()> {
+    if disk.open(SPARE).is_err() && segment.file.size()? >= wanted_bytes {
         disk.rename(&name(segment.number), SPARE)
     } else {
         disk.remove(&name(segment.number))

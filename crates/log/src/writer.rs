@@ -5,7 +5,7 @@
 //! state, so that older segments can go once their entries are trimmed.
 
 use crate::{
-    HardState, LogReader, Position, Recovered, Witness, Write,
+    Doubt, HardState, LogReader, Position, Recovered, Witness, Write,
     format::{self, BATCH_HEAD_BYTES, Record, SEGMENT_HEAD_BYTES, VERSION},
     reader::{Place, Run},
     recover::{self, Tail},
@@ -16,6 +16,9 @@ use kestrel_disk::Disk;
 use kestrel_types::NodeId;
 use std::{borrow::Cow, collections::VecDeque, io, ops::Range, sync::Arc};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// However short space is, a segment holds more than a few batches.
+const SEGMENT_BYTES_MIN: u64 = 64 << 10;
 
 /// How to keep a log.
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +53,10 @@ pub struct Log {
     disk: Arc<dyn Disk>,
     witness: Witness,
     options: Options,
+    /// The size in the options, or less while space is short.
+    segment_bytes: u64,
+    /// Files that were set aside after damage.
+    aside: Vec<String>,
     older: VecDeque<Segment>,
     current: Segment,
     offset: usize,
@@ -75,11 +82,13 @@ impl Log {
             file.sync()?;
         }
         for number in scan.discarded.iter().rev() {
-            disk.remove(&segments::name(*number))?;
+            segments::set_aside(&*disk, *number, options.seed)?;
         }
         let number = scan.segments.last().map_or(1, |segment| segment.number + 1);
         let mut log = Self {
             current: options.start_segment(&*disk, number)?,
+            aside: segments::list_aside(&*disk)?,
+            segment_bytes: options.segment_bytes,
             disk,
             witness,
             options,
@@ -93,7 +102,13 @@ impl Log {
         let Recovered { state, base, entries, .. } = &scan.recovered;
         let reset = entries.is_empty().then(|| base.clone().into());
         log.write(&[Write { state: state.clone(), reset, ..Write::default() }])?;
+        scan.passed.iter().try_for_each(|number| log.disk.remove(&segments::name(*number)))?;
         Ok((log, scan.recovered))
+    }
+
+    /// Makes segments small enough that those which cannot be trimmed yet take about `bytes`.
+    pub fn limit_slack(&mut self, bytes: u64) {
+        self.segment_bytes = self.options.segment_bytes.min(SEGMENT_BYTES_MIN.max(bytes / 2));
     }
 
     /// Reads a log without changing it or asking a witness.
@@ -110,7 +125,7 @@ impl Log {
     /// Makes all of `writes` durable, as one batch with one sync.
     pub fn write(&mut self, writes: &[Write]) -> io::Result<()> {
         let Some(Write { state, .. }) = writes.last() else { return Ok(()) };
-        if self.offset as u64 >= self.options.segment_bytes {
+        if self.offset as u64 >= self.segment_bytes {
             let next = self.options.start_segment(&*self.disk, self.current.number + 1)?;
             self.older.push_back(std::mem::replace(&mut self.current, next));
             self.offset = SEGMENT_HEAD_BYTES;
@@ -126,11 +141,18 @@ impl Log {
         self.publish(writes, spans);
 
         self.offset += self.buffer.len();
-        // One at a time: removing a file is slow, and the next batch is waiting.
-        match self.older.pop_front_if(|segment| segment.highest <= self.base.index) {
-            Some(old) => segments::retire(&*self.disk, &old, self.options.segment_bytes),
-            None => Ok(()),
+        self.free_one(writes.iter().any(|it| it.trim.is_some()) && state.doubt == Doubt::None)
+    }
+
+    /// Removing a file is slow, and the next batch is waiting. What was set aside goes only once
+    /// the replica has rejoined and is trimming again: by then its peers have given it all.
+    fn free_one(&mut self, recovered: bool) -> io::Result<()> {
+        if let Some(old) = self.older.pop_front_if(|segment| segment.highest <= self.base.index) {
+            let has_room = self.segment_bytes == self.options.segment_bytes;
+            let wanted_bytes = if has_room { self.segment_bytes } else { u64::MAX };
+            return segments::retire(&*self.disk, &old, wanted_bytes);
         }
+        self.aside.pop_if(|_| recovered).map_or(Ok(()), |name| self.disk.remove(&name))
     }
 
     /// Puts the batch in the buffer, and returns where each entry will lie in the segment.

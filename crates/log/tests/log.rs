@@ -1,8 +1,9 @@
 //! What a log gives back after crashes, damage and rollbacks.
 
+use kestrel_checkpoint::{Stamp, Store, Tuning};
 use kestrel_disk::{Disk, SimDisk};
 use kestrel_log::*;
-use kestrel_types::{Entry, NodeId, codec::Packed};
+use kestrel_types::{Boundary, Entry, NodeId, codec::Packed};
 use std::{io, sync::Arc};
 
 #[derive(Clone)]
@@ -146,6 +147,75 @@ fn damage_before_the_last_batch_is_recognised_without_a_witness() {
     machine.disk.open("log/000000000001.seg").unwrap().write_at(200, &[0xff]).unwrap();
     machine.memory = SimDisk::new(0);
     assert_eq!(machine.contents(1).1, Finding::Damaged);
+}
+
+/// A machine with entries 1 to 30, all committed, and a checkpoint at 20.
+fn with_checkpoint() -> Machine {
+    let machine = Machine::new(0);
+    let (mut log, _) = machine.open(0).unwrap();
+    for index in 1..=30 {
+        let entries = vec![LogEntry { index, term: 1, body: Body::Noop }];
+        let state = HardState { term: 1, commit: index, ..HardState::default() };
+        log.write(&[Write { entries, state, ..Write::default() }]).unwrap();
+    }
+    let position = Position { index: 20, term: 1, ..Position::default() }.encode().into();
+    let mut store = Store::open(Arc::new(machine.disk.clone()), Tuning::default()).unwrap();
+    let stamp = Stamp { boundary: Boundary(1), position, ..Stamp::default() };
+    store.add_run(stamp, &Default::default()).unwrap();
+    store.commit(Boundary(1)).unwrap();
+    machine
+}
+
+#[test]
+fn damage_behind_the_checkpoint_costs_no_later_entry_and_no_vote() {
+    let whole = with_checkpoint();
+    let (mut bridged, mut doubted) = (0, 0);
+    for name in whole.disk.list("log").unwrap().iter().map(|name| format!("log/{name}")) {
+        for (at, byte) in whole.disk.read(&name).unwrap().unwrap().into_iter().enumerate() {
+            let machine = whole.copy();
+            let (_, log) = Log::inspect(Arc::new(machine.disk.clone())).unwrap();
+            let file = machine.disk.open(&name).unwrap();
+            file.write_at(at as u64, &[byte ^ 1]).and_then(|()| file.sync()).unwrap();
+            let hits_live_entry = log.read(21, 30, u64::MAX).is_err();
+            let (contents, finding) = machine.contents(1);
+            machine.disk.lose_power();
+            assert_eq!(
+                machine.contents(2),
+                (contents.clone(), Finding::Witnessed),
+                "{name} at {at}"
+            );
+            if finding == Finding::Witnessed {
+                assert!(!hits_live_entry && contents.base <= 20, "{name} at {at}");
+                assert_eq!(contents.entries.last().unwrap().index, 30);
+                bridged += 1;
+            } else {
+                assert!(name.as_str() >= "log/000000000004.seg", "{name} at {at}");
+                doubted += 1;
+            }
+        }
+    }
+    assert!(bridged > doubted && doubted > 0);
+}
+
+#[test]
+fn segments_after_damage_are_kept_until_the_replica_has_rejoined_and_trims() {
+    let machine = with_checkpoint();
+    machine.disk.remove("checkpoint/manifest").unwrap();
+    let last = machine.disk.read("log/000000000006.seg").unwrap();
+    machine.disk.open("log/000000000002.seg").unwrap().write_at(200, &[0xff; 2]).unwrap();
+    let is_kept = || {
+        let names = machine.disk.list("log").unwrap();
+        names.iter().any(|name| machine.disk.read(&format!("log/{name}")).unwrap() == last)
+    };
+    assert_eq!(machine.contents(1).1, Finding::Damaged);
+    let (mut log, found) = machine.open(2).unwrap();
+    for doubt in [Doubt::Lost, Doubt::None] {
+        assert!(is_kept());
+        let state = HardState { doubt, ..found.state.clone() };
+        let write = [Write { trim: Some(found.base.clone().into()), state, ..Write::default() }];
+        (0..10).for_each(|_| log.write(&write).unwrap());
+    }
+    assert!(!is_kept());
 }
 
 #[test]

@@ -34,6 +34,11 @@ impl Board {
         };
     }
 
+    /// The most that each thing may take which is kept only for peers that lag.
+    pub fn spare_bytes(&self) -> u64 {
+        self.lock().spare_bytes.unwrap_or(u64::MAX)
+    }
+
     pub fn time(&self, stage: &'static str, took: Duration) {
         self.lock().timings.entry(stage).or_default().add(took);
     }
@@ -66,7 +71,6 @@ pub(crate) struct Facts {
     pub archive_has_gap: bool,
     /// Whether it lacks blocks without which this disk must not count as whole.
     pub archive_is_owed: bool,
-    /// The most that each thing may take which is kept only for peers that lag.
     pub spare_bytes: Option<u64>,
 
     // From the checkpointer.

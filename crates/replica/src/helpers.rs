@@ -29,6 +29,7 @@ impl Logic for LogWriter {
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
         if let Some(number) = self.writes.last().map(|write| write.number) {
             let started = world.elapsed();
+            self.log.limit_slack(self.board.spare_bytes());
             self.log.write(&self.writes)?;
             world.send(ToOrderer::Written(number));
             self.writes.clear();

@@ -273,6 +273,7 @@ impl Logic for Orderer {
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
         let now = self.timekeeper.tick(self.consensus.committed_position(), world);
         self.admit(now);
+        self.consensus.set_spare_bytes(self.board.spare_bytes());
         self.consensus.tick(now);
         let effects: Vec<_> = std::iter::from_fn(|| self.consensus.poll()).collect();
         for effect in &effects {
