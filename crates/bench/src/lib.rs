@@ -62,6 +62,10 @@ pub struct BenchArgs {
     /// Pass an argument to every gateway.
     #[arg(long, value_name = "ARG", help_heading = LOCAL, conflicts_with = "cluster")]
     pub gateway_arg: Vec<String>,
+    /// The binary that the scenario's `upgrade` moves to [default: this one, which holds its
+    /// newest rules back until then].
+    #[arg(long, value_name = "FILE", help_heading = LOCAL, conflicts_with = "cluster")]
+    pub next_binary: Option<PathBuf>,
     /// Put the cluster's data and logs in this new folder, and leave them there.
     #[arg(long, value_name = "DIR", help_heading = LOCAL, conflicts_with = "cluster")]
     pub keep: Option<PathBuf>,

@@ -185,8 +185,12 @@ impl LocalCluster {
 
     /// Asks a node to stop as a service manager would, and waits until it has.
     pub fn stop(&mut self, node: NodeName) -> Result<()> {
-        let mut process = self.processes.remove(&node).context("it is not running")?;
-        process.terminate().with_context(|| format!("{node} did not stop cleanly"))
+        self.take(node)?.terminate()
+    }
+
+    /// Gives a node's process to the caller, to end it.
+    pub fn take(&mut self, node: NodeName) -> Result<Process> {
+        self.processes.remove(&node).with_context(|| format!("{node} is not running"))
     }
 
     /// Starts nodes from another binary from now on.

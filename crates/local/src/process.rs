@@ -54,7 +54,7 @@ impl Process {
     }
 
     /// Sends SIGTERM, and waits until it has ended well.
-    pub(crate) fn terminate(&mut self) -> Result<()> {
+    pub fn terminate(&mut self) -> Result<()> {
         self.signal(Signal::TERM)?;
         let deadline = Instant::now() + STOP_PATIENCE;
         while self.child.try_wait()?.is_none() {

@@ -2,6 +2,7 @@
 
 use super::Mail;
 use super::replicas::Replicas;
+use super::upgrade::Builds;
 use crate::desk::wall_clock;
 use crate::measure::FaultReport;
 use crate::scenario::{Action, Fault, Scenario, Target};
@@ -54,6 +55,7 @@ pub struct Saboteur {
     pub linker: Linker,
     pub replicas: Replicas,
     pub mail: Sender<Mail>,
+    pub builds: Arc<Builds>,
 }
 
 struct Run {
@@ -63,6 +65,8 @@ struct Run {
     /// Every fault is repaired by now.
     end: Instant,
     ledger: Mutex<Ledger>,
+    /// An operator does one thing at a time, in order.
+    operator: tokio::sync::Mutex<()>,
 }
 
 impl Saboteur {
@@ -74,8 +78,8 @@ impl Saboteur {
         replicas_too: bool,
     ) -> JoinSet<Result<Option<FaultReport>>> {
         let end = zero + Duration::from_secs_f64(scenario.duration_s());
-        let run =
-            Arc::new(Run { with: self, seed: scenario.seed, zero, end, ledger: Mutex::default() });
+        let (ledger, operator) = Default::default();
+        let run = Arc::new(Run { with: self, seed: scenario.seed, zero, end, ledger, operator });
         let faults = scenario.faults.iter().copied().enumerate();
         let faults = faults.filter(|(_, fault)| replicas_too || fault.target == Target::Makers);
         let cause = |(index, fault)| {
@@ -89,6 +93,9 @@ impl Saboteur {
 impl Run {
     async fn cause(&self, index: usize, fault: Fault) -> Result<Option<FaultReport>> {
         sleep_until(self.zero + Duration::from_secs_f64(fault.at_s)).await;
+        if fault.action.is_operation() {
+            return self.operate(fault.action).await.map(Some);
+        }
         if fault.target == Target::Makers && !fault.mid_settle {
             return Ok(None);
         }
@@ -122,6 +129,15 @@ impl Run {
             self.repair(fault.action, id)?;
         }
         Ok(Some(report))
+    }
+
+    async fn operate(&self, action: Action) -> Result<FaultReport> {
+        let _turn = self.operator.lock().await;
+        let at_s = self.zero.elapsed().as_secs_f64();
+        self.with.operate(action).await?;
+        ensure!(Instant::now() < self.end, "it outlasted the load");
+        let replicas = self.with.config.replicas.iter().map(|replica| replica.id).collect();
+        Ok(FaultReport { at_s, action, replicas })
     }
 
     async fn strike_gateway(&self, index: usize, action: Action, until: Instant) -> Result<()> {
@@ -187,6 +203,9 @@ impl Run {
             Action::Wipe => self.locally(|cluster| cluster.wipe(id)),
             Action::Stall => self.control(id, node_wire::Fault::Stall { for_ms }).await,
             Action::Partition => self.control(id, node_wire::Fault::Isolate { for_ms }).await,
+            Action::Upgrade | Action::RollBack | Action::Activate => {
+                unreachable!("it has no target")
+            }
         }
     }
 
@@ -210,7 +229,7 @@ impl Run {
         match action {
             Action::Kill | Action::Wipe => self.locally(|cluster| cluster.restart(node)),
             Action::Pause => self.locally(|cluster| cluster.resume(node)),
-            Action::Stall | Action::Partition => Ok(()),
+            _ => Ok(()),
         }
     }
 

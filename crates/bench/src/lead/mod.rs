@@ -9,6 +9,7 @@ mod guest;
 mod replicas;
 mod setup;
 mod timed;
+mod upgrade;
 mod usage;
 mod venue;
 
@@ -60,6 +61,7 @@ struct Lead<'a> {
     mailbox: (Sender<Mail>, Receiver<Mail>),
     loaders: Loaders,
     local: Option<Arc<Mutex<LocalCluster>>>,
+    builds: Arc<upgrade::Builds>,
     guest: Option<Guest>,
     crew: Crew,
     venue: Venue<'a>,
@@ -103,10 +105,11 @@ fn measure(args: &BenchArgs, workload: &Workload) -> Result<Report> {
     let mail = mailbox.0.clone();
     runtime.spawn(async move { interrupted().await.map(|()| mail.send(Mail::Interrupted).ok()) });
 
+    let builds = Arc::new(upgrade::Builds::new(args.next_binary.clone())?);
     let (config, local) = match &args.cluster {
         Some(file) => (ClusterConfig::load(file)?, None),
         None => {
-            let cluster = start_cluster(args, workload)?;
+            let cluster = start_cluster(args, workload, &builds.old)?;
             (cluster.config().clone(), Some(Arc::new(Mutex::new(cluster))))
         }
     };
@@ -130,6 +133,7 @@ fn measure(args: &BenchArgs, workload: &Workload) -> Result<Report> {
         runtime: &runtime,
         mailbox,
         local,
+        builds,
         guest: None,
         began,
         inspected: began,
@@ -161,15 +165,21 @@ fn measure(args: &BenchArgs, workload: &Workload) -> Result<Report> {
     ))
 }
 
-fn start_cluster(args: &BenchArgs, workload: &Workload) -> Result<LocalCluster> {
+fn start_cluster(
+    args: &BenchArgs,
+    workload: &Workload,
+    old: &upgrade::Build,
+) -> Result<LocalCluster> {
     if let Some(dir) = &args.keep {
         let unused = dir.read_dir().map_or(true, |mut entries| entries.next().is_none());
         ensure!(unused, "--keep needs a new or empty folder, and {} is neither", dir.display());
     }
+    let upgrades = workload.scenario.faults.iter().any(|fault| fault.action.is_operation());
+    let held_back = if upgrades { &old.replica_args[..] } else { &[] };
     let options = Options {
         dir: args.keep.clone(),
         gateways: args.gateway_count(&workload.scenario),
-        replica_args: args.replica_arg.clone(),
+        replica_args: [held_back, &args.replica_arg].concat(),
         gateway_args: args.gateway_arg.clone(),
         ..Options::new(std::env::current_exe()?)
     };

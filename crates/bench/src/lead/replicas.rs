@@ -173,6 +173,12 @@ impl Seen {
         for &(boundary, hash) in status.hashes.iter().filter(|h| !self.status.hashes.contains(h)) {
             let _ = mail.send(Mail::Saw(Record::Hash { node: status.id, boundary, hash }));
         }
+        // Until it has hashed a boundary, a replica may not know how the log began.
+        let rules = |it: &ReplicaStatus| it.hashes.last().map(|_| (it.rules_since, it.pulse.rules));
+        if let Some((since, rules)) = rules(&status).filter(|now| Some(*now) != rules(&self.status))
+        {
+            let _ = mail.send(Mail::Saw(Record::Rules { since, rules }));
+        }
         self.last_hash = status.hashes.last().map(|(boundary, _)| *boundary);
         for block in &status.slow_blocks {
             self.slow_blocks.entry(block.boundary).or_insert(*block);

@@ -38,6 +38,7 @@ impl Lead<'_> {
             linker: self.linker.clone(),
             replicas: self.replicas.clone(),
             mail: self.mailbox.0.clone(),
+            builds: self.builds.clone(),
         };
         let faults = saboteur.start(scenario, zero.into(), replica_faults);
         self.wait_up_to(Duration::MAX, |_| Instant::now() >= zero)?;

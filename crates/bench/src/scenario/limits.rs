@@ -82,6 +82,11 @@ fn check_calls(scenario: &Scenario, phase: &Phase) -> Result<()> {
 fn check_fault(scenario: &Scenario, fault: &Fault) -> Result<()> {
     within("at_s", fault.at_s, 0.0..=scenario.duration_s())?;
     within("for_s", fault.for_s, 0.0..=DURATION_MAX_S)?;
+    let Fault { at_s, action, .. } = *fault;
+    ensure!(
+        !action.is_operation() || *fault == Fault { at_s, action, ..Fault::default() },
+        "an upgrade, a rollback or an activation takes only `at_s`"
+    );
     match fault.target {
         Target::Leader => ensure!(fault.count == 1, "there is one leader, so `count` must be 1"),
         Target::Follower => within("count", fault.count, 1..=FOLLOWERS_MAX)?,

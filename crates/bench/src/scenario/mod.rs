@@ -230,6 +230,16 @@ pub enum Action {
     Pause,
     Stall,
     Partition,
+    Upgrade,
+    RollBack,
+    Activate,
+}
+
+impl Action {
+    /// Whether it is an operator's work on the whole cluster, and not a failure of a target.
+    pub fn is_operation(self) -> bool {
+        matches!(self, Self::Upgrade | Self::RollBack | Self::Activate)
+    }
 }
 
 /// What fails.
