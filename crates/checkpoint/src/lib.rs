@@ -16,11 +16,13 @@ mod snapshot;
 mod store;
 mod table;
 mod transfer;
+mod uncommitted;
 
 pub use manifest::{FileName, Manifest, Stamp};
 pub use snapshot::{RecordHash, Snapshot};
 pub use store::{Adoption, Store, Tuning};
 pub use transfer::{Download, Progress, Reply, Request, Transfer, answer};
+pub use uncommitted::stamps_after;
 
 /// The folder of the data folder that holds every file of this crate.
 pub const FOLDER: &str = "checkpoint";
@@ -40,6 +42,9 @@ pub enum Error {
     /// An intact file was written by a build with another format.
     #[error("the checkpoint has format version {0}, but this build reads {FORMAT_VERSION}")]
     Version(u32),
+    /// An intact file holds something that this build does not know.
+    #[error("{0} is intact, but this build cannot decode it; run a newer build")]
+    Unknown(String),
 }
 
 /// The result of this crate's operations.

@@ -109,7 +109,7 @@ pub(crate) fn unseal<T: DeserializeOwned>(bytes: &[u8], path: &str) -> Result<T>
     }
     let (version, value) = body.split_first_chunk().ok_or_else(damaged)?;
     match u32::from_le_bytes(*version) {
-        FORMAT_VERSION => codec::decode(value).map_err(|_| damaged()),
+        FORMAT_VERSION => codec::decode(value).map_err(|_| Error::Unknown(path.into())),
         other => Err(Error::Version(other)),
     }
 }

@@ -24,7 +24,7 @@ pub(crate) fn last_unbroken(disk: &dyn Disk) -> io::Result<Option<(u64, usize)>>
         };
         let mut end = SEGMENT_HEAD_BYTES;
         for (at, _) in format::batch_heads(&bytes, head.salt) {
-            let Some(batch) = Batch::decode(&bytes, at, &head) else { continue };
+            let Some(batch) = Batch::decode(&bytes, at, &head)? else { continue };
             if at != end || due != Some(batch.number) {
                 start = Some((number, at));
             }

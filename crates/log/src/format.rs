@@ -12,7 +12,7 @@
 use crate::{HardState, LogEntry, Position, version_1};
 use kestrel_types::{NodeId, codec};
 use serde::{Deserialize, Serialize};
-use std::borrow::Cow;
+use std::{borrow::Cow, io};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The version of this format, and of the entries in it.
@@ -87,19 +87,32 @@ impl Record<'_> {
     }
 
     /// The record at the start of `bytes` and its size, if it is whole.
-    pub fn decode(bytes: &[u8], salt: u64, version: u64) -> Option<(Record<'static>, usize)> {
-        let (length, rest) = bytes.split_first_chunk()?;
-        let (checksum, rest) = rest.split_first_chunk()?;
-        let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
-        if xxh3_64_with_seed(body, salt) != u64::from_le_bytes(*checksum) {
-            return None;
-        }
+    ///
+    /// One that passes its checksum is as it was written. If it cannot be decoded, a newer build
+    /// wrote it, and taking it for damage would drop it with everything after it.
+    pub fn decode(
+        bytes: &[u8],
+        salt: u64,
+        version: u64,
+    ) -> io::Result<Option<(Record<'static>, usize)>> {
+        let Some(body) = Self::checked_body(bytes, salt) else { return Ok(None) };
         let record = match version {
             1 => codec::decode::<version_1::Record>(body).map(Record::from),
             _ => codec::decode(body),
         };
-        let record = record.ok().filter(Record::is_possible)?;
-        Some((record, RECORD_HEAD_BYTES + body.len()))
+        let record = record.map_err(|_| {
+            let why =
+                "the log has an intact record that this build cannot decode; run a newer build";
+            io::Error::new(io::ErrorKind::Unsupported, why)
+        })?;
+        Ok(record.is_possible().then_some((record, RECORD_HEAD_BYTES + body.len())))
+    }
+
+    fn checked_body(bytes: &[u8], salt: u64) -> Option<&[u8]> {
+        let (length, rest) = bytes.split_first_chunk()?;
+        let (checksum, rest) = rest.split_first_chunk()?;
+        let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
+        (xxh3_64_with_seed(body, salt) == u64::from_le_bytes(*checksum)).then_some(body)
     }
 
     fn is_possible(&self) -> bool {
@@ -127,18 +140,24 @@ pub(crate) struct Batch {
 
 impl Batch {
     /// The batch at offset `at`, if all of it is valid.
-    pub fn decode(segment: &[u8], at: usize, head: &SegmentHead) -> Option<Self> {
+    pub fn decode(segment: &[u8], at: usize, head: &SegmentHead) -> io::Result<Option<Self>> {
         let SegmentHead { salt, version, .. } = *head;
-        let [_, number, length] = open_words(segment.get(at..)?, salt)?;
-        let mut at = at + BATCH_HEAD_BYTES;
-        let end = at.checked_add(usize::try_from(length).ok()?)?;
-        let mut records = Vec::new();
+        let Some((number, end)) = Self::number_and_end(segment, at, salt) else { return Ok(None) };
+        let (mut at, mut records) = (at + BATCH_HEAD_BYTES, Vec::new());
         while at < end {
-            let (record, size) = Record::decode(segment.get(at..end)?, salt, version)?;
+            let Some((record, size)) = Record::decode(&segment[at..end], salt, version)? else {
+                return Ok(None);
+            };
             records.push((record, at..at + size));
             at += size;
         }
-        (number < NUMBER_MAX).then_some(Self { number, records, end })
+        Ok(Some(Self { number, records, end }))
+    }
+
+    fn number_and_end(segment: &[u8], at: usize, salt: u64) -> Option<(u64, usize)> {
+        let [_, number, length] = open_words(segment.get(at..)?, salt)?;
+        let end = (at + BATCH_HEAD_BYTES).checked_add(usize::try_from(length).ok()?)?;
+        (number < NUMBER_MAX && end <= segment.len()).then_some((number, end))
     }
 }
 
@@ -151,4 +170,31 @@ pub(crate) fn holds_batch_after(bytes: &[u8], salt: u64, number: u64) -> bool {
 pub(crate) fn batch_heads(bytes: &[u8], salt: u64) -> Vec<(usize, u64)> {
     let head = |at| open_words(&bytes[at..], salt).map(|[_, number, _]| (at, number));
     memchr::memmem::find_iter(bytes, &salt.to_le_bytes()).filter_map(head).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Log, Options, Witness, segments};
+    use kestrel_disk::{Disk, SimDisk};
+    use std::sync::Arc;
+
+    #[test]
+    fn a_newer_builds_record_stops_the_log_from_opening_and_is_left_alone() {
+        let (node, salt, unknown) = (NodeId(1), 7, [100, 1, 2, 3]);
+        let mut batch = vec![0; BATCH_HEAD_BYTES];
+        batch.extend((unknown.len() as u32).to_le_bytes());
+        batch.extend(xxh3_64_with_seed(&unknown, salt).to_le_bytes());
+        batch.extend(unknown);
+        seal_batch(&mut batch, salt, 1);
+        let bytes =
+            [SegmentHead { version: VERSION, node, number: 1, salt }.encode(), batch].concat();
+        let disk = Arc::new(SimDisk::new(0));
+        disk.replace(&segments::name(1), &bytes).unwrap();
+
+        let witness = Witness::on(Arc::new(SimDisk::new(0)));
+        let error = Log::open(disk.clone(), witness, Options::new(node, 1)).map(drop).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::Unsupported, "{error}");
+        assert_eq!(disk.read(&segments::name(1)).unwrap(), Some(bytes));
+    }
 }

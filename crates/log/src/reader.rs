@@ -72,7 +72,7 @@ impl LogReader {
             let Some(place) = self.places.read().get(index).cloned() else { break };
             bytes.resize(place.bytes.len(), 0);
             place.file.read_at(place.bytes.start as u64, &mut bytes)?;
-            match Record::decode(&bytes, place.salt, place.version) {
+            match Record::decode(&bytes, place.salt, place.version)? {
                 Some((Record::Entry(entry), _)) if entry.index == index => {
                     size += entry.size();
                     entries.push(entry.into_owned());

@@ -164,7 +164,7 @@ impl Replay {
         check_readable(&name, &head, node)?;
         let mut segment = Segment { number, salt: head.salt, file: disk.open(&name)?, highest: 0 };
         let (mut last_at, mut at) = (0, start);
-        while let Some(batch) = Batch::decode(&bytes, at, &head) {
+        while let Some(batch) = Batch::decode(&bytes, at, &head)? {
             if self.last_batch.is_some_and(|last| batch.number != last + 1) {
                 return Ok(None);
             }

@@ -6,6 +6,7 @@
 //! [`Machine::apply`] therefore gets the same results as any other schedule.
 
 mod backlog;
+mod fingerprint;
 mod keeper;
 mod keys;
 mod machine;
@@ -19,6 +20,7 @@ mod sessions;
 mod streams;
 mod views;
 
+pub use fingerprint::{fingerprint, released_fingerprint};
 pub use keeper::{BoundaryJob, Sealed, record_hash};
 pub use kestrel_slow_lane::{DryRun, Plan, Stopwatch};
 pub use machine::{Machine, Trial};

@@ -104,6 +104,7 @@ impl ReplicaArgs {
         let disk: Arc<dyn Disk> = Arc::new(RealDisk::new(&self.data)?);
         let config = self.config(cluster);
         kestrel_replica::make_room(&disk, &config)?;
+        kestrel_replica::admit_build(disk.clone(), build_name(), load_threads())?;
         let options = kestrel_log::Options::new(self.id, rand::random());
         let log = Log::open(disk.clone(), Witness::for_folder(&self.data)?, options)?;
         Ok(kestrel_replica::open(config, disk, log, now())?)

@@ -31,6 +31,7 @@ mod executor;
 mod helpers;
 mod librarian;
 mod monitor;
+mod new_build;
 mod orderer;
 mod peer;
 mod planner;
@@ -43,6 +44,7 @@ mod wrong;
 pub use backup::copy_state;
 pub use config::Config;
 pub use kestrel_consensus::Now;
+pub use new_build::{RULES_FILE, admit_build, check_rules_unchanged};
 pub use peer::PeerMessage;
 pub use room::make_room;
 pub use stage::{Input, Kind, LinkId, Stage, StageId, Wake, World};
@@ -69,6 +71,12 @@ pub enum Error {
     /// An entry that this build cannot execute.
     #[error(transparent)]
     Unsupported(#[from] kestrel_types::Unsupported),
+    /// The same rules give other results than they did.
+    #[error(
+        "this build would rewrite history: {0}. Go back to the last build; a change of behaviour \
+         needs a new version of the rules"
+    )]
+    ChangedRules(String),
 }
 
 /// The result of a stage's step.

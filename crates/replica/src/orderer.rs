@@ -206,19 +206,18 @@ impl Orderer {
     }
 }
 
-/// Fails if any of these positions or entries has rules newer than `newest`.
+/// The newest rules in these positions and entries, unless they are beyond `newest`.
 pub(crate) fn check_rules<'a>(
     positions: impl IntoIterator<Item = &'a Position>,
     entries: &[LogEntry],
     newest: Rules,
-) -> Result<()> {
+) -> Result<Rules> {
     let activated = entries.iter().filter_map(|entry| match entry.body {
         kestrel_log::Body::Venue(Entry::Activate(rules)) => Some(rules),
         _ => None,
     });
     let rules = positions.into_iter().map(|it| it.cursor.rules).chain(activated).max();
-    rules.unwrap_or_default().check_up_to(newest)?;
-    Ok(())
+    Ok(rules.unwrap_or_default().check_up_to(newest)?)
 }
 
 impl Logic for Orderer {

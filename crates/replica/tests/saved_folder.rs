@@ -5,23 +5,14 @@
 //! `save.sh`. Never change a released one to make this pass: give the format a new version, and save
 //! a new folder beside it.
 
+mod saved;
+
 use kestrel_archive::Archive;
-use kestrel_disk::{Disk, RealDisk, SimDisk};
+use kestrel_disk::SimDisk;
 use kestrel_log::{Body, Log};
 use kestrel_machine::Machine;
 use kestrel_types::*;
 use std::{collections::BTreeMap, fmt::Write, path::Path, sync::Arc};
-
-/// A copy in memory, since opening an archive may write to it.
-fn copy_of(folder: &Path) -> Arc<SimDisk> {
-    let (saved, copy) = (RealDisk::new(folder).unwrap(), SimDisk::new(0));
-    for part in ["archive", "checkpoint", "log"] {
-        for name in saved.list(part).unwrap().iter().map(|name| format!("{part}/{name}")) {
-            copy.replace(&name, &saved.read(&name).unwrap().unwrap()).unwrap();
-        }
-    }
-    Arc::new(copy)
-}
 
 /// The hashes that its checkpoint and log lead to, and a count of its archive's items.
 fn contents(disk: Arc<SimDisk>) -> String {
@@ -84,7 +75,7 @@ fn replay(disk: Arc<SimDisk>) -> String {
 fn check(name: &str, read: impl Fn(Arc<SimDisk>) -> String) {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/saved").join(name);
     let expected = std::fs::read_to_string(folder.join("contents.txt")).unwrap_or_default();
-    let found = read(copy_of(&folder));
+    let found = read(saved::copy_of(&format!("tests/saved/{name}")));
     assert!(found == expected, "{name}/contents.txt differs from what was found:\n{found}");
 }
 

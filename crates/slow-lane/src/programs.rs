@@ -34,7 +34,7 @@ impl Wasm {
     }
 
     fn compiled(&self, rules: Rules) -> &OnceLock<Code> {
-        &self.compiled[(rules.0 - Rules::FIRST.0) as usize]
+        &self.compiled[rules.place()]
     }
 }
 

@@ -21,6 +21,11 @@ impl Rules {
         (Self::FIRST.0..=Self::NEWEST.0).map(Self)
     }
 
+    /// Their place among [`Rules::supported`].
+    pub fn place(self) -> usize {
+        (self.0 - Self::FIRST.0) as usize
+    }
+
     /// These rules, if this build can execute them.
     pub fn check(self) -> Result<Self, Unsupported> {
         self.check_up_to(Self::NEWEST)

@@ -12,6 +12,7 @@ mod feeds;
 mod forgetting;
 mod operations;
 mod orders;
+mod released;
 mod rights;
 mod traffic;
 mod upgrades;

@@ -21,7 +21,8 @@ pub type Tally = BTreeMap<String, u64>;
 
 /// Gives the first difference.
 pub fn run(steps: &[Step], seed: u64) -> Result<Tally, String> {
-    let mut all = Comparison::new(seed);
+    let activates = steps.iter().any(|step| matches!(step, Step::Activate));
+    let mut all = Comparison::new(seed, if activates { Rules::FIRST } else { Rules::NEWEST });
     let run = || steps.iter().try_for_each(|step| all.step(step));
     catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| Err("a panic".into()))?;
     Ok(all.tally)
@@ -75,23 +76,27 @@ struct Comparison {
     random: ChaCha8Rng,
     last_call: Option<(AccountId, Call)>,
     queued_in: BTreeMap<CallId, BlockNumber>,
+    activates: bool,
     tally: Tally,
 }
 
 impl Comparison {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, rules: Rules) -> Self {
         let mut all = Self {
-            model: Model::new(&script::genesis()),
+            model: Model::under(rules, &script::genesis()),
             plain: Machine::new(),
             busy: Machine::new(),
             lagging: Machine::new(),
             random: ChaCha8Rng::seed_from_u64(seed),
             last_call: None,
             queued_in: BTreeMap::new(),
+            activates: false,
             tally: Tally::new(),
         };
         all.apply(&Entry::Genesis(script::genesis()));
-        all.apply(&Entry::Activate(Rules::NEWEST));
+        if rules > Rules::FIRST {
+            all.apply(&Entry::Activate(rules));
+        }
         all
     }
 
@@ -108,6 +113,10 @@ impl Comparison {
                 }
                 self.model.request(request);
                 self.apply(&Entry::Requests([request].into_iter().collect()));
+                Ok(())
+            }
+            Step::Activate => {
+                self.activates = true;
                 Ok(())
             }
             Step::Close { after_ms, calls } => {
@@ -161,6 +170,15 @@ impl Comparison {
             }
             1 => std::mem::swap(&mut self.busy, &mut self.lagging),
             _ => {}
+        }
+        if std::mem::take(&mut self.activates) {
+            let plan = self.busy.plan();
+            while plan.step() {}
+            self.model.activate(Rules::NEWEST);
+            self.apply(&Entry::Activate(Rules::NEWEST));
+            if self.model.calls_ready() > 0 {
+                *self.tally.entry("CallsAcrossActivation".into()).or_default() += 1;
+            }
         }
         Ok(())
     }

@@ -7,8 +7,10 @@ mod compare;
 mod generate;
 mod limits;
 mod script;
+mod workload;
 
 use generate::Mix;
+use script::Step;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Mutex;
@@ -23,6 +25,10 @@ fn seeds(default: Range<u64>) -> Range<u64> {
 /// Runs seeds on all cores. Agreeing proves little unless the rare cases came up, so each name in
 /// `must_see` has to be among what happened.
 fn agree(mix: Mix, default: Range<u64>, must_see: &str) {
+    agree_on(|seed| generate::history(seed, mix), default, must_see);
+}
+
+fn agree_on(history: impl Fn(u64) -> Vec<Step> + Sync, default: Range<u64>, must_see: &str) {
     let seeds = seeds(default);
     let (next, seen) = (AtomicU64::new(seeds.start), Mutex::new(BTreeMap::<String, u64>::new()));
     let work = || {
@@ -31,7 +37,7 @@ fn agree(mix: Mix, default: Range<u64>, must_see: &str) {
             if seed >= seeds.end {
                 return;
             }
-            let script = generate::history(seed, mix);
+            let script = history(seed);
             match compare::run(&script, seed) {
                 Ok(names) => names.into_iter().for_each(|(name, count)| {
                     *seen.lock().unwrap().entry(name).or_default() += count;
@@ -85,4 +91,14 @@ fn everything_at_once() {
 #[test]
 fn deep_books() {
     agree(Mix { size: 15, admin: 0, extreme: 0, calls: 2 }, 0..6, "CallTraded Liquidated");
+}
+
+#[test]
+fn the_first_rules_and_then_an_activation() {
+    let history = |seed| {
+        let mut steps = generate::history(seed, Mix { size: 1, admin: 4, extreme: 2, calls: 10 });
+        steps.insert(steps.len() * (1 + seed as usize % 3) / 4, Step::Activate);
+        steps
+    };
+    agree_on(history, 0..60, "Committed Slipped Funding Moved CallsAcrossActivation");
 }

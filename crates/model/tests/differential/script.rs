@@ -14,6 +14,8 @@ pub enum Step {
         after_ms: i64,
         calls: u32,
     },
+    /// The history began under the first rules, and the newest follow the next seal.
+    Activate,
 }
 
 pub fn key(number: u8) -> PublicKey {

@@ -13,7 +13,7 @@ use crate::{
 };
 use kestrel_checkpoint::{Error, Reply, Stamp, Store};
 use kestrel_disk::Disk;
-use kestrel_log::{BadPosition, Position};
+use kestrel_log::Position;
 use kestrel_machine::Sealed;
 use kestrel_types::Boundary;
 use recovery::Recovering;
@@ -47,10 +47,8 @@ pub(crate) fn position_at(stamp: &Stamp) -> Result<Position> {
     if stamp.boundary.0 == 0 {
         return Ok(Position::default());
     }
-    Position::decode(&stamp.position).map_err(|error| match error {
-        BadPosition::Malformed(_) => Error::Damaged(error.to_string()).into(),
-        BadPosition::Version(_) => std::io::Error::other(error).into(),
-    })
+    // The stamp has passed its checksum, so this is no damage.
+    Ok(Position::decode(&stamp.position).map_err(std::io::Error::other)?)
 }
 
 /// Opens the store, or starts an empty one in place of one that is damaged.

@@ -1,0 +1,98 @@
+//! A cluster that the first release ran and was killed on. `saved-cluster/kill.sh` made it.
+
+use crate::traffic::kestrel;
+use crate::user::{PATIENCE, until};
+use kestrel_client::{Client, ClientError};
+use kestrel_local::{LocalCluster, Options};
+use kestrel_log::Witness;
+use kestrel_net::{KeyFile, NodeName};
+use kestrel_types::{client_wire::Refusal, *};
+use std::{path::Path, process::Command};
+
+const SAVED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved-cluster/1");
+const LENDER: AccountId = AccountId(13);
+
+fn copy(from: &str, to: &Path) {
+    let from = format!("{SAVED}/{from}");
+    assert!(Command::new("cp").args(["-rT", &from]).arg(to).status().unwrap().success());
+}
+
+fn saved_hashes(id: u64) -> String {
+    std::fs::read_to_string(format!("{SAVED}/hashes-{id}.txt")).unwrap()
+}
+
+/// Founds a cluster on free ports with the saved keys, stops it, and gives it the saved data.
+async fn stopped_cluster(dir: &Path) -> LocalCluster {
+    copy("keys", &dir.join("keys"));
+    let options = Options { dir: Some(dir.into()), ..Options::new(env!("CARGO_BIN_EXE_kestrel")) };
+    let mut cluster = LocalCluster::start(options).unwrap();
+    cluster.leader().await.unwrap();
+    for id in (1..=5).map(NodeId) {
+        cluster.kill(NodeName::Replica(id));
+        let data = cluster.data_dir(id);
+        Witness::for_folder(&data).unwrap().forget().unwrap();
+        let identity = std::fs::read(data.join("identity.json")).unwrap();
+        std::fs::remove_dir_all(&data).unwrap();
+        copy(&format!("replica-{id}"), &data);
+        std::fs::write(data.join("identity.json"), identity).unwrap();
+    }
+    cluster
+}
+
+async fn cash(client: &Client) -> Atoms {
+    let Reply::Program(info) = client.query(Query::Program(LENDER)).await.unwrap().1 else {
+        panic!()
+    };
+    info.cash
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_killed_cluster_of_the_first_release_opens_whole_and_activates_the_newest_rules() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = stopped_cluster(dir.path()).await;
+    for id in 1..=5 {
+        let data = cluster.data_dir(NodeId(id));
+        assert_eq!(kestrel(&["verify", data.to_str().unwrap()]).await.unwrap(), saved_hashes(id));
+        cluster.restart(NodeName::Replica(NodeId(id))).unwrap();
+    }
+    (1..=2).for_each(|id| cluster.restart(NodeName::Gateway(id)).unwrap());
+    let file = cluster.config().path();
+    let run = async |line: &str| {
+        let cluster = ["--cluster", file.to_str().unwrap()];
+        kestrel(&line.split(' ').chain(cluster).collect::<Vec<_>>()).await.unwrap()
+    };
+    run("cluster wait --at-most 120").await;
+    // Replica 4 has the oldest checkpoint, and so the longest list.
+    for (boundary, hash) in cluster.statuses().await.iter().flat_map(|it| &it.hashes) {
+        let line = format!("boundary {boundary} {:032x}", hash.0);
+        assert!(boundary.0 > 10 || saved_hashes(4).contains(&line), "{line}");
+    }
+
+    let key = KeyFile::load(&cluster.config().account_key(AccountId(1))).unwrap();
+    let client = Client::connect(cluster.config(), Some(&key)).await.unwrap();
+    let supplied = |calls: i128| Atoms(calls * 100_000_000);
+    until("the queued calls", async || (cash(&client).await == supplied(3)).then_some(())).await;
+    assert!(run("status").await.contains("rules 2 are waiting for `kestrel cluster activate`"));
+    let funds = Funds::Withdraw(Atoms(1));
+    let withdrawal = Op::Move(Movement { reference: "a".parse().unwrap(), funds }.into());
+    let refused = ClientError::Refused(Refusal::RulesNotActive);
+    assert_eq!(client.run(withdrawal.clone()).await.unwrap_err(), refused);
+
+    run("cluster activate").await;
+    client.run(withdrawal).await.unwrap();
+    run(r#"program call 13 --example lender --spend 100 {"supply":{"amount":100000000}}"#).await;
+    assert_eq!(cash(&client).await, supplied(4));
+    let after = client.query(Query::Venue).await.unwrap().0.id.number;
+    let agreed = cluster.wait_for("five hashes of a later boundary", PATIENCE, |statuses| {
+        let later = |it: &node_wire::ReplicaStatus| {
+            it.hashes.iter().find(|(boundary, _)| boundary.block() > after).copied()
+        };
+        statuses.iter().map(later).collect::<Option<Vec<_>>>().filter(|all| all.len() == 5)
+    });
+    let agreed = agreed.await.unwrap();
+    assert!(agreed.iter().all(|it| *it == agreed[0]), "{agreed:?}");
+    for id in (1..=5).map(NodeId) {
+        cluster.kill(NodeName::Replica(id));
+        Witness::for_folder(&cluster.data_dir(id)).unwrap().forget().unwrap();
+    }
+}

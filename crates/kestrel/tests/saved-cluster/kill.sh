@@ -1,0 +1,38 @@
+#!/usr/bin/env bash
+# Runs a venue in FOLDER/kestrel-data and kills all its nodes at once, with a checkpoint, a log tail
+# that pays funding, deployed programs, and three calls that still wait. FOLDER/hashes-N.txt then
+# gets what that build's `verify` makes of replica N.
+#
+# Folder `1` here is from the first release: those lists, each replica's archive, checkpoint and
+# log, and the keys of the operator, the oracle and account 1, which protect nothing.
+#
+# usage: kill.sh PATH_TO_KESTREL FOLDER
+set -eu
+binary=$(realpath "$1")
+kestrel() { "$binary" "$@"; }
+as() { kestrel "${@:2}" --key "kestrel-data/keys/account-$1.key"; }
+mkdir -p "$2" && cd "$2"
+
+"$binary" up --no-oracle >up.log 2>&1 &
+venue=$!
+trap 'kill $(jobs -p) 2>/dev/null || true' EXIT
+until [ -f kestrel-data/endpoints.json ]; do kill -0 "$venue" && sleep 0.1; done
+
+kestrel admin limits --price-age-ms 600000 --funding-interval-ms 1000
+as 1 order sell 1 BTC 65100
+as 2 order buy 1 BTC 65100
+as 3 order buy 1 BTC 65050
+as 1 program deploy --example lender '{"base_rate_ppm": 0, "slope_ppm": 0,
+    "collateral": null, "credit": {"accounts": [3]}, "credit_limit": 1000000000}'
+until ls kestrel-data/replica-{1..5}/checkpoint/manifest >/dev/null 2>&1; do sleep 0.1; done
+as 4 order sell 0.2 BTC 65050
+for account in 1 2 3; do
+    as "$account" program call 13 --example lender --spend 100 '{"supply": {"amount": 100000000}}' \
+        --timeout 2 >/dev/null 2>&1 &
+done
+until kestrel venue --json | grep -q '"queued_calls":3'; do sleep 0.02; done
+sleep 0.3
+# shellcheck disable=SC2046
+kill -9 $(pgrep -P "$venue") "$venue"
+sleep 1
+for id in {1..5}; do kestrel verify "kestrel-data/replica-$id" >"hashes-$id.txt"; done
