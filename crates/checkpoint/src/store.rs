@@ -70,7 +70,7 @@ impl Store {
         Ok(store)
     }
 
-    /// Throws a damaged or diverged checkpoint away, and starts from the empty state.
+    /// Throws a damaged checkpoint away, and starts from the empty state.
     pub fn discard(disk: Arc<dyn Disk>, tuning: Tuning) -> Result<Self> {
         disk.remove(MANIFEST)?;
         Self::open(disk, tuning)

@@ -27,7 +27,7 @@ pub trait Disk: Debug + Send + Sync {
     /// Opens a file for reading and writing, or fails with [`io::ErrorKind::NotFound`].
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
 
-    /// Atomically renames a file within its folder, in place of any of the new name.
+    /// Atomically renames a file, also into another folder, in place of any of the new name.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
     /// Removes a file, if it exists. Open handles can still read it.

@@ -44,9 +44,11 @@ impl Disk for RealDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        let to = self.root.join(to);
-        fs::rename(self.root.join(from), &to)?;
-        sync_parent(&to)
+        let (from, to) = (self.root.join(from), self.root.join(to));
+        make_folder(to.parent().unwrap_or(&self.root))?;
+        fs::rename(&from, &to)?;
+        sync_parent(&to)?;
+        if from.parent() == to.parent() { Ok(()) } else { sync_parent(&from) }
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

@@ -164,7 +164,7 @@ impl Device {
                 self.unsynced_names.push(((*name).to_owned(), before));
             }
         }
-        admitted.map(|()| self.sync_names(split(changes[0].0).0))
+        admitted.map(|()| changes.iter().for_each(|(name, _)| self.sync_names(split(name).0)))
     }
 
     fn sync_names(&mut self, folder: &str) {

@@ -63,6 +63,8 @@ pub(crate) struct Facts {
     pub queued_calls: u32,
     pub slow_blocks: VecDeque<SlowBlockCost>,
     pub hashes: Hashes,
+    /// The digest of all the blocks that led to each boundary, if they were executed here.
+    pub outputs: Hashes<BlockDigest>,
     pub archive: Blocks,
     pub archive_start: BlockId,
     /// Each block before this one is in the archive, or is left to peers to give.
@@ -86,6 +88,12 @@ pub(crate) struct Facts {
     /// Whether it has caught up since it last skipped blocks.
     pub level: bool,
     pub diverged: bool,
+    /// Whether peers have other hashes, of which none prevails.
+    pub disputed: bool,
+    /// A second replica has confirmed its state and its output up to this boundary.
+    pub agreed: Boundary,
+    /// Its archive stays on offer this far when its state goes back, as to an empty checkpoint.
+    pub offered_before: BlockId,
     pub peers: BTreeMap<NodeId, (Duration, Note)>,
 
     pub timings: BTreeMap<&'static str, Samples>,
@@ -95,7 +103,28 @@ pub(crate) struct Facts {
 impl Facts {
     /// Whether gateways may rely on its feed and its answers.
     pub fn serves(&self) -> bool {
-        self.executing && self.level && !self.diverged && self.role != ReplicaRole::Rejoining
+        self.has_sound_state() && self.level && self.role != ReplicaRole::Rejoining
+    }
+
+    /// Whether it executes, and has no reason to doubt its results.
+    pub fn has_sound_state(&self) -> bool {
+        self.executing && !self.diverged && !self.disputed
+    }
+
+    /// The first block that must not be given to a peer, since nobody has confirmed it.
+    pub fn unagreed_from(&self) -> BlockId {
+        last_block(self.agreed).next().max(self.offered_before)
+    }
+
+    /// Notes a state that was loaded or adopted, as only agreed ones are. What was computed beyond
+    /// it will be computed anew.
+    pub fn take_state(&mut self, boundary: Boundary, hash: StateHash) {
+        self.hashes.0.retain(|at, _| *at < boundary);
+        self.outputs.0.retain(|at, _| *at <= boundary);
+        if boundary.0 > 0 {
+            self.hashes.add(boundary, hash);
+        }
+        (self.offered_before, self.agreed) = (self.unagreed_from(), boundary);
     }
 
     /// The last fast block that both the state and the archive have, for rejoining.
@@ -128,10 +157,10 @@ impl Facts {
 
 /// One replica's hashes at recent boundaries.
 #[derive(Clone, Default)]
-pub(crate) struct Hashes(pub BTreeMap<Boundary, StateHash>);
+pub(crate) struct Hashes<T = StateHash>(pub BTreeMap<Boundary, T>);
 
-impl Hashes {
-    pub fn add(&mut self, boundary: Boundary, hash: StateHash) {
+impl<T> Hashes<T> {
+    pub fn add(&mut self, boundary: Boundary, hash: T) {
         if self.0.len() == BOUNDARIES_KEPT && !self.0.contains_key(&boundary) {
             self.0.pop_first();
         }

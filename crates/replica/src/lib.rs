@@ -90,9 +90,13 @@ pub fn open(
     now: Now,
 ) -> Result<Vec<Stage>> {
     let (config, board) = (Arc::new(config), Board::default());
-    let mut archive = room::open_archive(&disk, &config)?;
-    monitor::discard_if_diverged(&disk, &mut archive, &config)?;
+    monitor::set_aside_if_diverged(&*disk)?;
+    let archive = room::open_archive(&disk, &config)?;
     let checkpointer = checkpointer::Checkpointer::open(&config, &board, disk.clone())?;
+    if checkpointer.position()?.index == 0 {
+        // Nothing says any more how far it was agreed, and it may be the only copy.
+        board.lock().offered_before = archive.reader().next().unwrap_or_default();
+    }
     let positions = [&recovered.base, &checkpointer.position()?];
     orderer::check_rules(positions, &recovered.entries, config.consensus.rules)?;
     let (room, doubt) = (room::Room::new(&config, &board, disk.clone()), recovered.state.doubt);

@@ -143,7 +143,8 @@ impl Orderer {
         self.admission.note_lag(lag);
         let lag_ms =
             (lag + self.admission.delay(now.elapsed)).as_millis().try_into().unwrap_or(u32::MAX);
-        let (term, leads, serves) = (status.term, status.leads, facts.serves());
+        // Without an agreed hash no request could be answered, so gateways should refuse them.
+        let (term, leads, serves) = (status.term, status.leads && !facts.disputed, facts.serves());
         let pulse = Pulse {
             term,
             leads,
@@ -153,7 +154,7 @@ impl Orderer {
             rules: committed.cursor.rules,
         };
         facts.pulse = pulse;
-        let usable = facts.executing && !facts.diverged && self.leaving.is_none();
+        let usable = facts.has_sound_state() && self.leaving.is_none();
         let restored = facts.restored(self.id, now.elapsed);
         drop(facts);
 

@@ -46,6 +46,9 @@ pub(crate) struct Note {
     /// The rules in force. A build that lacks them may be unable to decode the log that says so.
     pub rules: Rules,
     pub hashes: Vec<(Boundary, StateHash)>,
+    pub outputs: Vec<(Boundary, BlockDigest)>,
+    /// A second replica has confirmed it up to here. It offers no run and no block beyond.
+    pub agreed: Boundary,
     pub diverged: bool,
     pub checkpoint: Boundary,
     /// It has every run after this boundary, up to `saved`.
@@ -103,7 +106,8 @@ impl Source {
             tracing::error!(%error, "cannot read the archive for a peer");
             Vec::new()
         });
-        blocks.retain(|block| block[0].block < wanted.end);
+        let end = wanted.end.min(self.board.lock().unagreed_from());
+        blocks.retain(|block| block[0].block < end);
         blocks
     }
 }

@@ -3,6 +3,7 @@
 //! Besides its own assertions, each test ends with an audit: all that its clients sent and got is
 //! checked against every promise, and replayed through the reference model.
 
+mod agreement;
 mod archives;
 mod calls;
 mod chaos;

@@ -79,8 +79,6 @@ async fn a_diverged_replica_stops_serving_and_a_restart_rebuilds_it() {
     venue.checkpoints_pass(leader, 2).await;
     venue.traders[0].run(vec![place(1, Side::Sell, MARK, 5)]).await;
     venue.traders[1].run(vec![place(1, Side::Buy, MARK, 1)]).await;
-    // Only a boundary reveals the fault, so until then clients must hear from the others first.
-    venue.inject(wrong, Fault::Stall { for_ms: 1_000 }).await.unwrap();
     venue.inject(wrong, Fault::SkipRequests).await.unwrap();
     venue.traders[1].run(vec![place(2, Side::Buy, MARK, 1)]).await;
     let diverged = |it: &ReplicaStatus| it.role == ReplicaRole::Diverged && !it.pulse.serves;

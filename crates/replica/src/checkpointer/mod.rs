@@ -2,7 +2,8 @@
 //! machine, it also brings one up to date: see [`recovery`].
 //!
 //! A checkpoint commits only as far as the archive is durable, because a restart executes nothing
-//! before it. The log is trimmed only behind such a checkpoint.
+//! before it. The log is trimmed only behind such a checkpoint. And it commits only as far as a
+//! second replica agrees, so that neither a restart nor a peer takes on a wrong state.
 
 mod recovery;
 
@@ -140,6 +141,7 @@ impl Checkpointer {
     fn report(&self) {
         let mut facts = self.board.lock();
         facts.checkpoint = self.store.committed().stamp().boundary;
+        facts.agreed = facts.agreed.max(facts.checkpoint);
         (facts.runs_after, facts.saved) = (self.store.runs_after(), self.store.tip().boundary);
     }
 }
@@ -166,9 +168,10 @@ impl Logic for Checkpointer {
     }
 
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
+        let agreed = self.board.lock().agreed;
         // Committing clears out unknown files, which a fetch is busy making.
         if !self.recovering.as_ref().is_some_and(Recovering::is_fetching)
-            && let Some(boundary) = self.archived.take()
+            && let Some(boundary) = self.archived.take_if(|boundary| *boundary <= agreed)
         {
             self.commit(boundary, world)?;
         }
@@ -176,6 +179,7 @@ impl Logic for Checkpointer {
             return self.recover(recovering, world);
         }
         self.merge(world)?;
-        Ok(self.merge_at)
+        let awaits_agreement = self.archived.map(|_| world.elapsed() + FETCH_POLL);
+        Ok(self.merge_at.into_iter().chain(awaits_agreement).min())
     }
 }

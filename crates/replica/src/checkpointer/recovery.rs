@@ -217,8 +217,8 @@ impl Checkpointer {
         }
         let now = world.elapsed();
         self.board.lock().loaded = (now, stamp.boundary.block());
+        self.board.lock().take_state(stamp.boundary, stamp.hash);
         if stamp.boundary.0 > 0 {
-            self.board.lock().hashes.add(stamp.boundary, stamp.hash);
             tracing::info!(boundary = %stamp.boundary, took = ?(now - started), "loaded the checkpoint");
         }
         Ok(Some(machine))
@@ -277,7 +277,7 @@ impl Checkpointer {
                 world.send(ToArchivist::Skipped(boundary));
                 machine.apply_records(&changes)?;
                 machine.finish_records(hash);
-                self.board.lock().hashes.add(boundary, hash);
+                self.board.lock().take_state(boundary, hash);
                 self.board.time("adopt_boundary", world.elapsed() - started);
                 self.advanced(world);
                 Ok(true)

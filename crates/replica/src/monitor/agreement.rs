@@ -1,56 +1,132 @@
-//! Compares this replica's hashes with its peers'.
+//! Compares this replica's state hashes, and the digests of its output, with its peers'.
+//!
+//! What a second replica has confirmed is *agreed*. A replica checkpoints, and offers peers, only
+//! that. So whatever one replica takes from another was computed twice, and a wrong replica cannot
+//! become its own second witness.
 
-use super::Monitor;
-use crate::{Config, Result, executor::ToExecutor, stage::World};
-use kestrel_archive::Archive;
-use kestrel_checkpoint::Store;
-use kestrel_disk::Disk;
-use kestrel_types::Boundary;
-use std::sync::Arc;
+use super::{
+    DIVERGED_FILE, Monitor,
+    ballot::{Ballot, Verdict},
+};
+use crate::{Result, board::*, executor::ToExecutor, peer::Note, stage::World};
+use kestrel_types::*;
+use std::{collections::BTreeMap, time::Duration};
 
-/// Exists from a divergence until the next start has thrown the state away.
-pub(crate) const DIVERGED_FILE: &str = "diverged";
+/// A note repeats at least this many of the newest hashes, in case others were lost.
+const HASHES_PER_NOTE: usize = 4;
 
-/// Empties the state and the archive of a replica that had diverged, so that it rebuilds them.
-pub(crate) fn discard_if_diverged(
-    disk: &Arc<dyn Disk>,
-    archive: &mut Archive,
-    config: &Config,
-) -> Result<()> {
-    if disk.read(DIVERGED_FILE)?.is_some() {
-        tracing::warn!("discarding the state and the archive, which had diverged");
-        Store::discard(disk.clone(), config.checkpoint_tuning)?;
-        archive.clear()?;
-        disk.remove(DIVERGED_FILE)?;
+/// What peers have said of recent boundaries. It stays true when they die.
+#[derive(Default)]
+pub(super) struct Claims {
+    states: BTreeMap<NodeId, Hashes>,
+    outputs: BTreeMap<NodeId, Hashes<BlockDigest>>,
+}
+
+impl Claims {
+    pub fn add_state(&mut self, peer: NodeId, boundary: Boundary, hash: StateHash) {
+        self.states.entry(peer).or_default().add(boundary, hash);
     }
-    Ok(())
+
+    pub fn add(&mut self, peer: NodeId, note: &Note) {
+        note.hashes.iter().for_each(|(boundary, hash)| self.add_state(peer, *boundary, *hash));
+        let outputs = self.outputs.entry(peer).or_default();
+        note.outputs.iter().for_each(|(boundary, digest)| outputs.add(*boundary, *digest));
+    }
+}
+
+/// Fills in a note's hashes: all that its reader has yet to see confirmed.
+pub(super) fn with_claims(note: Note, facts: &Facts, reader: NodeId) -> Note {
+    fn after<T: Copy>(hashes: &Hashes<T>, known: Boundary) -> Vec<(Boundary, T)> {
+        let count = hashes.0.range(Boundary(known.0 + 1)..).count().max(HASHES_PER_NOTE);
+        let first = hashes.0.len().saturating_sub(count);
+        hashes.0.iter().skip(first).map(|(boundary, hash)| (*boundary, *hash)).collect()
+    }
+    let known = facts.peers.get(&reader).map(|(_, note)| note.agreed).unwrap_or_default();
+    Note { hashes: after(&facts.hashes, known), outputs: after(&facts.outputs, known), ..note }
+}
+
+/// The verdicts on a replica's states and on its outputs, oldest first.
+struct Verdicts {
+    states: Vec<(Boundary, Verdict)>,
+    outputs: Vec<(Boundary, Verdict)>,
+}
+
+impl Verdicts {
+    fn of(id: NodeId, facts: &Facts, claims: &Claims, now: Duration) -> Self {
+        let (members, alive) =
+            (&facts.membership, &facts.sound_peers(now).map(|it| it.0).collect());
+        let states = Ballot { id, own: &facts.hashes, peers: &claims.states, members, alive };
+        let outputs = Ballot { id, own: &facts.outputs, peers: &claims.outputs, members, alive };
+        Self { states: states.verdicts(), outputs: outputs.verdicts() }
+    }
+
+    fn outvoted(&self) -> Option<(&'static str, Boundary)> {
+        let first = |all: &[_]| all.iter().find(|it: &&(_, _)| it.1 == Verdict::Outvoted).copied();
+        let state = first(&self.states).map(|(boundary, _)| ("state", boundary));
+        state.or_else(|| first(&self.outputs).map(|(boundary, _)| ("output", boundary)))
+    }
+
+    /// A state follows from those before it, so the newest verdict speaks for them all.
+    fn disputed(&self) -> Option<Boundary> {
+        let (boundary, verdict) = self.states.iter().rfind(|it| it.1 != Verdict::Open)?;
+        (*verdict == Verdict::Disputed).then_some(*boundary)
+    }
+
+    /// Output does not carry over, so each boundary's needs its own confirmation. The exception is
+    /// one that peers have agreed on and forgotten: nobody is left who could give it.
+    fn agreed(&self, facts: &Facts) -> Option<Boundary> {
+        let settled = facts.peers.values().map(|(_, note)| note.agreed).max().unwrap_or_default();
+        let is_confirmed = |(boundary, verdict): (Boundary, Verdict)| {
+            boundary <= facts.agreed
+                || verdict == Verdict::Agreed
+                || verdict == Verdict::Open && boundary <= settled
+        };
+        let doubt = self.outputs.iter().find(|it| !is_confirmed(**it)).map(|it| it.0);
+        let is_whole = |boundary: Boundary| {
+            last_block(boundary) <= facts.executed && doubt.is_none_or(|doubt| boundary < doubt)
+        };
+        self.states.iter().rfind(|it| it.1 == Verdict::Agreed && is_whole(it.0)).map(|it| it.0)
+    }
 }
 
 impl Monitor {
-    /// A boundary at which a majority of the voters share a hash that is not this replica's.
-    fn outvoted_at(&self) -> Option<Boundary> {
-        let facts = self.board.lock();
-        let (own, members) = (facts.hashes.clone(), facts.membership.clone());
+    pub(super) fn check_hashes(&self, world: &mut dyn World) -> Result<()> {
+        let mut facts = self.board.lock();
+        if facts.diverged {
+            return Ok(());
+        }
+        let verdicts = Verdicts::of(self.config.id(), &facts, &self.claims, world.elapsed());
+        let outvoted = verdicts.outvoted();
+        let disputed = verdicts.disputed().filter(|_| outvoted.is_none());
+        let was_disputed = std::mem::replace(&mut facts.disputed, disputed.is_some());
+        facts.diverged = outvoted.is_some();
+        if let Some(agreed) = verdicts.agreed(&facts).filter(|_| outvoted.is_none()) {
+            facts.agreed = facts.agreed.max(agreed);
+        }
         drop(facts);
-        own.0.into_iter().find_map(|(boundary, own)| {
-            let theirs =
-                members.voters.iter().filter_map(|id| self.peer_hashes.get(id)?.0.get(&boundary));
-            let others = theirs.filter(|hash| **hash != own);
-            let shared = |hash| others.clone().filter(|other| *other == hash).count();
-            others.clone().any(|hash| shared(hash) >= members.majority()).then_some(boundary)
-        })
+        match (was_disputed, disputed) {
+            (false, Some(boundary)) => {
+                tracing::error!(%boundary, "no hash is agreed");
+                let detail = format!(
+                    "the replicas differ at boundary {boundary} and no hash prevails, so this one \
+                     serves nothing; start those that are down, then restart the others in turn"
+                );
+                self.board.alarm("no_agreement", Some(detail));
+            }
+            (true, None) => {
+                tracing::info!("a hash is agreed again");
+                self.board.alarm("no_agreement", None);
+            }
+            _ => {}
+        }
+        outvoted.map_or(Ok(()), |(what, boundary)| self.diverge(what, boundary, world))
     }
 
-    pub(super) fn check_hashes(&self, world: &mut dyn World) -> Result<()> {
-        let known = self.board.lock().diverged;
-        if !known && let Some(boundary) = self.outvoted_at() {
-            tracing::error!(%boundary, "this replica's hash differs from the majority's");
-            self.board.lock().diverged = true;
-            let detail = format!("its hash at boundary {boundary} is not the majority's");
-            self.board.alarm("diverged", Some(detail));
-            world.send(ToExecutor::Diverged);
-            self.disk.replace(DIVERGED_FILE, format!("at boundary {boundary}\n").as_bytes())?;
-        }
-        Ok(())
+    fn diverge(&self, what: &str, boundary: Boundary, world: &mut dyn World) -> Result<()> {
+        tracing::error!(what, %boundary, "this replica was outvoted");
+        let cause = format!("its {what} at boundary {boundary} is not what the others agree on");
+        self.board.alarm("diverged", Some(format!("{cause}; a restart rebuilds it")));
+        world.send(ToExecutor::Diverged);
+        Ok(self.disk.replace(DIVERGED_FILE, format!("{cause}\n").as_bytes())?)
     }
 }

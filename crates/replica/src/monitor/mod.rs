@@ -2,18 +2,20 @@
 //! operators.
 
 mod agreement;
+mod aside;
+mod ballot;
 mod controls;
 mod status;
 
-pub(crate) use agreement::{DIVERGED_FILE, discard_if_diverged};
+pub(crate) use aside::{DIVERGED_FILE, set_aside_if_diverged};
 
 use crate::{Config, Now, Result, board::*, peer::*, stage::*};
 use kestrel_disk::Disk;
 use kestrel_types::{node_wire::*, *};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 const NOTE_EVERY: Duration = Duration::from_millis(50);
-const HASHES_PER_NOTE: usize = 4;
+const LOOK_ASIDE_EVERY: Duration = Duration::from_secs(2);
 /// A replica is level within this many fast blocks of the newest that it knows of.
 const LEVEL_BLOCKS: u64 = 3;
 
@@ -31,7 +33,8 @@ pub(crate) struct Monitor {
     disk: Arc<dyn Disk>,
     started: Duration,
     next_note: Duration,
-    peer_hashes: BTreeMap<NodeId, Hashes>,
+    next_look_aside: Duration,
+    claims: agreement::Claims,
     recovery: Option<Recovery>,
     disk_bytes: Option<(Duration, u64)>,
 }
@@ -44,7 +47,8 @@ impl Monitor {
             disk,
             started: now.elapsed,
             next_note: now.elapsed,
-            peer_hashes: BTreeMap::new(),
+            next_look_aside: now.elapsed,
+            claims: agreement::Claims::default(),
             recovery: None,
             disk_bytes: None,
         }
@@ -52,23 +56,24 @@ impl Monitor {
 
     fn send_notes(&self, world: &mut dyn World) {
         let facts = self.board.lock();
-        let newest = facts.hashes.0.iter().rev().take(HASHES_PER_NOTE);
         let note = Note {
             executed: facts.executed.number,
             rules: facts.pulse.rules,
-            hashes: newest.map(|(boundary, hash)| (*boundary, *hash)).collect(),
+            agreed: facts.agreed,
             diverged: facts.diverged,
             checkpoint: facts.checkpoint,
             runs_after: facts.runs_after,
-            saved: facts.saved,
-            archive: facts.archive.clone(),
+            saved: facts.saved.min(facts.agreed),
+            archive: &facts.archive & &[BlockId::default()..facts.unagreed_from()].into(),
             archive_start: facts.archive_start,
+            ..Note::default()
         };
-        let peers: Vec<_> =
-            facts.membership.members().filter(|id| *id != self.config.id()).collect();
+        let peers = facts.membership.members().filter(|id| *id != self.config.id());
+        let notes: Vec<_> =
+            peers.map(|peer| (peer, agreement::with_claims(note.clone(), &facts, peer))).collect();
         drop(facts);
-        for peer in peers {
-            world.to_peer(peer, PeerMessage(Body::Note(note.clone())));
+        for (peer, note) in notes {
+            world.to_peer(peer, PeerMessage(Body::Note(note)));
         }
     }
 
@@ -103,12 +108,11 @@ impl Logic for Monitor {
         match mail {
             ToMonitor::Note(peer, note) => {
                 note.rules.check_up_to(self.config.consensus.rules)?;
-                let hashes = self.peer_hashes.entry(peer).or_default();
-                note.hashes.iter().for_each(|(boundary, hash)| hashes.add(*boundary, *hash));
+                self.claims.add(peer, &note);
                 self.board.lock().peers.insert(peer, (world.elapsed(), note));
             }
             ToMonitor::PeerHash(peer, boundary, hash) => {
-                self.peer_hashes.entry(peer).or_default().add(boundary, hash);
+                self.claims.add_state(peer, boundary, hash);
                 self.check_hashes(world)?;
             }
             ToMonitor::PeerLost(peer) => drop(self.board.lock().peers.remove(&peer)),
@@ -119,6 +123,10 @@ impl Logic for Monitor {
 
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
         let now = world.elapsed();
+        if now >= self.next_look_aside {
+            self.next_look_aside = now + LOOK_ASIDE_EVERY;
+            aside::report(&*self.disk, &self.board);
+        }
         if now >= self.next_note {
             self.next_note = now + NOTE_EVERY;
             self.check_hashes(world)?;

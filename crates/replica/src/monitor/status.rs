@@ -61,7 +61,10 @@ fn role(facts: &Facts) -> ReplicaRole {
 
 fn waiting_for(facts: &Facts) -> Option<String> {
     if facts.diverged {
-        return Some("a restart, which rebuilds its state from its peers".into());
+        return Some("a restart, which sets its data aside and rebuilds it from its peers".into());
+    }
+    if facts.disputed {
+        return Some("a second replica with the same hash".into());
     }
     let gap = facts.archive_has_gap.then(|| "the archive's missing blocks, from a peer".into());
     let behind = (!facts.level).then(|| match facts.leader {

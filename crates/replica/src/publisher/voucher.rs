@@ -1,4 +1,5 @@
-//! Tells gateways the digest of each block that was executed here, and of no other.
+//! Tells gateways the digest of each block that was executed here, and of no other. Peers get
+//! one for each boundary, through the board.
 
 use crate::{Config, board::Board, stage::*};
 use kestrel_types::{node_wire::*, *};
@@ -8,6 +9,8 @@ pub(super) struct Voucher {
     id: NodeId,
     board: Board,
     digester: Digester,
+    /// Of the blocks since the last boundary, which peers compare.
+    since_boundary: BlockDigest,
     /// For gateways that lag. They outlast a break in the feed, after which they still hold.
     digests: BTreeMap<BlockId, BlockDigest>,
     digests_max: usize,
@@ -16,14 +19,14 @@ pub(super) struct Voucher {
 
 impl Voucher {
     pub fn new(config: &Config, board: &Board) -> Self {
-        let (digester, digests, links) = Default::default();
+        let (digester, since_boundary, digests, links) = Default::default();
         let (id, board, digests_max) = (config.id(), board.clone(), config.feed_blocks);
-        Self { id, board, digester, digests, digests_max, links }
+        Self { id, board, digester, since_boundary, digests, digests_max, links }
     }
 
     /// Output goes on after a seal, perhaps having stopped within a block.
     pub fn resume(&mut self) {
-        self.digester = Digester::default();
+        (self.digester, self.since_boundary) = Default::default();
     }
 
     /// Takes each piece before it is sent, so that a close never arrives ahead of its vouch.
@@ -34,6 +37,10 @@ impl Voucher {
         self.digests.insert(chunk.block, digest);
         if self.digests.len() > self.digests_max {
             self.digests.pop_first();
+        }
+        self.since_boundary = self.since_boundary.then(digest);
+        if let (Some(boundary), Lane::Slow) = (chunk.block.number.boundary(), chunk.block.lane) {
+            self.board.lock().outputs.add(boundary, std::mem::take(&mut self.since_boundary));
         }
     }
 
