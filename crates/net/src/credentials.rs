@@ -2,7 +2,7 @@
 
 use crate::{certificate::Identity, *};
 use anyhow::{Context, Result, anyhow, ensure};
-use kestrel_types::{NodeId, node_wire::Alarm};
+use kestrel_types::NodeId;
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::{ClientConfig, ServerConfig, sign::CertifiedKey};
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,25 +18,33 @@ pub struct Roll {
     pub founders: BTreeSet<NodeId>,
 }
 
+/// What a node shows of its credentials when it calls another.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Shown {
+    pub certificate: Certificate,
+    /// The digest of its cluster file.
+    pub file: u64,
+}
+
 /// One node's credentials at one moment.
 #[derive(Clone)]
 pub struct Credentials {
     pub(crate) name: NodeName,
-    trust: Arc<Trust>,
+    pub(crate) trust: Arc<Trust>,
     pub(crate) identity: Identity,
     pub(crate) tls: (Arc<ClientConfig>, Arc<ServerConfig>),
     pub(crate) roll: Roll,
-    /// What each gateway last showed. Gateways have no alarms of their own.
-    pub(crate) gateways: BTreeMap<NodeName, Certificate>,
+    /// What each node showed when it last called.
+    pub(crate) callers: BTreeMap<NodeName, Shown>,
     /// Why the files on disk are not those in force.
-    trouble: Option<String>,
+    pub(crate) trouble: Option<String>,
 }
 
 impl Credentials {
     pub(crate) fn load(config: &ClusterConfig, name: NodeName) -> Result<Self> {
         let (trust, identity) = (Trust::new(config.clone())?.into(), Identity::load(config, name)?);
-        let (tls, (roll, gateways, trouble)) = (mutual_tls(&trust, &identity), Default::default());
-        Ok(Self { name, trust, identity, tls, roll, gateways, trouble })
+        let (tls, (roll, callers, trouble)) = (mutual_tls(&trust, &identity), Default::default());
+        Ok(Self { name, trust, identity, tls, roll, callers, trouble })
     }
 
     /// The cluster file in force.
@@ -72,23 +80,8 @@ impl Credentials {
         }
     }
 
-    /// What an operator must see to.
-    pub fn alarms(&self) -> Vec<Alarm> {
-        let gateways = self.gateways.iter().map(|(name, it)| (*name, it));
-        let gateways = gateways
-            .filter(|(name, it)| it.is_due() && self.trust.check_but_for_expiry(*name, it).is_ok());
-        let nodes = gateways.chain([(self.name, &self.identity.certificate)]);
-        let authority = self.trust.authorities.iter().max_by_key(|it| it.expires);
-        let all = nodes.map(|(name, it)| (name.to_string(), it));
-        let due = all.chain(authority.map(|it| ("the authority".into(), it)));
-        let due = due.filter(|(_, it)| it.is_due());
-        let due = Vec::from_iter(due.map(|(who, it)| format!("{who} on {}", it.expires.date())));
-        let expiry = (!due.is_empty()).then(|| {
-            format!("certificates expire: {}; see `kestrel certs --help`", due.join(", "))
-        });
-        let alarms = [("certificate_expires", expiry), ("unusable_file", self.trouble.clone())];
-        let alarm = |(name, detail): (&str, _)| Some(Alarm { name: name.into(), detail: detail? });
-        alarms.into_iter().filter_map(alarm).collect()
+    pub(crate) fn shown(&self) -> Shown {
+        Shown { certificate: self.identity.certificate.clone(), file: self.trust.digest }
     }
 
     /// The identity on disk, unless it would cut off a node that now works.

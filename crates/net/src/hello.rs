@@ -18,6 +18,8 @@ const ONLY_1: LinkVersions = LinkVersions { newest: LinkVersion(1), oldest: Link
 pub(crate) struct Hello {
     pub versions: LinkVersions,
     pub name: NodeName,
+    /// The digest of its cluster file.
+    pub file: u64,
     /// Where a replica listens, for a peer that has not heard of it yet.
     pub address: Option<Address>,
 }
@@ -115,7 +117,7 @@ mod tests {
     }
 
     fn hello(versions: LinkVersions) -> Hello {
-        Hello { versions, name: GATEWAY, address: None }
+        Hello { versions, name: GATEWAY, file: u64::MAX, address: None }
     }
 
     /// What the caller and the called end each make of it.

@@ -1,5 +1,6 @@
 //! How the processes of a cluster find, trust and talk to each other.
 
+mod alarms;
 mod amend;
 mod authority;
 mod certificate;

@@ -2,7 +2,7 @@
 //!
 //! A link lasts only as long as the rights of its other end: after that, reading it fails.
 
-use crate::credentials::{Current, follow_files};
+use crate::credentials::{Current, Shown, follow_files};
 use crate::hello::{Hello, refused};
 use crate::*;
 use anyhow::{Context, Result, anyhow};
@@ -93,11 +93,11 @@ impl Linker {
             let mut tls = connector.connect(to.server_name(), tcp).await?;
             let theirs = Certificate::shown(tls.get_ref().1)?;
             own.judge(to, &theirs).map_err(|why| refused(format!("{why:#}")))?;
-            let hello = Hello { versions: LinkVersions::SPOKEN, name: self.name, address };
+            let (versions, shown) = (LinkVersions::SPOKEN, own.shown());
+            let hello = Hello { versions, name: self.name, file: shown.file, address };
             let version = hello::call(&mut tls, hello, to).await?;
             let (mut reader, writer) = split(tls.into(), version);
-            let shown = Some(own.identity.certificate.clone());
-            reader.lapse = Box::pin(lapse(self.changes(), (to, theirs), shown));
+            reader.lapse = Box::pin(lapse(self.changes(), (to, theirs), Some(shown)));
             Ok((reader, writer))
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?.map_err(|error| name_refusal(error, to))
@@ -112,15 +112,13 @@ impl Linker {
             let theirs = Certificate::shown(tls.get_ref().1)?;
             let admit =
                 |name| self.credentials().judge(name, &theirs).map_err(|e| format!("{e:#}"));
-            let (Hello { name, address, .. }, version) =
+            let (Hello { name, file, address, .. }, version) =
                 hello::answer(&mut tls, (self.name, LinkVersions::SPOKEN), admit).await?;
-            if let NodeName::Gateway(_) = name {
-                // Nobody waits for this.
-                self.credentials.send_if_modified(|it| {
-                    it.gateways.insert(name, theirs.clone());
-                    false
-                });
-            }
+            // Only alarms read this, so no open link needs waking.
+            self.credentials.send_if_modified(|it| {
+                it.callers.insert(name, Shown { certificate: theirs.clone(), file });
+                false
+            });
             let (mut reader, writer) = split(tls.into(), version);
             reader.lapse = Box::pin(lapse(self.changes(), (name, theirs), None));
             reader.caller_address = address;
@@ -153,12 +151,12 @@ impl Linker {
     }
 }
 
-/// Waits until the other end has lost its rights. A link that this node dialled also ends once it
-/// has a newer certificate than it has `shown`, so that none is left to cut when that is retired.
+/// Waits until the other end has lost its rights. A link that this node dialled also ends once what
+/// it has `shown` is out of date, so that none is left to cut when its old certificate is retired.
 async fn lapse(
     mut credentials: watch::Receiver<Credentials>,
     (name, theirs): (NodeName, Certificate),
-    shown: Option<Certificate>,
+    shown: Option<Shown>,
 ) -> String {
     loop {
         {
@@ -166,8 +164,8 @@ async fn lapse(
             if let Err(why) = now.judge(name, &theirs) {
                 return format!("{why:#}");
             }
-            if shown.as_ref().is_some_and(|shown| *shown != now.identity.certificate) {
-                return format!("{} has a new certificate", now.name);
+            if shown.as_ref().is_some_and(|shown| *shown != now.shown()) {
+                return format!("{} has a new certificate or cluster file", now.name);
             }
         }
         // A link may outlive its linker.

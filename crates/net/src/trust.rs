@@ -5,9 +5,11 @@
 
 use crate::{Certificate, ClusterConfig, NodeName, tls::PROVIDER};
 use anyhow::{Context, Result, ensure};
+use kestrel_types::codec;
 use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::{RootCertStore, pki_types::UnixTime, server::ParsedCertificate};
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A cluster file, ready to judge certificates.
 #[derive(Debug)]
@@ -15,6 +17,8 @@ pub struct Trust {
     /// The file.
     pub config: ClusterConfig,
     pub(crate) authorities: Vec<Certificate>,
+    /// Of all that gives or takes rights, for comparing files. Addresses and replicas may differ.
+    pub(crate) digest: u64,
     roots: RootCertStore,
 }
 
@@ -23,7 +27,12 @@ impl Trust {
     pub fn new(config: ClusterConfig) -> Result<Self> {
         let (authorities, mut roots) = (Certificate::authorities(&config)?, RootCertStore::empty());
         authorities.iter().try_for_each(|authority| roots.add(authority.der.clone()))?;
-        Ok(Self { config, authorities, roots })
+        let signers = BTreeSet::from_iter(authorities.iter().map(|it| &it.public_key));
+        let gateways = BTreeSet::from_iter(config.gateways.iter().map(|it| it.id));
+        let operators = BTreeSet::from_iter(config.operators().into_iter().map(|it| it.0));
+        let rights = (signers, gateways, operators, config.last_serial, &config.lowest_serial);
+        let digest = xxh3_64(&codec::encode(&rights));
+        Ok(Self { config, authorities, digest, roots })
     }
 
     /// Checks that a certificate is in force for this name, by this machine's clock.

@@ -53,38 +53,44 @@ pub async fn run(command: KeyCommand, Plain { output, connect }: Plain) -> Resul
         KeyCommand::Revoke { id } => Op::RevokeKey(id),
     };
     let sender = Sender::trader(&connect).await?;
-    let operator = operator_concerned(&op, &sender.client).await?;
-    let is_added = matches!(op, Op::AddKey(_));
+    let config = connect.config()?;
+    let operators = operators_after(&op, config.operators(), &sender).await?;
     sender.once(&op, op.clone(), None).await?.report(&Markets(Vec::new()), output)?;
-    match operator {
-        Some(key) => note_operator(connect.config()?, key, is_added).await,
-        None => Ok(()),
+    if operators != config.operators() {
+        record_operators(config, operators).await?;
     }
+    Ok(())
 }
 
-/// The operator's key that `op` adds or revokes, if it does.
-async fn operator_concerned(op: &Op, client: &Client) -> Result<Option<OperatorKey>> {
-    let grant = match op {
-        Op::AddKey(grant) => Some(**grant),
-        Op::RevokeKey(id) if client.key().is_some_and(|own| own.role == Role::Operator) => {
-            let keys = ask!(client, Query::Keys(AccountId::VENUE), Reply::Keys(it) => it);
-            keys.into_iter().find(|(other, _)| other == id).map(|(_, grant)| grant)
+/// The keys that should sign controls once `op` has run. None is taken from the venue's account,
+/// where a gateway could have put it.
+async fn operators_after(
+    op: &Op,
+    mut operators: Vec<OperatorKey>,
+    sender: &Sender,
+) -> Result<Vec<OperatorKey>> {
+    match op {
+        Op::AddKey(grant) if grant.role == Role::Operator => {
+            if let PublicKey::Ed25519(key) = grant.key
+                && !operators.contains(&OperatorKey(key))
+            {
+                operators.push(OperatorKey(key));
+            }
         }
-        _ => None,
-    };
-    Ok(match grant {
-        Some(KeyGrant { key: PublicKey::Ed25519(key), role: Role::Operator }) => {
-            Some(OperatorKey(key))
+        Op::RevokeKey(revoked) if sender.key.role == Role::Operator => {
+            let live = ask!(sender.client, Query::Keys(AccountId::VENUE), Reply::Keys(it) => it);
+            operators.retain(|listed| {
+                let key = PublicKey::Ed25519(listed.0);
+                live.iter().any(|(id, grant)| id != revoked && grant.key == key)
+            });
         }
-        _ => None,
-    })
+        _ => {}
+    }
+    Ok(operators)
 }
 
 /// Replicas take controls only from the keys in their cluster file, so it has to follow.
-async fn note_operator(mut config: ClusterConfig, key: OperatorKey, is_added: bool) -> Result<()> {
-    let mut operators = config.operators();
-    operators.retain(|other| *other != key);
-    operators.extend(is_added.then_some(key));
+async fn record_operators(mut config: ClusterConfig, operators: Vec<OperatorKey>) -> Result<()> {
     if !Authority::key_path(&config).exists() {
         let keys = Vec::from_iter(operators.iter().map(|it| hex::encode(it.0)));
         eprintln!("For `kestrel cluster`, set this in every replica's cluster file:");

@@ -323,3 +323,17 @@ async fn a_replica_that_was_away_follows_a_leader_that_its_file_never_listed() {
     let follows = |it: &ReplicaStatus| it.role == ReplicaRole::Follower && it.voters.contains(&new);
     venue.status_when(away, "it to follow", follows).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_missed_a_new_file_is_named_until_it_has_it() {
+    let mut venue = Venue::open(&[]).await;
+    let (old, leader) = (Copy::of(&venue), venue.replicas().await[0]);
+    venue.cluster.kill(NodeName::Gateway(2));
+    let _gateway = old.start("gateway", 2, None);
+    venue.in_folder("certs renew").await;
+    let alarm = |it: &ReplicaStatus| it.alarms.iter().find(|it| it.name == "files_differ").cloned();
+    let names_it = |it: &_| alarm(it).is_some_and(|it| it.detail.contains("that of gateway-2;"));
+    venue.status_when(leader, "the alarm", names_it).await;
+    fs::copy(venue.cluster.config().path(), old.0.path()).unwrap();
+    venue.status_when(leader, "no alarm", |it| alarm(it).is_none()).await;
+}
