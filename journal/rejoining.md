@@ -65,7 +65,7 @@ the state and none of the fills could then vote, and counted as a whole disk in 
 The target is fixed once, since a moving one may never be met by a replica that is a little slow. Two
 deadlocks were found on paper. With two of four voters lost, the other two are no majority. And the
 replica with the longest log is the only possible candidate, so it cannot wait for blocks that its peers
-will execute only under a leader. Hence the exceptions in `docs/consensus.md`.
+will execute only under a leader. Hence the exceptions in `docs/rejoining.md`.
 
 ## What it costs
 
@@ -75,3 +75,65 @@ be acknowledged before one had.
 Four survivors of such a loss also wait for the fifth. They could go on if at most one disk
 were ever old, but the promise is two: with two old disks among the four, the absent replica may be the
 only one that remembers. We chose to wait, to say for whom, and to give the operator `--trust-disk`.
+
+## Two holes in the first release
+
+Both lost acknowledged orders with default flags, and both were found by using the product as an operator would. The
+simulator had passed 100,000 seeds, because it changed members once, in one order, and never moved a folder.
+
+**The roll named only committed members.** A promotion can commit without the one survivor hearing so, since a
+commit index alone is not synced. The new voter was then left out, though it alone had the orders.
+
+**The witness was named by the folder's path.** Run from a copy, and then from the first folder again, a replica
+found a witness that agreed with it.
+
+### A folder that was left behind
+
+| Option | Verdict |
+|---|---|
+| Name the witness by cluster and replica | Our first plan. It catches a second path, but not a second host. It would also make any copy of a whole test cluster look like five lost disks |
+| Drop the witness, and rejoin at every start | The simplest, and safe. But after three kills nothing resumes until all five are back |
+| Log an entry for each rejoin | Works with a leader. After a roll call, the entry may commit on the very three that then die |
+| Incarnations that peers store, carried by every message | Kept. A barrier or a roll call spreads one to enough peers by itself, with no extra round |
+
+Only the last was built. It is the crash vector of Michael, Ports, Sharma and Szekeres, from memory.
+
+The witness had a mirror image of the fault. Back on a host where it had once run, a replica's *current* folder was
+called lost, and a *later but old* copy passed as current. We first demanded that the witness name the log's last
+batch. The simulator showed that this still left three such folders waiting for an operator. The witness now stores
+the incarnation, and one that is out of date proves nothing either way.
+
+### When a change of members counts
+
+| Option | Verdict |
+|---|---|
+| At its commit, as before, with pending members added to the roll | A leader may still commit on the old majority alone, so that only a removed voter remembers. The model finds that in 11 steps |
+| When it is logged, as in Ongaro's thesis | It can commit where no old voter but the lost ones has seen it, so no roll finds it. The model finds that in 12 |
+| At its commit, and keep the old voters on the roll for a while | Waits for a removed voter, which is usually dead. Not built |
+| Both majorities while it is pending | Kept. The `raft` crate's joint configuration does it, so no new counting was written |
+
+A voter whose promotion is pending must be allowed to stand: after two wipes it may hold the only log that reaches
+the bound.
+
+### What the model found
+
+We wrote the model after the fix, expecting only to confirm it. On its first run, after 11 million states, it gave 19
+steps that lose a commit under the *new* rules. The pending voter is elected by old voters that have not all seen its
+promotion. One of them acknowledges an entry and is wiped. Its roll, called twice, hears of neither the leader nor the
+entry, and the leader later commits with the forgotten acknowledgement.
+
+So a leader or candidate now discounts whatever an earlier incarnation said, as soon as it hears of a later one.
+Whoever answered the roll brings that news along with its own acknowledgement. That is also what the second call of
+the roll was for, and the model finds nothing without it, even with two of four disks wiped. We removed it.
+
+### What the simulator found
+
+- Within 200 seeds, a bug in the fix: a follower that skipped ahead kept the snapshot's stand-in for the members, which
+  is itself alone, and elected itself. All the tests of `consensus` had passed.
+- An observer could be promoted while in doubt, and then counted as a third lost disk.
+
+### Founding
+
+A wiped replica with `--create` left on used to write the first entry at once, and so counted as unproven. Three of
+those went on from the two survivors without asking, and a cluster file edited since gave them a first entry with other
+voters. A founder now calls the roll first.
