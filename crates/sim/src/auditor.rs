@@ -9,9 +9,9 @@ use crate::{
     host::{Death, Harm, Host},
 };
 use kestrel_check::Record;
-use kestrel_log::{Doubt, Log};
+use kestrel_log::Doubt;
 use kestrel_types::{node_wire::*, *};
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 /// A block's whole output, however it was cut into pieces.
 #[derive(Debug, Default, PartialEq)]
@@ -203,16 +203,7 @@ impl Auditor {
 
 /// Whether a disk has a block's closing entry, or may have had it before it was harmed.
 fn may_hold(host: &Host, block: BlockId) -> bool {
-    host.harm != Harm::None || logged(host).0 >= block
-}
-
-/// The last block in a disk's log, and the doubt that is stored with it.
-fn logged(host: &Host) -> (BlockId, Doubt) {
-    let (log, _) = Log::inspect(Arc::new(host.disk.clone())).expect("reads do not fail");
-    let mut end = log.base;
-    log.entries.iter().for_each(|entry| end.advance(entry));
-    let lane = if end.cursor.settling.is_none() { Lane::Slow } else { Lane::Fast };
-    (BlockId { number: end.cursor.block, lane }, log.state.doubt)
+    host.harm != Harm::None || host.logged().0 >= block
 }
 
 impl Output {
@@ -252,8 +243,10 @@ impl Watch {
         let is_stored = |(last, doubt): (BlockId, _)| {
             doubt != Doubt::Lost && last.number.0 + 1 >= status.pulse.executed.number.0
         };
-        host.founds &= !rebuilt;
-        if host.harm == Harm::Passing && rebuilt && is_stored(logged(host)) {
+        if host.founds && rebuilt && is_stored(host.logged()) {
+            host.founds = false;
+        }
+        if host.harm == Harm::Passing && rebuilt && is_stored(host.logged()) {
             host.harm = Harm::None;
             env.count("replicas rebuilt within the run");
         }

@@ -2,15 +2,18 @@
 //!
 //! - At most two disks at a time are lost, old or damaged, and they are no majority of any
 //!   membership that a replica may take to be in force.
+//!   One that computes wrong results counts too.
 //! - Any number of archives may rot, while each block keeps a good copy with a voter.
 
 use crate::{
     host::{Harm, Host},
+    marks,
     roster::Ids,
     simulation::Simulation,
 };
-use kestrel_archive::Archive;
+use kestrel_archive::{Archive, Blocks};
 use kestrel_disk::{Disk, SimDisk};
+use kestrel_log::Doubt;
 use kestrel_types::{BlockId, NodeId};
 use std::sync::Arc;
 
@@ -26,7 +29,8 @@ pub(crate) enum Cost {
 
 impl Simulation {
     pub(crate) fn affords(&mut self, cost: Cost) -> bool {
-        let harmed = self.hosts.values().filter(|host| host.harm != Harm::None);
+        let harmed =
+            self.hosts.values().filter(|host| host.harm != Harm::None || host.is_unfounded());
         let mut harmed: Ids = harmed.map(|host| host.id).collect();
         let mut keepers = self.env.roster.staying.clone();
         let rotten = self.hosts.values().flat_map(|it| it.rotten.iter().map(|b| (it.id, *b)));
@@ -54,23 +58,15 @@ impl Simulation {
     /// Flips a bit in a replica's archive, unless that would spoil a block's last good copy.
     pub(crate) fn rot(&mut self, id: NodeId) -> bool {
         let host = self.hosts.get_mut(&id).expect("all machines exist");
-        let trial = host.disk.copy();
-        let Some(archive) = open(&trial) else { return false };
-        host.intact_before = host.intact_before.max(first_unreadable(&archive));
-        // Damage can hide what lies behind it, and then nothing tells which block a flip hits.
-        let end = archive.reader().next();
-        if Some(first_unreadable(&archive)) != end {
-            return false;
-        }
+        let before = intact(&host.disk);
+        host.intact.extend(before.iter().cloned());
         // A copy shares the disk's seed, so it shows where the flip would land.
-        let Some((name, at)) = host.disk.copy().flip_bit("archive") else { return false };
-        let mut byte = [0];
-        let spoiled = trial.open(&name).and_then(|file| {
-            file.read_at(at, &mut byte)?;
-            file.write_at(at, &[!byte[0]])
-        });
-        let block = Some(first_unreadable(&archive)).filter(|block| Some(*block) != end);
-        if spoiled.is_err() || block.is_some_and(|block| !self.affords(Cost::Copy(id, block))) {
+        let trial = host.disk.copy();
+        let Some((name, at)) = trial.flip_bit("archive") else { return false };
+        // A bit is in one block. If the product cannot read others for it, that is its own fault.
+        let after = intact(&trial);
+        let block = before.iter().find_map(|run| after.gaps(run).next()).map(|gap| gap.start);
+        if block.is_some_and(|block| !self.affords(Cost::Copy(id, block))) {
             return false;
         }
         tracing::info!(name, at, ?block, "rots");
@@ -84,26 +80,28 @@ impl Simulation {
 impl Host {
     /// Whether this disk has held a block intact. Only a fault may take it away again.
     fn has_had(&mut self, block: BlockId) -> bool {
-        if block >= self.intact_before
-            && let Some(archive) = open(&self.disk.copy())
-        {
-            self.intact_before = self.intact_before.max(first_unreadable(&archive));
+        if !self.intact.contains(&block) {
+            self.intact.extend(intact(&self.disk));
         }
-        block < self.intact_before
+        self.intact.contains(&block)
+    }
+
+    /// A founder that has yet to store that it joined is as good as a wiped voter, since nothing
+    /// tells the two apart.
+    fn is_unfounded(&self) -> bool {
+        self.founds && self.logged().1 == Doubt::Lost
     }
 }
 
-fn open(disk: &SimDisk) -> Option<Archive> {
-    Archive::open(Arc::new(disk.clone()), u64::MAX).ok()
-}
-
-fn first_unreadable(archive: &Archive) -> BlockId {
-    let mut next = BlockId::FIRST;
-    loop {
-        let blocks = archive.reader().blocks(next, u64::MAX).unwrap_or_default();
-        match blocks.last() {
-            Some(last) if blocks[0][0].block == next => next = last[0].block.next(),
-            _ => return next,
+/// The blocks of a disk's archive that pass their checks.
+fn intact(disk: &SimDisk) -> Blocks {
+    let copy = disk.copy();
+    let read = || {
+        // Without its index, a segment is read page by page.
+        for name in copy.list("archive")?.iter().filter(|name| name.ends_with(".index")) {
+            copy.remove(&format!("archive/{name}"))?;
         }
-    }
+        Archive::open(Arc::new(copy.clone()), u64::MAX)
+    };
+    marks::unheard(read).expect("a copy works").reader().held()
 }

@@ -1,28 +1,24 @@
 //! Decides when a healed cluster has recovered, and then takes the venue's closing readings.
 //!
 //! Recovered means: every request has its answer, every client has had a new one acknowledged, no
-//! call is queued, and every member serves, gives the same readings and has every trade in its
+//! call is queued, and every member serves, gives the same readings and has every stream in its
 //! archive.
 
 use crate::{
     auditor::Auditor,
     client::Client,
     env::Env,
+    histories::Histories,
     workload::{FIRST_DEPOSITS, MARKET, PROBE},
 };
 use kestrel_check::Record;
 use kestrel_types::*;
-use std::collections::BTreeMap;
-
-/// The id of the query for a page of trades. Readings are numbered from 0.
-const HISTORY: u64 = 1_000;
 
 #[derive(Default)]
 pub(crate) struct Closing {
     /// Readings must be from here on: a whole boundary after the last request was answered.
     from: Option<BlockId>,
-    /// The trades that each member's archive has given.
-    archived: BTreeMap<NodeId, u64>,
+    histories: Histories,
     earlier: Option<(BlockNumber, Vec<Reply>)>,
 }
 
@@ -31,7 +27,8 @@ fn readings() -> impl Iterator<Item = Query> {
         let orders = Query::Orders { account, after: OrderId(0), limit: PAGE_MAX };
         [Query::Account(account), orders, Query::StreamEnd(Stream::Account(account))]
     });
-    [Query::Venue, Query::StreamEnd(Stream::Trades(MARKET))].into_iter().chain(accounts)
+    let market = [Stream::Trades(MARKET), Stream::Book(MARKET)].map(Query::StreamEnd);
+    [Query::Venue].into_iter().chain(market).chain(accounts)
 }
 
 impl Closing {
@@ -48,7 +45,7 @@ impl Closing {
         let members: Vec<_> = status.voters.iter().chain(&status.observers).copied().collect();
         let boundary = Boundary(status.pulse.executed.number.0 / BLOCKS_PER_BOUNDARY + 1);
         let from = *self.from.get_or_insert(BlockId { number: boundary.block(), lane: Lane::Slow });
-        let all: Vec<_> = members.iter().map(|id| self.read(*id, from, auditor, env)).collect();
+        let all: Vec<_> = members.iter().map(|id| read(*id, from, auditor, env)).collect();
         let all = all.into_iter().collect::<Result<Vec<_>, _>>()?;
         let (block, first) = all.first().ok_or("the leader knows no members")?;
         let problem = match &first[..] {
@@ -60,11 +57,15 @@ impl Closing {
             {
                 "liquidations go on"
             }
-            [_, Reply::StreamEnd(trades), ..] => {
-                if let Some(id) = members.iter().find(|id| self.archived[id] < *trades) {
-                    return Err(format!("the archive of replica {id} lacks trades"));
+            [Reply::Venue(_), ..] => {
+                let ends = stream_ends(first);
+                let mut short = members.clone();
+                short.retain(|id| !self.histories.read(*id, from, &ends, auditor, env));
+                if !short.is_empty() {
+                    return Err(format!("the archives of {short:?} are short or wrong"));
                 }
-                if clients.iter().any(|client| is_behind(client, first)) {
+                let is_behind = |it: &Client| ends.iter().any(|(of, end)| it.is_behind(*of, *end));
+                if clients.iter().any(is_behind) {
                     return Err("a client's streams are behind".to_owned());
                 }
                 record(*block, first, env);
@@ -81,53 +82,36 @@ impl Closing {
         self.earlier.take_if(|(_, earlier)| earlier != replies);
         self.earlier.get_or_insert_with(|| (block.id.number, replies.to_vec())).0 < block.id.number
     }
-
-    /// One member's readings with the last of their blocks. It asks for those that are missing.
-    fn read(
-        &mut self,
-        node: NodeId,
-        from: BlockId,
-        auditor: &mut Auditor,
-        env: &mut Env,
-    ) -> Result<(BlockHead, Vec<Reply>), String> {
-        let watch =
-            auditor.watches.get_mut(&node).ok_or_else(|| format!("replica {node} is down"))?;
-        if !watch.pulse.serves || watch.pulse.executed < from {
-            return Err(format!("replica {node} is not level"));
-        }
-        let after = self.archived.entry(node).or_default();
-        if let Some(Ok((_, Reply::History(items)))) = watch.replies.remove(&HISTORY) {
-            for (block, item) in items {
-                if let StreamItem::Trade(trade) = item
-                    && trade.seq.0 > *after
-                {
-                    *after = trade.seq.0;
-                    env.record(Record::Trade { reader: 100 + node.0 as u32, block, trade });
-                }
-            }
-        }
-        let have: Vec<_> =
-            (0..).zip(readings()).map(|(id, _)| watch.replies.get(&id).cloned()?.ok()).collect();
-        let history =
-            Query::History { stream: Stream::Trades(MARKET), after: *after, limit: PAGE_MAX };
-        auditor.query(node, HISTORY, from, history, env);
-        for ((id, query), _) in
-            (0..).zip(readings()).zip(&have).filter(|(_, reply)| reply.is_none())
-        {
-            auditor.query(node, id, from, query, env);
-        }
-        let have: Option<Vec<_>> = have.into_iter().collect();
-        let have = have.ok_or_else(|| format!("replica {node} does not answer queries"))?;
-        let (blocks, replies): (Vec<_>, _) = have.into_iter().unzip();
-        Ok((blocks.into_iter().max_by_key(|block| block.id).unwrap_or_default(), replies))
-    }
 }
 
-fn is_behind(client: &Client, replies: &[Reply]) -> bool {
-    readings().zip(replies).any(|pair| match pair {
-        (Query::StreamEnd(stream), Reply::StreamEnd(last)) => client.is_behind(stream, *last),
-        _ => false,
-    })
+/// One member's readings with the last of their blocks. It asks for those that are missing.
+fn read(
+    node: NodeId,
+    from: BlockId,
+    auditor: &mut Auditor,
+    env: &mut Env,
+) -> Result<(BlockHead, Vec<Reply>), String> {
+    let watch = auditor.watches.get_mut(&node).ok_or_else(|| format!("replica {node} is down"))?;
+    if !watch.pulse.serves || watch.pulse.executed < from {
+        return Err(format!("replica {node} is not level"));
+    }
+    let have: Vec<_> =
+        (0..).zip(readings()).map(|(id, _)| watch.replies.get(&id).cloned()?.ok()).collect();
+    for ((id, query), _) in (0..).zip(readings()).zip(&have).filter(|(_, reply)| reply.is_none()) {
+        auditor.query(node, id, from, query, env);
+    }
+    let have: Option<Vec<_>> = have.into_iter().collect();
+    let have = have.ok_or_else(|| format!("replica {node} does not answer queries"))?;
+    let (blocks, replies): (Vec<_>, _) = have.into_iter().unzip();
+    Ok((blocks.into_iter().max_by_key(|block| block.id).unwrap_or_default(), replies))
+}
+
+fn stream_ends(replies: &[Reply]) -> Vec<(Stream, u64)> {
+    let ends = readings().zip(replies).filter_map(|pair| match pair {
+        (Query::StreamEnd(stream), Reply::StreamEnd(last)) => Some((stream, *last)),
+        _ => None,
+    });
+    ends.collect()
 }
 
 fn record(block: BlockHead, replies: &[Reply], env: &mut Env) {

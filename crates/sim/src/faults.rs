@@ -29,7 +29,9 @@ pub(crate) enum Fault {
     FailSync(NodeId, u64),
     /// Drops the clean pages from the cache.
     Evict(NodeId),
+    /// Leaves it this many bytes.
     FillDisk(NodeId, u64),
+    FreeDisk(NodeId),
     /// Copies every disk, for a later rollback.
     Backup,
     Harm(NodeId, Loss, Death),
@@ -100,7 +102,12 @@ impl Fault {
             Self::Err(_, node_wire::Fault::WrongOutput) => "fault: wrong output",
             Self::Err(..) => "fault: wrong state",
             Self::DrainGateway(_) => "fault: gateway stop",
-            Self::Upgrade | Self::Backup | Self::Resume(_) | Self::HandOver(_) | Self::Change => {
+            Self::FreeDisk(_)
+            | Self::Upgrade
+            | Self::Backup
+            | Self::Resume(_)
+            | Self::HandOver(_)
+            | Self::Change => {
                 return None;
             }
         })
@@ -169,6 +176,7 @@ impl Simulation {
             | Fault::FailDisk(id, _)
             | Fault::FailSync(id, _)
             | Fault::Evict(id)
+            | Fault::FreeDisk(id)
             | Fault::WildClock(id, _)
             | Fault::FillDisk(id, _)
             | Fault::Harm(id, ..)
@@ -224,8 +232,13 @@ impl Simulation {
                 process.iter_mut().for_each(|it| it.shell.clock.wall_error_ms = error_ms);
             }
             (&Fault::FillDisk(_, room), _) => {
-                host.disk.set_capacity(host.disk.used_bytes().ok().map(|used| used + room));
+                host.capacity = host.disk.used_bytes().ok().map(|used| used + room);
+                host.disk.set_capacity(host.capacity);
                 host.disk_may_fail = true;
+            }
+            (Fault::FreeDisk(_), _) => {
+                host.capacity = None;
+                host.disk.set_capacity(None);
             }
             (&Fault::Harm(_, loss, death), _) => {
                 host.die(death, env);

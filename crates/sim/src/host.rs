@@ -9,11 +9,12 @@ use crate::{
     weather::{self, Trouble},
     workload,
 };
+use kestrel_archive::Blocks;
 use kestrel_consensus::Start;
-use kestrel_disk::SimDisk;
-use kestrel_log::{Finding, Log, Options, Witness};
+use kestrel_disk::{Disk, SimDisk};
+use kestrel_log::{Doubt, Finding, Log, Options, Witness};
 use kestrel_replica::{Config, Kind};
-use kestrel_types::{BlockId, NodeId, Rules};
+use kestrel_types::{BlockId, Lane, NodeId, Rules};
 use rand::Rng;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -58,8 +59,10 @@ pub(crate) struct Host {
     pub harm: Harm,
     /// The blocks that a fault has damaged in any of its archives.
     pub rotten: BTreeSet<BlockId>,
-    /// This disk was seen to hold every block before this one.
-    pub intact_before: BlockId,
+    /// The blocks that this disk was seen to hold.
+    pub intact: Blocks,
+    /// Set while the disk is full, which a restart does not cure.
+    pub capacity: Option<u64>,
     /// Whether a failure to store is the simulator's doing.
     pub disk_may_fail: bool,
     /// The process dies after this many more steps of a stage.
@@ -94,7 +97,8 @@ impl Host {
             backup: None,
             harm: Harm::None,
             rotten: BTreeSet::new(),
-            intact_before: BlockId::FIRST,
+            intact: Blocks::new(),
+            capacity: None,
             disk_may_fail: false,
             doom: None,
             process: None,
@@ -154,7 +158,10 @@ impl Host {
         weather::shrink(&mut config, &mut env.random);
         let options =
             Options { segment_bytes: env.pick(&[1_000, 8_000]), ..Options::new(id, seed) };
-        let disk = Arc::new(self.disk.clone());
+        self.disk.set_capacity(self.capacity);
+        self.disk_may_fail |= self.capacity.is_some();
+        let disk: Arc<dyn Disk> = Arc::new(self.disk.clone());
+        kestrel_replica::make_room(&disk, &config)?;
         let memory = self.memory.entry(self.site).or_insert_with(|| SimDisk::new(0));
         let log = Log::open(disk.clone(), Witness::on(Arc::new(memory.clone())), options)?;
         if log.1.finding == Finding::Damaged && self.harm == Harm::None {
@@ -241,7 +248,7 @@ impl Host {
 
     pub fn lose(&mut self, loss: Loss, env: &mut Env) {
         self.harm = self.harm.max(Harm::Passing);
-        self.intact_before = BlockId::FIRST;
+        self.intact.clear();
         match (loss, &self.backup) {
             (Loss::OldFolder, _) => {
                 let site = env.pick(&Vec::from_iter(self.left_behind.keys().copied()));
@@ -252,6 +259,16 @@ impl Host {
         }
     }
 
+    /// The last block in a disk's log, and the doubt that is stored with it.
+    pub fn logged(&self) -> (BlockId, Doubt) {
+        let (log, _) = Log::inspect(Arc::new(self.disk.clone())).expect("reads do not fail");
+        let mut end = log.base;
+        log.entries.iter().for_each(|entry| end.advance(entry));
+        let lane = if end.cursor.settling.is_none() { Lane::Slow } else { Lane::Fast };
+        (BlockId { number: end.cursor.block, lane }, log.state.doubt)
+    }
+
+    /// Ends the failures that were set. The disk stays full until its time is up.
     pub fn repair_disk(&mut self) {
         self.disk.fail_after(None);
         self.disk.fail_sync_after(None);

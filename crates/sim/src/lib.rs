@@ -16,6 +16,7 @@ mod closing;
 mod env;
 mod faults;
 mod gateway;
+mod histories;
 mod host;
 mod marks;
 mod network;

@@ -36,6 +36,13 @@ pub(crate) fn take() -> Vec<String> {
     HEARD.take()
 }
 
+/// Lets the simulator use the product's code without that counting as a path.
+pub(crate) fn unheard<T>(work: impl FnOnce() -> T) -> T {
+    let (heard, result) = (take(), work());
+    HEARD.set(heard);
+    result
+}
+
 struct Ear;
 
 impl<S: Subscriber> Layer<S> for Ear {

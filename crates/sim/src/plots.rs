@@ -80,7 +80,11 @@ pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
             return plot;
         }
         Trouble::WildClock => return wild_clock(env),
-        Trouble::FullDisk => Fault::FillDisk(victim, env.draw(0..4_000)),
+        Trouble::FullDisk => {
+            let room = env.draw(0..4_000);
+            let freed = some.iter().map(|id| (lasts, Fault::FreeDisk(*id)));
+            return freed.chain::<Plot>(each(&|id| Fault::FillDisk(id, room))).collect();
+        }
         Trouble::LostDisk => Fault::Harm(victim, loss(env), death),
         Trouble::FlippedBit => {
             let flip = Fault::FlipBit(victim, env.pick(&["log", "checkpoint"]));

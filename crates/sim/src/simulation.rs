@@ -184,7 +184,7 @@ impl Simulation {
         let truthful = Control::Fault(node_wire::Fault::WrongReplies { for_ms: 0 });
         self.auditor.command_at(self.env.weather.erring, truthful, &mut self.env);
         for host in self.hosts.values_mut() {
-            host.doom = None;
+            (host.doom, host.capacity) = (None, None);
             host.repair_disk();
             match &mut host.process {
                 Some(process) => process.shell.stall = None,

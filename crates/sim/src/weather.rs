@@ -226,6 +226,9 @@ pub(crate) fn shrink(config: &mut Config, random: &mut impl Rng) {
     config.checkpoint_boundaries = random.random_range(1..4);
     config.catch_up_boundaries = one_of(random, &[1, 2, 100]);
     config.feed_blocks = one_of(random, &[20, 110, 110]);
+    config.archive_segment_bytes = one_of(random, &[2_000, 20_000, 32 << 20]);
+    config.scrub_every = ms(one_of(random, &[200, 2_000, 60_000]));
+    config.ballast_bytes = one_of(random, &[0, 3_000]);
     config.checkpoint_tuning = Tuning {
         page_bytes: one_of(random, &[200, 64 << 10]),
         shard_bytes: one_of(random, &[600, 16 << 20]),

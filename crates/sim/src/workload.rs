@@ -1,7 +1,7 @@
 //! What clients ask for: a few accounts crowd a few prices, so that most orders meet, queue
 //! places matter, and calls act on books that have moved since the boundary that they read.
 
-use crate::env::{EPOCH, Env};
+use crate::env::Env;
 use ed25519_dalek::SigningKey;
 use kestrel_examples::probe;
 use kestrel_types::*;
@@ -40,7 +40,8 @@ static KEYS: LazyLock<[SigningKey; PARTS.len()]> =
 pub(crate) fn genesis() -> Genesis {
     let grant = |part: Part, role| KeyGrant { key: part.public_key(), role };
     let keys = vec![grant(Part::Operator, Role::Operator), grant(Part::Oracle, Role::Oracle)];
-    Genesis { keys, time: EPOCH }
+    // The first leader puts its own time in, and the first block has a later one.
+    Genesis { keys, time: Millis(0) }
 }
 
 impl Part {
