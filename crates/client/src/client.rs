@@ -185,6 +185,9 @@ impl Client {
 
     /// What has run so far under a reference that `sender` used. The operator's are the venue's.
     pub async fn movement(&self, sender: AccountId, reference: Reference) -> Result<Option<Moved>> {
+        if self.protocol == 1 {
+            return Ok(None);
+        }
         match self.query(Query::Movement { sender, reference }).await?.1 {
             Reply::Movement(moved) => Ok(moved),
             _ => Err(ClientError::Unexpected),

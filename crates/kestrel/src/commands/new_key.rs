@@ -36,6 +36,7 @@ impl Opening {
 
 /// Opens the account, and writes its key to `path`.
 pub async fn open_account(sender: &Sender, mut asked: Opening, path: &Path) -> Result<Answered> {
+    ensure!(!path.is_dir(), "{} is a folder", path.display());
     let pending_path = path.with_added_extension("pending");
     let (note, is_first_try) = match Note::<Pending>::take(&pending_path)? {
         Some(note) => (check_same(note, &asked)?, false),

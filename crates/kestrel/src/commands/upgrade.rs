@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::output::{or_dash, table};
+use crate::{interrupt::unless_interrupted, sending::InDoubt};
 use anyhow::bail;
 use futures_util::future::join_all;
 use kestrel_client::{ClientError, Options};
@@ -129,11 +130,17 @@ pub async fn wait(only: Option<NodeId>, patience: Duration, plain: Plain) -> Res
 }
 
 /// Activates these rules, or the newest that any node supports. Running it again does no harm.
-pub async fn activate(wanted: Option<Rules>, Plain { output, connect }: Plain) -> Result<()> {
+pub async fn activate(wanted: Option<Rules>, plain: Plain) -> Result<()> {
+    let outcome = unless_interrupted(ask_until_active(wanted, plain)).await?;
+    outcome.ok_or_else(|| InDoubt::harmless("interrupted"))?
+}
+
+async fn ask_until_active(wanted: Option<Rules>, Plain { output, connect }: Plain) -> Result<()> {
     let client = connect.connect_operator().await?;
     let deadline = Instant::now() + Duration::from_secs(connect.timeout);
     // The leader checks the voters again. Only this can check every gateway.
     let everywhere = ConnectArgs { gateway: None, ..connect };
+    let mut has_asked = false;
     loop {
         let survey = Survey::take(&everywhere).await?;
         let mut obstacle = "there is no leader".to_string();
@@ -152,6 +159,7 @@ pub async fn activate(wanted: Option<Rules>, Plain { output, connect }: Plain) -
             if let Some(names) = lacking(&nodes, rules) {
                 bail!("rules {rules} are not supported by {names}; upgrade every node first");
             }
+            has_asked = true;
             // A change of leader or of members gets in the way only for a moment.
             obstacle = match client.control(None, Control::Activate(rules)).await {
                 Ok(_) => {
@@ -159,10 +167,13 @@ pub async fn activate(wanted: Option<Rules>, Plain { output, connect }: Plain) -
                     continue;
                 }
                 Err(ClientError::Control(why)) => why,
-                Err(error) => return Err(error.into()),
+                Err(error) => bail!(InDoubt::harmless(error)),
             };
         }
-        anyhow::ensure!(Instant::now() < deadline, "{obstacle}");
-        tokio::time::sleep(ASK_EVERY).await;
+        match (Instant::now() < deadline, has_asked) {
+            (true, _) => tokio::time::sleep(ASK_EVERY).await,
+            (false, true) => bail!(InDoubt::harmless(obstacle)),
+            (false, false) => bail!(obstacle),
+        }
     }
 }

@@ -3,7 +3,7 @@
 use super::Sandbox;
 use crate::commands::ask;
 use anyhow::{Result, bail, ensure};
-use kestrel_client::Client;
+use kestrel_client::{Client, ClientError, ReadError};
 use kestrel_examples::{Load, vault};
 use kestrel_hyperliquid::{Hex, Wallet};
 use kestrel_net::{ClusterConfig, KeyFile, is_written, write_secret};
@@ -91,12 +91,21 @@ async fn caught_up(operator: &Client) -> Result<VenueInfo> {
 async fn unfunded(operator: &Client) -> Result<Vec<AccountId>> {
     let mut unfunded = Vec::new();
     for (vault, _) in VAULTS {
-        if ask!(operator, Query::StreamEnd(Stream::Account(vault)), Reply::StreamEnd(it) => it) == 0
-        {
+        let updates =
+            ask!(operator, Query::StreamEnd(Stream::Account(vault)), Reply::StreamEnd(it) => it);
+        if updates == 0 && is_program(operator, vault).await? {
             unfunded.push(vault);
         }
     }
     Ok(unfunded)
+}
+
+/// In a folder that `up` did not stock, a vault's number may be somebody's account.
+async fn is_program(operator: &Client, account: AccountId) -> Result<bool> {
+    match operator.query(Query::Program(account)).await {
+        Err(ClientError::Read(ReadError::Query(QueryError::Rejected(_)))) => Ok(false),
+        found => Ok(found.map(|_| true)?),
+    }
 }
 
 async fn administer(operator: &Client, actions: impl Iterator<Item = Admin>) -> Result<()> {

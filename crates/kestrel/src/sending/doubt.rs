@@ -27,6 +27,13 @@ pub struct InDoubt {
     pub advice: Advice,
 }
 
+impl InDoubt {
+    /// For a command that does no harm if it is run twice.
+    pub fn harmless(cause: impl ToString) -> Self {
+        Self { cause: cause.to_string(), advice: Advice::Harmless }
+    }
+}
+
 impl std::error::Error for InDoubt {}
 
 impl std::fmt::Display for InDoubt {
