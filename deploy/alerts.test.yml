@@ -9,8 +9,8 @@ tests:
       - { series: kestrel_has_leader, values: 1x10 0x10 }
       - { series: kestrel_block_age_seconds, values: 0.1x10 9x10 }
       - { series: 'kestrel_replica_hash_agrees{replica="1"}', values: 1x10 0x10 }
-      - { series: kestrel_oracle_age_seconds, values: 1x10 9x10 }
-      - { series: kestrel_oracle_age_max_seconds, values: 5x21 }
+      - { series: kestrel_stale_markets, values: 0x10 1x10 }
+      - { series: 'kestrel_trouble{name="wrong_clock",replica="1"}', values: _x11 1x10 }
       - { series: kestrel_insurance_fund, values: 100x10 70x10 }
       - { series: 'kestrel_replica_disk_free_bytes{replica="1"}', values: 50e9x10 9e9x10 }
       - { series: 'kestrel_replica_state_bytes{replica="1"}', values: 8e9x21 }
@@ -22,8 +22,7 @@ tests:
       - { series: 'kestrel_gateway_stage_seconds_bucket{stage="acknowledge",le="+Inf"}', values: 0+100x21 }
       - { series: kestrel_gateway_refused_overloaded_total, values: 0x10 5+5x10 }
       - { series: 'kestrel_replica_stage_p99_seconds{replica="1",stage="log_sync"}', values: 0.005x10 0.1x10 }
-      - { series: 'kestrel_replica_queued_calls{replica="1"}', values: 2000x10 9000x10 }
-      - { series: kestrel_venue_calls_total, values: 0+60000x21 }
+      - { series: kestrel_call_wait_seconds, values: 1x10 9x10 }
       - { series: 'kestrel_replica_window_use_ratio{replica="1"}', values: 0.3x10 1x10 }
     promql_expr_test:
       - expr: ALERTS
@@ -31,4 +30,42 @@ tests:
         exp_samples: []
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{ labels: "{}", value: 15 }]
+        exp_samples: [{ labels: "{}", value: 16 }]
+
+  # Troubles that leave everything else looking healthy.
+  - interval: 15s
+    input_series:
+      - { series: 'up{job="kestrel"}', values: 1x8 }
+      - { series: 'kestrel_replica_lag_seconds{replica="2"}', values: 0+15x8 }
+      - { series: 'kestrel_trouble{name="replica_behind",replica="3"}', values: 1x8 }
+      - { series: 'kestrel_trouble{name="from_a_newer_build",replica="4",instance="a"}', values: 1x8 }
+      - { series: 'kestrel_trouble{name="from_a_newer_build",replica="4",instance="b"}', values: 1x8 }
+      - { series: 'kestrel_trouble{name="gateway_clock"}', values: 1x8 }
+      - { series: 'kestrel_replica_queued_calls{replica="1"}', values: 1x8 }
+      - { series: kestrel_call_wait_seconds, values: 0+15x8 }
+    alert_rule_test:
+      - alertname: KestrelReplicaLagging
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: warn, replica: "2" }
+            exp_annotations: { summary: "Replica 2 is cut off, or too far behind to take over" }
+          - exp_labels: { severity: warn, replica: "3" }
+            exp_annotations: { summary: "Replica 3 is cut off, or too far behind to take over" }
+      - alertname: KestrelAlarm
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: page, name: from_a_newer_build, replica: "4" }
+            exp_annotations: { summary: "Alarm from_a_newer_build on replica 4; see kestrel status" }
+          - exp_labels: { severity: page, name: gateway_clock }
+            exp_annotations: { summary: "Alarm gateway_clock; see kestrel status" }
+      - alertname: KestrelCallBacklog
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: warn }
+            exp_annotations: { summary: "Calls wait for more than five seconds" }
+
+  # Nothing is scraped at all.
+  - promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{ labels: '{alertname="KestrelNotScraped"}', value: 1 }]

@@ -3,6 +3,20 @@
 groups:
   - name: kestrel
     rules:
+      # Without it, a wrong job name or a lost scrape target would silence every other rule.
+      - alert: KestrelNotScraped
+        expr: absent(up{job="kestrel"})
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "No gateway is scraped as the job kestrel" }
+
+      # Every trouble that has no rule of its own, so that a newer build's alarms fire too.
+      - alert: KestrelAlarm
+        expr: max by (name, replica) (kestrel_trouble{name!~"no_leader|no_blocks|stale_marks|calls_stuck|bad_debt|overloaded|hash_differs|replica_down|replica_behind"}) == 1
+        for: 10s
+        labels: { severity: page }
+        annotations: { summary: "Alarm {{ $labels.name }}{{ with $labels.replica }} on replica {{ . }}{{ end }}; see kestrel status" }
+
       - alert: KestrelGatewayDown
         expr: up{job="kestrel"} == 0
         for: 30s
@@ -27,10 +41,10 @@ groups:
         annotations: { summary: "The state of replica {{ $labels.replica }} differs" }
 
       - alert: KestrelOracleStale
-        expr: max(kestrel_oracle_age_seconds) > min(kestrel_oracle_age_max_seconds)
+        expr: max(kestrel_stale_markets) > 0
         for: 10s
         labels: { severity: page }
-        annotations: { summary: "A mark price is too old to liquidate on" }
+        annotations: { summary: "{{ $value }} markets have a stale mark, which rejects orders" }
 
       - alert: KestrelInsuranceFalling
         expr: min(kestrel_insurance_fund) < 0 or min(kestrel_insurance_fund) < 0.75 * max(max_over_time(kestrel_insurance_fund[1h]))
@@ -50,10 +64,10 @@ groups:
         annotations: { summary: "No gateway hears from replica {{ $labels.replica }}" }
 
       - alert: KestrelReplicaLagging
-        expr: max by (replica) (kestrel_replica_lag_seconds) > 2
-        for: 1m
+        expr: max by (replica) (kestrel_replica_lag_seconds) > 2 or max by (replica) (kestrel_trouble{name="replica_behind"}) == 1
+        for: 30s
         labels: { severity: warn }
-        annotations: { summary: "Replica {{ $labels.replica }} is too far behind to take over" }
+        annotations: { summary: "Replica {{ $labels.replica }} is cut off, or too far behind to take over" }
 
       - alert: KestrelLeaderFlapping
         expr: max(delta(kestrel_replica_term[10m])) > 3
@@ -78,10 +92,10 @@ groups:
         labels: { severity: warn }
         annotations: { summary: "Replica {{ $labels.replica }} syncs its log slowly" }
 
-      # A call normally waits up to 2 s, so a few seconds' worth in the queue is no backlog.
+      # A call normally waits up to 2 s.
       - alert: KestrelCallBacklog
-        expr: max(kestrel_replica_queued_calls) > 100 + 5 * max(rate(kestrel_venue_calls_total[2m]))
-        for: 1m
+        expr: max(kestrel_call_wait_seconds) > 5
+        for: 30s
         labels: { severity: warn }
         annotations: { summary: "Calls wait for more than five seconds" }
 

@@ -156,6 +156,17 @@ test("it fits a phone", async () => {
   await phone.close();
 });
 
+test("it is not green while stale marks reject orders", async () => {
+  await shows("#health.good", "Taking orders");
+  assert.equal(kestrel("admin", "limits", "--price-age-ms", "1").status, 0);
+  await shows("#health.bad", "In trouble: stale marks");
+  await shows("#troubles li", "no fresh price for BTC");
+  await screenshot("stale-marks");
+  assert.equal(kestrel("admin", "limits", "--price-age-ms", "5000").status, 0);
+  await shows("#health.good", "Taking orders");
+  assert.equal(await page.locator("#troubles").isVisible(), false);
+});
+
 test("it carries on through the leader's death", async () => {
   await screenshot("healthy");
   // `up` would start whatever is killed again.
@@ -163,6 +174,8 @@ test("it carries on through the leader's death", async () => {
   const old = await idOf("leader");
   kill(`replica-${old}`);
   await shows("#health", "Taking orders · 4 of 5");
+  await shows("#troubles li", `replica down, replica ${old}`);
+  assert.equal(await page.locator("#health").getAttribute("class"), "slow");
   assert.equal(await idOf("unreachable"), old);
   assert.notEqual(await idOf("leader"), old);
   await blocksAdvance();

@@ -361,6 +361,9 @@ impl<T> Session<T> {
             FromGateway::Closed(head) => Some(Notice::Closed(head)),
             FromGateway::Reply { id, result } => Some(Notice::Reply { id, result }),
             FromGateway::Controlled { id, result } => Some(Notice::Controlled { id, result }),
+            FromGateway::Status1 { id, status } => {
+                Some(Notice::Status { id, status: status.into() })
+            }
             FromGateway::Status { id, status } => Some(Notice::Status { id, status }),
             FromGateway::Pong { serving } => Some(Notice::Pong { serving }),
         })

@@ -9,6 +9,10 @@ mod market;
 mod metrics;
 mod observer;
 mod overview;
+mod trouble;
+
+pub use agreement::{common_boundary, hash_at};
+pub use trouble::{Trouble, troubles};
 
 use axum::{Json, Router, extract::State, http::HeaderMap, http::StatusCode, routing::get};
 use kestrel_gateway::Handle;
@@ -46,7 +50,7 @@ pub fn router(
 }
 
 async fn ready(State(observer): State<Arc<Observer>>) -> (StatusCode, String) {
-    match observer.trouble() {
+    match trouble::outage(&observer.handle.status()) {
         None => (StatusCode::OK, "ready\n".into()),
         Some(trouble) => (StatusCode::SERVICE_UNAVAILABLE, format!("{trouble}\n")),
     }

@@ -1,14 +1,14 @@
 //! Prometheus metrics of this gateway, and of the replicas as it sees them.
 
-use crate::agreement;
 use crate::observer::{Observer, Totals};
+use crate::{agreement, trouble};
 use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
 use kestrel_gateway_core::Latencies;
 use kestrel_types::node_wire::{ReplicaRole, ReplicaStatus, SlowBlockCost};
 use kestrel_types::{Atoms, client_wire::ClusterStatus};
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::{collector::Collector, metrics::MetricType, registry::Registry};
-use std::{fmt, sync::Arc};
+use std::{collections::BTreeMap, fmt, sync::Arc};
 
 /// Fine around 100 ms, where an acknowledgement's tail lies.
 const BUCKETS_MS: [u64; 16] =
@@ -17,14 +17,17 @@ const BUCKETS_MS: [u64; 16] =
 type Labels = Vec<(&'static str, String)>;
 type Gauge<T> = (&'static str, &'static str, fn(&T) -> f64);
 
-const OF_REPLICA: [Gauge<ReplicaStatus>; 10] = [
-    ("replica_leader", "1 if it leads", |r| flag(r.role == ReplicaRole::Leader)),
+const OF_REPLICA: [Gauge<ReplicaStatus>; 11] = [
+    ("replica_leader", "1 if it leads, and hears a majority", |r| flag(r.pulse.leads)),
     ("replica_voting", "1 if it counts towards a majority", |r| {
-        flag(matches!(r.role, ReplicaRole::Leader | ReplicaRole::Follower))
+        flag(
+            matches!(r.role, ReplicaRole::Leader | ReplicaRole::Follower)
+                && r.waiting_for.is_none(),
+        )
     }),
     ("replica_term", "Its term, which rises with each election", |r| r.pulse.term as f64),
     ("replica_block", "The last fast block that it executed", |r| r.pulse.executed.number.0 as f64),
-    ("replica_lag_seconds", "How far its execution is behind its log", |r| {
+    ("replica_lag_seconds", "How far it is behind its log, the other replicas or the clock", |r| {
         f64::from(r.pulse.lag_ms) / 1e3
     }),
     ("replica_checkpoint_boundary", "The boundary that a restart would load", |r| {
@@ -34,6 +37,7 @@ const OF_REPLICA: [Gauge<ReplicaStatus>; 10] = [
     ("replica_disk_used_bytes", "The size of its data folder", |r| r.disk_bytes as f64),
     ("replica_disk_free_bytes", "Free space on that disk", |r| r.disk_free_bytes as f64),
     ("replica_queued_calls", "Calls waiting to settle", |r| r.queued_calls.into()),
+    ("replica_newest_rules", "The newest rules that its build has", |r| r.newest_rules.0.into()),
 ];
 
 const OF_SLOW_BLOCK: [Gauge<(SlowBlockCost, u64)>; 3] = [
@@ -70,6 +74,7 @@ impl Collector for Scrape {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let mut out = Writer(encoder);
         let status = self.0.handle.status();
+        out.troubles(&self.0, &status)?;
         out.venue(&self.0, &status)?;
         out.replicas(&status)?;
         out.gateway(&self.0)
@@ -79,14 +84,39 @@ impl Collector for Scrape {
 struct Writer<'a>(DescriptorEncoder<'a>);
 
 impl Writer<'_> {
+    fn troubles(&mut self, observer: &Observer, status: &ClusterStatus) -> fmt::Result {
+        let name = |name: &str| ("name", name.to_string());
+        let mut samples: BTreeMap<Labels, f64> =
+            trouble::OF_THE_VENUE.iter().map(|(it, _)| (vec![name(it)], 0.0)).collect();
+        for it in observer.troubles(status) {
+            let whose =
+                it.replicas.iter().map(|id| vec![name(&it.name), ("replica", id.to_string())]);
+            let nobodys = it.replicas.is_empty().then(|| vec![name(&it.name)]);
+            samples.extend(whose.chain(nobodys).map(|labels| (labels, 1.0)));
+        }
+        let help = "1 for each trouble or alarm; `kestrel status` has the details";
+        self.family("trouble", help, MetricType::Gauge, samples.into_iter())
+    }
+
     fn venue(&mut self, observer: &Observer, status: &ClusterStatus) -> fmt::Result {
         self.gauge(
             "has_leader",
             "1 if a leader has a majority",
             Some(flag(status.leader.is_some())),
         )?;
-        let silence = observer.silence().map(|silence| silence.as_secs_f64());
+        let silence = Some(status.head_age_ms as f64 / 1e3);
         self.gauge("block_age_seconds", "Time since a block reached this gateway", silence)?;
+
+        self.gauge("rules", "The rules in force", Some(status.rules.0.into()))?;
+        let vitals = trouble::foremost(status).map(|it| &it.vitals);
+        let stale = vitals.map(|it| it.stale_markets.into());
+        self.gauge(
+            "stale_markets",
+            "Markets whose stale mark rejects orders or withdrawals",
+            stale,
+        )?;
+        let wait = vitals.map(|it| it.call_wait_ms as f64 / 1e3);
+        self.gauge("call_wait_seconds", "How long the oldest queued call has waited", wait)?;
 
         let seen = observer.seen.lock();
         let Totals { requests, calls } = seen.totals;
@@ -95,10 +125,10 @@ impl Writer<'_> {
         let age = seen.oracle_age().map(|age| age.as_secs_f64());
         self.gauge(
             "oracle_age_seconds",
-            "The age of the oldest mark price of an open market",
+            "The age of the oldest mark price of a market that is open or held",
             age,
         )?;
-        let Some((_, venue)) = &seen.venue else { return Ok(()) };
+        let Some((_, venue, _)) = &seen.venue else { return Ok(()) };
         let money = |amount: Atoms| Some(amount.0 as f64 / 10f64.powi(Atoms::DECIMALS as i32));
         let age_max = venue.limits.price_age_max.0 as f64 / 1e3;
         self.gauge("oracle_age_max_seconds", "The age at which a mark is stale", Some(age_max))?;
@@ -112,19 +142,19 @@ impl Writer<'_> {
         self.gauge("open_orders", "Live orders", Some(venue.open_orders as f64))?;
         self.gauge(
             "liquidations_pending",
-            "Accounts that wait for the engine",
+            "Failing accounts, which wait for the engine",
             Some(venue.liquidations_pending.into()),
         )
     }
 
     fn replicas(&mut self, status: &ClusterStatus) -> fmt::Result {
-        let up = status
-            .replicas
-            .iter()
+        let members = trouble::members(status);
+        let up = trouble::listed(status)
+            .into_iter()
+            .filter(|(id, status)| status.is_some() || members.contains(id))
             .map(|(id, status)| (vec![("replica", id.to_string())], flag(status.is_some())));
         self.family("replica_up", "1 if this gateway hears from it", MetricType::Gauge, up)?;
-        let all: Vec<_> =
-            status.replicas.iter().filter_map(|(_, status)| status.as_ref()).collect();
+        let all = trouble::reachable(status);
         let label = |replica: &ReplicaStatus| vec![("replica", replica.id.to_string())];
         for (name, help, value) in OF_REPLICA {
             self.family(name, help, MetricType::Gauge, all.iter().map(|r| (label(r), value(r))))?;
@@ -135,10 +165,14 @@ impl Writer<'_> {
                 .filter_map(|r| Some((label(r), value(&(*r.slow_blocks.last()?, r.window_us)))));
             self.family(name, help, MetricType::Gauge, samples)?;
         }
-        let agreed = all.iter().map(|r| (label(r), flag(!agreement::differs(r, &all))));
+        let builds =
+            all.iter().map(|r| ([label(r), vec![("build", r.build.clone())]].concat(), 1.0));
+        self.family("replica_build", "1, with the name of its binary", MetricType::Gauge, builds)?;
+        let agreed =
+            all.iter().filter_map(|r| Some((label(r), flag(agreement::verdict(r, &all)?))));
         self.family(
             "replica_hash_agrees",
-            "0 if its state hash differs from most",
+            "0 if its state hash differs from most; absent if none can be compared",
             MetricType::Gauge,
             agreed,
         )?;

@@ -1,21 +1,23 @@
 //! Watches the gateway in the background, so that no page or scrape waits for the cluster.
 
+use crate::{Trouble, troubles};
 use kestrel_gateway::Handle;
 use kestrel_gateway_core::Stats;
-use kestrel_types::*;
+use kestrel_types::{client_wire::ClusterStatus, *};
 use parking_lot::Mutex;
 use serde::Serialize;
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use tokio::sync::{Semaphore, broadcast::error::RecvError};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 const BLOCKS_KEPT: usize = 160;
 const SECONDS_KEPT: usize = 120;
 const SECOND: Duration = Duration::from_secs(1);
-/// A gateway that has passed on no block for this long is not ready.
-const SILENCE_MAX: Duration = Duration::from_secs(2);
+const REFUSALS_SHOW_FOR: Duration = Duration::from_secs(3);
+/// More than a block's time can be old or ahead without some other trouble.
+const CLOCK_ERROR_MAX_MS: i64 = 5_000;
 /// Viewers whose queries may be under way at once. Each query waits for a block to close.
 const VIEWERS_MAX: usize = 4;
 
@@ -32,8 +34,10 @@ pub struct Seen {
     pub totals: Totals,
     /// Oldest first.
     pub seconds: VecDeque<Second>,
-    /// The venue's totals, and the block that they are of.
-    pub venue: Option<(BlockHead, VenueInfo)>,
+    /// The venue's totals, the block that they are of, and when that block was first seen here.
+    pub venue: Option<(BlockHead, VenueInfo, Instant)>,
+    /// When this gateway last refused a request for overload.
+    refused_at: Option<Instant>,
 }
 
 /// What the whole venue has done while this gateway watched.
@@ -62,19 +66,26 @@ impl Observer {
         observer
     }
 
-    /// Why this gateway cannot take orders, if it cannot.
-    pub fn trouble(&self) -> Option<&'static str> {
-        if self.handle.status().leader.is_none() {
-            return Some("no leader has a majority");
+    /// What is wrong with the cluster, and with this gateway.
+    pub fn troubles(&self, status: &ClusterStatus) -> Vec<Trouble> {
+        let mut all = troubles(status);
+        if self.seen.lock().refused_at.is_some_and(|at| at.elapsed() < REFUSALS_SHOW_FOR) {
+            all.push(Trouble::new(
+                "overloaded",
+                vec![],
+                "this gateway refuses requests for overload",
+            ));
         }
-        self.silence()
-            .is_none_or(|silence| silence > SILENCE_MAX)
-            .then_some("no blocks are arriving")
-    }
-
-    /// The time since the last block arrived.
-    pub fn silence(&self) -> Option<Duration> {
-        self.seen.lock().blocks.back().map(|(arrival, _)| arrival.elapsed())
+        // Blocks can also be late, or on the wrong time themselves, which other troubles say.
+        if all.iter().all(|it| !it.grave && it.name != "replica_behind")
+            && let Some(ahead_ms) = status.head.and_then(|head| clock_error_ms(head.time))
+        {
+            let detail =
+                format!("this gateway's clock is {} the venue's", clock_error_text(ahead_ms));
+            all.push(Trouble::new("gateway_clock", vec![], detail));
+        }
+        all.sort_by_key(|trouble| !trouble.grave);
+        all
     }
 
     /// Asks a question, and gives up if the cluster is slow to answer.
@@ -122,6 +133,9 @@ impl Observer {
                 p50_ms: wait_ms(0.5),
                 p99_ms: wait_ms(0.99),
             };
+            if now.counters.refused_overloaded > stats.counters.refused_overloaded {
+                seen.refused_at = Some(Instant::now());
+            }
             keep(&mut seen.seconds, second, SECONDS_KEPT);
             (since, totals, stats) = (Instant::now(), seen.totals, now);
         }
@@ -130,7 +144,10 @@ impl Observer {
     async fn poll_venue(self: Arc<Self>) {
         loop {
             if let Ok((head, Reply::Venue(venue))) = self.ask(Query::Venue).await {
-                self.seen.lock().venue = Some((head, venue));
+                let known = &mut self.seen.lock().venue;
+                if known.as_ref().is_none_or(|(last, ..)| *last != head) {
+                    *known = Some((head, venue, Instant::now()));
+                }
             }
             tokio::time::sleep(SECOND).await;
         }
@@ -138,11 +155,19 @@ impl Observer {
 }
 
 impl Seen {
-    /// How old the oldest mark price was when the venue last answered.
+    /// How old the oldest mark price is. It goes on ageing while the venue gives no news.
     pub fn oracle_age(&self) -> Option<Duration> {
-        let (head, venue) = self.venue.as_ref()?;
-        Some(Duration::from_millis(head.time.0.saturating_sub(venue.oldest_mark?.0)))
+        let (head, venue, seen_at) = self.venue.as_ref()?;
+        let age = Duration::from_millis(head.time.0.saturating_sub(venue.oldest_mark?.0));
+        // A poll is normally a second or so old, and a price has come since.
+        Some(age + seen_at.elapsed().saturating_sub(2 * SECOND))
     }
+}
+
+/// How far this machine's clock is ahead of a recent block's time, if that is too far.
+fn clock_error_ms(time: Millis) -> Option<i64> {
+    let own = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
+    Some(own - time.0 as i64).filter(|ms| ms.abs() > CLOCK_ERROR_MAX_MS)
 }
 
 fn keep<T>(recent: &mut VecDeque<T>, item: T, limit: usize) {

@@ -1,7 +1,7 @@
 //! The JSON behind the console's page, but for its market. `web/types.d.ts` mirrors it.
 
 use crate::observer::{Observer, Second};
-use crate::{Messages, agreement};
+use crate::{Messages, Trouble, agreement, trouble};
 use kestrel_types::node_wire::{ReplicaRole, ReplicaStatus, SlowBlockCost};
 use kestrel_types::{decimal::Scale, *};
 use serde::Serialize;
@@ -11,13 +11,16 @@ pub struct Overview {
     gateway: u32,
     /// The other gateways' consoles.
     others: Vec<String>,
-    trouble: Option<&'static str>,
+    /// Why it cannot take orders.
+    outage: Option<String>,
+    troubles: Vec<Trouble>,
     replicas: Vec<Replica>,
     blocks: Vec<Block>,
     seconds: Vec<Second>,
     venue: Option<Venue>,
-    /// The leader's queue, window and last slow block.
+    /// The queue, and the leader's window and last slow block.
     queued_calls: Option<u32>,
+    call_wait_ms: Option<u64>,
     window_us: Option<u64>,
     slow_block: Option<SlowBlockCost>,
     /// Newest first.
@@ -27,6 +30,7 @@ pub struct Overview {
 #[derive(Serialize)]
 struct Replica {
     id: NodeId,
+    is_member: bool,
     /// None if it cannot be reached.
     state: Option<ReplicaState>,
 }
@@ -38,7 +42,8 @@ struct ReplicaState {
     block: BlockNumber,
     lag_ms: u32,
     hash: Option<(Boundary, String)>,
-    differs: bool,
+    agrees: Option<bool>,
+    is_behind: bool,
     state_bytes: u64,
     disk_free_bytes: u64,
     waiting_for: Option<String>,
@@ -58,6 +63,7 @@ struct Venue {
     open_orders: u64,
     insurance: String,
     oracle_age_ms: Option<u64>,
+    liquidations_pending: u32,
 }
 
 /// A receipt without its sender, output, events or the terms of its fills.
@@ -74,14 +80,15 @@ struct PublicReceipt {
 }
 
 pub fn gather(observer: &Observer, messages: Messages) -> Overview {
-    let (handle, trouble) = (&observer.handle, observer.trouble());
-    let status = handle.status();
-    let all: Vec<_> = status.replicas.iter().filter_map(|(_, status)| status.as_ref()).collect();
+    let (handle, status) = (&observer.handle, observer.handle.status());
+    let (all, troubles) = (trouble::reachable(&status), observer.troubles(&status));
+    let (members, foremost) = (trouble::members(&status), trouble::foremost(&status));
     let leader = all.iter().find(|replica| Some(replica.id) == status.leader);
     let common = agreement::common_boundary(&all);
-    let replicas = status.replicas.iter().map(|(id, status)| Replica {
-        id: *id,
-        state: status.as_ref().map(|status| replica_state(status, &all, common)),
+    let replicas = trouble::listed(&status).into_iter().map(|(id, state)| Replica {
+        id,
+        is_member: members.contains(&id),
+        state: state.map(|state| replica_state(state, &status, common)),
     });
     let others = handle.config().gateways.iter().filter(|gateway| gateway.id != handle.id());
     let others = others.map(|gateway| {
@@ -100,17 +107,20 @@ pub fn gather(observer: &Observer, messages: Messages) -> Overview {
     Overview {
         gateway: handle.id(),
         others: others.collect(),
-        trouble,
+        outage: trouble::outage(&status),
+        troubles,
         replicas: replicas.collect(),
         blocks: blocks.collect(),
         seconds: seen.seconds.iter().copied().collect(),
-        venue: seen.venue.as_ref().map(|(_, venue)| Venue {
+        venue: seen.venue.as_ref().map(|(_, venue, _)| Venue {
             accounts: venue.accounts,
             open_orders: venue.open_orders,
             insurance: Scale::MONEY.format(venue.insurance.0),
+            liquidations_pending: venue.liquidations_pending,
             oracle_age_ms: seen.oracle_age().map(|age| age.as_millis() as u64),
         }),
-        queued_calls: leader.map(|leader| leader.queued_calls),
+        queued_calls: foremost.map(|it| it.queued_calls),
+        call_wait_ms: foremost.map(|it| it.vitals.call_wait_ms),
         window_us: leader.map(|leader| leader.window_us),
         slow_block: leader.and_then(|leader| leader.slow_blocks.last().copied()),
         receipts: receipts.iter().rev().map(|receipt| public(receipt, messages)).collect(),
@@ -119,7 +129,7 @@ pub fn gather(observer: &Observer, messages: Messages) -> Overview {
 
 fn replica_state(
     status: &ReplicaStatus,
-    all: &[&ReplicaStatus],
+    cluster: &client_wire::ClusterStatus,
     common: Option<Boundary>,
 ) -> ReplicaState {
     // Hashes of one boundary can be compared by eye. A replica that is far behind shows its last.
@@ -132,7 +142,8 @@ fn replica_state(
         block: status.pulse.executed.number,
         lag_ms: status.pulse.lag_ms,
         hash: hash.map(|(boundary, hash)| (boundary, format!("{:032x}", hash.0))),
-        differs: agreement::differs(status, all),
+        agrees: agreement::verdict(status, &trouble::reachable(cluster)),
+        is_behind: trouble::shortfall(status, cluster).is_some(),
         state_bytes: status.state_bytes,
         disk_free_bytes: status.disk_free_bytes,
         waiting_for: status.waiting_for.clone(),

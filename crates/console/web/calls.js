@@ -3,12 +3,13 @@
 import { byId, facts, html, table, UNKNOWN, whole } from "./dom.js";
 
 /** @param {Overview} overview */
-export function showCalls({ queued_calls, slow_block, window_us, receipts }) {
+export function showCalls({ queued_calls, call_wait_ms, slow_block, window_us, receipts }) {
   /** @param {number} micros */
   const ms = (micros) => (micros / 1000).toFixed(1);
   byId("queue").replaceChildren(
     ...facts({
       Queued: whole(queued_calls),
+      "Oldest wait": whole(call_wait_ms, " ms"),
       "Last slow block": whole(slow_block?.calls),
       Computing: slow_block ? `${ms(slow_block.cpu_us)} ms` : UNKNOWN,
       "Window used":

@@ -1,16 +1,18 @@
-// The header and the table of replicas.
+// The header, the troubles and the table of replicas.
 
 import { byId, bytes, facts, html, table, UNKNOWN, whole } from "./dom.js";
 
 /** @param {Overview} overview */
-export function showCluster({ gateway, trouble, replicas, venue }) {
+export function showCluster({ gateway, outage, troubles, replicas, venue }) {
   document.body.classList.remove("stale");
-  const up = replicas.filter(({ state }) => state && state.role !== "rejoining").length;
-  const count = `${up} of ${replicas.length} replicas up`;
-  if (replicas.some(({ state }) => state?.differs))
-    showHealth("bad", `State hashes differ · ${count}`);
-  else if (trouble) showHealth("bad", `Not taking orders: ${trouble} · ${count}`);
-  else showHealth(up === replicas.length ? "good" : "slow", `Taking orders · ${count}`);
+  const members = replicas.filter(({ is_member }) => is_member);
+  const up = members.filter(({ state }) => state && !state.is_behind).length;
+  const count = `${up} of ${members.length} replicas up`;
+  const grave = new Set(troubles.filter(({ grave }) => grave).map(title));
+  if (outage) showHealth("bad", `Not taking orders: ${outage} · ${count}`);
+  else if (grave.size > 0) showHealth("bad", `In trouble: ${[...grave].join(", ")} · ${count}`);
+  else showHealth(troubles.length > 0 ? "slow" : "good", `Taking orders · ${count}`);
+  byId("troubles").replaceChildren(...troubles.map(troubleItem));
 
   byId("venue").replaceChildren(
     ...facts({
@@ -19,6 +21,7 @@ export function showCluster({ gateway, trouble, replicas, venue }) {
       "Open orders": whole(venue?.open_orders),
       "Insurance fund": venue?.insurance.replace(/(?<!\.\d*)\B(?=(\d{3})+\b)/g, ",") ?? UNKNOWN,
       "Oldest mark": whole(venue?.oracle_age_ms, " ms"),
+      "Pending liquidations": whole(venue?.liquidations_pending),
     }),
   );
   const headings = [
@@ -32,9 +35,9 @@ export function showCluster({ gateway, trouble, replicas, venue }) {
     "Memory",
     "Disk free",
   ];
-  const rows = replicas.map(({ id, state }) => [
+  const rows = replicas.map(({ id, is_member, state }) => [
     String(id),
-    ...(state ? cells(state) : unreachable()),
+    ...(state ? cells(state) : unreachable(is_member)),
   ]);
   byId("replicas").replaceChildren(table(headings, rows, "No replica is configured."));
 }
@@ -55,23 +58,40 @@ function showHealth(tone, text) {
   if (health.textContent !== text) health.textContent = text;
 }
 
+/** @param {Trouble} trouble */
+function title({ name }) {
+  return name.replaceAll("_", " ");
+}
+
+/** @param {Trouble} trouble */
+function troubleItem(trouble) {
+  const { replicas, detail, grave } = trouble;
+  const whose = `, replica${replicas.length > 1 ? "s" : ""} ${replicas.join(" ")}`;
+  const heading = title(trouble) + (replicas.length > 0 ? whose : "");
+  return html("li", "", html("strong", grave ? "bad" : "slow", heading), ` ${detail}`);
+}
+
 /** @param {ReplicaState} state */
 function cells(state) {
-  const tone = { leader: "leader", diverged: "bad", rejoining: "slow" }[state.role] ?? "";
+  const behind = state.is_behind ? "slow" : "";
+  const tone = { leader: "leader", diverged: "bad" }[state.role] ?? behind;
+  // A hash that no other replica can confirm gets no tick.
+  const [hashTone, mark] = state.agrees === null ? ["", "?"] : state.agrees ? ["good", "✓"] : ["bad", "✗"];
   const waiting = state.waiting_for ? html("small", "", `waiting for ${state.waiting_for}`) : "";
-  const hash = state.hash && `${state.hash[1].slice(0, 12)} ${state.differs ? "✗" : "✓"}`;
+  const hash = state.hash && `${state.hash[1].slice(0, 12)} ${mark}`;
   return [
     html("span", tone, state.role, waiting),
     whole(state.term),
     whole(state.block),
-    whole(state.lag_ms, " ms"),
+    html("span", behind, whole(state.lag_ms, " ms")),
     whole(state.hash?.[0]),
-    hash ? html("span", state.differs ? "hash bad" : "hash good", hash) : UNKNOWN,
+    hash ? html("span", `hash ${hashTone}`, hash) : UNKNOWN,
     bytes(state.state_bytes),
     bytes(state.disk_free_bytes),
   ];
 }
 
-function unreachable() {
-  return [html("span", "bad", "unreachable"), ...Array(7).fill(UNKNOWN)];
+/** @param {boolean} isMember */
+function unreachable(isMember) {
+  return [isMember ? html("span", "bad", "unreachable") : "not a member", ...Array(7).fill(UNKNOWN)];
 }

@@ -3,8 +3,9 @@
 interface Overview {
   gateway: number;
   others: string[];
-  trouble: string | null;
-  replicas: { id: number; state: ReplicaState | null }[];
+  outage: string | null;
+  troubles: Trouble[];
+  replicas: { id: number; is_member: boolean; state: ReplicaState | null }[];
   blocks: Block[];
   seconds: Second[];
   venue: {
@@ -12,11 +13,20 @@ interface Overview {
     open_orders: number;
     insurance: string;
     oracle_age_ms: number | null;
+    liquidations_pending: number;
   } | null;
   queued_calls: number | null;
+  call_wait_ms: number | null;
   window_us: number | null;
   slow_block: { calls: number; cpu_us: number; settle_us: number; reruns: number } | null;
   receipts: Receipt[];
+}
+
+interface Trouble {
+  name: string;
+  replicas: number[];
+  detail: string;
+  grave: boolean;
 }
 
 interface ReplicaState {
@@ -25,7 +35,8 @@ interface ReplicaState {
   block: number;
   lag_ms: number;
   hash: [boundary: number, hex: string] | null;
-  differs: boolean;
+  agrees: boolean | null;
+  is_behind: boolean;
   state_bytes: number;
   disk_free_bytes: number;
   waiting_for: string | null;

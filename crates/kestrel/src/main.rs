@@ -83,7 +83,7 @@ fn run(command: Command) -> Result<()> {
         Command::Program(command) => block_on(program::run(command)),
         Command::Key(args) => block_on(key::run(args.command, args.common)),
         Command::Admin(args) => block_on(admin::run(args.command, args.common)),
-        Command::Status(common) => block_on(cluster::status(common)),
+        Command::Status(common) => block_on(status::run(common)),
         Command::Cluster(args) => block_on(cluster::run(args.command, args.common)),
         Command::Init(args) => init::run(args),
         Command::Certs(command) => certs::run(command),

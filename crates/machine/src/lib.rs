@@ -19,6 +19,7 @@ mod requests;
 mod sessions;
 mod streams;
 mod views;
+mod vitals;
 
 pub use fingerprint::{fingerprint, released_fingerprint};
 pub use keeper::{BoundaryJob, Sealed, record_hash};

@@ -91,7 +91,10 @@ impl Model {
             exchange.net_deposits,
             "money is conserved"
         );
-        let open = self.markets().into_iter().filter(|market| market.status == MarketStatus::Open);
+        let open = self.markets().into_iter().filter(|market| {
+            let is_held = market.status != MarketStatus::Settled && market.open_interest.0 > 0;
+            market.status == MarketStatus::Open || is_held
+        });
         VenueInfo {
             accounts: accounts.len() as u32,
             open_orders: accounts.iter().map(|who| exchange.orders(*who).len() as u64).sum(),

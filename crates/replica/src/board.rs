@@ -61,6 +61,7 @@ pub(crate) struct Facts {
     pub executed: BlockId,
     pub state_bytes: u64,
     pub queued_calls: u32,
+    pub vitals: Vitals,
     pub slow_blocks: VecDeque<SlowBlockCost>,
     pub hashes: Hashes,
     /// The digest of all the blocks that led to each boundary, if they were executed here.

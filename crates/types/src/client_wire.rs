@@ -118,12 +118,14 @@ pub enum FromGateway {
     Reply { id: u64, result: Box<Result<(BlockHead, Reply), ReadError>> },
     /// Answers a control.
     Controlled { id: u64, result: Result<ControlReply, String> },
-    /// Answers [`ToGateway::Status`].
-    Status { id: u64, status: ClusterStatus },
+    /// Stands for [`Self::Status`] in version 1.
+    Status1 { id: u64, status: crate::status_1::ClusterStatus1 },
     /// Answers a ping. A client should try another gateway if this one is not `serving`.
     Pong { serving: bool },
     /// A followed market's next trades. It means the same as an item for each.
     Trades(TradeRun),
+    /// Answers [`ToGateway::Status`].
+    Status { id: u64, status: ClusterStatus },
 }
 
 /// Consecutive trades of one market and block, in a third of the bytes that their items take.
@@ -285,6 +287,8 @@ pub struct ClusterStatus {
     pub newest_rules: crate::Rules,
     /// The rules in force.
     pub rules: crate::Rules,
+    /// The time since it passed on `head`, or else since it started.
+    pub head_age_ms: u64,
 }
 
 /// Takes the first frame off `bytes` once all of it has arrived, and returns its body.

@@ -2,6 +2,7 @@
 
 use crate::{
     client_wire::{FromGateway, Goodbye},
+    node_wire::ControlReply,
     *,
 };
 
@@ -10,6 +11,14 @@ impl FromGateway {
     pub fn for_version_1(mut self) -> Self {
         match &mut self {
             Self::Bye(why @ Goodbye::Stopping) => *why = Goodbye::FeedLost,
+            Self::Status { id, status } => {
+                return Self::Status1 { id: *id, status: std::mem::take(status).into() };
+            }
+            Self::Controlled { result: Ok(reply), .. } => {
+                if let ControlReply::Status(new) = reply {
+                    *reply = ControlReply::Status1(Box::new(std::mem::take(&mut **new).into()));
+                }
+            }
             Self::Item(item) => age_item(item),
             Self::Answered(update) => age_update(update),
             Self::Reply { result, .. } => match &mut **result {

@@ -24,6 +24,7 @@ pub mod record;
 pub mod request;
 pub mod rules;
 pub mod signed_control;
+pub mod status_1;
 pub mod table;
 pub mod time;
 pub mod units;

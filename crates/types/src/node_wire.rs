@@ -133,6 +133,8 @@ pub enum Fault {
 pub enum ControlReply {
     /// It is done.
     Done,
+    /// Stands for [`Self::Status`] in version 1 of the client protocol.
+    Status1(Box<crate::status_1::ReplicaStatus1>),
     /// How the replica is.
     Status(Box<ReplicaStatus>),
     /// What to sign with the next control on this link.
@@ -163,7 +165,7 @@ pub struct ReplicaStatus {
     pub id: NodeId,
     /// Its part.
     pub role: ReplicaRole,
-    /// What it tells gateways.
+    /// What it tells gateways, but with its lag also behind other replicas and the clock.
     pub pulse: Pulse,
     /// The leader that it knows.
     pub leader: Option<NodeId>,
@@ -203,6 +205,21 @@ pub struct ReplicaStatus {
     pub newest_rules: Rules,
     /// The boundary after which the rules in force were activated.
     pub rules_since: Boundary,
+    /// The venue as of its last seal.
+    pub vitals: Vitals,
+}
+
+/// Signs of trouble in the venue itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vitals {
+    /// The markets whose mark is stale while they are open or held.
+    pub stale_markets: u32,
+    /// The names of the first few.
+    pub stale_names: Vec<String>,
+    /// How long the oldest queued call has waited, in whole boundaries.
+    pub call_wait_ms: u64,
+    /// Whether the insurance fund is negative.
+    pub has_bad_debt: bool,
 }
 
 /// Trouble that lasts until its cause is gone.

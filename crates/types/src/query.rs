@@ -216,7 +216,7 @@ pub struct VenueInfo {
     pub queued_calls: u32,
     /// The accounts that are failing, and so wait for the engine to liquidate them.
     pub liquidations_pending: u32,
-    /// The time of the oldest mark price of an open market.
+    /// The time of the oldest mark price of a market that is open, or unsettled and held.
     pub oldest_mark: Option<Millis>,
     /// The current limits.
     pub limits: Limits,

@@ -154,7 +154,6 @@ impl Exchange {
 
     /// The venue's totals, with the slow lane's left at zero and only trading fees in `fees`.
     pub fn venue(&self) -> VenueInfo {
-        let open = self.markets.iter().filter(|market| market.status == MarketStatus::Open);
         VenueInfo {
             accounts: self.account_count(),
             open_orders: self.books.order_count() as u64,
@@ -163,7 +162,7 @@ impl Exchange {
             fees: self.venue.fees,
             funding: self.venue.funding,
             liquidations_pending: self.watch.pending,
-            oldest_mark: open.map(|market| market.mark_time).min(),
+            oldest_mark: self.markets_that_need_a_mark().map(|market| market.mark_time).min(),
             limits: self.venue.limits,
             ..VenueInfo::default()
         }

@@ -22,6 +22,21 @@ impl Exchange {
         self.marks_since = unsettled.map(|market| market.mark_time).fold(self.venue.time, Ord::min);
     }
 
+    /// A stale mark stops orders in an open market, and the holders of any other.
+    pub(crate) fn markets_that_need_a_mark(&self) -> impl Iterator<Item = &Market> {
+        self.markets.iter().filter(|market| match market.status {
+            MarketStatus::Open => true,
+            MarketStatus::Settled => false,
+            _ => market.open_interest > Lots::ZERO,
+        })
+    }
+
+    /// The names of the markets whose mark is stale while they are open or held.
+    pub fn stale_markets(&self) -> impl Iterator<Item = &str> {
+        let stale = self.markets_that_need_a_mark().filter(|market| !self.is_fresh(market));
+        stale.map(|market| market.spec.name.as_str())
+    }
+
     /// Whether each of a pool's positions has a fresh mark.
     pub(crate) fn is_priced(&self, pool: Pool) -> bool {
         let is_blind = |market, id| {

@@ -6,10 +6,11 @@ mod gate;
 mod merge;
 mod queries;
 mod release;
+mod status;
 mod vouches;
 
 use crate::{Leadership, Route, Settings, ToShard, ToUplink};
-use kestrel_types::{client_wire::ClusterStatus, node_wire::*, *};
+use kestrel_types::{node_wire::*, *};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -75,6 +76,7 @@ pub struct Uplink {
     /// Up to when the replicas' delays have been counted.
     timed_at: Duration,
     head: Option<BlockHead>,
+    head_at: Duration,
     asks: BTreeMap<u64, controls::Ask>,
     inquiries: BTreeMap<u64, queries::Inquiry>,
     last_ask: u64,
@@ -100,6 +102,7 @@ impl Uplink {
             feeds_stay_until: now,
             timed_at: now,
             head: None,
+            head_at: now,
             asks: BTreeMap::new(),
             inquiries: BTreeMap::new(),
             last_ask: 0,
@@ -185,23 +188,6 @@ impl Uplink {
     /// The next thing to do.
     pub fn next_effect(&mut self) -> Option<UplinkEffect> {
         self.effects.pop_front()
-    }
-
-    /// The cluster as it looks from here.
-    pub fn status(&self, now: Duration) -> ClusterStatus {
-        let status_of = |node| {
-            let link = self.links.get(node).filter(|link| link.is_alive(now))?;
-            Some(ReplicaStatus { pulse: link.pulse, ..link.status.clone()? })
-        };
-        ClusterStatus {
-            leader: self.leader(now),
-            head: self.head,
-            feeds: self.sources().collect(),
-            replicas: self.replicas.iter().map(|node| (*node, status_of(node))).collect(),
-            build: self.settings.build.into(),
-            newest_rules: Rules::NEWEST,
-            rules: self.route.rules,
-        }
     }
 
     fn leader(&self, now: Duration) -> Option<NodeId> {

@@ -74,6 +74,7 @@ impl Uplink {
             self.effects.push_back(UplinkEffect::Broadcast(ToShard::Chunk(chunk)));
             if let Some(agreed) = agreed.filter(|_| close.is_some()) {
                 (self.head, self.is_retaking, self.overtaken_at) = (close, false, None);
+                self.head_at = now;
                 self.shun_dissenters(now, block, agreed);
                 self.vouches.forget_before(block.next());
             }

@@ -10,6 +10,7 @@ mod new_key;
 pub mod program;
 mod reference;
 pub mod show;
+pub mod status;
 pub mod stream;
 pub mod trade;
 pub mod upgrade;

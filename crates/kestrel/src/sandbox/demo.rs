@@ -1,7 +1,7 @@
 //! `kestrel demo`: the whole job once, on real processes. It checks everything that it says.
 
 use super::{Sandbox, stock, traffic, until_interrupted};
-use crate::commands::cluster::replica_table;
+use crate::commands::status::replica_table;
 use crate::markets::Markets;
 use crate::output::{describe, describe_receipt};
 use anyhow::{Context, Result, ensure};

@@ -1,6 +1,7 @@
 //! Gateways and the client library, on real processes.
 
 mod access;
+mod health;
 mod movements;
 mod requests;
 mod streams;

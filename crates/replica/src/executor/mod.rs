@@ -7,6 +7,7 @@
 mod intake;
 mod queries;
 mod trial;
+mod vitals;
 
 pub(crate) use trial::{TrialOrder, TrialReport};
 
@@ -67,13 +68,14 @@ pub(crate) struct Executor {
     trial: Option<Trying>,
     queries: Queries,
     faults: Faults,
+    vitals: vitals::VitalsTaker,
 }
 
 impl Executor {
     pub fn new(config: &Arc<Config>, board: &Board) -> Self {
         let (config, board) = (config.clone(), board.clone());
-        let (queries, faults) = Default::default();
-        Self { config, board, running: None, trial: None, queries, faults }
+        let (queries, faults, vitals) = Default::default();
+        Self { config, board, running: None, trial: None, queries, faults, vitals }
     }
 
     fn start(&mut self, machine: Box<Machine>, position: Position, world: &mut dyn World) {
@@ -159,7 +161,9 @@ impl Executor {
         world.send(ToKeeper::Boundary(Box::new(job), Box::new(position.clone())));
         let (now, state_bytes) = (world.elapsed(), machine.state_bytes());
         self.queries.reached(machine.head().id, now);
+        let vitals = self.vitals.at_seal(boundary, machine);
         let mut facts = self.board.lock();
+        facts.vitals = vitals;
         (facts.state_bytes, facts.queued_calls) = (state_bytes, machine.queued_calls());
         if facts.slow_blocks.len() == BOUNDARIES_KEPT {
             facts.slow_blocks.pop_front();

@@ -36,6 +36,8 @@ pub(crate) struct Monitor {
     next_look_aside: Duration,
     claims: agreement::Claims,
     recovery: Option<Recovery>,
+    /// The last block seen executed, and since when.
+    progress: (BlockNumber, Duration),
     disk_bytes: Option<(Duration, u64)>,
 }
 
@@ -50,6 +52,7 @@ impl Monitor {
             next_look_aside: now.elapsed,
             claims: agreement::Claims::default(),
             recovery: None,
+            progress: (BlockNumber(0), now.elapsed),
             disk_bytes: None,
         }
     }
@@ -131,6 +134,7 @@ impl Logic for Monitor {
             self.next_note = now + NOTE_EVERY;
             self.check_hashes(world)?;
             self.check_level(now);
+            self.note_progress(now);
             self.send_notes(world);
         }
         Ok(Some(self.next_note))

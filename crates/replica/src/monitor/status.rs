@@ -2,12 +2,33 @@
 
 use super::Monitor;
 use crate::{board::Facts, stage::World};
-use kestrel_types::node_wire::{Alarm, ReplicaRole, ReplicaStatus};
+use kestrel_types::{BLOCK_MS, node_wire::*};
 use std::time::Duration;
 
+/// The block that is open, and the one that is on its way, are no lag.
+const IN_TRANSIT_MS: u64 = 2 * BLOCK_MS;
 const MEASURE_DISK_EVERY: Duration = Duration::from_secs(2);
 
 impl Monitor {
+    pub(super) fn note_progress(&mut self, now: Duration) {
+        let executed = self.board.lock().executed.number;
+        if executed != self.progress.0 {
+            self.progress = (executed, now);
+        }
+    }
+
+    /// A replica that is cut off is level with its own log. So its lag is also measured against
+    /// its peers, and against the clock, by which a block is always due.
+    fn lag_ms(&self, facts: &Facts, now: Duration) -> u32 {
+        let (executed, (seen, since)) = (facts.executed.number, self.progress);
+        let newest =
+            facts.sound_peers(now).map(|(_, note)| note.executed).max().unwrap_or(executed);
+        let behind_ms = newest.0.saturating_sub(executed.0) * BLOCK_MS;
+        let idle_ms = if executed == seen { (now - since).as_millis() as u64 } else { 0 };
+        let lag_ms = behind_ms.max(idle_ms).saturating_sub(IN_TRANSIT_MS);
+        lag_ms.try_into().unwrap_or(u32::MAX).max(facts.pulse.lag_ms)
+    }
+
     pub(super) fn status(&mut self, world: &dyn World) -> ReplicaStatus {
         let (now, disk_free_bytes) = (world.elapsed(), world.disk_free_bytes());
         if self.disk_bytes.is_none_or(|(at, _)| now > at + MEASURE_DISK_EVERY) {
@@ -18,7 +39,7 @@ impl Monitor {
         let mut status = ReplicaStatus {
             id: self.config.id(),
             role: role(&facts),
-            pulse: facts.pulse,
+            pulse: Pulse { lag_ms: self.lag_ms(&facts, now), ..facts.pulse },
             leader: facts.leader,
             voters: facts.membership.voters.iter().copied().collect(),
             observers: facts.membership.observers.iter().copied().collect(),
@@ -36,6 +57,7 @@ impl Monitor {
             build: self.config.build.clone(),
             newest_rules: self.config.consensus.rules,
             rules_since: facts.rules_since,
+            vitals: facts.vitals.clone(),
             timings: Vec::new(),
             alarms: (facts.alarms.iter())
                 .map(|(name, detail)| Alarm { name: (*name).into(), detail: detail.clone() })

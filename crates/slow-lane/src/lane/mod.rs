@@ -273,6 +273,11 @@ impl SlowLane {
         self.queue.calls().len() as u32
     }
 
+    /// The oldest and the newest call in the queue.
+    pub fn queue_ends(&self) -> Option<(CallId, CallId)> {
+        Some((self.queue.calls().front()?.id, self.queue.calls().back()?.id))
+    }
+
     /// How many calls wait ahead of one that is queued.
     pub fn queue_place(&self, call: CallId) -> Option<u32> {
         let ahead = call.0.checked_sub(self.queue.calls().front()?.id.0)?;

@@ -1,0 +1,32 @@
+//! The cluster as it looks from one gateway.
+
+use super::Uplink;
+use kestrel_types::{client_wire::ClusterStatus, node_wire::*, *};
+use std::time::Duration;
+
+impl Uplink {
+    /// The cluster as it looks from here.
+    pub fn status(&self, now: Duration) -> ClusterStatus {
+        let newest = self.newest(now).max(self.head.unwrap_or_default().id).number;
+        let status_of = |node| {
+            let link = self.links.get(node).filter(|link| link.is_alive(now))?;
+            let (status, pulse) = (link.status.clone()?, link.pulse);
+            // A replica that is cut off cannot know how far the others have come. Two blocks may
+            // be on their way.
+            let behind_ms = newest.0.saturating_sub(pulse.executed.number.0 + 2) * BLOCK_MS;
+            let lag_ms = behind_ms.try_into().unwrap_or(u32::MAX);
+            let lag_ms = lag_ms.max(pulse.lag_ms).max(status.pulse.lag_ms);
+            Some(ReplicaStatus { pulse: Pulse { lag_ms, ..pulse }, ..status })
+        };
+        ClusterStatus {
+            leader: self.leader(now),
+            head: self.head,
+            feeds: self.sources().collect(),
+            replicas: self.replicas.iter().map(|node| (*node, status_of(node))).collect(),
+            build: self.settings.build.into(),
+            newest_rules: Rules::NEWEST,
+            rules: self.route.rules,
+            head_age_ms: now.saturating_sub(self.head_at).as_millis() as u64,
+        }
+    }
+}

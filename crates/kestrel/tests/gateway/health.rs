@@ -1,0 +1,112 @@
+//! Trouble never looks healthy: not in `kestrel status`, the metrics or the console's data.
+
+use crate::venue::*;
+use anyhow::Result;
+use kestrel_types::node_wire::{Control, Fault};
+use kestrel_types::*;
+use serde_json::Value;
+use std::time::{Duration, Instant};
+
+/// What gateway 1 shows at one moment.
+#[derive(Debug)]
+struct Shown {
+    status: String,
+    metrics: String,
+    overview: Value,
+}
+
+impl Shown {
+    fn metric(&self, series: &str) -> Option<f64> {
+        let value = |line: &str| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok();
+        self.metrics.lines().find_map(value)
+    }
+
+    /// Whether each of the three shows a trouble.
+    fn has(&self, name: &str) -> [bool; 3] {
+        let series = format!("kestrel_trouble{{name=\"{name}\"");
+        [
+            self.status.contains(&format!("TROUBLE {name}")),
+            self.metrics.lines().any(|line| line.starts_with(&series) && line.ends_with(" 1.0")),
+            self.overview["troubles"].as_array().unwrap().iter().any(|it| it["name"] == name),
+        ]
+    }
+}
+
+impl Venue {
+    async fn until_shown(&self, check: impl Fn(&Shown) -> bool) -> Result<Shown> {
+        let (config, deadline) = (self.cluster.config(), Instant::now() + PATIENCE);
+        let base = format!("http://{}", config.gateway(1)?.http);
+        loop {
+            let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_kestrel"));
+            command.args(["status", "--gateway", "1", "--cluster"]).arg(config.path());
+            let output = tokio::task::spawn_blocking(move || command.output()).await??;
+            let shown = Shown {
+                status: String::from_utf8(output.stdout)?,
+                metrics: reqwest::get(format!("{base}/metrics")).await?.text().await?,
+                overview: reqwest::get(format!("{base}/console/overview")).await?.json().await?,
+            };
+            if check(&shown) {
+                return Ok(shown);
+            }
+            anyhow::ensure!(Instant::now() < deadline, "{}\n{}", shown.status, shown.metrics);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    async fn until_trouble(&self, name: &str) -> Result<Shown> {
+        self.until_shown(|shown| shown.has(name) == [true; 3]).await
+    }
+
+    async fn until_healthy(&self) -> Result<Shown> {
+        self.until_shown(|shown| {
+            shown.overview["troubles"] == Value::Array(vec![]) && !shown.status.contains("TROUBLE")
+        })
+        .await
+    }
+
+    async fn inject(&self, id: NodeId, fault: Fault) -> Result<()> {
+        Ok(self.operator.control(Some(id), Control::Fault(fault)).await.map(drop)?)
+    }
+}
+
+#[tokio::test]
+async fn a_replica_that_is_cut_off_shows_its_lag_behind_the_cluster() -> Result<()> {
+    let mut venue = Venue::start(&[]).await?;
+    venue.until_healthy().await?;
+    let id = NodeId(venue.cluster.leader().await?.0 % 3 + 1);
+    venue.inject(id, Fault::Isolate { for_ms: 600_000 }).await?;
+    let of = |name: &str| format!("kestrel_replica_{name}{{replica=\"{id}\"}}");
+    venue.until_shown(|shown| shown.metric(&of("lag_seconds")) > Some(2.5)).await?;
+    let shown = venue.until_trouble("replica_behind").await?;
+    assert!(shown.status.contains(&format!("replica_behind, replica {id}: ")), "{}", shown.status);
+    assert_eq!(shown.metric(&of("voting")), Some(0.0));
+    let own = venue.cluster.statuses().await.into_iter().find(|it| it.id == id).unwrap();
+    assert!(own.pulse.lag_ms > 2_000, "it tells a tool {:?}", own.pulse);
+
+    venue.inject(id, Fault::WrongClock { ahead_ms: -60_000 }).await?;
+    venue.inject(id, Fault::Isolate { for_ms: 0 }).await?;
+    let shown = venue.until_trouble("wrong_clock").await?;
+    assert!(shown.status.contains(&format!("replica {id}: its clock is 60.0 s behind")));
+    venue.inject(id, Fault::WrongClock { ahead_ms: 0 }).await?;
+    venue.until_healthy().await.map(drop)
+}
+
+#[tokio::test]
+async fn stale_marks_show_and_so_does_a_venue_that_has_a_leader_but_executes_nothing() -> Result<()>
+{
+    let venue = Venue::start(&[]).await?;
+    let limit = |ms| Admin::SetLimits(Limits { price_age_max: Millis(ms), ..Limits::default() });
+    venue.operator.admin(limit(100)).await?;
+    let shown = venue.until_trouble("stale_marks").await?;
+    assert!(shown.status.contains("no fresh price for A:"), "{}", shown.status);
+    assert_eq!(shown.metric("kestrel_stale_markets"), Some(1.0));
+    venue.operator.admin(limit(u64::MAX)).await?;
+    venue.until_healthy().await?;
+
+    for id in (1..=3).map(NodeId) {
+        venue.inject(id, Fault::Stall { for_ms: 600_000 }).await?;
+    }
+    let stopped =
+        |it: &Shown| it.has("no_blocks") == [true; 3] && it.has("no_leader") == [false; 3];
+    venue.until_shown(stopped).await.map(drop)
+}

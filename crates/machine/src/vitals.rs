@@ -1,0 +1,21 @@
+//! Cheap signs of trouble, for operators. No result depends on them.
+
+use crate::Machine;
+use kestrel_types::CallId;
+
+impl Machine {
+    /// The names of the markets whose mark is stale while orders or positions depend on it.
+    pub fn stale_markets(&self) -> impl Iterator<Item = &str> {
+        self.exchange.stale_markets()
+    }
+
+    /// The oldest and the newest call that wait to settle.
+    pub fn call_queue_ends(&self) -> Option<(CallId, CallId)> {
+        self.slow.queue_ends()
+    }
+
+    /// Whether the insurance fund is negative.
+    pub fn has_bad_debt(&self) -> bool {
+        self.exchange.venue().insurance.0 < 0
+    }
+}
