@@ -15,6 +15,7 @@ mod leading;
 mod members;
 mod message;
 mod node;
+mod non_voters;
 mod outbox;
 mod rejoin;
 mod sequencer;

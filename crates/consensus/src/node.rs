@@ -6,6 +6,7 @@ use crate::{
     engine::Engine,
     leading::Leading,
     message::{Cover, Disk, Message, Report, Says},
+    non_voters::NonVoters,
     rejoin::Rejoin,
 };
 use kestrel_log::{Doubt, Incarnations, LogEntry, Membership, Position, Recovered};
@@ -21,6 +22,7 @@ pub struct Consensus {
     clock: AwakeClock,
     election: Election,
     leading: Option<Leading>,
+    non_voters: NonVoters,
     /// Present while the disk is in doubt.
     rejoin: Option<Rejoin>,
     ask_at: Duration,
@@ -42,6 +44,7 @@ impl Consensus {
             clock: AwakeClock::new(now.elapsed, &config.timing),
             election: Election::new(config.id, config.seed, config.timing),
             leading: None,
+            non_voters: NonVoters::default(),
             rejoin: None,
             ask_at: Duration::ZERO,
             seen: (engine.term(), None),
@@ -64,7 +67,7 @@ impl Consensus {
     pub fn receive(&mut self, now: Now, from: NodeId, message: PeerMessage) {
         self.clock.advance(now.elapsed);
         let PeerMessage { incarnations, message } = message;
-        if self.engine.members().removed.contains(&from) {
+        if self.engine.members().removed.contains(&from) || self.oversteps(from, &message) {
             return;
         }
         self.learn(&incarnations);
@@ -81,6 +84,19 @@ impl Consensus {
             Message::Report(_, report) => self.update_rejoin(|rejoin| rejoin.hear(from, &report)),
         }
         self.react();
+    }
+
+    /// Whether a replica says what only a voter may, without being one in any members known here.
+    fn oversteps(&mut self, from: NodeId, message: &Message) -> bool {
+        let Message::Raft { term, says } = message else { return false };
+        let (now, engine) = (self.clock.now, &self.engine);
+        let mut known = [engine.members()].into_iter().chain(engine.pending_members());
+        let is_voter = known.any(|members| members.voters.contains(&from));
+        let leads = matches!(says, Says::Heartbeat { .. }) && *term >= engine.term();
+        if engine.is_leader() || (is_voter && leads) {
+            self.non_voters.voter_leads(now);
+        }
+        !is_voter && self.non_voters.ignores(now, says)
     }
 
     /// Stores a peer's knowledge of incarnations. If that includes a later one of this replica,

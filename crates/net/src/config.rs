@@ -157,7 +157,17 @@ impl ClusterConfig {
     }
 
     pub(crate) fn parse(origin: Origin) -> Result<Self> {
-        let mut config: Self = toml::from_str(&origin.text)?;
+        let mut config: Self = toml::from_str(&origin.text).map_err(|error| {
+            // Text from a web page often has one, which the parser's report does not show.
+            let rest = error.span().and_then(|span| origin.text.get(span.start..));
+            match rest.and_then(|rest| rest.lines().next()).is_some_and(|it| it.contains('\u{a0}'))
+            {
+                true => {
+                    anyhow::Error::new(error).context("replace the no-break space with a plain one")
+                }
+                false => error.into(),
+            }
+        })?;
         config.dir = origin.path.parent().unwrap_or(Path::new("")).into();
         config.origin = Some(origin);
         config.check()?;

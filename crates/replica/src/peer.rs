@@ -116,7 +116,11 @@ impl Logic for Source {
     type Mail = Asked;
 
     fn handle(&mut self, Asked { from, ticket, ask }: Asked, world: &mut dyn World) -> Result<()> {
-        if !self.board.lock().diverged {
+        let facts = self.board.lock();
+        // A certificate is not enough. Members ask only those who send them notes, as members.
+        let may_answer = !facts.diverged && facts.membership.contains(from);
+        drop(facts);
+        if may_answer {
             let answer = match ask {
                 Ask::State(it) => Body::State(ticket, kestrel_checkpoint::answer(&*self.disk, it)),
                 Ask::Blocks(wanted) => Body::Blocks(ticket, self.blocks(wanted)),
@@ -190,5 +194,41 @@ impl Asker {
     pub fn drop_source(&mut self, now: Duration) {
         self.failed_at.extend(self.source.take().map(|source| (source, now)));
         self.deadline = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Now;
+    use kestrel_types::node_wire::FromReplica;
+
+    /// Those to whom something was sent.
+    struct Answered(Vec<NodeId>);
+
+    impl World for Answered {
+        fn now(&self) -> Now {
+            Now { elapsed: Duration::ZERO, wall: Millis::ZERO }
+        }
+        fn post(&mut self, _: Input) {}
+        fn to_peer(&mut self, peer: NodeId, _: PeerMessage) {
+            self.0.push(peer);
+        }
+        fn to_link(&mut self, _: LinkId, _: FromReplica) {}
+        fn to_all_links(&mut self, _: FromReplica) {}
+    }
+
+    #[test]
+    fn only_members_can_fetch_from_a_replica() {
+        let (board, disk) = (Board::default(), Arc::new(kestrel_disk::SimDisk::new(0)));
+        board.lock().membership.voters = [NodeId(1)].into();
+        board.lock().membership.observers = [NodeId(2)].into();
+        let archive = kestrel_archive::Archive::open(disk.clone(), u64::MAX).unwrap().reader();
+        let (mut source, mut world) = (Source::new(&board, disk, archive), Answered(Vec::new()));
+        for from in (1..=3).map(NodeId) {
+            let ask = Ask::Blocks(BlockId::FIRST..BlockId::FIRST.next());
+            source.handle(Asked { from, ticket: Ticket(0), ask }, &mut world).unwrap();
+        }
+        assert_eq!(world.0, [NodeId(1), NodeId(2)]);
     }
 }

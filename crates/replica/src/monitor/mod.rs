@@ -80,6 +80,12 @@ impl Monitor {
         }
     }
 
+    /// Whether its word must count for nothing. An empty replica has yet to learn who the members are.
+    fn is_stranger(&self, peer: NodeId) -> bool {
+        let members = &self.board.lock().membership;
+        !members.voters.is_empty() && !members.contains(peer)
+    }
+
     fn check_level(&mut self, now: Duration) {
         let mut facts = self.board.lock();
         let peers = facts.sound_peers(now).map(|(_, note)| note.executed);
@@ -109,6 +115,7 @@ impl Logic for Monitor {
 
     fn handle(&mut self, mail: ToMonitor, world: &mut dyn World) -> Result<()> {
         match mail {
+            ToMonitor::Note(peer, _) if self.is_stranger(peer) => {}
             ToMonitor::Note(peer, note) => {
                 note.rules.check_up_to(self.config.consensus.rules)?;
                 self.claims.add(peer, &note);
