@@ -7,7 +7,7 @@ use kestrel_types::{Boundary, StateHash, codec};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub(crate) const MANIFEST: &str = "checkpoint/manifest";
+const MANIFEST: &str = "checkpoint/manifest";
 
 /// Says which state a run or a checkpoint arrives at.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

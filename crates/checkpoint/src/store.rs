@@ -4,7 +4,6 @@
 
 use crate::{
     Error, FOLDER, FileName, Manifest, Result, Snapshot, Stamp,
-    manifest::MANIFEST,
     snapshot::Shard,
     table::{Cursor, KeyRange, Step, Table, TableWriter, write_file},
 };
@@ -55,6 +54,7 @@ pub enum Adoption {
 #[derive(Debug)]
 pub struct Store {
     tuning: Tuning,
+    spare_bytes: u64,
     committed: Snapshot,
     /// Durable runs after the committed boundary, which a restart drops.
     fresh: Vec<Arc<Table>>,
@@ -65,15 +65,26 @@ impl Store {
     pub fn open(disk: Arc<dyn Disk>, tuning: Tuning) -> Result<Self> {
         // The log is trimmed behind this manifest, so the last one must not come back.
         disk.sync_names(FOLDER)?;
-        let store = Self { tuning, committed: Snapshot::open(disk)?, fresh: Vec::new() };
+        let store = Self::of(Snapshot::open(disk)?, tuning);
         store.remove_unused()?;
         Ok(store)
     }
 
-    /// Throws a damaged checkpoint away, and starts from the empty state.
-    pub fn discard(disk: Arc<dyn Disk>, tuning: Tuning) -> Result<Self> {
-        disk.remove(MANIFEST)?;
-        Self::open(disk, tuning)
+    /// The empty state, whatever is on the disk. Those files stay until the first commit.
+    pub fn ignoring_files(disk: Arc<dyn Disk>, tuning: Tuning) -> Self {
+        Self::of(Snapshot::empty(disk), tuning)
+    }
+
+    fn of(committed: Snapshot, tuning: Tuning) -> Self {
+        Self { tuning, spare_bytes: u64::MAX, committed, fresh: Vec::new() }
+    }
+
+    /// Keeps no more than this of runs that are only for peers, and merges sooner too.
+    pub fn limit_spare(&mut self, bytes: u64) -> Result<()> {
+        self.spare_bytes = bytes;
+        // Commits drop runs anyway, so only a sudden shortage is worth a manifest of its own.
+        let sudden = size_of_tables(&self.committed.runs[..self.surplus_runs()]) > bytes;
+        if sudden { self.save() } else { Ok(()) }
     }
 
     /// Makes the checkpoint that a [`crate::Transfer`] fetched this folder's own.
@@ -200,7 +211,8 @@ impl Store {
         };
         let base: u64 = (0..shards.len()).map(base_bytes).sum();
         if unmerged.len() > self.tuning.unmerged_runs_max
-            || size_of_tables(unmerged) > self.tuning.unmerged_bytes_max.max(base / 2)
+            || size_of_tables(unmerged)
+                > self.tuning.unmerged_bytes_max.min(self.spare_bytes).max(base / 2)
         {
             return Some(oldest);
         }
@@ -211,17 +223,21 @@ impl Store {
         })
     }
 
-    /// Writes the manifest without the runs that nobody needs, then removes their files.
-    fn save(&mut self) -> Result<()> {
+    /// How many of the oldest runs nobody needs.
+    fn surplus_runs(&self) -> usize {
         let Snapshot { shards, runs, .. } = &self.committed;
         let oldest = shards.iter().map(|shard| shard.as_of).min().unwrap_or_default();
         let mut bytes = 0;
         let for_peers = runs.iter().rev().take(self.tuning.kept_runs).take_while(|run| {
             bytes += run.size;
-            bytes <= self.tuning.kept_bytes
+            bytes <= self.tuning.kept_bytes.min(self.spare_bytes)
         });
-        let dropped = runs.len() - for_peers.count().max(self.committed.runs_after(oldest).len());
-        self.committed.runs.drain(..dropped);
+        runs.len() - for_peers.count().max(self.committed.runs_after(oldest).len())
+    }
+
+    /// Writes the manifest without those runs, then removes their files.
+    fn save(&mut self) -> Result<()> {
+        self.committed.runs.drain(..self.surplus_runs());
         self.committed.manifest().write(self.disk())?;
         self.remove_unused()
     }

@@ -140,6 +140,17 @@ fn merging_bounds_the_files_however_long_the_history() {
 }
 
 #[test]
+fn runs_that_are_only_for_peers_go_when_space_is_short() {
+    let history = History::new(1, 40);
+    let (_, mut store) = history.store_at(40, 1);
+    assert!(store.runs_after() <= Boundary(32));
+    store.limit_spare(0).unwrap();
+    while store.merge_step().unwrap().is_some() {}
+    assert!(store.runs_after() > Boundary(32));
+    history.assert_held_by(store.committed(), 1);
+}
+
+#[test]
 fn a_flipped_bit_never_gives_a_wrong_state() {
     let history = History::new(2, 40);
     let (intact, _) = history.store_at(40, 2);

@@ -92,7 +92,7 @@ pub fn open(
     let (config, board) = (Arc::new(config), Board::default());
     monitor::set_aside_if_diverged(&*disk)?;
     let archive = room::open_archive(&disk, &config)?;
-    let checkpointer = checkpointer::Checkpointer::open(&config, &board, disk.clone())?;
+    let checkpointer = checkpointer::Checkpointer::open(&config, &board, disk.clone(), &recovered)?;
     if checkpointer.position()?.index == 0 {
         // Nothing says any more how far it was agreed, and it may be the only copy.
         board.lock().offered_before = archive.reader().next().unwrap_or_default();

@@ -57,7 +57,7 @@ async fn wiped_old_and_damaged_disks_are_rebuilt_from_peers() {
     let folder = venue.cluster.data_dir(damaged);
     ["checkpoint", "archive", "log"].iter().for_each(|part| rot(&folder.join(part)));
     venue.heal().await;
-    assert!(venue.log_of(damaged).contains("discarding the checkpoint"));
+    assert!(venue.log_of(damaged).contains("going on without the checkpoint"));
 
     traffic.stop().await;
     for id in [wiped, old, damaged] {

@@ -4,10 +4,10 @@
 //! checked against every promise, and replayed through the reference model.
 
 mod agreement;
-mod archives;
 mod calls;
 mod chaos;
 mod clocks;
+mod damage;
 mod disks;
 mod feeds;
 mod forgetting;

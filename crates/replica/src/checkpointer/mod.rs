@@ -5,6 +5,7 @@
 //! before it. The log is trimmed only behind such a checkpoint. And it commits only as far as a
 //! second replica agrees, so that neither a restart nor a peer takes on a wrong state.
 
+mod damage;
 mod recovery;
 
 pub(crate) use recovery::{Handback, load};
@@ -12,9 +13,9 @@ pub(crate) use recovery::{Handback, load};
 use crate::{
     Config, Result, archivist::ToArchivist, board::Board, orderer::ToOrderer, peer::*, stage::*,
 };
-use kestrel_checkpoint::{Error, Reply, Stamp, Store};
+use kestrel_checkpoint::{Reply, Stamp, Store};
 use kestrel_disk::Disk;
-use kestrel_log::Position;
+use kestrel_log::{Position, Recovered};
 use kestrel_machine::Sealed;
 use kestrel_types::Boundary;
 use recovery::Recovering;
@@ -33,6 +34,10 @@ pub(crate) struct Checkpointer {
     board: Board,
     disk: Arc<dyn Disk>,
     store: Store,
+    /// The boundary of a damaged checkpoint that is still on the disk, or 0 if that is unknown.
+    damaged: Option<Boundary>,
+    /// The index before the log's first, as of the start.
+    log_starts_after: u64,
     asker: Asker,
     recovering: Option<Recovering>,
     /// The boundary up to which the archivist has been asked to sync.
@@ -52,21 +57,17 @@ pub(crate) fn position_at(stamp: &Stamp) -> Result<Position> {
     Ok(Position::decode(&stamp.position).map_err(std::io::Error::other)?)
 }
 
-/// Opens the store, or starts an empty one in place of one that is damaged.
-fn open_store(disk: &Arc<dyn Disk>, config: &Config) -> Result<Store> {
-    Ok(match Store::open(disk.clone(), config.checkpoint_tuning) {
-        Err(error @ Error::Damaged(_)) => {
-            tracing::error!(%error, "discarding the checkpoint");
-            Store::discard(disk.clone(), config.checkpoint_tuning)?
-        }
-        other => other?,
-    })
-}
-
 impl Checkpointer {
-    pub fn open(config: &Arc<Config>, board: &Board, disk: Arc<dyn Disk>) -> Result<Self> {
-        let this = Self {
-            store: open_store(&disk, config)?,
+    pub fn open(
+        config: &Arc<Config>,
+        board: &Board,
+        disk: Arc<dyn Disk>,
+        log: &Recovered,
+    ) -> Result<Self> {
+        let mut this = Self {
+            store: Store::ignoring_files(disk.clone(), config.checkpoint_tuning),
+            damaged: None,
+            log_starts_after: log.base.index,
             config: config.clone(),
             board: board.clone(),
             disk,
@@ -76,6 +77,12 @@ impl Checkpointer {
             archived: None,
             merge_at: None,
         };
+        this.reopen()?;
+        // Consensus starts the log afresh at a checkpoint that it does not reach.
+        let checkpoint = this.position()?.index;
+        if log.entries.last().is_none_or(|last| last.index < checkpoint) {
+            this.log_starts_after = this.log_starts_after.max(checkpoint);
+        }
         // Peers take even the first note as all that this disk has.
         this.report();
         Ok(this)
@@ -102,7 +109,8 @@ impl Checkpointer {
         let every = self.config.checkpoint_boundaries;
         let turn = |stamp: &Stamp| (stamp.boundary.0 + 2 * (self.config.id().0 % every)) / every;
         let due = turn(self.store.tip()) > turn(self.store.committed().stamp())
-            || self.store.fresh_bytes() >= self.config.checkpoint_bytes;
+            || self.store.fresh_bytes()
+                >= self.config.checkpoint_bytes.min(self.board.spare_bytes());
         if due && self.syncing.or(self.archived).is_none() {
             self.sync_archive(world);
         }
@@ -117,6 +125,7 @@ impl Checkpointer {
         if boundary > self.store.committed().stamp().boundary {
             let started = world.elapsed();
             self.store.commit(boundary)?;
+            self.forget_damage();
             self.board.time("commit_checkpoint", world.elapsed() - started);
             self.board.lock().checkpoints += 1;
         }
@@ -133,14 +142,13 @@ impl Checkpointer {
                 self.board.time("merge_shard", world.elapsed() - started);
                 started + Duration::from_micros(written * 1_000_000 / self.config.merge_bytes_per_s)
             });
-            self.report();
         }
         Ok(())
     }
 
     fn report(&self) {
         let mut facts = self.board.lock();
-        facts.checkpoint = self.store.committed().stamp().boundary;
+        facts.checkpoint = self.damaged.unwrap_or(self.store.committed().stamp().boundary);
         facts.agreed = facts.agreed.max(facts.checkpoint);
         (facts.runs_after, facts.saved) = (self.store.runs_after(), self.store.tip().boundary);
     }
@@ -170,7 +178,8 @@ impl Logic for Checkpointer {
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
         let agreed = self.board.lock().agreed;
         // Committing clears out unknown files, which a fetch is busy making.
-        if !self.recovering.as_ref().is_some_and(Recovering::is_fetching)
+        // It also replaces a damaged checkpoint, which must wait until the log joins on.
+        if !self.recovering.as_ref().is_some_and(|it| it.is_fetching() || self.damaged.is_some())
             && let Some(boundary) = self.archived.take_if(|boundary| *boundary <= agreed)
         {
             self.commit(boundary, world)?;
@@ -178,7 +187,9 @@ impl Logic for Checkpointer {
         if let Some(recovering) = self.recovering.take() {
             return self.recover(recovering, world);
         }
+        self.store.limit_spare(self.board.spare_bytes())?;
         self.merge(world)?;
+        self.report();
         let awaits_agreement = self.archived.map(|_| world.elapsed() + FETCH_POLL);
         Ok(self.merge_at.into_iter().chain(awaits_agreement).min())
     }

@@ -9,7 +9,7 @@
 //! boundary's blocks, they are fetched *before* its run is adopted. Otherwise a majority could skip
 //! blocks that only one disk has.
 
-use super::{Checkpointer, open_store, position_at};
+use super::{Checkpointer, position_at};
 use crate::{
     Result, archivist::ToArchivist, board::last_block, executor::ToExecutor, monitor::ToMonitor,
     orderer::ToOrderer, peer::*, publisher::ToPublisher, stage::*,
@@ -100,6 +100,9 @@ impl Checkpointer {
     /// Takes the next step, and keeps `state` unless the executor has its machine again.
     pub(super) fn recover(&mut self, mut state: Recovering, world: &mut dyn World) -> Result<Wake> {
         let (tip, position) = (self.store.tip().boundary, position_at(self.store.tip())?);
+        if self.damaged.is_some() {
+            state.needs = state.needs.max(self.log_starts_after);
+        }
         let cut_off = position.index < state.needs;
         if state.machine.is_none() || cut_off {
             self.break_feed(world);
@@ -192,9 +195,9 @@ impl Checkpointer {
         world.send(ToPublisher::Suspend);
     }
 
-    /// Loads the committed checkpoint. Gives `None` after discarding one that is damaged.
+    /// Loads the committed checkpoint. Gives `None` if it turns out to be damaged.
     fn load(&mut self, world: &mut dyn World) -> Result<Option<Box<Machine>>> {
-        self.store = open_store(&self.disk, &self.config)?;
+        self.reopen()?;
         let (started, stamp) = (world.elapsed(), self.store.tip().clone());
         self.board.lock().state_waits_for =
             Some(format!("its checkpoint of boundary {} to load", stamp.boundary));
@@ -202,8 +205,7 @@ impl Checkpointer {
         world.send(ToArchivist::Skipped(stamp.boundary));
         let mut machine = match load(self.store.committed(), self.config.load_threads) {
             Err(crate::Error::Checkpoint(error @ Error::Damaged(_))) => {
-                tracing::error!(%error, "discarding the checkpoint");
-                self.store = Store::discard(self.disk.clone(), self.config.checkpoint_tuning)?;
+                self.note_damage(&error);
                 world.send(ToOrderer::Checkpointed(0));
                 self.sync_archive(world);
                 self.report();
@@ -241,11 +243,20 @@ impl Checkpointer {
                     }
                 }
             },
+            Some(Fetch::Checkpoint(_))
+                if self.is_step_back(&reply, state.needs, world.elapsed())? =>
+            {
+                self.asker.drop_source(world.elapsed());
+            }
             Some(Fetch::Checkpoint(transfer)) => {
                 if let Reply::Manifest(manifest) = &reply {
                     world.send(ToArchivist::Skipped(manifest.stamp.boundary));
                 }
-                match transfer.receive(&*self.disk, reply)? {
+                let progress = match transfer.receive(&*self.disk, reply)? {
+                    Progress::Stuck => self.fetch_from_own_files(transfer)?,
+                    other => other,
+                };
+                match progress {
                     Progress::More => {
                         self.asker.ask(Ask::State(transfer.request()), world);
                         transfer.save(&*self.disk)?;
@@ -256,6 +267,7 @@ impl Checkpointer {
                         self.store = Store::install(self.disk.clone(), tuning, &manifest)?;
                         tracing::info!(boundary = %manifest.stamp.boundary, "fetched a checkpoint");
                         state.fetch = None;
+                        self.forget_damage();
                         self.sync_archive(world);
                         self.report();
                     }
