@@ -69,7 +69,7 @@ pub fn run(command: CertsCommand) -> Result<()> {
 fn list(config: &ClusterConfig) -> Result<String> {
     let row = |name: String, it: &Certificate, older_ones_hold: bool| {
         let notes = [
-            (it.serial == 0 && name != "authority", "from release 0.1: renew it"),
+            (it.serial == 0 && name != "authority", "from the first release: renew it"),
             (it.is_due(), "expires soon"),
             (older_ones_hold, "older ones hold until `retire`"),
         ];
