@@ -66,6 +66,20 @@ impl Snapshot {
         &self.stamp
     }
 
+    /// The earliest boundary whose state its files can still give.
+    pub fn earliest(&self) -> Boundary {
+        let merged = self.shards.iter().map(|shard| shard.as_of).max().unwrap_or_default();
+        // Only its own run says where the log stood at a boundary.
+        merged.max(Boundary(self.oldest_run_base().0 + 1)).min(self.stamp.boundary)
+    }
+
+    /// The checkpoint of a boundary from [`Snapshot::earliest`] on, made of the same files.
+    pub fn manifest_at(&self, boundary: Boundary) -> Option<Manifest> {
+        let mut stamps = self.runs.iter().filter_map(|run| Some(&run.step()?.to));
+        let stamp = stamps.find(|it| it.boundary == boundary && boundary >= self.earliest())?;
+        Some(Manifest { stamp: stamp.clone(), ..self.manifest() })
+    }
+
     /// Hands every record to `sink` in key order, then checks them against the stamp's hash.
     /// After an error, whatever the sink built must be thrown away.
     ///

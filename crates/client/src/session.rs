@@ -101,6 +101,8 @@ pub struct Session<T = ()> {
     watches_blocks: bool,
     marker: BlockHead,
     seen: BlockId,
+    /// The history that `seen` is of.
+    history: HistoryId,
     input: PartialFrame,
     output: Vec<u8>,
 }
@@ -127,6 +129,7 @@ impl<T> Session<T> {
             watches_blocks: false,
             marker: BlockHead::default(),
             seen: BlockId::default(),
+            history: HistoryId::ORIGINAL,
             input: PartialFrame::default(),
             output: Vec::new(),
         }
@@ -176,6 +179,11 @@ impl<T> Session<T> {
             self.protocol = version;
         }
         can
+    }
+
+    /// Forgets which blocks it has heard of, so that only its cursors are judged from now on.
+    pub(crate) fn forget_blocks(&mut self) {
+        (self.seen, self.history) = Default::default();
     }
 
     /// Sends nothing new under this id, because the venue has forgotten it.
@@ -320,6 +328,10 @@ impl<T> Session<T> {
                 None
             }
             FromGateway::Hello { version, .. } => return Err(Goodbye::Version(version).into()),
+            FromGateway::History(history) => {
+                self.history = history;
+                None
+            }
             FromGateway::Bye(why) => return Err(why.into()),
             FromGateway::Welcome(key) => {
                 self.resume(key);
@@ -380,6 +392,9 @@ impl<T> Session<T> {
                 updates: self.updates,
             })
         });
+        if self.history != HistoryId::ORIGINAL {
+            frame::put(&ToGateway::History(self.history), &mut self.output);
+        }
         frame::put(
             &ToGateway::Logon { version: self.protocol, seen: self.seen, credentials },
             &mut self.output,
@@ -413,10 +428,10 @@ impl<T> Session<T> {
                 _ => return Ok(false),
             },
         };
-        if got != *cursor + 1 {
+        if !follows(*cursor, got) {
             return Err(SessionError::Gap { stream, after: *cursor, got });
         }
-        *cursor += u64::from(count);
+        *cursor = (got - 1).saturating_add(count.into());
         Ok(true)
     }
 

@@ -3,7 +3,7 @@
 //! Each has its own connection, which is read only when the caller asks for more. So a slow
 //! caller delays nothing else, and one that the gateway drops resumes from its cursor.
 
-use crate::{ClientError, Notice, link::Link};
+use crate::{ClientError, Goodbye, Notice, SessionError, link::Link};
 use kestrel_types::{BlockHead, StreamItem};
 
 /// One stream's items, in order, with no gap or repeat.
@@ -42,11 +42,17 @@ impl Subscription {
             return Ok(snapshot);
         }
         loop {
-            if let Notice::Item { head, item, .. } =
-                next_notice(&mut self.link, &mut self.ended).await?
-            {
-                self.after = item.place().1;
-                return Ok((head, item));
+            match next_notice(&mut self.link, &mut self.ended).await {
+                Ok(Notice::Item { head, item, .. }) => {
+                    self.after = item.place().1;
+                    return Ok((head, item));
+                }
+                // The caller has had only items, and the cursor tells whether a restore kept those.
+                Err(ClientError::Ended(SessionError::Bye(Goodbye::Abandoned(_)))) => {
+                    self.link.session.forget_blocks();
+                    self.ended = None;
+                }
+                other => drop(other?),
             }
         }
     }

@@ -29,6 +29,7 @@ fn after_tenth_close(cluster: &Cluster) -> Vec<String> {
         Entry::Close { block, .. } => format!("close {block}"),
         Entry::Settle { calls, .. } => format!("settle {calls}"),
         Entry::Seal { calls, .. } => format!("seal {calls}"),
+        Entry::Fork(history) => history.to_string(),
         Entry::Activate(rules) => format!("rules {rules}"),
     });
     names.skip_while(|name| name != "close 10").skip(1).collect()

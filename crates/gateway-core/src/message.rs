@@ -37,6 +37,8 @@ pub enum ToShard {
     Route(Route),
     /// The feed starts at this block. If it had started before, blocks were missed.
     FeedStart(BlockId),
+    /// The restores behind the history that the replicas serve.
+    History(kestrel_types::Lineage),
     /// The feed's next piece. Nobody has vouched for a block until its close comes.
     Chunk(Chunk),
     /// The open block's pieces so far were wrong. It starts again.

@@ -199,6 +199,7 @@ impl Subscription {
                 FromGateway::Trades(run) => {
                     self.trades = run.trades().expect("a shard writes valid runs").into_iter();
                 }
+                FromGateway::Subscribed { .. } => {}
                 _ => return Err(ClientError::Unexpected),
             }
         };

@@ -7,6 +7,7 @@
 //!   no time from the native clients' threads.
 
 mod handle;
+mod history;
 mod http;
 mod links;
 mod listener;

@@ -46,7 +46,11 @@ async fn read(
     shared: &Shared,
 ) -> io::Result<std::convert::Infallible> {
     loop {
-        match expand(timeout(SILENCE_MAX, reader.receive()).await??, reader.version)? {
+        let message = expand(timeout(SILENCE_MAX, reader.receive()).await??, reader.version)?;
+        if let FromReplica::History(lineage) = &message {
+            crate::history::admit(lineage.history())?;
+        }
+        match message {
             FromReplica::Removed(removed) => shared.removals.hear(node, removed, linker),
             message => _ = shared.to_uplink.send(UplinkInput::Replica(node, message)),
         }

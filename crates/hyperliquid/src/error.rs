@@ -59,7 +59,10 @@ impl ApiError {
             Self::Busy => StatusCode::TOO_MANY_REQUESTS,
             Self::Venue(ClientError::InDoubt(_)) => StatusCode::GATEWAY_TIMEOUT,
             Self::Venue(ClientError::Read(ReadError::Query(
-                QueryError::Rejected(_) | QueryError::TooOld | QueryError::BeyondEnd,
+                QueryError::Rejected(_)
+                | QueryError::TooOld
+                | QueryError::BeyondEnd
+                | QueryError::Abandoned,
             ))) => StatusCode::BAD_REQUEST,
             Self::Venue(_) => StatusCode::SERVICE_UNAVAILABLE,
         }

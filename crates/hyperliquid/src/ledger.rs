@@ -164,11 +164,10 @@ impl Ledger {
         }
         let (mut depth, later_end) = (UPDATES_READ_MAX.min(end), venue.stream_end(stream).await?);
         loop {
-            fresh.cursor = Some(end - depth);
+            let start = Some(venue.cursor_before(stream, depth).await?.min(end));
+            fresh.cursor = start;
             match fresh.read_to(venue, stream, later_end).await {
-                Err(error)
-                    if error.is_too_old() && depth > 0 && fresh.cursor == Some(end - depth) =>
-                {
+                Err(error) if error.is_too_old() && depth > 0 && fresh.cursor == start => {
                     depth /= 2
                 }
                 done => return done.map(|()| *self = fresh),

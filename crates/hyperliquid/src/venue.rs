@@ -161,6 +161,10 @@ impl Venue {
         Ok(ask!(self, Query::StreamEnd(stream), Reply::StreamEnd(it) => it)?.1)
     }
 
+    pub async fn cursor_before(&self, stream: Stream, count: u64) -> Result<u64> {
+        Ok(ask!(self, Query::CursorBefore { stream, count }, Reply::StreamEnd(it) => it)?.1)
+    }
+
     pub async fn history(
         &self,
         stream: Stream,

@@ -76,11 +76,24 @@ pub(crate) struct Keys {
     by_public: BTreeMap<(PublicKey, AccountId), KeyId>,
     counts: BTreeMap<AccountId, Counts>,
     edits: Edits<KeyRow>,
+    /// The time of the last restore.
+    pub address_floor: SessionId,
 }
 
 impl Keys {
     pub fn get(&self, key: KeyRef) -> Option<KeyRow> {
         self.rows.get(&key).copied()
+    }
+
+    /// What a key's new sessions must be above.
+    ///
+    /// An address's sessions are nonces, which are times, and anybody who has a signed body can send
+    /// it. A restore forgets which of them ran, so none from before it may run afterwards.
+    pub fn floor(&self, row: &KeyRow) -> SessionId {
+        match row.grant.key {
+            PublicKey::Address(_) => row.floor.max(self.address_floor),
+            PublicKey::Ed25519(_) => row.floor,
+        }
     }
 
     /// An account's live keys.

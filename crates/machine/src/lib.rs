@@ -7,6 +7,7 @@
 
 mod backlog;
 mod fingerprint;
+mod forks;
 mod keeper;
 mod keys;
 mod machine;
@@ -22,6 +23,7 @@ mod views;
 mod vitals;
 
 pub use fingerprint::{fingerprint, released_fingerprint};
+pub use forks::Span;
 pub use keeper::{BoundaryJob, Sealed, record_hash};
 pub use kestrel_slow_lane::{DryRun, Plan, Stopwatch};
 pub use machine::{Machine, Trial};

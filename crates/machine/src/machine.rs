@@ -2,6 +2,7 @@
 
 use crate::{
     Plan, Stopwatch,
+    forks::Forks,
     keeper::{BoundaryJob, Keeper},
     keys::Keys,
     movements::Movements,
@@ -26,6 +27,7 @@ pub struct Machine {
     pub(crate) sessions: Sessions,
     pub(crate) movements: Movements,
     pub(crate) streams: Streams,
+    pub(crate) forks: Forks,
     pub(crate) outbox: Outbox,
     pub(crate) keeper: Arc<Keeper>,
     /// The last block that was closed or sealed.
@@ -73,6 +75,7 @@ impl Machine {
             sessions: Sessions::default(),
             movements: Movements::default(),
             streams: Streams::default(),
+            forks: Forks::default(),
             outbox: Outbox::default(),
             keeper,
             head: BlockHead::default(),
@@ -105,6 +108,7 @@ impl Machine {
         assert_eq!(self.started, !matches!(entry, Entry::Genesis(_)), "genesis comes first, once");
         let for_boundary = match entry {
             Entry::Settle { boundary, .. } | Entry::Seal { boundary, .. } => Some(*boundary),
+            Entry::Fork(_) => self.open_boundary(),
             _ => None,
         };
         assert_eq!(for_boundary, self.open_boundary(), "entry out of place after {:?}", self.head);
@@ -112,6 +116,7 @@ impl Machine {
             Entry::Genesis(genesis) => self.found(genesis),
             Entry::Requests(requests) => self.run(&Requests::decode(requests))?,
             Entry::Close { block, time } => self.close(*block, *time),
+            Entry::Fork(history) => self.fork(*history),
             Entry::Activate(rules) => self.activate(rules.check()?),
             Entry::Settle { calls, .. } => self.timed(|machine| {
                 machine.slow.settle_at_least(&mut machine.exchange, *calls as usize);

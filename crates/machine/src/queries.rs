@@ -71,20 +71,36 @@ impl Machine {
                 Reply::Movement(self.movements.get(self.known(*sender)?, reference))
             }
             Query::Rules => Reply::Rules(self.rules()),
-            Query::StreamEnd(stream) => Reply::StreamEnd(match *stream {
-                Stream::Account(account) => self.streams.last(self.known(account)?).0,
-                Stream::Trades(market) => self.exchange.market(market)?.last_trade.0,
-                Stream::Book(market) => self.exchange.book(market, 0)?.seq.0,
-            }),
+            Query::StreamEnd(stream) => self.cursor_before(*stream, 0)?,
+            Query::CursorBefore { stream, count } => self.cursor_before(*stream, *count)?,
             Query::DryRun { .. } | Query::History { .. } | Query::FirstAnswer(_) => {
                 unreachable!("`query` deals with these")
             }
         })
     }
 
+    /// Where a stream's numbering stands. After a restore that can be past its last item.
+    pub(crate) fn counter(&self, stream: Stream) -> Result<u64, Reject> {
+        Ok(match stream {
+            Stream::Account(account) => self.streams.last(self.known(account)?).0,
+            Stream::Trades(market) => self.exchange.market(market)?.last_trade.0,
+            Stream::Book(market) => self.exchange.book(market, 0)?.seq.0,
+        })
+    }
+
+    fn cursor_before(&self, stream: Stream, count: u64) -> Result<Reply, Reject> {
+        Ok(Reply::StreamEnd(self.forks.cursor_before(stream, self.counter(stream)?, count)))
+    }
+
     fn key_info(&self, account: Option<AccountId>, key: PublicKey) -> Result<KeyInfo, Reject> {
         let ((account, id), row) = self.keys.find(account, key).ok_or(Reject::UnknownKey)?;
         let last_update = self.streams.last(account);
-        Ok(KeyInfo { account, id, role: row.grant.role, session_floor: row.floor, last_update })
+        Ok(KeyInfo {
+            account,
+            id,
+            role: row.grant.role,
+            session_floor: self.keys.floor(&row),
+            last_update,
+        })
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! The machine's own tables sort first, then the exchange's, then the slow lane's.
 
+use crate::forks::{ForkEdits, ForkRow, SpanRow};
 use crate::{
     Machine, keeper::Tally, keys::KeyRow, movements::MovementRow, sessions::SessionRow,
     streams::StreamRow,
@@ -44,6 +45,7 @@ pub(crate) struct OwnChanges {
     streams: Edits<StreamRow>,
     keys: Edits<KeyRow>,
     sessions: Edits<SessionRow>,
+    forks: ForkEdits,
     movements: Edits<MovementRow>,
 }
 
@@ -54,6 +56,7 @@ impl OwnChanges {
         self.keys.net(sink);
         self.sessions.net(sink);
         self.movements.net(sink);
+        self.forks.net(sink);
     }
 }
 
@@ -70,6 +73,7 @@ impl Machine {
             streams: self.streams.take_edits(),
             keys: self.keys.take_edits(),
             sessions: self.sessions.take_edits(),
+            forks: self.forks.take_edits(),
             movements: self.movements.take_edits(),
         }
     }
@@ -81,6 +85,7 @@ impl Machine {
             streams: self.streams.all(),
             keys: self.keys.all(),
             sessions: self.sessions.all(),
+            forks: self.forks.all(),
             movements: self.movements.all(),
         };
         own.net(&mut tally);
@@ -140,6 +145,10 @@ impl Machine {
                 let row = ClockRow::decode(key, value)?.1?;
                 (self.head, self.outbox.digest.0) = (row.head, row.digest);
                 self.clock_at_boundary = Some(row);
+            }
+            ForkRow::TABLE | SpanRow::TABLE => {
+                self.forks.load(key, value)?;
+                self.take_floors();
             }
             StreamRow::TABLE => {
                 let (account, row) = StreamRow::decode(key, value)?;

@@ -80,10 +80,15 @@ impl Machine {
         ahead: &mut impl Iterator<Item = (AccountId, &'a Op)>,
     ) {
         let account = request.account;
-        let answer = UpdateSeq(self.streams.last(account).0 + 1);
+        let answer = self.streams.next(account);
         let session = match self.sessions.admit(request, answer, &mut self.keys) {
             Admission::Run(session) => session,
-            Admission::NotRun(not_run) => return self.outbox.open.not_run.push(not_run),
+            Admission::NotRun(mut not_run) => {
+                // A search for its answer is complete once it has reached the first update.
+                not_run.first.0 =
+                    not_run.first.0.max(self.forks.first_number(Stream::Account(account)));
+                return self.outbox.open.not_run.push(not_run);
+            }
             Admission::Skip => return,
         };
         let expired = request.expires.is_some_and(|expires| self.head.time > expires);
@@ -138,6 +143,10 @@ impl Machine {
                 }
             }
             Op::Move(movement) => self.run_movement(account, movement)?,
+            Op::Admin(admin) if matches!(**admin, Admin::ListMarket { .. }) => {
+                self.exchange.apply(account, op, out);
+                self.exchange.number_above(self.forks.history().floor());
+            }
             Op::Withdraw(_) => {
                 self.exchange.apply(account, op, out);
                 self.slow.note_withdrawal(account);

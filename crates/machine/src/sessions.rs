@@ -93,7 +93,9 @@ impl Sessions {
             Some((slot, session)) if session.name == Some(name) => slot,
             _ => match (self.by_name.get(&name).copied(), keys.get(name.0)) {
                 (Some(slot), _) => self.hint(account, slot),
-                (None, Some(key)) if id.session > key.floor => self.open(name, key, answer, keys),
+                (None, Some(key)) if id.session > keys.floor(&key) => {
+                    self.open(name, key, answer, keys)
+                }
                 (None, Some(_)) => {
                     let (first, last) = (UpdateSeq(1), UpdateSeq(answer.0 - 1));
                     return Admission::NotRun(NotRun { account, id, first, last });

@@ -28,6 +28,8 @@ pub(crate) struct Streams {
     ends: Vec<End>,
     /// The accounts with an update since the last boundary.
     touched: Vec<AccountId>,
+    /// New updates are numbered above this.
+    pub floor: UpdateSeq,
 }
 
 fn row(last: UpdateSeq) -> Option<StreamRow> {
@@ -37,6 +39,11 @@ fn row(last: UpdateSeq) -> Option<StreamRow> {
 impl Streams {
     pub fn last(&self, account: AccountId) -> UpdateSeq {
         self.ends.get(account.0 as usize).map_or(UpdateSeq(0), |end| end.now)
+    }
+
+    /// The number that an account's next update will have.
+    pub fn next(&self, account: AccountId) -> UpdateSeq {
+        UpdateSeq(self.last(account).max(self.floor).0 + 1)
     }
 
     pub fn prefetch(&self, account: AccountId) {
@@ -53,10 +60,9 @@ impl Streams {
 
     /// Takes the next number of an account that exists.
     pub fn advance(&mut self, account: AccountId) -> UpdateSeq {
+        let seq = self.next(account);
         let end = self.end(account);
-        let first = end.now == end.at_boundary;
-        end.now.0 += 1;
-        let seq = end.now;
+        let first = std::mem::replace(&mut end.now, seq) == end.at_boundary;
         if first {
             self.touched.push(account);
         }

@@ -42,7 +42,7 @@ enum Content<'a> {
 pub fn run_log(args: LogArgs) -> Result<()> {
     let open = || {
         let lock = folder::lock(&args.data)?;
-        folder::owner(&args.data)?;
+        folder::finished(&args.data)?;
         anyhow::Ok((lock, Log::inspect(Arc::new(RealDisk::new(&args.data)?))?))
     };
     let (_lock, (recovered, log)) =

@@ -1,26 +1,28 @@
-//! Makes sure that a data folder is this replica's, and that only one process uses it.
+//! Says whose a folder is and what it holds, and makes sure that only one process uses it.
 
+use crate::history::Standing;
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_disk::{Disk, RealDisk};
 use kestrel_net::ClusterConfig;
-use kestrel_types::NodeId;
+use kestrel_types::{HistoryId, NodeId, codec};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::path::Path;
+use xxhash_rust::xxh3::xxh3_64;
 
-const IDENTITY_FILE: &str = "identity.json";
-const IDENTITY_VERSION: u32 = 1;
+pub(crate) const IDENTITY_FILE: &str = "identity.json";
 
 /// The replica that a folder belongs to.
-#[derive(Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Owner {
-    version: u32,
     pub cluster: String,
-    replica: NodeId,
+    pub replica: NodeId,
 }
 
 impl Owner {
     pub fn new(cluster: &ClusterConfig, replica: NodeId) -> Self {
-        Self { version: IDENTITY_VERSION, cluster: hex::encode(cluster.id), replica }
+        Self { cluster: hex::encode(cluster.id), replica }
     }
 }
 
@@ -28,6 +30,44 @@ impl std::fmt::Display for Owner {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "replica {} of cluster {}", self.replica, self.cluster)
     }
+}
+
+/// What a folder is, unless it is a data folder of the original history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Kind {
+    /// A backup or a restore is writing it, or was interrupted.
+    Unfinished,
+    /// `files` has each one's checksum. `lacks` is what its source was known to lack.
+    Backup { files: BTreeMap<String, String>, lacks: Vec<String> },
+    /// A data folder with a restore in its past.
+    Data(Standing),
+    /// A data folder whose replica has heard of a later history.
+    Abandoned { history: HistoryId, by: HistoryId },
+}
+
+/// Version 1 has no `kind`. Builds that know no other version so refuse every folder that has one.
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    version: u32,
+    #[serde(flatten)]
+    owner: Owner,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    kind: Option<Kind>,
+    /// A wrong digit in a history's id would make every other replica stand down.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    checksum: Option<String>,
+}
+
+impl Stored {
+    fn new(owner: Owner, kind: Option<Kind>) -> Self {
+        let checksum = kind.as_ref().map(|kind| checksum(&codec::encode(kind)));
+        Self { version: if kind.is_some() { 2 } else { 1 }, owner, kind, checksum }
+    }
+}
+
+pub(crate) fn checksum(bytes: &[u8]) -> String {
+    format!("{:016x}", xxh3_64(bytes))
 }
 
 /// Locks a folder against other processes, until the result is dropped.
@@ -46,29 +86,51 @@ pub(crate) fn free_bytes(folder: &Path) -> Result<u64> {
     Ok(volume.f_bavail * volume.f_frsize)
 }
 
-/// Whose a folder is. Fails unless it is a data folder or a finished backup.
-pub(crate) fn owner(folder: &Path) -> Result<Owner> {
+pub(crate) fn identity(folder: &Path) -> Result<(Owner, Option<Kind>)> {
+    #[derive(Deserialize)]
+    struct Versioned {
+        version: u32,
+    }
     let path = folder.join(IDENTITY_FILE);
     let read = || {
-        let owner: Owner = serde_json::from_slice(&std::fs::read(&path)?)?;
-        ensure!(owner.version == IDENTITY_VERSION, "unknown version {}", owner.version);
-        Ok(owner)
+        let bytes = std::fs::read(&path)?;
+        let Versioned { version } = serde_json::from_slice(&bytes)?;
+        ensure!((1..=2).contains(&version), "unknown version {version}");
+        let Stored { owner, kind, checksum, .. } = serde_json::from_slice(&bytes)?;
+        let sound = Stored::new(owner, kind);
+        ensure!((version, checksum) == (sound.version, sound.checksum), "it is damaged");
+        Ok((sound.owner, sound.kind))
     };
     read().with_context(|| format!("cannot read {}", path.display()))
 }
 
-pub(crate) fn mark(folder: &Path, owner: &Owner) -> Result<()> {
-    Ok(RealDisk::new(folder)?.replace(IDENTITY_FILE, &serde_json::to_vec(owner)?)?)
+/// Whose a folder is, and what. Fails unless it is a data folder or a finished backup.
+pub(crate) fn finished(folder: &Path) -> Result<(Owner, Option<Kind>)> {
+    let (owner, kind) = identity(folder)?;
+    ensure!(
+        !matches!(kind, Some(Kind::Unfinished)),
+        "the backup or restore that writes it has not finished; if it was stopped, run it again"
+    );
+    Ok((owner, kind))
 }
 
-/// Makes or locks a folder, and marks or checks whose it is.
-pub(crate) fn claim(folder: &Path, expected: &Owner) -> Result<File> {
+pub(crate) fn mark(folder: &Path, owner: &Owner, kind: Option<Kind>) -> Result<()> {
+    let stored = serde_json::to_vec(&Stored::new(owner.clone(), kind))?;
+    Ok(RealDisk::new(folder)?.replace(IDENTITY_FILE, &stored)?)
+}
+
+/// Makes or locks a folder, and marks or checks whose it is. Gives what it says of its history.
+pub(crate) fn claim(folder: &Path, expected: &Owner) -> Result<(File, Option<Standing>)> {
     let lock = lock(RealDisk::new(folder)?.root())?;
-    if folder.join(IDENTITY_FILE).exists() {
-        let found = owner(folder)?;
-        ensure!(found == *expected, "it belongs to {found}, not to {expected}");
-    } else {
-        mark(folder, expected)?;
+    if !folder.join(IDENTITY_FILE).exists() {
+        mark(folder, expected, None)?;
     }
-    Ok(lock)
+    let (found, kind) = finished(folder)?;
+    ensure!(found == *expected, "it belongs to {found}, not to {expected}");
+    match kind {
+        None => Ok((lock, None)),
+        Some(Kind::Data(standing)) => Ok((lock, Some(standing))),
+        Some(Kind::Abandoned { history, by }) => Err(crate::history::abandoned(history, by)),
+        Some(_) => bail!("it is a backup; make a data folder of it with `kestrel restore`"),
+    }
 }

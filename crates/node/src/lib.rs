@@ -2,6 +2,7 @@
 
 mod dump;
 mod folder;
+mod history;
 mod links;
 mod listener;
 mod offline;

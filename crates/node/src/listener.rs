@@ -14,10 +14,15 @@ const POLL: Duration = Duration::from_millis(1);
 
 pub(crate) async fn listen(listener: TcpListener, linker: Linker, wiring: Arc<Wiring>) {
     loop {
+        let (tcp, from) = next_caller(&listener).await;
+        tokio::spawn(serve(tcp, from, linker.clone(), wiring.clone()));
+    }
+}
+
+pub(crate) async fn next_caller(listener: &TcpListener) -> (TcpStream, IpAddr) {
+    loop {
         match listener.accept().await {
-            Ok((tcp, from)) => {
-                drop(tokio::spawn(serve(tcp, from.ip(), linker.clone(), wiring.clone())))
-            }
+            Ok((tcp, from)) => return (tcp, from.ip()),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a link");
                 tokio::time::sleep(Duration::from_millis(100)).await;
@@ -27,11 +32,17 @@ pub(crate) async fn listen(listener: TcpListener, linker: Linker, wiring: Arc<Wi
 }
 
 async fn serve(tcp: TcpStream, from: IpAddr, linker: Linker, wiring: Arc<Wiring>) {
-    let (name, reader, writer) = match linker.accept(tcp).await {
+    let (name, mut reader, mut writer) = match linker.accept(tcp).await {
         Ok(link) => link,
         Err(error) => return complain(&error),
     };
+    let history = &wiring.peers.history;
+    let opened = match name {
+        NodeName::Replica(peer) => history.meet(peer, &mut reader, &mut writer).await,
+        _ => writer.send(&FromReplica::History(history.lineage().clone())).await,
+    };
     let ended = match name {
+        _ if opened.is_err() => opened,
         NodeName::Replica(peer) => {
             wiring.peers.link_accepted(peer, reader.caller_address.clone());
             // Only reading ends the link, so that every message that did arrive is heard.

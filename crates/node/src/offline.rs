@@ -1,14 +1,20 @@
 //! The commands that work on data folders: `verify`, `backup` and `restore`.
 
-use crate::{folder, replica::load_threads};
-use anyhow::{Context, Result, anyhow, ensure};
-use kestrel_checkpoint::Stamp;
-use kestrel_disk::RealDisk;
+use crate::folder::{self, IDENTITY_FILE, Kind, Owner};
+use crate::history::{Origin, Standing};
+use crate::replica::load_threads;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use kestrel_disk::{Disk, RealDisk};
 use kestrel_net::ClusterConfig;
+use kestrel_replica::{Copied, Copying, Verified};
 use kestrel_types::{Boundary, NodeId, StateHash};
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+/// The folders within a data folder or a backup.
+const PARTS: [&str; 3] = ["archive", "checkpoint", "log"];
 
 /// Replay a stopped replica's data folder, or a backup, and print its boundary hashes
 #[derive(Debug, clap::Args)]
@@ -20,7 +26,7 @@ pub struct VerifyArgs {
     json: bool,
 }
 
-/// Copy a replica's last checkpoint and its archive, while it runs or not
+/// Copy all that a replica has committed, while it runs or not
 #[derive(Debug, clap::Args)]
 pub struct BackupArgs {
     /// The replica's data folder
@@ -29,9 +35,12 @@ pub struct BackupArgs {
     /// A new or empty folder for the backup
     #[arg(long)]
     to: PathBuf,
+    /// Take what a damaged or rejoining folder has. The backup records what it lacks
+    #[arg(long)]
+    partial: bool,
 }
 
-/// Fill a replica's empty data folder from a backup
+/// Fill a replica's empty data folder from a backup, to begin a new history
 #[derive(Debug, clap::Args)]
 pub struct RestoreArgs {
     /// The cluster file
@@ -46,30 +55,35 @@ pub struct RestoreArgs {
     /// A new or empty data folder
     #[arg(long)]
     data: PathBuf,
+    /// Leave out everything after this boundary [default: leave out nothing]
+    #[arg(long)]
+    boundary: Option<Boundary>,
+    /// Take what a damaged or partial backup has
+    #[arg(long)]
+    partial: bool,
 }
 
 /// Runs `kestrel verify`.
 pub fn run_verify(args: VerifyArgs) -> Result<()> {
     let verify = || {
         let _lock = folder::lock(&args.data)?;
-        folder::owner(&args.data)?;
+        let mut lacks = recorded_lacks(&args.data, folder::finished(&args.data)?.1)?;
         let mut printed = Ok(());
-        let print = |boundary: Boundary, StateHash(hash)| {
+        let verified = replay(&args.data, |boundary, StateHash(hash)| {
             let line = match args.json {
                 true => format!(r#"{{"boundary":{boundary},"hash":"{hash:032x}"}}"#),
                 false => format!("boundary {boundary} {hash:032x}"),
             };
             printed = writeln!(std::io::stdout(), "{line}");
-        };
-        let verified =
-            kestrel_replica::verify(Arc::new(RealDisk::new(&args.data)?), load_threads(), print)?;
+        })?;
         printed?;
-        verified.money.map_err(|sums| anyhow!(sums))?;
-        let (checkpoint, index) = (verified.checkpoint, verified.index);
+        lacks.extend(verified.lacks);
+        ensure!(lacks.is_empty(), "it is not whole: {}", lacks.join("; "));
+        let (checkpoint, index) = (verified.checkpoint, verified.end.index);
         eprintln!(
             "the checkpoint of boundary {checkpoint} and the log up to entry {index} are sound"
         );
-        anyhow::Ok(())
+        Ok(())
     };
     verify().with_context(|| format!("cannot verify {}", args.data.display()))
 }
@@ -77,13 +91,12 @@ pub fn run_verify(args: VerifyArgs) -> Result<()> {
 /// Runs `kestrel backup`.
 pub fn run_backup(args: BackupArgs) -> Result<()> {
     let back_up = || {
-        let owner = folder::owner(&args.data)?;
-        let stamp = copy(&args.data, &args.to)?;
-        folder::mark(&args.to, &owner)?;
-        anyhow::Ok(stamp)
+        let (owner, kind) = folder::finished(&args.data)?;
+        let job = Job { from: &args.data, to: &args.to, owner, until: None, partial: args.partial };
+        job.run(kind, |_, lacks| Ok(Kind::Backup { files: checksums(&args.to)?, lacks }))
     };
-    let stamp = back_up().with_context(|| format!("cannot back up {}", args.data.display()))?;
-    println!("backed up boundary {} {:032x}", stamp.boundary, stamp.hash.0);
+    let made = back_up().with_context(|| format!("cannot back up {}", args.data.display()))?;
+    report("backed up", &made);
     Ok(())
 }
 
@@ -92,26 +105,156 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
     let restore = || {
         let cluster = ClusterConfig::load(&args.cluster)?;
         cluster.replica(args.id)?;
-        let (found, owner) = (folder::owner(&args.from)?, folder::Owner::new(&cluster, args.id));
+        let ((found, kind), owner) = (folder::finished(&args.from)?, Owner::new(&cluster, args.id));
         ensure!(
             found.cluster == owner.cluster,
             "it is a backup of {found}, which is another cluster"
         );
-        let stamp = copy(&args.from, &args.data)?;
-        folder::mark(&args.data, &owner)?;
-        anyhow::Ok(stamp)
+        let (until, partial) = (args.boundary, args.partial);
+        let job = Job { from: &args.from, to: &args.data, owner, until, partial };
+        job.run(kind, |verified, _| Ok(Kind::Data(Standing::Restored(Origin::of(verified)))))
     };
-    let stamp = restore().with_context(|| format!("cannot restore {}", args.from.display()))?;
-    println!("restored boundary {} {:032x}", stamp.boundary, stamp.hash.0);
+    let made = restore().with_context(|| format!("cannot restore {}", args.from.display()))?;
+    report("restored", &made);
+    let voters = made.1.end.membership.voters.iter().map(NodeId::to_string).collect::<Vec<_>>();
+    eprintln!(
+        "a new history begins once a majority of replicas {} are restored alike and started",
+        voters.join(", ")
+    );
     Ok(())
 }
 
-fn copy(from: &Path, to: &Path) -> Result<Stamp> {
-    let copy = Arc::new(RealDisk::new(to)?);
-    let _lock = folder::lock(to)?;
-    let is_content = |entry: std::fs::DirEntry| entry.file_name() != "lost+found";
-    ensure!(!to.read_dir()?.flatten().any(is_content), "{} is not empty", to.display());
-    let scratch = tempfile::Builder::new().prefix("scratch-").tempdir_in(to)?;
-    let (from, spare) = (RealDisk::new(from)?, Arc::new(RealDisk::new(&scratch)?));
-    Ok(kestrel_replica::copy_state(&from, copy, spare, load_threads())?)
+fn report(done: &str, (copied, verified): &(Copied, Verified)) {
+    let Verified { last: (boundary, hash), end, commit, lineage, .. } = verified;
+    println!("{done} boundary {boundary} {:032x}", hash.0);
+    eprintln!("the backup covers {}", covered(copied));
+    eprintln!(
+        "{done} {} up to block {} (term {}, entry {}, of which the last {} may not have been \
+         committed), with the archive from block {}",
+        lineage.history(),
+        end.cursor.block,
+        end.term,
+        end.index,
+        end.index - commit,
+        copied.archive_from.number,
+    );
+    copied.lacks.iter().for_each(|lack| eprintln!("it is not whole: {lack}"));
+}
+
+fn covered(Copied { earliest, latest, .. }: &Copied) -> String {
+    match earliest <= latest {
+        true => format!("boundaries {earliest} to {latest}"),
+        false => "no boundary".into(),
+    }
+}
+
+fn replay(folder: &Path, sealed: impl FnMut(Boundary, StateHash)) -> Result<Verified> {
+    let disk = Arc::new(RealDisk::new(folder)?);
+    let verified = kestrel_replica::verify(disk, load_threads(), sealed)?;
+    verified.money.clone().map_err(|sums| anyhow!(sums))?;
+    Ok(verified)
+}
+
+fn checksums(folder: &Path) -> Result<BTreeMap<String, String>> {
+    let (disk, mut files) = (RealDisk::new(folder)?, BTreeMap::new());
+    for part in PARTS {
+        for name in disk.list(part)?.into_iter().map(|name| format!("{part}/{name}")) {
+            let checksum = folder::checksum(&std::fs::read(folder.join(&name))?);
+            files.insert(name, checksum);
+        }
+    }
+    Ok(files)
+}
+
+/// What a backup lacked when it was made, and what it has lost since.
+fn recorded_lacks(folder: &Path, kind: Option<Kind>) -> Result<Vec<String>> {
+    let Some(Kind::Backup { files, mut lacks }) = kind else { return Ok(Vec::new()) };
+    let found = checksums(folder)?;
+    let mut lost = files.iter().filter(|(name, checksum)| found.get(*name) != Some(checksum));
+    if let Some((name, _)) = lost.next() {
+        let fate = if found.contains_key(name) { "damaged" } else { "missing" };
+        lacks.push(format!("{name} is {fate}, and {} other files are not as made", lost.count()));
+    }
+    Ok(lacks)
+}
+
+/// A backup or a restore.
+struct Job<'a> {
+    from: &'a Path,
+    to: &'a Path,
+    owner: Owner,
+    until: Option<Boundary>,
+    partial: bool,
+}
+
+impl Job<'_> {
+    /// Until `finish` has said what the new folder is, it is marked as unfinished. A failure empties it.
+    fn run(
+        &self,
+        source: Option<Kind>,
+        finish: impl FnOnce(&Verified, Vec<String>) -> Result<Kind>,
+    ) -> Result<(Copied, Verified)> {
+        let _lock = folder::lock(RealDisk::new(self.to)?.root())
+            .with_context(|| format!("cannot write {}", self.to.display()))?;
+        self.start()?;
+        let made = self.copy(source).and_then(|(copied, verified)| {
+            folder::mark(self.to, &self.owner, Some(finish(&verified, copied.lacks.clone())?))?;
+            Ok((copied, verified))
+        });
+        if made.is_err() && self.clear().is_ok() {
+            _ = std::fs::remove_file(self.to.join(IDENTITY_FILE));
+        }
+        made
+    }
+
+    fn start(&self) -> Result<()> {
+        if matches!(folder::identity(self.to), Ok((_, Some(Kind::Unfinished)))) {
+            self.clear()?;
+        } else {
+            let draft = format!("{IDENTITY_FILE}.tmp");
+            let mut names = self.to.read_dir()?.flatten().map(|entry| entry.file_name());
+            let is_empty = names.all(|name| name == "lost+found" || name == *draft);
+            ensure!(is_empty, "{} is not empty", self.to.display());
+        }
+        folder::mark(self.to, &self.owner, Some(Kind::Unfinished))
+    }
+
+    fn clear(&self) -> std::io::Result<()> {
+        let parts = PARTS.iter().map(|part| self.to.join(part));
+        parts.filter(|part| part.exists()).try_for_each(std::fs::remove_dir_all)
+    }
+
+    fn copy(&self, source: Option<Kind>) -> Result<(Copied, Verified)> {
+        let mut lacks = recorded_lacks(self.from, source)?;
+        self.accept(&lacks)?;
+        let copying = Copying {
+            from: Arc::new(RealDisk::new(self.from)?),
+            to: Arc::new(RealDisk::new(self.to)?),
+            log: kestrel_log::Options::new(self.owner.replica, rand::random()),
+            until: self.until,
+        };
+        let mut copied = copying.run()?;
+        lacks.append(&mut copied.lacks);
+        copied.lacks = lacks;
+        self.accept(&copied.lacks)?;
+        if let Some(boundary) =
+            self.until.filter(|it| !(copied.earliest..=copied.latest).contains(it))
+        {
+            bail!("it does not cover boundary {boundary}: it covers {}", covered(&copied));
+        }
+        let verified = replay(self.to, |_, _| {})?;
+        ensure!(verified.end.cursor.begun, "it holds neither a checkpoint nor a log");
+        self.accept(&verified.lacks)?;
+        assert!(self.until.is_none_or(|it| it == verified.last.0), "a copy ends where it was told");
+        Ok((copied, verified))
+    }
+
+    fn accept(&self, lacks: &[String]) -> Result<()> {
+        ensure!(
+            self.partial || lacks.is_empty(),
+            "it is not whole: {}. Use another, or take what it has with --partial",
+            lacks.join("; ")
+        );
+        Ok(())
+    }
 }

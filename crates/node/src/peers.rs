@@ -3,6 +3,7 @@
 //! A replica sends only on links that it dialled, and has two to each peer, so that a transfer's
 //! large frames never sit in front of the log's.
 
+use crate::history::History;
 use crate::outbox::{Drain, Outbox, outbox};
 use kestrel_log::Membership;
 use kestrel_net::{Address, LinkReader, LinkWriter, Linker, NodeName, Roll, complain};
@@ -11,6 +12,7 @@ use kestrel_types::{LinkVersions, NodeId, node_wire::FromReplica};
 use parking_lot::{Mutex, RwLock};
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
@@ -42,6 +44,7 @@ struct Addresses {
 
 pub(crate) struct Peers {
     pub linker: Linker,
+    pub history: Arc<History>,
     runtime: Handle,
     addresses: Mutex<Addresses>,
     peers: RwLock<HashMap<NodeId, Peer>>,
@@ -52,9 +55,9 @@ pub(crate) struct Peers {
 
 impl Peers {
     /// Starts dialling the replicas of the cluster file.
-    pub fn new(linker: Linker, runtime: Handle) -> Self {
+    pub fn new(linker: Linker, history: Arc<History>, runtime: Handle) -> Self {
         let (addresses, peers, inbound, isolated_until) = Default::default();
-        let this = Self { linker, runtime, addresses, peers, inbound, isolated_until };
+        let this = Self { linker, history, runtime, addresses, peers, inbound, isolated_until };
         this.redial(|_| {});
         this
     }
@@ -104,7 +107,8 @@ impl Peers {
             peers.entry(id).or_insert_with(|| {
                 let link = || {
                     let (outbox, drain) = outbox(QUEUE_BYTES_MAX, LinkVersions::SPOKEN.newest);
-                    self.runtime.spawn(dial(self.linker.clone(), id, address.clone(), drain));
+                    let (linker, history) = (self.linker.clone(), self.history.clone());
+                    self.runtime.spawn(dial(linker, history, id, address.clone(), drain));
                     outbox
                 };
                 Peer { live: link(), bulk: link(), address }
@@ -161,9 +165,19 @@ async fn until_silent(reader: &mut LinkReader) -> io::Result<()> {
     }
 }
 
-async fn dial(linker: Linker, id: NodeId, address: Address, mut drain: Drain) {
+async fn dial(
+    linker: Linker,
+    history: Arc<History>,
+    id: NodeId,
+    address: Address,
+    mut drain: Drain,
+) {
     loop {
-        match linker.connect(id, &address).await {
+        let link = async {
+            let (mut reader, mut writer) = linker.connect(id, &address).await?;
+            history.meet(id, &mut reader, &mut writer).await.map(|()| (reader, writer))
+        };
+        match link.await {
             Ok((mut reader, writer)) => {
                 let ended = tokio::select! {
                     ended = drain.write_to(writer) => ended,

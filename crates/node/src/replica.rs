@@ -2,6 +2,7 @@
 
 use crate::{
     folder,
+    history::{self, History},
     links::{Compression, Links},
     listener::listen,
     peers::Peers,
@@ -77,11 +78,7 @@ impl ReplicaArgs {
         let genesis = Genesis { keys: cluster.genesis_keys(), time: Millis::ZERO };
         let mut consensus =
             kestrel_consensus::Config::new(self.id, rand::random(), voters, genesis);
-        consensus.start = match (self.create, self.trust_disk) {
-            (true, _) => Start::Create,
-            (_, true) => Start::TrustDisk,
-            _ => Start::Resume,
-        };
+        consensus.start = self.start();
         consensus.rules = Rules(self.rules);
         if let Some(entries) = self.retain_entries {
             consensus.limits.retain_entries = entries;
@@ -97,6 +94,14 @@ impl ReplicaArgs {
             clock_error_ms: self.clock_error_ms.unwrap_or(0),
             stopwatch: Some(elapsed),
             ..Config::new(consensus)
+        }
+    }
+
+    fn start(&self) -> Start {
+        match (self.create, self.trust_disk) {
+            (true, _) => Start::Create,
+            (_, true) => Start::TrustDisk,
+            _ => Start::Resume,
         }
     }
 
@@ -125,23 +130,27 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let address = &cluster.replica(args.id)?.address;
     let linker = Linker::new(&cluster, NodeName::Replica(args.id))?;
     let in_folder = || format!("cannot use the data folder {}", args.data.display());
-    let _claim = folder::claim(&args.data, &folder::Owner::new(&cluster, args.id))
-        .with_context(in_folder)?;
-    let stages = args.open(&cluster).with_context(in_folder)?;
+    let owner = folder::Owner::new(&cluster, args.id);
+    let (_claim, standing) = folder::claim(&args.data, &owner).with_context(in_folder)?;
 
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.on_thread_start(|| Priority::Relay.take());
     let runtime =
         runtime.worker_threads(cores().min(3)).thread_name("sockets").enable_all().build()?;
+    let start = args.start();
+    let settle = history::settle((&args.data, &owner, standing), (&cluster, &linker), start);
+    let begun = runtime.block_on(settle).with_context(in_folder)?;
+    let stages = args.open(&cluster).with_context(in_folder)?;
     let listener = runtime.block_on(tokio::net::TcpListener::bind(address.listen()?));
     let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
 
     let (senders, receivers): (Vec<_>, Vec<_>) = stages.iter().map(|_| unbounded()).unzip();
     let (ended, end) = unbounded();
+    let history = Arc::new(History::new((args.data.clone(), owner), begun, ended.clone()));
     let wiring = Arc::new(Wiring {
         ended,
         stages: stages.iter().map(Stage::id).zip(senders).collect(),
-        peers: Peers::new(linker.clone(), runtime.handle().clone()),
+        peers: Peers::new(linker.clone(), history, runtime.handle().clone()),
         links: Links::new(args.compress_feeds),
         holds_forwards: false.into(),
         folder: args.data.clone(),

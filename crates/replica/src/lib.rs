@@ -21,7 +21,6 @@
 //! bounds every queue between stages.
 
 mod archivist;
-mod backup;
 mod board;
 mod checkpointer;
 mod clock;
@@ -32,23 +31,22 @@ mod helpers;
 mod librarian;
 mod monitor;
 mod new_build;
+mod offline;
 mod orderer;
 mod peer;
 mod planner;
 mod publisher;
 mod room;
 mod stage;
-mod verify;
 mod wrong;
 
-pub use backup::copy_state;
 pub use config::Config;
 pub use kestrel_consensus::Now;
 pub use new_build::{RULES_FILE, admit_build, check_rules_unchanged};
+pub use offline::{Copied, Copying, Verified, begin_history, verify};
 pub use peer::PeerMessage;
 pub use room::make_room;
 pub use stage::{Input, Kind, LinkId, Stage, StageId, Wake, World};
-pub use verify::{Verified, verify};
 
 use board::Board;
 use kestrel_consensus::Consensus;

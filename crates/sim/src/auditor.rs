@@ -160,7 +160,9 @@ impl Auditor {
             }
             FromReplica::Controlled { result: Err(_), .. } => {}
             FromReplica::Vouches(_) => unreachable!("it asks for none"),
-            FromReplica::Compressed(_) | FromReplica::Removed(_) => unreachable!("only nodes do"),
+            FromReplica::Compressed(_) | FromReplica::Removed(_) | FromReplica::History(_) => {
+                unreachable!("only nodes do")
+            }
         }
     }
 

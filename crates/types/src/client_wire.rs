@@ -53,6 +53,8 @@ pub enum ToGateway {
     Status { id: u64 },
     /// Asks for a [`FromGateway::Pong`].
     Ping,
+    /// Comes just before a logon whose `seen` is not of the original history.
+    History(crate::HistoryId),
 }
 
 /// Proof of a key, and what to resume.
@@ -126,6 +128,8 @@ pub enum FromGateway {
     Trades(TradeRun),
     /// Answers [`ToGateway::Status`].
     Status { id: u64, status: ClusterStatus },
+    /// The blocks from here on are of this history, which keeps all that the client has seen.
+    History(crate::HistoryId),
 }
 
 /// Consecutive trades of one market and block, in a third of the bytes that their items take.
@@ -250,6 +254,8 @@ pub enum Goodbye {
     Behind,
     #[error("the gateway is stopping")]
     Stopping,
+    #[error("the client has seen an abandoned history: the venue was restored, and began {0}")]
+    Abandoned(crate::HistoryId),
 }
 
 impl Goodbye {

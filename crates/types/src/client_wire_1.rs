@@ -1,10 +1,6 @@
 //! What a client of protocol version 1 is sent in place of what it could not decode.
 
-use crate::{
-    client_wire::{FromGateway, Goodbye},
-    node_wire::ControlReply,
-    *,
-};
+use crate::{client_wire::*, node_wire::ControlReply, *};
 
 impl FromGateway {
     /// The same message, with nothing in it that is newer than version 1.
@@ -21,16 +17,26 @@ impl FromGateway {
             }
             Self::Item(item) => age_item(item),
             Self::Answered(update) => age_update(update),
+            Self::Ended { why: ReadError::Query(error), .. }
+            | Self::Bye(Goodbye::CannotResume(error)) => age_error(error),
             Self::Reply { result, .. } => match &mut **result {
                 Ok((_, Reply::History(items))) => {
                     items.iter_mut().for_each(|it| age_item(&mut it.1))
                 }
                 Ok((_, Reply::FirstAnswer(Some((_, update))))) => age_update(update),
+                Err(ReadError::Query(error)) => age_error(error),
                 _ => {}
             },
             _ => {}
         }
         self
+    }
+}
+
+/// The cure is the same: the client has lost its place, and must read its state afresh.
+fn age_error(error: &mut QueryError) {
+    if *error == QueryError::Abandoned {
+        *error = QueryError::TooOld;
     }
 }
 

@@ -32,4 +32,6 @@ pub enum Entry {
     Seal { boundary: Boundary, calls: u32 },
     /// Every later entry runs under these rules.
     Activate(Rules),
+    /// A restore ended the log here, at any place, and this history begins.
+    Fork(crate::HistoryId),
 }

@@ -49,6 +49,8 @@ pub enum FromReplica {
     Vouches(Vouches),
     /// The replicas that the log has removed, if any. Sent when a link opens, and on each change.
     Removed(std::collections::BTreeSet<NodeId>),
+    /// A link's first message, unless the replica has yet to join a history.
+    History(crate::Lineage),
 }
 
 /// A replica's word for blocks that it has executed itself.

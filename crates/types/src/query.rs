@@ -47,6 +47,9 @@ pub enum Query {
     Movement { sender: AccountId, reference: Reference },
     /// The rules in force. Gives [`Reply::Rules`].
     Rules,
+    /// The cursor after which a stream has its last `count` items, or all of them. A restore leaves
+    /// a gap in the numbers, so subtracting will not do. Gives [`Reply::StreamEnd`].
+    CursorBefore { stream: Stream, count: u64 },
 }
 
 /// The answer to a [`Query`].
@@ -91,6 +94,8 @@ pub enum QueryError {
     Busy,
     #[error("no replica is level with the log; try again")]
     Unavailable,
+    #[error("the cursor is of an abandoned history: the venue was restored to a time before it")]
+    Abandoned,
 }
 
 /// A reply, and the block that it is exact for.

@@ -1,6 +1,6 @@
 //! Typed tables over [`crate::record`], for state that changes a record at a time.
 
-use crate::{codec, record::ChangeSink, units::*};
+use crate::{codec, history::HistoryId, record::ChangeSink, units::*};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// A key whose bytes sort as the key itself does.
@@ -26,7 +26,7 @@ macro_rules! big_endian {
     )*};
 }
 
-big_endian!(AccountId(u32), KeyId(u32), SessionId(u64), CallId(u64));
+big_endian!(AccountId(u32), KeyId(u32), SessionId(u64), CallId(u64), HistoryId(u64));
 
 impl Key for () {
     fn write(&self, _: &mut Vec<u8>) {}

@@ -94,6 +94,20 @@ impl Exchange {
         &mut self.markets[usize::from(market.0)]
     }
 
+    /// Numbers the next order, and each market's next trade and delta, above `floor` at least.
+    pub fn number_above(&mut self, floor: u64) {
+        self.venue.last_order = self.venue.last_order.max(OrderId(floor));
+        for market in &mut self.markets {
+            market.last_trade = market.last_trade.max(TradeSeq(floor));
+            market.book_seq = market.book_seq.max(BookSeq(floor));
+        }
+    }
+
+    /// The highest order id so far.
+    pub fn last_order(&self) -> OrderId {
+        self.venue.last_order
+    }
+
     pub(crate) fn market_ids(&self) -> impl Iterator<Item = MarketId> + use<> {
         (0..self.markets.len() as u16).map(MarketId)
     }

@@ -67,6 +67,8 @@ pub(super) struct Connection {
     pub trusted: bool,
     /// The last block that its client has heard of. Its cursors may be that far on.
     pub seen: BlockId,
+    /// The history that its logon's block is of.
+    pub history: HistoryId,
     pub input: PartialFrame,
     pub last_seq: u64,
     /// Its unanswered requests, by rising number.
@@ -92,6 +94,7 @@ impl Connection {
             protocol: CLIENT_PROTOCOL_NEWEST,
             trusted: false,
             seen: BlockId::default(),
+            history: HistoryId::ORIGINAL,
             input: PartialFrame::default(),
             last_seq: 0,
             pending: VecDeque::new(),

@@ -37,7 +37,12 @@ impl Shard {
             ToGateway::Logon { version, seen, credentials } => {
                 let connection = &mut self.connections.all[conn];
                 (connection.protocol, connection.seen) = (version, seen);
+                self.check_history(conn)?;
                 self.log_on(conn, &challenge, credentials.map(|it| *it))
+            }
+            ToGateway::History(history) => {
+                self.connections.all[conn].history = history;
+                Ok(())
             }
             _ => Err(Goodbye::OutOfTurn),
         }
@@ -45,7 +50,7 @@ impl Shard {
 
     fn message(&mut self, conn: ConnId, body: &[u8]) -> Result<(), Goodbye> {
         match decode(body).map_err(malformed)? {
-            ToGateway::Logon { .. } => return Err(Goodbye::OutOfTurn),
+            ToGateway::Logon { .. } | ToGateway::History(_) => return Err(Goodbye::OutOfTurn),
             ToGateway::Request { seq, resend, ops, .. } => {
                 let (_, body) = decode_prefix::<(u32, u64, bool)>(body).map_err(malformed)?;
                 return self.request(conn, Incoming { seq, resend, ops: &ops, body });

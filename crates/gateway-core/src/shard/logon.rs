@@ -111,7 +111,9 @@ impl Connection {
             | Query::DryRun { sender: account, .. }
             | Query::FirstAnswer(NotRun { account, .. }) => self.may_read(*account),
             Query::Key { account: None, .. } => self.is_operator(),
-            Query::StreamEnd(stream) | Query::History { stream, .. } => self.may_follow(*stream),
+            Query::StreamEnd(stream)
+            | Query::CursorBefore { stream, .. }
+            | Query::History { stream, .. } => self.may_follow(*stream),
         }
     }
 }

@@ -3,6 +3,7 @@
 mod admission;
 mod connection;
 mod followed;
+mod history;
 mod in_flight;
 mod inbound;
 mod leaving;
@@ -46,6 +47,7 @@ pub struct Shard {
     backlogged: BTreeSet<ConnId>,
     block_watchers: BTreeSet<ConnId>,
     route: Route,
+    lineage: Option<Lineage>,
     in_flight: in_flight::InFlight,
     admission: admission::Admission,
     /// The block whose pieces are arriving, once there is a feed.
@@ -117,6 +119,7 @@ impl Shard {
     pub fn handle(&mut self, now: Duration, message: ToShard) {
         self.now = now;
         match message {
+            ToShard::History(lineage) => self.set_lineage(lineage),
             ToShard::Route(route) => self.set_route(route),
             ToShard::FeedStart(block) => self.start_feed(block),
             ToShard::Chunk(chunk) => self.stage(chunk),

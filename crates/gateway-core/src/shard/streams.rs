@@ -264,8 +264,12 @@ impl Shard {
         let (was_end, mut last) = (page.is_empty(), 0);
         for (head, item) in page {
             last = item.place().1;
-            if last != cursor + 1 {
+            if !follows(cursor, last) {
                 continue;
+            }
+            if last > cursor + 1 {
+                // A restore made the numbers jump. This tells every client where they go on.
+                self.connections.send(conn, &FromGateway::Subscribed { stream, after: last - 1 });
             }
             cursor = last;
             let (mut answer, mut revoked) = (None, false);

@@ -150,6 +150,9 @@ impl Uplink {
             FromReplica::Vouches(vouches) => self.vouched(now, node, vouches),
             FromReplica::Reply { id, result } => self.replied(now, node, id, result),
             FromReplica::Controlled { id, result } => self.controlled(node, id, result),
+            FromReplica::History(lineage) => {
+                self.effects.push_back(UplinkEffect::Broadcast(ToShard::History(lineage)));
+            }
             FromReplica::Compressed(_) | FromReplica::Removed(_) => self.link_down(now, node),
         }
     }

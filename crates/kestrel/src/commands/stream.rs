@@ -85,10 +85,14 @@ async fn print(
     let end = ask!(client, Query::StreamEnd(stream), Reply::StreamEnd(end) => end);
     let after = match range.after {
         Some(after) => after,
-        None => oldest_recent(client, stream, end).await,
+        None => oldest_recent(client, stream, end).await?,
     };
+    // A cursor that is refused must be so even if there is nothing to wait for.
+    if after > end {
+        client.query(Query::History { stream, after, limit: 1 }).await?;
+    }
     let mut subscription = client.subscribe(stream, Some(after)).await?;
-    while range.follow || subscription.cursor() != end {
+    while range.follow || subscription.cursor() < end {
         let (block, mut item) = subscription.next().await?;
         if let StreamItem::Update(update) = &mut item {
             update.events.retain(|event| wanted(event));
@@ -106,15 +110,23 @@ async fn print(
 }
 
 /// A cursor up to [`RECENT_ITEMS`] back that the archive can still serve.
-async fn oldest_recent(client: &Client, stream: Stream, end: u64) -> u64 {
+async fn oldest_recent(client: &Client, stream: Stream, end: u64) -> Result<u64> {
     let mut count = RECENT_ITEMS.min(end);
     while count > 0 {
-        match client.query(Query::History { stream, after: end - count, limit: 1 }).await {
+        // Gateways of the first release lack this query, and only a restore calls for it.
+        let after = match end < HistoryId::above(0).floor() {
+            true => end - count,
+            false => {
+                ask!(client, Query::CursorBefore { stream, count }, Reply::StreamEnd(it) => it)
+                    .min(end)
+            }
+        };
+        match client.query(Query::History { stream, after, limit: 1 }).await {
             Err(ClientError::Read(ReadError::Query(QueryError::TooOld))) => count /= 2,
-            _ => break,
+            _ => return Ok(after),
         }
     }
-    end - count
+    Ok(end)
 }
 
 fn lines(item: &StreamItem, markets: &Markets) -> Vec<String> {

@@ -163,7 +163,8 @@ async fn a_backup_of_a_running_replica_restores_the_whole_cluster() {
     let made = kestrel(&back_up).await.unwrap();
     assert!(kestrel(&back_up).await.unwrap_err().contains("is not empty"));
     let verified = kestrel(&["verify", text(backup.path())]).await.unwrap();
-    assert_eq!(made, format!("backed up {verified}"));
+    let verified = verified.lines().last().unwrap();
+    assert_eq!(made, format!("backed up {verified}\n"));
     let boundary: Boundary = verified.split(' ').nth(1).unwrap().parse().unwrap();
     venue.checkpoints_pass(replicas[1], 1).await;
     traffic.stop().await;
@@ -171,13 +172,15 @@ async fn a_backup_of_a_running_replica_restores_the_whole_cluster() {
     assert!(trades.last().unwrap().0.id.number > boundary.block());
     trades.retain(|(head, _)| head.id.number <= boundary.block());
 
+    venue.stop_recording().await;
     let (config, gateways) = (venue.cluster.config().clone(), [1, 2].map(NodeName::Gateway));
     gateways.iter().for_each(|gateway| venue.cluster.kill(*gateway));
     replicas.iter().for_each(|id| venue.cluster.wipe(*id).unwrap());
     for id in &replicas {
         let (file, folder, number) = (config.path(), venue.cluster.data_dir(*id), id.to_string());
         let to = ["--cluster", text(&file), "--id", &number, "--data", text(&folder)];
-        kestrel(&[&["restore", "--from", text(backup.path())][..], &to].concat()).await.unwrap();
+        let from = ["restore", "--from", text(backup.path()), "--boundary", &boundary.to_string()];
+        kestrel(&[&from[..], &to].concat()).await.unwrap();
         venue.cluster.start_with(NodeName::Replica(*id), &["--trust-disk"]).unwrap();
     }
     gateways.iter().for_each(|gateway| venue.cluster.restart(*gateway).unwrap());

@@ -4,6 +4,7 @@
 //! checked against every promise, and replayed through the reference model.
 
 mod agreement;
+mod backups;
 mod calls;
 mod chaos;
 mod clocks;

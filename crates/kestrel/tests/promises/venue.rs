@@ -113,6 +113,10 @@ impl Venue {
         });
     }
 
+    pub async fn stop_recording(&mut self) {
+        self.followers.shutdown().await;
+    }
+
     /// Has the first trader deploy a probe, and funds it.
     pub async fn deploy_probe(&mut self) -> AccountId {
         let account = self.traders[0].call(probe::deploy(&[])).await.program.unwrap();
@@ -211,7 +215,7 @@ impl Venue {
     /// times. So stop the leader and take every block's head from its archive.
     async fn record_archived_heads(&mut self) {
         let leader = self.cluster.leader().await.unwrap();
-        self.followers.shutdown().await;
+        self.stop_recording().await;
         self.cluster.kill(NodeName::Replica(leader));
         let disk = kestrel_disk::RealDisk::new(self.cluster.data_dir(leader)).unwrap();
         let archive = kestrel_archive::Archive::open(Arc::new(disk), u64::MAX).unwrap().reader();

@@ -3,6 +3,7 @@
 mod activation;
 mod admission;
 mod calls;
+mod forks;
 mod history;
 mod movements;
 mod planning;

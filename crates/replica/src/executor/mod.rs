@@ -151,7 +151,7 @@ impl Executor {
                 let plan = running.machine.plan();
                 self.plan(Some(Assignment { plan, sealed_at: None }), world);
             }
-            Entry::Genesis(_) | Entry::Settle { .. } => {}
+            Entry::Genesis(_) | Entry::Fork(_) | Entry::Settle { .. } => {}
         }
         Ok(())
     }

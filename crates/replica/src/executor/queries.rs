@@ -125,10 +125,8 @@ impl Queries {
                 return Ok(None);
             }
             Query::History { stream, after, limit } => {
-                match machine.query(&Query::StreamEnd(stream))? {
-                    (_, Reply::StreamEnd(end)) => Wanted::History { stream, after, limit, end },
-                    (_, other) => unreachable!("a stream's end is not {other:?}"),
-                }
+                let span = machine.span_after(stream, after)?;
+                Wanted::History { stream, after: span.after, limit, end: span.last }
             }
             Query::FirstAnswer(request) => Wanted::FirstAnswer(request),
             query => return machine.query(&query).map(Some),

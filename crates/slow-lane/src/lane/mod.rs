@@ -280,8 +280,18 @@ impl SlowLane {
 
     /// How many calls wait ahead of one that is queued.
     pub fn queue_place(&self, call: CallId) -> Option<u32> {
-        let ahead = call.0.checked_sub(self.queue.calls().front()?.id.0)?;
-        u32::try_from(ahead).ok().filter(|ahead| *ahead < self.queued_calls())
+        let ahead = self.queue.calls().binary_search_by_key(&call, |queued| queued.id).ok()?;
+        Some(ahead as u32)
+    }
+
+    /// The highest call number so far.
+    pub fn last_call(&self) -> CallId {
+        self.row.last_call
+    }
+
+    /// Numbers the next call above `floor` at least.
+    pub fn number_above(&mut self, floor: u64) {
+        self.row.last_call = self.row.last_call.max(CallId(floor));
     }
 
     /// Adds the slow lane's money and queue to the venue's totals.

@@ -1,0 +1,39 @@
+//! Turns away clients that have heard of blocks which a restore took back.
+//!
+//! Cursors need no help from here: replicas know an abandoned one by its number.
+
+use super::{ConnId, Shard, connection::Phase};
+use kestrel_types::{client_wire::*, *};
+
+impl Shard {
+    /// Takes the lineage that each link starts with. It is the same for the life of the shard.
+    pub(super) fn set_lineage(&mut self, lineage: Lineage) {
+        if let Some(known) = self.lineage.replace(lineage) {
+            return assert_eq!(Some(known), self.lineage, "a shard serves one history");
+        }
+        let waiting =
+            self.connections.all.iter().filter(|(_, it)| !matches!(it.phase, Phase::Greeted(_)));
+        for conn in waiting.map(|(conn, _)| conn).collect::<Vec<_>>() {
+            if let Err(why) = self.check_history(conn) {
+                self.shut(conn, why);
+            }
+        }
+    }
+
+    /// Judges a logon's last block once the lineage is known, which is before anything is served.
+    pub(super) fn check_history(&mut self, conn: ConnId) -> Result<(), Goodbye> {
+        let connection = &self.connections.all[conn];
+        // Version 1 cannot say which history its block is of.
+        let can_say = connection.protocol > 1 && !connection.trusted;
+        let Some(lineage) = self.lineage.as_ref().filter(|_| can_say) else { return Ok(()) };
+        let (theirs, ours) = (connection.history, lineage.history());
+        if theirs > ours {
+            return Err(Goodbye::Behind);
+        } else if !lineage.keeps(theirs, connection.seen) {
+            return Err(Goodbye::Abandoned(ours));
+        } else if theirs < ours {
+            self.connections.send(conn, &FromGateway::History(ours));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,203 @@
+//! Backups hold all that was committed, and a restore begins a history that nothing old gets into.
+
+mod cursors;
+mod replicas;
+mod whole;
+
+use crate::user::*;
+use crate::venue::*;
+use kestrel_client::{Client, ClientError};
+use kestrel_net::{KeyFile, NodeName};
+use kestrel_types::*;
+use std::path::{Path, PathBuf};
+use tempfile::TempDir;
+
+const ALL: [u64; 5] = [1, 2, 3, 4, 5];
+const TRADES: Stream = Stream::Trades(MARKET);
+
+/// A venue on default settings, with room for backups and old folders.
+struct Site {
+    venue: Venue,
+    shelf: TempDir,
+    /// A seller's and a buyer's.
+    keys: [KeyFile; 2],
+}
+
+fn text(path: &Path) -> &str {
+    path.to_str().unwrap()
+}
+
+/// Runs the `kestrel` command, and gives its standard output followed by its standard error.
+async fn run(arguments: &[&str]) -> Result<String, String> {
+    let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_kestrel"));
+    let output = command.args(arguments).output().await.unwrap();
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    if output.status.success() { Ok(said) } else { Err(said) }
+}
+
+#[track_caller]
+fn assert_says(said: impl ToString, words: &str) {
+    assert!(said.to_string().contains(words), "{:?} lacks {words:?}", said.to_string());
+}
+
+impl Site {
+    async fn open() -> Self {
+        Self::with_observers(0).await
+    }
+
+    async fn with_observers(observers: u64) -> Self {
+        let options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel"));
+        let mut venue =
+            Venue::open_with(&[], kestrel_local::Options { observers, ..options }).await;
+        venue.stop_recording().await;
+        let keys = [1, 2].map(|id| KeyFile::generate(AccountId(id)));
+        let open =
+            |key: &KeyFile| admin(Admin::OpenAccount { owners: vec![key.public()], deposit: RICH });
+        venue.operator.run(keys.iter().map(open).collect()).await;
+        Self { venue, shelf: tempfile::tempdir().unwrap(), keys }
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.shelf.path().join(name)
+    }
+
+    fn data(&self, id: u64) -> PathBuf {
+        self.venue.cluster.data_dir(NodeId(id))
+    }
+
+    async fn user(&self, key: &KeyFile) -> User {
+        User::connect(self.venue.cluster.config(), key, &History::default()).await
+    }
+
+    async fn guest(&self) -> Client {
+        let options = kestrel_client::Options { timeout: PATIENCE, ..Default::default() };
+        Client::connect_with(self.venue.cluster.config(), None, options).await.unwrap()
+    }
+
+    /// Makes one trade of each size, with new clients.
+    async fn trade(&self, sizes: &[u64]) {
+        let (seller, buyer) = tokio::join!(self.user(&self.keys[0]), self.user(&self.keys[1]));
+        for lots in sizes {
+            seller.run(vec![place(1, Side::Sell, MARK, *lots)]).await;
+            buyer.run(vec![place(1, Side::Buy, MARK, *lots)]).await;
+        }
+    }
+
+    /// The number and size of every trade after a cursor.
+    async fn trades_after(&self, cursor: u64) -> Result<Vec<(u64, u64)>, ClientError> {
+        let guest = self.guest().await;
+        let end = until("the end", async || guest.query(Query::StreamEnd(TRADES)).await.ok()).await;
+        let (mut items, mut trades) = (guest.subscribe(TRADES, Some(cursor)).await?, Vec::new());
+        while Reply::StreamEnd(items.cursor()) != end.1 {
+            let next = tokio::time::timeout(PATIENCE, items.next()).await.unwrap()?;
+            let StreamItem::Trade(trade) = next.1 else { panic!() };
+            trades.push((trade.seq.0, trade.lots.0));
+        }
+        Ok(trades)
+    }
+
+    async fn sizes_after(&self, cursor: u64) -> Vec<u64> {
+        self.trades_after(cursor).await.unwrap().into_iter().map(|(_, lots)| lots).collect()
+    }
+
+    async fn last_trade(&self) -> u64 {
+        self.trades_after(0).await.unwrap().last().unwrap().0
+    }
+
+    /// Waits until a replica has sealed a boundary after all that has been acknowledged, and gives it.
+    async fn next_boundary(&mut self, id: u64) -> Boundary {
+        let guest = self.guest().await;
+        let head =
+            until("a reply", async || guest.query(Query::Venue).await.ok()).await.0.id.number;
+        let boundary = Boundary(head.0 / BLOCKS_PER_BOUNDARY + 1);
+        let is_past =
+            |it: &node_wire::ReplicaStatus| it.pulse.executed.number.0 > boundary.block().0 + 1;
+        self.venue.status_when(NodeId(id), "a boundary", is_past).await;
+        boundary
+    }
+
+    async fn back_up(&self, from: &Path, name: &str, flags: &[&str]) -> Result<String, String> {
+        let to = self.path(name);
+        run(&[&["backup", "--data", text(from), "--to", text(&to)], flags].concat()).await
+    }
+
+    /// Backs up a running replica, once it has all that has been acknowledged.
+    async fn back_up_running(&mut self, id: u64, name: &str) {
+        self.next_boundary(id).await;
+        self.back_up(&self.data(id), name, &[]).await.unwrap();
+    }
+
+    async fn restore_to(
+        &self,
+        id: u64,
+        to: &Path,
+        name: &str,
+        flags: &[&str],
+    ) -> Result<String, String> {
+        let (file, from, id) =
+            (self.venue.cluster.config().path(), self.path(name), id.to_string());
+        let line = ["restore", "--cluster", text(&file), "--id", &id, "--from", text(&from)];
+        run(&[&line[..], &["--data", text(to)], flags].concat()).await
+    }
+
+    fn kill(&mut self, ids: &[u64]) {
+        ids.iter().for_each(|id| self.venue.cluster.kill(NodeName::Replica(NodeId(*id))));
+    }
+
+    fn start(&mut self, ids: &[u64]) {
+        for id in ids {
+            self.venue.cluster.restart(NodeName::Replica(NodeId(*id))).unwrap();
+        }
+    }
+
+    /// Kills replicas, and moves their folders to `NAME-ID`.
+    fn shelve(&mut self, ids: &[u64], name: &str) {
+        self.kill(ids);
+        for id in ids {
+            std::fs::rename(self.data(*id), self.path(&format!("{name}-{id}"))).unwrap();
+        }
+    }
+
+    /// Starts replicas on the folders that were shelved.
+    fn bring_back(&mut self, ids: &[u64], name: &str) {
+        for id in ids {
+            std::fs::rename(self.path(&format!("{name}-{id}")), self.data(*id)).unwrap();
+        }
+        self.start(ids);
+    }
+
+    /// Restores and starts replicas one after another. The gateways stay up.
+    async fn restore(&mut self, ids: &[u64], name: &str, flags: &[&str]) {
+        for id in ids {
+            self.restore_to(*id, &self.data(*id), name, flags).await.unwrap();
+            self.start(&[*id]);
+        }
+    }
+
+    /// Waits until replicas serve, and until each gateway follows one of them.
+    async fn serving(&mut self, ids: &[u64]) {
+        for id in ids {
+            self.venue.status_when(NodeId(*id), "it to serve", |it| it.pulse.serves).await;
+        }
+        self.venue.cluster.leader().await.unwrap();
+        for gateway in 0..2 {
+            let is_up = async || {
+                (self.post(gateway, "info", &serde_json::json!({"type": "meta"})).await?.0 == 200)
+                    .then_some(())
+            };
+            until("a gateway", is_up).await;
+        }
+    }
+
+    async fn post(
+        &self,
+        gateway: usize,
+        path: &str,
+        body: &serde_json::Value,
+    ) -> Option<(u16, serde_json::Value)> {
+        let url = format!("http://{}/{path}", self.venue.cluster.config().gateways[gateway].http);
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        let response = http.post(url).json(body).send().await.ok()?;
+        Some((response.status().as_u16(), response.json().await.ok()?))
+    }
+}

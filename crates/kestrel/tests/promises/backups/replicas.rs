@@ -1,0 +1,132 @@
+//! Which replicas get into a restored history, and which never do.
+
+use super::*;
+use kestrel_types::node_wire::ReplicaRole;
+
+impl Site {
+    /// Waits until each of these replicas has stopped and named the reason.
+    async fn assert_abandoned(&mut self, ids: &[u64]) {
+        for _ in ids {
+            let last_words =
+                until("it to stop", async || self.venue.cluster.check_alive().err()).await;
+            assert_says(last_words, "its data is of an abandoned history");
+        }
+        let is_up = |id: &&u64| self.venue.cluster.pid(NodeName::Replica(NodeId(**id))).is_some();
+        assert_eq!(ids.iter().find(is_up), None);
+    }
+
+    async fn assert_waits(&mut self, id: u64, words: &str) {
+        let says = |it: &node_wire::ReplicaStatus| {
+            it.waiting_for.as_ref().is_some_and(|it| it.contains(words))
+        };
+        let status = self.venue.status_when(NodeId(id), words, says).await;
+        assert_eq!((status.role, status.pulse.serves), (ReplicaRole::Rejoining, false));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_majority_of_old_voters_with_a_longer_log_and_a_higher_term_is_refused() {
+    let mut site = Site::open().await;
+    site.trade(&[1]).await;
+    site.back_up_running(1, "backup").await;
+    for _ in 0..3 {
+        let leader = site.venue.cluster.leader().await.unwrap();
+        site.start(&[leader.0]);
+        site.serving(&ALL).await;
+        site.trade(&[8]).await;
+    }
+    site.shelve(&ALL, "old");
+    site.restore(&[1, 2, 3], "backup", &[]).await;
+    site.serving(&[1, 2, 3]).await;
+    site.trade(&[2]).await;
+
+    site.shelve(&[3], "new");
+    site.bring_back(&[3, 4, 5], "old");
+    site.assert_abandoned(&[3, 4, 5]).await;
+    // They remember it when nobody is there to tell them.
+    site.kill(&[1, 2]);
+    site.start(&[3, 4, 5]);
+    site.assert_abandoned(&[3, 4, 5]).await;
+
+    site.shelve(&[3, 4, 5], "abandoned");
+    site.bring_back(&[3], "new");
+    // Another folder has run in its place, so with two empty ones a majority would be in doubt.
+    site.venue.cluster.start_with(NodeName::Replica(NodeId(3)), &["--trust-disk"]).unwrap();
+    site.start(&[1, 2, 4]);
+    // A wiped replica joins even if it is still told to found a cluster.
+    site.venue.cluster.start_with(NodeName::Replica(NodeId(5)), &["--create"]).unwrap();
+    site.serving(&ALL).await;
+    site.kill(&[1, 2]);
+    site.trade(&[3]).await;
+    assert_eq!(site.sizes_after(0).await, [1, 2, 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_restore_of_a_backup_does_not_swallow_the_second() {
+    let mut site = Site::open().await;
+    site.trade(&[1]).await;
+    site.back_up_running(1, "backup").await;
+    site.shelve(&ALL, "old");
+    site.restore(&ALL, "backup", &[]).await;
+    site.serving(&ALL).await;
+    site.trade(&[8]).await;
+
+    site.shelve(&[1, 2], "first");
+    site.restore(&[1, 2], "backup", &[]).await;
+    site.assert_waits(1, "from another restore").await;
+    site.trade(&[8]).await;
+    site.shelve(&[3], "first");
+    site.restore(&[3], "backup", &[]).await;
+    site.assert_abandoned(&[4, 5]).await;
+    site.serving(&[1, 2, 3]).await;
+    site.trade(&[2]).await;
+    assert_eq!(site.sizes_after(0).await, [1, 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn voters_that_are_restored_to_different_places_are_caught() {
+    let mut site = Site::open().await;
+    site.trade(&[1]).await;
+    site.back_up_running(1, "monday").await;
+    site.trade(&[2]).await;
+    site.back_up_running(2, "tuesday").await;
+    site.shelve(&ALL, "old");
+    site.restore(&[1, 2], "tuesday", &[]).await;
+    site.restore(&[3, 4], "monday", &[]).await;
+    site.restore(&[5], "tuesday", &["--boundary", "1"]).await;
+    site.assert_waits(1, "replica 3 is restored to boundary").await;
+    site.assert_waits(3, "replica 5 is restored to boundary 1 ").await;
+
+    site.shelve(&[3], "mistaken");
+    site.restore(&[3], "tuesday", &[]).await;
+    site.serving(&[1, 2, 3]).await;
+    assert_eq!(site.sizes_after(0).await, [1, 2]);
+    for id in [4, 5] {
+        site.assert_waits(id, "from another restore").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_observer_that_stayed_up_stops_and_rejoins_with_an_empty_folder() {
+    let mut site = Site::with_observers(1).await;
+    let file = site.venue.cluster.config().path();
+    run(&["cluster", "add-observer", "6", "--cluster", text(&file)]).await.unwrap();
+    site.serving(&[6]).await;
+    site.trade(&[1]).await;
+    site.back_up_running(6, "backup").await;
+    site.trade(&[8]).await;
+    site.shelve(&ALL, "old");
+    for id in ALL {
+        site.restore_to(id, &site.data(id), "backup", &[]).await.unwrap();
+    }
+    site.start(&ALL);
+    site.assert_abandoned(&[6]).await;
+
+    site.shelve(&[6], "old");
+    site.start(&[6]);
+    site.serving(&[1, 2, 3, 4, 5, 6]).await;
+    site.trade(&[2]).await;
+    site.next_boundary(6).await;
+    assert_eq!(site.sizes_after(0).await, [1, 2]);
+    assert_eq!(site.venue.trades_at(NodeId(6)).await, site.venue.trades_at(NodeId(1)).await);
+}

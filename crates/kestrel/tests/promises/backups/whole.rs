@@ -1,0 +1,205 @@
+//! What a backup holds, and what it says when it cannot hold everything.
+
+use super::*;
+use crate::disks::copy_folder;
+use std::fs;
+
+async fn verify(folder: &Path) -> Result<String, String> {
+    run(&["verify", text(folder)]).await
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let mut paths: Vec<_> = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()).collect();
+    paths.sort();
+    paths
+}
+
+fn flip(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_has_the_fill_that_was_acknowledged_just_before_its_replica_was_killed() {
+    let mut site = Site::open().await;
+    site.trade(&[1]).await;
+    let [leader, second, third, ..] = site.venue.replicas().await[..] else { panic!() };
+    // With only three up, each of them has every entry that is acknowledged.
+    site.kill(&[second.0, third.0]);
+    let follower = site.venue.replicas().await[4].0;
+    site.trade(&[2, 3]).await;
+    site.shelve(&[follower, leader.0], "old");
+    site.kill(&ALL);
+
+    let folder = site.path(&format!("old-{follower}"));
+    let made = site.back_up(&folder, "backup", &[]).await.unwrap();
+    let verified = verify(&folder).await.unwrap();
+    assert_eq!(verify(&site.path("backup")).await.unwrap(), verified);
+    if let Some(last) = verified.lines().rfind(|line| line.starts_with("boundary")) {
+        assert_says(&made, &format!("backed up {last}"));
+    }
+    ALL.iter().for_each(|id| _ = fs::remove_dir_all(site.data(*id)));
+    site.restore(&ALL, "backup", &[]).await;
+    site.serving(&ALL).await;
+    assert_eq!(site.trades_after(0).await.unwrap(), [(1, 1), (2, 2), (3, 3)]);
+    site.trade(&[4]).await;
+    assert_eq!(site.sizes_after(3).await, [4]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_goes_to_any_boundary_that_the_backup_covers_and_to_no_other() {
+    let mut site = Site::open().await;
+    site.trade(&[1]).await;
+    let early = site.next_boundary(1).await;
+    site.trade(&[2]).await;
+    site.venue.status_when(NodeId(1), "a checkpoint", |it| it.checkpoint > early).await;
+    site.trade(&[3]).await;
+    let late = site.next_boundary(1).await;
+    site.trade(&[4]).await;
+    site.next_boundary(1).await;
+    let hashes = site.venue.status_when(NodeId(1), "a status", |_| true).await.hashes;
+    let made = site.back_up(&site.data(1), "backup", &[]).await.unwrap();
+    let last: u64 = made.split(' ').nth(3).unwrap().parse().unwrap();
+    let covered = format!("covers boundaries 1 to {last}");
+    assert_says(&made, &covered);
+
+    for (boundary, StateHash(hash)) in hashes {
+        let (to, flags) =
+            (site.path(&format!("at-{boundary}")), ["--boundary", &boundary.to_string()]);
+        let said = site.restore_to(2, &to, "backup", &flags).await.unwrap();
+        assert_says(&said, &format!("restored boundary {boundary} {hash:032x}"));
+        assert_says(&said, &covered);
+    }
+    for boundary in [0, last + 1] {
+        let (to, flags) = (site.path("refused"), ["--boundary", &boundary.to_string()]);
+        let refusal = site.restore_to(2, &to, "backup", &flags).await.unwrap_err();
+        assert_says(refusal, &format!("does not cover boundary {boundary}: it {covered}"));
+        assert!(files(&to).is_empty());
+    }
+    for (boundary, sizes) in [(late, &[1, 2, 3, 9][..]), (early, &[1, 9])] {
+        site.shelve(&ALL, &format!("before-{boundary}"));
+        site.restore(&ALL, "backup", &["--boundary", &boundary.to_string()]).await;
+        site.serving(&ALL).await;
+        site.trade(&[9]).await;
+        assert_eq!(site.sizes_after(0).await, sizes);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_half_copied_or_rejoining_folder_never_passes_for_whole() {
+    let mut site = Site::open().await;
+    site.trade(&[1, 2]).await;
+    site.venue.checkpoints_pass(NodeId(5), 1).await;
+    // A start begins a new segment of the log.
+    site.start(&[5]);
+    site.next_boundary(5).await;
+    site.next_boundary(5).await;
+    site.shelve(&ALL, "old");
+    let good = site.path("old-5");
+    site.back_up(&good, "whole", &[]).await.unwrap();
+
+    let last_of = |part: PathBuf| files(&part).pop().unwrap();
+    type Harm<'a> = &'a dyn Fn(&Path);
+    let harms: [(&str, Harm); 6] = [
+        ("its log is damaged", &|it| flip(&last_of(it.join("log")))),
+        ("its log", &|it| fs::remove_file(last_of(it.join("log"))).unwrap()),
+        ("its log ends at block", &|it| fs::remove_dir_all(it.join("log")).unwrap()),
+        ("its archive lacks", &|it| fs::remove_dir_all(it.join("archive")).unwrap()),
+        ("its archive lacks", &|it| {
+            let first = &files(&it.join("archive"))[0];
+            let mut bytes = fs::read(first).unwrap();
+            bytes[100] ^= 1;
+            fs::write(first, bytes).unwrap();
+        }),
+        ("the checkpoint is damaged", &|it| flip(&files(&it.join("checkpoint"))[0])),
+    ];
+    for (number, (complaint, harm)) in harms.into_iter().enumerate() {
+        let folder = site.path(&format!("harmed-{number}"));
+        copy_folder(&good, &folder);
+        harm(&folder);
+        assert_says(site.back_up(&folder, "refused", &[]).await.unwrap_err(), complaint);
+        assert_says(verify(&folder).await.unwrap_err(), complaint);
+        assert!(files(&site.path("refused")).is_empty());
+    }
+
+    let made = site.back_up(&site.path("harmed-0"), "partial", &["--partial"]).await.unwrap();
+    let restore = async |name, flags| site.restore_to(1, &site.path("to"), name, flags).await;
+    let refusals = [verify(&site.path("partial")).await, restore("partial", &[]).await];
+    for said in refusals.map(Result::unwrap_err).into_iter().chain([made]) {
+        assert_says(said, "it is not whole: its log is damaged");
+    }
+    for part in ["archive", "checkpoint", "log"] {
+        let name = format!("cut-{part}");
+        copy_folder(&site.path("whole"), &site.path(&name));
+        fs::remove_file(&files(&site.path(&name).join(part))[0]).unwrap();
+        assert_says(
+            site.restore_to(1, &site.path("to"), &name, &[]).await.unwrap_err(),
+            "is missing",
+        );
+    }
+    assert_says(restore("partial", &["--partial"]).await.unwrap(), "it is not whole");
+
+    // Alone, it cannot get back what it has lost.
+    fs::rename(site.path("harmed-0"), site.data(5)).unwrap();
+    site.start(&[5]);
+    site.venue.status_when(NodeId(5), "a status", |_| true).await;
+    assert_says(site.back_up(&site.data(5), "refused", &[]).await.unwrap_err(), "still rejoining");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn neither_a_backup_nor_an_interrupted_restore_is_a_data_folder() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    site.shelve(&[1], "old");
+    let (file, data) = (site.venue.cluster.config().path(), site.data(1));
+    let start = async |data: &Path| {
+        run(&["replica", "--cluster", text(&file), "--id", "1", "--data", text(data)]).await
+    };
+    assert_says(start(&site.path("backup")).await.unwrap_err(), "it is a backup");
+
+    // Reading a pipe holds the restore up, once it has begun to write.
+    copy_folder(&site.path("backup"), &site.path("slow"));
+    let pipe = site.path("slow/archive/pipe");
+    fs::create_dir_all(pipe.parent().unwrap()).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+    let mut restore = tokio::process::Command::new(env!("CARGO_BIN_EXE_kestrel"));
+    restore.args(["restore", "--id", "1", "--cluster", text(&file), "--data", text(&data)]);
+    let mut restore =
+        restore.arg("--from").arg(site.path("slow")).kill_on_drop(true).spawn().unwrap();
+    until("it to begin", async || data.join("identity.json").exists().then_some(())).await;
+    restore.kill().await.unwrap();
+    assert_says(start(&data).await.unwrap_err(), "has not finished");
+    assert_says(site.back_up(&data, "other", &[]).await.unwrap_err(), "has not finished");
+    site.restore_to(1, &data, "backup", &[]).await.unwrap();
+    assert_says(site.restore_to(1, &data, "backup", &[]).await.unwrap_err(), "is not empty");
+}
+
+/// `saved-1` is what `kestrel backup` of the first release made of `kestrel up`, after trades of 100
+/// lots in block 30 and 200 lots in block 34. Never change it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_the_first_release_restores_whole() {
+    let mut site = Site::open().await;
+    let saved = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/promises/backups/saved-1");
+    copy_folder(&saved, &site.path("backup"));
+    assert_says(
+        site.restore_to(1, &site.path("to"), "backup", &[]).await.unwrap_err(),
+        "another cluster",
+    );
+    // The saved cluster's keys are gone, so this one adopts the backup.
+    fs::copy(site.data(1).join("identity.json"), site.path("backup/identity.json")).unwrap();
+    let said = site.restore_to(1, &site.path("to"), "backup", &[]).await.unwrap();
+    assert_says(&said, "restored boundary 8 4dad9456e3913902adf1a10926354380");
+    assert_says(&said, "covers boundaries 1 to 8");
+
+    site.shelve(&ALL, "old");
+    for id in ALL {
+        site.restore_to(id, &site.data(id), "backup", &[]).await.unwrap();
+        // As that release's runbook has it.
+        site.venue.cluster.start_with(NodeName::Replica(NodeId(id)), &["--trust-disk"]).unwrap();
+    }
+    site.serving(&ALL).await;
+    assert_eq!(site.trades_after(0).await.unwrap(), [(1, 100), (2, 200)]);
+    assert!(site.next_boundary(1).await > Boundary(8));
+}

@@ -1,0 +1,205 @@
+//! What restores did to the numbering: where each history began, and where each stream stood then.
+//!
+//! A stream's items lie in *spans*, one for each history in which it had any. The numbers between
+//! two spans are those that abandoned histories may have used.
+
+use crate::Machine;
+use kestrel_types::{
+    record::ChangeSink,
+    table::{Edits, Key, Row},
+    *,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The last block that a restore kept.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ForkRow(BlockId);
+
+impl Row for ForkRow {
+    const TABLE: u8 = 0x0e;
+    type Key = HistoryId;
+}
+
+/// A stream's last item in a history that has ended. It exists if the stream had any there.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct SpanRow(u64);
+
+impl Row for SpanRow {
+    const TABLE: u8 = 0x0f;
+    type Key = (StreamKey, HistoryId);
+}
+
+/// A stream's kind, and its account or market.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct StreamKey([u8; 5]);
+
+impl From<Stream> for StreamKey {
+    fn from(stream: Stream) -> Self {
+        let (kind, owner) = match stream {
+            Stream::Account(account) => (0, account.0),
+            Stream::Trades(market) => (1, market.0.into()),
+            Stream::Book(market) => (2, market.0.into()),
+        };
+        let [a, b, c, d] = owner.to_be_bytes();
+        Self([kind, a, b, c, d])
+    }
+}
+
+impl Key for StreamKey {
+    fn write(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.0);
+    }
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        let (key, rest) = bytes.split_first_chunk()?;
+        *bytes = rest;
+        Some(Self(*key))
+    }
+}
+
+/// The items of one stream that are numbered above `after`, up to `last`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Span {
+    /// The number before the first.
+    pub after: u64,
+    /// The number of the last.
+    pub last: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct ForkEdits(Edits<ForkRow>, Edits<SpanRow>);
+
+impl ForkEdits {
+    pub fn net(self, sink: &mut dyn ChangeSink) {
+        self.0.net(sink);
+        self.1.net(sink);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Forks {
+    forks: BTreeMap<HistoryId, ForkRow>,
+    spans: BTreeMap<(StreamKey, HistoryId), SpanRow>,
+    edits: ForkEdits,
+}
+
+impl Forks {
+    pub fn history(&self) -> HistoryId {
+        self.forks.last_key_value().map_or(HistoryId::ORIGINAL, |(history, _)| *history)
+    }
+
+    /// A stream's spans, oldest first. `counter` is where its numbering stands.
+    fn spans(&self, stream: Stream, counter: u64) -> impl DoubleEndedIterator<Item = Span> {
+        let (key, now) = (StreamKey::from(stream), self.history());
+        let ended = self.spans.range((key, HistoryId::ORIGINAL)..(key, now));
+        let ended = ended.map(|((_, history), row)| Span { after: history.floor(), last: row.0 });
+        ended
+            .chain(Some(Span { after: now.floor(), last: counter }).filter(|it| it.last > it.after))
+    }
+
+    /// The number that a stream's first item has, or will have.
+    pub fn first_number(&self, stream: Stream) -> u64 {
+        self.spans(stream, 0).next().map_or(self.history().floor(), |span| span.after) + 1
+    }
+
+    /// The cursor after which a stream has its last `count` items, or all if it has fewer.
+    pub fn cursor_before(&self, stream: Stream, counter: u64, mut count: u64) -> u64 {
+        for span in self.spans(stream, counter).rev() {
+            match count.checked_sub(span.last - span.after) {
+                Some(rest) => count = rest,
+                None => return span.last - count,
+            }
+        }
+        0
+    }
+
+    fn span_after(&self, stream: Stream, counter: u64, cursor: u64) -> Result<Span, QueryError> {
+        if cursor > counter.max(self.history().floor()) {
+            return Err(QueryError::BeyondEnd);
+        }
+        let is_kept = cursor == 0
+            || self.forks.keys().any(|history| history.floor() == cursor)
+            || self.spans(stream, counter).any(|span| (span.after..=span.last).contains(&cursor));
+        if !is_kept {
+            return Err(QueryError::Abandoned);
+        }
+        let next = self.spans(stream, counter).find(|span| span.last > cursor);
+        let Span { after, last } = next.unwrap_or(Span { after: cursor, last: cursor });
+        Ok(Span { after: after.max(cursor), last })
+    }
+
+    pub fn load(&mut self, key: &[u8], value: Option<&[u8]>) -> Option<()> {
+        if let Some((history, row)) = ForkRow::decode(key, value) {
+            self.forks.insert(history, row?);
+        } else {
+            let (key, row) = SpanRow::decode(key, value)?;
+            self.spans.insert(key, row?);
+        }
+        Some(())
+    }
+
+    pub fn take_edits(&mut self) -> ForkEdits {
+        std::mem::take(&mut self.edits)
+    }
+
+    pub fn all(&self) -> ForkEdits {
+        ForkEdits(
+            self.forks.clone().into_iter().collect(),
+            self.spans.clone().into_iter().collect(),
+        )
+    }
+}
+
+impl Machine {
+    /// Begins a new history right here, even within a block.
+    pub(crate) fn fork(&mut self, history: HistoryId) {
+        assert!(history >= self.next_history_min(), "a new history uses no number again");
+        assert_eq!(self.slow.settled(), 0, "a restore ends no log while calls settle");
+        let ended = self.forks.history();
+        for (stream, last) in self.counters().into_iter().filter(|it| it.1 > ended.floor()) {
+            let (key, row) = ((stream.into(), ended), SpanRow(last));
+            self.forks.spans.insert(key, row);
+            self.forks.edits.1.note(key, None, Some(row));
+        }
+        self.forks.forks.insert(history, ForkRow(self.head.id));
+        self.forks.edits.0.note(history, None, Some(ForkRow(self.head.id)));
+        self.take_floors();
+        self.exchange.number_above(history.floor());
+        self.slow.number_above(history.floor());
+    }
+
+    /// Sets what follows from the last fork, and so is in no record of its own.
+    pub(crate) fn take_floors(&mut self) {
+        let history = self.forks.history();
+        self.streams.floor = UpdateSeq(history.floor());
+        self.keys.address_floor = SessionId(history.time().0);
+    }
+
+    fn counters(&self) -> Vec<(Stream, u64)> {
+        let accounts = (0..self.exchange.account_count()).map(|id| Stream::Account(AccountId(id)));
+        let markets = self.exchange.markets().into_iter();
+        let markets = markets.flat_map(|it| [Stream::Trades(it.id), Stream::Book(it.id)]);
+        let counter = |stream| (stream, self.counter(stream).expect("the stream exists"));
+        accounts.chain(markets).map(counter).collect()
+    }
+
+    /// The lowest id that a history can have if it begins from this state.
+    pub fn next_history_min(&self) -> HistoryId {
+        let ids = [self.exchange.last_order().0, self.slow.last_call().0];
+        let streams = self.counters().into_iter().map(|(_, last)| last);
+        HistoryId::above(streams.chain(ids).fold(self.forks.history().floor(), u64::max))
+    }
+
+    /// The restores that led to this state.
+    pub fn lineage(&self) -> Lineage {
+        let forks = self.forks.forks.iter();
+        Lineage(forks.map(|(history, row)| Fork { history: *history, after: row.0 }).collect())
+    }
+
+    /// The consecutive items that come next after a cursor, which may be none. It refuses a cursor
+    /// that this history never gave out.
+    pub fn span_after(&self, stream: Stream, cursor: u64) -> Result<Span, QueryError> {
+        let counter = self.counter(stream).map_err(QueryError::Rejected)?;
+        self.forks.span_after(stream, counter, cursor)
+    }
+}

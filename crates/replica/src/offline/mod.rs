@@ -1,0 +1,13 @@
+//! Reads a data folder from outside its replica, to verify it, back it up or restore it.
+
+mod archive;
+mod copy;
+mod overlay;
+mod tail;
+mod verify;
+
+pub use copy::{Copied, Copying, begin_history};
+pub use verify::{Verified, verify};
+
+/// A running replica's files can look damaged while they change, but not this often in a row.
+const READS_MAX: u32 = 5;

@@ -1,0 +1,69 @@
+//! Replays a stopped replica's data folder, or a backup, and changes nothing in it.
+
+use super::{archive, tail::*};
+use crate::{Result, checkpointer::*};
+use kestrel_checkpoint::Snapshot;
+use kestrel_disk::Disk;
+use kestrel_log::{Body, Position};
+use kestrel_types::{Boundary, HistoryId, Lineage, StateHash};
+use std::sync::Arc;
+
+/// What a data folder holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verified {
+    /// The checkpoint's boundary, or 0 if it has none.
+    pub checkpoint: Boundary,
+    /// The last boundary and its hash, or 0 if there is none yet.
+    pub last: (Boundary, StateHash),
+    /// Where the replay ended.
+    pub end: Position,
+    /// The last entry that the folder knows to be committed. Clients may have heard of later ones.
+    pub commit: u64,
+    /// The restores that led to it.
+    pub lineage: Lineage,
+    /// The lowest id of a history that begins at its end.
+    pub next_history_min: HistoryId,
+    /// Why it may hold less than its replica acknowledged.
+    pub lacks: Vec<String>,
+    /// Whether all money equals deposits less withdrawals at the end, or else the sums.
+    pub money: std::result::Result<(), String>,
+}
+
+/// Loads the checkpoint, checks it against its hash, executes the log after it, and reads the
+/// archive. `sealed` gets each boundary's hash, the checkpoint's first.
+pub fn verify(
+    disk: Arc<dyn Disk>,
+    threads: usize,
+    mut sealed: impl FnMut(Boundary, StateHash),
+) -> Result<Verified> {
+    let snapshot = Snapshot::open(disk.clone())?;
+    let (stamp, mut machine) = (snapshot.stamp(), load(&snapshot, threads)?);
+    if stamp.boundary.0 > 0 {
+        sealed(stamp.boundary, stamp.hash);
+    }
+    let (mut end, mut last) = (position_at(stamp)?, (stamp.boundary, stamp.hash));
+    let tail = Tail::after(&end, disk.clone())?;
+    for entries in tail.batches() {
+        for entry in entries? {
+            end.advance(&entry);
+            let Body::Venue(entry) = &entry.body else { continue };
+            if let Some(boundary) = machine.try_apply(entry)?.map(|job| job.run()) {
+                last = (boundary.boundary, boundary.hash);
+                sealed(boundary.boundary, boundary.hash);
+            }
+            while machine.take_output().is_some() {}
+        }
+    }
+    let archive = archive::read(&disk, stamp.boundary, |_| Ok(()))?;
+    let log_lacks = tail.lacks.clone().or(check_reach(&disk, archive.end, &end)?);
+    Ok(Verified {
+        checkpoint: stamp.boundary,
+        last,
+        commit: tail.commit(),
+        end,
+        lineage: machine.lineage(),
+        next_history_min: machine.next_history_min(),
+        lacks: log_lacks.into_iter().chain(archive.lacks).collect(),
+        money: machine.check_conservation(),
+    })
+}

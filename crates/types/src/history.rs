@@ -1,0 +1,122 @@
+//! Histories. A restore goes back in time, so it abandons one history and begins another.
+//!
+//! A new history numbers its items from a *floor* that follows from when it began. No stream gets
+//! 4,096 items in a millisecond, so that floor is above every number of an abandoned history, and a
+//! bare number tells which history it belongs to.
+
+use crate::{feed::BlockId, units::Millis};
+use serde::{Deserialize, Serialize};
+
+const NUMBERS_PER_MS: u64 = 1 << 12;
+/// The start of 2020. Counting from there keeps numbers below JavaScript's 2^53 until 2089.
+const EPOCH_MS: u64 = 1_577_836_800_000;
+
+/// Names a history by the millisecond in which it began, so a later one has a higher id.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[serde(transparent)]
+pub struct HistoryId(pub u64);
+
+impl HistoryId {
+    /// That of a venue that was never restored.
+    pub const ORIGINAL: Self = Self(0);
+    /// Keeps floors so high that [`follows`] forgives no gap in an original history.
+    const RESTORED_MIN: Self = Self(1 << 28);
+
+    /// The id of a history that begins at `time`.
+    pub fn at(time: Millis) -> Self {
+        Self(time.0.saturating_sub(EPOCH_MS))
+    }
+
+    /// The lowest id that a restore can take if `number` is in use.
+    pub fn above(number: u64) -> Self {
+        Self(number / NUMBERS_PER_MS + 1).max(Self::RESTORED_MIN)
+    }
+
+    /// When it began.
+    pub fn time(self) -> Millis {
+        Millis(EPOCH_MS + self.0)
+    }
+
+    /// Its items, order ids and call numbers are above this.
+    pub fn floor(self) -> u64 {
+        self.0 * NUMBERS_PER_MS
+    }
+}
+
+impl std::fmt::Display for HistoryId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match *self {
+            Self::ORIGINAL => write!(f, "the original history"),
+            Self(id) => write!(f, "history {id}"),
+        }
+    }
+}
+
+/// Whether a stream's item `next` may come right after `previous`: it is one higher, or the first
+/// after a restore.
+pub fn follows(previous: u64, next: u64) -> bool {
+    let Some(before) = next.checked_sub(1) else { return false };
+    let is_floor =
+        before >= HistoryId::RESTORED_MIN.floor() && before.is_multiple_of(NUMBERS_PER_MS);
+    before == previous || (before > previous && is_floor)
+}
+
+/// Where a restore left the history before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fork {
+    /// The history that it began.
+    pub history: HistoryId,
+    /// The last block that it kept.
+    pub after: BlockId,
+}
+
+/// The restores that led to a history, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Lineage(pub Vec<Fork>);
+
+impl Lineage {
+    /// The history that they led to.
+    pub fn history(&self) -> HistoryId {
+        self.0.last().map_or(HistoryId::ORIGINAL, |fork| fork.history)
+    }
+
+    /// Whether a block of some history is part of this one.
+    pub fn keeps(&self, history: HistoryId, block: BlockId) -> bool {
+        let is_ancestor =
+            history == HistoryId::ORIGINAL || self.0.iter().any(|fork| fork.history == history);
+        let left_at = self.0.iter().find(|fork| fork.history > history);
+        is_ancestor && left_at.is_none_or(|fork| block <= fork.after)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{BlockNumber, Lane};
+
+    #[test]
+    fn only_a_floor_excuses_a_gap() {
+        let floor = HistoryId::at(Millis(1_800_000_000_000)).floor();
+        assert!(follows(4, 5) && follows(4, floor + 1) && follows(floor + 1, floor + 2));
+        assert!(!follows(4, 6) && !follows(4, 4_097) && !follows(4, floor + 2) && !follows(0, 0));
+        assert!(!follows(floor + 1, floor + 1));
+    }
+
+    #[test]
+    fn numbers_stay_exact_in_javascript_through_2088() {
+        assert!(HistoryId::at(Millis(3_755_289_600_000)).floor() < 1 << 53);
+    }
+
+    #[test]
+    fn a_history_keeps_only_its_ancestors_blocks_up_to_each_fork() {
+        let block = |number| BlockId { number: BlockNumber(number), lane: Lane::Fast };
+        let fork = |id, after| Fork { history: HistoryId(id), after: block(after) };
+        let lineage = Lineage(vec![fork(7, 20), fork(9, 50)]);
+        let keeps = |id, number| lineage.keeps(HistoryId(id), block(number));
+        assert!(keeps(0, 20) && keeps(7, 50) && keeps(9, 999));
+        assert!(!keeps(0, 21) && !keeps(7, 51) && !keeps(8, 1) && !keeps(10, 1));
+    }
+}

@@ -1,0 +1,69 @@
+# Whole backups, and histories
+
+## The problem
+
+With the released binary: trade, wait 1.5 s, stop cleanly. `verify` reached boundary 10 and `backup` boundary 8,
+because a backup was only a checkpoint. Then restore, make four more trades, and resume after trade 5 of the old
+history: one trade came, with no error. Three were skipped, and the client kept two that no longer existed.
+
+The options below were reasoned through, and only the chosen ones built. They differ in which answers are right,
+not in a figure that could be measured.
+
+## What a backup holds
+
+Copying the log up to the saved commit index is not enough. That index is saved with the next write, so the entry
+that acknowledged the last fill is beyond it after a kill. A backup takes every entry. Those that were never
+committed were in doubt for their clients, who must already allow for their running.
+
+A log that has lost its last file is valid in every byte. The runs and the archive give it away, since they show
+that more was executed. A backup lists its files' checksums in `identity.json`, and not in a file beside it: a copy
+that lost that file and its log would look exactly like a backup of the first release.
+
+Earlier boundaries came almost free. A checkpoint is shards and runs, so a manifest with an earlier stamp names an
+earlier state, as far back as the newest shard.
+
+## Telling cursors apart
+
+| Option | Why not, or why |
+|---|---|
+| A cursor is a history and a number | Exact, and keeps numbers consecutive. But released clients, `--after` and `kestrelHistory` send a bare number. Above the fork that is ambiguous, so either they get a wrong stream or they can never resume again |
+| Refuse bare numbers above the fork for some days | The same, with a timer |
+| Jump by a fixed amount | A second restore of one backup jumps to the same place |
+| Jump to a random floor | Below 2^53 there is room for few wide ranges, and a restore of a restored venue must go up |
+| **Jump to a floor that follows from the time** | Needs no memory of the abandoned history, which is just what a restore lacks |
+
+The floor rises by 4,096 a millisecond, so an abandoned stream would need 4 million items a second to catch it.
+The price is one legal gap in each stream, and numbers of 8 bytes on the wire where they had 2 to 4.
+
+My first plan was to leave the arithmetic on cursors alone. But the command line and the HTTP ledgers found "the
+last 1,000" by subtracting, which lands in the gap, and they looped until the cursor reached the stream's end,
+which a bare floor never lets it. So the end is always a real item, and `CursorBefore` does the counting.
+
+Block numbers could not jump: the archive and the checkpoint's runs are consecutive throughout. So protocol 2 names
+the history beside the last block seen, and only on a restored venue.
+
+Signed HTTP bodies can be sent by anybody for two days, and a restore forgets which ran. Their nonces are times, so
+the history's own time is a floor for them. Native session ids have no agreed unit, and get no such floor.
+
+## Agreeing on the id
+
+`restore` runs alone on each voter, so it cannot draw the id, and the backup cannot supply it.
+
+| Option | Why not, or why |
+|---|---|
+| The operator types one id on every voter | Breaks the released procedure, and a reused command line reuses the id |
+| The first leader logs it | A voter that had the entry, but not its commit, would still pass for freshly restored, and could carry the first restore's log into a second |
+| Wait for every voter | Simple, but a restore is when machines are missing |
+| **A majority agrees before consensus starts** | A running replica's history is then constant, and the filter is one comparison for each link |
+
+That agreement need not be safe by itself. If two histories began, only one could have a majority.
+
+A freshly restored voter that meets a running history of the same backup is either late or part of a second
+restore. Time cannot tell, since the released procedure restores and starts one voter after another. Whether that
+voter has been in the history before can, so each history remembers who has joined it.
+
+## Gateways
+
+A gateway caches the feed, ledgers, listings, receipts and each address's account. The last is the dangerous one:
+after a restore an address can belong to another account. Clearing each cache would race with requests under way,
+and miss the next cache that is added. The process executes itself again instead.
