@@ -149,6 +149,12 @@ impl Auditor {
             FromReplica::Controlled { id, result: Ok(_) } => {
                 let control = &self.commands[id as usize];
                 env.roster.note_done(control);
+                if let Control::Remove(id) = *control
+                    && env.chance(0.5)
+                {
+                    let off = Death { power: true, down_for: env.weather.storm };
+                    env.after(ms(0), Place::Fate, Event::Fault(Fault::Away(id, off)));
+                }
                 env.cue(match control {
                     Control::AddObserver { .. } => "done: added an observer",
                     Control::Promote(_) => "done: promoted",

@@ -83,10 +83,9 @@ fn the_promises_hold_through_every_storm() {
         return;
     }
     let total = run_all(QUICK);
-    assert!(
-        total.keys().filter(|what| what.starts_with("fault: ")).count() >= 16,
-        "a fault never came"
-    );
+    let expected = include_str!("expected.txt").lines();
+    let missed = expected.filter(|what| !what.starts_with('#') && !total.contains_key(*what));
+    assert_eq!(Vec::from_iter(missed), [""; 0], "faults and recovery paths that were never reached");
     assert!(total.values().all(|times| *times > 0), "a check had nothing to work on");
 }
 
