@@ -1,6 +1,6 @@
 #!/bin/sh
 # Shows that the simulator can fail: plants each bug in a copy of HEAD, and expects a violation.
-# Usage: crates/sim/bugs/plant.sh [PATCH...]    SEEDS defaults to 0..500.
+# Usage: crates/sim/bugs/plant.sh [PATCH...]    It stops at FAILURES (5) or the end of SEEDS (0..20000).
 set -eu
 root=$(git rev-parse --show-toplevel)
 [ $# -gt 0 ] || set -- "$root"/crates/sim/bugs/*.patch
@@ -9,7 +9,7 @@ rm -rf "$copy"
 mkdir -p "$copy"
 git -C "$root" archive HEAD | tar -xm -C "$copy"
 git init -q "$copy"
-export CARGO_TARGET_DIR="$root/target/planted" SEEDS="${SEEDS:-0..500}"
+export CARGO_TARGET_DIR="$root/target/planted" SEEDS="${SEEDS:-0..20000}" FAILURES="${FAILURES:-5}"
 simulate() { (cd "$copy" && cargo test -q -p kestrel-sim --test seeds "$@"); }
 
 missed=0

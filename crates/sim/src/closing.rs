@@ -14,6 +14,9 @@ use crate::{
 use kestrel_check::Record;
 use kestrel_types::*;
 
+/// Alarms whose causes the calm ends.
+const PASSING_ALARMS: [&str; 3] = ["archive_short", "diverged", "no_agreement"];
+
 #[derive(Default)]
 pub(crate) struct Closing {
     /// Readings must be from here on: a whole boundary after the last request was answered.
@@ -94,6 +97,10 @@ fn read(
     let watch = auditor.watches.get_mut(&node).ok_or_else(|| format!("replica {node} is down"))?;
     if !watch.pulse.serves || watch.pulse.executed < from {
         return Err(format!("replica {node} is not level"));
+    }
+    let mut alarms = watch.status.iter().flat_map(|status| &status.alarms);
+    if let Some(alarm) = alarms.find(|alarm| PASSING_ALARMS.contains(&&*alarm.name)) {
+        return Err(format!("replica {node} still has {alarm:?}"));
     }
     let have: Vec<_> =
         (0..).zip(readings()).map(|(id, _)| watch.replies.get(&id).cloned()?.ok()).collect();

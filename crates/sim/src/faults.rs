@@ -122,6 +122,8 @@ impl Simulation {
             {
                 return;
             }
+            // A replica sets its data aside three times, and then wants an operator.
+            Fault::Err(..) if self.env.counted("wrong results") >= 3 => return,
             Fault::Rot(id) if !self.rot(id) => return,
             Fault::Harm(id, Loss::OldFolder, death) if self.hosts[&id].left_behind.is_empty() => {
                 Fault::Harm(id, Loss::Rollback, death)
@@ -163,6 +165,7 @@ impl Simulation {
             Fault::Upgrade => self.upgrade(),
             Fault::Err(id, wrong) => {
                 let host = self.hosts.get_mut(&id).expect("all machines exist");
+                env.count("wrong results");
                 (host.errs, host.harm) = (true, Harm::Lasting);
                 self.auditor.command_at(id, Control::Fault(wrong), env);
             }

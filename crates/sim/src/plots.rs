@@ -26,6 +26,8 @@ const STAGES: [Kind; 8] = [
     Kind::Archivist,
 ];
 
+const BLINK: Death = Death { power: false, down_for: ms(5) };
+
 /// Faults that belong together, each with its delay.
 pub(crate) type Plot = Vec<(Duration, Fault)>;
 
@@ -90,11 +92,19 @@ pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
             let flip = Fault::FlipBit(victim, env.pick(&["log", "checkpoint"]));
             return then_kill(vec![(ms(0), flip)], env);
         }
-        Trouble::Rot if env.chance(0.3) => return each(&Fault::Rot),
+        Trouble::Rot if env.chance(0.2) => return each(&Fault::Rot),
+        // Somebody comes for the damaged blocks before their keepers have noticed.
+        Trouble::Rot if env.chance(0.3) => {
+            let rots = cast[1..].iter().map(|id| Fault::Rot(*id));
+            return rots
+                .chain([Fault::Harm(victim, Loss::Wipe, BLINK)])
+                .map(|it| (ms(0), it))
+                .collect();
+        }
         Trouble::Rot => return then_kill(each(&Fault::Rot), env),
         Trouble::Move if env.chance(0.2) => return each(&Fault::ClearMemory),
         Trouble::Move => {
-            return each(&|id| Fault::Move(id, Death { power: false, down_for: ms(5) }));
+            return each(&|id| Fault::Move(id, BLINK));
         }
         Trouble::Pause => {
             Fault::Pause(env.pick(&[Place::Replica(victim), Place::Gateway(gateway)]), lasts)
@@ -102,15 +112,9 @@ pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
         Trouble::Stall if env.chance(0.5) => Fault::Stall(vec![victim], env.pick(&STAGES), lasts),
         Trouble::Stall => Fault::Stall(several[1..].to_vec(), env.pick(&STAGES), lasts),
         Trouble::Partition => partition(&cast, lasts, env),
-        Trouble::ClockJump => Fault::JumpClock(victim, env.draw(-5_000..5_000)),
-        Trouble::WrongResult => {
-            use node_wire::Fault::*;
-            let replies = WrongReplies { for_ms: lasts.as_millis() as u64 };
-            Fault::Err(
-                env.weather.erring,
-                env.pick(&[WrongState, SkipRequests, WrongOutput, replies]),
-            )
-        }
+        Trouble::ClockJump if env.chance(0.6) => Fault::JumpClock(victim, env.draw(-5_000..5_000)),
+        Trouble::ClockJump => return jump_and_back(&several, env),
+        Trouble::WrongResult => return wrong_result(&cast, lasts, env),
         Trouble::Gateway if env.chance(0.2) => {
             let kill = Fault::KillGateway(gateway, lasts);
             return vec![(ms(0), Fault::DrainGateway(gateway)), (env.millis(0..200), kill)];
@@ -134,12 +138,51 @@ pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
     vec![(ms(0), fault)]
 }
 
+/// What a run starts with, so that its later faults have something to work on.
+pub(crate) fn prologue(env: &mut Env) -> Plot {
+    let mut plot = Plot::new();
+    if env.weather.has(Trouble::Members) {
+        plot.push((ms(300), Fault::Change));
+    }
+    if env.weather.has(Trouble::Upgrade) {
+        plot.push((ms(300), Fault::Upgrade));
+    }
+    if env.weather.has(Trouble::WildClock) && env.chance(0.3) {
+        plot.extend(wild_clock(env));
+    }
+    if env.weather.has(Trouble::Move) && env.chance(0.5) {
+        let founders = env.roster.founders.clone();
+        plot.extend(founders.iter().map(|id| (env.millis(300..1_200), Fault::Move(*id, BLINK))));
+    }
+    plot
+}
+
 /// Sets one of the run's wild clocks anew, and often gives its replica the lead.
-pub(crate) fn wild_clock(env: &mut Env) -> Plot {
+fn wild_clock(env: &mut Env) -> Plot {
     let id = NodeId(env.draw(1..=env.weather.wild_clocks));
     let mut plot = vec![(ms(0), Fault::WildClock(id, wild_error_ms(env)))];
     if env.chance(0.6) {
         plot.push((env.millis(0..300), Fault::HandOver(Some(id))));
+    }
+    plot
+}
+
+/// Enough clocks to take the venue's time with them, until they are set right.
+fn jump_and_back(ids: &[NodeId], env: &mut Env) -> Plot {
+    let (by, back) = (env.draw(-9_000..20_000), env.millis(200..1_500));
+    let jump = |id| [(ms(0), Fault::JumpClock(id, by)), (back, Fault::JumpClock(id, -by))];
+    ids.iter().copied().flat_map(jump).collect()
+}
+
+/// Often all but one of the others stop executing, so that it is one word against another.
+fn wrong_result(cast: &[NodeId], lasts: Duration, env: &mut Env) -> Plot {
+    use node_wire::Fault::*;
+    let (erring, for_ms) = (env.weather.erring, lasts.as_millis() as u64);
+    let wrong = env.pick(&[WrongState, SkipRequests, WrongOutput, WrongReplies { for_ms }]);
+    let mut plot = vec![(ms(0), Fault::Err(erring, wrong))];
+    if env.chance(0.4) {
+        let others = cast.iter().copied().filter(|id| *id != erring).skip(1).collect();
+        plot.push((ms(0), Fault::Stall(others, Kind::Executor, env.millis(1_000..4_000))));
     }
     plot
 }

@@ -52,20 +52,11 @@ impl Simulation {
         others.chain([Place::Auditor]).for_each(|place| env.after(ms(30), place, Event::Tick));
         let first_fault = env.pick(&[0, 1_000, 1_000, 2_000]);
         env.after(ms(first_fault), Place::Fate, Event::Tick);
-        if env.weather.has(Trouble::Members) {
-            env.after(ms(300), Place::Fate, Event::Fault(Fault::Change));
-        }
         if env.weather.has(Trouble::Upgrade) {
             env.record(Record::Rules { since: Boundary(0), rules: Rules::FIRST });
-            env.after(ms(300), Place::Fate, Event::Fault(Fault::Upgrade));
         }
         if env.time_tolerance().is_none_or(|tolerance| tolerance >= STEP_BACK_MIN) {
             env.record(Record::WrongClocks);
-        }
-        if env.weather.has(Trouble::WildClock) && env.chance(0.3) {
-            // So early that it is there at the genesis.
-            let (_, fault) = plots::wild_clock(&mut env).remove(0);
-            env.after(ms(0), Place::Fate, Event::Fault(fault));
         }
         Self {
             env,
@@ -82,6 +73,8 @@ impl Simulation {
     }
 
     pub fn run(mut self) -> Outcome {
+        let prologue = plots::prologue(&mut self.env);
+        self.hatch(prologue, Duration::ZERO);
         while !self.over && !self.env.has_violation() {
             let (place, event) = self.env.next_event();
             self.deliver(place, event);
@@ -96,8 +89,12 @@ impl Simulation {
     /// May strike at once after an event, or within the few steps that it takes to be durable.
     fn take_aim(&mut self, cue: Cow<'static, str>, place: Place) {
         let (env, aimed) = (&mut self.env, self.aimed_at.entry(cue.clone()).or_default());
-        // What is done on command comes once, while a path runs on every replica.
-        let rarity = if cue.starts_with("done: ") { 2.0 } else { 0.1 };
+        // A command comes once, while a path runs on every replica and some run all the time.
+        let rarity = match &*cue {
+            done if done.starts_with("done: ") => 2.0,
+            "path: logged a change of members" | "an activation is asked for" => 0.5,
+            _ => 0.1,
+        };
         let odds = (env.weather.aim * rarity / f64::from(1 + *aimed)).min(1.0);
         let is_stormy = (env.lull_until..env.weather.storm).contains(&env.now);
         if !is_stormy || env.now < self.reloads_until || !env.chance(odds) {

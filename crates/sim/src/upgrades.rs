@@ -32,6 +32,12 @@ impl Simulation {
             _ => {
                 tracing::info!("asks for an activation");
                 self.auditor.command(Control::Activate(Rules::NEWEST), env);
+                if old.is_empty() && env.chance(0.2) {
+                    // A voter goes while the activation waits for its boundary.
+                    let death = Death { power: false, down_for: env.millis(200..1_200) };
+                    let (delay, away) = (env.millis(0..200), Fault::Away(env.pick(&new), death));
+                    env.after(delay, Place::Fate, Event::Fault(away));
+                }
                 return env.cue("an activation is asked for");
             }
         };

@@ -15,7 +15,10 @@ use std::{
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const QUICK: Range<u64> = 0..200;
+/// A default run takes this many seeds at a time, until it has reached all that is expected.
+const BATCH: u64 = 400;
+/// Any change reshuffles all seeds, so the rarest path must be all but certain within this many.
+const BATCHES_MAX: u64 = 8;
 /// A run of many seeds stops after this many failures.
 const FAILURES_MAX: usize = 20;
 
@@ -82,11 +85,17 @@ fn the_promises_hold_through_every_storm() {
         run_all(seeds);
         return;
     }
-    let total = run_all(QUICK);
-    let expected = include_str!("expected.txt").lines();
-    let missed = expected.filter(|what| !what.starts_with('#') && !total.contains_key(*what));
-    assert_eq!(Vec::from_iter(missed), [""; 0], "faults and recovery paths that were never reached");
-    assert!(total.values().all(|times| *times > 0), "a check had nothing to work on");
+    let expected = include_str!("expected.txt").lines().filter(|line| !line.starts_with('#'));
+    let mut missed = Vec::from_iter(expected);
+    for batch in 0..BATCHES_MAX {
+        let total = run_all(batch * BATCH..(batch + 1) * BATCH);
+        assert!(total.values().all(|times| *times > 0), "a check had nothing to work on");
+        missed.retain(|what| !total.contains_key(*what));
+        if missed.is_empty() {
+            return;
+        }
+    }
+    panic!("never reached: {missed:#?}");
 }
 
 #[test]
