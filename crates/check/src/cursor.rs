@@ -1,7 +1,7 @@
 //! A reader's place in a numbered stream.
 
 use crate::verdict::{Verdict, require};
-use kestrel_types::{BlockId, Stream};
+use kestrel_types::{BlockId, Stream, follows};
 
 #[derive(Debug, Default)]
 pub(crate) struct Cursor {
@@ -20,7 +20,7 @@ impl Cursor {
         require!(
             out,
             StreamOrder,
-            seq.checked_sub(1) == Some(self.last) && block >= self.block,
+            follows(self.last, seq) && block >= self.block,
             "{stream:?}: item {seq} of {block:?} follows item {} of {:?}",
             self.last,
             self.block

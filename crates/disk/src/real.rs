@@ -12,6 +12,7 @@ use std::{
 #[derive(Clone, Debug)]
 pub struct RealDisk {
     root: PathBuf,
+    writes: bool,
 }
 
 impl RealDisk {
@@ -19,7 +20,12 @@ impl RealDisk {
     pub fn new(root: impl AsRef<Path>) -> io::Result<Self> {
         let root = std::path::absolute(root)?;
         make_folder(&root)?;
-        Ok(Self { root })
+        Ok(Self { root, writes: true })
+    }
+
+    /// Uses a folder whose files it opens only for reading, so that they may be write-protected.
+    pub fn read_only(root: &Path) -> Self {
+        Self { root: root.into(), writes: false }
     }
 
     /// The folder.
@@ -40,7 +46,7 @@ impl Disk for RealDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(fs::File::options().read(true).write(true).open(self.root.join(name))?))
+        Ok(Arc::new(fs::File::options().read(true).write(self.writes).open(self.root.join(name))?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

@@ -31,13 +31,24 @@ struct Session {
 impl Key {
     /// Notes a request that update `next` will answer. If it must not run, gives the first and
     /// last update that could have answered it.
-    pub fn admit(&mut self, id: RequestId, next: UpdateSeq) -> Result<(), (UpdateSeq, UpdateSeq)> {
+    pub fn admit(
+        &mut self,
+        id: RequestId,
+        oldest: UpdateSeq,
+        next: UpdateSeq,
+        history: HistoryId,
+    ) -> Result<(), (UpdateSeq, UpdateSeq)> {
+        let is_restored = history != HistoryId::ORIGINAL;
+        let is_nonce = matches!(self.grant.key, PublicKey::Address(_));
+        let predates_restore = is_restored && is_nonce && id.session.0 <= history.time().0;
         let first = match self.sessions.iter().position(|session| session.id == id.session) {
             Some(at) if id.seq <= self.sessions[at].highest => {
                 return Err(self.sessions[at].answers);
             }
             Some(at) => self.sessions.remove(at).answers.0,
-            None if id.session <= self.floor => return Err((UpdateSeq(1), UpdateSeq(next.0 - 1))),
+            None if id.session <= self.floor || predates_restore => {
+                return Err((oldest, UpdateSeq(next.0 - 1)));
+            }
             None => next,
         };
         self.sessions.push(Session { id: id.session, highest: id.seq, answers: (first, next) });

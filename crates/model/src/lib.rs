@@ -44,7 +44,8 @@ pub struct Model {
     keys: Keys,
     /// What each sender has moved under a reference, oldest first.
     moved: Vec<(AccountId, Moved)>,
-    last_update: BTreeMap<AccountId, u64>,
+    /// The numbers of each account's first and last update.
+    updates: BTreeMap<AccountId, (u64, u64)>,
     last: BlockHead,
     open: Block,
 }
@@ -65,8 +66,8 @@ impl Model {
         }
         let now = Lanes { exchange, programs: BTreeMap::new() };
         let last = BlockHead { time: genesis.time, ..BlockHead::default() };
-        let (slow, last_update) = (SlowLane::new(&now), BTreeMap::new());
-        Self { now, slow, keys, moved: Vec::new(), last_update, last, open: Block::default() }
+        let (slow, updates) = (SlowLane::new(&now), BTreeMap::new());
+        Self { now, slow, keys, moved: Vec::new(), updates, last, open: Block::default() }
     }
 
     /// The last block that ended.
@@ -80,14 +81,26 @@ impl Model {
         self.slow.activate(rules);
     }
 
+    /// Begins a new history, as a restore does.
+    pub fn fork(&mut self, history: HistoryId) {
+        self.now.exchange.fork(history);
+        self.slow.last_call = history.floor();
+    }
+
+    fn next_update(&self, account: AccountId) -> u64 {
+        let last = self.updates.get(&account).map_or(0, |(_, last)| *last);
+        last.max(self.now.exchange.history.floor()) + 1
+    }
+
     /// Runs the next request of the open fast block.
     pub fn request(&mut self, request: &Request) {
         let Request { account, id, .. } = *request;
-        let next = UpdateSeq(self.last_update.get(&account).unwrap_or(&0) + 1);
+        let next = UpdateSeq(self.next_update(account));
+        let oldest = self.updates.get(&account).map_or(next, |(first, _)| UpdateSeq(*first));
         let well_formed = request.ops.len() <= REQUEST_OPS_MAX && id.seq > 0;
         let well_formed = well_formed && Rules::needed_for(&request.ops) <= self.now.exchange.rules;
         let Some(key) = self.keys.get(account, id.key).filter(|_| well_formed) else { return };
-        if let Err((first, last)) = key.admit(id, next) {
+        if let Err((first, last)) = key.admit(id, oldest, next, self.now.exchange.history) {
             return self.open.not_run.push(NotRun { account, id, first, last });
         }
         for op in &request.ops {
@@ -159,9 +172,9 @@ impl Model {
     }
 
     fn update(&mut self, account: AccountId, answer: Option<Answer>, events: Vec<Event>) {
-        let last = self.last_update.entry(account).or_default();
-        *last += 1;
-        let head = UpdateHead { account, seq: UpdateSeq(*last), answer };
+        let next = self.next_update(account);
+        self.updates.entry(account).or_insert((next, next)).1 = next;
+        let head = UpdateHead { account, seq: UpdateSeq(next), answer };
         self.open.updates.push(Update { head, events: events.into() });
     }
 

@@ -49,7 +49,7 @@ pub struct Queued {
 pub struct SlowLane {
     pub queue: VecDeque<Queued>,
     pub gas_fees: i128,
-    last_call: u64,
+    pub last_call: u64,
     /// The last boundary, a copy of its state, and how many calls were queued at it.
     boundary: Boundary,
     snapshot: Lanes,

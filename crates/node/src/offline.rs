@@ -6,7 +6,7 @@ use crate::replica::load_threads;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use kestrel_disk::{Disk, RealDisk};
 use kestrel_net::ClusterConfig;
-use kestrel_replica::{Copied, Copying, Verified};
+use kestrel_replica::{Copied, Copying, RULES_FILE, Verified};
 use kestrel_types::{Boundary, NodeId, StateHash};
 use std::collections::BTreeMap;
 use std::io::Write;
@@ -149,14 +149,15 @@ fn covered(Copied { earliest, latest, .. }: &Copied) -> String {
 }
 
 fn replay(folder: &Path, sealed: impl FnMut(Boundary, StateHash)) -> Result<Verified> {
-    let disk = Arc::new(RealDisk::new(folder)?);
+    let disk = Arc::new(RealDisk::read_only(folder));
+    kestrel_replica::check_rules_unchanged(disk.clone())?;
     let verified = kestrel_replica::verify(disk, load_threads(), sealed)?;
     verified.money.clone().map_err(|sums| anyhow!(sums))?;
     Ok(verified)
 }
 
 fn checksums(folder: &Path) -> Result<BTreeMap<String, String>> {
-    let (disk, mut files) = (RealDisk::new(folder)?, BTreeMap::new());
+    let (disk, mut files) = (RealDisk::read_only(folder), BTreeMap::new());
     for part in PARTS {
         for name in disk.list(part)?.into_iter().map(|name| format!("{part}/{name}")) {
             let checksum = folder::checksum(&std::fs::read(folder.join(&name))?);
@@ -220,6 +221,8 @@ impl Job<'_> {
     }
 
     fn clear(&self) -> std::io::Result<()> {
+        let disk = RealDisk::new(self.to)?;
+        [RULES_FILE, &format!("{RULES_FILE}.tmp")].iter().try_for_each(|name| disk.remove(name))?;
         let parts = PARTS.iter().map(|part| self.to.join(part));
         parts.filter(|part| part.exists()).try_for_each(std::fs::remove_dir_all)
     }
@@ -228,7 +231,7 @@ impl Job<'_> {
         let mut lacks = recorded_lacks(self.from, source)?;
         self.accept(&lacks)?;
         let copying = Copying {
-            from: Arc::new(RealDisk::new(self.from)?),
+            from: Arc::new(RealDisk::read_only(self.from)),
             to: Arc::new(RealDisk::new(self.to)?),
             log: kestrel_log::Options::new(self.owner.replica, rand::random()),
             until: self.until,

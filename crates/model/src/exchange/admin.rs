@@ -113,8 +113,8 @@ impl Exchange {
             funding_index: 0,
             funding_rate: 0,
             samples: Vec::new(),
-            last_trade: 0,
-            last_delta: 0,
+            last_trade: self.history.floor(),
+            last_delta: self.history.floor(),
             published: Default::default(),
         };
         market.check_price(mark)?;

@@ -23,6 +23,7 @@ const MILLION: i128 = 1_000_000;
 #[derive(Clone, Debug, Default)]
 pub struct Exchange {
     pub rules: Rules,
+    pub history: HistoryId,
     pub now: Millis,
     /// The latest time that a step back has left.
     furthest: Millis,
@@ -122,6 +123,13 @@ fn share(value: i128, rate: Ppm) -> i128 {
 }
 
 impl Exchange {
+    pub fn fork(&mut self, history: HistoryId) {
+        (self.history, self.last_order) = (history, history.floor());
+        for market in &mut self.markets {
+            (market.last_trade, market.last_delta) = (history.floor(), history.floor());
+        }
+    }
+
     /// Runs a maker's operation. Key changes, calls and opening accounts are not the exchange's.
     pub fn execute(&mut self, who: AccountId, op: &Op) {
         let counted = matches!(

@@ -115,6 +115,11 @@ impl Comparison {
                 self.apply(&Entry::Requests([request].into_iter().collect()));
                 Ok(())
             }
+            Step::Fork(history) => {
+                self.model.fork(history);
+                self.apply(&Entry::Fork(history));
+                Ok(())
+            }
             Step::Activate => {
                 self.activates = true;
                 Ok(())

@@ -94,6 +94,22 @@ fn deep_books() {
 }
 
 #[test]
+fn two_restores_at_any_place() {
+    let history = |seed| {
+        let mut steps = generate::history(seed, Mix { size: 1, admin: 4, extreme: 2, calls: 10 });
+        for third in [2, 1] {
+            let fork = Step::Fork(kestrel_types::HistoryId((1 << 37) + third as u64));
+            steps.insert(steps.len() * third / 3, fork);
+        }
+        if seed % 2 == 0 {
+            steps.insert(steps.len() / 2, Step::Activate);
+        }
+        steps
+    };
+    agree_on(history, 0..40, "Committed Slipped Funding Moved");
+}
+
+#[test]
 fn the_first_rules_and_then_an_activation() {
     let history = |seed| {
         let mut steps = generate::history(seed, Mix { size: 1, admin: 4, extreme: 2, calls: 10 });

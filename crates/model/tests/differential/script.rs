@@ -16,6 +16,8 @@ pub enum Step {
     },
     /// The history began under the first rules, and the newest follow the next seal.
     Activate,
+    /// A restore ends the log here.
+    Fork(HistoryId),
 }
 
 pub fn key(number: u8) -> PublicKey {

@@ -23,6 +23,7 @@ fn log_of(steps: Vec<Step>) -> Vec<Entry> {
                 log.push(Entry::Close { block, time });
                 log.extend(block.boundary().map(|boundary| Entry::Seal { boundary, calls }));
             }
+            Step::Fork(history) => log.push(Entry::Fork(history)),
             Step::Activate => unreachable!("a history is written under one version"),
         }
     }

@@ -4,7 +4,7 @@
 //! read first. Whatever the replica does meanwhile, the copy then has all that it had at the start.
 
 use super::{READS_MAX, archive, tail::*};
-use crate::{Result, checkpointer::position_at};
+use crate::{RULES_FILE, Result, checkpointer::position_at};
 use kestrel_archive::Archive;
 use kestrel_checkpoint::*;
 use kestrel_disk::{Disk, SimDisk};
@@ -44,6 +44,9 @@ impl Copying {
     pub fn run(&self) -> Result<Copied> {
         if self.from.read(crate::monitor::DIVERGED_FILE)?.is_some() {
             return Err(io::Error::other("its replica has diverged").into());
+        }
+        if let Some(rules) = self.from.read(RULES_FILE)? {
+            self.to.replace(RULES_FILE, &rules)?;
         }
         let unwitnessed = Witness::on(Arc::new(SimDisk::new(0)));
         let (mut log, _) = Log::open(self.to.clone(), unwitnessed, self.log)?;
