@@ -54,7 +54,7 @@ impl Account {
         if let Some(answer) = head.answer
             && let Some(sent) = self.requests.answered(answer.id, block, update, &mut all.verdict)
         {
-            all.majority.acknowledged(sent, at);
+            all.acknowledged(sent, at, block);
         }
         if head.answer.is_some() {
             self.references.answered(update, &mut all.verdict);
@@ -89,7 +89,7 @@ impl Account {
         all: &mut Summary,
     ) {
         if let Some(sent) = update.head.answer.and_then(|it| self.requests.first_sent(it.id)) {
-            all.majority.acknowledged(sent, at);
+            all.acknowledged(sent, at, block);
         }
         self.requests.first_answer(block, update, self.cursor.last, &mut all.verdict);
     }

@@ -98,6 +98,7 @@ impl Checker {
             Record::NoMajority { from, until } => self.summary.majority.outages.push((from, until)),
             Record::Block(block) => self.summary.blocks.see(block, None, &mut self.summary.verdict),
             Record::WrongClocks => self.summary.blocks.may_step_back = true,
+            Record::RightClocks { within_ms } => self.summary.clock.tolerance_ms = Some(within_ms),
             Record::Orders { .. }
             | Record::Genesis(_)
             | Record::Reply { .. }

@@ -1,7 +1,8 @@
 //! `kestrel check`.
 
-use crate::{Checker, Replay, read_history};
+use crate::{Checker, Record, Replay, read_history};
 use anyhow::Context;
+use kestrel_types::Millis;
 use std::path::PathBuf;
 
 /// Checks a recorded history against each promise. Fails if one was broken.
@@ -15,14 +16,31 @@ pub struct CheckArgs {
     /// receipt. Needs every request since the cluster began, and holds them in memory.
     #[arg(long)]
     pub replay: bool,
+    /// A time without a majority that you caused yourself, in Unix milliseconds. Give one for each.
+    #[arg(long, value_name = "FROM-UNTIL", value_parser = outage)]
+    pub outage: Vec<Record>,
+    /// Also compare the venue's time with the clients' clocks, and allow this difference.
+    #[arg(long, value_name = "MS")]
+    pub clocks_within: Option<u64>,
     /// Print the verdict as JSON.
     #[arg(long)]
     pub json: bool,
 }
 
+fn outage(text: &str) -> anyhow::Result<Record> {
+    let (from, until) = text.split_once('-').context("expected FROM-UNTIL")?;
+    let (from, until) = (Millis(from.parse()?), Millis(until.parse()?));
+    anyhow::ensure!(from < until, "it must end after it begins");
+    Ok(Record::NoMajority { from, until })
+}
+
 /// Runs `kestrel check`.
 pub fn run(args: CheckArgs) -> anyhow::Result<()> {
     let mut checker = Checker::default();
+    let clocks = args.clocks_within.map(|within_ms| Record::RightClocks { within_ms });
+    for record in args.outage.into_iter().chain(clocks) {
+        checker.observe(Millis(0), record);
+    }
     let mut replay = args.replay.then(Replay::default);
     for path in &args.files {
         read_history(path, |at, record| {

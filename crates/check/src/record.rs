@@ -55,4 +55,6 @@ pub enum Record {
     Rules { since: Boundary, rules: Rules },
     /// Too many clocks were wrong to be outvoted, so the venue's time may step back.
     WrongClocks,
+    /// The observers' clocks and those of most voters were right to within this much.
+    RightClocks { within_ms: u64 },
 }

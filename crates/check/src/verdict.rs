@@ -32,6 +32,8 @@ pub enum Rule {
     Majority,
     /// Everything that clients got is what the reference model gives.
     Model,
+    /// The venue's time is what right clocks show.
+    Time,
 }
 
 /// One broken promise.
@@ -103,6 +105,8 @@ coverage! {
     updates_replayed,
     /// Replies to queries that were compared with the reference model's.
     readings_replayed,
+    /// Answers whose block's time was compared with the observer's clock.
+    times_compared,
 }
 
 /// The outcome of a check.

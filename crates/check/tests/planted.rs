@@ -2,6 +2,7 @@
 
 mod story;
 
+use clap::Parser;
 use kestrel_check::*;
 use kestrel_types::*;
 use story::*;
@@ -107,6 +108,7 @@ fn a_faultless_history_passes_and_exercises_every_check() {
         outages: 1,
         updates_replayed: 0,
         readings_replayed: 0,
+        times_compared: 0,
     };
     for verdict in Story::faultless().verdicts() {
         assert_eq!((verdict.violations, verdict.coverage), (vec![], expected.clone()));
@@ -185,6 +187,44 @@ fn an_order_of_the_wrong_size_is_caught_while_orders_are_followed_exactly() {
     let mut story = Story::faultless();
     story.orders()[0].order.lots.0 += 1;
     assert!(story.verdicts()[0].broke(Rule::Durable));
+}
+
+#[test]
+fn a_venue_whose_time_is_ahead_or_behind_is_caught_once_the_clocks_are_vouched_for() {
+    for (observers_ahead_ms, broken) in [(0, false), (5_000, true), (-5_000, true)] {
+        let mut story = Story::faultless();
+        story.lose("outage");
+        for (_, at, _) in &mut story.0 {
+            at.0 = at.0.saturating_add_signed(observers_ahead_ms);
+        }
+        assert!(story.verdicts().iter().all(|verdict| verdict.violations.is_empty()));
+        story.0.push(("clocks", Millis(0), Record::RightClocks { within_ms: 100 }));
+        for verdict in story.verdicts() {
+            assert_eq!(verdict.broke(Rule::Time), broken, "{verdict:?}");
+            assert!(verdict.coverage.times_compared >= 4);
+        }
+    }
+}
+
+#[test]
+fn outages_and_right_clocks_can_be_named_on_the_command_line() {
+    #[derive(Parser)]
+    struct Line {
+        #[command(flatten)]
+        args: CheckArgs,
+    }
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let mut writer = HistoryWriter::append_to(file.path()).unwrap();
+    Story::faultless().0.iter().for_each(|(_, at, it)| writer.write(*at, it).unwrap());
+    writer.flush().unwrap();
+    let passes = |flag| {
+        let line = Line::try_parse_from(["check", file.path().to_str().unwrap(), flag]);
+        line.map(|line| run(line.args).is_ok()).ok()
+    };
+    assert_eq!(passes("--outage=80000-90000"), Some(true));
+    assert_eq!(passes("--outage=400-800"), Some(false));
+    assert_eq!(passes("--outage=800-400"), None);
+    assert_eq!(passes("--clocks-within=100"), Some(true));
 }
 
 #[test]

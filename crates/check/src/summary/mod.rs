@@ -5,6 +5,7 @@
 
 mod blocks;
 mod calls;
+mod clock;
 mod hashes;
 mod majority;
 mod money;
@@ -21,6 +22,7 @@ pub struct Summary {
     pub(crate) blocks: blocks::Blocks,
     pub(crate) trades: trades::Trades,
     pub(crate) calls: calls::Calls,
+    pub(crate) clock: clock::Clock,
     pub(crate) hashes: hashes::Hashes,
     pub(crate) majority: majority::Majority,
     pub(crate) money: money::Money,
@@ -34,6 +36,7 @@ impl Summary {
         self.trades.merge(other.trades, &mut self.verdict);
         self.calls.merge(other.calls, &mut self.verdict);
         self.hashes.merge(other.hashes, &mut self.verdict);
+        self.clock.merge(other.clock);
         self.majority.merge(other.majority);
         self.money.merge(other.money);
         self.trim();
@@ -51,6 +54,7 @@ impl Summary {
         self.calls.finish(verdict);
         self.blocks.retire(0, verdict);
         self.hashes.finish(verdict);
+        self.clock.finish(verdict);
         self.majority.finish(verdict);
         self.money.finish(verdict);
         self.verdict
@@ -60,6 +64,11 @@ impl Summary {
         self.trades.trim(&self.blocks, &mut self.verdict);
         self.calls.trim(&mut self.verdict);
         self.blocks.trim(&mut self.verdict);
+    }
+
+    pub(crate) fn acknowledged(&mut self, sent: Millis, at: Millis, block: BlockHead) {
+        self.majority.acknowledged(sent, at);
+        self.clock.acknowledged(sent, at, block);
     }
 
     pub(crate) fn receipt(&mut self, block: BlockHead, receipt: &Receipt) {
