@@ -80,12 +80,6 @@ pub(crate) fn lock(folder: &Path) -> Result<File> {
     Ok(handle)
 }
 
-/// The space left on a folder's volume.
-pub(crate) fn free_bytes(folder: &Path) -> Result<u64> {
-    let volume = rustix::fs::statvfs(folder)?;
-    Ok(volume.f_bavail * volume.f_frsize)
-}
-
 pub(crate) fn identity(folder: &Path) -> Result<(Owner, Option<Kind>)> {
     #[derive(Deserialize)]
     struct Versioned {

@@ -105,14 +105,17 @@ impl ReplicaArgs {
         }
     }
 
+    fn make_room(&self, cluster: &ClusterConfig) -> Result<()> {
+        let disk: Arc<dyn Disk> = Arc::new(RealDisk::new(&self.data)?);
+        Ok(kestrel_replica::make_room(&disk, &self.config(cluster))?)
+    }
+
     fn open(&self, cluster: &ClusterConfig) -> Result<Vec<Stage>> {
         let disk: Arc<dyn Disk> = Arc::new(RealDisk::new(&self.data)?);
-        let config = self.config(cluster);
-        kestrel_replica::make_room(&disk, &config)?;
         kestrel_replica::admit_build(disk.clone(), build_name(), load_threads())?;
         let options = kestrel_log::Options::new(self.id, rand::random());
         let log = Log::open(disk.clone(), Witness::for_folder(&self.data)?, options)?;
-        Ok(kestrel_replica::open(config, disk, log, now())?)
+        Ok(kestrel_replica::open(self.config(cluster), disk, log, now())?)
     }
 }
 
@@ -132,6 +135,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let in_folder = || format!("cannot use the data folder {}", args.data.display());
     let owner = folder::Owner::new(&cluster, args.id);
     let (_claim, standing) = folder::claim(&args.data, &owner).with_context(in_folder)?;
+    args.make_room(&cluster).with_context(in_folder)?;
 
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.on_thread_start(|| Priority::Relay.take());
@@ -153,7 +157,6 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
         peers: Peers::new(linker.clone(), history, runtime.handle().clone()),
         links: Links::new(args.compress_feeds),
         holds_forwards: false.into(),
-        folder: args.data.clone(),
     });
     let follower = wiring.clone();
     runtime.spawn(async move { follower.peers.follow_files().await });

@@ -30,7 +30,6 @@ pub(crate) struct Wiring {
     pub peers: Peers,
     pub links: Links,
     pub holds_forwards: AtomicBool,
-    pub folder: std::path::PathBuf,
 }
 
 impl Wiring {
@@ -95,9 +94,5 @@ impl World for &Wiring {
 
     fn isolate(&mut self, time: Duration) {
         self.peers.isolate(time);
-    }
-
-    fn disk_free_bytes(&self) -> u64 {
-        crate::folder::free_bytes(&self.folder).unwrap_or(0)
     }
 }

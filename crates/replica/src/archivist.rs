@@ -199,6 +199,7 @@ impl Logic for Archivist {
                 self.asker.drop_source(world.elapsed());
             }
             ToArchivist::Answer(_, blocks) => {
+                tracing::debug!(count = blocks.len(), "fetched archived blocks");
                 self.progress_at = world.elapsed();
                 blocks.iter().try_for_each(|block| self.archive.append(block))?;
                 // Left unsynced, a long fetch would pile up in front of the log's syncs.

@@ -87,9 +87,7 @@ impl Room {
         let in_grace = self.low_since.is_some_and(|since| now < since + GRACE);
         let room = free.saturating_add(bytes);
         let allowed = room.saturating_sub(if in_grace { reserve / 4 } else { reserve });
-        let retention = self.retention_bytes.unwrap_or_else(|| {
-            ((room / 2) + (log + checkpoint) / 2).clamp(RETENTION_BYTES_MIN, RETENTION_BYTES_MAX)
-        });
+        let retention = retention(self.retention_bytes, room.saturating_add(log + checkpoint));
         let limit = retention.min(allowed.max(KEPT_BYTES_MIN));
         archive.set_retention(limit)?;
 
@@ -141,7 +139,12 @@ impl Room {
     }
 }
 
-/// Frees enough of a full disk for a replica to start. Call it before opening the log.
+/// `room_bytes` is what is free, plus what the replica's folder holds.
+fn retention(told_bytes: Option<u64>, room_bytes: u64) -> u64 {
+    told_bytes.unwrap_or((room_bytes / 2).clamp(RETENTION_BYTES_MIN, RETENTION_BYTES_MAX))
+}
+
+/// Frees enough of a full disk for a replica to start. Call it before anything else writes.
 pub fn make_room(disk: &Arc<dyn Disk>, config: &Config) -> Result<()> {
     let is_full = || disk.free_bytes().map(|free| free < START_BYTES);
     if is_full()? {
@@ -170,8 +173,11 @@ fn cut_archive(disk: &dyn Disk, config: &Config) -> Result<bool> {
     if bytes <= KEPT_BYTES_MIN || !archive::drop_oldest_unopened(disk)? {
         return Ok(false);
     }
-    if bytes <= config.archive_bytes.unwrap_or(RETENTION_BYTES_MIN) {
+    if bytes <= retention(config.archive_bytes, bytes) {
         tracing::error!(had = bytes, "dropping history within retention, for lack of space");
     }
     Ok(true)
 }
+
+#[cfg(test)]
+mod tests;

@@ -47,10 +47,6 @@ pub trait World {
     }
     /// Drops everything to and from other replicas for a time.
     fn isolate(&mut self, _time: Duration) {}
-    /// The space left on the disk, for the status.
-    fn disk_free_bytes(&self) -> u64 {
-        u64::MAX
-    }
 }
 
 impl dyn World + '_ {

@@ -2,8 +2,9 @@
 
 use crate::traffic::*;
 use crate::venue::*;
-use kestrel_types::{node_wire::ReplicaStatus, *};
-use std::fs;
+use kestrel_types::node_wire::{ReplicaRole, ReplicaStatus};
+use kestrel_types::*;
+use std::{fs, os::unix::fs::FileExt};
 
 impl Venue {
     /// Flips a bit this many hundredths into one of a replica's files.
@@ -106,5 +107,30 @@ async fn two_damaged_checkpoints_mend_each_other_and_do_not_give_way_to_an_old_o
     for id in [first, second, late] {
         venue.status_when(id, "service", |it| it.pulse.serves && !is_damaged(it)).await;
     }
+    venue.audit().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_replica_has_no_vote_while_an_absent_one_may_hold_what_it_lacks() {
+    let mut venue = forgetful_venue(0).await;
+    let replicas = venue.replicas().await;
+    let [first, second, third, wiped, absent] = replicas[..] else { panic!() };
+    venue.make_history(absent).await;
+    venue.kill_all(&[first, second, third, absent]);
+    venue.cluster.wipe(wiped).unwrap();
+    // Archives are alike, so all three lose the same block.
+    for id in [first, second, third] {
+        let file = fs::File::options().write(true).open(venue.cluster.data_dir(id).join(SEGMENT));
+        file.unwrap().write_all_at(&[0; 8], 100).unwrap();
+    }
+    venue.start_all(&[first, second, third, wiped]);
+    venue.traders[0].run(vec![place(1, Side::Sell, MARK + 1, 1)]).await;
+    let head = venue.operator.query(Query::Venue).await.0.id.number;
+    let keeps_up = |it: &ReplicaStatus| it.pulse.executed.number.0 > head.0 + 30;
+    let status = venue.status_when(wiped, "it to execute", keeps_up).await;
+    assert!(status.role == ReplicaRole::Rejoining && is_short(&status), "{status:?}");
+
+    venue.heal().await;
+    venue.assert_archive_is_whole(wiped).await;
     venue.audit().await;
 }

@@ -284,6 +284,7 @@ impl Checkpointer {
         let started = world.elapsed();
         match self.store.adopt_run()? {
             Adoption::Taken(changes) => {
+                tracing::debug!("adopted a peer's changes");
                 let Stamp { boundary, hash, .. } = *self.store.tip();
                 self.break_feed(world);
                 world.send(ToArchivist::Skipped(boundary));

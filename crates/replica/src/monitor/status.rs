@@ -30,7 +30,7 @@ impl Monitor {
     }
 
     pub(super) fn status(&mut self, world: &dyn World) -> ReplicaStatus {
-        let (now, disk_free_bytes) = (world.elapsed(), world.disk_free_bytes());
+        let (now, disk_free_bytes) = (world.elapsed(), self.disk.free_bytes().unwrap_or(0));
         if self.disk_bytes.is_none_or(|(at, _)| now > at + MEASURE_DISK_EVERY) {
             self.disk_bytes = Some((now, self.disk.used_bytes().unwrap_or_default()));
         }
@@ -88,7 +88,7 @@ fn waiting_for(facts: &Facts) -> Option<String> {
     if facts.disputed {
         return Some("a second replica with the same hash".into());
     }
-    let gap = facts.archive_has_gap.then(|| "the archive's missing blocks, from a peer".into());
+    let gap = facts.archive_is_owed.then(|| "the archive's missing blocks, from a peer".into());
     let behind = (!facts.level).then(|| match facts.leader {
         Some(_) => format!("execution, at block {} of {}", facts.executed.number, facts.committed),
         None => "a leader".into(),

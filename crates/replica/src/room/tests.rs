@@ -1,0 +1,139 @@
+use super::*;
+use kestrel_disk::SimDisk;
+use kestrel_types::{codec::Packed, *};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const MIB: u64 = 1 << 20;
+
+/// A replica's archive and its share of a volume.
+struct Tenant {
+    disk: Arc<SimDisk>,
+    board: Board,
+    room: Room,
+    archive: Archive,
+    now: Duration,
+}
+
+impl Tenant {
+    fn start(disk: &SimDisk, archive_mib: Option<u64>) -> Self {
+        let genesis = Genesis { keys: Vec::new(), time: Millis(0) };
+        let consensus = kestrel_consensus::Config::new(NodeId(1), 0, [NodeId(1)].into(), genesis);
+        let archive_bytes = archive_mib.map(|mib| mib * MIB);
+        let config = Config { archive_bytes, ballast_bytes: MIB, ..Config::new(consensus) };
+        let (disk, board) = (Arc::new(disk.clone()), Board::default());
+        let shared: Arc<dyn Disk> = disk.clone();
+        make_room(&shared, &config).unwrap();
+        let archive = open_archive(&shared, &config).unwrap();
+        Self { room: Room::new(&config, &board, shared), disk, board, archive, now: Duration::ZERO }
+    }
+
+    fn fit(&mut self) {
+        self.now += Duration::from_millis(BLOCK_MS);
+        self.room.fit(&mut self.archive, self.now).unwrap();
+    }
+
+    /// Archives a block of about 128 KiB that does not compress.
+    fn add_block(&mut self) {
+        self.fit();
+        let id = self.archive.reader().next().unwrap_or(BlockId::FIRST);
+        let mut noise = vec![0u8; 128 << 10];
+        ChaCha8Rng::seed_from_u64(id.number.0).fill(&mut noise[..]);
+        let updates = Packed::from_bytes(codec::encode(&noise).into());
+        let close = Some(BlockHead { id, ..BlockHead::default() });
+        self.archive.append(&[Chunk { block: id, updates, close, ..Chunk::default() }]).unwrap();
+    }
+
+    fn with_blocks(count: usize) -> Self {
+        let mut this = Self::start(&SimDisk::new(0), None);
+        (0..count).for_each(|_| this.add_block());
+        this
+    }
+
+    fn leave_free(&self, bytes: u64) {
+        self.disk.set_capacity(Some(self.disk.used_bytes().unwrap() + bytes));
+    }
+
+    fn alarms(&self) -> Vec<&'static str> {
+        self.board.lock().alarms.keys().copied().collect()
+    }
+}
+
+#[test]
+fn replicas_on_one_small_volume_settle_at_like_shares_and_never_fill_it() {
+    let mut tenants: Vec<_> = (0..5).map(|_| Tenant::start(&SimDisk::new(0), None)).collect();
+    for round in 0..400 {
+        // The last comes when the others have taken all that they may.
+        for at in 0..if round < 150 { 4 } else { 5 } {
+            let used: u64 = tenants.iter().map(|it| it.disk.used_bytes().unwrap()).sum();
+            tenants[at].leave_free(50 * MIB - used);
+            tenants[at].add_block();
+        }
+    }
+    for tenant in &tenants {
+        let mib = tenant.archive.reader().bytes() / MIB;
+        assert!((5..=11).contains(&mib), "{mib} MiB");
+        assert_eq!(tenant.alarms(), ["archive_cut", "disk_low"]);
+    }
+}
+
+#[test]
+fn the_alarm_comes_long_before_any_history_goes_and_ends_with_the_shortage() {
+    let mut tenant = Tenant::with_blocks(80);
+    let stages = [
+        (1 << 40, &[][..]),
+        (200 * MIB, &["disk_low"]),
+        (2 * MIB, &["disk_low"]),
+        (0, &["archive_cut", "disk_low"]),
+        (1 << 40, &[]),
+    ];
+    for (stage, (free, alarms)) in stages.into_iter().enumerate() {
+        tenant.leave_free(free);
+        (0..30).for_each(|_| tenant.fit());
+        assert_eq!(tenant.alarms(), alarms, "with {free} bytes free");
+        assert_eq!(tenant.archive.reader().start() == BlockId::FIRST, stage < 3);
+    }
+    assert!(tenant.archive.reader().bytes() > 7 * MIB, "it dropped more than it had to");
+}
+
+#[test]
+fn a_start_on_a_full_disk_costs_no_history_while_anything_else_can_go() {
+    let before = Tenant::with_blocks(40);
+    before.leave_free(0);
+    let after = Tenant::start(&before.disk, None);
+    assert!(after.disk.free_bytes().unwrap() >= START_BYTES);
+    assert_eq!(after.archive.reader().held(), before.archive.reader().held());
+}
+
+#[test]
+fn a_start_on_a_full_disk_without_ballast_clears_down_to_a_smaller_retention() {
+    let before = Tenant::with_blocks(160);
+    before.disk.remove(BALLAST).unwrap();
+    before.leave_free(0);
+    let mut after = Tenant::start(&before.disk, Some(10));
+    (0..30).for_each(|_| after.fit());
+    assert!((6 * MIB..=10 * MIB).contains(&after.archive.reader().bytes()));
+    assert_eq!(after.archive.reader().next(), before.archive.reader().next());
+    assert_eq!(after.alarms(), ["disk_low"]);
+    assert!(after.disk.open(BALLAST).is_ok(), "the ballast is back for next time");
+}
+
+#[test]
+fn damage_can_be_isolated_on_a_full_disk() {
+    let before = Tenant::with_blocks(160);
+    let names = before.disk.list(archive::FOLDER).unwrap();
+    let sealed = names.iter().rfind(|name| name.ends_with(".index")).unwrap();
+    let path = format!("{}/{sealed}", archive::FOLDER);
+    before.disk.remove(&path).unwrap();
+    before.disk.open(&path.replace("index", "pages")).unwrap().write_at(99, &[0; 9]).unwrap();
+    before.leave_free(0);
+    let after = Tenant::start(&before.disk, None).archive.reader();
+    assert_eq!((after.held().len(), after.next()), (2, before.archive.reader().next()));
+}
+
+#[test]
+fn the_archive_takes_half_the_room_unless_told_its_size() {
+    let gib = |told: Option<u64>, room_gib: u64| retention(told, room_gib << 30) >> 30;
+    assert_eq!([0, 50, 4_000].map(|room| gib(None, room)), [1, 25, 64]);
+    assert_eq!(gib(Some(200 << 30), 50), 200);
+}
