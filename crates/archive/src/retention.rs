@@ -3,7 +3,7 @@
 //! The file `start` names the first block that was not dropped on purpose. Without it, a first
 //! segment that went missing would look like one that had aged out.
 
-use crate::{Archive, page, segment};
+use crate::{Archive, page, segment, segment::Segment};
 use kestrel_disk::Disk;
 use kestrel_types::BlockId;
 use std::io;
@@ -46,8 +46,9 @@ impl Archive {
             if bytes <= self.retention_bytes {
                 break;
             }
-            (start, bytes) = (start.max(oldest.next()), bytes - oldest.bytes());
-            self.remove(oldest)?;
+            bytes -= oldest.bytes();
+            start =
+                start.max(self.drop_all_but(oldest, self.retention_bytes.saturating_sub(bytes))?);
         }
         // Older blocks that were fetched again are looked after like the rest.
         let start = reader.held().get(&start).map_or(start, |run| run.start);
@@ -60,6 +61,20 @@ impl Archive {
             }
         }
         Ok(())
+    }
+
+    /// Drops a segment of which `within` bytes are within retention, and returns the next block.
+    /// One from before the retention shrank may be most of the archive, and then those are kept.
+    fn drop_all_but(&mut self, segment: &Segment, within: u64) -> io::Result<BlockId> {
+        let step = self.retention_bytes / SEGMENTS_MIN;
+        if within <= 2 * step {
+            return self.remove(segment).map(|()| segment.next());
+        }
+        self.withdraw(segment);
+        let pieces = segment::keep_tail(&*self.disk, segment.first, within - step / 2, step)?;
+        let next = pieces.last().map_or(segment.next(), |oldest| oldest.first);
+        pieces.into_iter().for_each(|piece| self.enter(piece));
+        Ok(next)
     }
 }
 

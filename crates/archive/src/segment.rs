@@ -6,7 +6,7 @@
 mod salvage;
 mod scrub;
 
-pub use salvage::salvage;
+pub use salvage::{keep_tail, salvage};
 
 use crate::index::{self, BUCKETS, Bucket};
 use crate::page::{self, Page, damaged, is_damage};

@@ -4,7 +4,8 @@
 //! before the file is cut, so a crash loses nothing. A torn tail needs no case of its own: it is a
 //! flaw with nothing intact after it.
 
-use super::{DAMAGED, INDEX, PAGES, Segment, check_version, header, name, place, remove};
+use super::{DAMAGED, INDEX, PAGES, Segment, check_version, header, name, place};
+use super::{remove, remove_drafts};
 use crate::{Open, page, page::Page};
 use kestrel_disk::Disk;
 use kestrel_types::BlockId;
@@ -52,6 +53,38 @@ pub fn salvage(
     }
     segments.reverse();
     Ok(segments)
+}
+
+/// Replaces a segment by small ones with about its newest `bytes_max`, and returns them newest
+/// first. The file is cut as each leaves its end, so this needs the space of only one. If even that
+/// is lacking, it keeps less.
+pub fn keep_tail(
+    disk: &dyn Disk,
+    first: BlockId,
+    bytes_max: u64,
+    piece_bytes: u64,
+) -> io::Result<Vec<Arc<Segment>>> {
+    let mut blocks = survey(&disk.read(&name(first, PAGES))?.unwrap_or_default(), first);
+    disk.remove(&name(first, INDEX))?;
+    let (mut pieces, mut kept) = (Vec::new(), 0);
+    while let Some(last) = blocks.last().filter(|last| last.id > first && kept < bytes_max) {
+        let size = piece_bytes.min(disk.free_bytes()? / 2).min(bytes_max - kept) as usize;
+        let joins = |[a, b]: &[Intact; 2]| {
+            a.id > first && a.id.next() == b.id && last.bytes.end - a.bytes.start <= size
+        };
+        let more = blocks.array_windows().rev().take_while(|pair| joins(pair)).count();
+        let run = blocks.split_off(blocks.len() - 1 - more);
+        let (piece, file) = match move_out(disk, &run) {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => break,
+            other => other?,
+        };
+        disk.open(&name(first, PAGES))?.set_size(run[0].bytes.start as u64)?;
+        piece.seal(disk, &file)?;
+        kept += piece.bytes();
+        pieces.push(piece);
+    }
+    remove(disk, first)?;
+    remove_drafts(disk).map(|()| pieces)
 }
 
 /// The intact blocks in a segment's bytes, in order.

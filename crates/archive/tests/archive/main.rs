@@ -3,6 +3,7 @@
 mod holes;
 mod sample;
 
+use kestrel_archive::Archive;
 use kestrel_disk::{Disk, SimDisk};
 use kestrel_types::*;
 use sample::*;
@@ -77,6 +78,29 @@ fn what_retention_dropped_is_too_old_and_never_said_not_to_have_run() {
     let id = all[0].head.answer.unwrap().id;
     let request = NotRun { account: AccountId(2), id, first: UpdateSeq(1), last: UpdateSeq(end) };
     assert_eq!(archive.reader().first_answer(request), Err(QueryError::TooOld));
+}
+
+#[test]
+fn a_smaller_retention_keeps_its_share_of_a_large_segment_even_on_a_nearly_full_disk() {
+    let blocks = blocks_of(1, 150, 500);
+    for changes in (0..60).map(Some).chain([None]) {
+        let disk = Arc::new(SimDisk::new(changes.unwrap_or(0)));
+        filled(&disk, u64::MAX, &blocks[..148]).sync().unwrap();
+        disk.set_capacity(Some(disk.used_bytes().unwrap() + 100_000));
+        disk.fail_after(changes);
+        _ = Archive::open(disk.clone(), 400_000).and_then(|mut it| {
+            blocks[148..].iter().try_for_each(|block| it.append(block))?;
+            it.set_retention(400_000)
+        });
+        disk.lose_power();
+        let mut archive = filled(&disk, 400_000, &blocks[148..]);
+        archive.set_retention(400_000).unwrap();
+        let (held, bytes) = (archive.reader().held(), archive.reader().bytes());
+        assert!(held.len() == 1 && (300_000..=400_000).contains(&bytes), "{changes:?}: {bytes}");
+        let all = of_account(&blocks, 1);
+        let after = all.len() * 3 / 4;
+        assert!(history(&archive, 1, after as u64, all.len() as u64).unwrap() == all[after..]);
+    }
 }
 
 #[test]
