@@ -246,6 +246,7 @@ impl Watch {
             }
             _ => {}
         }
+        host.checkpoint = status.checkpoint;
         let rebuilt = status.pulse.serves && status.waiting_for.is_none() && status.checkpoints > 1;
         // The status can be ahead of the disk.
         let is_stored = |(last, doubt): (BlockId, _)| {

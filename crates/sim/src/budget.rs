@@ -86,6 +86,17 @@ impl Host {
         self.intact.contains(&block)
     }
 
+    /// The first block that no fault has touched, and that this disk held for good but lacks now.
+    pub(crate) fn discarded(&self) -> Option<BlockId> {
+        if self.rotten.is_empty() || self.harm != Harm::None {
+            return None;
+        }
+        let mut accounted_for = intact(&self.disk);
+        accounted_for.extend(self.rotten.iter().map(|block| *block..block.next()));
+        let mut gaps = self.intact.iter().flat_map(|run| accounted_for.gaps(run));
+        gaps.next().map(|gap| gap.start).filter(|block| block.number < self.checkpoint.block())
+    }
+
     /// A founder that has yet to store that it joined is as good as a wiped voter, since nothing
     /// tells the two apart.
     fn is_unfounded(&self) -> bool {

@@ -14,7 +14,7 @@ use kestrel_consensus::Start;
 use kestrel_disk::{Disk, SimDisk};
 use kestrel_log::{Doubt, Finding, Log, Options, Witness};
 use kestrel_replica::{Config, Kind};
-use kestrel_types::{BlockId, Lane, NodeId, Rules};
+use kestrel_types::{BlockId, Boundary, Lane, NodeId, Rules};
 use rand::Rng;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -61,6 +61,8 @@ pub(crate) struct Host {
     pub rotten: BTreeSet<BlockId>,
     /// The blocks that this disk was seen to hold.
     pub intact: Blocks,
+    /// Its archive is durable up to here.
+    pub checkpoint: Boundary,
     /// Set while the disk is full, which a restart does not cure.
     pub capacity: Option<u64>,
     /// Whether a failure to store is the simulator's doing.
@@ -98,6 +100,7 @@ impl Host {
             harm: Harm::None,
             rotten: BTreeSet::new(),
             intact: Blocks::new(),
+            checkpoint: Boundary(0),
             capacity: None,
             disk_may_fail: false,
             doom: None,
@@ -170,6 +173,9 @@ impl Host {
         let mut clock = Clock::draw(env);
         clock.wall_error_ms = self.wild_error_ms.unwrap_or(clock.wall_error_ms);
         let stages = kestrel_replica::open(config, disk, log, clock.read(env.now))?;
+        if let Some(block) = self.discarded() {
+            env.violation(format!("replica {id} has thrown away {block:?}, which was intact"));
+        }
         self.process = Some(Process::new(id, clock, stages, env));
         env.plug(Place::Replica(id));
         env.count("starts");
@@ -248,7 +254,7 @@ impl Host {
 
     pub fn lose(&mut self, loss: Loss, env: &mut Env) {
         self.harm = self.harm.max(Harm::Passing);
-        self.intact.clear();
+        (self.intact, self.checkpoint) = Default::default();
         match (loss, &self.backup) {
             (Loss::OldFolder, _) => {
                 let site = env.pick(&Vec::from_iter(self.left_behind.keys().copied()));
