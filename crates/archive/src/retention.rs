@@ -40,15 +40,14 @@ impl Archive {
 
     /// Drops the segments beyond retention, and damaged bytes whose blocks are back or too old.
     pub(crate) fn trim(&mut self) -> io::Result<()> {
-        let (reader, segments) = (self.reader(), self.segments_where(|_| true));
-        let (mut start, mut bytes) = (reader.start(), reader.bytes());
-        for oldest in segments.iter().take(segments.len().saturating_sub(1)) {
-            if bytes <= self.retention_bytes {
-                break;
-            }
-            bytes -= oldest.bytes();
-            start =
-                start.max(self.drop_all_but(oldest, self.retention_bytes.saturating_sub(bytes))?);
+        let reader = self.reader();
+        let mut start = reader.start();
+        while reader.bytes() > self.retention_bytes
+            && let Some(oldest) = reader.first().and_then(|first| reader.holder(first))
+            && Some(oldest.first.next()) != reader.next()
+        {
+            let within = self.retention_bytes.saturating_sub(reader.bytes() - oldest.bytes());
+            start = start.max(self.drop_all_but(&oldest, within)?);
         }
         // Older blocks that were fetched again are looked after like the rest.
         let start = reader.held().get(&start).map_or(start, |run| run.start);
@@ -71,7 +70,7 @@ impl Archive {
             return self.remove(segment).map(|()| segment.next());
         }
         self.withdraw(segment);
-        let pieces = segment::keep_tail(&*self.disk, segment.first, within - step / 2, step)?;
+        let pieces = segment::keep_tail(&*self.disk, segment.first, within - step, step)?;
         let next = pieces.last().map_or(segment.next(), |oldest| oldest.first);
         pieces.into_iter().for_each(|piece| self.enter(piece));
         Ok(next)

@@ -78,13 +78,16 @@ pub fn keep_tail(
             Err(error) if error.kind() == io::ErrorKind::StorageFull => break,
             other => other?,
         };
-        disk.open(&name(first, PAGES))?.set_size(run[0].bytes.start as u64)?;
-        piece.seal(disk, &file)?;
+        let source = disk.open(&name(first, PAGES))?;
+        source.set_size(run[0].bytes.start as u64)?;
+        source.sync()?;
         kept += piece.bytes();
-        pieces.push(piece);
+        pieces.push((piece, file));
     }
     remove(disk, first)?;
-    remove_drafts(disk).map(|()| pieces)
+    remove_drafts(disk)?;
+    // Only now is there room for indexes.
+    pieces.into_iter().map(|(piece, file)| piece.seal(disk, &file).map(|()| piece)).collect()
 }
 
 /// The intact blocks in a segment's bytes, in order.

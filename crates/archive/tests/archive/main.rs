@@ -88,13 +88,15 @@ fn a_smaller_retention_keeps_its_share_of_a_large_segment_even_on_a_nearly_full_
         filled(&disk, u64::MAX, &blocks[..148]).sync().unwrap();
         disk.set_capacity(Some(disk.used_bytes().unwrap() + 100_000));
         disk.fail_after(changes);
-        _ = Archive::open(disk.clone(), 400_000).and_then(|mut it| {
-            blocks[148..].iter().try_for_each(|block| it.append(block))?;
-            it.set_retention(400_000)
-        });
+        let restart = || {
+            let mut archive = Archive::open(disk.clone(), u64::MAX)?;
+            archive.set_retention(400_000)?;
+            blocks[148..].iter().try_for_each(|block| archive.append(block))?;
+            archive.set_retention(400_000).map(|()| archive)
+        };
+        _ = restart();
         disk.lose_power();
-        let mut archive = filled(&disk, 400_000, &blocks[148..]);
-        archive.set_retention(400_000).unwrap();
+        let archive = restart().unwrap_or_else(|error| panic!("{changes:?}: {error}"));
         let (held, bytes) = (archive.reader().held(), archive.reader().bytes());
         assert!(held.len() == 1 && (300_000..=400_000).contains(&bytes), "{changes:?}: {bytes}");
         let all = of_account(&blocks, 1);
