@@ -76,7 +76,8 @@ function cells(state) {
   const behind = state.is_behind ? "slow" : "";
   const tone = { leader: "leader", diverged: "bad" }[state.role] ?? behind;
   // A hash that no other replica can confirm gets no tick.
-  const [hashTone, mark] = state.agrees === null ? ["", "?"] : state.agrees ? ["good", "✓"] : ["bad", "✗"];
+  const [hashTone, mark] =
+    state.agrees === null ? ["", "?"] : state.agrees ? ["good", "✓"] : ["bad", "✗"];
   const waiting = state.waiting_for ? html("small", "", `waiting for ${state.waiting_for}`) : "";
   const hash = state.hash && `${state.hash[1].slice(0, 12)} ${mark}`;
   return [
@@ -93,5 +94,8 @@ function cells(state) {
 
 /** @param {boolean} isMember */
 function unreachable(isMember) {
-  return [isMember ? html("span", "bad", "unreachable") : "not a member", ...Array(7).fill(UNKNOWN)];
+  return [
+    isMember ? html("span", "bad", "unreachable") : "not a member",
+    ...Array(7).fill(UNKNOWN),
+  ];
 }

@@ -2,6 +2,7 @@
 
 use crate::venue::*;
 use anyhow::Result;
+use kestrel_examples::probe;
 use kestrel_types::node_wire::{Control, Fault};
 use kestrel_types::*;
 use serde_json::Value;
@@ -109,4 +110,18 @@ async fn stale_marks_show_and_so_does_a_venue_that_has_a_leader_but_executes_not
     let stopped =
         |it: &Shown| it.has("no_blocks") == [true; 3] && it.has("no_leader") == [false; 3];
     venue.until_shown(stopped).await.map(drop)
+}
+
+#[tokio::test]
+async fn calls_that_wait_show_although_some_settle_in_every_block() -> Result<()> {
+    let venue = Venue::start(&[]).await?;
+    let key = venue.open_account().await?;
+    let client = venue.client(Some(&key), None).await?;
+    let program = client.call(probe::deploy(&[])).await?.program.unwrap();
+    // A constructor cannot be planned, so each burns all its late gas inside the window.
+    let call = kestrel_examples::copy_of(program, probe::deploy(&[probe::spin(u32::MAX)]));
+    client.request(vec![Op::Call(call.into()); 200]).await?;
+    let shown = venue.until_trouble("calls_stuck").await?;
+    assert!(shown.metric("kestrel_call_wait_seconds") > Some(5.0));
+    Ok(())
 }
