@@ -64,6 +64,19 @@ tests:
           - exp_labels: { severity: warn }
             exp_annotations: { summary: "Calls wait for more than five seconds" }
 
+  # An upgrade may be tried for a while before its rules are activated.
+  - interval: 5m
+    input_series:
+      - { series: 'up{job="kestrel"}', values: 1x300 }
+      - { series: 'kestrel_trouble{name="rules_waiting"}', values: 1x300 }
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 23h
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25h
+        exp_samples: [{ labels: '{alertname="KestrelRulesWaiting"}', value: 1 }]
+
   # Nothing is scraped at all.
   - promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

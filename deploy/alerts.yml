@@ -12,7 +12,7 @@ groups:
 
       # Every trouble that has no rule of its own, so that a newer build's alarms fire too.
       - alert: KestrelAlarm
-        expr: max by (name, replica) (kestrel_trouble{name!~"no_leader|no_blocks|stale_marks|calls_stuck|bad_debt|overloaded|hash_differs|replica_down|replica_behind"}) == 1
+        expr: max by (name, replica) (kestrel_trouble{name!~"no_leader|no_blocks|stale_marks|calls_stuck|bad_debt|overloaded|hash_differs|replica_down|replica_behind|rules_waiting"}) == 1
         for: 10s
         labels: { severity: page }
         annotations: { summary: "Alarm {{ $labels.name }}{{ with $labels.replica }} on replica {{ . }}{{ end }}; see kestrel status" }
@@ -68,6 +68,12 @@ groups:
         for: 30s
         labels: { severity: warn }
         annotations: { summary: "Replica {{ $labels.replica }} is cut off, or too far behind to take over" }
+
+      - alert: KestrelRulesWaiting
+        expr: max(kestrel_trouble{name="rules_waiting"}) == 1
+        for: 1d
+        labels: { severity: warn }
+        annotations: { summary: "An upgrade's rules have not been activated" }
 
       - alert: KestrelLeaderFlapping
         expr: max(delta(kestrel_replica_term[10m])) > 3

@@ -29,7 +29,8 @@ pub struct Trouble {
 
 impl Trouble {
     pub(crate) fn new(name: &str, replicas: Vec<NodeId>, detail: impl Into<String>) -> Self {
-        const GRAVE: [&str; 3] = ["hash_differs", "time_ahead", "overloaded"];
+        const GRAVE: [&str; 5] =
+            ["hash_differs", "diverged", "no_agreement", "time_ahead", "overloaded"];
         let grave = GRAVE.contains(&name) || OF_THE_VENUE.iter().any(|(of, _)| *of == name);
         Self { name: name.into(), replicas, detail: detail.into(), grave }
     }
@@ -54,7 +55,7 @@ pub fn troubles(status: &ClusterStatus) -> Vec<Trouble> {
     let mut note = |id, name, detail| shared.entry((name, detail)).or_default().push(id);
     let all = reachable(status);
     for id in members(status).into_iter().filter(|id| all.iter().all(|it| it.id != *id)) {
-        note(id, "replica_down", "this gateway does not hear from it".into());
+        note(id, "replica_down", "out of this gateway's reach".into());
     }
     for replica in &all {
         if agreement::verdict(replica, &all) == Some(false) {
@@ -66,7 +67,7 @@ pub fn troubles(status: &ClusterStatus) -> Vec<Trouble> {
         replica.alarms.iter().for_each(|it| note(replica.id, &it.name, it.detail.clone()));
     }
     let shared = shared.into_iter().map(|((name, detail), ids)| Trouble::new(name, ids, detail));
-    let mut troubles: Vec<_> = of_the_venue.chain(shared).collect();
+    let mut troubles: Vec<_> = of_the_venue.chain(shared).chain(rules_waiting(status)).collect();
     troubles.sort_by_key(|trouble| !trouble.grave);
     troubles
 }
@@ -111,6 +112,15 @@ pub(crate) fn shortfall(replica: &ReplicaStatus, status: &ClusterStatus) -> Opti
         None => (replica.pulse.lag_ms > LAG_MAX_MS || replica.role == ReplicaRole::Rejoining)
             .then(|| format!("it is {lag} behind")),
     }
+}
+
+fn rules_waiting(status: &ClusterStatus) -> Option<Trouble> {
+    let newest = |it: &Option<&ReplicaStatus>| it.map(|it| it.newest_rules);
+    let (all, foremost) = (listed(status), foremost(status)?);
+    let rules = foremost.voters.iter().map(|id| newest(&all[id])).min()??;
+    let detail =
+        format!("every voter has rules {rules}, which wait for `kestrel cluster activate`");
+    (rules > foremost.pulse.rules).then(|| Trouble::new("rules_waiting", vec![], detail))
 }
 
 fn no_leader(status: &ClusterStatus) -> Option<String> {
@@ -176,6 +186,13 @@ mod tests {
         assert_eq!(found(|_, all| all[0].vitals.has_bad_debt = true), ["bad_debt"]);
         assert_eq!(found(|_, all| all[1].pulse.lag_ms = 2_001), ["replica_behind 2"]);
         assert_eq!(found(|_, all| all[1].waiting_for = Some("x".into())), ["replica_behind 2"]);
+    }
+
+    #[test]
+    fn newer_rules_wait_only_once_every_voter_has_them() {
+        let upgrade = |it: &mut ReplicaStatus| it.newest_rules.0 += 1;
+        assert_eq!(found(|_, all| all[..2].iter_mut().for_each(upgrade)), [""; 0]);
+        assert_eq!(found(|_, all| all.iter_mut().for_each(upgrade)), ["rules_waiting"]);
     }
 
     #[test]

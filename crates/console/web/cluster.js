@@ -68,7 +68,7 @@ function troubleItem(trouble) {
   const { replicas, detail, grave } = trouble;
   const whose = `, replica${replicas.length > 1 ? "s" : ""} ${replicas.join(" ")}`;
   const heading = title(trouble) + (replicas.length > 0 ? whose : "");
-  return html("li", "", html("strong", grave ? "bad" : "slow", heading), ` ${detail}`);
+  return html("li", "", html("strong", grave ? "bad" : "slow", heading), `: ${detail}`);
 }
 
 /** @param {ReplicaState} state */

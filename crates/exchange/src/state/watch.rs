@@ -134,9 +134,14 @@ impl Exchange {
     /// work of the next close.
     pub(crate) fn count_pending(&mut self) {
         self.ring_alarms();
+        let mut expected = 0;
         for word in 0..self.watch.doubted.len() {
             while let bits @ 1.. = self.watch.doubted[word] {
-                self.acquit_if_healthy(AccountId(word as u32 * 64 + bits.trailing_zeros()));
+                let account = word as u32 * 64 + bits.trailing_zeros();
+                if account >= expected {
+                    expected = self.expect_suspects(account..self.account_count());
+                }
+                self.acquit_if_healthy(AccountId(account));
             }
         }
         self.watch.pending = self.watch.failing.iter().map(|word| word.count_ones()).sum();

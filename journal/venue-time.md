@@ -1,0 +1,61 @@
+# The venue's time
+
+## The problem
+
+A block's time was the leader's wall clock, or the last block's if that was later. We ran `ae043ac` with one
+replica 8 h fast under libfaketime, and let it lead for a second. Afterwards a right leader rejected every
+price, and every order with an expiry, as expired. The status showed five level replicas.
+
+## Choosing the time
+
+Only the last option was built. The others were reasoned through.
+
+| Option | Why not |
+|---|---|
+| Followers refuse a close that is far from their clocks, as in CometBFT | It puts clocks into Raft's append path, and a wrong leader then costs an election. |
+| A replica with an odd clock exits, as in CockroachDB | With three up and one wrong, the venue stops. |
+| Clamp the leader's clock into an interval that a majority shares, as in TigerBeetle | With three up and one wrong, no three of five agree, so orders are refused. |
+| The median of the clocks that answer | Two wrong clocks of five become the median once two right replicas are down, or just slower to start. |
+| The median, but going on from the last time while missing voters leave a choice | Built. |
+
+With *k* of five heard, the true median can be any of the middle `6 − k` readings. Our first plan was to
+coast on the monotonic clock and only clamp to those. But a host whose clock drifts has a drifting monotonic
+clock too, and as leader of three it would have carried the venue along inside that range. So the time always
+*is* some voter's reading: the median while that is near, and otherwise the nearest allowed one. In the unit
+test a replica that runs 10% fast stays within 10 ms of the other two for a minute.
+
+A cold start has no last time. Two fast clocks and a right one look exactly like two right ones and a slow
+one, so the only cure is to hear the rest. We wait 500 ms, and only if the first three disagree. A failover
+never waits: every replica trades readings all the time, and the test of all jumps and failures of up to two
+finds no step without the right time. We did not time failovers with wrong clocks on real processes.
+
+One-way timestamps in peers' notes would have needed no new message. But a process that wakes from a pause
+reads old notes as slow clocks, which could now step the venue back. A round trip bounds that error.
+
+While reading the sequencer we saw that requests run at the *last* close's time. A leader that waits for the
+time could therefore run expired requests before its next close, so an overdue close now goes first.
+
+## Coming back
+
+| Option | Why not |
+|---|---|
+| Stand still, as before | Eight hours without expiries, switches or funding, and with marks that never age. |
+| Keep running, with a permanent offset | Every client's expiry would be hours in the past for ever. |
+| Step back on an operator's command | The operator would only confirm what a majority of clocks says, with the venue locked meanwhile. |
+| Step back by itself | Built. It changes what a close gives, so it needs rules 2. |
+
+Each stored time needed its own answer; `docs/time.md` has the table. Two were not obvious.
+
+- **Programs.** The example lender charges interest since its last stored time. With the time simply set back it
+  would charge the same 8 h again, and deployed programs cannot be mended. So programs' time waits at the
+  furthest point. The price is that a venue that was years ahead gives programs no passing time for years.
+- **Funding** cannot wait like that, since marks and books drift apart without it. The jump paid once, so one
+  payment is skipped. That can pay one too few, and never one too many.
+
+The exchange caches the oldest mark's time, on the argument that marks only get newer. A replica that takes a
+step back as recorded changes would have kept that cache and diverged, so applying records now refreshes it.
+
+The folders from the run above opened on the new build with `time_ahead` raised. Within 3 s of activating
+rules 2 the venue had stepped back, with the fast replica still fast and the gateway three days slow. The
+command line then set prices, ordered with an expiry and withdrew under a clock 8 h slow, and armed a switch of
+30 s under one 8 h fast that was due in 30 s.
