@@ -2,12 +2,11 @@
 //!
 //! Replicas that all restart on one changed build agree with each other, so comparing hashes cannot
 //! catch it. Only the past can, and it is asked in two ways. [`fingerprints`] tries most rules,
-//! whatever the log holds. [`rehearsal`] tries exactly what a start would execute again.
+//! whatever the log holds. [`rehearse`] tries exactly what a start would execute again.
 
 mod fingerprints;
-mod rehearsal;
 
-use crate::{Error, Result, checkpointer::position_at, monitor::DIVERGED_FILE, orderer};
+use crate::{Error, Result, checkpointer::position_at, offline::rehearse, orderer};
 use fingerprints::Fingerprints;
 use kestrel_checkpoint::Manifest;
 use kestrel_disk::Disk;
@@ -32,15 +31,12 @@ pub fn admit_build(disk: Arc<dyn Disk>, build: &str, threads: usize) -> Result<(
     }
     let own = Fingerprints::of_this_build(build);
     stored.check(&own, rules_reached(disk.clone())?)?;
-    // What a replica produced before it was found to be wrong proves nothing.
-    if disk.read(DIVERGED_FILE)?.is_none() {
-        match rehearsal::rehearse(&disk, threads) {
-            // The start finds the same damage, and takes its peers' state instead of replaying.
-            Err(error @ Error::Checkpoint(kestrel_checkpoint::Error::Damaged(_))) => {
-                tracing::warn!(%error, "cannot try this build on the log");
-            }
-            other => other?,
+    match rehearse(&disk, threads) {
+        // The start finds the same damage, and takes its peers' state instead of replaying.
+        Err(error @ Error::Checkpoint(kestrel_checkpoint::Error::Damaged(_))) => {
+            tracing::warn!(%error, "cannot try this build on the log");
         }
+        other => other?,
     }
     Ok(own.write(&*disk)?)
 }

@@ -38,6 +38,7 @@ fn a_build_that_would_give_a_saved_boundary_another_hash_is_turned_away() {
     let mut store = Store::open(disk.clone(), Tuning::default()).unwrap();
     store.add_run(Stamp { hash: StateHash(1), ..next }, &Records::default()).unwrap();
     assert!(refusal(&disk).contains("would rewrite history: it gives boundary 3 another hash"));
+    assert!(matches!(verify(disk, 1, |_, _| {}), Err(Error::ChangedRules(_))));
 }
 
 #[test]

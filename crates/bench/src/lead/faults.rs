@@ -133,9 +133,10 @@ impl Run {
 
     async fn operate(&self, action: Action) -> Result<FaultReport> {
         let _turn = self.operator.lock().await;
+        ensure!(Instant::now() < self.end, "the load ended before its turn");
         let at_s = self.zero.elapsed().as_secs_f64();
-        self.with.operate(action).await?;
-        ensure!(Instant::now() < self.end, "it outlasted the load");
+        let done = timeout_at(self.end, self.with.operate(action)).await;
+        done.ok().context("it outlasted the load")??;
         let replicas = self.with.config.replicas.iter().map(|replica| replica.id).collect();
         Ok(FaultReport { at_s, action, replicas })
     }

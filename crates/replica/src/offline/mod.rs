@@ -3,10 +3,12 @@
 mod archive;
 mod copy;
 mod overlay;
+mod replay;
 mod tail;
 mod verify;
 
 pub use copy::{Copied, Copying, begin_history};
+pub(crate) use replay::rehearse;
 pub use verify::{Verified, verify};
 
 /// A running replica's files can look damaged while they change, but not this often in a row.

@@ -1,10 +1,10 @@
 //! Replays a stopped replica's data folder, or a backup, and changes nothing in it.
 
-use super::{archive, tail::*};
+use super::{archive, replay::*, tail::*};
 use crate::{Result, checkpointer::*};
 use kestrel_checkpoint::Snapshot;
 use kestrel_disk::Disk;
-use kestrel_log::{Body, Position};
+use kestrel_log::Position;
 use kestrel_types::{Boundary, HistoryId, Lineage, StateHash};
 use std::sync::Arc;
 
@@ -41,19 +41,14 @@ pub fn verify(
     if stamp.boundary.0 > 0 {
         sealed(stamp.boundary, stamp.hash);
     }
-    let (mut end, mut last) = (position_at(stamp)?, (stamp.boundary, stamp.hash));
-    let tail = Tail::after(&end, disk.clone())?;
-    for entries in tail.batches() {
-        for entry in entries? {
-            end.advance(&entry);
-            let Body::Venue(entry) = &entry.body else { continue };
-            if let Some(boundary) = machine.try_apply(entry)?.map(|job| job.run()) {
-                last = (boundary.boundary, boundary.hash);
-                sealed(boundary.boundary, boundary.hash);
-            }
-            while machine.take_output().is_some() {}
-        }
-    }
+    let (start, mut last) = (position_at(stamp)?, (stamp.boundary, stamp.hash));
+    let tail = Tail::after(&start, disk.clone())?;
+    let saved = Saved::hashes(&*disk, stamp)?.unwrap_or_default();
+    replay(&mut machine, (start, &tail), saved, |boundary, hash| {
+        last = (boundary, hash);
+        sealed(boundary, hash);
+    })?;
+    let end = tail.end();
     let archive = archive::read(&disk, stamp.boundary, |_| Ok(()))?;
     let log_lacks = tail.lacks.clone().or(check_reach(&disk, archive.end, &end)?);
     Ok(Verified {
