@@ -2,12 +2,22 @@
 
 use crate::{user::*, venue::*};
 use kestrel_check::Record;
+use kestrel_client::Client;
+use kestrel_hyperliquid::Wallet;
 use kestrel_local::Options;
-use kestrel_net::NodeName;
+use kestrel_net::{KeyFile, NodeName};
 use kestrel_types::node_wire::{Control, Fault};
 use kestrel_types::*;
+use serde_json::{Value, json};
 
 const HOURS_8: i64 = 8 * 3_600_000;
+
+/// A venue with one trader, all of whose replicas have the same wrong clock.
+async fn ahead_by(ms: i64) -> Venue {
+    let mut options = Options::new(env!("CARGO_BIN_EXE_kestrel")).allowing_faults();
+    options.replica_args.extend(["--clock-error-ms".into(), ms.to_string()]);
+    Venue::open_with(&[RICH], options).await
+}
 
 impl Venue {
     async fn set_clock(&self, id: NodeId, ahead_ms: i64) {
@@ -84,9 +94,7 @@ async fn a_cold_start_of_three_ignores_the_one_whose_clock_is_wrong() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_venue_that_every_clock_took_ahead_steps_back_and_trades_again() {
-    let mut options = Options::new(env!("CARGO_BIN_EXE_kestrel")).allowing_faults();
-    options.replica_args.extend(["--clock-error-ms".into(), HOURS_8.to_string()]);
-    let mut venue = Venue::open_with(&[RICH], options).await;
+    let mut venue = ahead_by(HOURS_8).await;
     venue.history.add(Record::WrongClocks);
     let (trader, stuck) = (venue.traders[0].clone(), venue.operator.query(Query::Venue).await.0);
     assert!(stuck.time > now() + Millis(3_600_000));
@@ -106,4 +114,24 @@ async fn a_venue_that_every_clock_took_ahead_steps_back_and_trades_again() {
     venue.oracle.run(vec![Op::SetPrices(vec![(MARKET, Ticks(MARK))])]).await;
     trader.run(vec![place(2, Side::Buy, MARK, 1), Op::Withdraw(Atoms(1).into())]).await;
     venue.audit().await;
+}
+
+/// All replicas are three days ahead, so to them every other process is three days slow.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_clocks_of_a_gateway_and_an_oracle_decide_nothing() {
+    let venue = ahead_by(9 * HOURS_8).await;
+    let key = KeyFile::load(&venue.cluster.config().oracle_key()).unwrap();
+    let oracle = Client::connect(venue.cluster.config(), Some(&key)).await.unwrap();
+    let time = oracle.run(Op::SetPrices(vec![(MARKET, Ticks(MARK))])).await.unwrap().head.time;
+
+    let wallet = Wallet::generate();
+    let grant = KeyGrant { key: PublicKey::Address(wallet.address().0), role: Role::Trader };
+    venue.traders[0].run(vec![Op::AddKey(grant.into())]).await;
+    let url = format!("http://{}/exchange", venue.cluster.config().gateways[0].http);
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    for (nonce, status) in [(time, "ok"), (now(), "err")] {
+        let body = wallet.sign(json!({"type": "noop"}), nonce.0);
+        let reply: Value = http.post(&url).json(&body).send().await.unwrap().json().await.unwrap();
+        assert_eq!(reply["status"], status, "{reply}");
+    }
 }
