@@ -50,9 +50,8 @@ async fn read(
         if let FromReplica::History(lineage) = &message {
             crate::history::admit(lineage.history())?;
         }
-        match message {
-            FromReplica::Removed(removed) => shared.removals.hear(node, removed, linker),
-            message => _ = shared.to_uplink.send(UplinkInput::Replica(node, message)),
+        if let Some(message) = shared.members.screen(node, message, linker) {
+            _ = shared.to_uplink.send(UplinkInput::Replica(node, message));
         }
     }
 }

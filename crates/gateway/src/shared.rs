@@ -1,6 +1,6 @@
 //! What a gateway's threads have in common.
 
-use crate::{receipts::RecentReceipts, removals::Removals, uplink_task::UplinkInput};
+use crate::{members::Reports, receipts::RecentReceipts, uplink_task::UplinkInput};
 use kestrel_gateway_core::{Settings, Shard, Stats};
 use kestrel_net::ClusterConfig;
 use kestrel_types::{BlockHead, client_wire::ClusterStatus};
@@ -21,7 +21,7 @@ pub(crate) struct Shared {
     pub status: Mutex<ClusterStatus>,
     pub blocks: broadcast::Sender<BlockHead>,
     pub receipts: Mutex<RecentReceipts>,
-    pub removals: Removals,
+    pub members: Reports,
     /// Since the start, and since the last log line.
     pub stats: Mutex<(Stats, Stats)>,
     started: Instant,
@@ -34,9 +34,9 @@ impl Shared {
         settings: Settings,
         to_uplink: mpsc::UnboundedSender<UplinkInput>,
     ) -> Self {
-        let (status, receipts, removals, stats) = Default::default();
+        let (status, receipts, members, stats) = Default::default();
         let (blocks, started) = (broadcast::Sender::new(BLOCKS_KEPT), Instant::now());
-        Self { id, config, settings, to_uplink, status, blocks, receipts, removals, stats, started }
+        Self { id, config, settings, to_uplink, status, blocks, receipts, members, stats, started }
     }
 
     pub fn now(&self) -> Duration {

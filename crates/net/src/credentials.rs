@@ -52,11 +52,6 @@ impl Credentials {
         &self.trust.config
     }
 
-    /// What the log says about replicas.
-    pub fn roll(&self) -> &Roll {
-        &self.roll
-    }
-
     /// Fails if a replica is out of the cluster, whatever certificate it holds.
     pub fn check_replica(&self, id: NodeId) -> Result<()> {
         ensure!(!self.roll.removed.contains(&id), "replica {id} was removed from the cluster");

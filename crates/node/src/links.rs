@@ -1,9 +1,13 @@
 //! Links from gateways and tools. One that falls too far behind is closed, never waited for.
 
 use crate::outbox::{Drain, Outbox, outbox};
+use kestrel_log::Membership;
 use kestrel_replica::LinkId;
-use kestrel_types::{LinkVersion, node_wire::FromReplica};
-use parking_lot::RwLock;
+use kestrel_types::{
+    LinkVersion,
+    node_wire::{FromReplica, Members},
+};
+use parking_lot::{Mutex, RwLock};
 use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -46,11 +50,14 @@ pub(crate) struct Links {
     compression: Compression,
     links: RwLock<HashMap<LinkId, Link>>,
     opened: AtomicU64,
+    /// Locked before `links`, so that each link hears of changes in their order.
+    members: Mutex<Option<FromReplica>>,
 }
 
 impl Links {
     pub fn new(compression: Compression) -> Self {
-        Self { compression, links: RwLock::default(), opened: AtomicU64::default() }
+        let (links, opened, members) = Default::default();
+        Self { compression, links, opened, members }
     }
 
     /// Adds a link, if there is room. Its task must end it when notified.
@@ -58,11 +65,22 @@ impl Links {
         let compressed = self.compression.applies_to(from);
         let (id, closed) = (LinkId(self.opened.fetch_add(1, Relaxed)), Arc::<Notify>::default());
         let (outbox, drain) = outbox(QUEUE_BYTES_MAX, version);
+        let members = self.members.lock();
+        if let Some(members) = &*members {
+            outbox.send(members);
+        }
         let mut links = self.links.write();
         (links.len() < LINKS_MAX).then(|| {
             links.insert(id, Link { outbox, compressed, closed: closed.clone() });
             (id, drain, closed)
         })
+    }
+
+    /// Tells every link, and each later one.
+    pub fn set_members(&self, members: &Membership) {
+        let Membership { voters, observers, removed, .. } = members.clone();
+        let members = FromReplica::Members(Members { voters, observers, removed });
+        self.send_to_all(self.members.lock().insert(members));
     }
 
     pub fn close(&self, id: LinkId) {

@@ -86,7 +86,6 @@ async fn serve_link(
     let (link, mut drain, closed) =
         wiring.links.open(from, writer.version).ok_or(io::ErrorKind::QuotaExceeded)?;
     let name = rights.caller;
-    wiring.peers.removals().inspect(|removals| wiring.links.send(link, removals));
     let hear = async {
         loop {
             let message = match rights.judge(reader.receive().await?, Instant::now()) {

@@ -8,7 +8,7 @@ use crate::outbox::{Drain, Outbox, outbox};
 use kestrel_log::Membership;
 use kestrel_net::{Address, LinkReader, LinkWriter, Linker, NodeName, Roll, complain};
 use kestrel_replica::PeerMessage;
-use kestrel_types::{LinkVersions, NodeId, node_wire::FromReplica};
+use kestrel_types::{LinkVersions, NodeId};
 use parking_lot::{Mutex, RwLock};
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
@@ -81,12 +81,6 @@ impl Peers {
     pub fn set_members(&self, members: &Membership) {
         let founders = members.members().filter(|id| !members.addresses.contains_key(id)).collect();
         self.linker.set_roll(Roll { removed: members.removed.clone(), founders });
-    }
-
-    /// What gateways need to know of that, if anything.
-    pub fn removals(&self) -> Option<FromReplica> {
-        let removed = self.linker.credentials().roll().removed.clone();
-        (!removed.is_empty()).then_some(FromReplica::Removed(removed))
     }
 
     /// Makes a change, and then dials exactly the replicas that have an address and rights.

@@ -85,7 +85,7 @@ impl World for &Wiring {
 
     fn set_members(&mut self, members: &kestrel_log::Membership) {
         self.peers.set_members(members);
-        self.peers.removals().inspect(|removals| self.links.send_to_all(removals));
+        self.links.set_members(members);
     }
 
     fn alarms(&self) -> Vec<kestrel_types::node_wire::Alarm> {

@@ -166,7 +166,7 @@ impl Auditor {
             }
             FromReplica::Controlled { result: Err(_), .. } => {}
             FromReplica::Vouches(_) => unreachable!("it asks for none"),
-            FromReplica::Compressed(_) | FromReplica::Removed(_) | FromReplica::History(_) => {
+            FromReplica::Compressed(_) | FromReplica::Members(_) | FromReplica::History(_) => {
                 unreachable!("only nodes do")
             }
         }

@@ -4,6 +4,7 @@ use crate::{
     codec::Packed, digest::BlockDigest, feed::*, query::*, request::Request, rules::Rules, units::*,
 };
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// What a gateway or tool sends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,10 +48,21 @@ pub enum FromReplica {
     Compressed(bytes::Bytes),
     /// What blocks that it executed put out.
     Vouches(Vouches),
-    /// The replicas that the log has removed, if any. Sent when a link opens, and on each change.
-    Removed(std::collections::BTreeSet<NodeId>),
+    /// Who the members are, once it knows. Sent when a link opens, and on each change.
+    Members(Members),
     /// A link's first message, unless the replica has yet to join a history.
     History(crate::Lineage),
+}
+
+/// The committed members, as one replica knows them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Members {
+    /// Those who vote.
+    pub voters: BTreeSet<NodeId>,
+    /// Those who only follow.
+    pub observers: BTreeSet<NodeId>,
+    /// Those who are out for good.
+    pub removed: BTreeSet<NodeId>,
 }
 
 /// A replica's word for blocks that it has executed itself.

@@ -153,7 +153,7 @@ impl Uplink {
             FromReplica::History(lineage) => {
                 self.effects.push_back(UplinkEffect::Broadcast(ToShard::History(lineage)));
             }
-            FromReplica::Compressed(_) | FromReplica::Removed(_) => self.link_down(now, node),
+            FromReplica::Compressed(_) | FromReplica::Members(_) => self.link_down(now, node),
         }
     }
 

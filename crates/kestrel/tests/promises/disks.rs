@@ -29,7 +29,7 @@ fn rot(folder: &Path) {
     }
 }
 
-fn text(path: &Path) -> &str {
+pub fn text(path: &Path) -> &str {
     path.to_str().unwrap()
 }
 

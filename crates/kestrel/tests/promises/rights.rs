@@ -1,6 +1,6 @@
 //! Removed nodes and replaced certificates lose their rights, and each node has only its own.
 
-use crate::disks::copy_folder;
+use crate::disks::{copy_folder, text};
 use crate::traffic::*;
 use crate::user::*;
 use crate::venue::*;
@@ -28,10 +28,10 @@ impl Copy {
     }
 
     /// Starts a node that goes by this copy.
-    fn start(&self, kind: &str, id: u64, data: Option<&Path>) -> Child {
+    fn start(&self, kind: &str, id: u64, flags: &[&str]) -> Child {
         let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
         command.args([kind, "--id", &id.to_string(), "--cluster"]).arg(self.0.path());
-        command.args(data.into_iter().flat_map(|data| [Path::new("--data"), data]));
+        command.args(flags);
         let log = fs::File::create(self.1.path().join(format!("{kind}.log"))).unwrap();
         command.stderr(log).kill_on_drop(true).spawn().unwrap()
     }
@@ -90,7 +90,7 @@ async fn a_gateway_taken_out_of_the_file_runs_nothing_and_clients_leave_it() {
     let mut venue = Venue::open(&[RICH; 2]).await;
     let (old, replicas) = (Copy::of(&venue), venue.replicas().await);
     venue.cluster.kill(NodeName::Gateway(2));
-    let gateway = old.start("gateway", 2, None);
+    let gateway = old.start("gateway", 2, &[]);
     let unaware = until("gateway 2", async || operator_at(&old.0, 2).await.ok()).await;
     let link = old.link(NodeName::Gateway(2), replicas[0]).await.unwrap();
     let traffic = Traffic::start(&venue);
@@ -319,7 +319,7 @@ async fn a_replica_that_was_away_follows_a_leader_that_its_file_never_listed() {
     venue.command("cluster hand-over 6").await.unwrap();
     venue.checkpoints_pass(new, 3).await;
 
-    let _running = old.start("replica", away.0, Some(&venue.cluster.data_dir(away)));
+    let _running = old.start("replica", away.0, &["--data", text(&venue.cluster.data_dir(away))]);
     let follows = |it: &ReplicaStatus| it.role == ReplicaRole::Follower && it.voters.contains(&new);
     venue.status_when(away, "it to follow", follows).await;
 }
@@ -329,11 +329,48 @@ async fn a_node_that_missed_a_new_file_is_named_until_it_has_it() {
     let mut venue = Venue::open(&[]).await;
     let (old, leader) = (Copy::of(&venue), venue.replicas().await[0]);
     venue.cluster.kill(NodeName::Gateway(2));
-    let _gateway = old.start("gateway", 2, None);
+    let _gateway = old.start("gateway", 2, &[]);
     venue.in_folder("certs renew").await;
     let alarm = |it: &ReplicaStatus| it.alarms.iter().find(|it| it.name == "files_differ").cloned();
     let names_it = |it: &_| alarm(it).is_some_and(|it| it.detail.contains("that of gateway-2;"));
     venue.status_when(leader, "the alarm", names_it).await;
     fs::copy(venue.cluster.config().path(), old.0.path()).unwrap();
     venue.status_when(leader, "no alarm", |it| alarm(it).is_none()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_makes_itself_the_only_voter_is_believed_by_nobody() {
+    let mut venue = forgetful_venue(1).await;
+    let (mut own, rogue) = (Copy::of(&venue), NodeId(6));
+    venue.cluster.wipe(rogue).unwrap();
+    own.0.replicas.retain(|it| it.id == rogue);
+    own.0.replicas[0].voter = true;
+    own.0.save().unwrap();
+    let (leader, traffic) = (venue.replicas().await[0], Traffic::start(&venue));
+    let term = venue.status_when(leader, "a status", |_| true).await.pulse.term;
+
+    // Each start takes it a term further, until it is ahead of the true leader.
+    let data = venue.cluster.data_dir(rogue);
+    let mut process = loop {
+        let mut process = own.start("replica", rogue.0, &["--create", "--data", text(&data)]);
+        if venue.status_when(rogue, "it to lead", |it| it.pulse.leads).await.pulse.term > term {
+            break process;
+        }
+        process.kill().await.unwrap();
+    };
+    venue.cluster.restart(NodeName::Gateway(1)).unwrap();
+    for gateway in [1, 2] {
+        let client =
+            until("a gateway", async || operator_at(venue.cluster.config(), gateway).await.ok())
+                .await;
+        let linked = async || {
+            let status = client.status().await.unwrap();
+            status.replicas.iter().all(|(_, it)| it.is_some()).then_some(status.leader?)
+        };
+        assert_ne!(until("links to all six", linked).await, rogue);
+    }
+    venue.traders[0].run(vec![place(1, Side::Sell, MARK + 1, 1)]).await;
+    traffic.stop().await;
+    process.kill().await.unwrap();
+    venue.audit().await;
 }
