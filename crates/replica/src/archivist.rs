@@ -95,6 +95,8 @@ impl Archivist {
             tracing::error!(block = %id.number, "replacing archived blocks that replay differently");
             self.archive.truncate(id)?;
         }
+        // Comparing may have found the stored copy damaged, and this one must not be ignored for it.
+        self.archive.isolate_damage()?;
         if id >= reader.start() {
             self.archive.append(block)?;
         }

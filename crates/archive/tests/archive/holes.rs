@@ -188,6 +188,21 @@ fn a_read_passes_a_hole_only_if_its_stream_has_nothing_there() {
 }
 
 #[test]
+fn segments_copied_in_from_a_backup_fill_holes_whatever_they_overlap() {
+    let blocks = blocks_of(8, 40, 20);
+    for (own_bytes, backup_bytes) in [(700, 1_500), (1_500, 700), (900, u64::MAX)] {
+        let disk = disk_with(0, &[&blocks[..7], &blocks[12..]].concat(), own_bytes);
+        let backup = disk_with(0, &blocks[..30], backup_bytes);
+        for name in segments(&backup, ".pages") {
+            disk.replace(&name, &backup.read(&name).unwrap().unwrap()).unwrap();
+        }
+        let archive = open(&disk);
+        assert_eq!(lacking(&archive, &blocks[..30]), 0);
+        assert_whole(&filled(&disk, u64::MAX, &blocks[30..]), &blocks);
+    }
+}
+
+#[test]
 fn blocks_that_replay_differently_can_be_cut_off_and_replaced() {
     let (right, wrong) = (blocks_of(6, 20, 20), blocks_of(7, 20, 20));
     let disk = disk_with(0, &[&right[..9], &wrong[9..]].concat(), 1_000);

@@ -16,6 +16,11 @@ impl Venue {
         fs::write(path, bytes).unwrap();
     }
 
+    fn spoil_first_block(&self, id: NodeId) {
+        let file = fs::File::options().write(true).open(self.cluster.data_dir(id).join(SEGMENT));
+        file.unwrap().write_all_at(&[0xff; 4], 24).unwrap();
+    }
+
     /// Trades, and then lets the checkpoints pass all of it.
     async fn make_history(&mut self, watched: NodeId) {
         let traffic = Traffic::start(self);
@@ -118,11 +123,7 @@ async fn a_wiped_replica_has_no_vote_while_an_absent_one_may_hold_what_it_lacks(
     venue.make_history(absent).await;
     venue.kill_all(&[first, second, third, absent]);
     venue.cluster.wipe(wiped).unwrap();
-    // Archives are alike, so all three lose the same block.
-    for id in [first, second, third] {
-        let file = fs::File::options().write(true).open(venue.cluster.data_dir(id).join(SEGMENT));
-        file.unwrap().write_all_at(&[0; 8], 100).unwrap();
-    }
+    [first, second, third].into_iter().for_each(|id| venue.spoil_first_block(id));
     venue.start_all(&[first, second, third, wiped]);
     venue.traders[0].run(vec![place(1, Side::Sell, MARK + 1, 1)]).await;
     let head = venue.operator.query(Query::Venue).await.0.id.number;
@@ -132,5 +133,32 @@ async fn a_wiped_replica_has_no_vote_while_an_absent_one_may_hold_what_it_lacks(
 
     venue.heal().await;
     venue.assert_archive_is_whole(wiped).await;
+    venue.audit().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_that_no_voter_has_costs_nothing_else_and_can_be_put_back() {
+    let mut venue = forgetful_venue(0).await;
+    let replicas = venue.replicas().await;
+    venue.make_history(replicas[0]).await;
+    venue.kill_all(&replicas);
+    let path = venue.cluster.data_dir(replicas[0]).join(SEGMENT);
+    let backup = fs::read(&path).unwrap();
+    replicas[..4].iter().for_each(|id| venue.spoil_first_block(*id));
+    venue.cluster.wipe(replicas[4]).unwrap();
+    venue.heal().await;
+    let is_lost =
+        |it: &ReplicaStatus| it.alarms.iter().any(|it| it.detail.contains("no voter has"));
+    for id in &replicas {
+        venue.status_when(*id, "an alarm", is_lost).await;
+        venue.assert_archive_is_whole(*id).await;
+    }
+
+    venue.kill_all(&replicas[..1]);
+    fs::write(path, backup).unwrap();
+    venue.heal().await;
+    for id in replicas {
+        venue.status_when(id, "a whole archive", |it| !is_short(it)).await;
+    }
     venue.audit().await;
 }

@@ -71,7 +71,11 @@ impl Monitor {
             archive_start: facts.archive_start,
             ..Note::default()
         };
-        let peers = facts.membership.members().filter(|id| *id != self.config.id());
+        // A blank disk knows no members, and they may be waiting to hear that it has nothing.
+        let unsure =
+            self.config.consensus.peers.iter().filter(|_| facts.membership.voters.is_empty());
+        let peers = facts.membership.members().chain(unsure.copied());
+        let peers = peers.filter(|id| *id != self.config.id());
         let notes: Vec<_> =
             peers.map(|peer| (peer, agreement::with_claims(note.clone(), &facts, peer))).collect();
         drop(facts);
