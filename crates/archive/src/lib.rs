@@ -167,6 +167,12 @@ impl Archive {
         Ok(())
     }
 
+    /// Drops one block, because it is wrong.
+    pub fn drop_block(&mut self, wrong: BlockId) -> io::Result<()> {
+        let holder = self.reader().holder(wrong);
+        holder.map_or(Ok(()), |segment| self.rebuild(&segment, |block| block != wrong))
+    }
+
     /// Drops this block and all later ones, because they are wrong.
     pub fn truncate(&mut self, from: BlockId) -> io::Result<()> {
         for segment in self.segments_where(|it| it.next() > from).iter().rev() {

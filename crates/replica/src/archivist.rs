@@ -3,6 +3,7 @@
 //! A hole holds up nothing that is executed after it, and nothing is ever deleted because of one.
 
 mod holes;
+mod trust;
 
 use crate::{
     Config, Result, board::*, checkpointer::ToCheckpointer, peer::*, room::Room, stage::*,
@@ -11,6 +12,7 @@ use holes::Holes;
 use kestrel_archive::{Archive, Blocks};
 use kestrel_types::{BlockId, Boundary, Chunk, NodeId};
 use std::{collections::VecDeque, time::Duration};
+use trust::Trust;
 
 /// How long a checkpoint waits for blocks that too few replicas have, while none of them arrives.
 const SOURCE_PATIENCE: Duration = Duration::from_secs(30);
@@ -39,6 +41,7 @@ pub(crate) struct Archivist {
     room: Room,
     board: Board,
     asker: Asker,
+    trust: Trust,
     executed: VecDeque<Vec<Chunk>>,
     executed_before: BlockId,
     /// Every block before this one must come from a peer, unless it is here already.
@@ -66,7 +69,9 @@ impl Archivist {
         archive.set_segment_bytes(config.archive_segment_bytes);
         archive.set_start(archive.reader().start())?;
         let checkpoint = last_block(board.lock().checkpoint);
-        let this = Self {
+        let trust = Trust::new(board.lock().checkpoint, &archive.reader().held());
+        let mut this = Self {
+            trust,
             id: config.id(),
             archive,
             room,
@@ -94,6 +99,7 @@ impl Archivist {
         if id >= self.skipped_before && reader.contradicts(block) {
             tracing::error!(block = %id.number, "replacing archived blocks that replay differently");
             self.archive.truncate(id)?;
+            self.trust.withdraw(id);
         }
         // Comparing may have found the stored copy damaged, and this one must not be ignored for it.
         self.archive.isolate_damage()?;
@@ -105,6 +111,16 @@ impl Archivist {
         Ok(())
     }
 
+    fn store_fetched(&mut self, block: &[Chunk]) -> Result<()> {
+        let id = block[0].block;
+        if self.trust.doubtful.contains(&id) && self.archive.reader().contradicts(block) {
+            tracing::error!(block = %id.number, "replacing an archived block that peers have otherwise");
+            self.archive.drop_block(id)?;
+        }
+        self.trust.fetched(id);
+        Ok(self.archive.append(block)?)
+    }
+
     fn scrub(&mut self, now: Duration) -> Result<()> {
         if now >= *self.scrub_at.get_or_insert(now + self.scrub_every) {
             let pause = Duration::from_secs(self.archive.scrub()? / SCRUB_BYTES_PER_S);
@@ -114,14 +130,19 @@ impl Archivist {
     }
 
     /// Posts what the archive holds and lacks.
-    fn report(&self, now: Duration) -> Holes {
+    fn report(&mut self, now: Duration) -> Holes {
         let reader = self.archive.reader();
         let (held, start) = (reader.held(), reader.start());
         let passed = self.skipped_before.max(self.executed_before).max(start);
         let end = held.get(&passed).map_or(passed, |run| run.end);
         let mut facts = self.board.lock();
-        let holes = Holes::survey(&facts, self.id, now, &held, start..end, self.owed_from);
-        (facts.archive, facts.archive_start, facts.archived_before) = (held, start, end);
+        // Later blocks are still in the log, and no peer offers them before the next boundary,
+        // which may need this replica's vote.
+        let owed = self.owed_from..self.skipped_before.max(last_block(facts.agreed).next());
+        let holes = Holes::survey(&facts, self.id, now, &held, start..end, owed);
+        let offered =
+            self.trust.update(&facts, now, &held, (self.executed_before, self.skipped_before));
+        (facts.archive, facts.archive_start, facts.archived_before) = (offered, start, end);
         (facts.archive_has_gap, facts.archive_is_owed) = (holes.can_be_filled, holes.are_owed);
         drop(facts);
         self.board.alarm("archive_short", holes.describe());
@@ -153,20 +174,24 @@ impl Archivist {
         if !ahead.is_empty() && self.asker.choose(now, |note| note.has_block(ahead.start)) {
             return self.asker.ask(Ask::Blocks(ahead), world);
         }
+        if let Some(run) = self.choose_among(&self.trust.doubtful.clone(), now).first() {
+            return self.asker.ask(Ask::Blocks(run.clone()), world);
+        }
         // With room to spare, even what once aged out here is worth having again.
         let older = (!holes.can_be_filled && self.room.has_spare()).then_some(&holes.older);
-        let wanted = older.unwrap_or(&holes.missing);
-        if !self.asker.choose(now, |note| note.archive.intersection(wanted).next().is_some()) {
-            return;
-        }
-        let facts = self.board.lock();
-        let source = self.asker.source().and_then(|id| facts.peers.get(&id));
-        let offered = source.map_or_else(Blocks::new, |(_, note)| &note.archive & wanted);
-        drop(facts);
+        let offered = self.choose_among(older.unwrap_or(&holes.missing), now);
         // The newest come first, since the fewest replicas have them and clients want them most.
         let go_on = self.archive.open_ends().find_map(|next| Some(next..offered.get(&next)?.end));
         let ask = go_on.map(Ask::Blocks).or_else(|| offered.last().cloned().map(Ask::NewestBlocks));
         ask.into_iter().for_each(|ask| self.asker.ask(ask, world));
+    }
+
+    /// Chooses a source that has any of these blocks, and gives those that it has.
+    fn choose_among(&mut self, wanted: &Blocks, now: Duration) -> Blocks {
+        self.asker.choose(now, |note| note.archive.intersection(wanted).next().is_some());
+        let facts = self.board.lock();
+        let source = self.asker.source().and_then(|id| facts.peers.get(&id));
+        source.map_or_else(Blocks::new, |(_, note)| &note.archive & wanted)
     }
 
     /// A checkpoint lets peers trim their logs, which may be all that can still give blocks that
@@ -177,7 +202,12 @@ impl Archivist {
             self.progress_at = now;
         }
         let waits = holes.are_at_risk && now < self.progress_at + SOURCE_PATIENCE;
-        if let Some(boundary) = self.sync.take_if(|it| last_block(*it) < holes.end && !waits) {
+        let held = self.archive.reader().held();
+        let is_ready = |boundary: &mut Boundary| {
+            let last = last_block(*boundary);
+            last < holes.end && !waits && self.trust.unconfirmed(&held, last.next()).is_empty()
+        };
+        if let Some(boundary) = self.sync.take_if(is_ready) {
             self.archive.sync()?;
             world.send(ToCheckpointer::Archived(boundary));
         }
@@ -203,7 +233,7 @@ impl Logic for Archivist {
             ToArchivist::Answer(_, blocks) => {
                 tracing::debug!(count = blocks.len(), "fetched archived blocks");
                 self.progress_at = world.elapsed();
-                blocks.iter().try_for_each(|block| self.archive.append(block))?;
+                blocks.iter().try_for_each(|block| self.store_fetched(block))?;
                 // Left unsynced, a long fetch would pile up in front of the log's syncs.
                 self.archive.sync()?;
             }
@@ -222,7 +252,9 @@ impl Logic for Archivist {
         self.give_up(&holes, now)?;
         self.sync(&holes, world)?;
         self.fetch(&holes, world);
-        let busy = !holes.missing.is_empty() || holes.end < self.prefetch_before;
+        let busy = !holes.missing.is_empty()
+            || !self.trust.doubtful.is_empty()
+            || holes.end < self.prefetch_before;
         let pause = if busy { FETCH_POLL } else { LOOK_EVERY };
         Ok(if self.executed.is_empty() { Some(now + pause) } else { AGAIN })
     }

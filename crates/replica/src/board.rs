@@ -66,6 +66,7 @@ pub(crate) struct Facts {
     pub hashes: Hashes,
     /// The digest of all the blocks that led to each boundary, if they were executed here.
     pub outputs: Hashes<BlockDigest>,
+    /// The confirmed blocks in its archive.
     pub archive: Blocks,
     pub archive_start: BlockId,
     /// Each block before this one is in the archive, or is left to peers to give.
@@ -91,10 +92,10 @@ pub(crate) struct Facts {
     pub diverged: bool,
     /// Whether peers have other hashes, of which none prevails.
     pub disputed: bool,
-    /// A second replica has confirmed its state and its output up to this boundary.
+    /// A second replica has confirmed its state up to this boundary, and none contests its output.
     pub agreed: Boundary,
-    /// Its archive stays on offer this far when its state goes back, as to an empty checkpoint.
-    pub offered_before: BlockId,
+    /// The blocks executed here whose digests a second replica shares.
+    pub confirmed: Blocks,
     pub peers: BTreeMap<NodeId, (Duration, Note)>,
 
     pub timings: BTreeMap<&'static str, Samples>,
@@ -112,11 +113,6 @@ impl Facts {
         self.executing && !self.diverged && !self.disputed
     }
 
-    /// The first block that must not be given to a peer, since nobody has confirmed it.
-    pub fn unagreed_from(&self) -> BlockId {
-        last_block(self.agreed).next().max(self.offered_before)
-    }
-
     /// Notes a state that was loaded or adopted, as only agreed ones are. What was computed beyond
     /// it will be computed anew.
     pub fn take_state(&mut self, boundary: Boundary, hash: StateHash) {
@@ -125,7 +121,9 @@ impl Facts {
         if boundary.0 > 0 {
             self.hashes.add(boundary, hash);
         }
-        (self.offered_before, self.agreed) = (self.unagreed_from(), boundary);
+        self.confirmed =
+            &self.confirmed & &[BlockId::default()..last_block(boundary).next()].into();
+        self.agreed = boundary;
     }
 
     /// The last fast block that both the state and the archive have, for rejoining.

@@ -91,10 +91,6 @@ pub fn open(
     monitor::set_aside_if_diverged(&*disk)?;
     let archive = room::open_archive(&disk, &config)?;
     let checkpointer = checkpointer::Checkpointer::open(&config, &board, disk.clone(), &recovered)?;
-    if checkpointer.position()?.index == 0 {
-        // Nothing says any more how far it was agreed, and it may be the only copy.
-        board.lock().offered_before = archive.reader().next().unwrap_or_default();
-    }
     let positions = [&recovered.base, &checkpointer.position()?];
     orderer::check_rules(positions, &recovered.entries, config.consensus.rules)?;
     let (room, doubt) = (room::Room::new(&config, &board, disk.clone()), recovered.state.doubt);

@@ -47,7 +47,7 @@ pub(crate) struct Note {
     pub rules: Rules,
     pub hashes: Vec<(Boundary, StateHash)>,
     pub outputs: Vec<(Boundary, BlockDigest)>,
-    /// A second replica has confirmed it up to here. It offers no run and no block beyond.
+    /// A second replica has confirmed it up to here. It offers no run beyond.
     pub agreed: Boundary,
     pub diverged: bool,
     pub checkpoint: Boundary,
@@ -106,7 +106,9 @@ impl Source {
             tracing::error!(%error, "cannot read the archive for a peer");
             Vec::new()
         });
-        let end = wanted.end.min(self.board.lock().unagreed_from());
+        let offered = self.board.lock().archive.clone();
+        let first = blocks.first().map_or(wanted.start, |block| block[0].block);
+        let end = offered.get(&first).map_or(first, |run| run.end.min(wanted.end));
         blocks.retain(|block| block[0].block < end);
         blocks
     }

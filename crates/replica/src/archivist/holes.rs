@@ -26,7 +26,7 @@ pub(super) struct Holes {
 }
 
 impl Holes {
-    /// Missing blocks from `owed_from` on are owed even if only an absent voter could have them.
+    /// Missing blocks within `owed` are owed even if only an absent voter could have them.
     /// That must hold for a disk that was lost, or it would count as a copy of them. It must not
     /// for an old hole in a sound disk, or each reboot would cost a vote while one voter is away.
     pub fn survey(
@@ -35,7 +35,7 @@ impl Holes {
         now: Duration,
         held: &Blocks,
         span: Range<BlockId>,
-        owed_from: BlockId,
+        owed: Range<BlockId>,
     ) -> Self {
         let notes = || facts.sound_peers(now).map(|(_, note)| note);
         let offered = notes().fold(Blocks::new(), |all, note| &all | &note.archive);
@@ -50,7 +50,7 @@ impl Holes {
         let all_heard = silent == 0 && !voters.is_empty();
         let can_be_filled = offered.intersection(&missing).next().is_some()
             || (!missing.is_empty() && voters.len() - silent < majority);
-        let reaches_owed = missing.last().is_some_and(|run| run.end > owed_from);
+        let reaches_owed = !owed.is_empty() && missing.overlaps(&owed);
         let are_owed = can_be_filled || (reaches_owed && !all_heard);
 
         let has_all = |note: &Note| (&note.archive & &missing) == missing;
@@ -110,7 +110,7 @@ mod tests {
             Duration::ZERO,
             &held,
             block(1)..block(50),
-            block(owed_from),
+            block(owed_from)..block(50),
         )
     }
 

@@ -73,7 +73,7 @@ impl Verdicts {
     }
 
     /// Output does not carry over, so each boundary's needs its own confirmation. The exception is
-    /// one that peers have agreed on and forgotten: nobody is left who could give it.
+    /// one that peers have agreed on without this replica: the archivist checks it against theirs.
     fn agreed(&self, facts: &Facts) -> Option<Boundary> {
         let settled = facts.peers.values().map(|(_, note)| note.agreed).max().unwrap_or_default();
         let is_confirmed = |(boundary, verdict): (Boundary, Verdict)| {
@@ -102,6 +102,11 @@ impl Monitor {
         facts.diverged = outvoted.is_some();
         if let Some(agreed) = verdicts.agreed(&facts).filter(|_| outvoted.is_none()) {
             facts.agreed = facts.agreed.max(agreed);
+        }
+        for (boundary, _) in verdicts.outputs.iter().filter(|it| it.1 == Verdict::Agreed) {
+            let [first, end] =
+                [boundary.0 - 1, boundary.0].map(|at| last_block(Boundary(at)).next());
+            facts.confirmed.insert(first..end);
         }
         drop(facts);
         match (was_disputed, disputed) {

@@ -67,7 +67,7 @@ impl Monitor {
             checkpoint: facts.checkpoint,
             runs_after: facts.runs_after,
             saved: facts.saved.min(facts.agreed),
-            archive: &facts.archive & &[BlockId::default()..facts.unagreed_from()].into(),
+            archive: facts.archive.clone(),
             archive_start: facts.archive_start,
             ..Note::default()
         };
