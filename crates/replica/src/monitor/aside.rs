@@ -20,7 +20,7 @@ pub(crate) fn set_aside_if_diverged(disk: &dyn Disk) -> Result<()> {
     }
     let aside = unfinished_folder(disk)?;
     // The log stays too: the cluster counts on its entries and its votes.
-    let top = disk.list("")?.into_iter().filter(|name| name != DIVERGED_FILE);
+    let top = disk.list("")?.into_iter().filter(|name| name.ends_with(".json"));
     for path in top.chain(paths(disk, "log")?) {
         let Some(bytes) = disk.read(&path)? else { continue };
         disk.replace(&format!("{aside}/{path}"), &bytes)?;
