@@ -33,11 +33,11 @@ earlier state, as far back as the newest shard.
 | **Jump to a floor that follows from the time** | Needs no memory of the abandoned history, which is just what a restore lacks |
 
 The floor rises by 4,096 a millisecond, so an abandoned stream would need 4 million items a second to catch it.
-The price is one legal gap in each stream, and numbers of 8 bytes on the wire where they had 2 to 4.
+The price is one legal gap in each stream, at which the released command line stops with an error, and numbers of 8 bytes on the wire where they had 2 to 4.
 
-My first plan was to leave the arithmetic on cursors alone. But the command line and the HTTP ledgers found "the
-last 1,000" by subtracting, which lands in the gap, and they looped until the cursor reached the stream's end,
-which a bare floor never lets it. So the end is always a real item, and `CursorBefore` does the counting.
+Two readers did arithmetic on cursors. The command line and the HTTP ledgers found the last items by subtracting,
+which would land in the gap, and read on until the cursor reached the stream's end, which it never would if that
+were a bare floor. So the end is always a real item, and `CursorBefore` does the counting.
 
 Block numbers could not jump: the archive and the checkpoint's runs are consecutive throughout. So protocol 2 names
 the history beside the last block seen, and only on a restored venue.
@@ -61,6 +61,10 @@ That agreement need not be safe by itself. If two histories began, only one coul
 A freshly restored voter that meets a running history of the same backup is either late or part of a second
 restore. Time cannot tell, since the released procedure restores and starts one voter after another. Whether that
 voter has been in the history before can, so each history remembers who has joined it.
+
+I first let an empty replica with `--create` take the original history if no peer answered. A test that restarted
+all five at once showed the mistake: a wiped replica with the flag left on asked too early, and then stopped as
+abandoned. It now needs every other voter to say that it is empty too, which founding needed anyway.
 
 ## Gateways
 

@@ -42,9 +42,7 @@ pub struct Copied {
 impl Copying {
     /// Makes the copy. If `until` is outside what the folder covers, the copy is of no use.
     pub fn run(&self) -> Result<Copied> {
-        if self.from.read(crate::monitor::DIVERGED_FILE)?.is_some() {
-            return Err(io::Error::other("its replica has diverged").into());
-        }
+        self.check_not_diverged()?;
         if let Some(rules) = self.from.read(RULES_FILE)? {
             self.to.replace(RULES_FILE, &rules)?;
         }
@@ -67,6 +65,8 @@ impl Copying {
             lacks.extend(check_reach(&self.from, archive.end, &log_end)?);
         }
         lacks.extend(archive.lacks);
+        // A running replica may have found out meanwhile.
+        self.check_not_diverged()?;
         Ok(Copied {
             // A restored replica's archive must reach its state.
             earliest: earliest.max(boundary_from(archive.start)).min(newest.max(Boundary(1))),
@@ -74,6 +74,13 @@ impl Copying {
             archive_from: archive.start,
             lacks,
         })
+    }
+
+    fn check_not_diverged(&self) -> io::Result<()> {
+        match self.from.read(crate::monitor::DIVERGED_FILE)? {
+            Some(_) => Err(io::Error::other("its replica has diverged")),
+            None => Ok(()),
+        }
     }
 
     /// Gives what was copied, and where the folder's log ended.

@@ -141,6 +141,9 @@ async fn a_damaged_half_copied_or_rejoining_folder_never_passes_for_whole() {
     }
     assert_says(restore("partial", &["--partial"]).await.unwrap(), "it is not whole");
 
+    fs::write(good.join("diverged"), "").unwrap();
+    assert_says(site.back_up(&good, "refused", &["--partial"]).await.unwrap_err(), "has diverged");
+
     // Alone, it cannot get back what it has lost.
     fs::rename(site.path("harmed-0"), site.data(5)).unwrap();
     site.start(&[5]);
