@@ -29,7 +29,10 @@ async fn a_backup_has_the_fill_that_was_acknowledged_just_before_its_replica_was
     // With only three up, each of them has every entry that is acknowledged.
     site.kill(&[second.0, third.0]);
     let follower = site.venue.replicas().await[4].0;
-    site.trade(&[2, 3]).await;
+    site.trade(&[2]).await;
+    let (seller, buyer) = (site.user(&site.keys[0]).await, site.user(&site.keys[1]).await);
+    seller.run(vec![place(1, Side::Sell, MARK, 3)]).await;
+    let told = buyer.send(vec![place(1, Side::Buy, MARK, 3)]).await.unwrap();
     site.shelve(&[follower, leader.0], "old");
     site.kill(&ALL);
 
@@ -44,6 +47,12 @@ async fn a_backup_has_the_fill_that_was_acknowledged_just_before_its_replica_was
     site.restore(&ALL, "backup", &[]).await;
     site.serving(&ALL).await;
     assert_eq!(site.trades_after(0).await.unwrap(), [(1, 1), (2, 2), (3, 3)]);
+    // Its block's close was past the saved commit index. Another close would have another time.
+    let before = told.update.head.seq.0 - 1;
+    let buyer = site.user(&site.keys[1]).await;
+    let mut updates =
+        buyer.client.subscribe(Stream::Account(buyer.account), Some(before)).await.unwrap();
+    assert_eq!(updates.next().await.unwrap(), (told.head, StreamItem::Update(told.update)));
     site.trade(&[4]).await;
     assert_eq!(site.sizes_after(3).await, [4]);
 }
