@@ -104,6 +104,11 @@ impl<T> Link<T> {
             State::Connected(it) => format!("{}: {failure}", it.reached.gateway.address),
             State::Dialling(_) => failure.to_string(),
         };
+        if matches!(failure, Failure::Session(SessionError::Bye(Goodbye::Stopping))) {
+            // Gateways restart in order, so each passing its clients to the next would gather all.
+            let others = self.gateways.count().saturating_sub(1).max(1);
+            self.current = self.current.wrapping_add(rand::random_range(0..others));
+        }
         self.reconnect();
         match failure {
             Failure::Io(_) => Ok(()),

@@ -46,7 +46,7 @@ impl Saboteur {
             Action::Upgrade => &builds.new,
             Action::RollBack => &builds.old,
             _ => {
-                let said = self.cluster_command(&builds.new, "activate").await?;
+                let said = self.cluster_command(&builds.new, &["activate"]).await?;
                 self.mail.send(Mail::Say(said.trim().into())).ok();
                 return Ok(());
             }
@@ -65,14 +65,25 @@ impl Saboteur {
                 cluster.use_binary(&build.binary);
                 cluster.start_with(node, flags)
             })?;
-            self.cluster_command(build, "wait").await?;
+            // Only for this node: by now the last gateway may have no room for another client.
+            let only = match node {
+                NodeName::Gateway(id) => format!("--gateway={id}"),
+                NodeName::Replica(id) => format!("--replica={id}"),
+                NodeName::Tool => unreachable!("it is no node"),
+            };
+            self.cluster_command(build, &["wait", &only]).await?;
         }
         Ok(())
     }
 
-    async fn cluster_command(&self, build: &Build, name: &str) -> Result<String> {
+    async fn cluster_command(&self, build: &Build, words: &[&str]) -> Result<String> {
         let mut command = Command::new(&build.binary);
-        command.args(["cluster", name, "--cluster"]).arg(self.config.path()).kill_on_drop(true);
+        command
+            .arg("cluster")
+            .args(words)
+            .arg("--cluster")
+            .arg(self.config.path())
+            .kill_on_drop(true);
         let output = command.output().await?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
         Ok(String::from_utf8_lossy(&output.stdout).into())
