@@ -43,13 +43,13 @@ fn a_build_that_would_give_a_saved_boundary_another_hash_is_turned_away() {
 
 #[test]
 fn a_build_that_would_give_a_block_after_the_last_boundary_other_fills_is_turned_away() {
-    let (disk, id) = (killed(), BlockId { number: BlockNumber(102), lane: Lane::Fast });
+    let (disk, id) = (killed(), BlockId { number: BlockNumber(103), lane: Lane::Fast });
     let mut archive = Archive::open(disk.clone(), u64::MAX).unwrap();
     let mut block = archive.reader().blocks(id, 0).unwrap().remove(0);
     block.iter_mut().for_each(|chunk| chunk.trades = Default::default());
     archive.truncate(id).unwrap();
     archive.append(&block).unwrap();
-    assert!(refusal(&disk).contains("it gives block 102 other results"));
+    assert!(refusal(&disk).contains("it gives block 103 other results"));
 }
 
 #[test]

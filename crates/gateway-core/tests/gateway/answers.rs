@@ -157,3 +157,29 @@ fn a_new_leader_gets_time_for_a_backlog_but_not_an_endless_one() {
     offer(&mut rig, 100, 1_000);
     assert!(rig.venue.queue.len() < 4_500);
 }
+
+#[test]
+fn an_operation_of_newer_rules_is_passed_on_only_once_they_are_in_force() {
+    let (mut rig, user) = rig_with_user();
+    let (reference, funds) = ("a".parse().unwrap(), Funds::Withdraw(Atoms(1)));
+    let op = Op::Move(Movement { reference, funds }.into());
+    let early = rig.submit(user, op.clone());
+    rig.run_ms(200);
+    assert_eq!(rig.users[user].fates()[&early], Fate::Refused(Refusal::RulesNotActive));
+
+    // A resend may have run through a gateway that heard of the activation sooner.
+    rig.users[user].reads = false;
+    let seq = rig.submit(user, op.clone());
+    rig.run_ms(50);
+    rig.users[user].reads = true;
+    rig.reconnect(user);
+    rig.run_ms(300);
+    let doubt = Notice::InDoubt { seq, tag: Some(()), why: Doubt::RulesNotActive };
+    assert_eq!((rig.users[user].notices.last(), rig.venue.ran.len()), (Some(&doubt), 0));
+
+    rig.replicas.values_mut().for_each(|replica| replica.rules = Rules::NEWEST);
+    rig.run_ms(50);
+    let late = rig.submit(user, op);
+    rig.run_ms(200);
+    assert_eq!(acknowledged(&rig, user), [late]);
+}

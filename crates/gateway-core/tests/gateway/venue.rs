@@ -180,6 +180,7 @@ pub struct Replica {
     pub is_frozen: bool,
     pub fails_queries: bool,
     pub is_sole_voter: bool,
+    pub rules: Rules,
     pub wrong: Option<Wrong>,
     /// It closes no block from this one on, but is alive.
     pub stalled_at: Option<BlockId>,
@@ -244,7 +245,7 @@ impl Replica {
         }
         while self.send_piece(venue, open, rng) {}
         let pulse =
-            Pulse { term, leads, serves: true, executed: head.id, lag_ms: 0, rules: Rules::NEWEST };
+            Pulse { term, leads, serves: true, executed: head.id, lag_ms: 0, rules: self.rules };
         self.outbox.push_back(FromReplica::Pulse(pulse));
     }
 

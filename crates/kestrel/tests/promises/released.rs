@@ -68,7 +68,7 @@ async fn a_killed_cluster_of_the_first_release_opens_whole_and_activates_the_new
         assert!(boundary.0 > 10 || saved_hashes(4).contains(&line), "{line}");
     }
 
-    let key = KeyFile::load(&cluster.config().account_key(AccountId(1))).unwrap();
+    let key = KeyFile::load(&cluster.config().account_key(AccountId(5))).unwrap();
     let client = Client::connect(cluster.config(), Some(&key)).await.unwrap();
     let supplied = |calls: i128| Atoms(calls * 100_000_000);
     until("the queued calls", async || (cash(&client).await == supplied(3)).then_some(())).await;
@@ -80,7 +80,8 @@ async fn a_killed_cluster_of_the_first_release_opens_whole_and_activates_the_new
 
     run("cluster activate").await;
     client.run(withdrawal).await.unwrap();
-    run(r#"program call 13 --example lender --spend 100 {"supply":{"amount":100000000}}"#).await;
+    let call = r#"program call 13 --example lender --spend 100 {"supply":{"amount":100000000}}"#;
+    run(&format!("{call} --key {}", cluster.config().account_key(key.account).display())).await;
     assert_eq!(cash(&client).await, supplied(4));
     let after = client.query(Query::Venue).await.unwrap().0.id.number;
     let agreed = cluster.wait_for("five hashes of a later boundary", PATIENCE, |statuses| {

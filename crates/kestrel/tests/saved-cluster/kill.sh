@@ -4,7 +4,7 @@
 # gets what that build's `verify` makes of replica N.
 #
 # Folder `1` here is from the first release: those lists, each replica's archive, checkpoint and
-# log, and the keys of the operator, the oracle and account 1, which protect nothing.
+# log, and the keys of the operator, the oracle and account 5, which protect nothing.
 #
 # usage: kill.sh PATH_TO_KESTREL FOLDER
 set -eu
@@ -26,7 +26,8 @@ as 1 program deploy --example lender '{"base_rate_ppm": 0, "slope_ppm": 0,
     "collateral": null, "credit": {"accounts": [3]}, "credit_limit": 1000000000}'
 until ls kestrel-data/replica-{1..5}/checkpoint/manifest >/dev/null 2>&1; do sleep 0.1; done
 as 4 order sell 0.2 BTC 65050
-for account in 1 2 3; do
+# These hold no position, so their calls commit however stale the prices are when they settle.
+for account in 5 6 7; do
     as "$account" program call 13 --example lender --spend 100 '{"supply": {"amount": 100000000}}' \
         --timeout 2 >/dev/null 2>&1 &
 done
