@@ -131,6 +131,9 @@ the roll was for, and the model finds nothing without it, even with two of four 
 - Within 200 seeds, a bug in the fix: a follower that skipped ahead kept the snapshot's stand-in for the members, which
   is itself alone, and elected itself. All the tests of `consensus` had passed.
 - An observer could be promoted while in doubt, and then counted as a third lost disk.
+- Once in about 10,000 seeds, a deadlock. A deposed leader, since removed, had logged a change that could never commit. It put
+  that leader on the roll, while its answers were ignored. Only changes to the newest committed members count now. The model
+  checks safety alone, and had not minded.
 
 ### Founding
 

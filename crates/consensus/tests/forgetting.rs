@@ -210,3 +210,26 @@ fn an_acknowledgement_stops_counting_once_its_sender_returns_in_doubt() {
     cluster.run(2_000);
     assert_eq!(cluster.committed_items(), [b""; 0]);
 }
+
+#[test]
+fn a_change_that_a_removed_leader_went_on_to_log_holds_up_no_roll_call() {
+    let mut cluster = Cluster::new(11);
+    let [old, loyal, c, d, e] = cluster.roles();
+    cluster.split(&[old, loyal]);
+    for _ in 0..24 {
+        cluster.forward(old, b"lost");
+        cluster.run(5);
+    }
+    let now = cluster.now();
+    let dead = cluster.process(old).consensus.change(now, add_observer(6)).unwrap();
+    cluster.run_until(|cluster| cluster.leader().is_some_and(|leader| leader != old));
+    cluster.run(20);
+    assert!(propose(&mut cluster, Change::Remove(NodeId(old))).unwrap() < dead);
+    cluster.run(200);
+
+    (1..=5).for_each(|id| cluster.lose_power(id));
+    cluster.heal();
+    (1..=5).for_each(|id| cluster.start(id, Start::Resume));
+    cluster.run(3_000);
+    cluster.assert_level([loyal, c, d, e]);
+}

@@ -54,13 +54,9 @@ impl Doubt {
     fn learn(&mut self, from: &Node, bounds: &Bounds) {
         let (committed, pending) = from.members(bounds);
         if committed.index > self.committed.index {
-            self.committed = committed;
+            (self.committed, self.pending) = (committed, Default::default());
         }
-        for old in self.pending.iter_mut().filter(|it| it.index <= self.committed.index) {
-            *old = Membership::default();
-        }
-        let is_news =
-            |it: &Membership| it.index > self.committed.index && !self.pending.contains(it);
+        let is_news = |it: &Membership| committed == self.committed && !self.pending.contains(it);
         if let Some(new) = pending.filter(|it| is_news(it) && bounds.has(Rule::PendingInRoll)) {
             *self.pending.iter_mut().find(|it| it.index == 0).expect("too many changes") = new;
         }

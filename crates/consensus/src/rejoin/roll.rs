@@ -4,7 +4,7 @@
 //! of each membership's disks have lost data, one voter of each such majority remembers. So the
 //! roll is every voter of every membership that may be in force, and all of them must answer.
 //!
-//! Those memberships are the newest that anyone knows to be committed, and each later one in
+//! Those memberships are the newest that anyone knows to be committed, and each change to it in
 //! anyone's log. A pending one counts because it may have committed without its holder hearing
 //! so. None can be missed, since each change was logged by a majority of the voters before it.
 //!
@@ -62,10 +62,12 @@ impl Roll {
     fn learn(&mut self, report: &Report) {
         self.begun |= report.commit > 1;
         if report.members.index > self.committed.index {
-            self.committed = report.members.clone();
+            (self.committed, self.pending) = (report.members.clone(), Vec::new());
         }
-        self.pending.extend(report.pending.clone().filter(|it| !self.pending.contains(it)));
-        self.pending.retain(|pending| pending.index > self.committed.index);
+        // A change to any older members has either committed since, or never can.
+        if report.members.index == self.committed.index {
+            self.pending.extend(report.pending.clone().filter(|it| !self.pending.contains(it)));
+        }
     }
 
     pub fn hear(&mut self, from: NodeId, report: &Report) {

@@ -135,6 +135,12 @@ impl Cluster {
         }
     }
 
+    /// Cuts these replicas off from all others, but not from each other.
+    pub fn split(&mut self, ids: &[u64]) {
+        self.isolate(ids);
+        self.cut.retain(|(from, to)| !ids.contains(from) || !ids.contains(to));
+    }
+
     pub fn heal(&mut self) {
         self.cut.clear();
     }
