@@ -60,7 +60,8 @@ pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
     let longest = env.pick(&[50, 500, 3_000]);
     let (victim, lasts) = (cast[0], env.millis(1..longest));
     let death = Death { power: env.chance(0.4), down_for: lasts };
-    let (several, gateway) = (cast[..env.draw(2..=cast.len())].to_vec(), env.draw(0..GATEWAYS));
+    let (several, gateway) =
+        (cast[..env.draw(2.min(cast.len())..=cast.len())].to_vec(), env.draw(0..GATEWAYS));
     let some = if env.chance(0.5) { vec![victim] } else { several.clone() };
     let each =
         |fault: &dyn Fn(NodeId) -> Fault| some.iter().map(|id| (ms(0), fault(*id))).collect();
@@ -103,9 +104,7 @@ pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
         }
         Trouble::Rot => return then_kill(each(&Fault::Rot), env),
         Trouble::Move if env.chance(0.2) => return each(&Fault::ClearMemory),
-        Trouble::Move => {
-            return each(&|id| Fault::Move(id, BLINK));
-        }
+        Trouble::Move => return each(&|id| Fault::Move(id, BLINK)),
         Trouble::Pause => {
             Fault::Pause(env.pick(&[Place::Replica(victim), Place::Gateway(gateway)]), lasts)
         }
@@ -243,7 +242,8 @@ fn turnabout(aim: Aim, env: &mut Env) -> Plot {
 /// Splits the replicas, sometimes leaving one as a bridge. Gateways take sides, or reach all.
 fn partition(cast: &[NodeId], lasts: Duration, env: &mut Env) -> Fault {
     let places = |ids: &[NodeId]| Vec::from_iter(ids.iter().copied().map(Place::Replica));
-    let (split, bridge) = (env.draw(1..=cast.len() / 2), usize::from(env.chance(0.3)));
+    let (split, bridge) =
+        (env.draw(1..=(cast.len() / 2).max(1)), usize::from(cast.len() > 2 && env.chance(0.3)));
     let mut sides = [places(&cast[..split]), places(&cast[split + bridge..])];
     let outsiders = machines().filter(|id| !cast.contains(id)).map(Place::Replica);
     for place in (0..GATEWAYS).map(Place::Gateway).chain(outsiders) {

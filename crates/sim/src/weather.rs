@@ -134,9 +134,10 @@ impl Weather {
             2..30 => Some(ms(random.random_range(32_000..40_000))),
             _ => None,
         };
+        let founders = one_of(random, &[5, 5, 5, 5, 5, 4, 4, 4, 4, 4, 3, 3, 2, 1]);
         Self {
-            founders: one_of(random, &[5, 5, 4, 4, 3]),
-            voters_min: one_of(random, &[3, 4, 4]),
+            founders,
+            voters_min: founders.min(one_of(random, &[1, 2, 3, 3, 4, 4, 4, 4, 4, 4])),
             troubles,
             change_gap: ms(one_of(random, &[200, 600, 2_000])),
             aim: one_of(random, &[0.0, 0.1, 0.3, 0.6]),
@@ -157,6 +158,12 @@ impl Weather {
             starts_min: 0,
         }
         .with_right_clocks_in_the_majority()
+        .with_a_third_to_ask()
+    }
+
+    /// One voter is believed, and two that differ must wait for an operator.
+    fn with_a_third_to_ask(self) -> Self {
+        if self.voters_min < 3 { self.without(&[Trouble::WrongResult]) } else { self }
     }
 
     /// The venue's time is only promised while right clocks are most of those that a leader hears.
