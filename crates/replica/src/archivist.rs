@@ -113,7 +113,7 @@ impl Archivist {
 
     fn store_fetched(&mut self, block: &[Chunk]) -> Result<()> {
         let id = block[0].block;
-        if self.trust.doubtful.contains(&id) && self.archive.reader().contradicts(block) {
+        if !self.trust.is_confirmed(id) && self.archive.reader().contradicts(block) {
             tracing::error!(block = %id.number, "replacing an archived block that peers have otherwise");
             self.archive.drop_block(id)?;
         }
@@ -257,5 +257,31 @@ impl Logic for Archivist {
             || holes.end < self.prefetch_before;
         let pause = if busy { FETCH_POLL } else { LOOK_EVERY };
         Ok(if self.executed.is_empty() { Some(now + pause) } else { AGAIN })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use kestrel_disk::SimDisk;
+    use kestrel_types::{BlockHead, Genesis, Millis};
+    use std::sync::Arc;
+
+    fn block(count: u32) -> [Chunk; 1] {
+        let head = BlockHead { id: BlockId::FIRST, count, ..BlockHead::default() };
+        [Chunk { block: head.id, close: Some(head), ..Chunk::default() }]
+    }
+
+    #[test]
+    fn a_block_that_is_fetched_before_it_is_skipped_replaces_a_wrong_one() {
+        let (disk, board) = (Arc::new(SimDisk::new(0)), Board::default());
+        let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
+        let config = Config::new(kestrel_consensus::Config::new(NodeId(1), 0, vec![], genesis));
+        let mut archive = Archive::open(disk.clone(), u64::MAX).unwrap();
+        archive.append(&block(1)).unwrap();
+        let (reader, room) = (archive.reader(), Room::new(&config, &board, disk));
+        let mut archivist = Archivist::new(&config, &board, archive, room, false).unwrap();
+        archivist.store_fetched(&block(2)).unwrap();
+        assert_eq!(reader.blocks(BlockId::FIRST, 0).unwrap(), [block(2)]);
     }
 }

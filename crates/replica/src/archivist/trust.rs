@@ -28,6 +28,10 @@ impl Trust {
         Self { confirmed: before(end), doubtful: Blocks::new(), unoffered_since: None }
     }
 
+    pub fn is_confirmed(&self, block: BlockId) -> bool {
+        self.confirmed.contains(&block)
+    }
+
     /// A peer gave this block, and peers give only confirmed ones.
     pub fn fetched(&mut self, block: BlockId) {
         self.confirmed.insert(block..block.next());
