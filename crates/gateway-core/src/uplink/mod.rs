@@ -219,7 +219,9 @@ impl Uplink {
         } else {
             route.leadership = Leadership::NoMajority;
         }
-        route.rules = self.links.values().map(|link| link.pulse.rules).max().unwrap_or(route.rules);
+        // A replica that is silent or still rebuilding would say the first rules.
+        let informed = self.links.values().filter(|link| link.pulse.leads || link.pulse.serves);
+        route.rules = informed.map(|link| link.pulse.rules).max().unwrap_or(route.rules);
         if route != self.route {
             self.route = route;
             self.effects.push_back(UplinkEffect::Broadcast(ToShard::Route(route)));

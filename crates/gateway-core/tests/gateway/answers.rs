@@ -183,3 +183,22 @@ fn an_operation_of_newer_rules_is_passed_on_only_once_they_are_in_force() {
     rig.run_ms(200);
     assert_eq!(acknowledged(&rig, user), [late]);
 }
+
+#[test]
+fn links_that_have_yet_to_say_anything_do_not_take_the_rules_back() {
+    let (mut rig, user) = rig_with_user();
+    rig.replicas.values_mut().for_each(|replica| replica.rules = Rules::NEWEST);
+    rig.run_ms(50);
+    for node in NODES {
+        rig.relink(node);
+        let replica = rig.replicas.get_mut(&node).unwrap();
+        (replica.is_frozen, replica.rules) = (true, Rules::NEWEST);
+    }
+    rig.run_ms(30);
+    let movement = Movement { reference: "a".parse().unwrap(), funds: Funds::Withdraw(Atoms(1)) };
+    rig.submit(user, Op::Move(movement.into()));
+    rig.run_ms(30);
+    rig.replicas.values_mut().for_each(|replica| replica.is_frozen = false);
+    rig.run_ms(500);
+    assert_eq!(acknowledged(&rig, user), [1]);
+}
