@@ -119,16 +119,23 @@ impl Machine {
             Entry::Fork(history) => self.fork(*history),
             Entry::Activate(rules) => self.activate(rules.check()?),
             Entry::Settle { calls, .. } => self.timed(|machine| {
-                machine.slow.settle_at_least(&mut machine.exchange, *calls as usize);
+                let calls = machine.due_of(*calls) as usize;
+                machine.slow.settle_at_least(&mut machine.exchange, calls);
             }),
             Entry::Seal { boundary, calls } => {
-                let job = self.timed(|machine| machine.seal(*boundary, *calls));
+                let job = self.timed(|machine| machine.seal(*boundary, machine.due_of(*calls)));
                 self.last_slow_block.settle_us =
                     std::mem::take(&mut self.settling).as_micros() as u64;
                 return Ok(Some(job));
             }
         }
         Ok(None)
+    }
+
+    /// A logged count is one leader's word. If its state is wrong, or this one is, the count can be
+    /// too high; the hashes then tell which, and the log must stay fit to replay.
+    fn due_of(&self, calls: u32) -> u32 {
+        calls.min(self.slow.due_calls())
     }
 
     fn timed<T>(&mut self, settle: impl FnOnce(&mut Self) -> T) -> T {

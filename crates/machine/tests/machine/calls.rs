@@ -269,3 +269,15 @@ fn reads_of_a_busy_account_forget_what_reverted() {
     let read = |at: usize| position(seen(&receipts[at]).last().unwrap());
     assert_eq!([0, 2, 3].map(read), [-100, -100, -900]);
 }
+
+/// Otherwise one leader with a wrong state would stop every replica, at each start, for good.
+#[test]
+fn a_leader_that_counts_more_calls_than_are_due_settles_those_that_are() {
+    let (mut venue, program) = with_probe();
+    venue.queue_script(ALICE, program, &[]);
+    venue.seal_all();
+    let boundary = venue.reach_boundary();
+    venue.apply(Entry::Settle { boundary, calls: 2 });
+    venue.apply(Entry::Seal { boundary, calls: 3 });
+    assert_eq!((venue.machine.head().count, venue.machine.queued_calls()), (1, 0));
+}

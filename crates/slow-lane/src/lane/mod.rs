@@ -181,6 +181,11 @@ impl SlowLane {
         settled
     }
 
+    /// The most calls that the open slow block can settle.
+    pub fn due_calls(&self) -> u32 {
+        self.plan.calls().len() as u32
+    }
+
     /// Settles calls until there are at least `count`.
     pub fn settle_at_least(&mut self, exchange: &mut Exchange, count: usize) {
         assert!(count <= self.plan.calls().len(), "the log settles calls that are not due");
