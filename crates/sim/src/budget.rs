@@ -97,6 +97,11 @@ impl Host {
         gaps.next().map(|gap| gap.start).filter(|block| block.number < self.checkpoint.block())
     }
 
+    /// Whether a full disk could make it drop old blocks, which it may once it has 1 MiB of them.
+    pub(crate) fn may_drop_history(&self) -> bool {
+        self.disk.folder_bytes("archive").is_ok_and(|bytes| bytes > 768 << 10)
+    }
+
     /// A founder that has yet to store that it joined is as good as a wiped voter, since nothing
     /// tells the two apart.
     fn is_unfounded(&self) -> bool {

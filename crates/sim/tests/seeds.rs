@@ -32,8 +32,7 @@ fn chosen_seeds() -> Option<Range<u64>> {
 }
 
 fn left_out() -> Vec<Trouble> {
-    // The product does not yet survive these.
-    let names = std::env::var("WITHOUT").unwrap_or("WrongResult".to_owned());
+    let names = std::env::var("WITHOUT").unwrap_or_default();
     let named = |name: &str| {
         let found = Trouble::ALL.iter().find(|it| format!("{it:?}").eq_ignore_ascii_case(name));
         *found.unwrap_or_else(|| panic!("WITHOUT takes any of {:?}", Trouble::ALL))
