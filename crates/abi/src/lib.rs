@@ -81,6 +81,9 @@ pub enum Op {
     MulDiv = 19,
     /// An action: adds the `i128`s in `tail` to as many in the value of the key in `head`.
     Add = 20,
+    /// An action that takes an [`AccountQuery`], and that no mark can get refused. Replies with an
+    /// [`Appraisal`] and its [`Position`]s. Since version 2 of the rules.
+    Appraise = 21,
 }
 
 /// Why an action was refused.

@@ -82,7 +82,7 @@ messages! {
         pub tick_value: u32,
         /// The last funding rate, in parts per million. Longs pay when it is positive.
         pub funding_rate: i32,
-        /// 0 if open, 1 if it takes cancels only, 2 if halted, 3 if settled.
+        /// 0 if open, 1 if it takes cancels only, 2 if halted or its mark is jumping, 3 if settled.
         pub status: u16,
         /// How many of the levels that follow are bids.
         pub bid_levels: u16,
@@ -118,6 +118,18 @@ messages! {
         pub maintenance_margin: Atoms,
         /// What could leave it.
         pub withdrawable: Atoms,
+    }
+
+    /// An account, and what it may be worth while a mark is stale, halted or jumping.
+    pub struct Appraisal {
+        /// At the last marks.
+        pub account: Account,
+        /// Its equity if every such mark is wrong against it.
+        pub worst: Atoms,
+        /// Its equity if every one is wrong in its favour.
+        pub best: Atoms,
+        /// The value of its cross positions at their marks, long and short alike.
+        pub notional: Atoms,
     }
 
     /// An account's stake in one market.
@@ -235,6 +247,13 @@ impl OrderStatus {
     /// Why the operation was turned down, if it was.
     pub fn rejection(self) -> Option<Refusal> {
         (self.0 > Self::GONE.0).then(|| Refusal::from_code(self.0))
+    }
+}
+
+impl Appraisal {
+    /// Whether its equity is known to a thousandth, so that [`crate::Op::CurrentAccount`] gives it.
+    pub fn is_sure(&self) -> bool {
+        self.best == self.worst || (self.best - self.worst) * 1_000 <= self.account.equity
     }
 }
 

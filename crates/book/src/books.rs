@@ -158,6 +158,12 @@ impl Books {
         levels
     }
 
+    /// One side's levels, best first, for a reader that will stop early.
+    pub fn walk(&self, market: MarketId, side: Side) -> impl Iterator<Item = Level> {
+        let lots = move |price| Lots(self.queue(Key::new(market, side, price)).lots);
+        self.levels.ladder(market, side).iter().map(move |price| Level { price, lots: lots(price) })
+    }
+
     /// Gives each level whose size differs from that at the last call: by market, bids before
     /// asks, best first.
     pub fn drain_changes(&mut self, each: impl FnMut(MarketId, Side, Level)) {

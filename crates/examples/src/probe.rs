@@ -135,6 +135,12 @@ pub fn current_totals(account: AccountId) -> Step {
     host(HostOp::CurrentAccount, query.as_bytes(), &[])
 }
 
+/// Asks what the real account is worth.
+pub fn appraise(account: AccountId, positions: bool) -> Step {
+    let query = abi::AccountQuery { account: account.0, positions: positions.into() };
+    host(HostOp::Appraise, query.as_bytes(), &[])
+}
+
 /// Sends orders.
 ///
 /// # Panics

@@ -26,6 +26,8 @@ pub const FUNDING_INTERVAL_MIN: Millis = Millis(1_000);
 pub const PREMIUM_MAX: Ppm = Ppm(40_000);
 /// A funding payment is this fraction of the mean premium.
 pub const PREMIUM_PER_RATE: i64 = 8;
+/// The most levels of a side in which a funding sample looks for depth.
+pub const FUNDING_LEVELS: usize = 128;
 /// How far through the mark a liquidation may trade.
 pub const LIQUIDATION_BAND: Ppm = Ppm(50_000);
 
@@ -88,5 +90,15 @@ pub fn check_limits(limits: &Limits) -> Result<(), Reject> {
         && limits.ops_per_block_max >= 1
         && limits.price_age_max >= Millis(1)
         && limits.funding_interval >= FUNDING_INTERVAL_MIN;
+    check(valid, Reject::SettingOutOfRange)
+}
+
+pub fn check_guards(guards: &Guards) -> Result<(), Reject> {
+    let valid = guards.jump >= Ppm(10_000)
+        && guards.jump_wait <= Millis(60_000)
+        && (Ppm(10_000)..=Ppm(900_000)).contains(&guards.doubt)
+        && (Ppm(0)..=guards.jump).contains(&guards.tolerance)
+        && guards.band >= Ppm(10_000)
+        && check_amount(guards.funding_depth).is_ok();
     check(valid, Reject::SettingOutOfRange)
 }

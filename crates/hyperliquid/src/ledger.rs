@@ -189,7 +189,11 @@ impl Ledger {
 
 fn removal(reason: RemoveReason) -> &'static str {
     match reason {
-        RemoveReason::Unfilled | RemoveReason::CancelAll | RemoveReason::WorkLimit => "canceled",
+        RemoveReason::Unfilled
+        | RemoveReason::CancelAll
+        | RemoveReason::WorkLimit
+        | RemoveReason::PriceBand
+        | RemoveReason::StalePrice => "canceled",
         RemoveReason::SelfTrade => "selfTradeCanceled",
         RemoveReason::MarginShort => "marginCanceled",
         RemoveReason::ReduceOnly => "reduceOnlyCanceled",

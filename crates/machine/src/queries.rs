@@ -70,6 +70,7 @@ impl Machine {
             Query::Movement { sender, reference } => {
                 Reply::Movement(self.movements.get(self.known(*sender)?, reference))
             }
+            Query::Marks => Reply::Marks(self.exchange.marks()),
             Query::Rules => Reply::Rules(self.rules()),
             Query::StreamEnd(stream) => self.cursor_before(*stream, 0)?,
             Query::CursorBefore { stream, count } => self.cursor_before(*stream, *count)?,

@@ -98,10 +98,12 @@ impl Machine {
             }
             let result = if expired {
                 Err(Reject::Expired)
-            } else if permits(self.sessions.role(session), op) {
-                self.run_op(account, op)
-            } else {
+            } else if !permits(self.sessions.role(session), op) {
                 Err(Reject::NotPermitted)
+            } else if let Op::SetPrices(prices) = op {
+                self.exchange.quote_prices(request.id.key, prices, &mut self.outbox.open.raw)
+            } else {
+                self.run_op(account, op)
             };
             if let Err(reason) = result {
                 self.emit(account, Event::Rejected { client_id: client_id(op), reason });
@@ -130,6 +132,9 @@ impl Machine {
             Op::RevokeKey(id) => {
                 self.keys.revoke((account, *id))?;
                 self.sessions.set_role((account, *id), None);
+                if account == AccountId::VENUE {
+                    self.exchange.forget_oracle(*id);
+                }
                 self.emit(account, Event::KeyRevoked(*id));
             }
             Op::Admin(admin) if let Admin::OpenAccount { owners, .. } = &**admin => {

@@ -132,13 +132,18 @@ impl<'a> Host<'a> {
                 Reply::Market(then.exchange.market_view(market, depth))
             }
             HostCall::Account(who) => {
-                Reply::Account(then.exchange.account_info_after(who, &exchange.effects))
+                match then.exchange.account_info_after(who, &exchange.effects) {
+                    Some(info) if !then.exchange.is_sure(&info) => {
+                        Reply::Acted(Err(Reject::StalePrice))
+                    }
+                    info => Reply::Account(info),
+                }
             }
             HostCall::Code(other) => {
                 Reply::Code(then.programs.get(&other).map(|it| it.code.clone()))
             }
             HostCall::CurrentAccount(who) | HostCall::CurrentTotals(who)
-                if exchange.require_margin(who, 0) == Err(Reject::StalePrice) =>
+                if exchange.account_info(who).is_some_and(|info| !exchange.can_value(&info)) =>
             {
                 Reply::Acted(Err(Reject::StalePrice))
             }
@@ -147,6 +152,13 @@ impl<'a> Host<'a> {
                 Reply::Totals(exchange.account_info(who).map(|mut info| {
                     let positions = info.positions.drain(..).count();
                     (info, positions)
+                }))
+            }
+            HostCall::Appraise { account, positions: listed } => {
+                Reply::Appraisal(exchange.account_info(account).map(|mut account| {
+                    let (worth, positions) = (exchange.worth(&account), account.positions.len());
+                    account.positions.retain(|_| listed);
+                    Box::new(Appraisal { account, positions, worth })
                 }))
             }
             HostCall::Add { key, amounts } => {

@@ -154,8 +154,12 @@ impl Model {
             Op::AddKey(grant) => exchange.tell(who, Event::KeyAdded(self.keys.add(who, **grant)?)),
             Op::RevokeKey(key) => {
                 self.keys.revoke(who, *key)?;
+                if who == AccountId::VENUE {
+                    exchange.forget_oracle(*key);
+                }
                 exchange.tell(who, Event::KeyRevoked(*key));
             }
+            Op::SetPrices(prices) => exchange.set_prices(request.id.key, prices)?,
             Op::Move(movement) => self.movement(request, movement)?,
             Op::Call(call) => self.slow.admit(&mut self.now, who, call)?,
             Op::Admin(admin) if let Admin::OpenAccount { owners, .. } = &**admin => {

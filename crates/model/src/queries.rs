@@ -19,6 +19,7 @@ impl Model {
                 Reply::Orders(later.take(limit as usize).collect())
             }
             Query::Markets => Reply::Markets(self.markets()),
+            Query::Marks => Reply::Marks(exchange.marks()),
             Query::Book { market, depth } => {
                 let mut book =
                     exchange.market_ids().contains(&market).then(|| exchange.book(market))?;
@@ -49,7 +50,7 @@ impl Model {
 
     /// Questions that together read the whole state.
     pub fn queries_of_everything(&self) -> Vec<Query> {
-        let mut queries = vec![Query::Venue, Query::Markets];
+        let mut queries = vec![Query::Venue, Query::Markets, Query::Marks];
         for account in self.now.exchange.account_ids() {
             let orders = Query::Orders { account, after: OrderId(0), limit: PAGE_MAX };
             queries.extend([

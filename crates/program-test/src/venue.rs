@@ -20,9 +20,12 @@ impl Default for Venue {
 }
 
 impl Venue {
-    /// A venue without markets or accounts.
+    /// A venue without markets or accounts. A mark counts at once, however far it moves, until the
+    /// test sets the default [`Guards`].
     pub fn new() -> Self {
-        Self { ledger: Ledger::new(), marks: Vec::new(), serial: 0 }
+        let mut venue = Self { ledger: Ledger::new(), marks: Vec::new(), serial: 0 };
+        venue.admin(Admin::SetGuards(Guards { jump_wait: Millis(0), ..Guards::default() }));
+        venue
     }
 
     /// Lists a market without trading fees, where a tick of one lot is one atom.

@@ -4,7 +4,7 @@
 //! has had no effect. Gas is late from a call's first action on.
 
 use crate::{Account, AccountId, Atoms, Fill, MarketId, Order, OrderStatus, Position, Refusal};
-use crate::{abort, host, read};
+use crate::{Appraisal, abort, host, read};
 use alloc::vec::Vec;
 use kestrel_abi::{AccountQuery, HANDLE_REFUSAL, Liquidate, Money, Op};
 use zerocopy::IntoBytes;
@@ -59,7 +59,8 @@ pub fn try_require_margin(account: AccountId, free: Atoms) -> Result<(), Refusal
     money(Op::RequireMargin as u32 | HANDLE_REFUSAL, account, free)
 }
 
-/// Any account as it is now. Aborts if there is no such account.
+/// Any account as it is now. Aborts if there is no such account, and reverts if a stale, halted or
+/// jumping mark leaves its equity in doubt by more than a thousandth.
 pub fn current_account(account: AccountId) -> Account {
     let query = AccountQuery { account, positions: 0 };
     host::ask_for(Op::CurrentAccount, query.as_bytes()).unwrap_or_else(|| abort("unknown account"))
@@ -68,6 +69,17 @@ pub fn current_account(account: AccountId) -> Account {
 /// The same, with its positions in market order.
 pub fn current_positions(account: AccountId) -> (Account, Vec<Position>) {
     read::with_positions(Op::CurrentAccount, account).unwrap_or_else(|| abort("unknown account"))
+}
+
+/// Any account, if it exists, with the least and the most that it may be worth. No mark can get
+/// this refused. Pay out and lend on `worst`; issue shares and seize on `best`.
+pub fn appraise(account: AccountId) -> Option<Appraisal> {
+    host::ask_for(Op::Appraise, AccountQuery { account, positions: 0 }.as_bytes())
+}
+
+/// The same, with its positions in market order.
+pub fn appraise_with_positions(account: AccountId) -> Option<(Appraisal, Vec<Position>)> {
+    read::with_positions(Op::Appraise, account)
 }
 
 /// Closes a position that is below maintenance margin into the book. The fee goes to this

@@ -41,8 +41,8 @@ pub mod storage;
 
 pub use borsh;
 pub use kestrel_abi::{
-    Account, AccountId, Atoms, Context, Fill, Level, Lots, Market, MarketId, Order, OrderStatus,
-    Position, Refusal, Ticks,
+    Account, AccountId, Appraisal, Atoms, Context, Fill, Level, Lots, Market, MarketId, Order,
+    OrderStatus, Position, Refusal, Ticks,
 };
 
 use alloc::vec::Vec;

@@ -5,7 +5,7 @@
 use crate::{AccountId, Atoms, Level, Market, MarketId, Position, abort, host};
 use alloc::vec::Vec;
 use kestrel_abi::{Account, AccountQuery, MarketQuery, Op};
-use zerocopy::IntoBytes;
+use zerocopy::{FromBytes, IntoBytes};
 
 /// A market and its best levels.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,7 +44,7 @@ pub fn book(market: MarketId, depth: u16) -> Book {
     Book { market, bids, asks: host::rest(reply) }
 }
 
-/// Any account, if it exists.
+/// Any account, if it exists. Reverts as [`crate::act::current_account`] does.
 pub fn account(account: AccountId) -> Option<StaleAccount> {
     with_positions(Op::Account, account).map(|(then, positions)| StaleAccount { then, positions })
 }
@@ -54,7 +54,10 @@ pub fn cash() -> Atoms {
     host::ask_for(Op::Cash, &[]).unwrap_or_default()
 }
 
-pub(crate) fn with_positions(op: Op, account: AccountId) -> Option<(Account, Vec<Position>)> {
+pub(crate) fn with_positions<T: FromBytes>(
+    op: Op,
+    account: AccountId,
+) -> Option<(T, Vec<Position>)> {
     let reply =
         host::ask(op as u32, AccountQuery { account, positions: 1 }.as_bytes(), &[]).ok()?;
     let mut reply = &reply[..];

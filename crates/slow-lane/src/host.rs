@@ -3,7 +3,9 @@
 use crate::{block::*, snapshot::*, storage::StorageKey, trace::*};
 use kestrel_exchange::Exchange;
 use kestrel_types::*;
-use kestrel_vm::{HostCall, Reply};
+use kestrel_vm::{Appraisal, HostCall, Reply};
+
+const UNPRICED: Reply = Reply::Acted(Err(Reject::StalePrice));
 
 /// Answers host calls from the real state, and applies their effects.
 pub(crate) struct Host<'a> {
@@ -67,16 +69,18 @@ impl<'a> Host<'a> {
             HostCall::RequireMargin { account, free } => {
                 Reply::Acted(self.exchange.require_free_margin(account, free))
             }
-            HostCall::CurrentAccount(account) | HostCall::CurrentTotals(account)
-                if self.exchange.has_stale_position(account) =>
-            {
-                Reply::Acted(Err(Reject::StalePrice))
-            }
-            HostCall::CurrentAccount(account) => {
-                Reply::Account(self.exchange.account(account).ok())
-            }
+            HostCall::CurrentAccount(account) => match self.exchange.account(account).ok() {
+                Some(info) if !self.exchange.can_value(&info) => UNPRICED,
+                info => Reply::Account(info),
+            },
             HostCall::CurrentTotals(account) => {
-                Reply::Totals(self.block.appraiser.totals(self.exchange, account))
+                match self.block.appraiser.totals(self.exchange, account) {
+                    Some((info, ..)) if !self.exchange.can_value(&info) => UNPRICED,
+                    totals => Reply::Totals(totals.map(|(info, positions, _)| (info, positions))),
+                }
+            }
+            HostCall::Appraise { account, positions } => {
+                Reply::Appraisal(self.appraise(account, positions))
             }
             HostCall::Add { key, amounts } => {
                 Reply::Acted(self.add(&StorageKey::new(program, &key), &amounts))
@@ -116,6 +120,12 @@ impl<'a> Host<'a> {
                 self.exchange.require_free_margin(*account, *free).is_ok()
             }
         }
+    }
+
+    fn appraise(&mut self, id: AccountId, with_positions: bool) -> Option<Box<Appraisal>> {
+        let (totals, positions, worth) = self.block.appraiser.totals(self.exchange, id)?;
+        let account = if with_positions { self.exchange.account(id).ok()? } else { totals };
+        Some(Box::new(Appraisal { account, positions, worth }))
     }
 
     fn get(&self, key: &StorageKey) -> Response {

@@ -51,7 +51,10 @@ impl Snapshot {
         describe: impl FnOnce(&View) -> AccountInfo,
     ) -> Option<Reply> {
         let view = self.views.view(self.boundary, wait)?;
-        Some(Reply::Account((id.0 < view.account_count()).then(|| describe(&view))))
+        let mut account = (id.0 < view.account_count()).then(|| describe(&view));
+        let is_sure = !self.rules.doubts_marks()
+            || account.as_mut().is_none_or(|it| view.allow_for_doubt(it));
+        Some(if is_sure { Reply::Account(account) } else { Reply::Acted(Err(Reject::StalePrice)) })
     }
 
     fn code(&self, program: AccountId) -> Option<Code> {
@@ -93,7 +96,7 @@ fn market_view(view: &View, market: MarketId, depth: usize) -> Option<MarketView
     let (info, book) = (view.market(market)?, view.book(market)?);
     let best = |side: &[Level]| side.iter().take(depth).map(|at| (at.price, at.lots)).collect();
     Some(MarketView {
-        status: info.status,
+        status: view.status_for_programs(info),
         tick_value: info.spec.tick_value,
         mark: info.mark,
         // On the program's clock, so that the mark's age comes out right.

@@ -53,6 +53,13 @@ fn age_update(update: &mut Update) {
         update.events.push(Event::Done);
     }
     for event in &mut update.events {
+        if let Event::Removed { reason, .. } = event {
+            *reason = match *reason {
+                RemoveReason::PriceBand => RemoveReason::Unfilled,
+                RemoveReason::StalePrice => RemoveReason::MarginShort,
+                known => known,
+            };
+        }
         if let Event::Rejected { reason, .. } = event {
             *reason = match *reason {
                 Reject::ReferenceInUse => Reject::AlreadyInUse,

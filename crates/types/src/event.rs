@@ -68,6 +68,10 @@ pub enum RemoveReason {
     MarketSettled,
     /// It reached the bound on matching work.
     WorkLimit,
+    /// It would have traded, or rested, too far through the mark.
+    PriceBand,
+    /// Its next trade needed a mark that can be trusted.
+    StalePrice,
 }
 
 /// Why collateral changed other than by a fill.
@@ -143,7 +147,7 @@ pub enum Reject {
     TableFull,
     #[error("the margin mode cannot change, or does not allow this")]
     MarginMode,
-    #[error("the mark price is stale")]
+    #[error("a mark price is stale, halted or jumping")]
     StalePrice,
     #[error("the account is healthy or has no such position")]
     NotLiquidatable,

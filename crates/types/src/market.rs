@@ -70,7 +70,7 @@ pub struct Limits {
     pub open_orders_max: u32,
     /// Operations of one account in one fast block. Cancels are exempt.
     pub ops_per_block_max: u32,
-    /// On a mark price older than this, nobody is liquidated, withdraws or adds to their risk.
+    /// A mark older than this is stale, and an oracle key's price no longer counts.
     pub price_age_max: Millis,
     /// Time between funding payments.
     pub funding_interval: Millis,

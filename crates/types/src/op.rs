@@ -102,7 +102,7 @@ pub enum Op {
     RevokeKey(KeyId),
     /// Queues a call or a deployment in the slow lane.
     Call(Box<Call>),
-    /// Sets mark prices. Oracle only.
+    /// Gives this key's prices, whose median over all keys is the mark. Oracle only.
     SetPrices(Vec<(MarketId, Ticks)>),
     /// Runs the venue. Operator only.
     Admin(Box<Admin>),
@@ -148,4 +148,6 @@ pub enum Admin {
     SetTerms { market: MarketId, terms: MarketTerms },
     /// Changes the venue's limits.
     SetLimits(Limits),
+    /// Changes the guards on marks and prices.
+    SetGuards(crate::Guards),
 }

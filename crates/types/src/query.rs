@@ -50,6 +50,8 @@ pub enum Query {
     /// The cursor after which a stream has its last `count` items, or all of them. A restore leaves
     /// a gap in the numbers, so subtracting will not do. Gives [`Reply::StreamEnd`].
     CursorBefore { stream: Stream, count: u64 },
+    /// How far each mark is trusted. Gives [`Reply::Marks`].
+    Marks,
 }
 
 /// The answer to a [`Query`].
@@ -77,6 +79,7 @@ pub enum Reply {
     /// None if the reference has not run so far.
     Movement(Option<Moved>),
     Rules(Rules),
+    Marks(crate::MarksInfo),
 }
 
 /// Why a query has no answer.

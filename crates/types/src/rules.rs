@@ -69,6 +69,7 @@ impl Rules {
                 | Admin::SettleMarket { .. }
                 | Admin::SetTerms { .. }
                 | Admin::SetLimits(_) => Self::FIRST,
+                Admin::SetGuards(_) => Self::FIRST_WITH_GUARDS,
             },
         }
     }
@@ -77,6 +78,19 @@ impl Rules {
 /// The gates. Each says what is so since a version; its other branch only replays stored logs.
 impl Rules {
     const FIRST_WITH_REFERENCES: Self = Self(2);
+    const FIRST_WITH_GUARDS: Self = Self(2);
+
+    /// [`crate::Guards`] apply: marks are medians, jumps wait, takers have a band, and funding needs
+    /// depth. Under version 1 the last price sent was the mark.
+    pub fn guards_prices(self) -> bool {
+        self >= Self::FIRST_WITH_GUARDS
+    }
+
+    /// A position without a trusted mark counts for what it could lose or gain. Under version 1 a
+    /// stale one froze its whole pool, and a halted one counted at its mark.
+    pub fn doubts_marks(self) -> bool {
+        self >= Self::FIRST_WITH_GUARDS
+    }
 
     /// Money can move under a reference, with [`Op::Move`].
     pub fn has_references(self) -> bool {

@@ -60,6 +60,7 @@ pub(crate) fn reply(reply: &Reply) -> Gas {
         Reply::Market(Some(market)) => LEVEL * (market.bids.len() + market.asks.len()) as u64,
         Reply::Account(Some(account)) => POSITION * account.positions.len() as u64,
         Reply::Totals(Some((_, positions))) => POSITION * *positions as u64,
+        Reply::Appraisal(Some(appraisal)) => POSITION * appraisal.positions as u64,
         Reply::Traded(traded) => traded.work.saturating_mul(WORK),
         _ => 0,
     })

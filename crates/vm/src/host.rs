@@ -40,6 +40,9 @@ pub enum HostCall {
     CurrentAccount(AccountId),
     /// Action: the same without its positions. Gives [`Reply::Totals`].
     CurrentTotals(AccountId),
+    /// Action: the real account and its worth, whatever its marks' trust. Gives
+    /// [`Reply::Appraisal`].
+    Appraise { account: AccountId, positions: bool },
     /// Action: adds to each of the counters that a value holds. No value is all zeroes. Refused if
     /// the value has another length, or a counter would overflow or end below zero. Gives
     /// [`Reply::Acted`].
@@ -60,6 +63,7 @@ impl HostCall {
                 | Self::RequireMargin { .. }
                 | Self::CurrentAccount(_)
                 | Self::CurrentTotals(_)
+                | Self::Appraise { .. }
                 | Self::Add { .. }
                 | Self::Liquidate { .. }
         )
@@ -81,12 +85,25 @@ pub enum Reply {
     Account(Option<AccountInfo>),
     /// An account without its positions, and how many it has. None if there is no such account.
     Totals(Option<(AccountInfo, usize)>),
+    /// None if there is no such account.
+    Appraisal(Option<Box<Appraisal>>),
     /// None if there is no such program.
     Code(Option<Code>),
     /// What orders or a liquidation did.
     Traded(Traded),
     /// Whether an action was applied.
     Acted(Result<(), Reject>),
+}
+
+/// An account, and the range of its equity.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Appraisal {
+    /// At the last marks, with its positions only if they were asked for.
+    pub account: AccountInfo,
+    /// How many positions it has.
+    pub positions: usize,
+    /// What it is worth.
+    pub worth: kestrel_types::Worth,
 }
 
 /// A market as a program reads it.

@@ -20,16 +20,21 @@ impl Answer {
 
 pub fn encode(reply: Reply, handles_refusal: bool, positions: bool) -> Result<Answer, Revert> {
     Ok(match reply {
-        Reply::Value(None) | Reply::Market(None) | Reply::Account(None) | Reply::Totals(None) => {
-            Answer::NONE
-        }
+        Reply::Value(None)
+        | Reply::Market(None)
+        | Reply::Account(None)
+        | Reply::Totals(None)
+        | Reply::Appraisal(None) => Answer::NONE,
         Reply::Stored | Reply::Acted(Ok(())) => Answer::DONE,
         Reply::Acted(Err(reason)) => refuse(reason, handles_refusal)?,
         Reply::Value(Some(value)) => Answer::Bytes(value),
         Reply::Cash(cash) => Answer::Number(cash.0),
         Reply::Market(Some(view)) => Answer::Bytes(market(&view).into()),
-        Reply::Account(Some(info)) => Answer::Bytes(account(&info, positions).into()),
-        Reply::Totals(Some((info, _))) => Answer::Bytes(account(&info, false).into()),
+        Reply::Account(Some(info)) => Answer::Bytes(account(&info, None, positions).into()),
+        Reply::Totals(Some((info, _))) => Answer::Bytes(account(&info, None, false).into()),
+        Reply::Appraisal(Some(it)) => {
+            Answer::Bytes(account(&it.account, Some(it.worth), positions).into())
+        }
         Reply::Traded(reply) => match reply.results.iter().find_map(|result| result.refusal()) {
             Some(reason) if !handles_refusal => return Err(Revert::Refused(reason)),
             _ => Answer::Bytes(traded(&reply).into()),
@@ -79,7 +84,7 @@ fn market(view: &MarketView) -> Vec<u8> {
     bytes
 }
 
-fn account(info: &AccountInfo, positions: bool) -> Vec<u8> {
+fn account(info: &AccountInfo, worth: Option<Worth>, positions: bool) -> Vec<u8> {
     let head = abi::Account {
         collateral: info.collateral.0,
         equity: info.equity.0,
@@ -87,7 +92,13 @@ fn account(info: &AccountInfo, positions: bool) -> Vec<u8> {
         maintenance_margin: info.maintenance_margin.0,
         withdrawable: info.withdrawable.0,
     };
-    let mut bytes = head.as_bytes().to_vec();
+    let mut bytes = match worth {
+        None => head.as_bytes().to_vec(),
+        Some(Worth { worst, best, notional }) => {
+            let (worst, best, notional) = (worst.0, best.0, notional.0);
+            abi::Appraisal { account: head, worst, best, notional }.as_bytes().to_vec()
+        }
+    };
     for position in if positions { &info.positions[..] } else { &[] } {
         let position = abi::Position {
             cost: position.cost.0,

@@ -18,10 +18,11 @@ pub enum Request {
     Host { call: HostCall, handles_refusal: bool, positions: bool },
 }
 
-pub fn decode(raw: &RawRequest, memory: &[u8]) -> Result<Request, Revert> {
+pub fn decode(raw: &RawRequest, memory: &[u8], rules: Rules) -> Result<Request, Revert> {
     let op = u8::try_from(raw.op & !abi::HANDLE_REFUSAL)
         .ok()
         .and_then(|op| abi::Op::try_read_from_bytes(&[op]).ok())
+        .filter(|op| *op != abi::Op::Appraise || rules.doubts_marks())
         .ok_or_else(|| Revert::Trapped(format!("unknown host call {}", raw.op)))?;
     let handles_refusal = raw.op & abi::HANDLE_REFUSAL != 0;
     let (head, tail) = (raw.head.of(memory)?, raw.tail.of(memory)?);
@@ -57,6 +58,7 @@ pub fn decode(raw: &RawRequest, memory: &[u8]) -> Result<Request, Revert> {
             account if positions => HostCall::CurrentAccount(account),
             account => HostCall::CurrentTotals(account),
         },
+        abi::Op::Appraise => HostCall::Appraise { account: account()?, positions },
         abi::Op::Add => HostCall::Add { key: key()?, amounts: amounts(tail)? },
         abi::Op::Orders => HostCall::Orders {
             account: AccountId(read(head)?),

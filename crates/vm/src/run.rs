@@ -210,7 +210,8 @@ impl Run {
     fn serve(&mut self, stop: Stop) -> Result<Next, Revert> {
         let Stop::Asked(raw) = stop else { return self.leave(Vec::new()) };
         self.meter.charge(Gas(gas::HOST_CALL))?;
-        match request::decode(&raw, self.top().instance.memory())? {
+        let rules = self.rules;
+        match request::decode(&raw, self.top().instance.memory(), rules)? {
             Request::Context => {
                 let frame = self.top();
                 Ok(Next::Continue(reply::context(&frame.context, frame.unfetched.len())))

@@ -1,8 +1,8 @@
 //! Advancing the state by records, through the same primitives as execution.
 
-use super::records::{Key, read_order, read_venue};
+use super::records::{Key, read_market, read_order, read_venue};
 use crate::Exchange;
-use crate::limits::{MARKETS_MAX, check_size, check_spec};
+use crate::limits::{MARKETS_MAX, check_guards, check_size, check_spec};
 use crate::state::{Market, StakeId};
 use kestrel_book::{Flags, HINT_DISTANCE, ORDERS_MAX, Resting};
 use kestrel_types::codec::decode;
@@ -36,8 +36,7 @@ impl Exchange {
         self.books.note_changes(false);
         let applied = self.apply_each(records);
         self.books.note_changes(true);
-        // The records may hold a step back, which makes marks older.
-        self.note_oldest_mark();
+        self.note_all_trust();
         applied
     }
 
@@ -79,8 +78,12 @@ impl Exchange {
     ) -> Option<()> {
         match key {
             Key::Venue => self.venue = read_venue(value?)?,
+            Key::Guards => {
+                self.guards = value.map(decode).transpose().ok()?.unwrap_or_default();
+                check_guards(&self.guards).ok()?;
+            }
             Key::Market(id) => {
-                let market: Market = decode(value?).ok()?;
+                let market = read_market(value?)?;
                 check_spec(&market.spec).and_then(|()| market.check_price(market.mark)).ok()?;
                 if usize::from(id.0) == self.markets.len() && self.markets.len() < MARKETS_MAX {
                     self.add_market(market);

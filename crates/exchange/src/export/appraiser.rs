@@ -4,7 +4,7 @@
 //! part in the totals changes only with an [`Effect`] in its market.
 
 use super::queries::account_totals;
-use crate::state::{Effect, Exchange, Savepoint, Stake, Standing};
+use crate::state::{Effect, Exchange, Pool, Savepoint, Stake, Standing};
 use kestrel_types::*;
 use std::collections::BTreeMap;
 
@@ -29,8 +29,12 @@ pub struct Appraiser {
 }
 
 impl Appraiser {
-    /// [`Exchange::account`] without its positions, and how many those are.
-    pub fn totals(&mut self, exchange: &Exchange, id: AccountId) -> Option<(AccountInfo, usize)> {
+    /// [`Exchange::account`] without its positions, how many those are, and the account's worth.
+    pub fn totals(
+        &mut self,
+        exchange: &Exchange,
+        id: AccountId,
+    ) -> Option<(AccountInfo, usize, Worth)> {
         exchange.check_account(id).ok()?;
         if let Some(since) = self.noted.replace(exchange.savepoint()) {
             self.note(exchange.effects_since(since));
@@ -52,7 +56,11 @@ impl Appraiser {
             *sum = *sum - old.unwrap_or_default() + new.unwrap_or_default();
         }
         let account = &exchange.accounts[id.0 as usize];
-        Some((account_totals(id, &account.row, account.open_orders, *sum), parts.len()))
+        let mut info = account_totals(id, &account.row, account.open_orders, *sum);
+        let doubt = exchange.doubt(Pool::Cross(id));
+        doubt.withhold(&mut info);
+        let (worst, best) = (info.equity - doubt.loss, info.equity + doubt.gain);
+        Some((info, parts.len(), Worth { worst, best, notional: sum.notional }))
     }
 
     /// Call it just before the exchange rolls back to `to`.

@@ -37,7 +37,11 @@ impl Exchange {
     }
 
     pub(super) fn small_tables(&self) -> Arc<SmallTables> {
-        Arc::new(SmallTables { venue: Some(self.venue), markets: self.markets.clone() })
+        Arc::new(SmallTables {
+            venue: Some(self.venue),
+            guards: self.guards,
+            markets: self.markets.clone(),
+        })
     }
 }
 
@@ -56,6 +60,7 @@ impl Changes {
     pub fn net(&self, sink: &mut dyn ChangeSink) {
         let mut writer = Writer { sink, buffers: Default::default() };
         writer.put(Key::Venue, self.before.venue.as_ref(), self.after.venue.as_ref());
+        writer.put(Key::Guards, stored(&self.before.guards), stored(&self.after.guards));
         for (at, market) in self.after.markets.iter().enumerate() {
             writer.put(Key::Market(MarketId(at as u16)), self.before.markets.get(at), Some(market));
         }

@@ -1,7 +1,7 @@
 //! Answers to questions about the present state.
 
 use crate::Exchange;
-use crate::state::{AccountRow, Market, Stake, Standing, Venue};
+use crate::state::{AccountRow, Market, Pool, Stake, Standing, Venue};
 use kestrel_book::Slot;
 use kestrel_types::*;
 use std::cmp::Reverse;
@@ -102,7 +102,27 @@ impl Exchange {
         let account = &self.accounts[id.0 as usize];
         self.stakes.prefetch_all(self.stake_ids(id));
         let stakes = self.stake_ids(id).map(|id| (self.slot(id).market, self.slot(id).stake));
-        Ok(account_info(id, &account.row, account.open_orders, stakes, &self.markets))
+        let mut info = account_info(id, &account.row, account.open_orders, stakes, &self.markets);
+        self.doubt(Pool::Cross(id)).withhold(&mut info);
+        Ok(info)
+    }
+
+    /// Whether a program may price on this description of an account as it is now.
+    pub fn can_value(&self, account: &AccountInfo) -> bool {
+        let pool = Pool::Cross(account.id);
+        self.is_priced(pool) && self.doubt(pool).is_slight(account.equity)
+    }
+
+    /// Each market's mark, and how far it is trusted.
+    pub fn marks(&self) -> MarksInfo {
+        let describe = |(id, market): (MarketId, &Market)| {
+            let (trust, [low, high]) = (self.trust(market), self.trust_rule().plausible(market));
+            let Market { mark, mark_time, ref feed, .. } = *market;
+            let (jump, votes) = (feed.jump(), feed.votes.clone());
+            MarkInfo { market: id, trust, mark, mark_time, low, high, jump, votes }
+        };
+        let markets = self.market_ids().zip(&self.markets).map(describe).collect();
+        MarksInfo { guards: self.guards, markets }
     }
 
     /// An account's live orders with ids above `after`, oldest first; a page at most.

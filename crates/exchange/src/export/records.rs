@@ -3,7 +3,8 @@
 //! | Table | Key after the table byte | Value (`postcard`) |
 //! |---|---|---|
 //! | `0x10` | | version, [`Venue`]; [`SteppedBack`] unless it is the default |
-//! | `0x11` | market | [`Market`] |
+//! | `0x10` | `g` | [`Guards`], unless they are the default |
+//! | `0x11` | market | [`Market`]; [`Feed`] unless it is empty |
 //! | `0x12` | account | [`AccountRow`] |
 //! | `0x13` | account, market | [`Position`], unless it is the default |
 //! | `0x14` | account, market | [`Doom`] |
@@ -13,7 +14,7 @@
 //! finds it in a live exchange.
 
 use crate::Exchange;
-use crate::state::{AccountRow, Doom, Market, Position, SteppedBack, Venue};
+use crate::state::{AccountRow, Doom, Feed, Market, Position, SteppedBack, Venue};
 use kestrel_book::{Flags, Resting};
 use kestrel_types::codec::{decode, decode_prefix, encode_into};
 use kestrel_types::*;
@@ -24,6 +25,7 @@ pub const TABLES: std::ops::Range<u8> = 0x10..0x80;
 
 const VERSION: u8 = 1;
 const VENUE: u8 = 0x10;
+const GUARDS: u8 = b'g';
 const MARKET: u8 = 0x11;
 const ACCOUNT: u8 = 0x12;
 const POSITION: u8 = 0x13;
@@ -35,6 +37,7 @@ type OrderValue = (MarketId, Side, u8, Ticks, Lots);
 #[derive(Clone, Copy, Debug)]
 pub enum Key {
     Venue,
+    Guards,
     Market(MarketId),
     Account(AccountId),
     Position((AccountId, MarketId)),
@@ -53,6 +56,7 @@ impl Key {
         };
         match self {
             Self::Venue => out.push(VENUE),
+            Self::Guards => out.extend([VENUE, GUARDS]),
             Self::Market(market) => encode_into(&(MARKET, market.0.to_be_bytes()), out),
             Self::Account(account) => encode_into(&(ACCOUNT, account.0.to_be_bytes()), out),
             Self::Position(stake) => encode_into(&(POSITION, pair(stake)), out),
@@ -72,6 +76,7 @@ impl Key {
         let pair = || Some((account(rest.get(..4)?)?, market(&rest[4..])?));
         match table {
             VENUE if rest.is_empty() => Some(Self::Venue),
+            VENUE if rest == [GUARDS] => Some(Self::Guards),
             MARKET => market(rest).map(Self::Market),
             ACCOUNT => account(rest).map(Self::Account),
             POSITION => pair().map(Self::Position),
@@ -97,7 +102,7 @@ pub trait Value {
 
 /// A value that is stored as it is declared.
 trait Plain: Serialize {}
-impl Plain for Market {}
+impl Plain for Guards {}
 impl Plain for AccountRow {}
 impl Plain for Position {}
 impl Plain for Doom {}
@@ -123,6 +128,21 @@ pub fn read_venue(value: &[u8]) -> Option<Venue> {
     Some(Venue { stepped_back, ..venue })
 }
 
+impl Value for Market {
+    fn write(&self, out: &mut Vec<u8>) {
+        encode_into(self, out);
+        if self.feed != Feed::default() {
+            encode_into(&self.feed, out);
+        }
+    }
+}
+
+pub fn read_market(value: &[u8]) -> Option<Market> {
+    let (market, rest) = decode_prefix(value).ok()?;
+    let feed = if rest.is_empty() { Feed::default() } else { decode(rest).ok()? };
+    Some(Market { feed, ..market })
+}
+
 impl Value for (Resting, OrderExtras) {
     fn write(&self, out: &mut Vec<u8>) {
         let (Resting { market, side, flags, price, lots, .. }, extras) = *self;
@@ -141,9 +161,9 @@ pub fn read_order(client_id: ClientOrderId, value: &[u8]) -> Option<(Order, Orde
     (Flags::new(&order, &extras) == Flags(flags)).then_some((order, extras))
 }
 
-/// A position, if it has a record.
-pub fn stored(position: &Position) -> Option<&Position> {
-    (*position != Position::default()).then_some(position)
+/// A value, unless it is the default, which has no record.
+pub fn stored<T: Default + PartialEq>(value: &T) -> Option<&T> {
+    (*value != T::default()).then_some(value)
 }
 
 impl Exchange {
@@ -159,6 +179,7 @@ impl Exchange {
         };
         let accounts = || (0..self.account_count()).map(AccountId);
         put(Key::Venue, &self.venue);
+        stored(&self.guards).into_iter().for_each(|guards| put(Key::Guards, guards));
         self.market_ids().for_each(|id| put(Key::Market(id), self.market_row(id)));
         accounts().for_each(|id| put(Key::Account(id), self.account_row(id)));
         for slot in accounts().flat_map(|id| self.stake_ids(id)).map(|id| self.slot(id)) {

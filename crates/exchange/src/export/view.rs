@@ -86,6 +86,21 @@ impl View {
         self.markets.get(usize::from(market.0))
     }
 
+    /// A market's status as programs read it. Those that predate jumps know to keep off a halt.
+    pub fn status_for_programs(&self, market: &MarketInfo) -> MarketStatus {
+        let is_jumping = self.tables.markets[usize::from(market.id.0)].feed.jump().is_some();
+        if is_jumping { MarketStatus::Halted } else { market.status }
+    }
+
+    /// Allows for doubted marks in a description of an account, and tells whether a program may
+    /// price on it.
+    pub fn allow_for_doubt(&self, account: &mut AccountInfo) -> bool {
+        let SmallTables { venue, guards, markets, .. } = &*self.tables;
+        let doubt = TrustRule::new(&venue.unwrap_or_default(), guards).doubt_of(account, markets);
+        doubt.withhold(account);
+        doubt.is_slight(account.equity)
+    }
+
     /// The best [`VIEW_DEPTH`] levels a side.
     pub fn book(&self, market: MarketId) -> Option<&BookLevels> {
         self.quotes.get(usize::from(market.0))

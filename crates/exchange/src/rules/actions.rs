@@ -60,6 +60,7 @@ impl Exchange {
             check(standing.above_maintenance() < Atoms::ZERO, Reject::NotLiquidatable)?;
             check(this.is_priced(pool), Reject::StalePrice)?;
             check(this.market_row(market).liquidates(), Reject::MarketNotOpen)?;
+            check(this.is_trusted(market), Reject::StalePrice)?;
 
             let (matched, reward) =
                 this.close_into_book(&this.closing(stake, standing), Atoms::ZERO, out);
@@ -108,11 +109,11 @@ impl Exchange {
         Ok(())
     }
 
-    /// Succeeds if cross equity less initial margin is at least `amount`.
+    /// Succeeds if cross equity less initial margin is at least `amount`, even at its worst.
     pub fn require_free_margin(&mut self, account: AccountId, amount: Atoms) -> Result<(), Reject> {
         self.check_account(account)?;
         check(self.is_priced(Pool::Cross(account)), Reject::StalePrice)?;
-        check(self.has_free(Pool::Cross(account), amount), Reject::MarginShort)
+        self.check_free(Pool::Cross(account), amount)
     }
 
     /// Checks a move of margin, and says whether there is anything to move.

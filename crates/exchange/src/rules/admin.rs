@@ -1,4 +1,4 @@
-//! What the oracle and the operator do.
+//! What the operator does.
 
 use crate::limits::*;
 use crate::state::{Market, Pool};
@@ -6,32 +6,6 @@ use crate::{Exchange, Output};
 use kestrel_types::*;
 
 impl Exchange {
-    pub(super) fn set_prices(
-        &mut self,
-        oracle: AccountId,
-        prices: &[(MarketId, Ticks)],
-        out: &mut Output,
-    ) -> Result<(), Reject> {
-        for &(market, mark) in prices {
-            self.known_market(market)?.check_price(mark)?;
-        }
-        self.set_marks(prices);
-        out.done(oracle);
-        Ok(())
-    }
-
-    fn set_marks(&mut self, prices: &[(MarketId, Ticks)]) {
-        let now = self.venue.time;
-        self.revalue(|markets| {
-            for &(id, mark) in prices {
-                let market = markets.market(id);
-                if market.status != MarketStatus::Settled {
-                    (market.mark, market.mark_time) = (mark, now);
-                }
-            }
-        });
-    }
-
     pub(super) fn administer(
         &mut self,
         operator: AccountId,
@@ -62,11 +36,11 @@ impl Exchange {
                 self.unsettled_market(market)?;
                 check(status != MarketStatus::Settled, Reject::SettingOutOfRange)?;
                 self.market_mut(market).status = status;
+                self.note_trust(market);
             }
             Admin::SettleMarket { market, price } => {
                 self.unsettled_market(market)?.check_price(price)?;
-                self.set_marks(&[(market, price)]);
-                self.market_mut(market).status = MarketStatus::Settled;
+                self.set_final_mark(market, price);
             }
             Admin::SetTerms { market, terms } => {
                 self.known_market(market)?;
@@ -76,6 +50,11 @@ impl Exchange {
             Admin::SetLimits(limits) => {
                 check_limits(&limits)?;
                 self.venue.limits = limits;
+                self.note_all_trust();
+            }
+            Admin::SetGuards(guards) => {
+                check_guards(&guards)?;
+                self.guards = guards;
             }
         }
         out.events.push((operator, result));

@@ -2,7 +2,6 @@
 
 use super::orders::Incoming;
 use crate::limits::*;
-use crate::math::MILLION;
 use crate::state::{BlockUse, StakeId};
 use crate::{Exchange, Output};
 use kestrel_book::{Resting, Slot};
@@ -16,19 +15,19 @@ impl Exchange {
         }
         let before = self.venue.time;
         self.venue.time = time.max(before);
-        self.note_oldest_mark();
+        self.let_jumps_stand(self.venue.time - before);
+        self.note_all_trust();
         self.fire_dead_men(out);
         self.remove_doomed(out);
         self.wind_down_settled(out);
         self.sample_premiums();
         let interval = self.venue.limits.funding_interval.0;
-        if self.venue.time.0 / interval > before.0 / interval
-            && !std::mem::take(&mut self.venue.stepped_back.skips_funding)
-        {
-            self.pay_funding();
-        }
+        let interval_ended = self.venue.time.0 / interval > before.0 / interval
+            && !std::mem::take(&mut self.venue.stepped_back.skips_funding);
+        self.pay_funding(interval_ended);
         self.liquidate_failing(out);
         self.fire_triggers(out);
+        self.hold_further_jumps();
         self.count_pending();
         self.publish_books(out);
         self.block = BlockUse { stamp: self.block.stamp + 1, ..BlockUse::default() };
@@ -82,40 +81,10 @@ impl Exchange {
         true
     }
 
-    /// The mark of a market that is open, if it is fresh.
-    fn live_mark(&self, market: MarketId) -> Option<Ticks> {
-        let market = self.market_row(market);
-        (market.status == MarketStatus::Open && self.is_fresh(market)).then_some(market.mark)
-    }
-
-    fn sample_premiums(&mut self) {
-        for id in self.market_ids() {
-            let Some(mark) = self.live_mark(id) else { continue };
-            let above =
-                self.books.best(id, Side::Buy).map_or(0, |bid| bid.0.saturating_sub(mark.0));
-            let below =
-                self.books.best(id, Side::Sell).map_or(0, |ask| mark.0.saturating_sub(ask.0));
-            let premium = (i64::from(above) - i64::from(below)) * MILLION / i64::from(mark.0);
-            let market = self.market_mut(id);
-            market.premium_sum += premium.clamp((-PREMIUM_MAX.0).into(), PREMIUM_MAX.0.into());
-            market.premium_samples += 1;
-        }
-    }
-
-    /// Moves each market's index, which pays every position without touching one.
-    fn pay_funding(&mut self) {
-        let ids = self.market_ids();
-        self.revalue(|markets| {
-            for id in ids {
-                let market = markets.market(id);
-                let rate =
-                    market.premium_sum.checked_div(PREMIUM_PER_RATE * market.premium_samples);
-                let rate = rate.filter(|_| market.status != MarketStatus::Settled).unwrap_or(0);
-                market.funding_rate = Ppm(rate as i32);
-                market.funding_index += market.value(rate, market.mark).0;
-                (market.premium_sum, market.premium_samples) = (0, 0);
-            }
-        });
+    /// The mark of a market that is open, if it is trusted.
+    pub(super) fn live_mark(&self, id: MarketId) -> Option<Ticks> {
+        let market = self.market_row(id);
+        (market.status == MarketStatus::Open && self.is_trusted(id)).then_some(market.mark)
     }
 
     fn fire_triggers(&mut self, out: &mut Output) {
@@ -147,6 +116,7 @@ impl Exchange {
         let triggered = |order_id| Event::Triggered { client_id, market, order_id };
         self.enter(&incoming, triggered, out).map_err(|reject| match reject {
             Reject::WouldIncrease => RemoveReason::ReduceOnly,
+            Reject::StalePrice if self.rules.doubts_marks() => RemoveReason::StalePrice,
             Reject::MarginShort | Reject::PositionLimit | Reject::StalePrice => {
                 RemoveReason::MarginShort
             }

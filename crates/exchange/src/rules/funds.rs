@@ -6,10 +6,11 @@ use crate::{Exchange, Output};
 use kestrel_types::*;
 
 impl Exchange {
-    /// Takes a positive amount from a pool, if it is priced and that much is withdrawable.
+    /// Takes a positive amount from a pool, if that much is withdrawable.
     pub(super) fn draw(&mut self, pool: Pool, amount: Atoms) -> Result<(), Reject> {
         check(self.is_priced(pool), Reject::StalePrice)?;
-        check(self.collateral(pool) >= amount && self.has_free(pool, amount), Reject::MarginShort)?;
+        check(self.collateral(pool) >= amount, Reject::MarginShort)?;
+        self.check_free(pool, amount)?;
         self.add_collateral(pool, -amount);
         Ok(())
     }
@@ -70,10 +71,9 @@ impl Exchange {
         let position = Position { leverage, isolated, collateral, ..old.position };
         let initial = |stake: Stake| stake.initial(self.market_row(market));
         let needed = initial(Stake { position, ..old }) - initial(old);
-        check(
-            needed <= Atoms::ZERO || self.has_free(self.pool_of(id), needed),
-            Reject::MarginShort,
-        )?;
+        if needed > Atoms::ZERO {
+            self.check_free(self.pool_of(id), needed)?;
+        }
         self.set_position(id, position);
         self.add_collateral(Pool::Cross(account), returned);
         out.done(account);

@@ -67,8 +67,9 @@ impl Exchange {
             if *work >= CLOSE_LIQUIDATION_WORK || standing.above_maintenance() >= Atoms::ZERO {
                 break;
             }
-            let market = self.market_row(self.slot(stake).market);
-            if self.position(stake).lots != 0 && market.liquidates() {
+            let market = self.slot(stake).market;
+            let liquidates = self.market_row(market).liquidates() && self.is_trusted(market);
+            if self.position(stake).lots != 0 && liquidates {
                 let closing = self.closing(stake, standing);
                 *work += 1 + self.liquidate_position(&closing, out);
                 standing = self.standing_while(&closing);
@@ -175,6 +176,9 @@ impl Exchange {
     /// A pool's totals with only the gains of its positions in halted markets. A halt may be for a
     /// wrong mark, which must cost nobody a position, and yet must not shield the others.
     pub(super) fn standing_to_liquidate(&self, pool: Pool) -> Standing {
+        if self.rules.doubts_marks() {
+            return self.standing_at_best(pool);
+        }
         self.stakes_in(pool).into_iter().fold(self.standing(pool), |sum, id| {
             let (stake, market) = (&self.slot(id).stake, self.market_row(self.slot(id).market));
             if market.status != MarketStatus::Halted {

@@ -72,6 +72,18 @@ impl Exchange {
         self.tradable(StakeId(maker.group), maker.side, maker.flags.reduce_only(), maker.lots)
     }
 
+    /// What may trade without a trusted mark: on a stale one, what shrinks both positions.
+    #[cold]
+    fn tradable_in_doubt(&self, taker: &Taker, maker: &Resting) -> Lots {
+        let closable = |stake, side| self.position(stake).closable(side);
+        match self.trust(self.market_row(taker.market)) {
+            Trust::Stale => {
+                closable(taker.stake, taker.side).min(closable(StakeId(maker.group), maker.side))
+            }
+            _ => Lots::ZERO,
+        }
+    }
+
     /// One step: trades with a resting order, removes it, or stops the taker.
     fn meet(&mut self, taker: &Taker, slot: Slot, matched: &mut Matched, out: &mut Output) {
         let resting = self.books.get(slot);
@@ -83,8 +95,16 @@ impl Exchange {
         if let Some(reason) = unfit {
             return self.evict(slot, reason, out);
         }
-        let lots =
+        let mut lots =
             self.tradable(taker.stake, taker.side, taker.reduce_only, matched.left).min(offered);
+        if !self.is_trusted(taker.market) && self.rules.doubts_marks() {
+            lots = lots.min(self.tradable_in_doubt(taker, &resting));
+            // The resting order stays, so that the book is there when prices are back.
+            if lots == Lots::ZERO {
+                matched.stop = Some(RemoveReason::StalePrice);
+                return;
+            }
+        }
         let deal =
             Deal { market: taker.market, price: resting.price, lots, taker_side: taker.side };
         let terms = *self.market_row(taker.market).terms();

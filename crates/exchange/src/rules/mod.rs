@@ -5,10 +5,12 @@
 mod actions;
 mod admin;
 mod close;
+mod funding;
 mod funds;
 mod liquidation;
 mod matching;
 mod orders;
+mod prices;
 mod step_back;
 mod sweep;
 mod trade;
@@ -22,7 +24,7 @@ use kestrel_types::*;
 impl Exchange {
     /// Runs one operation whose rights the caller has checked, and emits exactly one result
     /// first. Opening an account ignores its owners; keys, calls and references are
-    /// `NotPermitted` here.
+    /// `NotPermitted` here, and prices count as those of key 0.
     #[inline]
     pub fn apply(&mut self, account: AccountId, op: &Op, out: &mut Output) {
         if let Err(reason) = self.run(account, op, out) {
@@ -60,7 +62,7 @@ impl Exchange {
                 self.count_op(account)?;
                 self.withdraw(account, **amount, out)
             }
-            Op::SetPrices(prices) => self.set_prices(account, prices, out),
+            Op::SetPrices(prices) => self.quote_prices(KeyId(0), prices, out),
             Op::Admin(admin) => self.administer(account, admin, out),
             Op::AddKey(_) | Op::RevokeKey(_) | Op::Call(_) | Op::Move(_) => {
                 Err(Reject::NotPermitted)

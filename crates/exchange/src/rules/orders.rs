@@ -2,6 +2,7 @@
 
 use super::matching::Taker;
 use crate::limits::{EXPOSURE_MAX, check, check_size};
+use crate::math::MILLION;
 use crate::state::{StakeId, counted_lots};
 use crate::{Exchange, Output};
 use kestrel_book::{Flags, ORDERS_MAX, Resting, Slot};
@@ -135,12 +136,13 @@ impl Exchange {
         check(self.can_price(id) || after <= before, Reject::StalePrice)?;
         // No order needs more margin than its value, and that takes no division.
         let pool = self.pool_of(id);
-        if self.plainly_has_free(pool, market.value(order.lots.0 as i64, market.mark)) {
+        let at_most = market.value(order.lots.0 as i64, market.mark) + self.doubt(pool).loss;
+        if self.plainly_has_free(pool, at_most) {
             return Ok(());
         }
         let market = self.market_row(order.market);
         let needed = reach.initial(market, after) - reach.initial(market, before);
-        check(self.has_free(pool, needed) || after <= before, Reject::MarginShort)
+        self.check_free(pool, needed).or_else(|reason| check(after <= before, reason))
     }
 
     #[inline(always)]
@@ -165,6 +167,20 @@ impl Exchange {
         self.add_order(Resting { lots, ..resting }, extras);
     }
 
+    /// The worst price at which an incoming order trades.
+    fn within_band(&self, order: &Order) -> Ticks {
+        if !self.rules.guards_prices() {
+            return order.price;
+        }
+        let mark = self.market_row(order.market).mark.0;
+        let width = u64::from(mark) * self.guards.band.0 as u64 / MILLION as u64;
+        let width = width.try_into().unwrap_or(u32::MAX);
+        match order.side {
+            Side::Buy => order.price.min(Ticks(mark.saturating_add(width))),
+            Side::Sell => order.price.max(Ticks(mark.saturating_sub(width))),
+        }
+    }
+
     #[inline(never)]
     fn accept_and_match(
         &mut self,
@@ -176,12 +192,18 @@ impl Exchange {
         // Only matching knows which makers can afford to trade, so fill-or-kill tries and undoes.
         self.all_or_nothing(out, |this, out| {
             this.accept(incoming, result, out);
-            let matched = this.take(&Taker::of_order(incoming.stake, order), out);
+            let limit = this.within_band(order);
+            let matched =
+                this.take(&Taker { limit, ..Taker::of_order(incoming.stake, order) }, out);
             if matched.left == Lots::ZERO {
                 return Ok(());
             }
             check(order.tif != TimeInForce::FillOrKill, Reject::CannotFill)?;
-            match matched.stop.or(is_immediate(order).then_some(RemoveReason::Unfilled)) {
+            // Left to rest beyond the band, it would only trade there a moment later.
+            let crosses = || this.books.crossed(order.market, order.side, order.price).is_some();
+            let is_banded = limit != order.price && (!is_immediate(order) || crosses());
+            let stop = matched.stop.or(is_banded.then_some(RemoveReason::PriceBand));
+            match stop.or(is_immediate(order).then_some(RemoveReason::Unfilled)) {
                 Some(why) => {
                     out.removed(incoming.account, &Order { lots: matched.left, ..*order }, why)
                 }

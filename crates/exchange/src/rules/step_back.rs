@@ -18,8 +18,9 @@ impl Exchange {
 
         // Time may have stood still for hours, so the age of a mark from the future is unknown.
         let stale = Millis(to.0.saturating_sub(limits.price_age_max.0).saturating_sub(1));
-        for market in self.markets.iter_mut().filter(|market| market.mark_time > to) {
-            market.mark_time = stale;
+        for market in &mut self.markets {
+            market.mark_time = if market.mark_time > to { stale } else { market.mark_time };
+            market.feed.step_back(to, stale);
         }
         // A switch keeps the time that it had left. Too early cancels orders; too late loses money.
         for (at, account) in self.dead_men.clone() {

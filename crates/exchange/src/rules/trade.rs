@@ -39,7 +39,8 @@ impl Exchange {
         let loss = market.value(bought, deal.price) - market.value(bought, market.mark);
         let fee = math::share(market.value(deal.lots.0 as i64, deal.price), party.fee);
         let pool = self.pool_of(party.stake);
-        self.has_free(pool, margin + loss + fee) || shrinks && self.may_shrink(party, deal, fee)
+        self.surely_has_free(pool, margin + loss + fee)
+            || shrinks && self.may_shrink(party, deal, fee)
     }
 
     /// Whether a pool without the free margin for a deal is left solvent, and no nearer liquidation.
@@ -49,10 +50,12 @@ impl Exchange {
         let mut after = before;
         let proceeds = after.position.fill(market, party.side, deal.price, deal.lots);
         let cash = Standing::of_collateral(proceeds.funding + proceeds.realised - fee);
-        let was = self.standing(self.pool_of(party.stake));
+        let pool = self.pool_of(party.stake);
+        let (was, doubt) = (self.standing(pool), self.doubt_besides(pool, Some(party.stake)));
         let is = was - before.standing(market) + after.standing(market) + cash;
-        is.equity >= Atoms::ZERO
-            && is.above_maintenance() >= was.above_maintenance().min(Atoms::ZERO)
+        // Doubt elsewhere must neither keep it from closing, nor let it give away what may be owed.
+        is.equity + doubt.gain >= Atoms::ZERO
+            && is.above_maintenance() >= was.above_maintenance().min(doubt.loss)
     }
 
     /// Settles a deal, and returns its value.

@@ -1,6 +1,6 @@
 //! A market's replicated state, and what follows from it alone.
 
-use super::{Exchange, headroom::Drift};
+use super::{Exchange, Feed, headroom::Drift};
 use crate::limits::{LOT_VALUE_MAX, check};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,9 @@ pub struct Market {
     pub premium_samples: i64,
     pub last_trade: TradeSeq,
     pub book_seq: BookSeq,
+    /// Stored after the rest, unless it is empty.
+    #[serde(skip)]
+    pub feed: Feed,
     /// Follows from the positions.
     #[serde(skip)]
     pub open_interest: Lots,
@@ -36,6 +39,7 @@ impl Market {
             premium_samples: 0,
             last_trade: TradeSeq(0),
             book_seq: BookSeq(0),
+            feed: Feed::default(),
             open_interest: Lots::ZERO,
         }
     }

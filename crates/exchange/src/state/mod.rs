@@ -2,7 +2,7 @@
 
 mod accounts;
 mod bookmarks;
-mod freshness;
+mod feed;
 mod headroom;
 mod hints;
 mod journal;
@@ -11,14 +11,17 @@ mod orders;
 mod ranking;
 mod stake;
 mod stakes;
+mod trust;
 mod watch;
 
 pub use accounts::{AccountRow, Pool, StakeId, StakeList};
+pub use feed::{Feed, Quote};
 pub use journal::{Effect, Journal, OrderChange, OrderStep, Savepoint, Spares, StakeChange};
 pub use market::Market;
 pub use orders::{Doom, counted_lots};
 pub use stake::{Position, Reach, Stake, Standing};
 pub use stakes::Stakes;
+pub use trust::TrustRule;
 
 use crate::limits::ACCOUNTS_MAX;
 use accounts::Account;
@@ -69,6 +72,7 @@ pub struct SteppedBack {
 #[derive(Default)]
 pub struct SmallTables {
     pub venue: Option<Venue>,
+    pub guards: Guards,
     pub markets: Vec<Market>,
 }
 
@@ -93,6 +97,7 @@ pub struct Exchange {
     /// In no record here: the machine stores them for both lanes.
     pub(crate) rules: Rules,
     pub(crate) venue: Venue,
+    pub(crate) guards: Guards,
     pub(crate) markets: Vec<Market>,
     pub(crate) accounts: Arena<Account>,
     pub(crate) stakes: Stakes,
@@ -109,8 +114,8 @@ pub struct Exchange {
     waiting: BTreeMap<orders::WaitingKey, Slot>,
     pub(crate) dead_men: BTreeSet<(Millis, AccountId)>,
     drift: headroom::Drift,
-    /// No unsettled market's mark is older than this.
-    marks_since: Millis,
+    /// The markets whose mark is not trusted, in order. While it is empty, no check looks further.
+    doubted: Vec<MarketId>,
     pub(crate) watch: watch::Watch,
     /// By market.
     rankings: Vec<ranking::Ranking>,
@@ -131,6 +136,7 @@ impl Exchange {
         let mut exchange = Self {
             rules: Rules::NEWEST,
             venue: Venue { time, ..Venue::default() },
+            guards: Guards::default(),
             markets: Vec::new(),
             accounts: Arena::new(ACCOUNTS_MAX),
             stakes: Stakes::default(),
@@ -144,7 +150,7 @@ impl Exchange {
             waiting: BTreeMap::new(),
             dead_men: BTreeSet::new(),
             drift: headroom::Drift::default(),
-            marks_since: Millis(0),
+            doubted: Vec::new(),
             watch: watch::Watch::default(),
             rankings: Vec::new(),
             hints: hints::Hints::default(),

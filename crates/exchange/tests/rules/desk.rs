@@ -77,9 +77,11 @@ fn words((account, event): &(AccountId, Event)) -> String {
 }
 
 impl Desk {
-    /// Markets at these marks, one atom a tick, and accounts from 1 with these deposits.
+    /// Markets at these marks, one atom a tick, and accounts from 1 with these deposits. It has
+    /// no guards, so that a test can move prices as it likes.
     pub fn new(terms: MarketTerms, marks: &[u32], deposits: &[i128]) -> Self {
         let mut desk = Self { exchange: Exchange::new(Millis(0)), out: Output::default() };
+        desk.admin(Admin::SetGuards(Guards::NONE));
         for (at, &mark) in marks.iter().enumerate() {
             let spec = MarketSpec { name: format!("M{at}"), tick_value: 1, lot_decimals: 0, terms };
             desk.admin(Admin::ListMarket { spec, mark: Ticks(mark) });

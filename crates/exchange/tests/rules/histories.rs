@@ -158,16 +158,24 @@ fn play(exchange: &mut Exchange, dice: &mut Dice) -> Output {
     (0..4).for_each(|_| dice.call(exchange, 0, &mut out));
     for id in (0..exchange.account_count()).map(AccountId) {
         let effects = exchange.effects_since(start).iter().filter(|effect| effect.0 == id);
-        assert_eq!(Ok(view.account(id, effects.map(|effect| &effect.1))), exchange.account(id));
+        assert_eq!(
+            Ok(as_read(&view, view.account(id, effects.map(|effect| &effect.1)))),
+            exchange.account(id)
+        );
     }
     exchange.publish_books(&mut out);
     out
 }
 
+fn as_read(view: &View, mut account: AccountInfo) -> AccountInfo {
+    view.allow_for_doubt(&mut account);
+    account
+}
+
 fn check_view(view: &View, exchange: &Exchange) {
     let accounts = (0..exchange.account_count()).map(AccountId);
     let accounts: Vec<_> = accounts.map(|id| exchange.account(id).unwrap()).collect();
-    assert!(accounts.iter().all(|account| view.account(account.id, []) == *account));
+    assert!(accounts.iter().all(|account| as_read(view, view.account(account.id, [])) == *account));
     for market in exchange.markets() {
         assert_eq!(view.market(market.id), Some(&market));
         assert_eq!(view.book(market.id), Some(&exchange.book(market.id, 32).unwrap()));
@@ -186,6 +194,10 @@ fn history(seed: u64, fills: &mut [u32; 5]) {
         &[500, 2_000, 2_000, 9_000, 9_000, RICH, 10i128.pow(24)],
     );
     desk.admin(Admin::SetLimits(Limits { funding_interval: Millis(1_000), ..Limits::default() }));
+    if seed % 2 == 1 {
+        let guards = Guards { jump: Ppm(50_000), jump_wait: Millis(500), ..Guards::default() };
+        desk.admin(Admin::SetGuards(Guards { funding_depth: Atoms(5_000), ..guards }));
+    }
     let (mut live, mut follower) = (desk.exchange, Exchange::new(Millis(0)));
     let (mut store, mut views) = (Store::default(), [View::default(), View::default()]);
     for boundary in 0..25 {

@@ -141,8 +141,9 @@ fn the_largest_values_overflow_nothing() {
 }
 
 #[test]
-fn a_stale_mark_stops_withdrawals_and_new_risk_but_not_the_way_out() {
+fn under_the_first_rules_a_stale_mark_stops_withdrawals_and_new_risk_but_not_the_way_out() {
     let mut desk = Desk::new(FREE, &[100, 100], &[1_000, RICH, 1_000, 1_000]);
+    desk.exchange.set_rules(Rules::FIRST);
     let withdraw = || Op::Withdraw(Atoms(1).into());
     let adjust = |amount| Op::AdjustIsolated { market: MarketId(0), amount: Atoms(amount).into() };
     desk.apply(4, Op::SetLeverage { market: MarketId(0), leverage: 5, mode: MarginMode::Isolated });

@@ -98,6 +98,7 @@ impl Connection {
             | Query::Book { .. }
             | Query::Venue
             | Query::Rules
+            | Query::Marks
             | Query::Program(_)
             | Query::Storage { .. }
             | Query::QueuePlace(_) => true,

@@ -1,4 +1,4 @@
-//! The oracle's and the operator's operations.
+//! The operator's operations.
 
 use super::*;
 
@@ -23,20 +23,7 @@ impl Exchange {
         AccountId(self.accounts.len() as u32 - 1)
     }
 
-    pub(super) fn set_prices(&mut self, prices: &[(MarketId, Ticks)]) -> Result<(), Reject> {
-        for (market, price) in prices {
-            self.check_market(*market)?;
-            self.market(*market).check_price(*price)?;
-        }
-        for (market, price) in prices {
-            if self.market(*market).status != MarketStatus::Settled {
-                self.set_mark(*market, *price);
-            }
-        }
-        Ok(())
-    }
-
-    fn set_mark(&mut self, market: MarketId, price: Ticks) {
+    pub(super) fn set_mark(&mut self, market: MarketId, price: Ticks) {
         self.market_mut(market).mark_time = self.now;
         self.market_mut(market).mark = price;
     }
@@ -69,6 +56,8 @@ impl Exchange {
                 self.check_unsettled(market)?;
                 self.market(market).check_price(price)?;
                 self.market_mut(market).status = MarketStatus::Settled;
+                self.market_mut(market).oracle = Default::default();
+                self.market_mut(market).funding_is_due = false;
                 self.set_mark(market, price);
             }
             Admin::SetTerms { market, terms } => {
@@ -83,6 +72,15 @@ impl Exchange {
                     && limits.ops_per_block_max >= 1;
                 need(valid, Reject::SettingOutOfRange)?;
                 self.limits = limits;
+            }
+            Admin::SetGuards(guards) => {
+                let valid = guards.jump.0.min(guards.band.0) >= 10_000
+                    && guards.jump_wait <= Millis(60_000)
+                    && (10_000..=900_000).contains(&guards.doubt.0)
+                    && (0..=guards.jump.0).contains(&guards.tolerance.0)
+                    && (1..=10i128.pow(24)).contains(&guards.funding_depth.0);
+                need(valid, Reject::SettingOutOfRange)?;
+                self.guards = guards;
             }
         }
         self.tell(operator, result);
@@ -109,6 +107,8 @@ impl Exchange {
             status: MarketStatus::Open,
             mark,
             mark_time: self.now,
+            oracle: Default::default(),
+            funding_is_due: false,
             queues: Default::default(),
             funding_index: 0,
             funding_rate: 0,

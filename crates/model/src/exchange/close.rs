@@ -24,19 +24,25 @@ impl Exchange {
         }
         let (before, time) = (self.now, time.max(self.now));
         self.now = time;
+        self.let_jumps_stand(time - before);
         self.fire_dead_man_switches();
         self.remove_doomed();
         self.wind_down();
         self.sample_funding();
         let interval = self.limits.funding_interval.0;
         if time.0 / interval > before.0 / interval {
-            if !self.funding_is_prepaid {
-                self.markets.iter_mut().for_each(Market::pay_funding);
-            }
+            self.markets.iter_mut().for_each(|it| it.funding_is_due |= !self.funding_is_prepaid);
             self.funding_is_prepaid = false;
+        }
+        for id in self.market_ids() {
+            let is_usable = matches!(self.trust(id), Trust::Fresh | Trust::Stale);
+            if self.market(id).funding_is_due && (is_usable || !self.rules.doubts_marks()) {
+                self.market_mut(id).pay_funding();
+            }
         }
         self.liquidate_failing();
         self.fire_triggers();
+        self.end_close_of_marks();
         (self.steps, self.removals) = (0, 0);
         self.accounts.iter_mut().for_each(|account| account.ops_in_block = 0);
     }
@@ -48,8 +54,8 @@ impl Exchange {
         self.funding_is_prepaid |= from.0 / interval != to.0 / interval;
         let stale = i128::from(to.0) - i128::from(self.limits.price_age_max.0) - 1;
         for market in &mut self.markets {
-            if market.mark_time > to {
-                market.mark_time = Millis(stale.max(0) as u64);
+            for time in market.oracle.times().into_iter().chain([&mut market.mark_time]) {
+                *time = if *time > to { Millis(stale.max(0) as u64) } else { *time };
             }
         }
         for at in self.accounts.iter_mut().filter_map(|account| account.dead_man.as_mut()) {
@@ -108,16 +114,25 @@ impl Exchange {
     }
 
     fn is_live(&self, market: MarketId) -> bool {
-        self.market(market).status == MarketStatus::Open && self.is_fresh(market)
+        self.market(market).status == MarketStatus::Open && self.is_trusted(market)
+    }
+
+    /// The price at which a side has depth enough for a funding sample.
+    fn deep_price(&self, id: MarketId, side: Side) -> Option<Ticks> {
+        let (market, mut lots) = (self.market(id), 0);
+        let depth = if self.rules.guards_prices() { self.guards.funding_depth.0 } else { 1 };
+        self.levels(id, side).into_iter().take(128).find_map(|level| {
+            lots += i128::from(level.lots.0);
+            (market.value(lots, market.mark) >= depth).then_some(level.price)
+        })
     }
 
     fn sample_funding(&mut self) {
         for market in self.market_ids() {
             if self.is_live(market) {
                 let mark = i128::from(self.market(market).mark.0);
-                let [bid, ask] = [Side::Buy, Side::Sell].map(|side| {
-                    self.queue(market, side).next().map_or(mark, |best| best.order.price.0.into())
-                });
+                let [bid, ask] = [Side::Buy, Side::Sell]
+                    .map(|side| self.deep_price(market, side).map_or(mark, |price| price.0.into()));
                 let premium = ((bid - mark).max(0) - (mark - ask).max(0)) * MILLION / mark;
                 self.market_mut(market).samples.push(premium.clamp(-40_000, 40_000));
             }
@@ -161,6 +176,9 @@ impl Exchange {
         match self.enter(Some(live), fired, result) {
             Ok(()) => {}
             Err(Reject::WouldIncrease) => self.remove(live, RemoveReason::ReduceOnly),
+            Err(Reject::StalePrice) if self.rules.doubts_marks() => {
+                self.remove(live, RemoveReason::StalePrice);
+            }
             Err(Reject::MarginShort | Reject::PositionLimit | Reject::StalePrice) => {
                 self.remove(live, RemoveReason::MarginShort);
             }
@@ -171,6 +189,7 @@ impl Exchange {
 
 impl Market {
     fn pay_funding(&mut self) {
+        self.funding_is_due = false;
         let samples = std::mem::take(&mut self.samples);
         self.funding_rate = if samples.is_empty() || self.status == MarketStatus::Settled {
             0

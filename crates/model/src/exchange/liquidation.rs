@@ -56,6 +56,9 @@ impl Exchange {
 
     /// A pool's totals, as if its positions in halted markets were only their gains.
     fn lenient_health(&self, who: AccountId, pool: Pool) -> Health {
+        if self.rules.doubts_marks() {
+            return self.standing_at_best(who, pool);
+        }
         let mut wallet = self.account(who).wallet.clone();
         let mut gains = 0;
         for id in wallet.positions(pool) {
@@ -80,7 +83,7 @@ impl Exchange {
             if *work <= 0 || !self.is_below_maintenance(who, pool) {
                 break;
             }
-            if !self.liquidates(market) {
+            if !self.liquidates(market) || !self.is_trusted(market) {
                 continue;
             }
             let steps = self.steps;
@@ -173,6 +176,7 @@ impl Exchange {
         need(holds && self.is_below_maintenance(who, pool), Reject::NotLiquidatable)?;
         self.check_priced(who, pool)?;
         need(self.liquidates(market), Reject::MarketNotOpen)?;
+        need(self.is_trusted(market), Reject::StalePrice)?;
         let (_, fee) = self.close_into_book(who, market, 0);
         self.transfer(program, Pool::Cross, fee, TransferReason::Program(who));
         self.note(program, Effect::Credit { market: None, amount: fee });

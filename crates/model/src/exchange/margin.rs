@@ -42,8 +42,8 @@ impl Health {
         self.equity - self.initial
     }
 
-    pub fn withdrawable(&self) -> i128 {
-        self.collateral.min(self.free()).max(0)
+    pub fn withdrawable(&self, doubt: i128) -> i128 {
+        self.collateral.min(self.free() - doubt).max(0)
     }
 }
 
@@ -155,7 +155,8 @@ impl Exchange {
 
     pub(super) fn check_priced(&self, who: AccountId, pool: Pool) -> Result<(), Reject> {
         let positions = self.account(who).wallet.positions(pool);
-        need(positions.into_iter().all(|market| self.is_fresh(market)), Reject::StalePrice)
+        let is_fresh = positions.into_iter().all(|market| self.is_fresh(market));
+        need(is_fresh || self.rules.doubts_marks(), Reject::StalePrice)
     }
 
     pub(super) fn check_withdrawable(
@@ -165,14 +166,15 @@ impl Exchange {
         amount: i128,
     ) -> Result<(), Reject> {
         self.check_priced(who, pool)?;
-        need(amount <= self.health(who, pool).withdrawable(), Reject::MarginShort)
+        need(amount <= self.health(who, pool).collateral, Reject::MarginShort)?;
+        self.check_free(who, pool, self.health(who, pool).free() - amount)
     }
 
     /// A program requires that an account has this much free margin.
     pub fn require_margin(&self, who: AccountId, amount: i128) -> Result<(), Reject> {
         self.check_account(who)?;
         self.check_priced(who, Pool::Cross)?;
-        need(self.health(who, Pool::Cross).free() >= amount, Reject::MarginShort)
+        self.check_free(who, Pool::Cross, self.health(who, Pool::Cross).free() - amount)
     }
 
     pub(super) fn set_leverage(
@@ -197,7 +199,9 @@ impl Exchange {
         wallet.stake_mut(id).leverage = Some(leverage);
         let rises = wallet.stake(id).initial(market) > before.initial(market);
         let free = wallet.health(wallet.pool_of(id), &self.markets).free();
-        need(!rises || free >= 0, Reject::MarginShort)?;
+        if rises {
+            self.check_free(who, wallet.pool_of(id), free)?;
+        }
         self.account_mut(who).wallet = wallet;
         Ok(())
     }

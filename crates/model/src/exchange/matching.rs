@@ -89,19 +89,27 @@ impl Exchange {
             }
             self.steps += 1;
             let lots = self.room(taker, market).min(self.room(maker, market));
-            let deal = Deal { market, price: resting.order.price, lots };
+            let closable = |party: Party| self.stake(party.who, market).closable(party.side);
+            let trusted = match self.trust(market) {
+                Trust::Stale if self.rules.doubts_marks() => closable(taker).min(closable(maker)),
+                Trust::Jumping => 0,
+                _ => lots,
+            };
+            let deal = Deal { market, price: resting.order.price, lots: lots.min(trusted) };
             if let Some(reason) = resting.doom {
                 self.remove(resting, reason);
             } else if maker.who == who {
                 self.remove(resting, RemoveReason::SelfTrade);
             } else if lots == 0 {
                 self.remove(resting, RemoveReason::ReduceOnly);
+            } else if deal.lots == 0 {
+                break Some(RemoveReason::StalePrice);
             } else if !self.can_afford(maker, deal) {
                 self.remove(resting, RemoveReason::MarginShort);
             } else if taker.order.is_some() && !self.can_afford(taker, deal) {
                 break Some(RemoveReason::MarginShort);
             } else {
-                value += self.market(market).value(lots, deal.price);
+                value += self.market(market).value(deal.lots, deal.price);
                 self.trade(maker, taker, deal);
                 if let Some(left) = self.find(maker.who, &OrderRef::Id(resting.order.client_id))
                     && maker.is_reduce_only()
@@ -138,6 +146,9 @@ impl Exchange {
         let mut wallet = self.account(party.who).wallet.clone();
         let pool = wallet.pool_of(deal.market);
         let before = wallet.health(pool, &self.markets);
+        let mut others = wallet.positions(pool);
+        others.retain(|market| *market != deal.market);
+        let (doubt, elsewhere) = (self.doubt(party.who, pool), self.doubt_in(&wallet, others));
         let only_shrinks = deal.lots <= wallet.stake(deal.market).closable(party.side);
         let market = (deal.market, self.market(deal.market));
         wallet.trade(market, signed(party.side, deal.lots), deal.price, self.fee(party, deal));
@@ -145,12 +156,14 @@ impl Exchange {
             wallet.stake_mut(deal.market).open[party.side as usize] -= deal.lots;
         }
         let after = wallet.health(pool, &self.markets);
-        let [was, is] = [before, after].map(|health| health.equity - health.maintenance);
+        let [was, is] =
+            [before, after].map(|health| health.equity - elsewhere.loss - health.maintenance);
         if only_shrinks {
-            after.free() >= 0 || (after.equity >= 0 && (is >= 0 || is >= was))
+            after.free() >= doubt.loss
+                || (after.equity + elsewhere.gain >= 0 && (is >= 0 || is >= was))
         } else {
             let position_max = market.1.spec.terms.position_max.0.into();
-            after.free() >= 0 && wallet.stake(deal.market).lots.abs() <= position_max
+            after.free() >= doubt.loss && wallet.stake(deal.market).lots.abs() <= position_max
         }
     }
 

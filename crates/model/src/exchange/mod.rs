@@ -9,6 +9,7 @@ mod liquidation;
 mod margin;
 mod matching;
 mod orders;
+mod trust;
 mod views;
 
 pub use views::Effect;
@@ -29,6 +30,7 @@ pub struct Exchange {
     furthest: Millis,
     funding_is_prepaid: bool,
     pub limits: Limits,
+    guards: Guards,
     accounts: Vec<Account>,
     markets: Vec<Market>,
     last_order: u64,
@@ -74,6 +76,8 @@ struct Market {
     status: MarketStatus,
     mark: Ticks,
     mark_time: Millis,
+    oracle: trust::Oracle,
+    funding_is_due: bool,
     /// Bids and asks, in matching order.
     queues: [BTreeMap<(i64, OrderId), (AccountId, ClientOrderId)>; 2],
     funding_index: i128,
@@ -194,7 +198,7 @@ impl Exchange {
             Op::AdjustIsolated { market, amount } => {
                 self.adjust_isolated(who, *market, amount.0)?
             }
-            Op::SetPrices(prices) => self.set_prices(prices)?,
+            Op::SetPrices(_) => unreachable!("prices come with their key"),
             Op::AddKey(_) | Op::RevokeKey(_) | Op::Call(_) | Op::Move(_) => {
                 unreachable!("not the exchange's")
             }

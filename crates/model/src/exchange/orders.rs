@@ -107,6 +107,17 @@ impl Exchange {
         }
     }
 
+    /// An order's price, kept within the band.
+    fn banded(&self, order: Order) -> Ticks {
+        let (mark, price) = (i128::from(self.market(order.market).mark.0), order.price.0.into());
+        let width = floor(mark * i128::from(self.guards.band.0), MILLION);
+        Ticks(match order.side {
+            _ if !self.rules.guards_prices() => price,
+            Side::Buy => (mark + width).min(price),
+            Side::Sell => (mark - width).max(price),
+        } as u32)
+    }
+
     /// Gives `new` the next order id, in place of `old`, and matches it unless it waits for a
     /// trigger. A reject changes nothing but the count of steps.
     pub(super) fn enter(
@@ -128,7 +139,15 @@ impl Exchange {
         if waits {
             return Ok(());
         }
-        let stopped = self.sweep(Taker::order(new)).stopped;
+        let Order { market, side, price, .. } = new.order;
+        let (meets, limit) =
+            (self.best_within(market, side, price).is_some(), self.banded(new.order));
+        let mut stopped = self.sweep(Taker { limit, ..Taker::order(new) }).stopped;
+        let could_go_on =
+            self.best_within(market, side, price).is_some() || !is_immediate(&new.order);
+        if meets && limit != price && could_go_on {
+            stopped = stopped.or(Some(RemoveReason::PriceBand));
+        }
         let Some(left) = self.find(new.owner, &OrderRef::Id(new.order.client_id)) else {
             return Ok(());
         };
@@ -157,10 +176,10 @@ impl Exchange {
         if exposure > before.exposure() {
             let position_max = self.market(market).spec.terms.position_max.0.into();
             need(exposure <= position_max, Reject::PositionLimit)?;
-            need(self.is_fresh(market), Reject::StalePrice)?;
+            need(self.is_trusted(market), Reject::StalePrice)?;
             self.check_priced(new.owner, wallet.pool_of(market))?;
             let free = wallet.health(wallet.pool_of(market), &self.markets).free();
-            need(free >= 0, Reject::MarginShort)?;
+            self.check_free(new.owner, wallet.pool_of(market), free)?;
         }
         Ok(())
     }

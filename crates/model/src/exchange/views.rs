@@ -67,13 +67,14 @@ impl Exchange {
             .values_mut()
             .for_each(|stake| stake.open = stake.open.map(|lots| lots.max(0)));
         let health = wallet.health(Pool::Cross, &self.markets);
+        let doubt = self.doubt_in(&wallet, wallet.positions(Pool::Cross));
         Some(AccountInfo {
             id: who,
             collateral: Atoms(health.collateral),
             equity: Atoms(health.equity),
             initial_margin: Atoms(health.initial),
             maintenance_margin: Atoms(health.maintenance),
-            withdrawable: Atoms(health.withdrawable()),
+            withdrawable: Atoms(health.withdrawable(doubt.loss)),
             open_orders: open_orders.max(0) as u32,
             dead_man: account.dead_man,
             positions: wallet.stakes.keys().filter_map(|id| self.listing(&wallet, *id)).collect(),
@@ -108,7 +109,7 @@ impl Exchange {
     }
 
     /// One side's levels, best first.
-    fn levels(&self, market: MarketId, side: Side) -> Vec<Level> {
+    pub(super) fn levels(&self, market: MarketId, side: Side) -> Vec<Level> {
         let queue: Vec<Order> = self.queue(market, side).map(|live| live.order).collect();
         let levels = queue.chunk_by(|a, b| a.price == b.price);
         levels
@@ -167,6 +168,7 @@ impl Exchange {
                 .map(|at| (at.price, at.lots))
                 .collect()
         });
+        let status = self.market(id).oracle.jump().map_or(status, |_| MarketStatus::Halted);
         let tick_value = spec.tick_value;
         let mark_time = mark_time + (self.program_time() - self.now);
         Some(MarketView { status, tick_value, mark, mark_time, funding_rate, bids, asks })

@@ -112,7 +112,8 @@ impl World {
             9..11 => probe::pay(anyone, amount),
             11 => probe::require_margin(anyone, amount),
             12 => probe::current_account(anyone),
-            13..18 => probe::current_totals(own),
+            13 => probe::appraise(anyone, self.chance(50)),
+            14..18 => probe::current_totals(own),
             18..21 => {
                 let amounts = [self.range(-3..6), self.or_extreme(1, &[i128::MAX, i128::MIN])];
                 let count = if self.chance(90) { 2 } else { self.range(0..2) };

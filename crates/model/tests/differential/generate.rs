@@ -26,6 +26,7 @@ pub struct World {
     pub traders: u32,
     pub programs: Vec<AccountId>,
     movements: Vec<Op>,
+    oracles: Vec<KeyId>,
     /// What multiplies every size and amount in this history.
     scale: u64,
 }
@@ -39,6 +40,7 @@ pub fn history(seed: u64, mix: Mix) -> Vec<Step> {
         traders: 0,
         programs: vec![],
         movements: vec![],
+        oracles: vec![ORACLE],
         scale: 1,
     };
     world.set_up();
@@ -47,8 +49,7 @@ pub fn history(seed: u64, mix: Mix) -> Vec<Step> {
             world.request();
         }
         if world.chance(60) {
-            let prices = world.prices();
-            world.log.send(AccountId::VENUE, ORACLE, vec![prices]);
+            world.oracles_vote();
         }
         let after_ms = if world.chance(5) { world.pick(&[0, 900, 6_000]) } else { 100 };
         // Half of the histories step back, which leaves every mark stale.
@@ -84,6 +85,13 @@ impl World {
         let limits =
             Limits { funding_interval: Millis(self.range(1_000..3_000)), ..Limits::default() };
         self.log.admin(Admin::SetLimits(limits));
+        let guards = self.guards();
+        self.log.admin(guards);
+        for number in 0..self.pick(&[0, 0, 0, 1, 2, 3]) {
+            let grant = KeyGrant { key: key(100 + number), role: Role::Oracle };
+            self.log.send(AccountId::VENUE, OPERATOR, vec![Op::AddKey(grant.into())]);
+            self.oracles.push(KeyId(2 + u32::from(number)));
+        }
         for _ in 0..self.range(1..4) {
             let listing = self.listing();
             self.log.admin(listing);
@@ -218,10 +226,44 @@ impl World {
         Atoms(self.or_extreme(amount, &[0, -1, 1, most, most + 1, i128::MAX, i128::MIN]))
     }
 
+    /// Most keys send the same prices, some their own, and some none. Now and then one is revoked.
+    fn oracles_vote(&mut self) {
+        let (common, is_alone) = (self.prices(), self.oracles.len() == 1);
+        for key in self.oracles.clone() {
+            let prices = if self.chance(85) { common.clone() } else { self.prices() };
+            if is_alone || self.chance(80) {
+                self.log.send(AccountId::VENUE, key, vec![prices]);
+            }
+        }
+        if !is_alone && self.chance(3) {
+            let revoke = self.oracles.pop().map(Op::RevokeKey);
+            self.log.send(AccountId::VENUE, OPERATOR, revoke.into_iter().collect());
+        }
+    }
+
+    fn guards(&mut self) -> Admin {
+        let jump = self.pick(&[250_000, 250_000, 60_000]);
+        let (wait, band) = (self.pick(&[0, 200, 400, 1_500]), self.pick(&[400_000, 20_000]));
+        let depth = self.amount();
+        Admin::SetGuards(Guards {
+            jump: Ppm(self.or_extreme(jump, &[9_999, i32::MAX])),
+            jump_wait: Millis(self.or_extreme(wait, &[60_000, u64::MAX])),
+            doubt: Ppm(self.pick(&[250_000, 10_000, 900_000])),
+            tolerance: Ppm(self.or_extreme(20_000, &[-1, 0, jump + 1])),
+            band: Ppm(self.or_extreme(band, &[0, i32::MAX])),
+            funding_depth: self.pick(&[Atoms(1), depth, Atoms(depth.0.saturating_mul(8))]),
+        })
+    }
+
     fn prices(&mut self) -> Op {
         let mut prices = Vec::new();
-        for MarketInfo { id, mark, .. } in self.markets() {
-            let jump = self.pick(&[5, 5, 10, 10, 20, 20, 40, 80, 300]);
+        let Some(Reply::Marks(marks)) = self.log.model.query(&Query::Marks) else { panic!() };
+        for MarkInfo { market: id, mark, jump, .. } in marks.markets {
+            // A jump mostly stays, and then often goes further.
+            let (mark, jump) = match jump.filter(|_| self.chance(80)) {
+                Some(price) => (price, self.pick(&[5, 20, 300, 600])),
+                None => (mark, self.pick(&[5, 5, 10, 10, 20, 20, 40, 80, 300])),
+            };
             prices.push((id, self.near(mark.0, -jump, jump + jump / 4)));
         }
         prices.truncate(self.range(1..12));
@@ -388,6 +430,7 @@ impl World {
                 let owners = (0..self.range(0..3)).map(|_| self.public_key()).collect();
                 Admin::OpenAccount { owners, deposit: self.amount() }
             }
+            21 => self.guards(),
             _ => Admin::SetLimits(Limits {
                 open_orders_max: self.pick(&[0, 4, 1_000, u32::MAX]),
                 ops_per_block_max: self.pick(&[3, 1_000, 1_000, 1_000, u32::MAX]),

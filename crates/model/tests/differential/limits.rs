@@ -202,10 +202,11 @@ fn the_engine_stops_when_its_work_is_spent_even_on_accounts_that_it_cannot_price
 }
 
 #[test]
-fn a_halted_position_counts_only_with_its_gain_when_the_rest_is_liquidated() {
+fn a_halted_position_counts_at_its_best_and_never_as_a_loss_when_the_rest_is_liquidated() {
     let halted = MarketId(1);
-    for (mark, liquidated) in [(1, 1), (1_000, 1), (1_010, 1), (2_000, 0)] {
+    for (mark, liquidated) in [(1, 1), (1_000, 1), (1_010, 0), (2_000, 0)] {
         let mut log = venue(1);
+        log.admin(Admin::SetGuards(Guards { doubt: Ppm(10_000), ..Guards::NONE }));
         let terms = MarketTerms::default();
         let spec = MarketSpec { name: "H".into(), tick_value: 100, lot_decimals: 0, terms };
         log.admin(Admin::ListMarket { spec, mark: Ticks(1_000) });
@@ -228,6 +229,7 @@ fn a_halted_position_counts_only_with_its_gain_when_the_rest_is_liquidated() {
 #[test]
 fn a_flat_pool_in_debt_keeps_its_margin_mode_until_the_fund_has_paid() {
     let mut log = venue(2);
+    log.admin(Admin::SetGuards(Guards::NONE));
     log.open_account(10_100);
     let mode = |mode| Op::SetLeverage { market: MARKET, leverage: 20, mode };
     let fund = Op::AdjustIsolated { market: MARKET, amount: Atoms(6_000).into() };

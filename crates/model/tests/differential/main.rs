@@ -63,6 +63,7 @@ fn agree_on(history: impl Fn(u64) -> Vec<Step> + Sync, default: Range<u64>, must
 fn orders_through_price_crashes() {
     let must_see = "Maker Taker Liquidated Deleveraged Triggered Replaced Gone Funding Insurance
         Removed:SelfTrade Removed:MarginShort Removed:ReduceOnly Removed:DeadMan
+        Removed:PriceBand Removed:StalePrice StalePrice
         Removed:Liquidation WouldCross CannotFill WouldIncrease MarginShort NotRun";
     agree(Mix { size: 1, admin: 1, extreme: 0, calls: 0 }, 0..120, must_see);
 }

@@ -4,7 +4,7 @@
 //! matching thread. Parking costs a resume and the rest of the call. So a call that has computed
 //! much parks rather than assume anything doubtful, and one that has not yet done so runs on.
 
-use super::{forecast::*, lessons::*};
+use super::{forecast::*, lessons::Trust, lessons::*};
 use crate::{queue::Queued, snapshot::*, storage::StorageKey, trace::*};
 use bytes::Bytes;
 use kestrel_types::*;

@@ -1,0 +1,65 @@
+//! Funding: a sample of each book's premium at every close, and a payment at each interval's end.
+
+use crate::Exchange;
+use crate::limits::*;
+use crate::math::{self, MILLION};
+use kestrel_types::*;
+
+impl Exchange {
+    pub(super) fn sample_premiums(&mut self) {
+        for id in self.market_ids() {
+            let Some(mark) = self.live_mark(id) else { continue };
+            let through = self.depth_through(id, Side::Buy) - self.depth_through(id, Side::Sell);
+            let premium = through * MILLION / i64::from(mark.0);
+            let market = self.market_mut(id);
+            market.premium_sum += premium.clamp((-PREMIUM_MAX.0).into(), PREMIUM_MAX.0.into());
+            market.premium_samples += 1;
+        }
+    }
+
+    /// By how many ticks one side's real depth is through the mark.
+    fn depth_through(&self, id: MarketId, side: Side) -> i64 {
+        let market = self.market_row(id);
+        let through = |price: Ticks| {
+            (math::sign(side) * (i64::from(price.0) - i64::from(market.mark.0))).max(0)
+        };
+        let touch = self.books.best(id, side).map_or(0, through);
+        if touch == 0 || !self.rules.guards_prices() {
+            return touch;
+        }
+        let mut wanted = self.guards.funding_depth;
+        let mut levels = self.books.walk(id, side).take(FUNDING_LEVELS);
+        let last = levels.find(|level| {
+            // At the mark, so that a wild price does not make one lot look deep.
+            wanted -= Atoms(i128::from(level.lots.0) * i128::from(market.lot_value(market.mark)));
+            wanted <= Atoms::ZERO || through(level.price) == 0
+        });
+        last.map_or(0, |level| through(level.price))
+    }
+
+    /// Moves each market's index, which pays every position without touching one. The amount is
+    /// priced on the mark, so it waits out a halt or a jump. A stale mark is the one that was sampled.
+    pub(super) fn pay_funding(&mut self, interval_ended: bool) {
+        let mut paying = Vec::new();
+        for id in self.market_ids() {
+            if interval_ended || self.market_row(id).feed.funding_due {
+                let trust = self.trust(self.market_row(id));
+                let waits =
+                    self.rules.doubts_marks() && matches!(trust, Trust::Halted | Trust::Jumping);
+                self.market_mut(id).feed.funding_due = waits;
+                paying.extend((!waits).then_some(id));
+            }
+        }
+        self.revalue(|markets| {
+            for id in paying {
+                let market = markets.market(id);
+                let rate =
+                    market.premium_sum.checked_div(PREMIUM_PER_RATE * market.premium_samples);
+                let rate = rate.filter(|_| market.status != MarketStatus::Settled).unwrap_or(0);
+                market.funding_rate = Ppm(rate as i32);
+                market.funding_index += market.value(rate, market.mark).0;
+                (market.premium_sum, market.premium_samples) = (0, 0);
+            }
+        });
+    }
+}

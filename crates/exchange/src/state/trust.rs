@@ -1,0 +1,231 @@
+//! The one rule for how far a mark can be trusted, and what a position counts for without one.
+//!
+//! Margin is kept at the last marks. A position on a doubted mark has a [`Doubt`] besides, which
+//! grows with its size. Money leaves a pool, and risk enters it, as if the worst were true; it is
+//! liquidated only if even the best would not save it. See `docs/marks.md`.
+
+use super::{Exchange, Market, Pool, StakeId, Standing, Venue};
+use crate::limits::check;
+use crate::math::{self, MILLION};
+use kestrel_types::*;
+
+/// Programs may price on an equity that is this many times its doubt.
+const EQUITY_PER_SLIGHT_DOUBT: i128 = 1_000;
+
+/// How far true equity could be below and above equity at the marks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Doubt {
+    pub loss: Atoms,
+    pub gain: Atoms,
+}
+
+impl std::iter::Sum for Doubt {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), |a, b| Self { loss: a.loss + b.loss, gain: a.gain + b.gain })
+    }
+}
+
+impl Doubt {
+    /// Whether it is too small to matter in a valuation, as dust's is.
+    pub fn is_slight(&self, equity: Atoms) -> bool {
+        (self.loss + self.gain).0 * EQUITY_PER_SLIGHT_DOUBT <= equity.0.max(0)
+    }
+
+    /// Lowers what an account is told that it can withdraw.
+    pub fn withhold(&self, account: &mut AccountInfo) {
+        let free = account.equity - self.loss - account.initial_margin;
+        account.withdrawable = account.withdrawable.min(free.max(Atoms::ZERO));
+    }
+}
+
+/// The rule as of one moment, for the live exchange and for the boundary's view alike.
+#[derive(Clone, Copy)]
+pub struct TrustRule {
+    /// Prices from this time on are recent.
+    pub since: Millis,
+    doubt: Ppm,
+}
+
+impl TrustRule {
+    #[inline]
+    pub fn new(venue: &Venue, guards: &Guards) -> Self {
+        let since = Millis(venue.time.0.saturating_sub(venue.limits.price_age_max.0));
+        Self { since, doubt: guards.doubt }
+    }
+
+    #[inline]
+    fn is_stale(&self, market: &Market) -> bool {
+        market.mark_time < self.since && market.status != MarketStatus::Settled
+    }
+
+    #[inline]
+    pub fn trust(&self, market: &Market) -> Trust {
+        match market.status {
+            MarketStatus::Halted => Trust::Halted,
+            _ if market.feed.jump().is_some() => Trust::Jumping,
+            _ if self.is_stale(market) => Trust::Stale,
+            _ => Trust::Fresh,
+        }
+    }
+
+    /// The lowest and the highest that the true price plausibly is.
+    pub fn plausible(&self, market: &Market) -> [Ticks; 2] {
+        let trust = self.trust(market);
+        if trust == Trust::Fresh {
+            return [market.mark; 2];
+        }
+        let rivals = market.feed.rivals(trust == Trust::Halted);
+        let (low, high) =
+            rivals.fold((market.mark, market.mark), |(low, high), it| (low.min(it), high.max(it)));
+        let kept = MILLION - i64::from(self.doubt.0);
+        let low = math::floor(i128::from(low.0) * i128::from(kept), MILLION);
+        let high = math::ceil(i128::from(high.0) * i128::from(MILLION), kept);
+        [low, high].map(|price| Ticks(price.min(market.price_max().0.into()) as u32))
+    }
+
+    /// The doubt of a position that shows this profit at the mark.
+    pub fn doubt(&self, market: &Market, lots: i64, profit: Atoms) -> Doubt {
+        let at_mark = market.value(lots, market.mark);
+        let [a, b] = self.plausible(market).map(|price| market.value(lots, price) - at_mark);
+        // A halted mark may be wrong by any amount, so neither its profit nor its loss is sure.
+        let undone = if market.status == MarketStatus::Halted { -profit } else { Atoms::ZERO };
+        Doubt { loss: -a.min(b).min(undone), gain: a.max(b).max(undone) }
+    }
+
+    /// The doubt of the cross positions that an account lists.
+    pub fn doubt_of(&self, account: &AccountInfo, markets: &[Market]) -> Doubt {
+        let held = account.positions.iter().filter(|it| it.lots.0 != 0 && it.isolated.is_none());
+        held.map(|it| {
+            self.doubt(&markets[usize::from(it.market.0)], it.lots.0, it.unrealised + it.funding)
+        })
+        .sum()
+    }
+}
+
+impl Exchange {
+    #[inline]
+    pub(crate) fn trust_rule(&self) -> TrustRule {
+        TrustRule::new(&self.venue, &self.guards)
+    }
+
+    #[inline]
+    pub(crate) fn trust(&self, market: &Market) -> Trust {
+        self.trust_rule().trust(market)
+    }
+
+    #[inline]
+    pub(crate) fn is_trusted(&self, market: MarketId) -> bool {
+        self.doubted.is_empty() || self.trust(self.market_row(market)) == Trust::Fresh
+    }
+
+    /// Call it after changing anything that one market's trust depends on.
+    pub(crate) fn note_trust(&mut self, market: MarketId) {
+        match (self.doubted.binary_search(&market), self.trust(self.market_row(market))) {
+            (Ok(at), Trust::Fresh) => _ = self.doubted.remove(at),
+            (Err(_), Trust::Fresh) | (Ok(_), _) => {}
+            (Err(at), _) => self.doubted.insert(at, market),
+        }
+    }
+
+    /// Call it after changing the time or the limits.
+    pub(crate) fn note_all_trust(&mut self) {
+        self.doubted.clear();
+        self.market_ids().for_each(|market| self.note_trust(market));
+    }
+
+    /// A stale mark stops orders in an open market, and burdens the holders of any other.
+    pub(crate) fn markets_that_need_a_mark(&self) -> impl Iterator<Item = &Market> {
+        self.markets.iter().filter(|market| match market.status {
+            MarketStatus::Open => true,
+            MarketStatus::Settled => false,
+            _ => market.open_interest > Lots::ZERO,
+        })
+    }
+
+    /// The names of the markets whose mark is stale while they are open or held.
+    pub fn stale_markets(&self) -> impl Iterator<Item = &str> {
+        let rule = self.trust_rule();
+        let stale = self.markets_that_need_a_mark().filter(move |market| rule.is_stale(market));
+        stale.map(|market| market.spec.name.as_str())
+    }
+
+    /// A pool's positions on doubted marks. One halted market must not make every maker's order
+    /// look at all its stakes, nor an outage make every holder's look at all markets.
+    fn doubted_positions(&self, pool: Pool) -> impl Iterator<Item = (StakeId, &Market)> {
+        let (account, alone) = match pool {
+            Pool::Cross(account) => (account, None),
+            Pool::Isolated(id) => (self.stakes.key(id).0, Some((self.stakes.key(id).1, id))),
+        };
+        let (markets, stakes) = match &self.stakes_of[account.0 as usize].0[..] {
+            _ if alone.is_some() => (&[][..], &[][..]),
+            stakes if stakes.len() <= self.doubted.len() => (&[][..], stakes),
+            _ => (&self.doubted[..], &[][..]),
+        };
+        let found = markets.iter().filter_map(move |&it| Some((it, self.find_stake(account, it)?)));
+        (found.chain(stakes.iter().copied()).chain(alone))
+            .filter(move |&(market, id)| {
+                !self.is_trusted(market) && self.pool_of(id) == pool && self.position(id).lots != 0
+            })
+            .map(|(market, id)| (id, self.market_row(market)))
+    }
+
+    /// A pool's doubt, which is none under rules 1.
+    #[inline]
+    pub(crate) fn doubt(&self, pool: Pool) -> Doubt {
+        if self.doubted.is_empty() { Doubt::default() } else { self.doubt_besides(pool, None) }
+    }
+
+    #[cold]
+    pub(crate) fn doubt_besides(&self, pool: Pool, left_out: Option<StakeId>) -> Doubt {
+        if !self.rules.doubts_marks() {
+            return Doubt::default();
+        }
+        let counted = self.doubted_positions(pool).filter(|&(id, _)| Some(id) != left_out);
+        counted.map(|(id, market)| self.doubt_of_position(id, market)).sum()
+    }
+
+    fn doubt_of_position(&self, id: StakeId, market: &Market) -> Doubt {
+        let position = self.position(id);
+        let profit = position.unrealised(market) + position.funding(market);
+        self.trust_rule().doubt(market, position.lots, profit)
+    }
+
+    /// A pool's totals with each doubted position at its best, and needing no margin.
+    pub(crate) fn standing_at_best(&self, pool: Pool) -> Standing {
+        self.doubted_positions(pool).fold(self.standing(pool), |sum, (id, market)| {
+            let own = self.slot(id).stake.standing(market);
+            sum - own
+                + Standing::of_collateral(own.equity + self.doubt_of_position(id, market).gain)
+        })
+    }
+
+    /// Whether a pool's free margin is at least `amount`, even at its worst.
+    #[inline]
+    pub(crate) fn surely_has_free(&mut self, pool: Pool, amount: Atoms) -> bool {
+        self.has_free(pool, amount + self.doubt(pool).loss)
+    }
+
+    /// The same, with the reason if it is not.
+    #[inline]
+    pub(crate) fn check_free(&mut self, pool: Pool, amount: Atoms) -> Result<(), Reject> {
+        if self.surely_has_free(pool, amount) {
+            return Ok(());
+        }
+        check(self.has_free(pool, amount), Reject::MarginShort).and(Err(Reject::StalePrice))
+    }
+
+    /// Under rules 1, whether none of a pool's positions has a stale mark. Later ones always hold.
+    #[inline]
+    pub(crate) fn is_priced(&self, pool: Pool) -> bool {
+        self.doubted.is_empty()
+            || self.rules.doubts_marks()
+            || !self.doubted_positions(pool).any(|(_, market)| self.trust_rule().is_stale(market))
+    }
+
+    /// Whether a stake's exposure may rise.
+    #[inline]
+    pub(crate) fn can_price(&self, stake: StakeId) -> bool {
+        self.doubted.is_empty()
+            || self.is_trusted(self.stakes.key(stake).1) && self.is_priced(self.pool_of(stake))
+    }
+}
