@@ -77,6 +77,19 @@ tests:
         eval_time: 25h
         exp_samples: [{ labels: '{alertname="KestrelRulesWaiting"}', value: 1 }]
 
+  # A feeder whose source fails, and one whose source is stuck.
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="kestrel"}', values: 1x5 }
+      - { series: 'kestrel_feeder_markets_late{instance="a"}', values: 3x5 }
+      - { series: 'kestrel_feeder_unchanged_seconds{instance="b"}', values: 301x5 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="KestrelFeederLate"}', value: 1 }
+          - { labels: '{alertname="KestrelFeederStuck"}', value: 1 }
+
   # Nothing is scraped at all.
   - promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

@@ -46,6 +46,17 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $value }} markets have a stale mark, which rejects orders" }
 
+      - alert: KestrelFeederLate
+        expr: kestrel_feeder_markets_late > 0
+        for: 10s
+        labels: { severity: page }
+        annotations: { summary: "A feeder has no recent price for {{ $value }} markets" }
+
+      - alert: KestrelFeederStuck
+        expr: kestrel_feeder_unchanged_seconds > 300
+        labels: { severity: page }
+        annotations: { summary: "None of a feeder's prices has changed for five minutes" }
+
       - alert: KestrelInsuranceFalling
         expr: min(kestrel_insurance_fund) < 0 or min(kestrel_insurance_fund) < 0.75 * max(max_over_time(kestrel_insurance_fund[1h]))
         labels: { severity: page }

@@ -62,7 +62,7 @@ pub struct OrderArgs {
     side: Side,
     /// In units of the asset
     size: String,
-    /// A market's name or number
+    /// A market's name, or with a price also its number
     market: String,
     /// The limit price. Without one, this is a market order bounded by --slippage
     price: Option<String>,
@@ -95,6 +95,13 @@ pub struct OrderArgs {
 impl ToOp for OrderArgs {
     async fn to_op(&self, _: &Client, markets: &Markets) -> Result<Op> {
         let market = markets.find(&self.market)?;
+        // In `order buy 1 2`, the market has been left out more likely than the price.
+        anyhow::ensure!(
+            self.price.is_some() || self.market.trim().parse::<f64>().is_err(),
+            "`{}` could be a price or a market's number; for a market order, write its name, {}",
+            self.market.trim(),
+            market.spec.name
+        );
         let level = self.stop.as_ref().or(self.take_profit.as_ref());
         let level = level.map(|text| parse_price(market, text)).transpose()?;
         let trigger =
