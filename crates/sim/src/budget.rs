@@ -63,16 +63,20 @@ impl Simulation {
         // A copy shares the disk's seed, so it shows where the flip would land.
         let trial = host.disk.copy();
         let Some((name, at)) = trial.flip_bit("archive") else { return false };
-        // A bit is in one block. If the product cannot read others for it, that is its own fault.
+        // A bit is in one block, and if the product loses others for it, that is its own fault. But
+        // after two damaged pages in a row, nothing may show that the next is its block's first.
         let after = intact(&trial);
-        let block = before.iter().find_map(|run| after.gaps(run).next()).map(|gap| gap.start);
-        if block.is_some_and(|block| !self.affords(Cost::Copy(id, block))) {
+        let mut lost = before.iter().flat_map(|run| after.gaps(run)).map(|gap| gap.start);
+        let hit = lost.next();
+        let joins_damage = hit.is_some_and(|hit| host.rotten.contains(&hit.next()));
+        let blocks: Vec<_> = hit.into_iter().chain(lost.next().filter(|_| joins_damage)).collect();
+        if !blocks.iter().all(|block| self.affords(Cost::Copy(id, *block))) {
             return false;
         }
-        tracing::info!(name, at, ?block, "rots");
+        tracing::info!(name, at, ?blocks, "rots");
         let host = self.hosts.get_mut(&id).expect("all machines exist");
         assert_eq!(host.disk.flip_bit("archive"), Some((name, at)));
-        host.rotten.extend(block);
+        host.rotten.extend(blocks);
         true
     }
 }
