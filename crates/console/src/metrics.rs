@@ -134,9 +134,10 @@ impl Writer<'_> {
         self.gauge("oracle_age_max_seconds", "The age at which a mark is stale", Some(age_max))?;
         self.gauge(
             "insurance_fund",
-            "The insurance fund, in the settlement currency",
+            "The insurance fund less the venue's debt, in the settlement currency",
             money(venue.insurance),
         )?;
+        self.gauge("debt", "Losses that neither the fund nor gains bore", money(venue.debt()))?;
         self.gauge("net_deposits", "Deposits less withdrawals", money(venue.net_deposits))?;
         self.gauge("accounts", "Accounts, programs included", Some(venue.accounts.into()))?;
         self.gauge("open_orders", "Live orders", Some(venue.open_orders as f64))?;

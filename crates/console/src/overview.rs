@@ -62,6 +62,7 @@ struct Venue {
     accounts: u32,
     open_orders: u64,
     insurance: String,
+    debt: String,
     oracle_age_ms: Option<u64>,
     liquidations_pending: u32,
 }
@@ -115,7 +116,8 @@ pub fn gather(observer: &Observer, messages: Messages) -> Overview {
         venue: seen.venue.as_ref().map(|(_, venue, _)| Venue {
             accounts: venue.accounts,
             open_orders: venue.open_orders,
-            insurance: Scale::MONEY.format(venue.insurance.0),
+            insurance: Scale::MONEY.format(venue.fund().0),
+            debt: Scale::MONEY.format(venue.debt().0),
             liquidations_pending: venue.liquidations_pending,
             oracle_age_ms: seen.oracle_age().map(|age| age.as_millis() as u64),
         }),

@@ -152,7 +152,8 @@ fn calls_stuck(status: &ClusterStatus) -> Option<String> {
 }
 
 fn bad_debt(status: &ClusterStatus) -> Option<String> {
-    foremost(status)?.vitals.has_bad_debt.then(|| "the insurance fund is negative".into())
+    let text = "the venue is in debt: `kestrel venue` shows how much, and `admin insure` repays it";
+    foremost(status)?.vitals.has_bad_debt.then(|| text.into())
 }
 
 #[cfg(test)]

@@ -14,12 +14,16 @@ export function showCluster({ gateway, outage, troubles, replicas, venue }) {
   else showHealth(troubles.length > 0 ? "slow" : "good", `Taking orders · ${count}`);
   byId("troubles").replaceChildren(...troubles.map(troubleItem));
 
+  const [fund, debt] = [venue?.insurance, venue?.debt].map(
+    (amount) => amount?.replace(/(?<!\.\d*)\B(?=(\d{3})+\b)/g, ",") ?? UNKNOWN,
+  );
   byId("venue").replaceChildren(
     ...facts({
       Gateway: String(gateway),
       Accounts: whole(venue?.accounts),
       "Open orders": whole(venue?.open_orders),
-      "Insurance fund": venue?.insurance.replace(/(?<!\.\d*)\B(?=(\d{3})+\b)/g, ",") ?? UNKNOWN,
+      "Insurance fund": fund,
+      Debt: debt,
       "Oldest mark": whole(venue?.oracle_age_ms, " ms"),
       "Pending liquidations": whole(venue?.liquidations_pending),
     }),

@@ -12,6 +12,7 @@ interface Overview {
     accounts: number;
     open_orders: number;
     insurance: string;
+    debt: string;
     oracle_age_ms: number | null;
     liquidations_pending: number;
   } | null;

@@ -43,8 +43,11 @@ pub const CLOSE_DOOMED: u32 = 20_000;
 pub const CLOSE_WIND_DOWN: u32 = 5_000;
 pub const CLOSE_LIQUIDATION_WORK: u64 = 10_000;
 pub const CLOSE_TRIGGER_WORK: u64 = 5_000;
-/// Counterparties of one position's deleveraging in one close.
-pub const DELEVERAGE_TRADES: u64 = 1_000;
+pub const CLOSE_DELEVERAGE_TRADES: u32 = 10_000;
+/// Equally ranked positions that share a deleveraging.
+pub const DELEVERAGE_TIES: usize = 100;
+/// Reduce-only orders that go with their position without using the block's removals.
+pub const LEFTOVER_ORDERS_FREE: u32 = 16;
 
 pub fn check(holds: bool, otherwise: Reject) -> Result<(), Reject> {
     if holds { Ok(()) } else { Err(otherwise) }

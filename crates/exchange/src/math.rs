@@ -37,6 +37,35 @@ pub fn portion(amount: Atoms, part: i64, whole: i64) -> Atoms {
     Atoms(each * i128::from(part) + ceil(rest * i128::from(part), whole))
 }
 
+/// `ceil(amount × part / whole)` for `0 ≤ amount` and `0 ≤ part ≤ whole`. No part gets nothing.
+pub fn pro_rata(amount: Atoms, part: Atoms, whole: Atoms) -> Atoms {
+    if part == Atoms::ZERO {
+        return Atoms::ZERO;
+    }
+    Atoms(match amount.0.checked_mul(part.0) {
+        Some(product) => -(-product).div_euclid(whole.0),
+        None => {
+            let share = (num_bigint::BigInt::from(amount.0) * part.0 + whole.0 - 1i128) / whole.0;
+            share.try_into().expect("a share is at most the amount")
+        }
+    })
+}
+
+/// Hands out an amount in proportion to parts of a whole, so that the shares add up to it exactly.
+pub struct Split {
+    pub amount: Atoms,
+    pub whole: Atoms,
+}
+
+impl Split {
+    /// The next part's share.
+    pub fn share(&mut self, part: Atoms) -> Atoms {
+        let share = pro_rata(self.amount, part, self.whole);
+        (self.amount, self.whole) = (self.amount - share, self.whole - part);
+        share
+    }
+}
+
 /// 1 for a buy, −1 for a sell.
 #[inline]
 pub fn sign(side: Side) -> i64 {
@@ -52,5 +81,13 @@ mod tests {
         assert_eq!(portion(Atoms(1_000), 1, 3), Atoms(334));
         assert_eq!(portion(Atoms(-1_000), 1, 3), Atoms(-333));
         assert_eq!(portion(Atoms((1 << 100) + 1), 1 << 39, 1 << 40), Atoms((1 << 99) + 1));
+    }
+
+    #[test]
+    fn shares_add_up_although_their_products_pass_128_bits() {
+        let mut split = Split { amount: Atoms(1 << 100), whole: Atoms(3 << 100) };
+        let shares = [1 << 100, 0, 1 << 100, 1 << 100].map(|part| split.share(Atoms(part)).0);
+        let third = (1 << 100) / 3;
+        assert_eq!(shares, [third + 1, 0, third, third]);
     }
 }

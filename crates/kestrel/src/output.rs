@@ -116,6 +116,7 @@ pub fn describe_moved(Moved { movement, account, block, repeat }: &Moved) -> Str
             format!("deposited {} to account {account}", money(amount))
         }
         Funds::FundInsurance(amount) => format!("added {} to the insurance fund", money(amount)),
+        Funds::WithdrawFees(amount) => format!("withdrew {} of the venue's fees", money(amount)),
         Funds::Withdraw(amount) => format!("withdrew {} from account {account}", money(amount)),
     };
     let first = format!("reference {} {what} in block {block}", movement.reference);

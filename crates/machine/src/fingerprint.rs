@@ -60,7 +60,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0x5d152e8f231de2dd3c959841c6035336;
+    const OPEN: u128 = 0x72a6567d3ebaa98371bdb4af1238ed18;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {

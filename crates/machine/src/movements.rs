@@ -80,7 +80,7 @@ impl Movements {
                 withdrawn.count += 1;
                 withdrawn.total += *amount;
             }
-            Funds::Deposit { .. } | Funds::FundInsurance(_) => {}
+            Funds::Deposit { .. } | Funds::FundInsurance(_) | Funds::WithdrawFees(_) => {}
         }
         self.rows.insert(name, row).is_none().then_some(())
     }

@@ -152,6 +152,9 @@ impl Machine {
                 self.exchange.apply(account, op, out);
                 self.exchange.number_above(self.forks.history().floor());
             }
+            Op::Admin(admin) if let Admin::WithdrawFees(amount) = **admin => {
+                self.exchange.withdraw_fees(amount, self.slow.fees(), out)?;
+            }
             Op::Withdraw(_) => {
                 self.exchange.apply(account, op, out);
                 self.slow.note_withdrawal(account);

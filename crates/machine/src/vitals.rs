@@ -14,8 +14,8 @@ impl Machine {
         self.slow.queue_ends()
     }
 
-    /// Whether the insurance fund is negative.
+    /// Whether the venue is in debt.
     pub fn has_bad_debt(&self) -> bool {
-        self.exchange.venue().insurance.0 < 0
+        self.exchange.venue().debt().0 > 0
     }
 }

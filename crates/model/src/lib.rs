@@ -170,6 +170,9 @@ impl Model {
                     self.keys.grant(account, KeyGrant { key: *key, role: Role::Owner });
                 }
             }
+            Op::Admin(admin) if let Admin::WithdrawFees(amount) = **admin => {
+                exchange.withdraw_fees(amount.0, self.slow.gas_fees)?;
+            }
             _ => exchange.execute(who, op),
         }
         Ok(())

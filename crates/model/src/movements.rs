@@ -30,7 +30,7 @@ impl Model {
         let account = match sent.funds {
             Funds::OpenAccount { .. } => AccountId(self.now.exchange.account_ids().len() as u32),
             Funds::Deposit { account, .. } => account,
-            Funds::FundInsurance(_) => AccountId::VENUE,
+            Funds::FundInsurance(_) | Funds::WithdrawFees(_) => AccountId::VENUE,
             Funds::Withdraw(amount) => self.check_room(who, amount).map(|()| who)?,
         };
         let told = self.now.exchange.events.len();

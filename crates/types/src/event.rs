@@ -84,7 +84,7 @@ pub enum TransferReason {
     Withdrawal,
     /// A funding payment.
     Funding(MarketId),
-    /// The insurance fund covered a loss, or took a fee.
+    /// The insurance fund covered a loss, or took a fee or a share of the gain that caused one.
     Insurance,
     /// Money moved to or from this program's cash.
     Program(AccountId),

@@ -70,6 +70,8 @@ pub enum Funds {
     FundInsurance(Atoms),
     /// As [`Op::Withdraw`].
     Withdraw(Atoms),
+    /// As [`Admin::WithdrawFees`].
+    WithdrawFees(Atoms),
 }
 
 impl Funds {
@@ -79,6 +81,7 @@ impl Funds {
             Self::OpenAccount { owners, deposit } => Admin::OpenAccount { owners, deposit },
             Self::Deposit { account, amount } => Admin::Deposit { account, amount },
             Self::FundInsurance(amount) => Admin::FundInsurance(amount),
+            Self::WithdrawFees(amount) => Admin::WithdrawFees(amount),
             Self::Withdraw(amount) => return Op::Withdraw(amount.into()),
         }))
     }
@@ -98,7 +101,7 @@ pub struct Movement {
 pub struct Moved {
     /// What was sent.
     pub movement: Movement,
-    /// The account that was opened, credited or debited; the venue's for the insurance fund.
+    /// The account that was opened, credited or debited; the venue's for its fund or fees.
     pub account: AccountId,
     /// The fast block in which the money moved.
     pub block: BlockNumber,

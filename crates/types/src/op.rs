@@ -150,4 +150,6 @@ pub enum Admin {
     SetLimits(Limits),
     /// Changes the guards on marks and prices.
     SetGuards(crate::Guards),
+    /// Takes trading and gas fees out of the venue, as far as they exceed its debt.
+    WithdrawFees(Atoms),
 }

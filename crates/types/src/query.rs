@@ -210,9 +210,9 @@ pub struct VenueInfo {
     pub open_orders: u64,
     /// All deposits, less all withdrawals.
     pub net_deposits: Atoms,
-    /// The insurance fund.
+    /// The insurance fund; or, if negative, the venue's [debt](Self::debt).
     pub insurance: Atoms,
-    /// Trading and gas fees earned.
+    /// Trading and gas fees earned, and not withdrawn.
     pub fees: Atoms,
     /// Funding paid and not yet collected.
     pub funding: Atoms,
@@ -228,6 +228,19 @@ pub struct VenueInfo {
     pub oldest_mark: Option<Millis>,
     /// The current limits.
     pub limits: Limits,
+}
+
+impl VenueInfo {
+    /// Losses that neither the insurance fund nor the gains that caused them could bear. The fund's
+    /// income repays it first.
+    pub fn debt(&self) -> Atoms {
+        (-self.insurance).max(Atoms::ZERO)
+    }
+
+    /// What the insurance fund holds, which is nothing while there is debt.
+    pub fn fund(&self) -> Atoms {
+        self.insurance.max(Atoms::ZERO)
+    }
 }
 
 /// A deployed program.

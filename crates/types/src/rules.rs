@@ -61,6 +61,7 @@ impl Rules {
             | Op::SetPrices(_) => Self::FIRST,
             Op::Move(_) => Self::FIRST_WITH_REFERENCES,
             Op::Admin(admin) => match **admin {
+                Admin::WithdrawFees(_) => Self::FIRST_WITH_REFERENCES,
                 Admin::OpenAccount { .. }
                 | Admin::Deposit { .. }
                 | Admin::FundInsurance(_)
@@ -100,6 +101,24 @@ impl Rules {
     /// A logged request that cannot be decoded stops the replica. Under version 1 leaders logged
     /// whatever gateways sent, and such a request was skipped.
     pub fn stops_at_unknown_requests(self) -> bool {
+        self >= Self(2)
+    }
+
+    /// What the insurance fund cannot pay of a bankruptcy falls on the gains that caused it. Under
+    /// version 1 it fell on whoever held the other side of any of the pool's positions.
+    pub fn charges_losses_to_gains(self) -> bool {
+        self >= Self(2)
+    }
+
+    /// A position's reduce-only orders and isolated collateral end with it. Under version 1 they
+    /// stayed.
+    pub fn clears_leftovers(self) -> bool {
+        self >= Self(2)
+    }
+
+    /// A deposit to the venue's own account is refused, and so is a market name that could be
+    /// taken for another, or for a number.
+    pub fn refuses_operator_slips(self) -> bool {
         self >= Self(2)
     }
 

@@ -16,7 +16,7 @@ pub struct Money {
     pub accounts: Atoms,
     /// The insurance fund.
     pub insurance: Atoms,
-    /// Trading fees.
+    /// Trading fees, less all fees withdrawn.
     pub fees: Atoms,
     /// Funding paid and not yet collected.
     pub funding: Atoms,

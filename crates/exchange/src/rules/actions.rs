@@ -62,13 +62,14 @@ impl Exchange {
             check(this.market_row(market).liquidates(), Reject::MarketNotOpen)?;
             check(this.is_trusted(market), Reject::StalePrice)?;
 
-            let (matched, reward) =
-                this.close_into_book(&this.closing(stake, standing), Atoms::ZERO, out);
+            let closing = this.closing(stake, standing, this.losses(pool));
+            let (matched, reward) = this.close_into_book(&closing, Atoms::ZERO, out);
             if reward > Atoms::ZERO {
                 this.journal.effects.push((target, Effect::Charge { market, amount: reward }));
                 this.add_collateral(Pool::Cross(liquidator), reward);
                 this.report_cash(liquidator, reward, TransferReason::Program(target), out);
             }
+            this.clear_leftovers(out);
             Ok(Liquidated { lots: size - matched.left, reward })
         })
     }

@@ -1,5 +1,6 @@
 //! What the operator does.
 
+use super::names;
 use crate::limits::*;
 use crate::state::{Market, Pool};
 use crate::{Exchange, Output};
@@ -21,6 +22,8 @@ impl Exchange {
             }
             Admin::Deposit { account, amount } => {
                 self.check_account(account)?;
+                let is_slip = account == AccountId::VENUE && self.rules.refuses_operator_slips();
+                check(!is_slip, Reject::UnknownAccount)?;
                 check_amount(amount)?;
                 deposited = Some((account, amount));
             }
@@ -29,6 +32,7 @@ impl Exchange {
                 self.venue.insurance += amount;
                 self.venue.net_deposits += amount;
             }
+            Admin::WithdrawFees(amount) => return self.withdraw_fees(amount, Atoms::ZERO, out),
             Admin::ListMarket { ref spec, mark } => {
                 result = Event::MarketListed(self.list(spec, mark)?)
             }
@@ -66,11 +70,40 @@ impl Exchange {
         Ok(())
     }
 
+    /// Pays out fees, of which the slow lane has earned `gas_fees`. It emits its result unless it
+    /// fails. Whatever was paid into the venue's own account goes first, having no other way out.
+    pub fn withdraw_fees(
+        &mut self,
+        amount: Atoms,
+        gas_fees: Atoms,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        check_amount(amount)?;
+        let own = Pool::Cross(AccountId::VENUE);
+        // While there is debt, that much of the fees is all that backs the users' money.
+        let debt = (-self.venue.insurance).max(Atoms::ZERO);
+        check(
+            amount <= self.collateral(own) + self.venue.fees + gas_fees - debt,
+            Reject::CashShort,
+        )?;
+        let stray = amount.min(self.collateral(own));
+        self.add_collateral(own, -stray);
+        self.venue.fees -= amount - stray;
+        self.venue.net_deposits -= amount;
+        out.done(AccountId::VENUE);
+        out.transfer(AccountId::VENUE, -stray, TransferReason::Withdrawal);
+        Ok(())
+    }
+
     fn list(&mut self, spec: &MarketSpec, mark: Ticks) -> Result<MarketId, Reject> {
         check_spec(spec)?;
+        let is_strict = self.rules.refuses_operator_slips();
+        check(!is_strict || names::is_a_name(&spec.name), Reject::SettingOutOfRange)?;
         let market = Market::new(spec.clone(), mark, self.venue.time);
         market.check_price(mark)?;
-        check(self.markets.iter().all(|other| other.spec.name != spec.name), Reject::AlreadyInUse)?;
+        let clashes =
+            |other: &str| other == spec.name || is_strict && names::alike(other, &spec.name);
+        check(!self.markets.iter().any(|other| clashes(&other.spec.name)), Reject::AlreadyInUse)?;
         check(self.markets.len() < MARKETS_MAX, Reject::TableFull)?;
         Ok(self.add_market(market))
     }

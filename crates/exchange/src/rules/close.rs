@@ -1,5 +1,6 @@
 //! The close of a block: time passes, and everything that waits for it gets its bounded turn.
 
+use super::bankruptcy::Losses;
 use super::orders::Incoming;
 use crate::limits::*;
 use crate::state::{BlockUse, StakeId};
@@ -19,13 +20,16 @@ impl Exchange {
         self.note_all_trust();
         self.fire_dead_men(out);
         self.remove_doomed(out);
-        self.wind_down_settled(out);
+        let mut losses = Losses::default();
+        let items_left = self.wind_down_settled(&mut losses, out);
         self.sample_premiums();
         let interval = self.venue.limits.funding_interval.0;
         let interval_ended = self.venue.time.0 / interval > before.0 / interval
             && !std::mem::take(&mut self.venue.stepped_back.skips_funding);
         self.pay_funding(interval_ended);
-        self.liquidate_failing(out);
+        self.liquidate_failing(&mut losses, out);
+        self.resolve_bankruptcies(losses, out);
+        self.release_settled(items_left, out);
         self.fire_triggers(out);
         self.hold_further_jumps();
         self.count_pending();
@@ -50,35 +54,6 @@ impl Exchange {
             let delta = out.books.last_mut().expect("a market's first level starts its delta");
             if side == Side::Buy { &mut delta.bids } else { &mut delta.asks }.push(level);
         });
-    }
-
-    fn wind_down_settled(&mut self, out: &mut Output) {
-        let mut left = CLOSE_WIND_DOWN;
-        for market in self.market_ids() {
-            if self.market_row(market).status == MarketStatus::Settled {
-                while left > 0 && self.wind_down_one(market, out) {
-                    left -= 1;
-                }
-            }
-        }
-    }
-
-    /// Removes one order or makes one trade, unless nothing is left.
-    fn wind_down_one(&mut self, market: MarketId, out: &mut Output) -> bool {
-        let order = (self.books.facing(market, Side::Sell, Ticks(0)))
-            .or_else(|| self.books.facing(market, Side::Buy, Ticks(u32::MAX)))
-            .or_else(|| self.first_waiting(market, None));
-        if let Some(slot) = order {
-            self.evict(slot, RemoveReason::MarketSettled, out);
-        } else if self.market_row(market).open_interest > Lots::ZERO {
-            let pair = [Side::Buy, Side::Sell].map(|side| {
-                (self.first_ranked(market, side).expect("positions sum to zero"), FillKind::Settled)
-            });
-            self.offset(pair, self.market_row(market).mark, Side::Sell, out);
-        } else {
-            return false;
-        }
-        true
     }
 
     /// The mark of a market that is open, if it is trusted.

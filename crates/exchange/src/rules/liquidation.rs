@@ -1,8 +1,9 @@
-//! Liquidation by the engine: into the book, then the insurance fund, then deleveraging.
+//! Liquidation into the book, by the engine. A pool that has no equity left afterwards goes on to
+//! [`super::bankruptcy`].
 //!
-//! A pool's closing prices share its equity among its positions by value. So the book and the
-//! fund together never lose more than they have, and the rest falls on the other side.
+//! Closing prices never let the book take more than the pool and the insurance fund have.
 
+use super::bankruptcy::Losses;
 use super::matching::{Matched, Taker};
 use crate::limits::*;
 use crate::math::{self, MILLION};
@@ -13,13 +14,14 @@ use smallvec::SmallVec;
 
 /// One position of a pool, and the pool's totals without it. They stay true while it is closed.
 pub(super) struct Closing {
-    stake: StakeId,
+    pub stake: StakeId,
     others: Standing,
+    others_losses: Atoms,
 }
 
 impl Exchange {
     /// Goes once round the suspects from the cursor, or as far as the close's work allows.
-    pub(super) fn liquidate_failing(&mut self, out: &mut Output) {
+    pub(super) fn liquidate_failing(&mut self, losses: &mut Losses, out: &mut Output) {
         self.ring_alarms();
         let count = self.account_count();
         if self.venue.liquidation_cursor.0 >= count {
@@ -41,13 +43,19 @@ impl Exchange {
                 self.venue.liquidation_cursor = AccountId(account.0 + 1);
                 let isolated: Vec<Pool> = self.isolated_pools(account).collect();
                 for pool in std::iter::once(Pool::Cross(account)).chain(isolated) {
-                    self.liquidate_pool(account, pool, &mut work, out);
+                    self.liquidate_pool(pool, &mut work, losses, out);
                 }
             }
         }
     }
 
-    fn liquidate_pool(&mut self, account: AccountId, pool: Pool, work: &mut u64, out: &mut Output) {
+    fn liquidate_pool(
+        &mut self,
+        pool: Pool,
+        work: &mut u64,
+        losses: &mut Losses,
+        out: &mut Output,
+    ) {
         if !self.standing(pool).is_failing() {
             return;
         }
@@ -63,48 +71,51 @@ impl Exchange {
         for &stake in &stakes {
             self.sweep_stake(stake, RemoveReason::Liquidation, out);
         }
+        let mut pool_losses = self.losses(pool);
+        let before = (standing.deficit(), pool_losses);
+        let mut unsold = SmallVec::<[StakeId; 8]>::new();
         for &stake in &stakes {
             if *work >= CLOSE_LIQUIDATION_WORK || standing.above_maintenance() >= Atoms::ZERO {
                 break;
             }
             let market = self.slot(stake).market;
             let liquidates = self.market_row(market).liquidates() && self.is_trusted(market);
-            if self.position(stake).lots != 0 && liquidates {
-                let closing = self.closing(stake, standing);
-                *work += 1 + self.liquidate_position(&closing, out);
-                standing = self.standing_while(&closing);
+            if self.position(stake).lots == 0 || !liquidates {
+                continue;
             }
+            let closing = self.closing(stake, standing, pool_losses);
+            let (matched, fee) = self.close_into_book(&closing, self.cover(), out);
+            self.venue.insurance += fee;
+            *work += 1 + u64::from(matched.steps);
+            if matched.left > Lots::ZERO && matched.stop.is_none() {
+                if self.rules.charges_losses_to_gains() {
+                    unsold.push(stake);
+                } else {
+                    *work += self.deleverage_1(&closing, out);
+                }
+            }
+            standing = self.standing_while(&closing);
+            pool_losses = closing.others_losses + self.loss(stake);
         }
-        if standing.equity < Atoms::ZERO && stakes.iter().all(|&id| self.position(id).lots == 0) {
-            self.add_collateral(pool, -standing.equity);
-            self.venue.insurance += standing.equity;
-            out.transfer(account, -standing.equity, TransferReason::Insurance);
+        let deficit = standing.deficit();
+        if !self.rules.charges_losses_to_gains() {
+            if stakes.iter().all(|&id| self.position(id).lots == 0) {
+                self.insure(pool, deficit, out);
+            }
+        } else if deficit > Atoms::ZERO {
+            // Gains answer only for what the remaining positions have lost. Fees, old losses and
+            // what the book has just cost are the fund's, now, so that no cover is used twice.
+            let caused =
+                math::pro_rata(before.0.min(before.1), pool_losses.min(before.1), before.1);
+            let caused = caused.min(deficit);
+            self.insure(pool, deficit - caused, out);
+            *work += unsold.len() as u64;
+            losses.add_bankrupt(self, &unsold, caused);
         }
+        self.clear_leftovers(out);
     }
 
-    /// Returns its steps and deleveraging trades.
-    fn liquidate_position(&mut self, closing: &Closing, out: &mut Output) -> u64 {
-        let (matched, fee) = self.close_into_book(closing, self.cover(), out);
-        self.venue.insurance += fee;
-        let mut trades = 0;
-        if matched.left > Lots::ZERO
-            && matched.stop.is_none()
-            && self.standing_while(closing).equity < Atoms::ZERO
-        {
-            let price = self.closing_price(closing, self.cover(), Ppm(0));
-            let market = self.slot(closing.stake).market;
-            let side = self.position(closing.stake).closing_side();
-            while trades < DELEVERAGE_TRADES && self.position(closing.stake).lots != 0 {
-                let other = self.first_ranked(market, side).expect("positions sum to zero");
-                let pair = [(other, FillKind::Deleveraged), (closing.stake, FillKind::Liquidated)];
-                self.offset(pair, price, side, out);
-                trades += 1;
-            }
-        }
-        u64::from(matched.steps) + trades
-    }
-
-    fn cover(&self) -> Atoms {
+    pub(super) fn cover(&self) -> Atoms {
         self.venue.insurance.max(Atoms::ZERO)
     }
 
@@ -120,7 +131,7 @@ impl Exchange {
             stake,
             market: slot.market,
             side: slot.stake.position.closing_side(),
-            limit: self.closing_price(closing, cover, LIQUIDATION_BAND),
+            limit: self.book_limit(closing, cover),
             lots: slot.stake.position.size(),
             client_id: None,
             reduce_only: true,
@@ -133,7 +144,25 @@ impl Exchange {
         (matched, fee)
     }
 
-    fn closing_price(&self, closing: &Closing, cover: Atoms, cap: Ppm) -> Ticks {
+    /// The worst price that the book may give.
+    fn book_limit(&self, closing: &Closing, cover: Atoms) -> Ticks {
+        let lacking = self.standing_while(closing).deficit() - cover;
+        if lacking <= Atoms::ZERO || !self.rules.charges_losses_to_gains() {
+            return self.closing_price(closing, cover, LIQUIDATION_BAND);
+        }
+        // The book must pay what the gains in this market would otherwise bear.
+        let (position, own) = (self.position(closing.stake), self.loss(closing.stake));
+        let all = closing.others_losses + own;
+        let share = math::pro_rata(lacking.min(all), own, all);
+        let market = self.market_row(self.slot(closing.stake).market);
+        let per_lot = math::ceil(share.0, position.lots.abs());
+        let ticks = math::ceil(per_lot, market.spec.tick_value.into());
+        let price = i128::from(market.mark.0) + ticks * i128::from(position.lots.signum());
+        Ticks(price.clamp(1, market.price_max().0.into()) as u32)
+    }
+
+    /// Shares the pool's equity and the cover among its positions by value.
+    pub(super) fn closing_price(&self, closing: &Closing, cover: Atoms, cap: Ppm) -> Ticks {
         let Standing { equity, notional, .. } = self.standing_while(closing);
         // Clamping first keeps the product small, and changes no result.
         let backing = (equity + cover).clamp(-notional, notional);
@@ -147,14 +176,15 @@ impl Exchange {
         Ticks(price.clamp(1, market.price_max().0.into()) as u32)
     }
 
-    /// Starts to close one position of a pool with these totals.
-    pub(super) fn closing(&self, stake: StakeId, pool: Standing) -> Closing {
-        let alone = self.standing_while(&Closing { stake, others: Standing::default() });
-        Closing { stake, others: pool - alone }
+    /// Starts to close one position of a pool with these totals and [losses](Self::losses).
+    pub(super) fn closing(&self, stake: StakeId, pool: Standing, losses: Atoms) -> Closing {
+        let others_losses = losses - self.loss(stake);
+        let alone = Closing { stake, others: Standing::default(), others_losses };
+        Closing { others: pool - self.standing_while(&alone), ..alone }
     }
 
     /// The pool's present totals, without a look at its other stakes.
-    fn standing_while(&self, closing: &Closing) -> Standing {
+    pub(super) fn standing_while(&self, closing: &Closing) -> Standing {
         let slot = self.slot(closing.stake);
         let shared = match self.pool_of(closing.stake) {
             pool @ Pool::Cross(_) => self.collateral(pool),
@@ -164,7 +194,7 @@ impl Exchange {
         closing.others + own + Standing::of_collateral(shared)
     }
 
-    fn stakes_in(&self, pool: Pool) -> SmallVec<[StakeId; 8]> {
+    pub(super) fn stakes_in(&self, pool: Pool) -> SmallVec<[StakeId; 8]> {
         match pool {
             Pool::Isolated(stake) => SmallVec::from_slice(&[stake]),
             Pool::Cross(account) => {

@@ -4,13 +4,18 @@
 
 mod actions;
 mod admin;
+mod bankruptcy;
 mod close;
 mod funding;
 mod funds;
+mod leftovers;
 mod liquidation;
+mod liquidation_1;
 mod matching;
+mod names;
 mod orders;
 mod prices;
+mod settlement;
 mod step_back;
 mod sweep;
 mod trade;

@@ -210,6 +210,8 @@ impl Exchange {
                 None => this.rest(incoming, matched.left),
             }
             Ok(())
-        })
+        })?;
+        self.clear_leftovers(out);
+        Ok(())
     }
 }

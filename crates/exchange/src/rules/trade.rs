@@ -81,6 +81,9 @@ impl Exchange {
         let Deal { market, price, lots, .. } = *deal;
         let Party { stake, side, kind, client_id, lots_left, .. } = *party;
         let (account, mut position) = (self.stakes.key(stake).0, *self.position(stake));
+        if (Lots(1)..=lots).contains(&position.closable(side)) && self.rules.clears_leftovers() {
+            self.ended.push((stake, side));
+        }
         let proceeds = position.fill(self.market_row(market), side, price, lots);
         self.set_position(stake, position);
         let pool = self.pool_of(stake);
@@ -108,15 +111,14 @@ impl Exchange {
         out.emit(account, || Event::Filled(fill));
     }
 
-    /// Closes two opposite positions against each other as far as both go, without fees.
+    /// Closes two opposite positions against each other, without fees.
     pub(super) fn offset(
         &mut self,
         [first, second]: [(StakeId, FillKind); 2],
-        price: Ticks,
-        taker_side: Side,
+        deal: &Deal,
         out: &mut Output,
     ) {
-        let lots = self.position(first.0).size().min(self.position(second.0).size());
+        let lots = deal.lots;
         let party = |(stake, kind): (StakeId, FillKind)| {
             let position = self.position(stake);
             let lots_left =
@@ -130,8 +132,7 @@ impl Exchange {
                 lots_left,
             }
         };
-        let deal = Deal { market: self.slot(first.0).market, price, lots, taker_side };
         let (first, second) = (party(first), party(second));
-        self.trade(&deal, &first, &second, out);
+        self.trade(deal, &first, &second, out);
     }
 }

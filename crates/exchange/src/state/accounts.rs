@@ -128,6 +128,13 @@ impl Exchange {
         isolated.take(count).map(Pool::Isolated)
     }
 
+    /// The isolated stake of a market with the lowest account number.
+    pub(crate) fn first_isolated(&self, market: MarketId) -> Option<StakeId> {
+        let mut stakes =
+            self.isolated.range((market, AccountId(0))..=(market, AccountId(u32::MAX)));
+        stakes.next().and_then(|&(_, account)| self.find_stake(account, market))
+    }
+
     #[inline]
     pub(crate) fn pool_of(&self, id: StakeId) -> Pool {
         if self.stakes.is_isolated(id) {
@@ -224,6 +231,11 @@ impl Exchange {
         *interest = *interest + long(new) - long(old);
         let isolated = &mut self.accounts[account.0 as usize].isolated_stakes;
         *isolated = *isolated + u32::from(new.isolated) - u32::from(old.isolated);
+        match (old.isolated, new.isolated) {
+            (false, true) => _ = self.isolated.insert((market_id, account)),
+            (true, false) => _ = self.isolated.remove(&(market_id, account)),
+            _ => {}
+        }
         self.watch.suspect(account);
         self.rerank(id);
     }

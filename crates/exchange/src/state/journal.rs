@@ -179,6 +179,7 @@ impl Exchange {
             self.markets[usize::from(market.0)].last_trade.0 -= 1;
         }
         self.journal.effects.truncate(to.effects);
+        self.ended.clear();
         self.venue = to.venue;
     }
 

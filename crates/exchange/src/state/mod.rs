@@ -112,6 +112,12 @@ pub struct Exchange {
     bookmarks: BTreeMap<(u32, OrderId), Slot>,
     /// Waiting orders, in firing order.
     waiting: BTreeMap<orders::WaitingKey, Slot>,
+    /// Reduce-only orders, by stake, side and order id.
+    reducing: BTreeMap<orders::ReducingKey, Slot>,
+    /// The stakes that are isolated.
+    isolated: BTreeSet<(MarketId, AccountId)>,
+    /// Positions that have just ended, and the side that closed each. Empty between operations.
+    pub(crate) ended: Vec<(StakeId, Side)>,
     pub(crate) dead_men: BTreeSet<(Millis, AccountId)>,
     drift: headroom::Drift,
     /// The markets whose mark is not trusted, in order. While it is empty, no check looks further.
@@ -148,6 +154,9 @@ impl Exchange {
             tags: BTreeMap::new(),
             bookmarks: BTreeMap::new(),
             waiting: BTreeMap::new(),
+            reducing: BTreeMap::new(),
+            isolated: BTreeSet::new(),
+            ended: Vec::new(),
             dead_men: BTreeSet::new(),
             drift: headroom::Drift::default(),
             doubted: Vec::new(),
@@ -197,6 +206,7 @@ impl Exchange {
             + self.stakes.len() * size_of::<(MarketId, StakeId)>()
             + size_of_val(&self.markets[..])
             + self.rankings.iter().map(ranking::Ranking::bytes).sum::<usize>()
+            + (self.reducing.len() + self.isolated.len()) * TREE_ENTRY
             + (trees + self.dead_men.len() + self.bookmarks.len()) * TREE_ENTRY;
         bytes as u64
     }

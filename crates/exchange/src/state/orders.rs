@@ -42,6 +42,12 @@ fn waiting_key(order: &Resting, trigger: Trigger) -> WaitingKey {
     (order.market, direction, direction.rank(level), order.id)
 }
 
+pub type ReducingKey = (u32, u8, OrderId);
+
+fn reducing_key(order: &Resting) -> ReducingKey {
+    (order.group, order.side as u8, order.id)
+}
+
 /// The part of an order's size that counts for margin.
 #[inline]
 pub fn counted_lots(order: &Resting) -> i64 {
@@ -74,6 +80,12 @@ impl Exchange {
             let to = (market, direction, last, OrderId(u64::MAX));
             self.waiting.range(from..=to).next().map(|(_, &slot)| slot)
         })
+    }
+
+    /// A stake's oldest reduce-only order on a side, resting or waiting.
+    pub(crate) fn first_reducing(&self, stake: StakeId, side: Side) -> Option<Slot> {
+        let key = |id| (stake.0, side as u8, OrderId(id));
+        self.reducing.range(key(0)..=key(u64::MAX)).next().map(|(_, &slot)| slot)
     }
 
     /// Why an order is doomed, if it is.
@@ -137,6 +149,7 @@ impl Exchange {
         self.count_in(&order);
         let slot = self.books.insert(order, self.stakes.orders_mut(stake), place);
         self.add_bookmark(&order, slot);
+        self.file_if_reducing(&order, slot);
         if order.flags.has_extras() {
             self.file_extras(slot, extras);
         }
@@ -146,6 +159,13 @@ impl Exchange {
     fn count_in(&mut self, order: &Resting) {
         self.add_open(StakeId(order.group), order.side, counted_lots(order));
         self.accounts[order.account.0 as usize].open_orders += 1;
+    }
+
+    #[inline(always)]
+    fn file_if_reducing(&mut self, order: &Resting, slot: Slot) {
+        if order.flags.reduce_only() {
+            self.reducing.insert(reducing_key(order), slot);
+        }
     }
 
     /// The accounts' part in adding orders in bulk. It leaves the books alone.
@@ -159,6 +179,7 @@ impl Exchange {
                 draft.order.group = stake.0;
                 self.count_in(&draft.order);
                 self.add_bookmark(&draft.order, draft.slot());
+                self.file_if_reducing(&draft.order, draft.slot());
                 draft.join_group(self.stakes.orders_mut(stake));
             }
         }
@@ -171,6 +192,9 @@ impl Exchange {
         self.add_open(stake, order.side, -counted_lots(&order));
         self.accounts[order.account.0 as usize].open_orders -= 1;
         self.remove_bookmark(&order, slot);
+        if order.flags.reduce_only() {
+            self.reducing.remove(&reducing_key(&order));
+        }
         if order.flags.has_extras() {
             self.unfile_extras(slot);
         }

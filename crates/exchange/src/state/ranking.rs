@@ -76,6 +76,25 @@ impl Exchange {
         }
     }
 
+    /// The same, and those that tie with it: the first `max` by account.
+    pub(crate) fn first_ties(&mut self, market: MarketId, side: Side, max: usize) -> Vec<StakeId> {
+        let mut ties: Vec<Entry> = Vec::new();
+        while ties.len() < max && self.first_ranked(market, side).is_some() {
+            let heap = &mut self.rankings[usize::from(market.0)].heaps[side as usize];
+            let next = *heap.peek().expect("the first-ranked is on top");
+            if ties.first().is_some_and(|first| first.0.0 != next.0.0) {
+                break;
+            }
+            heap.pop();
+            // A position that changed and kept its rank was filed twice.
+            if ties.last() != Some(&next) {
+                ties.push(next);
+            }
+        }
+        self.rankings[usize::from(market.0)].heaps[side as usize].extend(&ties);
+        ties.into_iter().map(|Reverse((_, _, id))| StakeId(id)).collect()
+    }
+
     fn build_ranking(&mut self, market: MarketId) {
         const LOOK_AHEAD: usize = 32;
         let ranking = &mut self.rankings[usize::from(market.0)];

@@ -193,6 +193,11 @@ impl Standing {
         self.equity - self.maintenance
     }
 
+    /// What it lacks to be solvent.
+    pub fn deficit(&self) -> Atoms {
+        (-self.equity).max(Atoms::ZERO)
+    }
+
     pub fn is_failing(&self) -> bool {
         self.equity < self.backstop
     }

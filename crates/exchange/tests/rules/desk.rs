@@ -93,6 +93,20 @@ impl Desk {
         desk
     }
 
+    /// The same desk, from now on under these rules.
+    pub fn under(mut self, rules: Rules) -> Self {
+        self.exchange.set_rules(rules);
+        self
+    }
+
+    /// Gives an account an isolated stake in a market, with this collateral.
+    pub fn isolate(&mut self, account: u32, market: u16, amount: i128) {
+        let (market, mode) = (MarketId(market), MarginMode::Isolated);
+        self.apply(account, Op::SetLeverage { market, leverage: 20, mode });
+        let done = self.apply(account, Op::AdjustIsolated { market, amount: Atoms(amount).into() });
+        assert_eq!(done, format!("{account} Done"));
+    }
+
     /// Runs one step, and returns its events in words.
     pub fn step(&mut self, step: impl FnOnce(&mut Exchange, &mut Output)) -> String {
         self.out = Output::default();

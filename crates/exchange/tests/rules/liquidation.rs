@@ -111,9 +111,9 @@ fn a_squeezed_short_loses_only_its_own_and_the_best_entry_goes_first() {
     desk.script("2 buy 400@101\n 3 buy 600@99\n 1 sell 1000@99\n mark 0 150\n close =>");
     desk.script(
         "mark 0 400
-         close => 3 Deleveraged 600@199, 1 Liquidated 600@199, 2 Deleveraged 400@199, 1 Liquidated 400@199",
+         close => 3 Deleveraged 600@400, 1 Liquidated 600@400, 1 Insurance 120120, 2 Deleveraged 400@400, 1 Liquidated 400@400, 1 Insurance 80080, 2 Insurance -79760, 3 Insurance -120440",
     );
-    assert_eq!((desk.account(1).equity, desk.account(4).equity), (Atoms(800), Atoms(5_000_000)));
+    assert_eq!((desk.account(1).equity, desk.account(4).equity), (Atoms(0), Atoms(5_000_000)));
     assert_eq!((desk.exchange.venue().insurance, desk.open_interest()), (Atoms(0), 0));
 }
 

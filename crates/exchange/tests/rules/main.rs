@@ -1,8 +1,11 @@
 //! The rules of `docs/trading.md`, case by case and on random histories.
 
+mod bankruptcy;
 mod desk;
 mod histories;
+mod leftovers;
 mod liquidation;
 mod margin;
 mod matching;
+mod operator;
 mod time;

@@ -33,8 +33,16 @@ pub enum AdminCommand {
         #[command(flatten)]
         reference: ReferenceArg,
     },
-    /// Add outside money to the insurance fund
+    /// Add outside money to the insurance fund. It repays the venue's debt first
     Insure {
+        /// How much
+        #[arg(value_parser = parse_money)]
+        amount: Atoms,
+        #[command(flatten)]
+        reference: ReferenceArg,
+    },
+    /// Take out trading and gas fees, as far as they exceed the venue's debt
+    WithdrawFees {
         /// How much
         #[arg(value_parser = parse_money)]
         amount: Atoms,
@@ -53,7 +61,7 @@ pub enum AdminCommand {
     ///
     /// For example: kestrel admin list DOGE --lot-decimals 0 --tick 0.000001 --mark 0.12
     List {
-        /// Its name
+        /// Its name, which needs a letter and must not look like another market's
         name: String,
         /// The decimal places of a size: 3 makes a lot 0.001
         #[arg(long, value_parser = clap::value_parser!(u8).range(..=18))]
@@ -198,11 +206,17 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
             let opening = Opening { owners, deposit, reference: reference.reference };
             new_key::open_account(&sender, opening, &path).await
         }
+        AdminCommand::Deposit { account: AccountId::VENUE, .. } => anyhow::bail!(
+            "account 0 is the venue itself, and takes no deposit; `kestrel admin insure` adds to its fund"
+        ),
         AdminCommand::Deposit { account, amount, reference } => {
             move_money(Funds::Deposit { account, amount }, reference).await
         }
         AdminCommand::Insure { amount, reference } => {
             move_money(Funds::FundInsurance(amount), reference).await
+        }
+        AdminCommand::WithdrawFees { amount, reference } => {
+            move_money(Funds::WithdrawFees(amount), reference).await
         }
         AdminCommand::Reference { reference, account } => {
             let account = account.unwrap_or(AccountId::VENUE);

@@ -63,6 +63,25 @@ fn each_kind_of_movement_runs_once_for_its_reference_with_any_key_and_after_a_ch
 }
 
 #[test]
+fn gas_fees_are_withdrawn_once_for_a_reference_and_only_by_the_operator() {
+    let mut venue = Venue::new(2);
+    venue.deploy(kestrel_examples::probe::deploy(&[]));
+    let totals = |venue: &mut Venue| match venue.ask(Query::Venue) {
+        Reply::Venue(totals) => (totals.fees, totals.net_deposits),
+        other => panic!("{other:?}"),
+    };
+    let (earned, deposits) = totals(&mut venue);
+    let take = |amount| [movement("fees-1", Funds::WithdrawFees(amount))];
+    assert_eq!(rejection(&venue.send(ALICE, take(earned))), Some(Reject::NotPermitted));
+    assert_eq!(rejection(&venue.send(VENUE, take(earned + Atoms(1)))), Some(Reject::CashShort));
+    assert!(!moved(&venue.send(VENUE, take(earned))).repeat);
+    reload(&mut venue);
+    assert!(moved(&venue.send(VENUE, take(earned))).repeat);
+    assert_eq!(totals(&mut venue), (Atoms::ZERO, deposits - earned));
+    venue.machine.check_conservation().unwrap();
+}
+
+#[test]
 fn a_reference_is_used_up_only_by_what_ran_and_only_for_its_sender() {
     let mut venue = Venue::new(2);
     let too_much = venue.send(ALICE, [withdrawal("a", FUNDS.0 + 1)]);

@@ -16,6 +16,13 @@ fn check_terms(terms: &MarketTerms) -> Result<(), Reject> {
     need(valid, Reject::SettingOutOfRange)
 }
 
+fn look_alike(first: &str, second: &str) -> bool {
+    let [first, second] = [first, second].map(|name| name.replace(['-', '_', '/', ':'], ""));
+    let shape = |it: char| it.to_string().replace('0', "O").replace(['1', 'l', '|'], "I");
+    let same = |(a, b): (char, char)| a.eq_ignore_ascii_case(&b) || shape(a) == shape(b);
+    first.len() == second.len() && first.chars().zip(second.chars()).all(same)
+}
+
 impl Exchange {
     /// Opens the next account, without money or events.
     pub fn open_account(&mut self) -> AccountId {
@@ -38,6 +45,9 @@ impl Exchange {
             }
             Admin::Deposit { account, amount } => {
                 self.check_account(account)?;
+                if self.rules.refuses_operator_slips() {
+                    need(account != AccountId::VENUE, Reject::UnknownAccount)?;
+                }
                 check_amount(amount.0)?;
                 deposit = Some((account, amount));
             }
@@ -46,6 +56,7 @@ impl Exchange {
                 self.insurance += amount.0;
                 self.net_deposits += amount.0;
             }
+            Admin::WithdrawFees(_) => unreachable!("it needs the slow lane's fees"),
             Admin::ListMarket { ref spec, mark } => result = self.list_market(spec, mark)?,
             Admin::SetStatus { market, status } => {
                 self.check_unsettled(market)?;
@@ -90,6 +101,17 @@ impl Exchange {
         Ok(())
     }
 
+    pub fn withdraw_fees(&mut self, amount: i128, gas_fees: i128) -> Result<(), Reject> {
+        check_amount(amount)?;
+        let stray = self.account(AccountId::VENUE).wallet.collateral;
+        need(amount <= stray + self.fees + gas_fees + self.insurance.min(0), Reject::CashShort)?;
+        self.tell(AccountId::VENUE, Event::Done);
+        self.bring_in(AccountId::VENUE, -stray.min(amount), TransferReason::Withdrawal);
+        self.fees -= (amount - stray).max(0);
+        self.net_deposits -= (amount - stray).max(0);
+        Ok(())
+    }
+
     fn check_unsettled(&self, market: MarketId) -> Result<(), Reject> {
         self.check_market(market)?;
         need(self.market(market).status != MarketStatus::Settled, Reject::MarketNotOpen)
@@ -102,6 +124,9 @@ impl Exchange {
             && spec.lot_decimals <= 18;
         need(valid, Reject::SettingOutOfRange)?;
         check_terms(&spec.terms)?;
+        let is_strict = self.rules.refuses_operator_slips();
+        let is_a_name = spec.name.contains(char::is_alphabetic) && !spec.name.starts_with('-');
+        need(is_a_name || !is_strict, Reject::SettingOutOfRange)?;
         let market = Market {
             spec: spec.clone(),
             status: MarketStatus::Open,
@@ -118,7 +143,11 @@ impl Exchange {
             published: Default::default(),
         };
         market.check_price(mark)?;
-        need(self.markets.iter().all(|other| other.spec.name != spec.name), Reject::AlreadyInUse)?;
+        for other in self.markets.iter().map(|other| &other.spec.name) {
+            let clashes =
+                if is_strict { look_alike(other, &spec.name) } else { *other == spec.name };
+            need(!clashes, Reject::AlreadyInUse)?;
+        }
         need(self.markets.len() < MARKETS_MAX, Reject::TableFull)?;
         self.markets.push(market);
         Ok(Event::MarketListed(MarketId(self.markets.len() as u16 - 1)))

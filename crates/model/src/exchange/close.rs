@@ -27,7 +27,7 @@ impl Exchange {
         self.let_jumps_stand(time - before);
         self.fire_dead_man_switches();
         self.remove_doomed();
-        self.wind_down();
+        let items_left = self.wind_down();
         self.sample_funding();
         let interval = self.limits.funding_interval.0;
         if time.0 / interval > before.0 / interval {
@@ -41,6 +41,8 @@ impl Exchange {
             }
         }
         self.liquidate_failing();
+        self.resolve_bankruptcies();
+        self.release_settled(items_left);
         self.fire_triggers();
         self.end_close_of_marks();
         (self.steps, self.removals) = (0, 0);
@@ -89,7 +91,8 @@ impl Exchange {
         doomed.into_iter().take(DOOMED_MAX).for_each(|(live, reason)| self.remove(live, reason));
     }
 
-    fn wind_down(&mut self) {
+    /// Returns how many items it could still have done.
+    fn wind_down(&mut self) -> usize {
         let mut left = WIND_DOWN_MAX;
         for market in self.market_ids() {
             if self.market(market).status != MarketStatus::Settled {
@@ -107,10 +110,16 @@ impl Exchange {
                 let lots = self.stake(long, market).lots.min(-self.stake(short, market).lots);
                 let [long, short] = [(long, Side::Sell), (short, Side::Buy)]
                     .map(|(who, side)| Party { who, side, kind: FillKind::Settled, order: None });
-                self.trade(long, short, Deal { market, price: self.market(market).mark, lots });
+                let deal = Deal { market, price: self.market(market).mark, lots };
+                if self.rules.charges_losses_to_gains() {
+                    self.close_out(long, short, deal);
+                } else {
+                    self.trade(long, short, deal);
+                }
                 self.trades.last_mut().expect("a trade was just made").taker_side = Side::Sell;
             }
         }
+        left
     }
 
     fn is_live(&self, market: MarketId) -> bool {
@@ -155,6 +164,9 @@ impl Exchange {
         for market in self.market_ids() {
             let mark = i64::from(self.market(market).mark.0);
             for live in self.waiting(market) {
+                // An earlier one's fills may have removed or doomed it.
+                let name = OrderRef::Id(live.order.client_id);
+                let Some(live) = self.find(live.owner, &name) else { continue };
                 let due = firing(&live)
                     .is_some_and(|(up, level)| if up { mark >= level } else { mark <= level });
                 if due && self.is_live(market) && spent < TRIGGER_WORK {

@@ -55,7 +55,7 @@ impl Exchange {
     }
 
     /// A pool's totals, as if its positions in halted markets were only their gains.
-    fn lenient_health(&self, who: AccountId, pool: Pool) -> Health {
+    pub(super) fn lenient_health(&self, who: AccountId, pool: Pool) -> Health {
         if self.rules.doubts_marks() {
             return self.standing_at_best(who, pool);
         }
@@ -79,6 +79,8 @@ impl Exchange {
     fn liquidate_pool(&mut self, who: AccountId, pool: Pool, work: &mut i64) {
         let wallet = self.account(who).wallet.clone();
         self.cancel_all(who, RemoveReason::Liquidation, |market| wallet.pool_of(market) == pool);
+        let (deficit_before, losses_before) = (self.deficit(who, pool), self.losses(who, pool));
+        let mut unsold = Vec::new();
         for market in wallet.positions(pool) {
             if *work <= 0 || !self.is_below_maintenance(who, pool) {
                 break;
@@ -90,18 +92,39 @@ impl Exchange {
             let (stopped, fee) = self.close_into_book(who, market, self.insurance.max(0));
             self.insurance += fee;
             *work -= 1 + (self.steps - steps) as i64;
-            if self.stake(who, market).lots != 0
-                && stopped != Some(RemoveReason::WorkLimit)
-                && self.lenient_health(who, pool).equity < 0
-            {
-                *work -= self.deleverage(who, market);
+            if self.stake(who, market).lots != 0 && stopped != Some(RemoveReason::WorkLimit) {
+                unsold.push(market);
+                if !self.rules.charges_losses_to_gains() && self.deficit(who, pool) > 0 {
+                    *work -= self.deleverage_1(who, market);
+                }
             }
         }
-        let collateral = self.health(who, pool).collateral;
-        if self.account(who).wallet.positions(pool).is_empty() && collateral < 0 {
-            self.insurance += collateral;
-            self.transfer(who, pool, -collateral, TransferReason::Insurance);
+        let deficit = self.deficit(who, pool);
+        if self.rules.charges_losses_to_gains() && deficit > 0 {
+            let still_open = self.losses(who, pool).min(losses_before);
+            let caused = pro_rata(deficit_before.min(losses_before), still_open, losses_before);
+            self.insure(who, pool, (deficit - caused).max(0));
+            *work -= unsold.len() as i64;
+            self.declare_bankrupt(who, pool, &unsold);
+        } else if self.account(who).wallet.positions(pool).is_empty() {
+            self.insure(who, pool, deficit);
         }
+        self.clear_leftovers();
+    }
+
+    /// The side on which a position closes, and the worst price that the book may give.
+    fn book_limit(&self, who: AccountId, id: MarketId, cover: i128) -> (Side, Ticks) {
+        let (side, by_value) = self.closing(who, id, cover, BOOK_CUSHION_MAX);
+        let pool = self.account(who).wallet.pool_of(id);
+        let (lacking, losses) = (self.deficit(who, pool) - cover, self.losses(who, pool));
+        if lacking <= 0 || !self.rules.charges_losses_to_gains() {
+            return (side, by_value);
+        }
+        let (market, lots) = (self.market(id), self.stake(who, id).lots);
+        let share = pro_rata(lacking.min(losses), self.loss(who, id), losses);
+        let ticks = ceil(share, market.value(lots.abs(), Ticks(1)));
+        let price = i128::from(market.mark.0) + if lots > 0 { ticks } else { -ticks };
+        (side, Ticks(price.clamp(1, price_max(&market.spec)) as u32))
     }
 
     /// The side on which a position closes, and its closing price.
@@ -126,7 +149,7 @@ impl Exchange {
         market: MarketId,
         cover: i128,
     ) -> (Option<RemoveReason>, i128) {
-        let (side, limit) = self.closing(who, market, cover, BOOK_CUSHION_MAX);
+        let (side, limit) = self.book_limit(who, market, cover);
         let sweep = self.sweep(Taker { who, market, side, limit, client_id: None });
         let pool = self.account(who).wallet.pool_of(market);
         let fee = share(sweep.value, self.market(market).spec.terms.liquidation_fee);
@@ -136,8 +159,8 @@ impl Exchange {
         (sweep.stopped, fee)
     }
 
-    /// Returns the number of trades.
-    fn deleverage(&mut self, who: AccountId, market: MarketId) -> i64 {
+    /// Deleverages under rules 1. Returns the number of trades.
+    fn deleverage_1(&mut self, who: AccountId, market: MarketId) -> i64 {
         let (side, price) = self.closing(who, market, self.insurance.max(0), 0);
         let failing = Party { who, side, kind: FillKind::Liquidated, order: None };
         let mut trades = 0;
@@ -154,12 +177,20 @@ impl Exchange {
 
     /// The first-ranked of the positions that close on `side`.
     pub(super) fn first_ranked(&self, market: MarketId, side: Side) -> Option<AccountId> {
-        let holders = self.account_ids().into_iter().map(|who| (who, self.stake(who, market)));
-        let holders = holders.filter(|(_, stake)| stake.closable(side) > 0);
-        let first = holders.min_by_key(|(who, stake)| {
-            (stake.cost.abs() / stake.lots.abs() * stake.lots.signum(), *who)
-        });
-        first.map(|(who, _)| who)
+        self.first_ties(market, side).first().copied()
+    }
+
+    /// It and all that tie with it, by account.
+    pub(super) fn first_ties(&self, market: MarketId, side: Side) -> Vec<AccountId> {
+        let rank = |who: &AccountId| {
+            let stake = self.stake(*who, market);
+            stake.cost.abs() / stake.lots.abs() * stake.lots.signum()
+        };
+        let mut holders = self.account_ids();
+        holders.retain(|who| self.stake(*who, market).closable(side) > 0);
+        let first = holders.iter().map(rank).min();
+        holders.retain(|who| Some(rank(who)) == first);
+        holders
     }
 
     /// A program liquidates one position, and earns the fee.
@@ -180,6 +211,7 @@ impl Exchange {
         let (_, fee) = self.close_into_book(who, market, 0);
         self.transfer(program, Pool::Cross, fee, TransferReason::Program(who));
         self.note(program, Effect::Credit { market: None, amount: fee });
+        self.clear_leftovers();
         Ok(())
     }
 }

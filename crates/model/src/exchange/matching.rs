@@ -186,6 +186,10 @@ impl Exchange {
     fn fill(&mut self, party: Party, deal: Deal, trade: TradeSeq) {
         let (Party { who, side, kind, order }, Deal { market, price, .. }) = (party, deal);
         let (lots, fee) = (signed(side, deal.lots), self.fee(party, deal));
+        let closable = self.stake(who, market).closable(side);
+        if closable > 0 && deal.lots >= closable && self.rules.clears_leftovers() {
+            self.ended.push((who, market, side));
+        }
         let wallet = &mut self.accounts[who.0 as usize].wallet;
         let (funding, realised) =
             wallet.trade((market, &self.markets[usize::from(market.0)]), lots, price, fee);

@@ -4,7 +4,9 @@
 //! it is needed, and work that may have to be taken back is done after saving a whole copy.
 
 mod admin;
+mod bankruptcy;
 mod close;
+mod leftovers;
 mod liquidation;
 mod margin;
 mod matching;
@@ -41,6 +43,10 @@ pub struct Exchange {
     removals: u64,
     /// Whether a program is acting, which the block's allowances do not bind.
     in_action: bool,
+    /// Positions that have ended and are yet to be cleared up, with the side that closed each.
+    ended: Vec<(AccountId, MarketId, Side)>,
+    /// The bankruptcies of the close that is running.
+    bankruptcies: bankruptcy::Bankruptcies,
     pub net_deposits: i128,
     pub insurance: i128,
     pub fees: i128,
@@ -119,6 +125,26 @@ fn floor(dividend: i128, divisor: i128) -> i128 {
 /// Divides by a positive number, rounding towards +∞.
 pub fn ceil(dividend: i128, divisor: i128) -> i128 {
     -floor(-dividend, divisor)
+}
+
+/// `ceil(amount × part / whole)`, where nothing is negative.
+fn pro_rata(amount: i128, part: i128, whole: i128) -> i128 {
+    let product = num_bigint::BigInt::from(amount) * part;
+    if whole == 0 {
+        0
+    } else {
+        ((product + whole - 1i128) / whole).try_into().expect("it is a part")
+    }
+}
+
+/// Divides an amount by weights: each gets its part, rounded up, of what the earlier ones left.
+fn divide(mut amount: i128, weights: &[i128]) -> Vec<i128> {
+    let mut shares = Vec::new();
+    for at in 0..weights.len() {
+        shares.push(pro_rata(amount, weights[at], weights[at..].iter().sum()));
+        amount -= shares[at];
+    }
+    shares
 }
 
 /// A rate's share of a value, rounded up.

@@ -2,7 +2,7 @@
 
 use super::{matching::Taker, *};
 
-const BLOCK_REMOVALS: u64 = 50_000;
+pub const BLOCK_REMOVALS: u64 = 50_000;
 
 impl Live {
     pub fn lots(&self) -> i128 {
@@ -149,6 +149,7 @@ impl Exchange {
             stopped = stopped.or(Some(RemoveReason::PriceBand));
         }
         let Some(left) = self.find(new.owner, &OrderRef::Id(new.order.client_id)) else {
+            self.clear_leftovers();
             return Ok(());
         };
         if let Some(saved) = saved {
@@ -159,6 +160,7 @@ impl Exchange {
         {
             self.remove(left, reason);
         }
+        self.clear_leftovers();
         Ok(())
     }
 

@@ -219,7 +219,11 @@ impl Comparison {
             format!("{value:?}").split(|c: char| !c.is_alphanumeric()).next().unwrap().to_owned()
         };
         let mut names = vec!["NotRun".to_owned(); block.not_run.len()];
-        for event in block.updates.iter().flat_map(|update| &update.events) {
+        // Only the liquidated pay the fund anything but a share of a gain.
+        let mut liquidated = std::collections::BTreeSet::new();
+        let events =
+            block.updates.iter().flat_map(|it| it.events.iter().map(|e| (it.head.account, e)));
+        for (account, event) in events {
             names.push(match event {
                 Event::Rejected { reason, .. } => variant(reason),
                 Event::Filled(fill) => variant(&fill.kind),
@@ -234,6 +238,14 @@ impl Comparison {
                 other => variant(other),
             });
             match event {
+                Event::Filled(it) if it.kind == FillKind::Liquidated => {
+                    _ = liquidated.insert(account)
+                }
+                Event::Transfer { amount, reason: TransferReason::Insurance }
+                    if amount.0 < 0 && !liquidated.contains(&account) =>
+                {
+                    names.push("GainCharged".into());
+                }
                 Event::Queued { call, .. } => {
                     _ = self.queued_in.insert(*call, block.head.id.number)
                 }

@@ -162,6 +162,7 @@ impl World {
                 Admin::OpenAccount { owners, deposit } => Funds::OpenAccount { owners, deposit },
                 Admin::Deposit { account, amount } => Funds::Deposit { account, amount },
                 Admin::FundInsurance(amount) => Funds::FundInsurance(amount),
+                Admin::WithdrawFees(amount) => Funds::WithdrawFees(amount),
                 _ => return op,
             },
             _ => return op,
@@ -386,8 +387,19 @@ impl World {
 
     fn listing(&mut self) -> Admin {
         let count = self.markets().len();
-        let names =
-            ["", "M0", "two words", "é", "abcdefghijklmnopqrstuvwxyz0123456"].map(String::from);
+        let names = [
+            "",
+            "M0",
+            "m0",
+            "M-O",
+            "Ml",
+            "7",
+            "-M",
+            "two words",
+            "é",
+            "abcdefghijklmnopqrstuvwxyz0123456",
+        ]
+        .map(String::from);
         let name = self.or_extreme(format!("M{count}"), &names);
         // The first market sets the scale of amounts, so the others stay near it.
         let (mark, tick_value) = match self.markets().first() {
@@ -414,7 +426,8 @@ impl World {
     fn admin(&mut self) -> Admin {
         use MarketStatus::*;
         let (market, mark) = self.market();
-        match self.range(0..24) {
+        match self.range(0..26) {
+            24.. => Admin::WithdrawFees(Atoms(self.amount().0 / self.pick(&[1, 100, 10_000]))),
             0..6 => Admin::Deposit { account: self.account(), amount: self.amount() },
             6..8 => Admin::FundInsurance(self.amount()),
             8..10 => self.listing(),

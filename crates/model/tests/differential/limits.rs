@@ -147,7 +147,7 @@ fn the_call_queue_fills_and_its_price_rises() {
 }
 
 #[test]
-fn a_huge_failing_position_goes_through_the_book_and_then_a_thousand_accounts_at_a_time() {
+fn a_huge_failing_position_goes_through_the_book_and_then_a_thousand_accounts() {
     let mut log = venue(2_600);
     log.open_account(2_600 * 5_100);
     (1..=2_600).for_each(|id| log.ops(id, [Op::place(order(0, Side::Sell, 1_000, 1))]));
@@ -229,7 +229,6 @@ fn a_halted_position_counts_at_its_best_and_never_as_a_loss_when_the_rest_is_liq
 #[test]
 fn a_flat_pool_in_debt_keeps_its_margin_mode_until_the_fund_has_paid() {
     let mut log = venue(2);
-    log.admin(Admin::SetGuards(Guards::NONE));
     log.open_account(10_100);
     let mode = |mode| Op::SetLeverage { market: MARKET, leverage: 20, mode };
     let fund = Op::AdjustIsolated { market: MARKET, amount: Atoms(6_000).into() };
@@ -246,8 +245,35 @@ fn a_flat_pool_in_debt_keeps_its_margin_mode_until_the_fund_has_paid() {
         log.close(100, 0);
         log.ops(1, [mode(MarginMode::Cross)]);
     }
+    // Only rules 1 put a sound pool in debt, and they hold until the boundary.
+    log.steps.push(Step::Activate);
     let seen = log.agree();
     assert_eq!((seen["Deleveraged"], seen["MarginMode"], seen["Insurance"]), (1, 1, 1));
+}
+
+#[test]
+fn more_counterparties_than_one_close_deleverages_and_more_ties_than_share() {
+    let mut log = venue(10_150);
+    log.open_account(10_150 * 5_100);
+    (1..=10_150).for_each(|id| log.ops(id, [Op::place(order(0, Side::Sell, 1_000, 1))]));
+    log.ops(10_151, (0..14).map(|id| Op::place(order(id, Side::Buy, 1_000, 725))));
+    log.mark(900);
+    let seen = log.agree();
+    assert_eq!((seen["Deleveraged"], seen["GainCharged"]), (10_150, 10_150));
+}
+
+#[test]
+fn a_position_ends_with_more_reduce_only_orders_than_the_block_has_removals_for() {
+    let mut log = venue(3);
+    log.ops(1, [Op::place(order(0, Side::Sell, 1_000, 1))]);
+    log.ops(2, [Op::place(order(0, Side::Buy, 1_000, 1)), Op::place(order(1, Side::Buy, 900, 1))]);
+    let exit = |id| Op::place(Order { reduce_only: true, ..order(id, Side::Sell, 1_001, 1) });
+    log.ops(2, (2..42).map(exit));
+    log.offer(3, 49_990);
+    log.ops(3, [Op::CancelAll { market: None }]);
+    log.ops(1, [Op::place(order(1, Side::Buy, 1_001, 1))]);
+    // The bid is doomed along with the exits that were left.
+    assert_eq!(log.agree()["Removed:ReduceOnly"], 40);
 }
 
 #[test]

@@ -64,7 +64,7 @@ fn orders_through_price_crashes() {
     let must_see = "Maker Taker Liquidated Deleveraged Triggered Replaced Gone Funding Insurance
         Removed:SelfTrade Removed:MarginShort Removed:ReduceOnly Removed:DeadMan
         Removed:PriceBand Removed:StalePrice StalePrice
-        Removed:Liquidation WouldCross CannotFill WouldIncrease MarginShort NotRun";
+        Removed:Liquidation WouldCross CannotFill WouldIncrease MarginShort NotRun GainCharged";
     agree(Mix { size: 1, admin: 1, extreme: 0, calls: 0 }, 0..120, must_see);
 }
 
@@ -73,7 +73,7 @@ fn operators_keys_and_extreme_values() {
     let must_see = "Settled Removed:MarketSettled Expired NotPermitted PriceOutOfRange RateLimit
         SizeOutOfRange AmountOutOfRange SettingOutOfRange OpenOrderLimit PositionLimit LastKey
         AlreadyInUse MarginMode KeyRevoked StalePrice Moved ReferenceInUse Repeat:Deposit
-        Repeat:Withdraw Repeat:OpenAccount Repeat:FundInsurance";
+        Repeat:Withdraw Repeat:OpenAccount Repeat:FundInsurance Repeat:WithdrawFees CashShort";
     agree(Mix { size: 1, admin: 6, extreme: 4, calls: 0 }, 0..120, must_see);
 }
 

@@ -299,6 +299,11 @@ impl SlowLane {
         self.row.last_call = self.row.last_call.max(CallId(floor));
     }
 
+    /// All the gas fees that calls have ever paid.
+    pub fn fees(&self) -> Atoms {
+        self.row.fees
+    }
+
     /// Adds the slow lane's money and queue to the venue's totals.
     pub fn add_totals(&self, venue: &mut VenueInfo) {
         venue.fees += self.row.fees;

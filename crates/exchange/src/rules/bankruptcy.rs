@@ -1,0 +1,214 @@
+//! Who pays for a pool that has lost more than it had: the insurance fund, then the gains that
+//! caused the loss, and last the venue, as debt.
+//!
+//! Positions close at the mark, and the fund pays each deficit at once, even with money that it
+//! lacks. Only when all of a close's bankruptcies are known is the lack shared out. So the order in
+//! which accounts and markets were met does not decide who pays, and no price rounds a share.
+
+use super::trade::Deal;
+use crate::limits::*;
+use crate::math::{self, Split};
+use crate::state::{Pool, StakeId};
+use crate::{Exchange, Output};
+use kestrel_types::*;
+use std::collections::BTreeMap;
+
+/// The longs of a market, if true, or its shorts.
+type Camp = (MarketId, bool);
+
+/// One close's bankruptcies.
+#[derive(Default)]
+pub(super) struct Losses {
+    /// Positions of bankrupt pools that the book did not take.
+    unsold: BTreeMap<Camp, Vec<StakeId>>,
+    /// What their pools lack.
+    deficits: Atoms,
+    /// What the fund has paid for losses that were each camp's gains.
+    claims: BTreeMap<Camp, Atoms>,
+    /// The profit of each party to each trade at the mark.
+    profits: Vec<Profit>,
+    /// Isolated collateral must stay where it is until its position's gain has paid.
+    ended: Vec<(StakeId, Side)>,
+}
+
+#[derive(Clone, Copy)]
+struct Profit {
+    stake: StakeId,
+    camp: Camp,
+    amount: Atoms,
+}
+
+impl Losses {
+    pub fn add_bankrupt(&mut self, exchange: &Exchange, unsold: &[StakeId], deficit: Atoms) {
+        self.deficits += deficit;
+        for &stake in unsold {
+            self.unsold.entry(exchange.camp(stake)).or_default().push(stake);
+        }
+    }
+}
+
+impl Exchange {
+    /// Deleverages what the book did not take, and recovers from gains what the fund lacks.
+    pub(super) fn resolve_bankruptcies(&mut self, mut losses: Losses, out: &mut Output) {
+        // If the fund pays for all, a tie decides nothing that is worth disturbing more positions.
+        let ties = if losses.deficits > self.cover() { DELEVERAGE_TIES } else { 1 };
+        let mut trades_left = CLOSE_DELEVERAGE_TRADES;
+        for (camp, stakes) in std::mem::take(&mut losses.unsold) {
+            self.deleverage(camp, &stakes, ties, &mut trades_left, &mut losses, out);
+        }
+        self.charge_gains(&losses, out);
+        self.ended.append(&mut losses.ended);
+        self.clear_leftovers(out);
+    }
+
+    /// Closes one camp's bankrupt positions against the first-ranked of the other camp.
+    fn deleverage(
+        &mut self,
+        (market, long): Camp,
+        mut stakes: &[StakeId],
+        ties: usize,
+        trades_left: &mut u32,
+        losses: &mut Losses,
+        out: &mut Output,
+    ) {
+        let size = |this: &Self, id: StakeId| Atoms(this.position(id).size().0.into());
+        let (price, taker_side) =
+            (self.market_row(market).mark, if long { Side::Sell } else { Side::Buy });
+        let mut open: Atoms = stakes.iter().map(|&id| size(self, id)).sum();
+        while open > Atoms::ZERO && *trades_left > 0 {
+            let others = self.first_ties(market, taker_side, ties);
+            let whole: Atoms = others.iter().map(|&id| size(self, id)).sum();
+            assert!(whole > Atoms::ZERO, "positions sum to zero");
+            let mut split = Split { amount: open.min(whole), whole };
+            open -= split.amount;
+            for other in others {
+                let mut due = Lots(split.share(size(self, other)).0 as u64);
+                while due > Lots::ZERO && *trades_left > 0 {
+                    let lots = due.min(self.position(stakes[0]).size());
+                    if lots == Lots::ZERO {
+                        stakes = &stakes[1..];
+                        continue;
+                    }
+                    let pair = [(other, FillKind::Deleveraged), (stakes[0], FillKind::Liquidated)];
+                    self.close_out(pair, &Deal { market, price, lots, taker_side }, losses, out);
+                    (due, *trades_left) = (due - lots, *trades_left - 1);
+                }
+            }
+        }
+    }
+
+    /// Offsets two positions at the mark. Either may be a bankrupt's, and either may have gained.
+    pub(super) fn close_out(
+        &mut self,
+        pair: [(StakeId, FillKind); 2],
+        deal: &Deal,
+        losses: &mut Losses,
+        out: &mut Output,
+    ) {
+        let parties = pair.map(|(stake, _)| {
+            let mut after = *self.position(stake);
+            let (market, side) = (self.market_row(deal.market), after.closing_side());
+            let proceeds = after.fill(market, side, deal.price, deal.lots);
+            let amount = proceeds.funding + proceeds.realised;
+            (Profit { stake, camp: self.camp(stake), amount }, self.deficit_from(stake, -amount))
+        });
+        self.offset(pair, deal, out);
+        losses.ended.append(&mut self.ended);
+        for (profit @ Profit { stake, camp: (market, long), .. }, deficit) in parties {
+            losses.profits.push(profit);
+            if deficit > Atoms::ZERO {
+                self.insure(self.pool_of(stake), deficit, out);
+                *losses.claims.entry((market, !long)).or_default() += deficit;
+            }
+        }
+    }
+
+    /// The part of its pool's deficit that is due to `lost` of a position's loss.
+    fn deficit_from(&mut self, stake: StakeId, lost: Atoms) -> Atoms {
+        let (pool, lost) = (self.pool_of(stake), lost.min(self.loss(stake)));
+        if lost <= Atoms::ZERO || self.plainly_has_free(pool, Atoms::ZERO) {
+            return Atoms::ZERO;
+        }
+        let (deficit, all) = (self.standing_to_liquidate(pool).deficit(), self.losses(pool));
+        math::pro_rata(deficit.min(all), lost, all)
+    }
+
+    /// Shares what the fund lacks among the camps by their claims, and within each by gains.
+    fn charge_gains(&mut self, losses: &Losses, out: &mut Output) {
+        let whole: Atoms = losses.claims.values().copied().sum();
+        // Older debt is not these gains' doing.
+        let mut lack = Split { amount: whole.min(-self.venue.insurance), whole };
+        if lack.amount <= Atoms::ZERO {
+            return;
+        }
+        let mut payers = self.bearable_gains(losses);
+        for (camp, &claim) in &losses.claims {
+            let payers = payers.remove(camp).unwrap_or_default();
+            let whole: Atoms = payers.iter().map(|gain| gain.amount).sum();
+            let mut due = Split { amount: lack.share(claim).min(whole), whole };
+            for Profit { stake, amount, .. } in payers {
+                self.insure(self.pool_of(stake), -due.share(amount), out);
+            }
+        }
+    }
+
+    /// The most that each gain in a camp with a claim can give up, in account order.
+    fn bearable_gains(&self, losses: &Losses) -> BTreeMap<Camp, Vec<Profit>> {
+        // By account, pool and market, so that a pool's gains are neighbours.
+        let mut gains = BTreeMap::new();
+        for profit in losses.profits.iter().filter(|it| losses.claims.contains_key(&it.camp)) {
+            let (account, market) = self.stakes.key(profit.stake);
+            gains
+                .entry((account, self.stakes.is_isolated(profit.stake), market))
+                .or_insert(Profit { amount: -self.loss(profit.stake), ..*profit })
+                .amount += profit.amount;
+        }
+        let gains: Vec<Profit> = gains.into_values().filter(|it| it.amount > Atoms::ZERO).collect();
+        let mut bearable = BTreeMap::<_, Vec<_>>::new();
+        for gains in gains.chunk_by(|a, b| self.pool_of(a.stake) == self.pool_of(b.stake)) {
+            // A gain that backs a hedge is not spare. Taking it would fail that pool too, and pass
+            // the loss on to markets that had no part in it.
+            let pool = self.pool_of(gains[0].stake);
+            let spare = self.standing(pool).above_maintenance() - self.doubt(pool).loss;
+            let whole: Atoms = gains.iter().map(|gain| gain.amount).sum();
+            let mut spare = Split { amount: spare.clamp(Atoms::ZERO, whole), whole };
+            for gain in gains {
+                let amount = spare.share(gain.amount);
+                bearable.entry(gain.camp).or_default().push(Profit { amount, ..*gain });
+            }
+        }
+        bearable
+    }
+
+    /// Moves money from the fund to a pool, or back if negative.
+    pub(super) fn insure(&mut self, pool: Pool, amount: Atoms, out: &mut Output) {
+        let account = match pool {
+            Pool::Cross(account) => account,
+            Pool::Isolated(stake) => self.stakes.key(stake).0,
+        };
+        self.add_collateral(pool, amount);
+        self.venue.insurance -= amount;
+        out.transfer(account, amount, TransferReason::Insurance);
+    }
+
+    /// What a position has surely lost, funding included. On a doubted mark its part of a deficit
+    /// thus waits for it, and falls on nobody else.
+    pub(super) fn loss(&self, stake: StakeId) -> Atoms {
+        let (position, id) = (self.position(stake), self.stakes.key(stake).1);
+        let market = self.market_row(id);
+        let mut profit = position.unrealised(market) + position.funding(market);
+        if !self.is_trusted(id) {
+            profit += self.trust_rule().doubt(market, position.lots, profit).gain;
+        }
+        (-profit).max(Atoms::ZERO)
+    }
+
+    /// The sum of that over a pool. Its other positions' gains do not offset it.
+    pub(super) fn losses(&self, pool: Pool) -> Atoms {
+        self.stakes_in(pool).into_iter().map(|stake| self.loss(stake)).sum()
+    }
+
+    fn camp(&self, stake: StakeId) -> Camp {
+        (self.stakes.key(stake).1, self.position(stake).lots > 0)
+    }
+}

@@ -1,0 +1,92 @@
+//! Bankruptcies, what goes with a position, and the venue's own money.
+
+use crate::Up;
+
+/// Lists markets at 100 without fees, and opens accounts from 13 with keys `a`, `b` and so on.
+fn set_up(up: &Up, markets: &[&str], deposits: &[u32]) {
+    for name in markets {
+        let free = "--maker-fee 0 --taker-fee 0";
+        up.play(&format!(
+            "admin list {name} --lot-decimals 0 --tick 1 --mark 100 {free} => listed"
+        ));
+    }
+    for (key, deposit) in ('a'..).zip(deposits) {
+        up.play(&format!("admin open-account --new-key {key} --deposit {deposit} => opened"));
+    }
+}
+
+#[test]
+fn a_bankruptcy_falls_on_the_fund_then_on_its_gains_and_then_shows_as_debt() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    set_up(&up, &["X", "Y"], &[1_100_000, 1_000_000, 10_000_000, 1_000_000, 10_000_000]);
+    // The fund starts with a million, so 3 of the missing 4 fall on gains: 1 part in 51 on X's.
+    up.play(
+        "order sell 100000 X 100 --key b => accepted
+         order buy 100000 X 100 --key a => bought
+         order sell 100000 Y 100 --key c => accepted
+         order buy 100000 Y 100 --key a => bought
+         admin price X 99 => done
+         admin price Y 50 => done
+         fills --key c ~> bought 100000 Y at 50 (order -, deleveraged
+         account --key b => equity 1041176.47
+         account --key c => equity 12058823.52
+         venue => insurance fund 0 debt 0",
+    );
+    // A short that gained from the fall leaves before the price follows, for one that did not.
+    up.play(
+        "order sell 100000 X 100 --key c => accepted
+         order buy 100000 X 100 --key d => bought
+         order sell 100000 X 80 --key e => accepted
+         order buy 100000 X 80 --key c => bought
+         admin price X 80 => done
+         venue ~> insurance fund 0 debt 1000000
+         status ~> the venue is in debt
+         account --key e => equity 10000000
+         admin insure 1000005 => done
+         venue => insurance fund 5 debt 0",
+    );
+}
+
+#[test]
+fn exits_and_isolated_collateral_go_with_their_position() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    set_up(&up, &["X"], &[1_000]);
+    up.play(
+        "leverage X 5 --isolated --key a => done
+         isolate X 400 --key a => done
+         order sell 20 X 100 => accepted
+         order buy 10 X 100 --key a => bought
+         order sell 10 X --stop 90 --reduce-only --id 8 --key a => accepted
+         order buy 10 X 99 => accepted
+         order sell 10 X 99 --key a => order 8 removed
+         account --key a => collateral 990
+         isolate X 400 --key a => done
+         order buy 10 X 100 --key a => bought
+         admin settle X 110 => done
+         account --key a ~> collateral 1090
+         withdraw 1090 --key a => withdrawal",
+    );
+}
+
+#[test]
+fn the_operator_withdraws_fees_once_and_is_saved_from_slips() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    up.play(
+        "order sell 1 BTC 65000 => accepted
+         order buy 1 BTC 65000 as2 => bought",
+    );
+    let (fees, deposits) = (up.total("fees"), up.total("net_deposits"));
+    up.play(
+        "admin withdraw-fees 30 --reference june => withdrew 30 of the venue's fees
+         admin withdraw-fees 30 --reference june => a repeat
+         admin withdraw-fees 1 as2 !> may not
+         admin withdraw-fees 1000 !> not enough cash
+         admin deposit 0 5 !> account 0 is the venue itself
+         admin list btc --lot-decimals 0 --tick 1 --mark 100 !> already in use
+         admin list 2 --lot-decimals 0 --tick 1 --mark 100 !> out of range",
+    );
+    assert_eq!([fees - up.total("fees"), deposits - up.total("net_deposits")], [30_000_000; 2]);
+}
