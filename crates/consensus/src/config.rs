@@ -12,6 +12,8 @@ pub struct Config {
     pub seed: u64,
     /// The voters of a new cluster, and otherwise whom to ask about the cluster.
     pub peers: Vec<NodeId>,
+    /// Others that must answer before it founds a cluster, since they may have replaced `peers`.
+    pub successors: Vec<NodeId>,
     /// What it logs first, if it leads a cluster that has not begun. It fills in the time.
     pub genesis: Genesis,
     /// What to make of its disk.
@@ -27,8 +29,8 @@ pub struct Config {
 impl Config {
     /// The defaults.
     pub fn new(id: NodeId, seed: u64, peers: Vec<NodeId>, genesis: Genesis) -> Self {
-        let (start, timing, limits) = Default::default();
-        Self { id, seed, peers, genesis, start, rules: Rules::NEWEST, timing, limits }
+        let (successors, start, timing, limits) = Default::default();
+        Self { id, seed, peers, successors, genesis, start, rules: Rules::NEWEST, timing, limits }
     }
 }
 

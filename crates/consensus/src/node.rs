@@ -58,9 +58,8 @@ impl Consensus {
     }
 
     fn begin_rejoin(&mut self) {
-        let (id, peers) = (self.config.id, self.config.peers.clone());
-        self.engine.outbox.edit_incarnations().renew(id, self.config.seed);
-        self.rejoin = Some(Rejoin::new(id, peers, &self.report(0)));
+        self.engine.outbox.edit_incarnations().renew(self.config.id, self.config.seed);
+        self.rejoin = Some(Rejoin::new(&self.config, &self.report(0)));
     }
 
     /// Takes a message from an authenticated peer.
@@ -71,6 +70,7 @@ impl Consensus {
             return;
         }
         self.learn(&incarnations);
+        self.update_rejoin(|rejoin| rejoin.meet(from));
         let (sender, known) = (incarnations.of(from), self.engine.incarnations());
         match message {
             // Even an earlier incarnation is answered, which is how it learns that it is one.

@@ -17,6 +17,7 @@
 
 mod roll;
 
+use crate::Config;
 use crate::message::{Cover, EntryId, Report};
 use kestrel_types::{BlockNumber, NodeId};
 use roll::Roll;
@@ -24,7 +25,8 @@ use std::collections::BTreeSet;
 
 pub(crate) struct Rejoin {
     id: NodeId,
-    peers: Vec<NodeId>,
+    /// Whom to ask, besides the voters that answers name.
+    peers: BTreeSet<NodeId>,
     roll: Roll,
     barrier: Option<EntryId>,
     cover: Option<Cover>,
@@ -36,9 +38,16 @@ pub(crate) struct Rejoin {
 
 impl Rejoin {
     /// `own` is what this replica would tell another.
-    pub fn new(id: NodeId, peers: Vec<NodeId>, own: &Report) -> Self {
+    pub fn new(config: &Config, own: &Report) -> Self {
+        let (id, peers) = (config.id, config.peers.iter().copied().collect());
+        let roll = Roll::new(id, own, config.successors.clone());
         let (barrier, cover, restore_to, restored) = Default::default();
-        Self { id, peers, roll: Roll::new(id, own), barrier, cover, restore_to, restored }
+        Self { id, peers, roll, barrier, cover, restore_to, restored }
+    }
+
+    /// Asks a caller too from now on. Every voter that this replica knows of may have been replaced.
+    pub fn meet(&mut self, caller: NodeId) {
+        self.peers.insert(caller);
     }
 
     pub fn cover(&self) -> Option<Cover> {
@@ -67,7 +76,7 @@ impl Rejoin {
     pub fn ask(&mut self) -> (u64, BTreeSet<NodeId>) {
         // A lone voter gets no answers to move it on.
         self.count_answers();
-        let known = self.peers.iter().copied().chain(self.roll.voters());
+        let known = self.peers.iter().copied().chain(self.roll.called());
         (self.roll.call, known.filter(|id| *id != self.id).collect())
     }
 

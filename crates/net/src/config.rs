@@ -208,6 +208,16 @@ impl ClusterConfig {
         found.with_context(|| format!("the cluster file has no replica {id}"))
     }
 
+    /// The replicas that may have been promoted in place of one that the file no longer lists.
+    pub fn successors(&self) -> Vec<NodeId> {
+        let is_gone = |name: &NodeName| match name {
+            NodeName::Replica(id) => self.replica(*id).is_err(),
+            _ => false,
+        };
+        let has_lost_one = self.lowest_serial.0.keys().any(is_gone);
+        self.replicas.iter().filter(|it| has_lost_one && !it.voter).map(|it| it.id).collect()
+    }
+
     /// One gateway.
     pub fn gateway(&self, id: u32) -> Result<&GatewayConfig> {
         let found = self.gateways.iter().find(|gateway| gateway.id == id);

@@ -5,6 +5,7 @@ use crate::history::{Origin, Standing};
 use crate::replica::load_threads;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use kestrel_disk::{Disk, RealDisk};
+use kestrel_log::Membership;
 use kestrel_net::ClusterConfig;
 use kestrel_replica::{Copied, Copying, RULES_FILE, Verified};
 use kestrel_types::{Boundary, NodeId, StateHash};
@@ -44,7 +45,7 @@ pub struct BackupArgs {
 #[derive(Debug, clap::Args)]
 pub struct RestoreArgs {
     /// The cluster file
-    #[arg(long)]
+    #[arg(long, env = "KESTREL_CLUSTER")]
     cluster: PathBuf,
     /// The replica that will use the folder
     #[arg(long)]
@@ -112,7 +113,10 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
         );
         let (until, partial) = (args.boundary, args.partial);
         let job = Job { from: &args.from, to: &args.data, owner, until, partial };
-        job.run(kind, |verified, _| Ok(Kind::Data(Standing::Restored(Origin::of(verified)))))
+        job.run(kind, |verified, _| {
+            check_voters_are_listed(&verified.end.membership, &cluster)?;
+            Ok(Kind::Data(Standing::Restored(Origin::of(verified))))
+        })
     };
     let made = restore().with_context(|| format!("cannot restore {}", args.from.display()))?;
     report("restored", &made);
@@ -120,6 +124,19 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
     eprintln!(
         "a new history begins once a majority of replicas {} are restored alike and started",
         voters.join(", ")
+    );
+    Ok(())
+}
+
+/// Only the backup's own voters can begin its next history.
+fn check_voters_are_listed(members: &Membership, cluster: &ClusterConfig) -> Result<()> {
+    let unlisted = members.voters.iter().filter(|id| cluster.replica(**id).is_err());
+    let unlisted: Vec<_> = unlisted.map(NodeId::to_string).collect();
+    ensure!(
+        members.voters.len() - unlisted.len() >= members.majority(),
+        "it needs a majority of the voters that it had then, and the cluster file lacks replicas {}. \
+         List those ids again, on any hosts, run `kestrel init`, and restore them too",
+        unlisted.join(", ")
     );
     Ok(())
 }

@@ -78,6 +78,7 @@ impl ReplicaArgs {
         let genesis = Genesis { keys: cluster.genesis_keys(), time: Millis::ZERO };
         let mut consensus =
             kestrel_consensus::Config::new(self.id, rand::random(), voters, genesis);
+        consensus.successors = cluster.successors();
         consensus.start = self.start();
         consensus.rules = Rules(self.rules);
         if let Some(entries) = self.retain_entries {

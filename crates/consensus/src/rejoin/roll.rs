@@ -19,6 +19,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) struct Roll {
     committed: Membership,
     pending: Vec<Membership>,
+    /// Also on the roll, until the members of a log are known.
+    successors: Vec<NodeId>,
     /// Whether any entry after the founding one is known to be committed.
     begun: bool,
     /// This replica's own answer, which stands for every call.
@@ -32,10 +34,11 @@ pub(crate) struct Roll {
 }
 
 impl Roll {
-    pub fn new(id: NodeId, own: &Report) -> Self {
+    pub fn new(id: NodeId, own: &Report, successors: Vec<NodeId>) -> Self {
         let mut roll = Self {
             committed: own.members.clone(),
             pending: Vec::new(),
+            successors,
             begun: false,
             own: (id, own.disk),
             call: 0,
@@ -59,6 +62,12 @@ impl Roll {
         self.memberships().flat_map(|members| &members.voters).copied().collect()
     }
 
+    /// All who must answer.
+    pub fn called(&self) -> BTreeSet<NodeId> {
+        let successors = self.successors.iter().filter(|_| self.committed.index == 0);
+        self.voters().into_iter().chain(successors.copied()).collect()
+    }
+
     fn learn(&mut self, report: &Report) {
         self.begun |= report.commit > 1;
         if report.members.index > self.committed.index {
@@ -76,7 +85,8 @@ impl Roll {
         let is_rival = report.disk == Disk::Founding
             && self.committed.index == 0
             && report.members != self.committed;
-        if report.call == self.call && !is_rival {
+        // Others only tell who the members are. An observer may hold an entry that no voter kept.
+        if report.call == self.call && !is_rival && self.called().contains(&from) {
             self.answers.insert(from, report.disk);
             let Cover { term, last } = report.holds;
             self.highest =
@@ -119,6 +129,6 @@ impl Roll {
     }
 
     pub fn absent(&self) -> Vec<NodeId> {
-        self.voters().into_iter().filter(|id| self.answer(*id).is_none()).collect()
+        self.called().into_iter().filter(|id| self.answer(*id).is_none()).collect()
     }
 }

@@ -24,7 +24,7 @@ impl Venue {
         self.inject(id, Fault::WrongClock { ahead_ms }).await.unwrap();
     }
 
-    async fn lead_with(&mut self, id: NodeId) {
+    pub async fn lead_with(&mut self, id: NodeId) {
         until("a handover", async || {
             _ = self.operator.client.control(None, Control::HandOver { to: Some(id) }).await;
             (self.cluster.leader().await.unwrap() == id).then_some(())

@@ -21,7 +21,7 @@ impl Venue {
     }
 
     /// The replicas that are up lack an acknowledged order, so they must not go on.
-    async fn assert_nobody_leads(&mut self) {
+    pub async fn assert_nobody_leads(&mut self) {
         tokio::time::sleep(WATCH).await;
         self.cluster.check_alive().unwrap();
         let statuses = self.cluster.statuses().await;

@@ -16,6 +16,7 @@ mod operations;
 mod orders;
 mod released;
 mod rights;
+mod successors;
 mod traffic;
 mod upgrades;
 mod user;

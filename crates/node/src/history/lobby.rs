@@ -112,9 +112,11 @@ fn for_blank(
 impl Lobby {
     async fn wait(self: &Arc<Self>, mut restored: Option<Restored>, create: bool) -> Begun {
         loop {
-            let mut peers = self.linker.credentials().config().replicas.clone();
+            let config = self.linker.credentials().config().clone();
+            let (successors, mut peers) = (config.successors(), config.replicas);
             peers.retain(|peer| peer.id != self.id);
-            let others: Vec<_> = peers.iter().filter(|it| it.voter).map(|it| it.id).collect();
+            let others = peers.iter().filter(|it| it.voter || successors.contains(&it.id));
+            let others: Vec<_> = others.map(|it| it.id).collect();
             let mut claims = self.ask(peers).await;
             let outcome = match &mut restored {
                 None => for_blank(claims, create.then_some(&others)),

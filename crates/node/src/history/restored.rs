@@ -86,6 +86,8 @@ impl Restored {
 
     fn waiting_for(&self, claims: &BTreeMap<NodeId, Claim>) -> String {
         let mut text = format!("a majority of voters that are restored to {}", self.origin);
+        let voters: Vec<_> = self.origin.voters.iter().map(NodeId::to_string).collect();
+        text += &format!(", whose voters are {}", voters.join(", "));
         for (id, claim) in claims {
             text += &match claim {
                 Claim::Restored { origin, .. } if *origin != self.origin => {
