@@ -7,8 +7,11 @@ use kestrel_examples::{Load, compute, copy_of, lender, liquidator, vault};
 use kestrel_types::{AccountId, Admin, Atoms, Call, REQUEST_OPS_MAX};
 use serde::{Deserialize, Serialize};
 
-/// What each vault and each lender starts with: a billion lots' value.
+/// What each lender starts with: a billion lots' value.
 const FUNDS: Atoms = Atoms(10_i128.pow(18));
+/// What each vault starts with. A scenario's `redeem` sends one order, so all of a run's together
+/// must stay below the millionth of a vault at which it closes a part of every position.
+const VAULT_FUNDS: Atoms = Atoms(10_i128.pow(22));
 
 const VAULT: usize = 0;
 const LENDER: usize = 1;
@@ -109,14 +112,14 @@ impl Deployment {
 
     /// The deposits that fund the vaults.
     pub fn margins(&self) -> impl Iterator<Item = Admin> {
-        self.programs.of_kind(VAULT).map(|account| Admin::Deposit { account, amount: FUNDS })
+        self.programs.of_kind(VAULT).map(|account| Admin::Deposit { account, amount: VAULT_FUNDS })
     }
 
     fn deploy(&self, kind: usize) -> Call {
         let call = match kind {
             VAULT => vault::deploy(&vault::Terms {
                 anyone_may_trade: true,
-                ..vault::terms(self.deployer)
+                ..vault::loose_terms(self.deployer)
             }),
             LENDER => {
                 lender::deploy(&lender::open_terms(Atoms(lot_value(START_PRICE).0 * 1_000_000)))

@@ -1,33 +1,68 @@
 //! A vault: depositors own shares in an account that a manager trades, but cannot withdraw from.
 
 use alloc::vec::Vec;
+use borsh::io::{Read, Result, Write};
+use borsh::{BorshDeserialize, BorshSerialize};
+pub use kestrel_program::fund::Limits;
+
+/// The constructor's input. It never changes.
+///
+/// Default limits are left out of the encoding, which is then that of the first release's vault.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+#[cfg_attr(feature = "serde", serde(deny_unknown_fields))]
+pub struct Terms {
+    /// Who trades. It also gets shares for any money that arrives before the first deposit.
+    pub manager: u32,
+    /// How far through the mark price a manager's order may be, in parts per million.
+    pub band_ppm: u32,
+    /// Lets any sender trade as the manager does. For load tests only.
+    pub anyone_may_trade: bool,
+    /// What binds the manager and the holders.
+    #[cfg_attr(feature = "serde", serde(default))]
+    pub limits: Limits,
+}
+
+impl BorshSerialize for Terms {
+    fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
+        (self.manager, self.band_ppm, self.anyone_may_trade).serialize(writer)?;
+        if self.limits == Limits::default() { Ok(()) } else { self.limits.serialize(writer) }
+    }
+}
+
+impl BorshDeserialize for Terms {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
+        let (manager, band_ppm, anyone_may_trade) = BorshDeserialize::deserialize_reader(reader)?;
+        // Each market of the venue's 4,096 takes two bytes.
+        let mut rest = alloc::vec![0; 9_000];
+        let limits = match reader.read(&mut rest)? {
+            0 => Limits::default(),
+            length => borsh::from_slice(&rest[..length])?,
+        };
+        Ok(Self { manager, band_ppm, anyone_may_trade, limits })
+    }
+}
 
 messages! {
-    /// The constructor's input. It never changes.
-    pub struct Terms {
-        /// Who trades. It also gets shares for any money that arrives before the first deposit.
-        pub manager: u32,
-        /// How far through the mark price an order may be, in parts per million. This bounds what
-        /// a manager can lose to an accomplice on one trade.
-        pub band_ppm: u32,
-        /// Lets any sender trade as the manager does. For load tests only.
-        pub anyone_may_trade: bool,
-    }
-
-    /// What a call asks for. Every command returns an [`Outcome`].
+    /// What a call asks for. `Report` returns a [`Report`], and every other an [`Outcome`].
+    ///
+    /// A vault of the first release knows those up to `Seize`.
     pub enum Command {
-        /// Swaps the sender's margin for at least `min_shares`. Needs a grant to spend `amount`.
+        /// Swaps the sender's margin for at least `min_shares`, and starts its lock-up. Needs a grant
+        /// to spend `amount`.
         Deposit { amount: i128, min_shares: i128 },
-        /// Swaps the sender's shares for at least `min_amount` of margin, if the vault has it free.
+        /// Closes these shares' part of the positions, and swaps them for at least `min_amount` of
+        /// margin. Queued redemptions are served first. It reverts unless all can be paid in full.
         Redeem { shares: i128, min_amount: i128 },
-        /// Tells an account's shares, and what they are worth now.
+        /// Tells an account's shares, and what they are worth at the marks now.
         Balance { account: u32 },
-        /// Puts the sender's shares in the queue of redemptions, for when no margin is free.
+        /// Puts the sender's shares in the queue of redemptions, for when the books are thin.
         Queue { shares: i128 },
-        /// Deposits, and queues the new shares.
+        /// Deposits, and queues the new shares. Only in a vault without a lock-up.
         DepositAndQueue { amount: i128 },
-        /// Pays the oldest queued redemption. The manager may first send an order to free margin.
-        /// With an empty queue, it does `DepositAndQueue` of `otherwise_deposit`, unless that is 0.
+        /// Gives the oldest queued redemption its turn: what the books cannot take goes to the back.
+        /// The manager may first send an order. With an empty queue, it does `DepositAndQueue` of
+        /// `otherwise_deposit`, unless that is 0.
         Serve { take: Option<Take>, otherwise_deposit: i128 },
         /// Manager: replaces all the vault's orders in one market.
         Rebalance(Rebalance),
@@ -37,14 +72,51 @@ messages! {
         Cancel { market: u16 },
         /// Manager: moves the vault's cash back into its margin.
         Restock { amount: i128 },
-        /// Puts the sender's shares under a lender's control.
+        /// Puts the sender's shares, which must be past their lock-up, under a lender's control.
         Pledge { lender: u32, shares: i128 },
         /// Tells the shares that a holder has pledged to the sender, and what they are worth now.
         Lien { holder: u32 },
         /// Gives a holder back all that it pledged to the sender.
         Release { holder: u32 },
-        /// Redeems a holder's pledged shares, up to `amount`, into the sender's margin.
+        /// `Foreclose`, at any cost that the exit band allows.
         Seize { holder: u32, amount: i128 },
+        /// Tells what some shares are worth at the marks now.
+        Appraise { shares: i128 },
+        /// Redeems a holder's pledged shares worth `amount` into the sender's margin, or as many as
+        /// the books take for about `cost_ppm` of their value, which may be none. Queued redemptions
+        /// first get a turn each.
+        Foreclose { holder: u32, amount: i128, cost_ppm: u32 },
+        /// Takes back the sender's shares from 2,000 places of the queue, after the first `skip`.
+        Unqueue {
+            #[cfg_attr(feature = "serde", serde(default))]
+            skip: u64,
+        },
+        /// Sends the oldest queued redemption to the back, if the queue has stood still for a minute.
+        Pass,
+        /// `Redeem`, with the sender taking over the shares' part of the positions, at about the mark.
+        /// It needs a grant to trade, and neither the books nor the queue.
+        RedeemInKind { shares: i128, min_amount: i128 },
+        /// Tells the terms, and how an account stands. It prices nothing, so it always answers.
+        Report { account: u32 },
+    }
+
+    /// What a depositor should know.
+    pub struct Report {
+        pub manager: u32,
+        pub band_ppm: u32,
+        pub anyone_may_trade: bool,
+        pub limits: Limits,
+        /// How much of `limits.loss_ppm` is used, or held back for resting orders.
+        pub loss_used_ppm: u64,
+        pub total_shares: i128,
+        /// How many redemptions are queued.
+        pub waiting: u32,
+        /// The account's shares that are neither queued nor pledged.
+        pub shares: i128,
+        /// Its shares in the first 2,000 places of the queue.
+        pub queued_shares: i128,
+        /// When its lock-up ends, in milliseconds since the Unix epoch.
+        pub locked_until: u64,
     }
 
     /// An immediate order, limited 1% through the mark price.
@@ -57,7 +129,7 @@ messages! {
     /// New quotes for one market, spread at random behind its mark price.
     pub struct Rebalance {
         pub market: u16,
-        /// How many orders. Every tenth is a [`Take`], and the others rest with 1 to 10 lots.
+        /// How many orders. A tenth are each a [`Take`], and go first. The others rest with 1 to 10 lots.
         pub orders: u16,
         /// A resting order is 1 to this many ticks behind the mark price.
         pub depth_ticks: u32,
@@ -94,7 +166,7 @@ messages! {
         pub lots: u64,
     }
 
-    /// The event of `Serve`.
+    /// The event of each payment to a queued redemption.
     pub struct Served {
         /// Whose redemption was paid.
         pub holder: u32,

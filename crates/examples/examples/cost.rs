@@ -144,7 +144,7 @@ fn main() {
         &lender::call(PROGRAM, lender::Command::BorrowOrRepay { amount: LOT }, none),
     );
 
-    let mut stub = Stub::deploy(&vault::deploy(&vault::terms(AccountId(1))));
+    let mut stub = Stub::deploy(&vault::deploy(&vault::loose_terms(AccountId(1))));
     stub.time(
         "deposit",
         &vault::call(PROGRAM, vault::Command::DepositAndQueue { amount: LOT }, none),

@@ -73,17 +73,35 @@ pub mod vault {
     /// The program.
     pub const WASM: &[u8] = include_bytes!("../wasm/vault.wasm");
 
-    /// Terms with a band of 5%, under which only the manager trades.
+    /// Terms with a band of 5% and the default limits, under which only the manager trades.
     pub fn terms(manager: AccountId) -> Terms {
-        Terms { manager: manager.0, band_ppm: 50_000, anyone_may_trade: false }
+        let limits = Limits::default();
+        Terms { manager: manager.0, band_ppm: 50_000, anyone_may_trade: false, limits }
+    }
+
+    /// The same with no lock-up, and limits that are checked but never bind. Not for outside money.
+    pub fn loose_terms(manager: AccountId) -> Terms {
+        let limits = Limits {
+            loss_ppm: 1_000_000,
+            period_ms: 1_000,
+            leverage_ppm: u32::MAX,
+            markets_held_max: u16::MAX,
+            orders_max: u32::MAX,
+            lock_up_ms: 0,
+            ..Limits::default()
+        };
+        Terms { limits, ..terms(manager) }
     }
 
     /// Deploys a vault. Fund it with a `Deposit` command, or a deposit to its account.
     pub fn deploy(terms: &Terms) -> Call {
-        deployment(WASM, terms)
+        // The constructor notes each market that the manager may trade in.
+        let (call, markets) = (deployment(WASM, terms), Gas(TRADING_GAS));
+        let late_gas_limit = call.late_gas_limit + markets;
+        Call { gas_limit: call.gas_limit + markets, late_gas_limit, ..call }
     }
 
-    /// Runs a command, and grants what it deposits. The output is an [`Outcome`].
+    /// Runs a command, and grants what it needs.
     pub fn call(vault: AccountId, what: Command, load: Load) -> Call {
         // A rebalance cancels as many as an earlier one placed, and each lot may be a fill.
         let orders = |count: usize| TRADING_GAS + count as u64 * (gas::ORDER + gas::WORK);
@@ -91,16 +109,29 @@ pub mod vault {
             Command::Deposit { amount, .. } | Command::DepositAndQueue { amount } => {
                 (PLAIN_GAS, *amount)
             }
+            Command::Serve { take: None, otherwise_deposit } => {
+                (gas::LATE_MAX.0, *otherwise_deposit)
+            }
             Command::Serve { otherwise_deposit, .. } => (TRADING_GAS, *otherwise_deposit),
             Command::Rebalance(plan) => {
                 let lots_taken = u64::from(plan.orders / 10) * plan.take_lots.min(1_000);
                 (orders(plan.orders.into()) + lots_taken * gas::WORK, 0)
             }
             Command::Trade(list) => (orders(list.len()), 0),
-            Command::Cancel { .. } => (gas::LATE_MAX.0, 0),
+            Command::Cancel { .. }
+            | Command::Redeem { .. }
+            | Command::RedeemInKind { .. }
+            | Command::Seize { .. }
+            | Command::Foreclose { .. }
+            | Command::Unqueue { .. }
+            | Command::Pass
+            | Command::Report { .. } => (gas::LATE_MAX.0, 0),
             _ => (PLAIN_GAS, 0),
         };
-        command(vault, what, load, gas, spend)
+        let trade = matches!(what, Command::RedeemInKind { .. });
+        let mut call = command(vault, what, load, gas, spend);
+        call.grant.trade = trade;
+        call
     }
 }
 

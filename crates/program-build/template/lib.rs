@@ -1,16 +1,17 @@
 //! A small vault. Anyone can deposit for shares; its deployer can trade, but not withdraw.
+//!
+//! The library's `Fund` keeps it fair: a loss budget, a leverage cap and a list of markets for the
+//! manager, a lock-up, and redemptions that close their own part of the positions.
 
 #![no_std]
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kestrel_program::fund::{Batch, Exit, Fund, Limits, Supply, holders, through};
 use kestrel_program::order::{self, Side};
-use kestrel_program::shares::SharePrice;
-use kestrel_program::storage::{Cell, Constant, Map};
-use kestrel_program::{AccountId, Atoms, Context, MarketId, act, read, require};
+use kestrel_program::storage::Cell;
+use kestrel_program::{Atoms, Context, MarketId, read, require};
 
-const MANAGER: Constant<AccountId> = Constant::new(b'm');
-const TOTAL_SHARES: Cell<i128> = Cell::new(b't');
-const SHARES: Map<AccountId, i128> = Map::new(b's');
+const SUPPLY: Cell<Supply> = Cell::new(b't');
 
 /// A call's input. On the command line, a variant is its number as a `u8`, then its fields.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -21,55 +22,50 @@ pub enum Command {
     Redeem { shares: i128 },
     /// Buys, or sells if negative, within 1% of the mark price. Returns the lots traded.
     Trade { market: MarketId, lots: i64 },
+    /// The way out when the books are empty: the sender, which must grant trading, takes over the
+    /// shares' part of the positions. Returns the money paid.
+    RedeemInKind { shares: i128 },
 }
 
 kestrel_program::program!(init, call);
 
 fn init(context: &Context, (): ()) {
-    MANAGER.init(&context.sender);
+    Fund::found(context.sender, Limits::default());
 }
 
 fn call(context: &Context, command: Command) -> i128 {
+    let fund = Fund::open(context);
     match command {
-        Command::Deposit { amount } => deposit(context, amount),
-        Command::Redeem { shares } => redeem(context, shares),
-        Command::Trade { market, lots } => trade(context, market, lots),
+        Command::Deposit { amount } => deposit(context, fund, amount),
+        Command::Redeem { shares } => redeem(context, fund, shares, Exit::Whole),
+        Command::Trade { market, lots } => trade(context, fund, market, lots),
+        Command::RedeemInKind { shares } => redeem(context, fund, shares, Exit::InKind),
     }
 }
 
-fn deposit(context: &Context, amount: Atoms) -> i128 {
-    let total = TOTAL_SHARES.get().unwrap_or(0);
-    // An action: it sees the vault's real account, where a read would be a second old.
-    let shares = SharePrice::current(context, total).issue(amount);
-    act::take(context.sender, amount);
-    act::pay(context.program, amount);
-    TOTAL_SHARES.set(&(total + shares));
-    SHARES.update(&context.sender, |held| *held += shares);
+fn deposit(context: &Context, fund: Fund, amount: Atoms) -> i128 {
+    let mut supply = SUPPLY.get().unwrap_or_default();
+    // It prices the shares on the vault's real account, where a read would be a second old.
+    let shares = fund.issue(&mut supply, amount);
+    holders::credit(context.sender, shares);
+    SUPPLY.set(&supply);
     shares
 }
 
-fn redeem(context: &Context, shares: i128) -> Atoms {
-    SHARES.update(&context.sender, |held| {
-        require((1..=*held).contains(&shares), "not enough shares");
-        *held -= shares;
-    });
-    let total = TOTAL_SHARES.get().unwrap_or(0);
-    let amount = SharePrice::current(context, total).value(shares);
-    // If positions tie the margin up, this is refused and the shares are given back.
-    act::take(context.program, amount);
-    act::pay(context.sender, amount);
-    TOTAL_SHARES.set(&(total - shares));
-    amount
+fn redeem(context: &Context, mut fund: Fund, shares: i128, exit: Exit) -> Atoms {
+    holders::debit(context, shares);
+    let mut supply = SUPPLY.get().unwrap_or_default();
+    // If the positions cannot be closed, this aborts and the shares are given back.
+    let paid = fund.redeem(&mut supply, (context.sender, shares), exit, None);
+    SUPPLY.set(&supply);
+    paid.amount
 }
 
-fn trade(context: &Context, market: MarketId, lots: i64) -> i128 {
-    require(context.sender == MANAGER.get(), "only the manager may trade");
-    let mark = read::market(market).mark;
-    let (side, price) = match lots {
-        1.. => (Side::Buy, mark + mark / 100),
-        _ => (Side::Sell, mark - mark / 100),
-    };
-    let order = order::immediate(1, market, side, lots.unsigned_abs(), price);
-    let fills = act::orders(context.program, &[order]).fills;
+fn trade(context: &Context, fund: Fund, market: MarketId, lots: i64) -> i128 {
+    require(context.sender == fund.manager(), "only the manager may trade");
+    let side = if lots > 0 { Side::Buy } else { Side::Sell };
+    let price = through(read::market(market).mark, side, 10_000);
+    let orders = &[order::immediate(1, market, side, lots.unsigned_abs(), price)];
+    let (fills, _) = fund.trade(&fund.plan(Batch { market, orders, ..Batch::default() }));
     fills.iter().map(|fill| i128::from(fill.lots)).sum()
 }

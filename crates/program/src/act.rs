@@ -59,6 +59,15 @@ pub fn try_require_margin(account: AccountId, free: Atoms) -> Result<(), Refusal
     money(Op::RequireMargin as u32 | HANDLE_REFUSAL, account, free)
 }
 
+/// [`current_positions`], or the refusal if the account's marks are in doubt.
+pub fn try_current_positions(account: AccountId) -> Result<(Account, Vec<Position>), Refusal> {
+    let query = AccountQuery { account, positions: 1 };
+    let reply = host::ask(Op::CurrentAccount as u32 | HANDLE_REFUSAL, query.as_bytes(), &[]);
+    let reply = reply.map_err(refusal)?;
+    let mut reply = &reply[..];
+    Ok((host::next(&mut reply), host::rest(reply)))
+}
+
 /// Any account as it is now. Aborts if there is no such account, and reverts if a stale, halted or
 /// jumping mark leaves its equity in doubt by more than a thousandth.
 pub fn current_account(account: AccountId) -> Account {

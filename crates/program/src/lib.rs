@@ -29,6 +29,7 @@
 extern crate alloc;
 
 pub mod act;
+pub mod fund;
 #[cfg(target_arch = "wasm32")]
 #[doc(hidden)]
 pub mod heap;

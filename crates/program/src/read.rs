@@ -31,8 +31,12 @@ pub struct StaleAccount {
 
 /// A market's prices. Aborts if there is no such market.
 pub fn market(market: MarketId) -> Market {
-    let query = MarketQuery { market, depth: 0 };
-    host::ask_for(Op::Market, query.as_bytes()).unwrap_or_else(|| abort("unknown market"))
+    try_market(market).unwrap_or_else(|| abort("unknown market"))
+}
+
+/// A market's prices, if it exists.
+pub fn try_market(market: MarketId) -> Option<Market> {
+    host::ask_for(Op::Market, MarketQuery { market, depth: 0 }.as_bytes())
 }
 
 /// A market with up to `depth` levels a side, and at most 32. Aborts if there is no such market.

@@ -1,122 +1,158 @@
-//! Who owns the shares. The total is the sum of all balances, pledges and queued redemptions.
+//! Deposits and redemptions, and whose turn it is. The supply is the sum of all balances, pledges
+//! and queued redemptions.
 
-use crate::TERMS;
+use crate::queue::Queue;
+use crate::trading::traded;
 use borsh::{BorshDeserialize, BorshSerialize};
-use kestrel_example_messages::vault::Outcome;
-use kestrel_program::storage::{Cell, Map};
-use kestrel_program::{AccountId, Atoms, Context, act, math::Round, require, shares::SharePrice};
+use kestrel_example_messages::vault::{Outcome, Served};
+use kestrel_program::fund::{Exit, Fund, Plan, Redeemed, Supply, holders};
+use kestrel_program::{Account, Atoms, Context, emit, require, storage::Cell};
 
-const TOTALS: Cell<Totals> = Cell::new(b's');
-const BALANCES: Map<AccountId, i128> = Map::new(b'b');
-/// By holder and lender.
-const LIENS: Map<(AccountId, AccountId), i128> = Map::new(b'l');
-const QUEUE: Map<u64, (AccountId, i128)> = Map::new(b'q');
+const LEDGER: Cell<Ledger> = Cell::new(b's');
+
+/// How many queued redemptions a call serves on its way to its own.
+const TURNS_MAX: u32 = 8;
+/// How long the front request must have waited before others may go ahead of it.
+const PASS_AFTER_MS: u64 = 60_000;
+/// Unless it is all of a holder's shares, a request is at least one in this many of the vault's.
+const REQUESTS_MAX: i128 = 10_000;
 
 /// All that every depositor writes, in one value, because reading and writing it is late gas.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub struct Totals {
+pub struct Ledger {
+    pub supply: Supply,
+    pub queue: Queue,
+}
+
+pub fn appraise(fund: &Fund, shares: i128) -> Outcome {
+    require(shares >= 0, "the number of shares is negative");
+    Outcome { shares, amount: fund.price(Ledger::get().supply).value(shares), lots: 0 }
+}
+
+pub fn redeem(
+    context: &Context,
+    fund: &mut Fund,
     shares: i128,
-    oldest_queued: u64,
-    next_queued: u64,
-}
-
-pub fn balance(account: AccountId) -> i128 {
-    BALANCES.get(&account).unwrap_or(0)
-}
-
-pub fn credit(account: AccountId, shares: i128) {
-    BALANCES.update(&account, |balance| *balance += shares);
-}
-
-pub fn debit(account: AccountId, shares: i128) {
-    require(shares > 0, "the number of shares must be positive");
-    BALANCES.update(&account, |balance| {
-        require(*balance >= shares, "not enough shares");
-        *balance -= shares;
+    min_amount: Atoms,
+    exit: Exit,
+) -> Outcome {
+    holders::debit(context, shares);
+    let paid = Ledger::change(|ledger| {
+        // A leaver in kind takes nothing from the books that the queue waits for.
+        if exit != Exit::InKind {
+            ledger.serve_round(context, fund);
+            require(ledger.queue.waiting() == 0, "others are waiting: join the queue");
+        }
+        outcome(fund.redeem(&mut ledger.supply, (context.sender, shares), exit, None))
     });
+    require(paid.amount >= min_amount, "the shares are worth too little");
+    paid
 }
 
-pub fn appraise(context: &Context, shares: i128) -> Outcome {
-    let total = TOTALS.get().unwrap_or_default().shares;
-    Outcome { shares, amount: SharePrice::current(context, total).value(shares), lots: 0 }
+pub fn outcome(Redeemed { shares, amount, lots, .. }: Redeemed) -> Outcome {
+    Outcome { shares, amount, lots }
 }
 
-/// Runs something that issues, redeems or queues shares.
-pub fn with_totals(change: impl FnOnce(&mut Totals) -> Outcome) -> Outcome {
-    let mut totals = TOTALS.get().unwrap_or_default();
-    let outcome = change(&mut totals);
-    TOTALS.set(&totals);
-    outcome
-}
+impl Ledger {
+    pub fn get() -> Self {
+        LEDGER.get().unwrap_or_default()
+    }
 
-impl Totals {
-    /// Takes a deposit from the sender, and makes shares that the caller must give to someone.
-    pub fn issue(&mut self, context: &Context, amount: Atoms) -> Outcome {
-        let mut price = SharePrice::current(context, self.shares);
-        if self.shares == 0 && price.assets() > 0 {
-            // Unowned money would make one share dearer than any small deposit.
-            self.shares = SharePrice::of_ledger(0, 0).issue(price.assets());
-            credit(TERMS.get().manager, self.shares);
-            price = SharePrice::of_ledger(price.assets(), self.shares);
+    /// Runs something that issues, redeems or queues shares.
+    pub fn change(change: impl FnOnce(&mut Self) -> Outcome) -> Outcome {
+        let mut ledger = Self::get();
+        let outcome = change(&mut ledger);
+        LEDGER.set(&ledger);
+        outcome
+    }
+
+    pub fn issue(&mut self, fund: &Fund, amount: Atoms) -> Outcome {
+        Outcome { shares: fund.issue(&mut self.supply, amount), amount, lots: 0 }
+    }
+
+    pub fn deposit_and_queue(&mut self, context: &Context, fund: &Fund, amount: Atoms) -> Outcome {
+        require(fund.lock_up_ms() == 0, "a new deposit is in its lock-up");
+        let bought = self.issue(fund, amount);
+        self.queue.push((context.sender, bought.shares), context.time);
+        bought
+    }
+
+    pub fn enqueue(&mut self, context: &Context, shares: i128) -> Outcome {
+        holders::debit(context, shares);
+        // Otherwise one holder could put any number of turns ahead of the next.
+        let is_large = shares >= self.supply.shares() / REQUESTS_MAX;
+        require(
+            is_large || holders::balance(context.sender) == 0,
+            "queue all your shares, or more",
+        );
+        self.queue.push((context.sender, shares), context.time);
+        Outcome { shares, ..Outcome::default() }
+    }
+
+    pub fn unqueue(&mut self, context: &Context, skip: u64) -> Outcome {
+        let shares = self.queue.leave(context.sender, skip);
+        require(shares > 0, "the sender has no shares in that part of the queue");
+        holders::credit(context.sender, shares);
+        Outcome { shares, ..Outcome::default() }
+    }
+
+    /// A turn is made not to revert. This is the way past one that does all the same.
+    pub fn pass(&mut self, context: &Context) -> Outcome {
+        require(self.queue.waiting() > 0, "no redemption is queued");
+        let stuck = self.queue.moved_at() + PASS_AFTER_MS <= context.time;
+        require(stuck, "the queue has moved within a minute");
+        if let Some(request) = self.queue.pop(context.time) {
+            self.queue.push(request, context.time);
         }
-        let shares = price.issue(amount);
-        self.shares += shares;
-        act::take(context.sender, amount);
-        act::pay(context.program, amount);
-        Outcome { shares, amount, lots: 0 }
+        Outcome::default()
     }
 
-    /// Pays for shares that the caller has taken from someone, and destroys them.
-    pub fn redeem(&mut self, context: &Context, to: AccountId, shares: i128) -> Outcome {
-        let price = SharePrice::current(context, self.shares);
-        let amount = price.value(shares);
-        self.shares -= shares;
-        act::take(context.program, (amount - price.cash()).max(0));
-        act::pay(to, amount);
-        Outcome { shares, amount, lots: 0 }
-    }
-
-    pub fn enqueue(&mut self, holder: AccountId, shares: i128) {
-        QUEUE.set(&self.next_queued, &(holder, shares));
-        self.next_queued += 1;
-    }
-
-    pub fn dequeue(&mut self) -> Option<(AccountId, i128)> {
-        if self.oldest_queued == self.next_queued {
-            return None;
+    pub fn serve(
+        &mut self,
+        context: &Context,
+        fund: &mut Fund,
+        take: Option<&Plan>,
+        otherwise_deposit: Atoms,
+    ) -> Outcome {
+        if self.queue.waiting() == 0 {
+            require(otherwise_deposit != 0, "no redemption is queued");
+            return self.deposit_and_queue(context, fund, otherwise_deposit);
         }
-        let redemption = QUEUE.get(&self.oldest_queued);
-        QUEUE.remove(&self.oldest_queued);
-        self.oldest_queued += 1;
-        redemption
+        let (fills, account) = take.map(|take| fund.trade(take)).unwrap_or_default();
+        let paid = self.turn(context, fund, account, false);
+        Outcome { lots: paid.lots + traded(&fills), ..paid }
     }
-}
 
-pub fn lien(holder: AccountId, lender: AccountId) -> i128 {
-    LIENS.get(&(holder, lender)).unwrap_or(0)
-}
+    /// Gives those who wait a turn each, ahead of the sender. Says whether that reached them all.
+    pub fn serve_round(&mut self, context: &Context, fund: &mut Fund) -> bool {
+        let waiting = self.queue.waiting();
+        for _ in 0..waiting.min(TURNS_MAX) {
+            self.turn(context, fund, None, true);
+        }
+        waiting <= TURNS_MAX
+    }
 
-pub fn pledge(holder: AccountId, lender: AccountId, shares: i128) -> Outcome {
-    debit(holder, shares);
-    LIENS.update(&(holder, lender), |pledged| *pledged += shares);
-    Outcome { shares, ..Outcome::default() }
-}
-
-pub fn release(holder: AccountId, lender: AccountId) -> Outcome {
-    let shares = lien(holder, lender);
-    LIENS.remove(&(holder, lender));
-    credit(holder, shares);
-    Outcome { shares, ..Outcome::default() }
-}
-
-pub fn seize(context: &Context, holder: AccountId, amount: Atoms) -> Outcome {
-    require(amount > 0, "the amount must be positive");
-    let lender = context.sender;
-    let pledged = lien(holder, lender);
-    with_totals(|totals| {
-        let price = SharePrice::current(context, totals.shares);
-        let shares = price.shares_worth(amount, Round::Up).min(pledged);
-        LIENS.set(&(holder, lender), &(pledged - shares));
-        totals.redeem(context, lender, shares)
-    })
+    fn turn(
+        &mut self,
+        context: &Context,
+        fund: &mut Fund,
+        account: Option<Account>,
+        sender_waits: bool,
+    ) -> Outcome {
+        let Some((holder, shares)) = self.queue.pop(context.time) else {
+            return Outcome::default();
+        };
+        let exit =
+            Exit::Part { shared: sender_waits || self.queue.waiting() > 0, cost_ppm: u32::MAX };
+        let paid = fund.redeem(&mut self.supply, (holder, shares), exit, account);
+        if paid.shares > 0 {
+            emit(&Served { holder });
+        }
+        if paid.too_small {
+            holders::credit(holder, shares);
+        } else if paid.shares < shares {
+            self.queue.push((holder, shares - paid.shares), context.time);
+        }
+        outcome(paid)
+    }
 }

@@ -1,6 +1,8 @@
 //! A vault. Depositors own shares in its account and cash; its manager can trade, but not withdraw.
 //!
-//! Money leaves only for shares, and shares are always priced on the real account, by an action.
+//! The library's [`Fund`] prices the shares and holds the manager to the limits. This adds a queue
+//! of redemptions, pledges to lenders, and the manager's commands.
+//!
 //! Each command computes before it acts or reads what other calls write, which keeps that gas early.
 
 #![no_std]
@@ -8,90 +10,120 @@
 extern crate alloc;
 
 mod ledger;
+mod liens;
+mod queue;
 mod trading;
 
-use kestrel_example_messages::vault::{Command, Outcome, Served, Take, Terms};
+use borsh::{BorshSerialize, io};
+use kestrel_example_messages::vault::{Command, Outcome, Report, Terms};
 use kestrel_example_messages::{Input, Load};
-use kestrel_program::{Atoms, Context, act, emit, math::MILLION, require, storage::Constant};
-use ledger::{Totals, with_totals};
-use trading::{Manager, traded};
+use kestrel_program::fund::{Exit, Fund, holders};
+use kestrel_program::{AccountId, Context, act, math::MILLION, require, storage::Constant};
+use ledger::Ledger;
+use trading::Manager;
 
-const TERMS: Constant<Terms> = Constant::new(b't');
+/// The band of the manager's orders, and whether anyone may send them.
+const TRADING: Constant<(u32, bool)> = Constant::new(b't');
 
 kestrel_program::program!(init, call);
 
+/// A call's output, encoded as the one or the other with no tag.
+enum Output {
+    Outcome(Outcome),
+    Report(Report),
+}
+
+impl BorshSerialize for Output {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Outcome(outcome) => outcome.serialize(writer),
+            Self::Report(report) => report.serialize(writer),
+        }
+    }
+}
+
 fn init(_: &Context, terms: Terms) {
     require(i128::from(terms.band_ppm) < MILLION, "the band must be below 100%");
-    TERMS.init(&terms);
+    TRADING.init(&(terms.band_ppm, terms.anyone_may_trade));
+    Fund::found(terms.manager, terms.limits);
 }
 
-fn call(context: &Context, Input { command, load }: Input<Command>) -> Outcome {
-    let outcome = run(context, command, load);
+fn call(context: &Context, Input { command, load }: Input<Command>) -> Output {
+    let output = run(context, command, load);
     require(!load.abort, "asked to abort");
-    outcome
+    output
 }
 
-fn run(context: &Context, command: Command, load: Load) -> Outcome {
+fn run(context: &Context, command: Command, load: Load) -> Output {
     let sender = context.sender;
     // A rebalance computes from the book, so it does that itself.
     if !matches!(command, Command::Rebalance(_)) {
         load.compute(context.boundary);
     }
-    match command {
+    let fund = &mut Fund::open(context);
+    Output::Outcome(match command {
         Command::Deposit { amount, min_shares } => {
-            let bought = with_totals(|totals| totals.issue(context, amount));
+            let bought = Ledger::change(|ledger| ledger.issue(fund, amount));
             require(bought.shares >= min_shares, "the deposit buys too few shares");
-            ledger::credit(sender, bought.shares);
+            holders::credit(sender, bought.shares);
             bought
         }
         Command::Redeem { shares, min_amount } => {
-            ledger::debit(sender, shares);
-            let paid = with_totals(|totals| totals.redeem(context, sender, shares));
-            require(paid.amount >= min_amount, "the shares are worth too little");
-            paid
+            ledger::redeem(context, fund, shares, min_amount, Exit::Whole)
         }
-        Command::Balance { account } => ledger::appraise(context, ledger::balance(account)),
-        Command::Queue { shares } => {
-            ledger::debit(sender, shares);
-            with_totals(|totals| {
-                totals.enqueue(sender, shares);
-                Outcome { shares, ..Outcome::default() }
-            })
+        Command::RedeemInKind { shares, min_amount } => {
+            ledger::redeem(context, fund, shares, min_amount, Exit::InKind)
         }
+        Command::Balance { account } => ledger::appraise(fund, holders::balance(account)),
+        Command::Appraise { shares } => ledger::appraise(fund, shares),
+        Command::Report { account } => return Output::Report(report(fund, account)),
+
+        Command::Queue { shares } => Ledger::change(|ledger| ledger.enqueue(context, shares)),
+        Command::Unqueue { skip } => Ledger::change(|ledger| ledger.unqueue(context, skip)),
+        Command::Pass => Ledger::change(|ledger| ledger.pass(context)),
         Command::DepositAndQueue { amount } => {
-            with_totals(|totals| deposit_and_queue(context, totals, amount))
+            Ledger::change(|ledger| ledger.deposit_and_queue(context, fund, amount))
         }
-        Command::Serve { take, otherwise_deposit } => serve(context, take, otherwise_deposit),
-        Command::Rebalance(plan) => Manager::check(context).rebalance(&plan, load),
-        Command::Trade(orders) => Manager::check(context).trade(&orders),
-        Command::Cancel { market } => Manager::check(context).cancel(market),
+        Command::Serve { take, otherwise_deposit } => {
+            let order = take.map(|take| Manager::check(context, fund).take(&take));
+            let orders = order.as_slice();
+            let plan = order.map(|order| fund.plan(trading::batch(order.market, orders)));
+            Ledger::change(|ledger| ledger.serve(context, fund, plan.as_ref(), otherwise_deposit))
+        }
+
+        Command::Rebalance(plan) => Manager::check(context, fund).rebalance(&plan, load),
+        Command::Trade(orders) => Manager::check(context, fund).trade(&orders),
+        Command::Cancel { market } => Manager::check(context, fund).cancel(market),
         Command::Restock { amount } => {
-            Manager::check(context);
+            Manager::check(context, fund);
             act::pay(context.program, amount);
             Outcome { amount, ..Outcome::default() }
         }
-        Command::Pledge { lender, shares } => ledger::pledge(sender, lender, shares),
-        Command::Lien { holder } => ledger::appraise(context, ledger::lien(holder, sender)),
-        Command::Release { holder } => ledger::release(holder, sender),
-        Command::Seize { holder, amount } => ledger::seize(context, holder, amount),
-    }
-}
 
-fn deposit_and_queue(context: &Context, totals: &mut Totals, amount: Atoms) -> Outcome {
-    let bought = totals.issue(context, amount);
-    totals.enqueue(context.sender, bought.shares);
-    bought
-}
-
-fn serve(context: &Context, take: Option<Take>, otherwise_deposit: Atoms) -> Outcome {
-    let order = take.map(|take| Manager::check(context).take(&take));
-    with_totals(|totals| {
-        let Some((holder, shares)) = totals.dequeue() else {
-            require(otherwise_deposit != 0, "no redemption is queued");
-            return deposit_and_queue(context, totals, otherwise_deposit);
-        };
-        let lots = order.map_or(0, |order| traded(&act::orders(context.program, &[order]).fills));
-        emit(&Served { holder });
-        Outcome { lots, ..totals.redeem(context, holder, shares) }
+        Command::Pledge { lender, shares } => liens::pledge(context, lender, shares),
+        Command::Lien { holder } => ledger::appraise(fund, liens::lien(holder, sender)),
+        Command::Release { holder } => liens::release(holder, sender),
+        Command::Seize { holder, amount } => {
+            liens::foreclose(context, fund, holder, amount, u32::MAX)
+        }
+        Command::Foreclose { holder, amount, cost_ppm } => {
+            liens::foreclose(context, fund, holder, amount, cost_ppm)
+        }
     })
+}
+
+fn report(fund: &Fund, account: AccountId) -> Report {
+    let ((band_ppm, anyone_may_trade), ledger) = (TRADING.get(), Ledger::get());
+    Report {
+        manager: fund.manager(),
+        band_ppm,
+        anyone_may_trade,
+        limits: fund.limits(),
+        loss_used_ppm: fund.loss_used_ppm(),
+        total_shares: ledger.supply.shares(),
+        waiting: ledger.queue.waiting(),
+        shares: holders::balance(account),
+        queued_shares: ledger.queue.shares_of(account),
+        locked_until: holders::locked_until(account),
+    }
 }

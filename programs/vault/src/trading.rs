@@ -1,13 +1,14 @@
 //! What the manager can do: send and cancel the vault's orders, within a band around the mark.
 
-use crate::TERMS;
+use crate::TRADING;
 use alloc::vec::Vec;
 use kestrel_example_messages::Load;
 use kestrel_example_messages::vault::{self, Outcome, Rebalance, Take};
+use kestrel_program::fund::{Batch, Fund, through};
 use kestrel_program::order::{self, Side};
 use kestrel_program::read::{self, Book};
-use kestrel_program::{AccountId, Atoms, Context, Fill, Lots, MarketId, Order, Ticks};
-use kestrel_program::{act, require, storage::Map};
+use kestrel_program::{Atoms, Context, Fill, Lots, MarketId, Order, Ticks};
+use kestrel_program::{require, storage::Map};
 
 /// The prices and signed sizes of the fills of each market's last rebalance.
 const LAST_FILLS: Map<MarketId, Vec<(Ticks, i64)>> = Map::new(b'f');
@@ -18,19 +19,16 @@ const OWN_IDS: u64 = 1 << 63;
 const TAKE_THROUGH_PPM: u32 = 10_000;
 
 /// Proof that the sender may trade.
-pub struct Manager {
-    vault: AccountId,
+pub struct Manager<'a> {
+    fund: &'a Fund<'a>,
     band_ppm: u32,
 }
 
-impl Manager {
-    pub fn check(context: &Context) -> Self {
-        let terms = TERMS.get();
-        require(
-            terms.anyone_may_trade || context.sender == terms.manager,
-            "only the manager may trade",
-        );
-        Self { vault: context.program, band_ppm: terms.band_ppm }
+impl<'a> Manager<'a> {
+    pub fn check(context: &Context, fund: &'a Fund) -> Self {
+        let (band_ppm, anyone_may_trade) = TRADING.get();
+        require(anyone_may_trade || context.sender == fund.manager(), "only the manager may trade");
+        Self { fund, band_ppm }
     }
 
     pub fn rebalance(&self, plan: &Rebalance, load: Load) -> Outcome {
@@ -40,34 +38,47 @@ impl Manager {
         let orders = self.quotes(plan, &book);
         let amount = book.market.lot_value() * Atoms::from(plan.reserve_lots);
 
-        self.cancel(plan.market);
-        act::take(self.vault, amount);
-        let fills = act::orders(self.vault, &orders).fills;
+        let fills =
+            self.run(Batch { replace: true, set_aside: amount, ..batch(plan.market, &orders) });
         let kept = fills.iter().take(LAST_FILLS_MAX).map(|fill| (fill.price, fill.lots));
         LAST_FILLS.set(&plan.market, &kept.collect());
         Outcome { shares: 0, amount, lots: traded(&fills) }
     }
 
     pub fn trade(&self, orders: &[vault::Order]) -> Outcome {
+        let runs = orders.chunk_by(|one, next| one.market == next.market);
+        Outcome {
+            lots: runs.map(|orders| self.trade_in_one_market(orders)).sum(),
+            ..Outcome::default()
+        }
+    }
+
+    fn trade_in_one_market(&self, orders: &[vault::Order]) -> Lots {
+        let market = orders[0].market;
+        let mark = read::market(market).mark;
+        let [lowest, highest] =
+            [Side::Sell, Side::Buy].map(|side| through(mark, side, self.band_ppm));
         let checked = orders.iter().map(
-            |&vault::Order { client_id, market, sell, lots, price, immediate }| {
+            |&vault::Order { client_id, sell, lots, price, immediate, .. }| {
                 require(client_id < OWN_IDS, "a client id must be below 2^63");
-                let worst = through(read::market(market).mark, side(sell), self.band_ppm);
                 require(
-                    if sell { price >= worst } else { price <= worst },
+                    if sell { price >= lowest } else { price <= highest },
                     "a price is outside the band",
                 );
                 let build = if immediate { order::immediate } else { order::limit };
                 build(client_id, market, side(sell), lots, price)
             },
         );
-        let fills = act::orders(self.vault, &checked.collect::<Vec<_>>()).fills;
-        Outcome { lots: traded(&fills), ..Outcome::default() }
+        traded(&self.run(batch(market, &checked.collect::<Vec<_>>())))
     }
 
     pub fn cancel(&self, market: MarketId) -> Outcome {
-        act::orders(self.vault, &[order::cancel_market(market)]);
+        self.run(Batch { replace: true, ..batch(market, &[]) });
         Outcome::default()
+    }
+
+    fn run(&self, batch: Batch) -> Vec<Fill> {
+        self.fund.trade(&self.fund.plan(batch)).0
     }
 
     pub fn take(&self, take: &Take) -> Order {
@@ -87,7 +98,8 @@ impl Manager {
         let mut random = Random(plan.seed);
         let quote = |number: u16| {
             let client_id = OWN_IDS | u64::from(market) << 32 | u64::from(number);
-            if number % 10 == 9 {
+            // The takes go first, where they cannot meet the new quotes and remove them.
+            if number < plan.orders / 10 {
                 let sell = random.below(1_000_000) < plan.sell_ppm;
                 return self.take_order(
                     client_id,
@@ -132,13 +144,8 @@ fn side(sell: bool) -> Side {
     if sell { Side::Sell } else { Side::Buy }
 }
 
-/// The price this far on the bad side of the mark. The share is below one.
-fn through(mark: Ticks, side: Side, ppm: u32) -> Ticks {
-    let distance = (u64::from(mark).wrapping_mul(ppm.into()) / 1_000_000) as Ticks;
-    match side {
-        Side::Buy => mark.saturating_add(distance),
-        Side::Sell => mark - distance,
-    }
+pub fn batch(market: MarketId, orders: &[Order]) -> Batch<'_> {
+    Batch { market, orders, ..Batch::default() }
 }
 
 pub fn traded(fills: &[Fill]) -> Lots {

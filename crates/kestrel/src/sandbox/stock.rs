@@ -50,8 +50,10 @@ pub async fn stock(sandbox: &Sandbox) -> Result<()> {
     }
     // Calls settle in order, so all of these can be sent before the first receipt.
     let mut receipts = Vec::new();
-    for (_, manager) in VAULTS.into_iter().filter(|(vault, _)| accounts <= vault.0) {
-        let deploy = vault::deploy(&vault::terms(manager));
+    for (vault, manager) in VAULTS.into_iter().filter(|(vault, _)| accounts <= vault.0) {
+        // The traffic trades at random all day, and would use up any sensible loss budget.
+        let terms = if vault == VAULT { vault::terms } else { vault::loose_terms };
+        let deploy = vault::deploy(&terms(manager));
         receipts.push(sandbox.trader(manager).await?.queue_call(deploy).await?.1);
     }
     for receipt in receipts {

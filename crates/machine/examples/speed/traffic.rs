@@ -97,7 +97,7 @@ impl Traffic {
     fn deploy(&mut self, machine: &mut Machine) {
         let owner = AccountId(1);
         for call in [
-            vault::deploy(&vault::Terms { anyone_may_trade: true, ..vault::terms(owner) }),
+            vault::deploy(&vault::Terms { anyone_may_trade: true, ..vault::loose_terms(owner) }),
             lender::deploy(&lender::open_terms(FUNDS)),
             compute::deploy(),
         ] {

@@ -103,7 +103,7 @@ impl Example {
             Ok(serde_json::to_string(&borsh::from_slice::<T>(bytes)?)?)
         }
         match self {
-            Self::Vault => json::<vault::Outcome>(bytes),
+            Self::Vault => json::<vault::Outcome>(bytes).or_else(|_| json::<vault::Report>(bytes)),
             Self::Lender => json::<lender::Outcome>(bytes),
             Self::Liquidator => json::<liquidator::Outcome>(bytes),
             Self::Compute => json::<(u64, u64)>(bytes),

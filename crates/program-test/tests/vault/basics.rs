@@ -1,63 +1,9 @@
-//! The example vault, on the real engine.
+//! Share prices, who may do what, and rebalancing.
 
+use crate::world::*;
 use kestrel_examples::vault::{self, Command, Outcome, Rebalance, Take};
 use kestrel_examples::{Load, probe};
 use kestrel_program_test::*;
-
-const RICH: Atoms = Atoms(1_000_000_000_000);
-
-struct World {
-    venue: Venue,
-    market: MarketId,
-    vault: AccountId,
-    manager: AccountId,
-    alice: AccountId,
-    bob: AccountId,
-    maker: AccountId,
-}
-
-impl World {
-    fn new() -> Self {
-        let mut venue = Venue::new();
-        let market = venue.list_market(Ticks(1_000));
-        let [manager, alice, bob, maker] = [(); 4].map(|()| venue.open_account(RICH));
-        let vault = venue.deploy(manager, vault::WASM, &vault::terms(manager));
-        Self { venue, market, vault, manager, alice, bob, maker }
-    }
-
-    fn try_run(&mut self, sender: AccountId, command: Command) -> Receipt {
-        self.venue.run(sender, vault::call(self.vault, command, Load::default()))
-    }
-
-    #[track_caller]
-    fn run(&mut self, sender: AccountId, command: Command) -> Outcome {
-        output(&self.try_run(sender, command))
-    }
-
-    fn deposit(&mut self, sender: AccountId, amount: i128) -> i128 {
-        self.run(sender, Command::Deposit { amount, min_shares: 0 }).shares
-    }
-
-    fn worth(&mut self, account: AccountId) -> i128 {
-        self.run(account, Command::Balance { account: account.0 }).amount
-    }
-
-    fn buy(&mut self, lots: u64) {
-        self.venue.place(self.maker, self.market, Side::Sell, lots, 1_000);
-        assert_eq!(self.run(self.manager, trade(lots, 1_000)).lots, lots);
-    }
-}
-
-fn trade(lots: u64, price: u32) -> Command {
-    Command::Trade(vec![vault::Order {
-        client_id: 1,
-        market: 0,
-        sell: false,
-        lots,
-        price,
-        immediate: true,
-    }])
-}
 
 fn rebalance(seed: u64) -> Command {
     let (depth_ticks, take_lots, sell_ppm) = (100, 5, 0);
@@ -70,10 +16,6 @@ fn rebalance(seed: u64) -> Command {
         reserve_lots: 1,
         seed,
     })
-}
-
-fn aborted(message: &str) -> Revert {
-    Revert::Aborted(message.into())
 }
 
 #[test]
@@ -107,7 +49,7 @@ fn money_that_arrives_before_any_deposit_is_the_managers() {
 fn shares_are_priced_on_the_account_at_settling_not_at_the_boundary() {
     let mut world = World::new();
     world.deposit(world.alice, 100_000);
-    world.buy(100);
+    world.take(0, 100);
     let deposit = Command::Deposit { amount: 100_000, min_shares: 0 };
     let call = world.venue.queue(world.bob, vault::call(world.vault, deposit, Load::default()));
     world.venue.next_boundary();
@@ -120,7 +62,7 @@ fn shares_are_priced_on_the_account_at_settling_not_at_the_boundary() {
 fn no_share_is_priced_on_a_stale_mark() {
     let mut world = World::new();
     world.deposit(world.alice, 100_000);
-    world.buy(100);
+    world.take(0, 100);
     world.venue.admin(Admin::SetLimits(Limits { price_age_max: Millis(1), ..Limits::default() }));
     let receipt = world.try_run(world.bob, Command::Deposit { amount: 400, min_shares: 0 });
     assert_eq!(receipt.outcome, Err(Revert::Refused(Reject::StalePrice)));
@@ -135,7 +77,7 @@ fn only_the_manager_trades_and_only_near_the_mark_and_it_cannot_withdraw() {
         otherwise_deposit: 0,
     };
     for command in [
-        trade(1, 1_000),
+        trade(0, 1, 1_000, true),
         rebalance(1),
         Command::Cancel { market: 0 },
         Command::Restock { amount: 1 },
@@ -147,7 +89,7 @@ fn only_the_manager_trades_and_only_near_the_mark_and_it_cannot_withdraw() {
         );
     }
     for (command, message) in [
-        (trade(1, 1_051), "a price is outside the band"),
+        (trade(0, 1, 1_051, true), "a price is outside the band"),
         (Command::Redeem { shares, min_amount: 0 }, "not enough shares"),
         (Command::Redeem { shares: -1, min_amount: 0 }, "the number of shares must be positive"),
     ] {
@@ -161,12 +103,12 @@ fn only_the_manager_trades_and_only_near_the_mark_and_it_cannot_withdraw() {
 }
 
 #[test]
-fn a_redemption_that_margin_cannot_cover_keeps_its_shares_and_can_queue() {
+fn a_redemption_that_the_books_cannot_take_keeps_its_shares_and_can_queue() {
     let mut world = World::new();
     let shares = world.deposit(world.alice, 100_000);
-    world.buy(100);
+    world.take(0, 100);
     let refused = world.try_run(world.alice, Command::Redeem { shares, min_amount: 0 });
-    assert_eq!(refused.outcome, Err(Revert::Refused(Reject::MarginShort)));
+    assert_eq!(refused.outcome, Err(aborted(TOO_THIN)));
 
     world.run(world.alice, Command::Queue { shares });
     world.venue.place(world.maker, world.market, Side::Buy, 100, 1_000);
@@ -257,4 +199,25 @@ fn a_last_transfer_one_atom_too_large_undoes_the_burn_and_199_orders() {
 
     assert_eq!(venue.call(alice, program, &script(500), Grant::default()).fills.len(), 25);
     assert_eq!(venue.trades()[0].seq, TradeSeq(1));
+}
+
+#[test]
+fn a_rebalance_removes_none_of_its_own_quotes() {
+    let mut world = World::new();
+    world.deposit(world.alice, 10_000_000);
+    let Command::Rebalance(plan) = rebalance(1) else { unreachable!() };
+    // With nobody else in the book, every take would reach the vault's own quotes.
+    let plan = Rebalance { depth_ticks: 10, sell_ppm: 500_000, ..plan };
+    world.run(world.manager, Command::Rebalance(plan));
+    assert_eq!(world.venue.orders(world.vault).len(), 180);
+}
+
+#[test]
+fn a_vault_of_the_first_release_takes_todays_inputs() {
+    let mut world = World::with(FIRST_RELEASE, vault::terms);
+    let shares = world.deposit(world.alice, 100_000);
+    world.take(0, 10);
+    world.run(world.alice, Command::Queue { shares: shares / 4 });
+    assert_eq!(world.serve().amount, 25_000);
+    assert_eq!(world.redeem(world.alice, shares / 4).amount, 25_000);
 }

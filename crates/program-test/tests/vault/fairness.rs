@@ -1,0 +1,134 @@
+//! What a holder who does nothing may rely on, whatever the others do. No formula of the vault's is used.
+
+use crate::world::*;
+use kestrel_examples::vault::Command;
+use kestrel_program_test::*;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+const SEEDS: u64 = 12;
+
+fn signed(random: &mut StdRng, most: i64) -> i64 {
+    random.random_range(1..=most) * if random.random() { 1 } else { -1 }
+}
+
+/// Any size from 1 to `most`, with small ones as likely as large ones.
+fn any_size(random: &mut StdRng, most: i128) -> i128 {
+    (random.random_range(1..=most.max(1)) >> (random.random_range(0..12_u32).pow(2) / 5)).max(1)
+}
+
+fn requote(world: &mut World, random: &mut StdRng) {
+    world.clear_quotes();
+    for (market, side) in [(0, 1), (0, -1), (1, 1), (1, -1)] {
+        for _ in 0..random.random_range(0..4) {
+            let price = 1_000 - side * random.random_range(1..15);
+            world.quote(market, side * random.random_range(1..60_000), price as u32);
+        }
+    }
+}
+
+#[test]
+fn others_coming_and_going_neither_lower_a_holders_value_nor_raise_its_leverage() {
+    let mut paid = 0;
+    for seed in 0..SEEDS {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut world = World::new();
+        world.charge_fees();
+        let others = [(); 3].map(|()| world.venue.open_account(RICH));
+        world.deposit(world.alice, random.random_range(1_000..50_000_000));
+        for other in others {
+            world.deposit(other, 30_000_000);
+        }
+        (0..2).for_each(|market| world.take(market, signed(random, 120_000)));
+
+        let standing = |world: &mut World| {
+            let lots = [0, 1].map(|market| world.lots(world.vault, market).abs());
+            (world.worth(world.alice), lots.map(|lots| lots as f64 / world.equity() as f64))
+        };
+        let (mut value, mut leverage) = standing(&mut world);
+        for step in 0..60 {
+            if random.random_bool(0.4) {
+                requote(&mut world, random);
+            }
+            let other = others[random.random_range(0..3)];
+            world.wait(DAY);
+            let held = world.run(other, Command::Balance { account: other.0 }).shares;
+            let shares = if random.random_bool(0.2) { held } else { any_size(random, held) };
+            let amount = any_size(random, 50_000_000);
+            let command = match random.random_range(0..10) {
+                0 | 1 => Command::Deposit { amount, min_shares: 0 },
+                2 | 3 => redeem(shares),
+                4 => Command::RedeemInKind { shares, min_amount: 0 },
+                5 => Command::Queue { shares },
+                6 => Command::Unqueue { skip: 0 },
+                7 => {
+                    world.try_run(other, Command::Pledge { lender: other.0, shares });
+                    Command::Seize { holder: other.0, amount }
+                }
+                _ => SERVE,
+            };
+            let receipt = world.try_run(other, command.clone());
+            let context =
+                format!("seed {seed}, step {step}: {command:?} gave {:?}", receipt.outcome);
+            match &receipt.outcome {
+                Ok(_) => paid += receipt.fills.len().min(1),
+                Err(Revert::Aborted(message)) if message.contains("panicked") => {
+                    panic!("{context}")
+                }
+                Err(revert) if command == SERVE => {
+                    assert_eq!(*revert, aborted("no redemption is queued"), "{context}")
+                }
+                Err(_) => {}
+            }
+
+            // Each is compared with its best so far, so that rounding cannot add up.
+            let now = standing(&mut world);
+            assert!(now.0 >= value - 1, "{context}: {value} fell to {}", now.0);
+            value = value.max(now.0);
+            for (least, now) in leverage.iter_mut().zip(now.1) {
+                assert!(now <= *least * 1.000_002, "{context}: {least} rose to {now}");
+                *least = least.min(now);
+            }
+        }
+    }
+    assert!(paid > 100, "only {paid} calls closed anything");
+}
+
+#[test]
+fn a_manager_and_its_accomplice_take_no_more_than_the_budget() {
+    const DEPOSIT: i128 = 100_000_000;
+    let mut least = DEPOSIT;
+    for seed in 0..SEEDS {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut world = World::new();
+        world.charge_fees();
+        let mut own_shares = world.deposit(world.manager, 3 * DEPOSIT);
+        world.deposit(world.alice, DEPOSIT);
+        for step in 0..80 {
+            let most = any_size(random, 400_000) as i64;
+            let (market, lots) = (random.random_range(0..2), signed(random, most));
+            let price = (1_000 + lots.signum() * random.random_range(-5..=50)) as u32;
+            match random.random_range(0..10) {
+                0 => _ = world.try_run(world.manager, Command::Cancel { market }),
+                1 => {
+                    let shares = own_shares / 2;
+                    let leave = Command::RedeemInKind { shares, min_amount: 0 };
+                    own_shares -=
+                        shares * i128::from(world.try_run(world.manager, leave).outcome.is_ok());
+                }
+                2..6 => {
+                    world.quote(market, -lots, price);
+                    world.try_run(world.manager, trade(market, lots, price, true));
+                }
+                _ => {
+                    world.try_run(world.manager, trade(market, lots, price, false));
+                    world.quote(market, -lots, price);
+                }
+            }
+            world.clear_quotes();
+            let worth = world.worth(world.alice);
+            assert!(worth >= DEPOSIT / 100 * 98, "seed {seed}, step {step}: {worth}");
+        }
+        least = least.min(world.worth(world.alice));
+    }
+    assert!(least < DEPOSIT / 100 * 99, "the manager hardly tried: {least}");
+}

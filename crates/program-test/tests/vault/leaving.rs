@@ -1,0 +1,136 @@
+//! What those who come and go can take from those who stay, and that everyone can go.
+
+use crate::world::*;
+use kestrel_examples::vault::Command;
+use kestrel_program_test::*;
+
+const LOCKED: &str = "the shares are in their lock-up";
+
+/// Alice has 90,000 and Bob 10,000 in a vault that is long `lots`. Gives their shares.
+pub fn two_holders(lots: i64) -> (World, i128, i128) {
+    let mut world = World::new();
+    let (alices, bobs) = (world.deposit(world.alice, 90_000), world.deposit(world.bob, 10_000));
+    world.take(0, lots);
+    world.wait(DAY);
+    (world, alices, bobs)
+}
+
+#[test]
+fn a_large_leaver_takes_its_share_of_the_risk() {
+    let (mut world, alices, _) = two_holders(195);
+    world.quote(0, 195, 1_000);
+    assert_eq!(world.redeem(world.alice, alices).amount, 90_000);
+    world.venue.set_mark(world.market, Ticks(965));
+    assert_eq!((world.worth(world.bob), world.lots(world.vault, 0)), (9_335, 19));
+}
+
+#[test]
+fn a_leaver_pays_the_spread_and_the_fee_of_its_own_closing() {
+    let (mut world, alices, _) = two_holders(200);
+    world.charge_fees();
+    world.quote(0, 200, 995);
+    let greedy = Command::Redeem { shares: alices, min_amount: 90_000 };
+    world.refused(world.alice, greedy, "the shares are worth too little");
+    assert_eq!(world.redeem(world.alice, alices).amount, 90_000 - 180 * 5 - 72);
+    assert_eq!(world.worth(world.bob), 10_000);
+}
+
+#[test]
+fn many_tiny_redemptions_raise_leverage_no_more_than_one_would() {
+    let mut world = World::new();
+    let shares = world.deposit(world.alice, 100_000_000_000);
+    world.take(0, 200_000_000);
+    world.quote(0, 1_000_000, 1_000);
+    for _ in 0..40 {
+        world.redeem(world.alice, shares / 2_000_000);
+    }
+    // Together they are 4,000 lots' worth, and a millionth of the position is 200.
+    assert!(world.lots(world.vault, 0) <= 200_000_000 - 4_000 + 200);
+}
+
+#[test]
+fn a_short_visit_takes_no_funding() {
+    let mut world = World::new();
+    world.deposit(world.alice, 100_000);
+    world.take(0, -196);
+    world.quote(0, 1_000_000_000, 1_010);
+    let limits = Limits { funding_interval: Millis(5_000), ..Limits::default() };
+    world.venue.admin(Admin::SetLimits(limits));
+    let shares = world.deposit(world.bob, 900_000);
+    let before = world.equity();
+    (0..5).for_each(|_| world.venue.next_boundary());
+    assert!(world.equity() > before, "the vault must have earned funding");
+
+    world.quote(0, -10_000, 1_011);
+    world.refused(world.bob, redeem(shares), LOCKED);
+    world.refused(world.bob, Command::RedeemInKind { shares, min_amount: 0 }, LOCKED);
+    world.refused(world.bob, Command::Queue { shares }, LOCKED);
+    world.refused(world.bob, Command::Pledge { lender: world.maker.0, shares }, LOCKED);
+    let at_once = Command::Serve { take: None, otherwise_deposit: 1_000 };
+    for command in [at_once, Command::DepositAndQueue { amount: 1_000 }] {
+        world.refused(world.bob, command, "a new deposit is in its lock-up");
+    }
+}
+
+#[test]
+fn a_new_deposit_locks_its_owners_old_shares_too_for_a_day() {
+    let (mut world, alices, _) = two_holders(100);
+    world.quote(0, 100, 1_000);
+    world.deposit(world.alice, 1_000);
+    world.wait(Millis(DAY.0 - 10_000));
+    world.refused(world.alice, redeem(alices), LOCKED);
+    world.wait(Millis(10_000));
+    world.redeem(world.alice, alices);
+}
+
+#[test]
+fn a_holder_leaves_in_kind_when_the_books_are_empty_and_the_queue_is_not() {
+    let (mut world, alices, bobs) = two_holders(200);
+    world.take(1, -50);
+    world.run(world.alice, Command::Queue { shares: alices });
+    // An offer below the mark is in the way of a bid at it.
+    world.quote(0, -1, 998);
+    world.refused(world.bob, redeem(bobs), "others are waiting: join the queue");
+
+    let before = world.venue.account(world.bob).equity;
+    let receipt = world.try_run(world.bob, Command::RedeemInKind { shares: bobs, min_amount: 0 });
+    assert_eq!(world.venue.account(world.bob).equity, before - receipt.fee + Atoms(10_000));
+    assert_eq!((world.lots(world.bob, 0), world.lots(world.bob, 1)), (20, -5));
+    assert_eq!((world.equity(), world.venue.orders(world.bob)), (90_000, vec![]));
+}
+
+#[test]
+fn a_vault_that_is_short_of_margin_is_cut_back_until_it_can_pay() {
+    let (mut world, _, bobs) = two_holders(300);
+    let free = MarketTerms { maker_fee: Ppm(0), taker_fee: Ppm(0), ..MarketTerms::default() };
+    world.set_terms(MarketTerms { leverage_max: 2, ..free });
+    world.quote(0, 300, 1_000);
+    assert_eq!(world.redeem(world.bob, bobs).amount, 10_000);
+    assert_eq!((world.worth(world.alice), world.lots(world.vault, 0)), (90_000, 162));
+}
+
+#[test]
+fn a_speck_in_a_market_that_cannot_trade_locks_nobody_in() {
+    let mut world = World::new();
+    let shares = world.deposit(world.alice, 100_000_000);
+    world.take(1, 3);
+    world.venue.admin(Admin::SetStatus { market: MarketId(1), status: MarketStatus::Halted });
+    // It leaves behind its half of what the speck might yet lose.
+    assert_eq!(world.redeem(world.alice, shares / 2).amount, 50_000_000 - 500);
+}
+
+#[test]
+fn a_foreclosure_takes_what_the_books_bear_at_the_lenders_price() {
+    let (mut world, alices, _) = two_holders(200);
+    let (holder, lender) = (world.alice.0, world.manager);
+    world.run(world.alice, Command::Pledge { lender: lender.0, shares: alices });
+    let foreclose = |cost_ppm| Command::Foreclose { holder, amount: 50_000, cost_ppm };
+    assert_eq!(world.run(lender, foreclose(50_000)).shares, 0);
+
+    world.quote(0, 20, 999);
+    world.quote(0, 200, 991);
+    assert_eq!(world.run(lender, foreclose(5_000)).amount, 10_000 - 20);
+    assert_eq!(world.run(lender, Command::Seize { holder, amount: 40_000 }).amount, 40_000 - 720);
+    assert_eq!(world.run(lender, Command::Lien { holder }).amount, 40_000);
+    assert_eq!(world.worth(world.bob), 10_000);
+}

@@ -1,0 +1,10 @@
+//! The example vault, and so the library's `Fund`, on the real engine.
+
+mod basics;
+mod fairness;
+mod gas;
+mod leaving;
+mod manager;
+mod marks;
+mod queue;
+mod world;

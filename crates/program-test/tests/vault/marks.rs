@@ -1,0 +1,59 @@
+//! No share changes hands on a mark that is in doubt.
+
+use crate::leaving::two_holders;
+use crate::world::*;
+use kestrel_examples::vault::Command;
+use kestrel_program_test::*;
+
+fn set_status(world: &mut World, status: MarketStatus) {
+    assert_eq!(world.venue.admin(Admin::SetStatus { market: world.market, status }), Event::Done);
+}
+
+#[test]
+fn nothing_is_priced_on_a_halted_markets_wrong_mark() {
+    let (mut world, alices, bobs) = two_holders(200);
+    world.run(world.alice, Command::Queue { shares: alices / 2 });
+    world.run(world.alice, Command::Pledge { lender: world.bob.0, shares: alices / 2 });
+    set_status(&mut world, MarketStatus::Halted);
+    world.venue.set_mark(world.market, Ticks(700));
+    for command in [
+        Command::Deposit { amount: 100_000, min_shares: 0 },
+        redeem(bobs),
+        Command::RedeemInKind { shares: bobs, min_amount: 0 },
+        SERVE,
+        Command::Lien { holder: world.alice.0 },
+        Command::Seize { holder: world.alice.0, amount: 1_000 },
+    ] {
+        let outcome = world.try_run(world.bob, command).outcome;
+        assert_eq!(outcome, Err(Revert::Refused(Reject::StalePrice)));
+    }
+    world.venue.set_mark(world.market, Ticks(1_000));
+    set_status(&mut world, MarketStatus::Open);
+    assert_eq!(world.worth(world.bob), 10_000);
+}
+
+#[test]
+fn no_deposit_is_priced_while_the_mark_jumps() {
+    let (mut world, ..) = two_holders(200);
+    world.venue.admin(Admin::SetGuards(Guards::default()));
+    let deposit = Command::Deposit { amount: 100_000, min_shares: 0 };
+    let call = kestrel_examples::vault::call(world.vault, deposit, Default::default());
+    let call = world.venue.queue(world.bob, call);
+    world.venue.next_boundary();
+    world.venue.set_mark(world.market, Ticks(700));
+    assert_eq!(world.venue.settle(call).outcome, Err(Revert::Refused(Reject::StalePrice)));
+}
+
+#[test]
+fn during_a_halt_the_manager_can_only_get_out_of_other_markets_and_within_the_budget() {
+    let (mut world, ..) = two_holders(100);
+    world.take(1, 100);
+    set_status(&mut world, MarketStatus::Halted);
+    world.quote(1, 50, 999);
+    assert_eq!(world.run(world.manager, trade(1, -50, 999, true)).lots, 50);
+    world.quote(1, 50, 950);
+    world.refused(world.manager, trade(1, -50, 950, true), "the loss budget is used up");
+    world.quote(1, -1, 1_000);
+    world.refused(world.manager, trade(1, 1, 1_000, true), "a mark is in doubt");
+    world.run(world.manager, Command::Cancel { market: 1 });
+}

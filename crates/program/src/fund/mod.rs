@@ -1,0 +1,116 @@
+//! A trading fund that is fit for other people's money: a program's account, owned in shares.
+//!
+//! - [`Fund::issue`] and [`Fund::redeem`] swap money and shares. A leaver's part of every position
+//!   is closed at the leaver's cost, so those who stay keep their value and their leverage.
+//! - [`Fund::trade`] holds a manager to the [`Limits`].
+//! - [`holders`] records who owns the shares, and until when they are locked.
+//!
+//! The program decides who may trade, and stores the [`Supply`]. Storage tags from 240 up are this
+//! module's. `docs/vault.md` states what a depositor may rely on.
+//!
+//! A function's instructions cost gas on entry, even those that it skips. So rare paths are kept out
+//! of line.
+
+mod budget;
+mod closing;
+mod desk;
+pub mod holders;
+mod limits;
+mod quotes;
+mod supply;
+
+pub use desk::{Batch, Plan};
+pub use limits::Limits;
+pub use supply::{Exit, Redeemed, Supply};
+
+use crate::storage::Constant;
+use crate::{AccountId, Context, Lots, MarketId, Ticks, order::Side, read, require};
+use alloc::{vec, vec::Vec};
+
+/// The manager, and the limits less their list of markets, which most calls do not need.
+const CHARTER: Constant<(AccountId, Limits)> = Constant::new(240);
+/// One bit for each market, set if the manager may trade there.
+const MARKETS: Constant<Vec<u8>> = Constant::new(241);
+
+/// The venue's most.
+const MARKETS_MAX: MarketId = 4_096;
+
+/// The fund, during one call.
+pub struct Fund<'a> {
+    context: &'a Context,
+    manager: AccountId,
+    limits: Limits,
+    /// The lots that this call has closed, which the boundary's books still show.
+    closed: Vec<(MarketId, Lots)>,
+}
+
+impl<'a> Fund<'a> {
+    /// Fixes the fund's terms for good. Call it from the constructor.
+    pub fn found(manager: AccountId, mut limits: Limits) {
+        limits.check();
+        let mut bits = vec![];
+        let allow = |market: MarketId| {
+            require(market < MARKETS_MAX, "a market's number must be below 4,096");
+            let byte = usize::from(market / 8);
+            if byte >= bits.len() {
+                bits.resize(byte + 1, 0);
+            }
+            bits[byte] |= 1 << (market % 8);
+        };
+        match limits.markets.take() {
+            Some(markets) => markets.into_iter().for_each(allow),
+            None => (0..markets_listed()).for_each(allow),
+        }
+        MARKETS.init(&bits);
+        CHARTER.init(&(manager, limits));
+    }
+
+    /// Reads the terms, which never makes gas late.
+    pub fn open(context: &'a Context) -> Self {
+        let (manager, limits) = CHARTER.get();
+        Self { context, manager, limits, closed: Vec::new() }
+    }
+
+    /// Who was named as the manager.
+    pub fn manager(&self) -> AccountId {
+        self.manager
+    }
+
+    /// How long a deposit locks its owner's shares.
+    pub fn lock_up_ms(&self) -> u64 {
+        self.limits.lock_up_ms
+    }
+
+    /// The limits, with the markets spelled out.
+    pub fn limits(&self) -> Limits {
+        let bits = MARKETS.get();
+        let markets = (0..8 * bits.len() as MarketId).filter(|&market| is_set(&bits, market));
+        Limits { markets: Some(markets.collect()), ..self.limits.clone() }
+    }
+}
+
+/// The price this far on the bad side of the mark, for an order on `side`. `ppm` is below a million.
+pub fn through(mark: Ticks, side: Side, ppm: u32) -> Ticks {
+    let distance = (u64::from(mark).wrapping_mul(ppm.into()) / 1_000_000) as Ticks;
+    match side {
+        Side::Buy => mark.saturating_add(distance),
+        Side::Sell => mark - distance,
+    }
+}
+
+fn is_set(bits: &[u8], market: MarketId) -> bool {
+    bits.get(usize::from(market / 8)).is_some_and(|byte| byte >> (market % 8) & 1 == 1)
+}
+
+/// Markets are numbered from 0 without gaps, so a binary search counts them.
+fn markets_listed() -> MarketId {
+    let (mut low, mut high) = (0, MARKETS_MAX);
+    while low < high {
+        let middle = (low + high) / 2;
+        match read::try_market(middle) {
+            Some(_) => low = middle + 1,
+            None => high = middle,
+        }
+    }
+    low
+}

@@ -1,0 +1,49 @@
+//! Shares that are pledged to lenders. Only its lender can make a lien smaller.
+
+use crate::ledger::{Ledger, outcome};
+use kestrel_example_messages::vault::Outcome;
+use kestrel_program::fund::{Exit, Fund, holders};
+use kestrel_program::{AccountId, Atoms, Context, require, storage::Map};
+
+/// By holder and lender.
+const LIENS: Map<(AccountId, AccountId), i128> = Map::new(b'l');
+
+pub fn lien(holder: AccountId, lender: AccountId) -> i128 {
+    LIENS.get(&(holder, lender)).unwrap_or(0)
+}
+
+pub fn pledge(context: &Context, lender: AccountId, shares: i128) -> Outcome {
+    holders::debit(context, shares);
+    LIENS.update(&(context.sender, lender), |pledged| *pledged += shares);
+    Outcome { shares, ..Outcome::default() }
+}
+
+pub fn release(holder: AccountId, lender: AccountId) -> Outcome {
+    let shares = lien(holder, lender);
+    LIENS.remove(&(holder, lender));
+    holders::credit(holder, shares);
+    Outcome { shares, ..Outcome::default() }
+}
+
+/// Takes one turn after those who are queued, so a sham lender is no way round the queue.
+pub fn foreclose(
+    context: &Context,
+    fund: &mut Fund,
+    holder: AccountId,
+    amount: Atoms,
+    cost_ppm: u32,
+) -> Outcome {
+    require(amount > 0, "the amount must be positive");
+    let lender = context.sender;
+    let pledged = lien(holder, lender);
+    Ledger::change(|ledger| {
+        if pledged == 0 || !ledger.serve_round(context, fund) {
+            return Outcome::default();
+        }
+        let shares = fund.shares_worth(ledger.supply, amount).min(pledged);
+        let exit = Exit::Part { shared: ledger.queue.waiting() > 0, cost_ppm };
+        let paid = fund.redeem(&mut ledger.supply, (lender, shares), exit, None);
+        LIENS.set(&(holder, lender), &(pledged - paid.shares));
+        outcome(paid)
+    })
+}
