@@ -19,6 +19,9 @@ pub struct Listing {
     name: String,
     status: MarketStatus,
     mark: String,
+    trust: Trust,
+    /// A wild price that has yet to stand.
+    jump: Option<String>,
     /// The price of one tick.
     tick: String,
     /// The size of one lot.
@@ -35,18 +38,22 @@ pub struct Activity {
 
 pub async fn list(State(observer): State<Arc<Observer>>) -> Served<Vec<Listing>> {
     let _turn = observer.viewers.try_acquire().map_err(|_| failure(QueryError::Busy))?;
-    let (_, Reply::Markets(markets)) = observer.ask(Query::Markets).await.map_err(failure)? else {
+    let asked = tokio::try_join!(observer.ask(Query::Markets), observer.ask(Query::Marks));
+    let ((_, Reply::Markets(markets)), (_, Reply::Marks(marks))) = asked.map_err(failure)? else {
         return Err(failure(QueryError::Unavailable));
     };
-    let listing = |MarketInfo { id, spec, status, mark, .. }| Listing {
-        id,
-        status,
-        mark: spec.prices().format(mark.0),
-        tick: spec.prices().format(1),
-        lot: spec.sizes().format(1),
-        name: spec.name,
-    };
-    Ok(Json(markets.into_iter().map(listing).collect()))
+    let listing =
+        |(MarketInfo { id, spec, status, .. }, MarkInfo { mark, trust, jump, .. })| Listing {
+            id,
+            status,
+            mark: spec.prices().format(mark.0),
+            trust,
+            jump: jump.map(|price| spec.prices().format(price.0)),
+            tick: spec.prices().format(1),
+            lot: spec.sizes().format(1),
+            name: spec.name,
+        };
+    Ok(Json(markets.into_iter().zip(marks.markets).map(listing).collect()))
 }
 
 pub async fn one(

@@ -110,11 +110,7 @@ impl Writer<'_> {
         self.gauge("rules", "The rules in force", Some(status.rules.0.into()))?;
         let vitals = trouble::foremost(status).map(|it| &it.vitals);
         let stale = vitals.map(|it| it.stale_markets.into());
-        self.gauge(
-            "stale_markets",
-            "Markets whose stale mark rejects orders or withdrawals",
-            stale,
-        )?;
+        self.gauge("stale_markets", "Markets whose stale mark rejects new risk", stale)?;
         let wait = vitals.map(|it| it.call_wait_ms as f64 / 1e3);
         self.gauge("call_wait_seconds", "How long the oldest queued call has waited", wait)?;
 

@@ -67,7 +67,8 @@ pub fn troubles(status: &ClusterStatus) -> Vec<Trouble> {
         replica.alarms.iter().for_each(|it| note(replica.id, &it.name, it.detail.clone()));
     }
     let shared = shared.into_iter().map(|((name, detail), ids)| Trouble::new(name, ids, detail));
-    let mut troubles: Vec<_> = of_the_venue.chain(shared).chain(rules_waiting(status)).collect();
+    let mut troubles: Vec<_> =
+        of_the_venue.chain(shared).chain(of_prices(status)).chain(rules_waiting(status)).collect();
     troubles.sort_by_key(|trouble| !trouble.grave);
     troubles
 }
@@ -140,8 +141,24 @@ fn stale_marks(status: &ClusterStatus) -> Option<String> {
     };
     let names = vitals.stale_names.join(", ");
     Some(format!(
-        "no fresh price for {names}{more}: new risk is rejected, and holders cannot withdraw"
+        "no fresh price for {names}{more}: new risk is rejected, and positions count at their worst"
     ))
+}
+
+/// What the guards on prices are coping with.
+fn of_prices(status: &ClusterStatus) -> Vec<Trouble> {
+    let Some(ReplicaStatus { vitals, .. }) = foremost(status) else { return Vec::new() };
+    let names = vitals.jumping_names.join(", ");
+    let jumping = (!names.is_empty()).then(|| {
+        let detail = format!("a wild price waits to stand in {names}: nothing trades there");
+        Trouble::new("jumping_marks", vec![], detail)
+    });
+    let keys: Vec<_> = vitals.silent_oracles.iter().map(|key| format!("key {key}")).collect();
+    let silent = (!keys.is_empty()).then(|| {
+        let detail = format!("no price from {}: restart its feeder, or revoke it", keys.join(", "));
+        Trouble::new("oracle_silent", vec![], detail)
+    });
+    jumping.into_iter().chain(silent).collect()
 }
 
 fn calls_stuck(status: &ClusterStatus) -> Option<String> {
@@ -183,6 +200,10 @@ mod tests {
         assert_eq!(found(|status, _| status.leader = None), ["no_leader"]);
         assert_eq!(found(|status, _| status.head_age_ms = 2_001), ["no_blocks"]);
         assert_eq!(found(|_, all| all[0].vitals.stale_markets = 1), ["stale_marks"]);
+        let jump = |it: &mut ReplicaStatus| it.vitals.jumping_names.push("A".into());
+        assert_eq!(found(|_, all| jump(&mut all[0])), ["jumping_marks"]);
+        let silence = |it: &mut ReplicaStatus| it.vitals.silent_oracles.push(Default::default());
+        assert_eq!(found(|_, all| silence(&mut all[0])), ["oracle_silent"]);
         assert_eq!(found(|_, all| all[0].vitals.call_wait_ms = 6_000), ["calls_stuck"]);
         assert_eq!(found(|_, all| all[0].vitals.has_bad_debt = true), ["bad_debt"]);
         assert_eq!(found(|_, all| all[1].pulse.lag_ms = 2_001), ["replica_behind 2"]);

@@ -31,7 +31,9 @@ export function showMarketTrouble(error) {
 /** @param {Listing} market @param {Activity} activity */
 export function showActivity(market, { bids, asks, trades }) {
   if (market.id !== chosenMarket()?.id) return;
-  byId("market-note").textContent = `mark ${market.mark} · ${market.status.replace("_", " ")}`;
+  const trust = market.jump ? `jumping to ${market.jump}` : market.trust;
+  const notes = new Set([`mark ${market.mark}`, trust, market.status.replace("_", " ")]);
+  byId("market-note").textContent = [...notes].join(" · ");
 
   const largest = Math.max(...[...bids, ...asks].map(({ lots }) => lots));
   /** @param {string} side @param {Level} level */

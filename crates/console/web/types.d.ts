@@ -73,6 +73,8 @@ interface Listing {
   name: string;
   status: string;
   mark: string;
+  trust: string;
+  jump: string | null;
   tick: string;
   lot: string;
 }

@@ -1,12 +1,22 @@
 //! Cheap signs of trouble, for operators. No result depends on them.
 
 use crate::Machine;
-use kestrel_types::CallId;
+use kestrel_types::{CallId, KeyId};
 
 impl Machine {
     /// The names of the markets whose mark is stale while orders or positions depend on it.
     pub fn stale_markets(&self) -> impl Iterator<Item = &str> {
         self.exchange.stale_markets()
+    }
+
+    /// The names of the markets in which a wild price waits to stand.
+    pub fn jumping_markets(&self) -> impl Iterator<Item = &str> {
+        self.exchange.jumping_markets()
+    }
+
+    /// The oracle keys that have stopped pricing a market which they share with others.
+    pub fn silent_oracles(&self) -> Vec<KeyId> {
+        self.exchange.silent_oracles().into_iter().collect()
     }
 
     /// The oldest and the newest call that wait to settle.

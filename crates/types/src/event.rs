@@ -147,7 +147,7 @@ pub enum Reject {
     TableFull,
     #[error("the margin mode cannot change, or does not allow this")]
     MarginMode,
-    #[error("a mark price is stale, halted or jumping")]
+    #[error("the mark price is stale, halted or jumping")]
     StalePrice,
     #[error("the account is healthy or has no such position")]
     NotLiquidatable,

@@ -230,6 +230,10 @@ pub struct Vitals {
     pub stale_markets: u32,
     /// The names of the first few.
     pub stale_names: Vec<String>,
+    /// The names of the first few markets in which a wild price waits to stand.
+    pub jumping_names: Vec<String>,
+    /// The oracle keys that have stopped pricing a market which they share with others.
+    pub silent_oracles: Vec<crate::KeyId>,
     /// How long the oldest queued call has waited, in whole boundaries.
     pub call_wait_ms: u64,
     /// Whether the insurance fund is negative.

@@ -8,6 +8,7 @@ use super::{Exchange, Market, Pool, StakeId, Standing, Venue};
 use crate::limits::check;
 use crate::math::{self, MILLION};
 use kestrel_types::*;
+use std::collections::BTreeSet;
 
 /// Programs may price on an equity that is this many times its doubt.
 const EQUITY_PER_SLIGHT_DOUBT: i128 = 1_000;
@@ -147,6 +148,19 @@ impl Exchange {
         let rule = self.trust_rule();
         let stale = self.markets_that_need_a_mark().filter(move |market| rule.is_stale(market));
         stale.map(|market| market.spec.name.as_str())
+    }
+
+    /// The names of the markets in which a wild price waits to stand.
+    pub fn jumping_markets(&self) -> impl Iterator<Item = &str> {
+        let jumping = self.markets.iter().filter(|market| market.feed.jump().is_some());
+        jumping.map(|market| market.spec.name.as_str())
+    }
+
+    /// The keys that have stopped pricing a market which they share with others.
+    pub fn silent_oracles(&self) -> BTreeSet<KeyId> {
+        let (since, feeds) = (self.trust_rule().since, self.markets_that_need_a_mark());
+        let shared = feeds.map(|market| &market.feed.votes).filter(|votes| votes.len() > 1);
+        shared.flatten().filter(|vote| vote.time < since).map(|vote| vote.key).collect()
     }
 
     /// A pool's positions on doubted marks. One halted market must not make every maker's order

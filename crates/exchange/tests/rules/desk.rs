@@ -107,6 +107,13 @@ impl Desk {
         assert_eq!(done, format!("{account} Done"));
     }
 
+    /// The same with the default guards, under some rules.
+    pub fn guarded(rules: Rules, marks: &[u32], deposits: &[i128]) -> Self {
+        let mut desk = Self::new(FREE, marks, deposits);
+        desk.admin(Admin::SetGuards(Guards::default()));
+        desk.under(rules)
+    }
+
     /// Runs one step, and returns its events in words.
     pub fn step(&mut self, step: impl FnOnce(&mut Exchange, &mut Output)) -> String {
         self.out = Output::default();

@@ -6,6 +6,8 @@ mod histories;
 mod leftovers;
 mod liquidation;
 mod margin;
+mod marks;
 mod matching;
 mod operator;
+mod oracles;
 mod time;

@@ -41,6 +41,10 @@ pub async fn book(venue: &Venue, coin: &str) -> Result<Value> {
     Ok(shapes::book(&market.spec, head.time, [&book.bids, &book.asks]))
 }
 
+pub async fn marks(venue: &Venue) -> Result<Value> {
+    Ok(json!(ask!(venue, Query::Marks, Reply::Marks(it) => it)?.1))
+}
+
 /// Clients take any special status for maintenance.
 pub fn exchange_status(venue: &Venue) -> Value {
     let trouble = venue.handle.status().leader.is_none().then_some("no leader has a majority");

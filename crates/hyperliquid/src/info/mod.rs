@@ -52,6 +52,7 @@ enum Info {
         user: Hex<20>,
     },
     KestrelBoundaries,
+    KestrelMarks,
     KestrelDryRun {
         user: Hex<20>,
         call: CallWire,
@@ -121,6 +122,7 @@ pub async fn answer(caller: &Caller, request: Value) -> Result<Value> {
         }
         Info::KestrelAccount { user } => json!({"account": caller.account(user).await?}),
         Info::KestrelBoundaries => market::boundaries(venue),
+        Info::KestrelMarks => market::marks(venue).await?,
         Info::KestrelDryRun { user, call } => {
             let Some(sender) = caller.account(user).await? else { return invalid("Unknown user.") };
             let query = Query::DryRun { sender, call: call.try_into()? };

@@ -83,7 +83,7 @@ pub enum AdminCommand {
     Halt(OneMarket),
     /// Close a market for good, and its positions at a final price
     Settle(MarketPrice),
-    /// Set a market's mark price, with the oracle's key
+    /// Send a market's price, with an oracle's key
     Price(MarketPrice),
     /// Change a market's margin rates, fees or position limit
     Terms {
@@ -94,6 +94,8 @@ pub enum AdminCommand {
     },
     /// Change the venue's limits
     Limits(LimitsArgs),
+    /// Change the guards on marks and prices, which `kestrel marks` shows
+    Guards(marks::GuardsArgs),
 }
 
 #[derive(clap::Args)]
@@ -160,7 +162,7 @@ pub struct LimitsArgs {
     /// Operations of one account in one block, cancels aside
     #[arg(long)]
     ops_per_block: Option<u32>,
-    /// The age of a mark price beyond which it is stale: no liquidations, withdrawals or new risk
+    /// The age of a mark price beyond which it is stale, and its market takes no new risk
     #[arg(long)]
     price_age_ms: Option<Millis>,
     /// The time between funding payments
@@ -222,7 +224,12 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
             let account = account.unwrap_or(AccountId::VENUE);
             return reference::show(&sender.client, account, reference, output).await;
         }
-        AdminCommand::Price(it) => sender.again(Op::SetPrices(vec![priced(it)?]), None).await,
+        AdminCommand::Price(it) => {
+            let price = priced(it)?;
+            sender.again(Op::SetPrices(vec![price]), None).await?.report(&markets, output)?;
+            marks::warn_unless_mark(&sender.client, price).await;
+            return Ok(());
+        }
         AdminCommand::List { name, lot_decimals, tick, mark, terms } => {
             let mut spec =
                 MarketSpec { name, tick_value: 1, lot_decimals, terms: Default::default() };
@@ -242,14 +249,13 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
             let market = markets.find(&market)?;
             set(Admin::SetTerms { market: market.id, terms: terms.over(&market.spec)? }).await
         }
+        AdminCommand::Guards(guards) => {
+            set(Admin::SetGuards(guards.over(marks::load(&sender.client).await?.1.guards))).await
+        }
         AdminCommand::Limits(limits) => {
             let old = ask!(sender.client, Query::Venue, Reply::Venue(it) => it.limits);
             set(Admin::SetLimits(limits.over(old))).await
         }
     };
     answered?.report(&markets, output)
-}
-
-fn parse_rate(text: &str) -> Result<Ppm> {
-    Ok(Ppm(Scale::RATE.parse(text)?))
 }

@@ -6,6 +6,7 @@ pub mod cluster;
 pub mod gateway;
 pub mod init;
 pub mod key;
+mod marks;
 mod new_key;
 pub mod program;
 mod reference;
@@ -42,6 +43,10 @@ pub struct Connected<C: clap::Subcommand> {
 
 fn parse_money(text: &str) -> Result<Atoms> {
     Ok(Atoms(Scale::MONEY.parse(text)?))
+}
+
+fn parse_rate(text: &str) -> Result<Ppm> {
+    Ok(Ppm(Scale::RATE.parse(text)?))
 }
 
 fn parse_price(market: &MarketInfo, text: &str) -> Result<Ticks> {

@@ -7,6 +7,8 @@ use crate::output::{facts, money, or_dash, table, word};
 pub enum ShowCommand {
     /// List the markets, with their prices and terms
     Markets(Plain),
+    /// Show how far each mark is trusted, each oracle key's price, and the guards
+    Marks(Plain),
     /// Show a market's best bids and asks
     Book {
         /// A market's name or number
@@ -44,6 +46,7 @@ pub async fn run(command: ShowCommand) -> Result<()> {
             let markets = Markets::load(&common.connect.connect_guest().await?).await?;
             common.output.print(&markets.0, || market_table(&markets))
         }
+        ShowCommand::Marks(common) => marks::show(common).await,
         ShowCommand::Book { market, depth, common } => {
             let client = common.connect.connect_guest().await?;
             let markets = Markets::load(&client).await?;

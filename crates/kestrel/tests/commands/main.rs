@@ -2,6 +2,7 @@
 
 mod doubts;
 mod losses;
+mod marks;
 mod oracle;
 mod starts;
 mod tripwire;

@@ -4,7 +4,7 @@ use kestrel_machine::Machine;
 use kestrel_types::{node_wire::Vitals, *};
 use std::collections::VecDeque;
 
-/// The stale markets that are named. The rest are only counted.
+/// The stale or jumping markets that are named.
 const NAMES_MAX: usize = 5;
 
 #[derive(Default)]
@@ -20,6 +20,8 @@ impl VitalsTaker {
         Vitals {
             stale_markets: stale.len() as u32,
             stale_names: stale.into_iter().take(NAMES_MAX).map(String::from).collect(),
+            jumping_names: machine.jumping_markets().take(NAMES_MAX).map(String::from).collect(),
+            silent_oracles: machine.silent_oracles(),
             call_wait_ms: self.call_wait_ms(boundary, machine.call_queue_ends()),
             has_bad_debt: machine.has_bad_debt(),
         }

@@ -1,0 +1,223 @@
+//! What stale, halted and jumping marks do to money. Each story is told under both versions of the
+//! rules, so it also shows what the first got wrong.
+
+use crate::desk::*;
+use kestrel_types::*;
+
+fn under_both<T>(story: impl Fn(Rules) -> T) -> [T; 2] {
+    [Rules::FIRST, Rules::NEWEST].map(story)
+}
+
+fn withdraw(desk: &mut Desk, amount: i128) -> String {
+    desk.apply(1, Op::Withdraw(Atoms(amount).into()))
+}
+
+fn halt(desk: &mut Desk, market: u16) {
+    desk.admin(Admin::SetStatus { market: MarketId(market), status: MarketStatus::Halted });
+}
+
+/// Each way in which market 1's mark of 100 can come into doubt, while market 0 stays at `live`.
+const DOUBTS: [fn(&mut Desk, live: u32); 3] = [
+    |desk, live| {
+        desk.close(5_001);
+        desk.script(&format!("mark 0 {live}"));
+    },
+    |desk, _| halt(desk, 1),
+    |desk, _| desk.script("mark 1 70"),
+];
+
+/// In cents: 10,000 is long 190,000 in a live market, which falls by 30% in steps of 0.5%.
+fn equity_after_a_fall(rules: Rules, dust: Option<fn(&mut Desk, u32)>) -> i128 {
+    let mut desk = Desk::guarded(rules, &[10_000, 100], &[1_000_000, RICH]);
+    desk.script("2 sell 1900@10000\n 1 buy 1900@10000");
+    if let Some(doubt) = dust {
+        desk.script("2 sell 1@100 m1\n 1 buy 1@100 m1");
+        doubt(&mut desk, 10_000);
+    }
+    for mark in (7_000..10_000).step_by(50).rev() {
+        desk.script(&format!("mark 0 {mark}\n 2 cancel-all\n 2 buy 1900@{mark}\n close"));
+    }
+    assert!(rules == Rules::FIRST || desk.exchange.venue().insurance >= Atoms::ZERO);
+    desk.account(1).equity.0
+}
+
+#[test]
+fn dust_without_a_trusted_mark_shields_nothing() {
+    assert_eq!(equity_after_a_fall(Rules::FIRST, Some(DOUBTS[0])), -4_700_000);
+    let without = equity_after_a_fall(Rules::NEWEST, None);
+    assert!(without > 0);
+    for doubt in DOUBTS {
+        assert!(equity_after_a_fall(Rules::NEWEST, Some(doubt)).abs_diff(without) <= 100);
+    }
+}
+
+#[test]
+fn dust_without_a_trusted_mark_locks_no_more_than_its_value() {
+    let holder = |rules, doubt: fn(&mut Desk, u32)| {
+        let mut desk = Desk::guarded(rules, &[10_000, 100], &[100_000_000, RICH]);
+        desk.script("2 sell 1@100 m1\n 1 buy 1@100 m1");
+        doubt(&mut desk, 10_000);
+        desk
+    };
+    let mut first = holder(Rules::FIRST, DOUBTS[0]);
+    assert_eq!(withdraw(&mut first, 100), "1 StalePrice");
+    first.script("1 buy 1@9000 => 1 StalePrice");
+    for doubt in DOUBTS {
+        let mut desk = holder(Rules::NEWEST, doubt);
+        desk.script("1 buy 1@9000\n 1 cancel #0");
+        let account = desk.account(1);
+        assert!(account.withdrawable.0 > 100_000_000 - 100 && desk.exchange.can_value(&account));
+        assert_eq!(withdraw(&mut desk, account.withdrawable.0 + 1), "1 StalePrice");
+        assert!(withdraw(&mut desk, account.withdrawable.0).starts_with("1 Done"));
+    }
+}
+
+#[test]
+fn a_large_hedge_without_a_trusted_mark_is_neither_liquidated_nor_drawn_on() {
+    for doubt in DOUBTS {
+        let mut desk = Desk::guarded(Rules::NEWEST, &[100, 100], &[20_000, RICH]);
+        desk.script("2 sell 1000@100\n 1 buy 1000@100\n 2 buy 1000@100 m1\n 1 sell 1000@100 m1");
+        doubt(&mut desk, 100);
+        assert_eq!(withdraw(&mut desk, 1), "1 StalePrice");
+        desk.script("1 buy 1@90 => 1 StalePrice\n 2 buy 1000@80\n mark 0 80\n close => ");
+        assert_eq!(desk.account(1).equity, Atoms::ZERO);
+        // Its owner can still close the live side.
+        desk.script("1 sell 1000@80 reduce ioc => 1 placed 6, 2 Maker 1000@80, 1 Taker 1000@80");
+    }
+}
+
+#[test]
+fn no_fill_adds_risk_on_a_stale_mark() {
+    let [first, newest] = under_both(|rules| {
+        let mut desk = Desk::guarded(rules, &[100], &[10_000, RICH, RICH]);
+        desk.script("3 sell 1890@100\n 2 buy 1890@100\n 1 buy 1890@100");
+        desk.close(5_001);
+        (desk.apply(2, op("sell 1890@100 ioc")), desk)
+    });
+    assert_eq!(first.0, "2 placed 4, 1 Maker 1890@100, 2 Taker 1890@100");
+    assert_eq!(newest.0, "2 placed 4, 2 removed 1890 StalePrice");
+    let mut desk = newest.1;
+    desk.script(
+        "3 buy 90@101
+         2 sell 100@100 => 2 placed 6, 3 Maker 90@101, 2 Taker 90@101, 2 removed 10 StalePrice
+         mark 0 100
+         2 sell 10@100 => 2 placed 7, 1 Maker 10@100, 2 Taker 10@100",
+    );
+}
+
+#[test]
+fn a_mistyped_price_that_is_corrected_liquidates_and_triggers_nothing() {
+    let [first, newest] = under_both(|rules| {
+        let mut desk = Desk::guarded(rules, &[65_000], &[39_974, RICH]);
+        desk.script("2 sell 1@65000\n 1 buy 1@65000\n 2 sell 1@60000 stop=60000\n mark 0 6500");
+        let events: String = (0..24).map(|_| desk.close(50)).collect();
+        desk.script("mark 0 65000\n close");
+        (events.is_empty(), desk.account(1).equity.0, desk.exchange.venue().insurance.0)
+    });
+    assert!(!first.0 && first.1 < 39_974, "{first:?}");
+    assert_eq!(newest, (true, 39_974, 0));
+}
+
+#[test]
+fn nothing_trades_or_is_liquidated_on_either_mark_of_a_jump() {
+    let mut desk = Desk::guarded(Rules::NEWEST, &[100], &[500, RICH]);
+    desk.script(
+        "2 sell 100@100\n 1 buy 100@100\n 2 buy 100@96\n mark 0 96\n mark 0 200
+         close =>
+         1 sell 1@96 reduce ioc => 1 placed 4, 1 removed 1 StalePrice
+         1 buy 1@90 => 1 StalePrice",
+    );
+    desk.step(|exchange, out| {
+        let tried = exchange.liquidate(AccountId(2), AccountId(1), MarketId(0), 99, out);
+        assert_eq!(tried.unwrap().0, Err(Reject::NotLiquidatable));
+    });
+}
+
+#[test]
+fn no_order_trigger_replace_or_program_takes_beyond_the_band() {
+    type Way = fn(&mut Desk) -> String;
+    let ways: [Way; 5] = [
+        |desk| desk.apply(1, op("buy 2@1000 ioc")),
+        |desk| desk.apply(1, op("buy 2@1000")),
+        |desk| desk.apply(1, op("buy 2@90")) + &desk.apply(1, op("replace 2@1000")),
+        |desk| desk.apply(1, op("buy 2@1000 stop=100")) + &desk.close(100),
+        |desk| desk.step(|it, out| _ = it.act(AccountId(1), &op("buy 2@1000 ioc"), 99, out)),
+    ];
+    for way in ways {
+        let [first, newest] = under_both(|rules| {
+            let mut desk = Desk::guarded(rules, &[100], &[RICH, RICH]);
+            desk.script("2 sell 1@140 #1\n 2 sell 1@1000 #2");
+            way(&mut desk)
+        });
+        assert!(first.ends_with("1 Taker 1@1000"), "{first}");
+        assert!(newest.ends_with("1 Taker 1@140, 1 removed 1 PriceBand"), "{newest}");
+    }
+    let mut desk = Desk::guarded(Rules::NEWEST, &[100], &[RICH, RICH]);
+    desk.script("2 buy 1@60 #1\n 2 buy 1@59 #2\n 1 sell 2@1 fok => 1 CannotFill");
+    assert!(desk.apply(1, op("sell 2@1 ioc")).ends_with("1 Taker 1@60, 1 removed 1 PriceBand"));
+}
+
+#[test]
+fn no_program_values_an_account_on_a_halted_mark() {
+    let valued = under_both(|rules| {
+        let mut desk = Desk::guarded(rules, &[100], &[100_000, RICH]);
+        desk.script("2 sell 2000@100\n 1 buy 2000@100\n mark 0 70");
+        (0..2).for_each(|_| drop(desk.close(1_000)));
+        halt(&mut desk, 0);
+        let account = desk.account(1);
+        assert_eq!(account.equity, Atoms(40_000));
+        desk.exchange.can_value(&account)
+    });
+    assert_eq!(valued, [true, false]);
+}
+
+#[test]
+fn a_halted_mark_that_is_wrong_in_a_holders_favour_frees_nothing() {
+    let withdrawn = under_both(|rules| {
+        // The short has lost 5,000 of its 6,000, and a wrong mark hides that.
+        let mut desk = Desk::guarded(rules, &[50], &[6_000, RICH]);
+        desk.script("2 buy 100@50\n 1 sell 100@50");
+        for mark in ["mark 0 100", "mark 0 10"] {
+            desk.script(mark);
+            (0..2).for_each(|_| drop(desk.close(1_000)));
+        }
+        halt(&mut desk, 0);
+        withdraw(&mut desk, 2_000)
+    });
+    assert_eq!(withdrawn, ["1 Done, 1 Withdrawal -2000", "1 StalePrice"]);
+}
+
+/// A lot is worth 100, so the default depth is 100 lots.
+fn funding_desk(rules: Rules, bids: &str) -> Desk {
+    let mut desk = Desk::guarded(rules, &[100_000_000], &[RICH, RICH]);
+    desk.admin(Admin::SetLimits(Limits { funding_interval: Millis(1_000), ..Limits::default() }));
+    desk.script("2 sell 1@100000000\n 1 buy 1@100000000");
+    desk.script(bids);
+    desk
+}
+
+#[test]
+fn only_real_depth_sets_the_funding_rate() {
+    let rates = |bids| {
+        under_both(|rules| {
+            let mut desk = funding_desk(rules, bids);
+            desk.close(1_000);
+            desk.exchange.market(MarketId(0)).unwrap().funding_rate.0
+        })
+    };
+    assert_eq!(rates("2 buy 1@104000000"), [5_000, 0]);
+    assert_eq!(rates("2 buy 1@4000000000\n 2 buy 900@99000000 #1"), [5_000, 0]);
+    assert_eq!(rates("2 buy 1@104000000\n 2 buy 99@100800000 #1"), [5_000, 1_000]);
+    assert_eq!(rates("2 sell 1@96000000\n 2 sell 99@99200000 #1"), [-5_000, -1_000]);
+}
+
+#[test]
+fn funding_is_not_priced_on_a_halted_mark() {
+    let mut desk = funding_desk(Rules::NEWEST, "2 buy 100@100800000\n close");
+    halt(&mut desk, 0);
+    desk.close(1_000);
+    assert_eq!(desk.account(1).positions[0].funding, Atoms::ZERO);
+    desk.admin(Admin::SetStatus { market: MarketId(0), status: MarketStatus::Open });
+    desk.close(100);
+    assert_eq!(desk.account(1).positions[0].funding, Atoms(-100_000));
+}
