@@ -109,13 +109,14 @@ fn no_fill_adds_risk_on_a_stale_mark() {
 fn a_mistyped_price_that_is_corrected_liquidates_and_triggers_nothing() {
     let [first, newest] = under_both(|rules| {
         let mut desk = Desk::guarded(rules, &[65_000], &[39_974, RICH]);
+        desk.admin(Admin::FundInsurance(Atoms(100_000)));
         desk.script("2 sell 1@65000\n 1 buy 1@65000\n 2 sell 1@60000 stop=60000\n mark 0 6500");
         let events: String = (0..24).map(|_| desk.close(50)).collect();
         desk.script("mark 0 65000\n close");
         (events.is_empty(), desk.account(1).equity.0, desk.exchange.venue().insurance.0)
     });
-    assert!(!first.0 && first.1 < 39_974, "{first:?}");
-    assert_eq!(newest, (true, 39_974, 0));
+    assert_eq!(first, (false, 0, 100_000 - 18_526));
+    assert_eq!(newest, (true, 39_974, 100_000));
 }
 
 #[test]

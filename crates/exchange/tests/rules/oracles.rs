@@ -98,7 +98,7 @@ fn a_real_jump_counts_within_two_seconds_however_seldom_it_is_sent() {
 #[test]
 fn a_crash_that_keeps_falling_gets_through_and_liquidates() {
     for (percent_kept, every_ms) in [(60, 1_000), (70, 500), (85, 1_000), (95, 100), (90, 50)] {
-        let mut feeds = Feeds(Desk::guarded(Rules::NEWEST, &[1_000_000], &[300_000, RICH]));
+        let mut feeds = Feeds(Desk::guarded(Rules::NEWEST, &[1_000_000], &[290_000, RICH]));
         feeds.0.script("2 sell 1@1000000\n 1 buy 1@1000000");
         let mut price = 700_000;
         for _ in 0..2_000 / every_ms {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 /// What gateway 1 shows at one moment.
 #[derive(Debug)]
-struct Shown {
+pub struct Shown {
     status: String,
     metrics: String,
     overview: Value,
@@ -54,7 +54,7 @@ impl Venue {
         }
     }
 
-    async fn until_trouble(&self, name: &str) -> Result<Shown> {
+    pub async fn until_trouble(&self, name: &str) -> Result<Shown> {
         self.until_shown(|shown| shown.has(name) == [true; 3]).await
     }
 

@@ -2,6 +2,7 @@
 
 mod access;
 mod health;
+mod marks;
 mod movements;
 mod requests;
 mod streams;
