@@ -11,6 +11,9 @@ use smallvec::SmallVec;
 const PERIOD: Millis = Millis(1_000);
 /// No correction can arrive while the venue is down, so a long gap does not make a jump stand.
 const STOOD_PER_CLOSE_MAX: Millis = Millis(1_000);
+/// How long a key that was left alone is held near the last agreed mark. Silencing the others must
+/// not hand it the mark before anybody can react, but nor may dead keys stop liquidations for good.
+const LEASH_KEPT: Millis = Millis(60_000);
 /// The time that an operator has to halt a market and have its earlier mark count as plausible.
 const LEFT_KEPT: Millis = Millis(600_000);
 
@@ -48,8 +51,8 @@ struct Left {
 pub struct Feed {
     /// In key order.
     pub votes: Vec<Vote>,
-    /// The mark when one key of several was left alone.
-    last_agreed: Option<Ticks>,
+    /// The mark when one key of several was left alone, and the time of that key's vote then.
+    last_agreed: Option<Quote>,
     period: u64,
     /// The marks at the start of the period before that one, and of that one.
     anchors: Option<[Ticks; 2]>,
@@ -99,9 +102,10 @@ impl Feed {
         if let [alone] = live[..]
             && self.votes.len() > 1
         {
-            let agreed = *self.last_agreed.get_or_insert(mark);
-            let near = !is_beyond(alone.price, agreed, tolerance);
-            return near.then_some(Quote { price: alone.price, time: alone.time });
+            let agreed = *self.last_agreed.get_or_insert(Quote { price: mark, time: alone.time });
+            let is_free = alone.time >= agreed.time + LEASH_KEPT;
+            let is_followed = is_free || !is_beyond(alone.price, agreed.price, tolerance);
+            return is_followed.then_some(Quote { price: alone.price, time: alone.time });
         }
         // The mark is as old as the second key that vouches for it.
         live.sort_unstable_by_key(|vote| std::cmp::Reverse(vote.time));
@@ -193,5 +197,7 @@ impl Feed {
         let times = self.votes.iter_mut().map(|vote| &mut vote.time).chain(jumps);
         let times = times.chain(self.left.iter_mut().map(|left| &mut left.time));
         times.filter(|time| **time > to).for_each(|time| *time = stale);
+        // Under a long age limit `stale` is long ago, which would free a lone key.
+        self.last_agreed.iter_mut().for_each(|agreed| agreed.time = agreed.time.min(to));
     }
 }

@@ -72,6 +72,16 @@ fn a_key_left_alone_is_followed_only_a_little_until_the_others_are_revoked() {
 }
 
 #[test]
+fn dead_keys_hold_up_a_crash_for_a_minute_at_most() {
+    let mut feeds = Feeds::new(2);
+    for _ in 0..9 {
+        assert_eq!(feeds.hold(&[(0, 700)]), (1_000, Trust::Stale));
+    }
+    assert_eq!(feeds.hold(&[(0, 700)]), (700, Trust::Fresh));
+    assert_eq!(feeds.0.exchange.silent_oracles(), [KeyId(1)].into());
+}
+
+#[test]
 fn revoking_a_key_takes_back_its_jump() {
     let mut feeds = Feeds::new(1);
     assert_eq!(feeds.send(0, 10), (1_000, Trust::Jumping));

@@ -56,6 +56,7 @@ impl Exchange {
         self.funding_is_prepaid |= from.0 / interval != to.0 / interval;
         let stale = i128::from(to.0) - i128::from(self.limits.price_age_max.0) - 1;
         for market in &mut self.markets {
+            market.oracle.last_agreed.iter_mut().for_each(|(_, since)| *since = to.min(*since));
             for time in market.oracle.times().into_iter().chain([&mut market.mark_time]) {
                 *time = if *time > to { Millis(stale.max(0) as u64) } else { *time };
             }

@@ -7,7 +7,7 @@ use super::*;
 #[derive(Clone, Debug, Default)]
 pub struct Oracle {
     votes: BTreeMap<KeyId, (Ticks, Millis)>,
-    last_agreed: Option<Ticks>,
+    pub last_agreed: Option<(Ticks, Millis)>,
     /// The mark when the votes first gave a price in each second, since the last jump that stood.
     opened: BTreeMap<u64, Ticks>,
     /// The jump that waits, and a further one.
@@ -79,8 +79,10 @@ impl Exchange {
         let (price, time) = match prices.len() {
             0 => return None,
             1 if oracle.votes.len() > 1 => {
-                let agreed = *oracle.last_agreed.get_or_insert(*mark);
-                return (!differs(prices[0], agreed, tolerance)).then_some((prices[0], times[0]));
+                let (agreed, since) = *oracle.last_agreed.get_or_insert((*mark, times[0]));
+                let is_held =
+                    times[0].0 < since.0 + 60_000 && differs(prices[0], agreed, tolerance);
+                return (!is_held).then_some((prices[0], times[0]));
             }
             1 => (prices[0], times[0]),
             count if count % 2 == 1 => (prices[count / 2], times[count - 2]),

@@ -51,7 +51,7 @@ pub fn history(seed: u64, mix: Mix) -> Vec<Step> {
         if world.chance(60) {
             world.oracles_vote();
         }
-        let after_ms = if world.chance(5) { world.pick(&[0, 900, 6_000]) } else { 100 };
+        let after_ms = if world.chance(5) { world.pick(&[0, 900, 6_000, 61_000]) } else { 100 };
         // Half of the histories step back, which leaves every mark stale.
         let after_ms = if seed % 2 == 1 && block % 23 == 13 { -2_500 } else { after_ms };
         let calls = if world.chance(30) { world.range(0..10) } else { u32::MAX };
