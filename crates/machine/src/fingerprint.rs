@@ -60,7 +60,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0x72a6567d3ebaa98371bdb4af1238ed18;
+    const OPEN: u128 = 0xfca46efebab08facba443ce6fc1106ad;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {
