@@ -44,8 +44,8 @@ pub const CLOSE_WIND_DOWN: u32 = 5_000;
 pub const CLOSE_LIQUIDATION_WORK: u64 = 10_000;
 pub const CLOSE_TRIGGER_WORK: u64 = 5_000;
 pub const CLOSE_DELEVERAGE_TRADES: u32 = 10_000;
-/// Equally ranked positions that share a deleveraging.
-pub const DELEVERAGE_TIES: usize = 100;
+/// Equally ranked positions that may share a deleveraging, over all the markets of one close.
+pub const CLOSE_DELEVERAGE_TIES: usize = 500;
 /// Reduce-only orders that go with their position without using the block's removals.
 pub const LEFTOVER_ORDERS_FREE: u32 = 16;
 

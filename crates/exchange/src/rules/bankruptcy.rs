@@ -51,7 +51,8 @@ impl Exchange {
     /// Deleverages what the book did not take, and recovers from gains what the fund lacks.
     pub(super) fn resolve_bankruptcies(&mut self, mut losses: Losses, out: &mut Output) {
         // If the fund pays for all, a tie decides nothing that is worth disturbing more positions.
-        let ties = if losses.deficits > self.cover() { DELEVERAGE_TIES } else { 1 };
+        let ties = if losses.deficits > self.cover() { CLOSE_DELEVERAGE_TIES } else { 1 };
+        let ties = ties.div_ceil(losses.unsold.len().max(1));
         let mut trades_left = CLOSE_DELEVERAGE_TRADES;
         for (camp, stakes) in std::mem::take(&mut losses.unsold) {
             self.deleverage(camp, &stakes, ties, &mut trades_left, &mut losses, out);

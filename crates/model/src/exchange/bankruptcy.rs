@@ -4,7 +4,7 @@ use super::matching::{Deal, Party};
 use super::*;
 
 const TRADES_MAX: usize = 10_000;
-const TIES_MAX: usize = 100;
+const TIES_MAX: usize = 500;
 
 /// A market, and whether its longs are meant.
 type Camp = (MarketId, bool);
@@ -52,6 +52,7 @@ impl Exchange {
         let ties = if self.bankruptcies.deficits > self.insurance.max(0) { TIES_MAX } else { 1 };
         let last_trade = self.trades.len() + TRADES_MAX;
         for (camp, bankrupts) in self.bankruptcies.unsold.clone() {
+            let ties = ties.div_ceil(self.bankruptcies.unsold.len());
             self.deleverage(camp, &bankrupts, ties, last_trade);
         }
         self.charge_gains();
