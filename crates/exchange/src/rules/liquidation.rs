@@ -79,6 +79,11 @@ impl Exchange {
                 break;
             }
             let market = self.slot(stake).market;
+            // A long wind-down would reach it last, when the gains that it owes have been paid out.
+            let is_settled = self.market_row(market).status == MarketStatus::Settled;
+            if is_settled && self.position(stake).lots != 0 {
+                unsold.push(stake);
+            }
             let liquidates = self.market_row(market).liquidates() && self.is_trusted(market);
             if self.position(stake).lots == 0 || !liquidates {
                 continue;

@@ -185,6 +185,21 @@ fn a_bankruptcy_at_a_final_price_falls_on_that_markets_gains() {
 }
 
 #[test]
+fn a_wind_down_that_takes_several_closes_does_not_pay_out_the_gains_first() {
+    const PAIRS: u32 = 6_000;
+    let mut desk = Desk::new(FREE, &[100], &[100; 2 * PAIRS as usize]);
+    // The last shorts in the ranking have no gain, and the last long is the bankrupt.
+    desk.script("1 sell 10@100\n 2 buy 10@100\n mark 0 60");
+    let sellers = (1..PAIRS).map(|at| (2 * at + 1, "sell 1@60".to_owned()));
+    let buyers = (1..PAIRS).map(|at| (2 * at + 2, "buy 1@60".to_owned()));
+    desk.bulk(sellers.chain(buyers));
+    desk.admin(Admin::SettleMarket { market: MarketId(0), price: Ticks(60) });
+    desk.script("close\n close");
+    let equities = [1, 2].map(|id| desk.account(id).equity.0);
+    assert_eq!((equities, desk.exchange.venue().insurance.0), ([200, 0], 0));
+}
+
+#[test]
 fn the_share_of_a_stale_market_waits_for_its_price() {
     let mut desk = two_longs(Rules::NEWEST, [0, 1], 0);
     desk.close(6_000);

@@ -85,6 +85,9 @@ impl Exchange {
             if *work <= 0 || !self.is_below_maintenance(who, pool) {
                 break;
             }
+            if self.market(market).status == MarketStatus::Settled {
+                unsold.push(market);
+            }
             if !self.liquidates(market) || !self.is_trusted(market) {
                 continue;
             }
