@@ -27,7 +27,7 @@ so it could be repeated for ever: its steps count towards the block's.
 **A failing pool with equity waits for the book.** Deleveraging at once ends every liquidation in one
 block, but closes winners' positions because a book was thin for 100 ms. Waiting costs the fund if
 prices keep falling. So deleveraging begins when equity is gone: at the mark while the fund can pay,
-and at the bankruptcy price after that.
+and at the bankruptcy price after that. [Who pays](bankruptcies.md) has since changed.
 
 **Funding is an index.** Paying every position at the hour is work in proportion to the state. An index
 pays all in one step. It counts in equity at once, and reaches collateral at the next fill. Payers and
