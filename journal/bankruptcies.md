@@ -40,6 +40,12 @@ The book needed the same care. Its limit was also set by value, so a bid at 70 f
 that caused the loss and leave X to answer for the rest. A pool that the fund cannot cover now sells a
 position only for that position's share.
 
+A pool is liquidated only if it fails with its doubted positions at their best. I first used that value for
+the deficit too. The fairness properties then found debt while both winners kept large gains, in 8 of 4,000
+seeds: the quarter that a jumping position might have gained was left uncharged, and came back when the
+winners had gone. A bankrupt's deficit now counts only prices that were really seen. The price is that a
+bankrupt keeps what a stale position later gains.
+
 ## Ties
 
 Equal entries split the lots by size, and only when the fund is short. I first let 100 positions share in

@@ -60,7 +60,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0xfca46efebab08facba443ce6fc1106ad;
+    const OPEN: u128 = 0xcc600a3a17f8273af479c5fad5f2c610;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {

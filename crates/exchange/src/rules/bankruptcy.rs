@@ -106,12 +106,15 @@ impl Exchange {
         losses: &mut Losses,
         out: &mut Output,
     ) {
-        let parties = pair.map(|(stake, _)| {
+        let parties = pair.map(|(stake, kind)| {
             let mut after = *self.position(stake);
             let (market, side) = (self.market_row(deal.market), after.closing_side());
             let proceeds = after.fill(market, side, deal.price, deal.lots);
             let amount = proceeds.funding + proceeds.realised;
-            (Profit { stake, camp: self.camp(stake), amount }, self.deficit_from(stake, -amount))
+            (
+                Profit { stake, camp: self.camp(stake), amount },
+                self.deficit_from(stake, kind, -amount),
+            )
         });
         self.offset(pair, deal, out);
         losses.ended.append(&mut self.ended);
@@ -125,13 +128,21 @@ impl Exchange {
     }
 
     /// The part of its pool's deficit that is due to `lost` of a position's loss.
-    fn deficit_from(&mut self, stake: StakeId, lost: Atoms) -> Atoms {
+    fn deficit_from(&mut self, stake: StakeId, kind: FillKind, lost: Atoms) -> Atoms {
         let (pool, lost) = (self.pool_of(stake), lost.min(self.loss(stake)));
         if lost <= Atoms::ZERO || self.plainly_has_free(pool, Atoms::ZERO) {
             return Atoms::ZERO;
         }
-        let (deficit, all) = (self.standing_to_liquidate(pool).deficit(), self.losses(pool));
-        math::pro_rata(deficit.min(all), lost, all)
+        // A gain that a doubted position merely might have can spare a pool from bankruptcy. If it
+        // also shrank a bankrupt's deficit, it would come back as debt once these gains had left.
+        let equity = if kind == FillKind::Liquidated {
+            let profits = self.stakes_in(pool).into_iter().map(|it| self.profit_seen(it));
+            self.collateral(pool) + profits.sum()
+        } else {
+            self.standing_to_liquidate(pool).equity
+        };
+        let all = self.losses(pool);
+        math::pro_rata((-equity).clamp(Atoms::ZERO, all), lost, all)
     }
 
     /// Shares what the fund lacks among the camps by their claims, and within each by gains.
@@ -192,16 +203,21 @@ impl Exchange {
         out.transfer(account, amount, TransferReason::Insurance);
     }
 
-    /// What a position has surely lost, funding included. On a doubted mark its part of a deficit
-    /// thus waits for it, and falls on nobody else.
+    /// What a position has lost, funding included. On a doubted mark its part of a deficit thus
+    /// waits for it, and falls on nobody else.
     pub(super) fn loss(&self, stake: StakeId) -> Atoms {
+        (-self.profit_seen(stake)).max(Atoms::ZERO)
+    }
+
+    /// A position's profit and funding, on a doubted mark at the best price that was really seen.
+    fn profit_seen(&self, stake: StakeId) -> Atoms {
         let (position, id) = (self.position(stake), self.stakes.key(stake).1);
         let market = self.market_row(id);
-        let mut profit = position.unrealised(market) + position.funding(market);
-        if !self.is_trusted(id) {
-            profit += self.trust_rule().doubt(market, position.lots, profit).gain;
+        let profit = position.unrealised(market) + position.funding(market);
+        if self.is_trusted(id) {
+            return profit;
         }
-        (-profit).max(Atoms::ZERO)
+        profit + self.trust_rule().without_guesses().doubt(market, position.lots, profit).gain
     }
 
     /// The sum of that over a pool. Its other positions' gains do not offset it.

@@ -1,9 +1,9 @@
-//! Winding down settled markets: their orders, their positions, and then their isolated stakes.
+//! Winding down settled markets: their orders, their positions, and then their stakes.
 
 use super::bankruptcy::Losses;
 use super::trade::Deal;
 use crate::limits::CLOSE_WIND_DOWN;
-use crate::state::{Pool, Position};
+use crate::state::Position;
 use crate::{Exchange, Output};
 use kestrel_types::*;
 
@@ -46,7 +46,7 @@ impl Exchange {
         true
     }
 
-    /// Returns isolated stakes of settled markets to their cross pools, once gains have paid their
+    /// Resets the stakes of settled markets and returns their collateral, once gains have paid their
     /// share. While items are `left`, no settled market has an order or a position.
     pub(super) fn release_settled(&mut self, mut left: u32, out: &mut Output) {
         if !self.rules.clears_leftovers() {
@@ -55,11 +55,11 @@ impl Exchange {
         for market in self.market_ids() {
             while left > 0
                 && self.market_row(market).status == MarketStatus::Settled
-                && let Some(stake) = self.first_isolated(market)
+                && let Some(stake) = self.first_chosen(market)
             {
                 left -= 1;
-                let pool = Pool::Isolated(stake);
-                self.insure(pool, self.standing(pool).deficit(), out);
+                let owed = (-self.position(stake).collateral).max(Atoms::ZERO);
+                self.insure(self.pool_of(stake), owed, out);
                 self.return_isolated(stake);
                 self.set_position(stake, Position::default());
             }

@@ -128,10 +128,9 @@ impl Exchange {
         isolated.take(count).map(Pool::Isolated)
     }
 
-    /// The isolated stake of a market with the lowest account number.
-    pub(crate) fn first_isolated(&self, market: MarketId) -> Option<StakeId> {
-        let mut stakes =
-            self.isolated.range((market, AccountId(0))..=(market, AccountId(u32::MAX)));
+    /// A market's first stake, by account, with a chosen leverage and margin mode.
+    pub(crate) fn first_chosen(&self, market: MarketId) -> Option<StakeId> {
+        let mut stakes = self.chosen.range((market, AccountId(0))..=(market, AccountId(u32::MAX)));
         stakes.next().and_then(|&(_, account)| self.find_stake(account, market))
     }
 
@@ -231,9 +230,9 @@ impl Exchange {
         *interest = *interest + long(new) - long(old);
         let isolated = &mut self.accounts[account.0 as usize].isolated_stakes;
         *isolated = *isolated + u32::from(new.isolated) - u32::from(old.isolated);
-        match (old.isolated, new.isolated) {
-            (false, true) => _ = self.isolated.insert((market_id, account)),
-            (true, false) => _ = self.isolated.remove(&(market_id, account)),
+        match (old.leverage != 0, new.leverage != 0) {
+            (false, true) => _ = self.chosen.insert((market_id, account)),
+            (true, false) => _ = self.chosen.remove(&(market_id, account)),
             _ => {}
         }
         self.watch.suspect(account);

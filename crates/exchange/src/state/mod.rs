@@ -114,8 +114,8 @@ pub struct Exchange {
     waiting: BTreeMap<orders::WaitingKey, Slot>,
     /// Reduce-only orders, by stake, side and order id.
     reducing: BTreeMap<orders::ReducingKey, Slot>,
-    /// The stakes that are isolated.
-    isolated: BTreeSet<(MarketId, AccountId)>,
+    /// The stakes with a chosen leverage, as every isolated one has.
+    chosen: BTreeSet<(MarketId, AccountId)>,
     /// Positions that have just ended, and the side that closed each. Empty between operations.
     pub(crate) ended: Vec<(StakeId, Side)>,
     pub(crate) dead_men: BTreeSet<(Millis, AccountId)>,
@@ -155,7 +155,7 @@ impl Exchange {
             bookmarks: BTreeMap::new(),
             waiting: BTreeMap::new(),
             reducing: BTreeMap::new(),
-            isolated: BTreeSet::new(),
+            chosen: BTreeSet::new(),
             ended: Vec::new(),
             dead_men: BTreeSet::new(),
             drift: headroom::Drift::default(),
@@ -206,7 +206,7 @@ impl Exchange {
             + self.stakes.len() * size_of::<(MarketId, StakeId)>()
             + size_of_val(&self.markets[..])
             + self.rankings.iter().map(ranking::Ranking::bytes).sum::<usize>()
-            + (self.reducing.len() + self.isolated.len()) * TREE_ENTRY
+            + (self.reducing.len() + self.chosen.len()) * TREE_ENTRY
             + (trees + self.dead_men.len() + self.bookmarks.len()) * TREE_ENTRY;
         bytes as u64
     }

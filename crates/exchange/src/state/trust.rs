@@ -69,6 +69,11 @@ impl TrustRule {
         }
     }
 
+    /// The rule that doubts a mark only in favour of prices that were really seen.
+    pub fn without_guesses(self) -> Self {
+        Self { doubt: Ppm(0), ..self }
+    }
+
     /// The lowest and the highest that the true price plausibly is.
     pub fn plausible(&self, market: &Market) -> [Ticks; 2] {
         let trust = self.trust(market);

@@ -206,6 +206,13 @@ fn the_share_of_a_stale_market_waits_for_its_price() {
     desk.script("mark 0 99\n close");
     assert_eq!((desk.account(1).positions.len(), desk.exchange.venue().insurance), (1, Atoms(0)));
     desk.script("mark 1 50");
-    let after = closed(desk);
-    assert!(after[0] == 0 && (100..=110).contains(&after[1]) && after[3] == 0, "{after:?}");
+    assert_eq!(closed(desk), [0, 102, 1_108, 0]);
+}
+
+#[test]
+fn what_a_stale_position_might_have_gained_does_not_become_debt() {
+    let mut desk = two_longs(Rules::NEWEST, [0, 1], 0);
+    desk.close(6_000);
+    desk.script("mark 1 50\n close\n mark 0 99");
+    assert_eq!(closed(desk), [0, 103, 1_107, 0]);
 }

@@ -21,6 +21,10 @@ fn a_settled_market_returns_isolated_collateral_even_if_it_settled_under_the_fir
     for rules in Rules::supported() {
         let mut desk = isolated_long(rules);
         desk.isolate(3, 0, 70);
+        desk.apply(
+            2,
+            Op::SetLeverage { market: MarketId(0), leverage: 3, mode: MarginMode::Cross },
+        );
         desk.admin(Admin::SettleMarket { market: MarketId(0), price: Ticks(110) });
         desk.close(100);
         if rules == Rules::FIRST {
@@ -29,6 +33,7 @@ fn a_settled_market_returns_isolated_collateral_even_if_it_settled_under_the_fir
             desk.close(100);
         }
         assert_eq!([1, 3].map(|id| cross_and_isolated(&desk, id)), [(1_100, None), (1_000, None)]);
+        assert_eq!(desk.account(2).positions, []);
     }
 }
 

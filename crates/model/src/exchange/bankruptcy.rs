@@ -24,10 +24,16 @@ impl Exchange {
         (-self.lenient_health(who, pool).equity).max(0)
     }
 
-    pub(super) fn loss(&self, who: AccountId, id: MarketId) -> i128 {
+    /// A position's best profit at any price that its market has really seen.
+    fn profit_seen(&self, who: AccountId, id: MarketId) -> i128 {
         let (stake, market) = (self.stake(who, id), self.market(id));
-        let doubt = self.doubt_in(&self.account(who).wallet, vec![id]);
-        (-stake.unrealised(market) - stake.funding(market) - doubt.gain).max(0)
+        let profit = |at| market.value(stake.lots, at) - stake.cost + stake.funding(market);
+        let [a, b] = self.plausible_within(id, Ppm(0)).map(profit);
+        if self.trust(id) == Trust::Halted { a.max(b).max(0) } else { a.max(b) }
+    }
+
+    pub(super) fn loss(&self, who: AccountId, id: MarketId) -> i128 {
+        (-self.profit_seen(who, id)).max(0)
     }
 
     pub(super) fn losses(&self, who: AccountId, pool: Pool) -> i128 {
@@ -92,10 +98,15 @@ impl Exchange {
     /// Trades at the mark, and has the fund pay for what that realises of a deficit.
     pub(super) fn close_out(&mut self, first: Party, second: Party, deal: Deal) {
         let market = deal.market;
-        let before = [first, second].map(|Party { who, side, .. }| {
+        let before = [first, second].map(|Party { who, side, kind, .. }| {
             let pool = self.account(who).wallet.pool_of(market);
             let losses = (self.loss(who, market), self.losses(who, pool));
-            (who, side, pool, self.health(who, pool).collateral, self.deficit(who, pool), losses)
+            let collateral = self.health(who, pool).collateral;
+            let held = self.account(who).wallet.positions(pool).into_iter();
+            let seen = collateral + held.map(|id| self.profit_seen(who, id)).sum::<i128>();
+            let deficit =
+                if kind == FillKind::Liquidated { (-seen).max(0) } else { self.deficit(who, pool) };
+            (who, side, pool, collateral, deficit, losses)
         });
         self.trade(first, second, deal);
         self.bankruptcies.ended.append(&mut self.ended);

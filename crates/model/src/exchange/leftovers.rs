@@ -46,9 +46,10 @@ impl Exchange {
                 stakes.extend(self.account_ids().into_iter().map(|who| (who, market)));
             }
         }
-        stakes.retain(|&(who, market)| self.stake(who, market).isolated.is_some());
+        stakes.retain(|&(who, market)| self.stake(who, market).leverage.is_some());
         for (who, market) in stakes.into_iter().take(items_left) {
-            self.insure(who, Pool::Isolated(market), self.deficit(who, Pool::Isolated(market)));
+            let collateral = self.stake(who, market).isolated.unwrap_or(0);
+            self.insure(who, Pool::Isolated(market), (-collateral).max(0));
             self.return_isolated(who, market);
             self.account_mut(who).wallet.stakes.remove(&market);
         }

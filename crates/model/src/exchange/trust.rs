@@ -166,6 +166,10 @@ impl Exchange {
     }
 
     fn plausible(&self, id: MarketId) -> [Ticks; 2] {
+        self.plausible_within(id, self.guards.doubt)
+    }
+
+    pub(super) fn plausible_within(&self, id: MarketId, doubt: Ppm) -> [Ticks; 2] {
         let market = self.market(id);
         let mut prices: Vec<Ticks> = market.oracle.jumps.iter().map(|jump| jump.price).collect();
         match self.trust(id) {
@@ -175,7 +179,7 @@ impl Exchange {
         }
         prices.push(market.mark);
         prices.sort();
-        let kept = MILLION - i128::from(self.guards.doubt.0);
+        let kept = MILLION - i128::from(doubt.0);
         let low = floor(i128::from(prices[0].0) * kept, MILLION);
         let high = ceil(i128::from(prices[prices.len() - 1].0) * MILLION, kept);
         [Ticks(low as u32), Ticks(high.min(price_max(&market.spec)) as u32)]

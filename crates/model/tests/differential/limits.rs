@@ -265,7 +265,7 @@ fn more_counterparties_than_one_close_deleverages_and_more_ties_than_share() {
 #[test]
 fn a_bankrupt_does_not_wait_for_a_wind_down_that_orders_hold_up() {
     let mut log = venue(1);
-    log.open_account(5_100);
+    log.open_account(6_000);
     log.offer(1, 5_100);
     log.ops(2, [Op::place(order(0, Side::Buy, 1_001, 1))]);
     log.admin(Admin::SettleMarket { market: MARKET, price: Ticks(800) });
