@@ -1,12 +1,22 @@
 //! A lending pool: suppliers earn the interest on loans that are paid into borrowers' margin.
 //!
 //! A loan is backed by vault shares that the borrower has pledged to the pool, which anyone can
-//! have seized, or by a credit line, which nobody can enforce.
+//! have seized, or by a credit line, which can only be written off. `docs/lender.md` says what a
+//! supplier may rely on.
 
 use alloc::vec::Vec;
 
+/// What selling collateral may cost suppliers, in parts per million of its value. The pool's books
+/// count collateral at that much less.
+pub const SALE_COST_PPM: u32 = 30_000;
+/// Credit must be repaid in full within this time of being drawn: 30 days.
+pub const CREDIT_TERM_MS: u64 = 30 * 24 * 3_600_000;
+/// The most credit lines of one pool.
+pub const CREDIT_LINES_MAX: usize = 64;
+
 messages! {
     /// The constructor's input. It never changes, so suppliers know whom they lend to.
+    #[cfg_attr(feature = "serde", serde(default))]
     pub struct Terms {
         /// The yearly interest rate of an idle pool, in parts per million.
         pub base_rate_ppm: u32,
@@ -24,10 +34,14 @@ messages! {
     pub struct Collateral {
         pub vault: u32,
         /// How much may be borrowed against them.
+        #[cfg_attr(feature = "serde", serde(default = "default_ppm::<BORROW_PPM>"))]
         pub borrow_ppm: u32,
-        /// Past this much debt, they can be seized.
+        /// Past this much debt, they can be seized. At most 100% less [`SALE_COST_PPM`].
+        #[cfg_attr(feature = "serde", serde(default = "default_ppm::<SEIZE_PPM>"))]
         pub seize_ppm: u32,
-        /// What the caller of `Enforce` earns, as a share of the debt recovered.
+        /// What the caller of `Enforce` earns, as a share of the debt recovered. It comes only
+        /// out of collateral that suppliers do not need.
+        #[cfg_attr(feature = "serde", serde(default = "default_ppm::<REWARD_PPM>"))]
         pub reward_ppm: u32,
     }
 
@@ -35,15 +49,16 @@ messages! {
     pub enum Credit {
         /// These accounts, at most 64. May be empty.
         Accounts(Vec<u32>),
-        /// Every account. For load tests only.
+        /// Every account. For load tests only, so such a pool has one supplier at a time.
         Everyone,
     }
 
     /// What a call asks for. Every command returns an [`Outcome`].
     pub enum Command {
-        /// Swaps the sender's margin for pool shares. Needs a grant to spend `amount`.
+        /// Swaps the sender's margin for pool shares. Needs a grant to spend `amount`. Refused
+        /// while loans that are short of collateral wait for `Enforce`.
         Supply { amount: i128 },
-        /// Swaps pool shares for margin, if that much is not lent out.
+        /// Swaps pool shares for margin, if that much is not lent out. It also does `Claim`.
         Withdraw { shares: i128 },
         /// Pays a loan into the sender's margin.
         Borrow { amount: i128 },
@@ -53,10 +68,16 @@ messages! {
         BorrowOrRepay { amount: i128 },
         /// Gives the sender, who must owe nothing, its pledged shares back.
         Release,
-        /// Seizes the collateral of a borrower who owes too much, and writes off any shortfall.
+        /// Sells as much as it can of the collateral of a borrower who owes too much, and writes
+        /// off what is left without any. Also closes a dead credit line, and counts a new pledge.
         Enforce { borrower: u32 },
-        /// Tells an account's pool shares, their value and its debt.
+        /// Tells an account's pool shares, what withdrawing them would pay, and its debt.
         Balance { account: u32 },
+        /// `Withdraw`, unless that would pay less than `min_amount`.
+        WithdrawAtLeast { shares: i128, min_amount: i128 },
+        /// Pays the sender its part of what has been repaid on credit lines that were written off
+        /// while it held shares.
+        Claim,
     }
 
     /// What a command did or found.
@@ -68,5 +89,35 @@ messages! {
         pub amount: i128,
         /// What the borrower owes afterwards.
         pub debt: i128,
+    }
+
+    /// The event of a debt leaving the pool's books unpaid.
+    pub struct WrittenOff {
+        pub borrower: u32,
+        pub amount: i128,
+    }
+}
+
+const BORROW_PPM: u32 = 500_000;
+const SEIZE_PPM: u32 = 800_000;
+const REWARD_PPM: u32 = 20_000;
+
+#[cfg(feature = "serde")]
+fn default_ppm<const PPM: u32>() -> u32 {
+    PPM
+}
+
+impl Default for Terms {
+    /// 2% to 20% a year, and nobody may borrow until collateral or credit is named.
+    fn default() -> Self {
+        let (collateral, credit) = (None, Credit::Accounts(Vec::new()));
+        Self { base_rate_ppm: 20_000, slope_ppm: 180_000, collateral, credit, credit_limit: 0 }
+    }
+}
+
+impl Collateral {
+    /// This vault's shares, lent against up to 50%, and seized past 80% for a reward of 2%.
+    pub fn of(vault: u32) -> Self {
+        Self { vault, borrow_ppm: BORROW_PPM, seize_ppm: SEIZE_PPM, reward_ppm: REWARD_PPM }
     }
 }

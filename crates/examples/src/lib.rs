@@ -143,10 +143,14 @@ pub mod lender {
     /// The program.
     pub const WASM: &[u8] = include_bytes!("../wasm/lender.wasm");
 
+    /// The most that lets one sender queue a full request of them. It falls short only if dozens of
+    /// credit lines have just died, and a `Balance` closes those.
+    const SUPPLY_GAS: u64 = 2_000_000;
+
     /// Terms at 2% to 20% a year, with credit for every account and no collateral. For load tests.
     pub fn open_terms(credit_limit: Atoms) -> Terms {
         let (credit, credit_limit) = (Credit::Everyone, credit_limit.0);
-        Terms { base_rate_ppm: 20_000, slope_ppm: 180_000, collateral: None, credit, credit_limit }
+        Terms { credit, credit_limit, ..Terms::default() }
     }
 
     /// Deploys a pool. Fund it with a `Supply` command.
@@ -157,12 +161,18 @@ pub mod lender {
     /// Runs a command. A repayment is granted all that it needs. The output is an [`Outcome`].
     pub fn call(pool: AccountId, what: Command, load: Load) -> Call {
         let (gas, spend) = match what {
-            Command::Supply { amount } => (PLAIN_GAS, amount),
-            // An earlier loan may have been larger, and has grown by its interest.
+            // Pricing shares values every loan.
+            Command::Supply { amount } => (SUPPLY_GAS, amount),
+            Command::Withdraw { .. }
+            | Command::WithdrawAtLeast { .. }
+            | Command::Balance { .. } => (gas::LATE_MAX.0, 0),
+            // For load tests, so with gas for a loan on credit only. An earlier loan may have been
+            // larger, and has grown by its interest.
             Command::BorrowOrRepay { amount } => (PLAIN_GAS, amount.saturating_mul(10)),
-            Command::Repay => (PLAIN_GAS, kestrel_vm::limits::AMOUNT_MAX),
-            Command::Borrow { .. } | Command::Release | Command::Enforce { .. } => (TRADING_GAS, 0),
-            Command::Withdraw { .. } | Command::Balance { .. } => (PLAIN_GAS, 0),
+            Command::Repay => (TRADING_GAS, kestrel_vm::limits::AMOUNT_MAX),
+            Command::Borrow { .. } | Command::Release | Command::Claim => (TRADING_GAS, 0),
+            // The vault closes the seized shares' part of its positions.
+            Command::Enforce { .. } => (gas::LATE_MAX.0, 0),
         };
         command(pool, what, load, gas, spend)
     }

@@ -77,7 +77,8 @@ pub fn current_account(account: AccountId) -> Account {
 
 /// The same, with its positions in market order.
 pub fn current_positions(account: AccountId) -> (Account, Vec<Position>) {
-    read::with_positions(Op::CurrentAccount, account).unwrap_or_else(|| abort("unknown account"))
+    read::with_positions(Op::CurrentAccount as u32, account)
+        .unwrap_or_else(|| abort("unknown account"))
 }
 
 /// Any account, if it exists, with the least and the most that it may be worth. No mark can get
@@ -88,7 +89,7 @@ pub fn appraise(account: AccountId) -> Option<Appraisal> {
 
 /// The same, with its positions in market order.
 pub fn appraise_with_positions(account: AccountId) -> Option<(Appraisal, Vec<Position>)> {
-    read::with_positions(Op::Appraise, account)
+    read::with_positions(Op::Appraise as u32, account)
 }
 
 /// Closes a position that is below maintenance margin into the book. The fee goes to this

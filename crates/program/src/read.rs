@@ -4,7 +4,7 @@
 
 use crate::{AccountId, Atoms, Level, Market, MarketId, Position, abort, host};
 use alloc::vec::Vec;
-use kestrel_abi::{Account, AccountQuery, MarketQuery, Op};
+use kestrel_abi::{Account, AccountQuery, HANDLE_REFUSAL, MarketQuery, Op};
 use zerocopy::{FromBytes, IntoBytes};
 
 /// A market and its best levels.
@@ -50,7 +50,16 @@ pub fn book(market: MarketId, depth: u16) -> Book {
 
 /// Any account, if it exists. Reverts as [`crate::act::current_account`] does.
 pub fn account(account: AccountId) -> Option<StaleAccount> {
-    with_positions(Op::Account, account).map(|(then, positions)| StaleAccount { then, positions })
+    read_account(Op::Account as u32, account)
+}
+
+/// [`account`], but none as well where that would revert.
+pub fn account_if_priced(account: AccountId) -> Option<StaleAccount> {
+    read_account(Op::Account as u32 | HANDLE_REFUSAL, account)
+}
+
+fn read_account(op: u32, account: AccountId) -> Option<StaleAccount> {
+    with_positions(op, account).map(|(then, positions)| StaleAccount { then, positions })
 }
 
 /// This program's cash, after all earlier calls. Unlike the other reads, it is never stale.
@@ -59,11 +68,10 @@ pub fn cash() -> Atoms {
 }
 
 pub(crate) fn with_positions<T: FromBytes>(
-    op: Op,
+    op: u32,
     account: AccountId,
 ) -> Option<(T, Vec<Position>)> {
-    let reply =
-        host::ask(op as u32, AccountQuery { account, positions: 1 }.as_bytes(), &[]).ok()?;
+    let reply = host::ask(op, AccountQuery { account, positions: 1 }.as_bytes(), &[]).ok()?;
     let mut reply = &reply[..];
     Some((host::next(&mut reply), host::rest(reply)))
 }

@@ -1,19 +1,20 @@
-//! The pool's books: its totals, suppliers' shares, debts and interest.
+//! The pool's books: its totals, debts and interest.
 //!
 //! A debt is stored in *units*, each worth `index / INDEX_ONE` atoms, so interest accrues to every
 //! loan by changing one number. Rounding favours the pool.
 
-use kestrel_example_messages::lender::{Outcome, Terms};
+use crate::ladder::{self, Secured};
+use borsh::{BorshDeserialize, BorshSerialize};
+use kestrel_example_messages::lender::Terms;
 use kestrel_program::math::{MILLION, Round, mul_div};
 use kestrel_program::storage::{Cell, Counters, Map};
-use kestrel_program::{AccountId, Atoms, Context, act, require, shares::SharePrice};
+use kestrel_program::{AccountId, Atoms, Context, require};
 
 /// The cash that is not lent out, the units of all debts, and the shares.
 const TOTALS: Counters<3> = Counters::new(b'p');
 /// The index, and when it was that.
 const INDEX: Cell<(i128, u64)> = Cell::new(b'i');
-const SHARES: Map<AccountId, i128> = Map::new(b's');
-const DEBT_UNITS: Map<AccountId, i128> = Map::new(b'd');
+const LOANS: Map<AccountId, Loan> = Map::new(b'd');
 
 /// Fine enough that a second at 0.01% a year still counts.
 const INDEX_ONE: i128 = 1 << 60;
@@ -26,11 +27,30 @@ pub struct Pool {
     time: u64,
 }
 
-/// One account's debt.
+pub struct Totals {
+    pub idle: Atoms,
+    pub debt_units: i128,
+    pub shares: i128,
+}
+
+/// What the books hold on one borrower.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct Loan {
+    pub units: i128,
+    /// The vault shares that it stands on in the ladder. 0 while it has a credit line, since those
+    /// few are valued one by one.
+    pub pledged: i128,
+    /// When its credit must be repaid.
+    pub due: u64,
+    /// Whether its credit line was found dead. That is for good.
+    pub defaulted: bool,
+}
+
+/// One account's loan, and what that comes to now.
 #[derive(Clone, Copy)]
 pub struct Debt {
-    account: AccountId,
-    units: i128,
+    pub account: AccountId,
+    pub loan: Loan,
     pub owed: Atoms,
 }
 
@@ -57,82 +77,58 @@ impl Pool {
         self.index
     }
 
+    pub fn totals(self) -> Totals {
+        let [idle, debt_units, shares] = TOTALS.get();
+        Totals { idle, debt_units, shares }
+    }
+
     pub fn debt(self, account: AccountId) -> Debt {
-        let units = DEBT_UNITS.get(&account).unwrap_or(0);
-        Debt { account, units, owed: self.atoms(units, Round::Up) }
+        let loan = LOANS.get(&account).unwrap_or_default();
+        Debt { account, loan, owed: self.atoms(loan.units, Round::Up) }
     }
 
-    pub fn balance(self, account: AccountId) -> Outcome {
-        let shares = SHARES.get(&account).unwrap_or(0);
-        let amount = self.price().value(shares);
-        Outcome { shares, amount, debt: self.debt(account).owed }
+    /// The units of a debt that are left once this much of it is paid.
+    pub fn units_after(self, debt: &Debt, paid: Atoms) -> i128 {
+        self.units(debt.owed - paid, Round::Up).min(debt.loan.units)
     }
 
-    pub fn supply(self, supplier: AccountId, amount: Atoms) -> Outcome {
-        let shares = self.price().issue(amount);
-        self.add([amount, 0, shares]);
-        SHARES.update(&supplier, |held| *held += shares);
-        act::take(supplier, amount);
-        Outcome { shares, amount, debt: 0 }
-    }
-
-    pub fn withdraw(self, supplier: AccountId, shares: i128) -> Outcome {
-        SHARES.update(&supplier, |held| {
-            require((1..=*held).contains(&shares), "not enough shares");
-            *held -= shares;
-        });
-        let amount = self.price().value(shares);
-        self.add([-amount, 0, -shares]);
-        act::pay(supplier, amount);
-        Outcome { shares, amount, debt: 0 }
-    }
-
-    /// Books a loan, which `pay` checks and pays out.
-    pub fn lend(self, debt: Debt, amount: Atoms, pay: impl FnOnce()) -> Outcome {
-        let units = debt.units + self.units(amount, Round::Up);
-        Outcome { shares: 0, amount, debt: self.book(debt, units, -amount, pay) }
-    }
-
-    /// Books a loss, and an amount that `collect` brings into the pool's cash, against a debt.
-    pub fn recover(
-        self,
-        debt: Debt,
-        amount: Atoms,
-        loss: Atoms,
-        collect: impl FnOnce(),
-    ) -> Outcome {
-        let units = self.units(debt.owed - amount - loss, Round::Up).min(debt.units);
-        Outcome { shares: 0, amount, debt: self.book(debt, units, amount, collect) }
-    }
-
-    /// Changes a debt, and gives what is then owed. A call is atomic, so the order of its steps is
-    /// free: the actions come last, as they make gas late.
-    fn book(self, debt: Debt, units: i128, cash_in: Atoms, actions: impl FnOnce()) -> Atoms {
-        let owed = self.atoms(units, Round::Up);
-        match units {
-            0 => DEBT_UNITS.remove(&debt.account),
-            _ => DEBT_UNITS.set(&debt.account, &units),
+    /// Replaces a debt's loan, while `actions` bring `cash_in` into the pool. A call is atomic, so
+    /// the order of its steps is free: the actions come last, as they make gas late.
+    pub fn book(self, debt: &Debt, loan: Loan, cash_in: Atoms, actions: impl FnOnce()) -> Debt {
+        let (account, old) = (debt.account, debt.loan);
+        let loan = if loan.units == 0 { Loan { pledged: 0, ..loan } } else { loan };
+        if old.pledged > 0 {
+            ladder::remove(Secured { units: old.units, shares: old.pledged });
         }
-        actions();
-        self.add([cash_in, units - debt.units, 0]);
-        owed
+        if loan.pledged > 0 {
+            ladder::insert(Secured { units: loan.units, shares: loan.pledged });
+        }
+        if loan.units == 0 && !loan.defaulted {
+            LOANS.remove(&account);
+        } else {
+            LOANS.set(&account, &loan);
+        }
+        let owed = self.atoms(loan.units, Round::Up);
+        self.add([cash_in, loan.units - old.units, 0], actions);
+        Debt { account, loan, owed }
     }
 
-    fn add(self, amounts: [i128; 3]) {
+    /// Books cash that came in for new shares, or left for old ones if both are negative.
+    pub fn swap(self, cash_in: Atoms, shares: i128) {
+        self.add([cash_in, 0, shares], || ());
+    }
+
+    fn add(self, amounts: [i128; 3], actions: impl FnOnce()) {
         INDEX.set(&(self.index, self.time));
+        actions();
         require(TOTALS.add(amounts), "too much of the pool is lent out");
     }
 
-    fn price(self) -> SharePrice {
-        let [idle, debt_units, shares] = TOTALS.get();
-        SharePrice::of_ledger(idle + self.atoms(debt_units, Round::Down), shares)
-    }
-
-    fn atoms(self, units: i128, round: Round) -> Atoms {
+    pub fn atoms(self, units: i128, round: Round) -> Atoms {
         if units == 0 { 0 } else { mul_div(units, self.index, INDEX_ONE, round) }
     }
 
-    fn units(self, atoms: Atoms, round: Round) -> i128 {
+    pub fn units(self, atoms: Atoms, round: Round) -> i128 {
         if atoms == 0 { 0 } else { mul_div(atoms, INDEX_ONE, self.index, round) }
     }
 }

@@ -1,0 +1,133 @@
+//! Credit lines that die, and what is repaid on them afterwards.
+
+use crate::world::*;
+use kestrel_examples::Load;
+use kestrel_examples::lender::{self, CREDIT_LINES_MAX, Command};
+use kestrel_program_test::*;
+
+/// Two suppliers of 1,000,000 each, and a loan of 500,000 to Alice.
+fn lent() -> (World, AccountId) {
+    let mut world = World::new();
+    world.open_pool(None, &[world.alice]);
+    let second = world.new_supplier(1_000_000);
+    world.run(world.alice, Command::Borrow { amount: 500_000 });
+    (world, second)
+}
+
+#[test]
+fn a_new_supplier_does_not_pay_out_an_old_one_for_a_dead_line() {
+    let (mut world, second) = lent();
+    world.drain(world.alice, 0);
+    let newcomer = world.new_supplier(1_000_000);
+    assert_about(world.withdraw_all(second), 750_000);
+    assert_about(world.withdraw_all(world.supplier), 750_000);
+    assert_about(world.withdraw_all(newcomer), 1_000_000);
+}
+
+#[test]
+fn playing_dead_to_buy_shares_cheaply_earns_nothing() {
+    let (mut world, leaver) = lent();
+    world.drain(world.alice, 0);
+    let friend = world.new_supplier(10_000_000);
+    let left_with = world.withdraw_all(leaver);
+    assert_about(left_with, 750_000);
+    world.venue.admin(Admin::Deposit { account: world.alice, amount: RICH });
+
+    let mut part = lender::call(world.pool, Command::Repay, Load::default());
+    part.grant.spend = Atoms(100_000);
+    assert_about(output::<lender::Outcome>(&world.venue.run(world.alice, part)).debt, 400_000);
+    assert_about(world.run(leaver, Command::Claim).amount, 50_000);
+    assert_eq!(world.abort_message(leaver, Command::Claim), "there is nothing to claim");
+    assert_eq!(world.run(world.alice, Command::Repay).debt, 0);
+
+    assert_about(world.withdraw_all(friend), 10_000_000);
+    assert_about(world.run(leaver, Command::Claim).amount, 200_000);
+    assert_about(world.withdraw_all(world.supplier), 1_000_000);
+    let again = world.abort_message(world.alice, Command::Borrow { amount: 1 });
+    assert_eq!(again, "this borrower has defaulted");
+}
+
+#[test]
+fn a_line_that_is_never_repaid_is_written_off_when_it_falls_due() {
+    let (mut world, second) = lent();
+    let enforce = Command::Enforce { borrower: world.alice.0 };
+    world.venue.skip_time(Millis(29 * DAY.0));
+    // Borrowing more does not put the day off.
+    world.run(world.alice, Command::Borrow { amount: 1 });
+    assert_eq!(world.abort_message(second, enforce.clone()), "the loan is covered");
+    assert!(world.value(second) > 1_000_000);
+
+    world.venue.skip_time(DAY);
+    assert_eq!(
+        world.abort_message(world.alice, Command::Borrow { amount: 1 }),
+        "the credit is overdue"
+    );
+    assert!(world.run(second, enforce).debt > 500_000);
+    assert_about(world.value(second), 750_000);
+}
+
+#[test]
+fn a_line_is_judged_by_its_equity_and_not_on_a_halted_mark() {
+    let (mut world, second) = lent();
+    let (alice, market) = (world.alice, world.market);
+    world.drain(alice, 600_000);
+    world.venue.place(world.maker, market, Side::Sell, 3_000, 1_000);
+    world.venue.place(alice, market, Side::Buy, 3_000, 1_000);
+    assert_about(world.value(second), 1_000_000);
+
+    world.move_mark(900);
+    world.venue.admin(Admin::SetStatus { market, status: MarketStatus::Halted });
+    let refusal = world.abort_message(second, Command::Enforce { borrower: alice.0 });
+    assert_eq!(refusal, "a borrower's margin has no trusted price");
+    world.venue.admin(Admin::SetStatus { market, status: MarketStatus::Open });
+    assert_about(world.value(second), 750_000);
+}
+
+#[test]
+fn dust_in_a_halted_market_neither_saves_a_dead_line_nor_locks_the_pool() {
+    let (mut world, second) = lent();
+    let (alice, market) = (world.alice, world.market);
+    world.venue.place(world.maker, market, Side::Sell, 1, 1_000);
+    world.venue.place(alice, market, Side::Buy, 1, 1_000);
+    world.drain(alice, 0);
+    world.venue.admin(Admin::SetStatus { market, status: MarketStatus::Halted });
+    assert_about(world.withdraw_all(second), 750_000);
+}
+
+#[test]
+fn a_dead_line_with_collateral_stands_on_that_and_owes_the_rest() {
+    let mut world = World::new();
+    world.open_secured_pool(&[world.alice]);
+    world.pledge(world.alice, 100_000);
+    world.run(world.alice, Command::Borrow { amount: 300_000 });
+    world.drain(world.alice, 0);
+    assert_about(world.value(world.supplier), 797_000);
+    let (outcome, reward) = world.enforce(world.maker, world.alice);
+    assert_about(outcome.debt, 200_000);
+    assert_eq!(reward, 0);
+    assert_about(world.value(world.supplier), 800_000);
+
+    world.venue.admin(Admin::Deposit { account: world.alice, amount: RICH });
+    world.run(world.alice, Command::Repay);
+    assert_about(world.withdraw_all(world.supplier), 1_000_000);
+}
+
+#[test]
+fn a_supplier_can_leave_though_every_line_dies_at_once() {
+    for pledge in [0, 1_000] {
+        let mut world = World::new();
+        let lines = Vec::from_iter((0..CREDIT_LINES_MAX).map(|_| world.venue.open_account(RICH)));
+        world.open_secured_pool(&lines);
+        let shares = world.balance(world.supplier).shares / 2;
+        for &line in &lines {
+            if pledge > 0 {
+                world.pledge(line, pledge);
+            }
+            world.run(line, Command::Borrow { amount: 10_000 });
+        }
+        lines.iter().for_each(|&line| world.drain(line, 0));
+        let receipt = world.try_run(world.supplier, Command::Withdraw { shares });
+        let paid = output::<lender::Outcome>(&receipt).amount;
+        assert_about(paid, (360_000 + 64 * pledge * 97 / 100) / 2);
+    }
+}

@@ -1,0 +1,8 @@
+//! The example lender, and the liquidation bot that borrows from it, on the real engine.
+
+mod credit;
+mod enforcing;
+mod fairness;
+mod liquidator;
+mod loans;
+mod world;

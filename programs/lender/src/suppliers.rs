@@ -1,0 +1,115 @@
+//! Suppliers' shares, and their price. Each loan counts for what stands behind it now.
+
+use crate::collateral::after_sale;
+use crate::defaults::{self, Claims};
+use crate::ladder::{self, Secured};
+use crate::Lender;
+use borsh::{BorshDeserialize, BorshSerialize};
+use kestrel_example_messages::lender::{Credit, Outcome};
+use kestrel_example_messages::vault;
+use kestrel_program::math::{Round, mul_div, ppm};
+use kestrel_program::shares::SharePrice;
+use kestrel_program::storage::Map;
+use kestrel_program::{AccountId, Atoms, act, require};
+
+const HOLDINGS: Map<AccountId, Holding> = Map::new(b's');
+
+/// A shortfall of up to this share of the pool does not stop supplies, so that dust loans cannot.
+const SHORTFALL_IGNORED_PPM: u32 = 100;
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Holding {
+    shares: i128,
+    claims: Claims,
+}
+
+struct Valuation {
+    price: SharePrice,
+    shares: i128,
+    /// What secured loans owe beyond their collateral. The price has it taken off.
+    shortfall: Atoms,
+}
+
+impl Lender<'_> {
+    pub fn supply(&self, amount: Atoms) -> Outcome {
+        let supplier = self.context.sender;
+        let pool = self.value();
+        // Enforcing may bring in more than the books count, and that belongs to those who are in.
+        let ignored = ppm(pool.price.assets(), SHORTFALL_IGNORED_PPM, Round::Down);
+        require(pool.shortfall <= ignored, "a loan is short of collateral: enforce it first");
+        let shares = pool.price.issue(amount);
+        let (held, claimed) = change_holding(supplier, shares);
+        // Nobody can list the borrowers of such a pool, so its price may hide a loss.
+        let unlisted = self.terms.credit == Credit::Everyone && self.terms.credit_limit > 0;
+        let alone = held == pool.shares + shares;
+        require(alone || !unlisted, "a pool that lends to everyone takes only one supplier");
+        self.pool.swap(amount, shares);
+        act::take(supplier, amount);
+        act::pay(supplier, claimed);
+        Outcome { shares, amount, debt: 0 }
+    }
+
+    pub fn withdraw(&self, shares: i128, min_amount: Atoms) -> Outcome {
+        let supplier = self.context.sender;
+        require(shares > 0, "the number of shares must be positive");
+        let price = self.value().price;
+        let (_, claimed) = change_holding(supplier, -shares);
+        let value = price.value(shares);
+        let amount = value + claimed;
+        require(amount >= min_amount, "the shares are worth too little");
+        self.pool.swap(-value, -shares);
+        act::pay(supplier, amount);
+        Outcome { shares, amount, debt: 0 }
+    }
+
+    pub fn claim(&self) -> Outcome {
+        let (_, amount) = change_holding(self.context.sender, 0);
+        require(amount > 0, "there is nothing to claim");
+        act::pay(self.context.sender, amount);
+        Outcome { shares: 0, amount, debt: 0 }
+    }
+
+    pub fn balance(&self, account: AccountId) -> Outcome {
+        let price = self.value().price;
+        let Holding { shares, mut claims } = HOLDINGS.get(&account).unwrap_or_default();
+        let amount = price.value(shares) + claims.settle(shares);
+        Outcome { shares, amount, debt: defaults::all_owed(&self.pool.debt(account)) }
+    }
+
+    /// Closes the credit lines that are dead, and values the pool.
+    fn value(&self) -> Valuation {
+        if let Credit::Accounts(accounts) = &self.terms.credit {
+            for &account in accounts {
+                self.review_credit(&self.pool.debt(account));
+            }
+        }
+        let (totals, shortfall) = (self.pool.totals(), self.shortfall());
+        let assets = totals.idle + self.pool.atoms(totals.debt_units, Round::Down) - shortfall;
+        let price = SharePrice::of_ledger(assets, totals.shares);
+        Valuation { price, shares: totals.shares, shortfall }
+    }
+
+    /// One borrower's spare collateral does not cover another's loan, so only short ones count.
+    fn shortfall(&self) -> Atoms {
+        let Secured { shares, .. } = ladder::all();
+        if shares == 0 {
+            return 0;
+        }
+        let worth = after_sale(self.ask_vault(vault::Command::Appraise { shares }).amount);
+        let just_covered = Secured { units: self.pool.units(worth, Round::Down), shares };
+        let short = ladder::no_better_than(just_covered);
+        let backing = mul_div(worth, short.shares, shares, Round::Down);
+        (self.pool.atoms(short.units, Round::Down) - backing).max(0)
+    }
+}
+
+/// Gives the shares then held, and the claims that the caller must now pay.
+fn change_holding(supplier: AccountId, change: i128) -> (i128, Atoms) {
+    let mut claimed = 0;
+    let holding = HOLDINGS.update(&supplier, |holding| {
+        claimed = holding.claims.settle(holding.shares);
+        holding.shares += change;
+        require(holding.shares >= 0, "not enough shares");
+    });
+    (holding.shares, claimed)
+}
