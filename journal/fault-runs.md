@@ -179,3 +179,47 @@ That is the documented case of a nonce that is too low: their connections had fa
 higher one, and the account's first update had left the archive. Neither is in the account's history.
 
 One gateway on separate machines, and all four on one machine, reached the limit of open files at times. No stream went quiet.
+
+## Upgrades and a new voter
+
+Earlier runs drew one fault at a time, and never changed members or builds. [These](../docs/checking.md#upgrading-and-replacing-a-voter-on-separate-machines)
+follow the runbook step by step, and aim the faults at the steps. To cut the power at an exact moment, each replica was frozen as it logged the
+event, and lost power a second or two later. That hit the activation, and a further removal at the end. The power losses meant for `add-observer`
+and the first `remove` came just before the leader had the command. Those after `promote` came within a second and five seconds.
+
+Two steps leave a majority only if a replica votes when it must not. Both were declared outages, and nothing was acknowledged in them:
+
+| Running | What the status said that they waited for |
+|---|---|
+| Replica 1 on the folder that it had left, and two that had missed 4 s | An answer from replicas 2 and 3 |
+| Two wiped replicas, and two that had lost power before and just after the promotion of 6 | An answer from replica 6 |
+
+The machines were slow: a slow block cost 1.3 to 1.4 s of a replica's core, where the scenario means 0.9. Each figure is from one run.
+
+**Clients pile up when gateways restart in turn.** A stopping gateway deals its clients evenly to the others, and nobody moves back. So
+of eight, the last holds (8/7)⁷ times its share. In the clean upgrade each second's order p99 had a median of 134 ms while replicas restarted, and
+reached 2.0 s while gateways did. The report's gap stayed at 124 ms, because other gateways answered. A second round, with counters, showed the cause:
+
+| | Before | At its worst | Afterwards |
+|---|---|---|---|
+| Connections of the last gateway | 5,024 | 12,176 | 131, and 9,146 on the first |
+| Its retransmissions a second | 5 | 6,161 | 0 |
+
+These machines drop packets from about 90,000 a second, so another network may bear more. But with four gateways the last would get
+23,700 of 40,000 clients. One more rise, to 1.1 s, came 40 s after the last step and was not traced.
+
+**Trying a new build is slower than live.** Before it listens, a replica replays its log's tail, which took 3 to 16 s, and it then
+replays it again. Meanwhile the status shows only `unreachable`. After the power loss on the first release, the roll call waited for the slowest:
+15 of the 19 s without service. With no change of build, a power loss on all five cost 6 to 10 s, 4 of them with nothing running.
+
+**An activation named the wrong boundary.** `kestrel cluster activate` was waiting when all five lost power. It then reported
+`rules 3 since boundary 0`, and 3 s later, rightly, 157. It takes the rules from the log and the boundary from a state that was still loading.
+
+**Refusals during a rebuild.** Seven seconds after a wiped replica started, and while the leader sent it the log, the order p99 was 1.0 s for two
+seconds and 15,712 operations were refused. The leader did not change. The cause was not found. That rebuild took 52 s, with a power loss on all five in it.
+
+**Calls recover slowly.** In the replacement, their p99 was still 4 to 5 s half a minute after an outage, against a goal of 2.5 s within 10 s.
+
+Two attempts were our own mistakes. The first clean upgrade allowed each replica 18 s, too little for the replays, and was abandoned with
+nothing refused in its first 52 s, the part that was read. A trial of the deposits used the load's own operator key. Its commands pushed the load's idle session out of the
+128 that a key remembers, and `kestrel bench` does not open another.
