@@ -9,6 +9,7 @@
 //! 3. The archive's oldest blocks within it, with an alarm, since the replica would stop otherwise.
 
 use crate::{Config, Result, board::Board};
+use crate::monitor::DIVERGED_FILE;
 use kestrel_archive::{self as archive, Archive};
 use kestrel_checkpoint::{self as checkpoint, Store};
 use kestrel_disk::Disk;
@@ -147,13 +148,18 @@ fn retention(told_bytes: Option<u64>, room_bytes: u64) -> u64 {
 /// Frees enough of a full disk for a replica to start. Call it before anything else writes.
 pub fn make_room(disk: &Arc<dyn Disk>, config: &Config) -> Result<()> {
     let is_full = || disk.free_bytes().map(|free| free < START_BYTES);
-    if is_full()? {
-        tracing::warn!("making room on a full disk");
-        disk.remove(BALLAST)?;
-        kestrel_log::remove_spares(&**disk)?;
-        // Opening removes what no checkpoint names. Any error will come up again, to be handled.
-        _ = Store::open(disk.clone(), config.checkpoint_tuning);
+    if !is_full()? {
+        return Ok(());
     }
+    tracing::warn!("making room on a full disk");
+    disk.remove(BALLAST)?;
+    kestrel_log::remove_spares(&**disk)?;
+    // The rest is about to be set aside, and may be the only true history.
+    if disk.read(DIVERGED_FILE)?.is_some() {
+        return Ok(());
+    }
+    // Opening removes what no checkpoint names. Any error will come up again, to be handled.
+    _ = Store::open(disk.clone(), config.checkpoint_tuning);
     while is_full()? && cut_archive(&**disk, config)? {}
     Ok(())
 }

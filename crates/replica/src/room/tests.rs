@@ -6,6 +6,13 @@ use rand_chacha::ChaCha8Rng;
 
 const MIB: u64 = 1 << 20;
 
+fn config(archive_mib: Option<u64>) -> Config {
+        let genesis = Genesis { keys: Vec::new(), time: Millis(0) };
+        let consensus = kestrel_consensus::Config::new(NodeId(1), 0, [NodeId(1)].into(), genesis);
+        let archive_bytes = archive_mib.map(|mib| mib * MIB);
+        Config { archive_bytes, ballast_bytes: MIB, ..Config::new(consensus) }
+}
+
 /// A replica's archive and its share of a volume.
 struct Tenant {
     disk: Arc<SimDisk>,
@@ -17,10 +24,7 @@ struct Tenant {
 
 impl Tenant {
     fn start(disk: &SimDisk, archive_mib: Option<u64>) -> Self {
-        let genesis = Genesis { keys: Vec::new(), time: Millis(0) };
-        let consensus = kestrel_consensus::Config::new(NodeId(1), 0, [NodeId(1)].into(), genesis);
-        let archive_bytes = archive_mib.map(|mib| mib * MIB);
-        let config = Config { archive_bytes, ballast_bytes: MIB, ..Config::new(consensus) };
+        let config = config(archive_mib);
         let (disk, board) = (Arc::new(disk.clone()), Board::default());
         let shared: Arc<dyn Disk> = disk.clone();
         make_room(&shared, &config).unwrap();
@@ -116,6 +120,20 @@ fn a_start_on_a_full_disk_without_ballast_clears_down_to_a_smaller_retention() {
     assert_eq!(after.archive.reader().next(), before.archive.reader().next());
     assert_eq!(after.alarms(), ["disk_low"]);
     assert!(after.disk.open(BALLAST).is_ok(), "the ballast is back for next time");
+}
+
+#[test]
+fn a_start_on_a_full_disk_deletes_nothing_that_diverged() {
+    let before = Tenant::with_blocks(160);
+    before.disk.remove(BALLAST).unwrap();
+    for name in [DIVERGED_FILE, "checkpoint/000000000001.run"] {
+        before.disk.replace(name, b"evidence").unwrap();
+    }
+    before.leave_free(0);
+    let files = || ["archive", "checkpoint"].map(|folder| before.disk.list(folder).unwrap());
+    let (found, disk) = (files(), before.disk.clone() as Arc<dyn Disk>);
+    make_room(&disk, &config(None)).unwrap();
+    assert_eq!(files(), found);
 }
 
 #[test]
