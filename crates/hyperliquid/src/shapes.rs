@@ -81,9 +81,10 @@ pub fn trade(spec: &MarketSpec, time: Millis, trade: &Trade) -> Value {
     })
 }
 
-/// Clients drop fills whose id they have seen, so it must differ between markets.
+/// Clients drop fills whose id they have seen, so it must differ between markets. Those in
+/// JavaScript keep only 53 bits, and the high numbers after a restore would round the market away.
 fn trade_id(market: MarketId, seq: TradeSeq) -> u64 {
-    seq.0 << 12 | u64::from(market.0)
+    (seq.0 << 12 | u64::from(market.0)) % (1 << 53)
 }
 
 fn order(spec: &MarketSpec, it: &Tracked) -> Value {
@@ -192,4 +193,18 @@ pub fn receipt(receipt: &Receipt) -> Value {
 pub fn stream_item(head: BlockHead, item: &StreamItem) -> Value {
     let (stream, number) = item.place();
     json!({"stream": stream, "number": number, "block": head, "item": item})
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn trade_ids_stay_apart_as_floats_after_a_restore() {
+        let floor = kestrel_types::HistoryId::at(Millis(1_800_000_000_000)).floor();
+        let trades = [(0, 1), (1, 1), (0, floor + 1), (1, floor + 1), (0, floor + 2)];
+        let ids = trades.map(|(market, seq)| trade_id(MarketId(market), TradeSeq(seq)));
+        let rounded = std::collections::BTreeSet::from(ids.map(|id| id as f64 as u64));
+        assert_eq!((rounded.len(), ids[1]), (trades.len(), 4_097));
+    }
 }
