@@ -136,6 +136,8 @@ fn the_archive_is_asked_only_for_what_the_gateway_no_longer_has() {
     assert_eq!(rig.users[user].updates(), history);
     let most_read = rig.replicas.values().map(|replica| replica.items_read).max().unwrap();
     assert!((1..history.len() / 8).contains(&most_read));
+    let all_read: usize = rig.replicas.values().map(|replica| replica.items_read).sum();
+    assert!(all_read < 2 * (history.len() / 8), "more than two archives were read");
 }
 
 #[test]
