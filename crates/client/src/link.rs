@@ -100,10 +100,14 @@ impl<T> Link<T> {
             (self.failures, self.leaderless) = (0, false);
         }
         let Err(failure) = result else { return Ok(()) };
-        self.last_failure = match &self.state {
-            State::Connected(it) => format!("{}: {failure}", it.reached.gateway.address),
-            State::Dialling(_) => failure.to_string(),
-        };
+        match &self.state {
+            State::Connected(it) => {
+                self.last_failure = format!("{}: {failure}", it.reached.gateway.address)
+            }
+            // That another gateway is down would hide the real cause.
+            State::Dialling(_) if self.leaderless => {}
+            State::Dialling(_) => self.last_failure = failure.to_string(),
+        }
         if matches!(failure, Failure::Session(SessionError::Bye(Goodbye::Stopping))) {
             // Gateways restart in order, so each passing its clients to the next would gather all.
             let others = self.gateways.count().saturating_sub(1).max(1);

@@ -142,7 +142,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     runtime.on_thread_start(|| Priority::Relay.take());
     let runtime =
         runtime.worker_threads(cores().min(3)).thread_name("sockets").enable_all().build()?;
-    let start = args.start();
+    let start = (args.start(), Rules(args.rules));
     let settle = history::settle((&args.data, &owner, standing), (&cluster, &linker), start);
     let begun = runtime.block_on(settle).with_context(in_folder)?;
     let stages = args.open(&cluster).with_context(in_folder)?;

@@ -8,8 +8,8 @@
 //! 2. The archive beyond its retention.
 //! 3. The archive's oldest blocks within it, with an alarm, since the replica would stop otherwise.
 
-use crate::{Config, Result, board::Board};
 use crate::monitor::DIVERGED_FILE;
+use crate::{Config, Result, board::Board};
 use kestrel_archive::{self as archive, Archive};
 use kestrel_checkpoint::{self as checkpoint, Store};
 use kestrel_disk::Disk;

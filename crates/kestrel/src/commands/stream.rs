@@ -85,7 +85,13 @@ async fn print(
     let end = ask!(client, Query::StreamEnd(stream), Reply::StreamEnd(end) => end);
     let after = match range.after {
         Some(after) => after,
-        None => oldest_recent(client, stream, end).await?,
+        None => {
+            let (after, count) = oldest_recent(client, stream, end).await?;
+            if count < RECENT_ITEMS.min(end) {
+                eprintln!("Items up to {after} are left out, as the archive lacks some of them.");
+            }
+            after
+        }
     };
     // A cursor that is refused must be so even if there is nothing to wait for.
     if after > end {
@@ -109,8 +115,8 @@ async fn print(
     Ok(())
 }
 
-/// A cursor up to [`RECENT_ITEMS`] back that the archive can still serve.
-async fn oldest_recent(client: &Client, stream: Stream, end: u64) -> Result<u64> {
+/// A cursor up to [`RECENT_ITEMS`] back that the archive can still serve, and how far back.
+async fn oldest_recent(client: &Client, stream: Stream, end: u64) -> Result<(u64, u64)> {
     let mut count = RECENT_ITEMS.min(end);
     while count > 0 {
         // Gateways of the first release lack this query, and only a restore calls for it.
@@ -123,10 +129,10 @@ async fn oldest_recent(client: &Client, stream: Stream, end: u64) -> Result<u64>
         };
         match client.query(Query::History { stream, after, limit: 1 }).await {
             Err(ClientError::Read(ReadError::Query(QueryError::TooOld))) => count /= 2,
-            _ => return Ok(after),
+            _ => return Ok((after, count)),
         }
     }
-    Ok(end)
+    Ok((end, 0))
 }
 
 fn lines(item: &StreamItem, markets: &Markets) -> Vec<String> {

@@ -9,8 +9,10 @@ use anyhow::{Context, Result, bail};
 use kestrel_consensus::Start;
 use kestrel_disk::{Disk, RealDisk};
 use kestrel_log::Witness;
-use kestrel_net::{ClusterConfig, LinkReader, LinkWriter, Linker, NodeName, ReplicaConfig};
-use kestrel_types::{NodeId, node_wire::*};
+use kestrel_net::{
+    ClusterConfig, LinkReader, LinkWriter, Linker, NodeName, ReplicaConfig, build_name,
+};
+use kestrel_types::{NodeId, Rules, node_wire::*};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, io, path::Path, sync::Arc, time::Duration};
 use tokio::net::TcpListener;
@@ -25,6 +27,7 @@ const BLANK_WAITS_FOR: &str =
 
 struct Lobby {
     id: NodeId,
+    rules: Rules,
     linker: Linker,
     claim: Mutex<Claim>,
     waiting_for: Mutex<String>,
@@ -35,7 +38,7 @@ struct Lobby {
 pub(crate) async fn settle(
     (data, owner, standing): (&Path, &Owner, Option<Standing>),
     (cluster, linker): (&ClusterConfig, &Linker),
-    start: Start,
+    (start, rules): (Start, Rules),
 ) -> Result<Begun> {
     let (disk, id) = (Arc::new(RealDisk::new(data)?), owner.replica);
     let origin = match standing {
@@ -53,7 +56,7 @@ pub(crate) async fn settle(
     let restored = origin.clone().map(|origin| Restored::new(id, origin));
     let claim = restored.as_ref().map_or(Claim::Blank, |it| it.claim(now().wall));
     let (linker, waiting_for) = (linker.clone(), Mutex::new("its peers to answer".into()));
-    let lobby = Arc::new(Lobby { id, linker, claim: claim.into(), waiting_for });
+    let lobby = Arc::new(Lobby { id, rules, linker, claim: claim.into(), waiting_for });
     let address = &cluster.replica(id)?.address;
     let listener = TcpListener::bind(address.listen()?).await;
     let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
@@ -193,6 +196,8 @@ impl Lobby {
             return Err(format!("it is waiting for {waiting_for}"));
         }
         let (id, waiting_for) = (self.id, Some(waiting_for));
-        Ok(ControlReply::Status(ReplicaStatus { id, waiting_for, ..Default::default() }.into()))
+        let (build, newest_rules) = (build_name().into(), self.rules);
+        let status = ReplicaStatus { id, waiting_for, build, newest_rules, ..Default::default() };
+        Ok(ControlReply::Status(status.into()))
     }
 }

@@ -7,10 +7,10 @@ use rand_chacha::ChaCha8Rng;
 const MIB: u64 = 1 << 20;
 
 fn config(archive_mib: Option<u64>) -> Config {
-        let genesis = Genesis { keys: Vec::new(), time: Millis(0) };
-        let consensus = kestrel_consensus::Config::new(NodeId(1), 0, [NodeId(1)].into(), genesis);
-        let archive_bytes = archive_mib.map(|mib| mib * MIB);
-        Config { archive_bytes, ballast_bytes: MIB, ..Config::new(consensus) }
+    let genesis = Genesis { keys: Vec::new(), time: Millis(0) };
+    let consensus = kestrel_consensus::Config::new(NodeId(1), 0, [NodeId(1)].into(), genesis);
+    let archive_bytes = archive_mib.map(|mib| mib * MIB);
+    Config { archive_bytes, ballast_bytes: MIB, ..Config::new(consensus) }
 }
 
 /// A replica's archive and its share of a volume.
