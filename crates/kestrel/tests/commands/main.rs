@@ -7,6 +7,7 @@ mod marks;
 mod oracle;
 mod starts;
 mod tripwire;
+mod vault;
 
 use rustix::process::{Pid, Signal, kill_process};
 use std::io::{BufRead, BufReader};

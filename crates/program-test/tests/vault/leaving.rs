@@ -134,3 +134,16 @@ fn a_foreclosure_takes_what_the_books_bear_at_the_lenders_price() {
     assert_eq!(world.run(lender, Command::Lien { holder }).amount, 40_000);
     assert_eq!(world.worth(world.bob), 10_000);
 }
+
+#[test]
+fn a_sole_holders_shares_are_foreclosed_in_part_even_without_free_margin() {
+    let mut world = World::new();
+    let shares = world.deposit(world.alice, 100_000);
+    world.take(0, 300);
+    world.run(world.alice, Command::Pledge { lender: world.bob.0, shares });
+    world.venue.set_mark(world.market, Ticks(700));
+    world.quote(0, 60, 700);
+    // A tenth is closed to free the margin, and then a ninth of the rest for the lender.
+    let seize = Command::Seize { holder: world.alice.0, amount: 50_000 };
+    assert_eq!(world.run(world.bob, seize).amount, 10_000 / 9);
+}

@@ -4,6 +4,7 @@
 //! fund's real equity, so their value never falls.
 
 use super::budget::parts;
+use super::limits::EXIT_BAND_MIN_PPM;
 use super::{Exit, Fund, Redeemed, Supply, through};
 use crate::math::{Round, mul_div, ppm};
 use crate::order::{self, Side};
@@ -84,9 +85,10 @@ impl Fund<'_> {
         let (mut account, stakes) = act::current_positions(program);
         self.cancel_all(&stakes);
         let mut legs: Vec<_> = stakes.iter().filter_map(|stake| self.leg(stake)).collect();
-        if shares < supply.shares && !legs.is_empty() {
+        let is_part = matches!(exit, Exit::Part { .. });
+        if (is_part || shares < supply.shares) && !legs.is_empty() {
             let Some(freed) = self.free_margin(&mut legs, cash) else {
-                require(matches!(exit, Exit::Part { .. }), TOO_THIN);
+                require(is_part, TOO_THIN);
                 return self.came_short(Redeemed::default());
             };
             account = freed;
@@ -204,9 +206,7 @@ impl Fund<'_> {
         cost_ppm: u32,
     ) -> Redeemed {
         let notional: Atoms = legs.iter().map(|leg| leg.value(leg.held)).sum();
-        let affordable = mul_div(cost_ppm.into(), price.assets(), notional.max(1), Round::Down);
-        let band = (affordable - i128::from(self.limits.fee_ppm))
-            .clamp(0, self.limits.exit_band_ppm.into()) as u32;
+        let band = self.band_for(cost_ppm, price.assets(), notional);
         let room = |leg: &Leg| leg.shares_for(supply, leg.depth(band));
         let Some(thinnest) = (0..legs.len()).min_by_key(|&place| room(&legs[place])) else {
             return Redeemed { shares: wanted, ..Redeemed::default() };
@@ -248,6 +248,14 @@ impl Fund<'_> {
             lots += asked;
         }
         Redeemed { shares, lots, ..Redeemed::default() }
+    }
+
+    /// The band within which closing costs at most `cost_ppm` of the value redeemed. It has a floor,
+    /// or a holder could cancel the fund's orders again and again by asking for what cannot fill.
+    fn band_for(&self, cost_ppm: u32, assets: Atoms, notional: Atoms) -> u32 {
+        let affordable = mul_div(cost_ppm.into(), assets, notional.max(1), Round::Down);
+        let band = affordable - i128::from(self.limits.fee_ppm);
+        band.clamp(EXIT_BAND_MIN_PPM.into(), self.limits.exit_band_ppm.into()) as u32
     }
 
     /// Closes up to `lots` within the band. A market that refuses the order has taken none.

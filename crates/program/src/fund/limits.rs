@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 const DAY_MS: u64 = 24 * 3_600_000;
+pub const EXIT_BAND_MIN_PPM: u32 = 1_000;
 
 /// A fund's limits. They never change. Shares of a whole are in parts per million.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -55,7 +56,7 @@ impl Limits {
         require(self.fee_ppm <= 100_000, "the fee must be at most 10%");
         // Beyond these, holders could not leave in practice.
         require(self.lock_up_ms <= 366 * DAY_MS, "the lock-up must be at most a year");
-        let band = 1_000..=250_000;
+        let band = EXIT_BAND_MIN_PPM..=250_000;
         require(band.contains(&self.exit_band_ppm), "the exit band must be from 0.1% to 25%");
     }
 }
