@@ -53,6 +53,7 @@ messages! {
         Deposit { amount: i128, min_shares: i128 },
         /// Closes these shares' part of the positions, and swaps them for at least `min_amount` of
         /// margin. Queued redemptions are served first. It reverts unless all can be paid in full.
+        /// A `min_amount` of over half their value lets it close beyond the exit band.
         Redeem { shares: i128, min_amount: i128 },
         /// Tells an account's shares, and what they are worth at the marks now.
         Balance { account: u32 },
@@ -98,6 +99,8 @@ messages! {
         RedeemInKind { shares: i128, min_amount: i128 },
         /// Tells the terms, and how an account stands. It prices nothing, so it always answers.
         Report { account: u32 },
+        /// Anyone: closes the positions that pay funding, while that would pass the loss budget.
+        Cut,
     }
 
     /// What a depositor should know.

@@ -125,6 +125,7 @@ pub mod vault {
             | Command::Foreclose { .. }
             | Command::Unqueue { .. }
             | Command::Pass
+            | Command::Cut
             | Command::Report { .. } => (gas::LATE_MAX.0, 0),
             _ => (PLAIN_GAS, 0),
         };

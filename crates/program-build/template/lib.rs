@@ -24,7 +24,9 @@ pub enum Command {
     Trade { market: MarketId, lots: i64 },
     /// The way out when the books are empty: the sender, which must grant trading, takes over the
     /// shares' part of the positions. Returns the money paid.
-    RedeemInKind { shares: i128 },
+    RedeemInKind { shares: i128, min_amount: Atoms },
+    /// Anyone: closes the positions whose funding would pass the loss budget. Returns the lots.
+    Cut,
 }
 
 kestrel_program::program!(init, call);
@@ -34,12 +36,15 @@ fn init(context: &Context, (): ()) {
 }
 
 fn call(context: &Context, command: Command) -> i128 {
-    let fund = Fund::open(context);
+    let mut fund = Fund::open(context);
     match command {
         Command::Deposit { amount } => deposit(context, fund, amount),
-        Command::Redeem { shares } => redeem(context, fund, shares, Exit::Whole),
+        Command::Redeem { shares } => redeem(context, fund, shares, Exit::Whole { min_amount: 0 }),
         Command::Trade { market, lots } => trade(context, fund, market, lots),
-        Command::RedeemInKind { shares } => redeem(context, fund, shares, Exit::InKind),
+        Command::RedeemInKind { shares, min_amount } => {
+            redeem(context, fund, shares, Exit::InKind { min_amount })
+        }
+        Command::Cut => fund.cut().into(),
     }
 }
 
@@ -53,8 +58,8 @@ fn deposit(context: &Context, fund: Fund, amount: Atoms) -> i128 {
 }
 
 fn redeem(context: &Context, mut fund: Fund, shares: i128, exit: Exit) -> Atoms {
-    holders::debit(context, shares);
     let mut supply = SUPPLY.get().unwrap_or_default();
+    fund.debit(supply, shares);
     // If the positions cannot be closed, this aborts and the shares are given back.
     let paid = fund.redeem(&mut supply, (context.sender, shares), exit, None);
     SUPPLY.set(&supply);

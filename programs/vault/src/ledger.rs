@@ -29,26 +29,6 @@ pub fn appraise(fund: &Fund, shares: i128) -> Outcome {
     Outcome { shares, amount: fund.price(Ledger::get().supply).value(shares), lots: 0 }
 }
 
-pub fn redeem(
-    context: &Context,
-    fund: &mut Fund,
-    shares: i128,
-    min_amount: Atoms,
-    exit: Exit,
-) -> Outcome {
-    holders::debit(context, shares);
-    let paid = Ledger::change(|ledger| {
-        // A leaver in kind takes nothing from the books that the queue waits for.
-        if exit != Exit::InKind {
-            ledger.serve_round(context, fund);
-            require(ledger.queue.waiting() == 0, "others are waiting: join the queue");
-        }
-        outcome(fund.redeem(&mut ledger.supply, (context.sender, shares), exit, None))
-    });
-    require(paid.amount >= min_amount, "the shares are worth too little");
-    paid
-}
-
 pub fn outcome(Redeemed { shares, amount, lots, .. }: Redeemed) -> Outcome {
     Outcome { shares, amount, lots }
 }
@@ -70,6 +50,22 @@ impl Ledger {
         Outcome { shares: fund.issue(&mut self.supply, amount), amount, lots: 0 }
     }
 
+    pub fn redeem(
+        &mut self,
+        context: &Context,
+        fund: &mut Fund,
+        shares: i128,
+        exit: Exit,
+    ) -> Outcome {
+        fund.debit(self.supply, shares);
+        // A leaver in kind takes nothing from the books that the queue waits for.
+        if !matches!(exit, Exit::InKind { .. }) {
+            self.serve_round(context, fund);
+            require(self.queue.waiting() == 0, "others are waiting: join the queue");
+        }
+        outcome(fund.redeem(&mut self.supply, (context.sender, shares), exit, None))
+    }
+
     pub fn deposit_and_queue(&mut self, context: &Context, fund: &Fund, amount: Atoms) -> Outcome {
         require(fund.lock_up_ms() == 0, "a new deposit is in its lock-up");
         let bought = self.issue(fund, amount);
@@ -77,8 +73,8 @@ impl Ledger {
         bought
     }
 
-    pub fn enqueue(&mut self, context: &Context, shares: i128) -> Outcome {
-        holders::debit(context, shares);
+    pub fn enqueue(&mut self, context: &Context, fund: &Fund, shares: i128) -> Outcome {
+        fund.debit(self.supply, shares);
         // Otherwise one holder could put any number of turns ahead of the next.
         let is_large = shares >= self.supply.shares() / REQUESTS_MAX;
         require(

@@ -69,16 +69,16 @@ fn run(context: &Context, command: Command, load: Load) -> Output {
             bought
         }
         Command::Redeem { shares, min_amount } => {
-            ledger::redeem(context, fund, shares, min_amount, Exit::Whole)
+            Ledger::change(|it| it.redeem(context, fund, shares, Exit::Whole { min_amount }))
         }
         Command::RedeemInKind { shares, min_amount } => {
-            ledger::redeem(context, fund, shares, min_amount, Exit::InKind)
+            Ledger::change(|it| it.redeem(context, fund, shares, Exit::InKind { min_amount }))
         }
         Command::Balance { account } => ledger::appraise(fund, holders::balance(account)),
         Command::Appraise { shares } => ledger::appraise(fund, shares),
         Command::Report { account } => return Output::Report(report(fund, account)),
 
-        Command::Queue { shares } => Ledger::change(|ledger| ledger.enqueue(context, shares)),
+        Command::Queue { shares } => Ledger::change(|ledger| ledger.enqueue(context, fund, shares)),
         Command::Unqueue { skip } => Ledger::change(|ledger| ledger.unqueue(context, skip)),
         Command::Pass => Ledger::change(|ledger| ledger.pass(context)),
         Command::DepositAndQueue { amount } => {
@@ -94,13 +94,14 @@ fn run(context: &Context, command: Command, load: Load) -> Output {
         Command::Rebalance(plan) => Manager::check(context, fund).rebalance(&plan, load),
         Command::Trade(orders) => Manager::check(context, fund).trade(&orders),
         Command::Cancel { market } => Manager::check(context, fund).cancel(market),
+        Command::Cut => Outcome { lots: fund.cut(), ..Outcome::default() },
         Command::Restock { amount } => {
             Manager::check(context, fund);
             act::pay(context.program, amount);
             Outcome { amount, ..Outcome::default() }
         }
 
-        Command::Pledge { lender, shares } => liens::pledge(context, lender, shares),
+        Command::Pledge { lender, shares } => liens::pledge(context, fund, lender, shares),
         Command::Lien { holder } => ledger::appraise(fund, liens::lien(holder, sender)),
         Command::Release { holder } => liens::release(holder, sender),
         Command::Seize { holder, amount } => {

@@ -12,8 +12,8 @@ pub fn lien(holder: AccountId, lender: AccountId) -> i128 {
     LIENS.get(&(holder, lender)).unwrap_or(0)
 }
 
-pub fn pledge(context: &Context, lender: AccountId, shares: i128) -> Outcome {
-    holders::debit(context, shares);
+pub fn pledge(context: &Context, fund: &Fund, lender: AccountId, shares: i128) -> Outcome {
+    fund.debit(Ledger::get().supply, shares);
     LIENS.update(&(context.sender, lender), |pledged| *pledged += shares);
     Outcome { shares, ..Outcome::default() }
 }

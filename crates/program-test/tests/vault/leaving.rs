@@ -147,3 +147,56 @@ fn a_sole_holders_shares_are_foreclosed_in_part_even_without_free_margin() {
     let seize = Command::Seize { holder: world.alice.0, amount: 50_000 };
     assert_eq!(world.run(world.bob, seize).amount, 10_000 / 9);
 }
+
+#[test]
+fn a_speck_that_nobody_bids_for_locks_nobody_in() {
+    let mut world = World::new();
+    let shares = world.deposit(world.alice, 100_000_000);
+    world.take(1, 3);
+    assert_eq!(world.redeem(world.alice, shares / 2).amount, 50_000_000 - 500);
+
+    // Nor does an offer that is in the way of every price that a leaver in kind would bid.
+    world.quote(1, -1, 980);
+    world.run(world.alice, Command::RedeemInKind { shares: shares / 2, min_amount: 0 });
+    assert_eq!((world.lots(world.vault, 1), world.lots(world.alice, 1)), (0, 4));
+}
+
+#[test]
+fn a_leaver_who_names_a_real_minimum_may_close_beyond_the_band() {
+    let (mut world, alices, _) = two_holders(200);
+    world.quote(0, 200, 970);
+    world.refused(world.alice, Command::Redeem { shares: alices, min_amount: 1 }, TOO_THIN);
+    let paid = world.run(world.alice, Command::Redeem { shares: alices, min_amount: 84_000 });
+    assert_eq!((paid.amount, world.worth(world.bob)), (84_600, 10_000));
+}
+
+#[test]
+fn a_loss_of_more_than_the_budget_ends_the_lock_up() {
+    let (mut world, ..) = two_holders(200);
+    let shares = world.deposit(world.manager, 100_000);
+    world.quote(0, 200, 980);
+    world.venue.set_mark(world.market, Ticks(985));
+    world.refused(world.manager, redeem(shares), LOCKED);
+    world.venue.set_mark(world.market, Ticks(979));
+    world.redeem(world.manager, shares);
+}
+
+#[test]
+fn a_foreclosure_that_redeems_nothing_at_its_own_price_leaves_the_manager_alone() {
+    let (mut world, _, bobs) = two_holders(200);
+    world.quote(0, 200, 999);
+    world.run(world.manager, trade(0, 1, 999, false));
+    world.run(world.bob, Command::Pledge { lender: world.bob.0, shares: bobs });
+    world.run(world.bob, Command::Foreclose { holder: world.bob.0, amount: 10_000, cost_ppm: 0 });
+    world.run(world.manager, trade(0, 1, 998, false));
+    assert_eq!(world.venue.orders(world.vault).len(), 2);
+}
+
+#[test]
+fn a_sole_holder_may_leave_the_positions_open_within_the_leverage_cap() {
+    let mut world = World::new();
+    let shares = world.deposit(world.alice, 100_000);
+    world.take(0, 150);
+    assert_eq!(world.redeem(world.alice, shares / 2).amount, 50_000);
+    world.refused(world.alice, redeem(shares / 100), TOO_THIN);
+}

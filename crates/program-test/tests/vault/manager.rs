@@ -206,3 +206,19 @@ fn terms_that_would_lock_holders_in_are_refused() {
         assert!(matches!(world.venue.run(world.manager, deploy).outcome, Err(Revert::Aborted(_))));
     }
 }
+
+#[test]
+fn anyone_can_close_a_position_whose_funding_would_pass_the_budget() {
+    let mut world = funded();
+    world.take(0, 200_000);
+    world.refused(world.bob, Command::Cut, "funding is within the budget");
+    world.quote(0, 1_000_000_000, 1_040);
+    world.venue.next_boundary();
+    world.wait(Millis(3_600_000));
+    world.venue.next_boundary();
+    assert!(world.equity() < DEPOSIT);
+
+    world.refused(world.manager, trade(1, 1, 990, false), "funding would pass the loss budget");
+    assert_eq!(world.run(world.bob, Command::Cut).lots, 200_000);
+    assert!(world.equity() > DEPOSIT, "it sold to the bid that made it pay");
+}

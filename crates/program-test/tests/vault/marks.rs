@@ -57,3 +57,11 @@ fn during_a_halt_the_manager_can_only_get_out_of_other_markets_and_within_the_bu
     world.refused(world.manager, trade(1, 1, 1_000, true), "a mark is in doubt");
     world.run(world.manager, Command::Cancel { market: 1 });
 }
+
+#[test]
+fn the_manager_cannot_trade_on_a_stale_mark_even_to_get_out() {
+    let (mut world, ..) = two_holders(200);
+    world.quote(0, 200, 1_000);
+    world.venue.admin(Admin::SetLimits(Limits { price_age_max: Millis(1), ..Limits::default() }));
+    world.refused(world.manager, trade(0, -200, 1_000, true), "a mark is in doubt");
+}

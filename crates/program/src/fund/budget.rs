@@ -5,7 +5,7 @@
 
 use super::Fund;
 use crate::math::{Round, mul_div};
-use crate::{Atoms, storage::Cell};
+use crate::{Account, Atoms, storage::Cell};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 const BUDGET: Cell<Budget> = Cell::new(244);
@@ -87,6 +87,13 @@ impl Fund<'_> {
             budget.period = period;
         }
         budget
+    }
+
+    /// Counts what it cost to close positions that the manager should not have left open.
+    pub(super) fn charge_forced(&self, before: &Account, after: &Account) {
+        let mut budget = self.budget();
+        budget.opening.add(parts(before.equity - after.equity, before.equity));
+        budget.save();
     }
 
     /// Each half of the budget.

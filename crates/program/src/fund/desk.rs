@@ -19,6 +19,8 @@ const SLIGHT_SHIFT: u32 = 28;
 /// A market's leverage has this many bits, which bounds exposure by the initial margin alone.
 const VENUE_LEVERAGE_BITS: u32 = u16::BITS;
 
+const IN_DOUBT: &str = "a mark is in doubt";
+
 /// What the manager does in one market.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Batch<'a> {
@@ -80,7 +82,7 @@ impl Fund<'_> {
             self.run_recorded(plan, &mut budget)
         };
         if plan.resting_count > 0 || plan.batch.set_aside > 0 || !fills.iter().all(shrinks) {
-            let account = account.as_ref().unwrap_or_else(|| abort("a mark is in doubt"));
+            let account = account.as_ref().unwrap_or_else(|| abort(IN_DOUBT));
             self.check_new_risk(&budget, account);
         }
         budget.save();
@@ -153,17 +155,20 @@ impl Fund<'_> {
         (fills, Some(after))
     }
 
-    /// While the fund cannot be valued, its manager must still be able to cancel and to get out of
-    /// other markets. The boundary's mark then stands in, and cancelled orders count as filled.
+    /// While the fund cannot be valued, its manager must still be able to cancel, and to get out of
+    /// the markets that are not in doubt. Cancelled orders then count as filled.
     #[inline(never)]
     fn run_in_doubt(&self, plan: &Plan, budget: &mut Budget, quotes: Quotes) -> Vec<Fill> {
+        // A cancel needs no appraisal, which rules 1 do not have.
+        let appraise = || act::appraise(self.context.program).unwrap_or_default();
+        let before = (!plan.batch.orders.is_empty()).then(appraise);
         let fills = self.send(&plan.batch);
-        let lost = |fill: &Fill| {
-            let ticks = i64::from(fill.price) - i64::from(plan.market.mark);
-            Atoms::from(fill.lots) * Atoms::from(ticks) * Atoms::from(plan.market.tick_value)
-                + fill.fee
-        };
-        self.charge(budget, &fills, parts(fills.iter().map(lost).sum(), budget.equity));
+        if let Some(before) = before {
+            let after = appraise();
+            // Only a fill on a doubted mark changes the doubt.
+            require(after.best - after.worst == before.best - before.worst, IN_DOUBT);
+            self.charge(budget, &fills, parts(before.worst - after.worst, before.worst));
+        }
         quotes.save(budget, plan.batch.market, &plan.market, self.limits.fee_ppm);
         fills
     }
@@ -196,20 +201,26 @@ impl Fund<'_> {
 
         // Cash does not count, as it does not keep the account from being liquidated.
         let cap = ppm(account.equity, limits.leverage_ppm, Round::Down);
-        let within = account.initial_margin <= cap >> VENUE_LEVERAGE_BITS || self.exposure() <= cap;
-        require(within, "the leverage would pass its cap");
+        if account.initial_margin > cap >> VENUE_LEVERAGE_BITS {
+            self.check_positions(account.equity, cap);
+        }
     }
 
-    /// What the positions would be worth if, in each market, the worse side's orders all filled.
     #[inline(never)]
-    fn exposure(&self) -> Atoms {
+    fn check_positions(&self, equity: Atoms, cap: Atoms) {
+        // What a position would be worth if its worse side's orders all filled.
         let exposure = |stake: &Position| {
             let lots = Atoms::from(stake.lots);
             let long = (lots + Atoms::from(stake.bid_lots)).abs();
             let short = (lots - Atoms::from(stake.ask_lots)).abs();
             long.max(short) * read::market(stake.market).lot_value()
         };
-        act::current_positions(self.context.program).1.iter().map(exposure).sum()
+        let (_, stakes) = act::current_positions(self.context.program);
+        require(
+            stakes.iter().map(exposure).sum::<Atoms>() <= cap,
+            "the leverage would pass its cap",
+        );
+        require(!self.is_funding_dear(&stakes, equity), "funding would pass the loss budget");
     }
 
     /// Cancels every order, having first found what they filled. `stakes` are from just before.

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 const DAY_MS: u64 = 24 * 3_600_000;
-pub const EXIT_BAND_MIN_PPM: u32 = 1_000;
+pub const EXIT_BAND_MAX_PPM: u32 = 250_000;
 
 /// A fund's limits. They never change. Shares of a whole are in parts per million.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -27,7 +27,8 @@ pub struct Limits {
     pub orders_max: u32,
     /// The fee that a fill is taken to cost when the fund cannot see it: one of a resting order.
     pub fee_ppm: u32,
-    /// How long after a deposit its owner's shares can be neither redeemed nor pledged.
+    /// How long after a deposit its owner's shares can be neither redeemed nor pledged. It ends
+    /// early if they lose `loss_ppm` of their value, for whatever reason.
     pub lock_up_ms: u64,
     /// How far through the mark a redemption may close its part of a position.
     pub exit_band_ppm: u32,
@@ -56,7 +57,7 @@ impl Limits {
         require(self.fee_ppm <= 100_000, "the fee must be at most 10%");
         // Beyond these, holders could not leave in practice.
         require(self.lock_up_ms <= 366 * DAY_MS, "the lock-up must be at most a year");
-        let band = EXIT_BAND_MIN_PPM..=250_000;
+        let band = 1_000..=EXIT_BAND_MAX_PPM;
         require(band.contains(&self.exit_band_ppm), "the exit band must be from 0.1% to 25%");
     }
 }

@@ -14,7 +14,9 @@
 mod budget;
 mod closing;
 mod desk;
+mod funding;
 pub mod holders;
+mod leg;
 mod limits;
 mod quotes;
 mod supply;

@@ -92,6 +92,11 @@ impl Quotes {
         self.resting.lots()
     }
 
+    /// The highest bid and the lowest ask that may rest.
+    pub fn best_prices(&self) -> (Ticks, Ticks) {
+        (self.resting.bid, self.resting.ask)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.resting.lots() == 0 && self.filled.lots() == 0
     }

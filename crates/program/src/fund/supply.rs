@@ -3,7 +3,7 @@
 use super::{Fund, holders};
 use crate::math::Round;
 use crate::shares::SharePrice;
-use crate::{Account, AccountId, Atoms, Lots, act, read};
+use crate::{Account, AccountId, Atoms, Lots, act, read, require};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Redemptions close nothing until together they pass the shares shifted by this: about a millionth.
@@ -22,9 +22,16 @@ pub struct Supply {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
     /// Into the books. It aborts unless they take all of it.
-    Whole,
+    Whole {
+        /// The least to be paid. If it is over half the shares' value, the orders may go as far
+        /// beyond the exit band as it allows.
+        min_amount: Atoms,
+    },
     /// To the sender, which must grant trading and have the margin. It needs nothing in the books.
-    InKind,
+    InKind {
+        /// As for `Whole`.
+        min_amount: Atoms,
+    },
     /// Into the books, for as many of the shares as they take.
     Part {
         /// Whether others wait too. If the books cannot take all, it then leaves them half.
@@ -68,7 +75,7 @@ impl Fund<'_> {
     /// Takes a deposit from the sender, starts its lock-up, and makes shares that the caller must
     /// give to it.
     pub fn issue(&self, supply: &mut Supply, amount: Atoms) -> i128 {
-        let (context, lock_up_ms) = (self.context, self.limits.lock_up_ms);
+        let context = self.context;
         let mut price = self.price(*supply);
         if supply.shares == 0 && price.assets() > 0 {
             // Unowned money would make one share dearer than any small deposit.
@@ -76,11 +83,10 @@ impl Fund<'_> {
             holders::credit(self.manager, supply.shares);
             price = SharePrice::of_ledger(price.assets(), supply.shares);
         }
-        // A lock-up protects the other holders, so without any there is none.
-        if lock_up_ms > 0 && holders::balance(context.sender) < supply.shares {
-            holders::lock(context.sender, context.time + lock_up_ms);
-        }
         let shares = price.issue(amount);
+        if self.limits.lock_up_ms > 0 {
+            self.lock(*supply, amount, shares);
+        }
         supply.shares += shares;
         supply.unclosed = (supply.unclosed - shares).max(0);
         act::take(context.sender, amount);
@@ -114,6 +120,9 @@ impl Fund<'_> {
             }
             redeemed
         };
+        if let Exit::Whole { min_amount } | Exit::InKind { min_amount } = exit {
+            require(redeemed.amount >= min_amount, "the shares are worth too little");
+        }
         supply.shares -= redeemed.shares;
         act::take(program, (redeemed.amount - cash).max(0));
         act::pay(to, redeemed.amount);
