@@ -57,13 +57,17 @@ the whole line even if equity is just short, which costs suppliers nothing if it
 | After | 26,977 | 4,570 | 20,900 bytes |
 
 It reads and writes the same three values, with the same actions, so its conflicts are the same. Late gas fell because
-the interest index is now stored before the first action.
+the interest index is now stored before the first action. With 7,500 loans a second from one pool
+(`speed --mix one-lender`), both programs had the same reverts and no reruns. The machine was too busy to compare times.
+
+The dearest valuation that a test makes, with all 64 lines dying at once, takes 5.3 million gas of the 10 million allowed.
 
 ## The liquidator
 
 A program cannot read an isolated position's collateral, so the bot tries each position from the largest, and lets the
 venue refuse. A new read would save those refusals, but would be a second old. The profit is the change in the bot's
-equity, which costs two more actions than reporting 0 did.
+equity, which costs two more actions than reporting 0 did: late gas rose from 1,000 to 2,991 for a healthy holder,
+and from 2,082 to 5,293 for a liquidation.
 
 `Backstop` never lost more than `min_profit` allowed, on any of the thin books that its test tries. What it did was commit
 after buying nobody out, and pay the loan's rounding for that. Now only a call that takes lots on may lose.
