@@ -1,6 +1,7 @@
 //! A stand-in oracle, and gentle simulated trading. Both carry on through outages.
 
 use super::{Sandbox, stock};
+use crate::commands::ask;
 use anyhow::Result;
 use kestrel_client::Client;
 use kestrel_types::*;
@@ -27,11 +28,14 @@ pub async fn oracle(
 ) -> Result<impl Future<Output = Result<()>> + use<>> {
     let oracle = sandbox.client(sandbox.cluster.config().oracle_key()).await?;
     let publish = async move || {
-        let next = |market: &MarketInfo| {
-            let step = if wander { market.mark.0 / 4_000 } else { 0 };
-            (market.id, Ticks((market.mark.0 - step).saturating_add(random_range(0..=2 * step))))
+        let next = |it: &MarkInfo| {
+            // Repeating the mark would take back a crash that somebody has set by hand.
+            let price = it.jump.unwrap_or(it.mark).0;
+            let step = if wander { price / 4_000 } else { 0 };
+            (it.market, Ticks((price - step).saturating_add(random_range(0..=2 * step))))
         };
-        oracle.run(Op::SetPrices(oracle.markets().await?.iter().map(next).collect())).await?;
+        let marks = ask!(oracle, Query::Marks, Reply::Marks(it) => it.markets);
+        oracle.run(Op::SetPrices(marks.iter().map(next).collect())).await?;
         Ok(())
     };
     // A resumed venue's marks are stale, and would reject the first orders.
