@@ -194,7 +194,7 @@ impl Model for Bounds {
             Step::Suffer(id, fault) => self.suffer(&mut state, id, fault),
         }?;
         state.end_doubts();
-        Some(state).filter(|state| state != old)
+        Some(state).filter(|state| state != old && state.is_within_promise(self))
     }
 
     fn properties(&self) -> Vec<Property<Self>> {

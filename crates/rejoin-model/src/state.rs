@@ -129,6 +129,12 @@ impl State {
         }
     }
 
+    /// Nothing is promised once a majority of any membership has forgotten.
+    pub(crate) fn is_within_promise(&self, bounds: &Bounds) -> bool {
+        let mut all = self.nodes.iter().flat_map(|node| node.log.memberships(bounds.founders()));
+        !all.any(|members| self.forgetful.is_majority_of(members.voters))
+    }
+
     pub(crate) fn keeps_commits(&self) -> bool {
         let (log, term) = &self.committed;
         let is_later_leader =
