@@ -134,6 +134,8 @@ the roll was for, and the model finds nothing without it, even with two of four 
 - Once in about 10,000 seeds, a deadlock. A deposed leader, since removed, had logged a change that could never commit. It put
   that leader on the roll, while its answers were ignored. Only changes to the newest committed members count now. The model
   checks safety alone, and had not minded.
+- Once in 36,000, a current disk called itself lost. A start that got nowhere had told one peer of a high incarnation, and that
+  peer returned long after the replica had been rebuilt under a lower one. It now only rejoins again.
 
 ### Founding
 

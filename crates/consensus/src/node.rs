@@ -25,6 +25,8 @@ pub struct Consensus {
     non_voters: NonVoters,
     /// Present while the disk is in doubt.
     rejoin: Option<Rejoin>,
+    /// Whether this process began an incarnation, and did not just go on with its disk's.
+    has_renewed: bool,
     ask_at: Duration,
     /// The term and the leader as of the last [`Consensus::react`].
     seen: (u64, Option<NodeId>),
@@ -46,6 +48,7 @@ impl Consensus {
             leading: None,
             non_voters: NonVoters::default(),
             rejoin: None,
+            has_renewed: false,
             ask_at: Duration::ZERO,
             seen: (engine.term(), None),
             engine,
@@ -59,6 +62,7 @@ impl Consensus {
 
     fn begin_rejoin(&mut self) {
         self.engine.outbox.edit_incarnations().renew(self.config.id, self.config.seed);
+        self.has_renewed = true;
         self.rejoin = Some(Rejoin::new(&self.config, &self.report(0)));
     }
 
@@ -100,7 +104,7 @@ impl Consensus {
     }
 
     /// Stores a peer's knowledge of incarnations. If that includes a later one of this replica,
-    /// then this disk is old, whatever its witness said.
+    /// then this disk is in doubt, whatever its witness said.
     fn learn(&mut self, theirs: &Incarnations) {
         let (id, engine) = (self.config.id, &mut self.engine);
         let outlived = engine.incarnations().outlived_in(theirs);
@@ -113,8 +117,14 @@ impl Consensus {
         if is_outlived && self.config.start == Start::TrustDisk {
             engine.outbox.edit_incarnations().renew(id, self.config.seed);
         } else if is_outlived {
-            tracing::warn!("this replica has since run from another folder, so this one is old");
-            engine.outbox.set_doubt(Doubt::Lost);
+            // If this process chose its own, the later one may be a start that got nowhere.
+            let doubt = if self.has_renewed { Doubt::Unproven } else { Doubt::Lost };
+            if doubt == Doubt::Lost {
+                tracing::warn!(
+                    "this replica has since run from another folder, so this one is old"
+                );
+            }
+            engine.outbox.set_doubt(doubt.max(engine.doubt()));
             engine.step_down();
             self.begin_rejoin();
         }

@@ -233,3 +233,31 @@ fn a_change_that_a_removed_leader_went_on_to_log_holds_up_no_roll_call() {
     cluster.run(3_000);
     cluster.assert_level([loyal, c, d, e]);
 }
+
+#[test]
+fn a_start_that_got_nowhere_does_not_make_a_rebuilt_disk_count_as_lost() {
+    let mut cluster = Cluster::new(12);
+    let [a, b, rebuilt, _, away] = cluster.roles();
+    cluster.split(&[rebuilt, away]);
+    for _ in 0..3 {
+        cluster.lose_power(rebuilt);
+        cluster.start(rebuilt, Start::Resume);
+        cluster.run(50);
+    }
+    [rebuilt, away].into_iter().for_each(|id| cluster.kill(id));
+    cluster.heal();
+    cluster.node(rebuilt).disk = SimDisk::new(0);
+    cluster.start(rebuilt, Start::Resume);
+    cluster.run(1_000);
+    cluster.assert_level([rebuilt]);
+
+    for id in [a, b] {
+        cluster.kill(id);
+        cluster.node(id).disk = SimDisk::new(0);
+    }
+    cluster.start(away, Start::Resume);
+    cluster.run(1_000);
+    [a, b].into_iter().for_each(|id| cluster.start(id, Start::Resume));
+    cluster.run(3_000);
+    cluster.assert_level(1..=5);
+}
