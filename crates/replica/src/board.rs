@@ -52,7 +52,6 @@ pub(crate) struct Facts {
     pub leader: Option<NodeId>,
     pub membership: Membership,
     pub committed: BlockNumber,
-    pub rules_since: Boundary,
     pub consensus_waits_for: Option<String>,
 
     // From the executor and the stages after it.

@@ -132,7 +132,6 @@ impl Orderer {
         (facts.role, facts.leader) = (status.role, status.leader);
         facts.consensus_waits_for.clone_from(&status.waiting_for);
         facts.committed = committed.cursor.block;
-        facts.rules_since = committed.cursor.rules_since;
         let new_members = facts.membership != committed.membership;
         if new_members {
             facts.membership.clone_from(&committed.membership);
@@ -152,6 +151,7 @@ impl Orderer {
             executed: facts.executed,
             lag_ms,
             rules: committed.cursor.rules,
+            rules_since: committed.cursor.rules_since,
         };
         facts.pulse = pulse;
         let usable = facts.has_sound_state() && self.leaving.is_none();

@@ -232,8 +232,11 @@ impl Watch {
             env.record(Record::Hash { node: status.id, boundary, hash });
         }
         self.hashed = self.hashed.max(status.hashes.last().map(|(boundary, _)| *boundary));
-        if status.rules_since > Boundary(0) {
-            env.record(Record::Rules { since: status.rules_since, rules: status.pulse.rules });
+        if status.pulse.rules_since > Boundary(0) {
+            env.record(Record::Rules {
+                since: status.pulse.rules_since,
+                rules: status.pulse.rules,
+            });
         }
         match status.role {
             // The runbook's cure.

@@ -94,6 +94,8 @@ pub struct Pulse {
     pub lag_ms: u32,
     /// The rules in force, as far as it knows the log to be committed.
     pub rules: Rules,
+    /// The boundary after which they were activated.
+    pub rules_since: Boundary,
 }
 
 /// An operator's or a test's command to one replica.
@@ -217,8 +219,6 @@ pub struct ReplicaStatus {
     pub build: String,
     /// The newest rules that it supports. Those in force are in its pulse.
     pub newest_rules: Rules,
-    /// The boundary after which the rules in force were activated.
-    pub rules_since: Boundary,
     /// The venue as of its last seal.
     pub vitals: Vitals,
 }

@@ -174,7 +174,8 @@ impl Seen {
             let _ = mail.send(Mail::Saw(Record::Hash { node: status.id, boundary, hash }));
         }
         // Until it has hashed a boundary, a replica may not know how the log began.
-        let rules = |it: &ReplicaStatus| it.hashes.last().map(|_| (it.rules_since, it.pulse.rules));
+        let rules =
+            |it: &ReplicaStatus| it.hashes.last().map(|_| (it.pulse.rules_since, it.pulse.rules));
         if let Some((since, rules)) = rules(&status).filter(|now| Some(*now) != rules(&self.status))
         {
             let _ = mail.send(Mail::Saw(Record::Rules { since, rules }));

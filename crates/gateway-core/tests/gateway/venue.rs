@@ -244,8 +244,14 @@ impl Replica {
             self.vouches = Some(from.max(open));
         }
         while self.send_piece(venue, open, rng) {}
-        let pulse =
-            Pulse { term, leads, serves: true, executed: head.id, lag_ms: 0, rules: self.rules };
+        let pulse = Pulse {
+            term,
+            leads,
+            serves: true,
+            executed: head.id,
+            rules: self.rules,
+            ..Pulse::default()
+        };
         self.outbox.push_back(FromReplica::Pulse(pulse));
     }
 

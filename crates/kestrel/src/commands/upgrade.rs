@@ -80,7 +80,7 @@ impl Survey {
                 Some(names) => format!("; rules {rules} are waiting for {names} to support them"),
             },
         };
-        format!("{builds}\nrules {active} since boundary {}{waiting}", leader.rules_since)
+        format!("{builds}\nrules {active} since boundary {}{waiting}", leader.pulse.rules_since)
     }
 
     /// The first thing that is not back yet.
@@ -152,7 +152,7 @@ async fn ask_until_active(wanted: Option<Rules>, Plain { output, connect }: Plai
                 "rules {active} are in force, and rules never go back"
             );
             if rules == active {
-                let since = leader.rules_since;
+                let since = leader.pulse.rules_since;
                 let facts = serde_json::json!({ "rules": rules, "since": since });
                 return output.print(&facts, || format!("rules {rules} since boundary {since}"));
             }

@@ -56,7 +56,6 @@ impl Monitor {
             window_us: self.config.consensus.timing.settle_window.as_micros() as u64,
             build: self.config.build.clone(),
             newest_rules: self.config.consensus.rules,
-            rules_since: facts.rules_since,
             vitals: facts.vitals.clone(),
             timings: Vec::new(),
             alarms: (facts.alarms.iter())
