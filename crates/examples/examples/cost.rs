@@ -90,10 +90,8 @@ impl Stub {
                 bids: vec![],
                 asks: vec![],
             })),
-            HostCall::CurrentTotals(_) => Reply::Totals(Some((
-                AccountInfo { equity: Atoms(1_000_000 * LOT), ..Default::default() },
-                0,
-            ))),
+            HostCall::CurrentTotals(_) => Reply::Totals(Some((account(), 0))),
+            HostCall::CurrentAccount(_) => Reply::Account(Some(account())),
             HostCall::Orders { ops, .. } => Reply::Traded(Traded {
                 results: vec![OpResult::Done; ops.len()],
                 ..Default::default()
@@ -128,6 +126,11 @@ impl Stub {
     }
 }
 
+/// As large as the benchmark's vaults.
+fn account() -> AccountInfo {
+    AccountInfo { equity: Atoms(10_i128.pow(13) * LOT), ..Default::default() }
+}
+
 fn main() {
     let none = Load::default();
     println!("{:.0} spins a microsecond", kestrel_examples::spins_per_microsecond());
@@ -158,5 +161,8 @@ fn main() {
         reserve_lots: 1,
         seed: 1,
     };
-    stub.time("rebalance", &vault::call(PROGRAM, vault::Command::Rebalance(plan), none));
+    let rebalance = vault::call(PROGRAM, vault::Command::Rebalance(plan), none);
+    // A vault learns its size from its first trade.
+    stub.run(Entry::Call, &rebalance);
+    stub.time("rebalance", &rebalance);
 }

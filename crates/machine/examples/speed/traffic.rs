@@ -12,7 +12,7 @@ const MARKETS: u16 = 250;
 const PROGRAMS: u32 = 100;
 const RESTING_ORDERS: usize = 1_000_000;
 const MARK: u32 = 100_000;
-const FUNDS: Atoms = Atoms(1 << 60);
+const FUNDS: Atoms = Atoms(1 << 70);
 const LOT_VALUE: i128 = MARK as i128;
 const COMPUTE_US: f64 = 60.0;
 
@@ -111,7 +111,8 @@ impl Traffic {
         self.settle(machine);
         for number in 0..PROGRAMS as usize {
             let (amount, load) = (1 << 50, Load::default());
-            let deposit = vault::Command::Deposit { amount, min_shares: 0 };
+            // As in the benchmark, a vault is so large that these calls take its short paths.
+            let deposit = vault::Command::Deposit { amount: 1 << 62, min_shares: 0 };
             let (vault, pool) = (self.deployed[number], self.deployed[PROGRAMS as usize + number]);
             self.push(owner, Op::Call(vault::call(vault, deposit, load).into()));
             self.push(
