@@ -96,7 +96,8 @@ impl Archivist {
     fn store(&mut self, block: &[Chunk], world: &mut dyn World) -> Result<()> {
         let (id, started, reader) = (block[0].block, world.elapsed(), self.archive.reader());
         // Output that was archived before a restart, and never agreed on, may have been wrong.
-        if id >= self.skipped_before && reader.contradicts(block) {
+        // Against a confirmed copy it is this execution that is wrong, and will be outvoted.
+        if id >= self.skipped_before && !self.trust.is_confirmed(id) && reader.contradicts(block) {
             tracing::error!(block = %id.number, "replacing archived blocks that replay differently");
             self.archive.truncate(id)?;
             self.trust.withdraw(id);
@@ -272,8 +273,20 @@ mod tests {
         [Chunk { block: head.id, close: Some(head), ..Chunk::default() }]
     }
 
+    struct Idle;
+
+    impl World for Idle {
+        fn now(&self) -> crate::Now {
+            crate::Now::default()
+        }
+        fn post(&mut self, _: Input) {}
+        fn to_peer(&mut self, _: NodeId, _: PeerMessage) {}
+        fn to_link(&mut self, _: LinkId, _: kestrel_types::node_wire::FromReplica) {}
+        fn to_all_links(&mut self, _: kestrel_types::node_wire::FromReplica) {}
+    }
+
     #[test]
-    fn a_block_that_is_fetched_before_it_is_skipped_replaces_a_wrong_one() {
+    fn a_fetched_block_outranks_what_was_executed_here_before_or_after() {
         let (disk, board) = (Arc::new(SimDisk::new(0)), Board::default());
         let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
         let config = Config::new(kestrel_consensus::Config::new(NodeId(1), 0, vec![], genesis));
@@ -282,6 +295,8 @@ mod tests {
         let (reader, room) = (archive.reader(), Room::new(&config, &board, disk));
         let mut archivist = Archivist::new(&config, &board, archive, room, false).unwrap();
         archivist.store_fetched(&block(2)).unwrap();
+        assert_eq!(reader.blocks(BlockId::FIRST, 0).unwrap(), [block(2)]);
+        archivist.store(&block(3), &mut Idle).unwrap();
         assert_eq!(reader.blocks(BlockId::FIRST, 0).unwrap(), [block(2)]);
     }
 }
