@@ -37,6 +37,9 @@ pub struct Machine {
     pub(crate) clock_at_boundary: Option<ClockRow>,
     /// Whether it has had its genesis, or loaded a checkpoint.
     pub(crate) started: bool,
+    /// Set from an activation to the next close. The last block ran under other rules, and newer
+    /// ones may describe the same state differently.
+    is_between_rules: bool,
     stopwatch: Stopwatch,
     settling: Duration,
     last_slow_block: SlowBlockCost,
@@ -82,6 +85,7 @@ impl Machine {
             ordinal: 0,
             clock_at_boundary: None,
             started: false,
+            is_between_rules: false,
             stopwatch: || Duration::ZERO,
             settling: Duration::ZERO,
             last_slow_block: SlowBlockCost::default(),
@@ -160,6 +164,7 @@ impl Machine {
         assert!(rules > self.rules(), "rules never go back");
         self.exchange.set_rules(rules);
         self.slow.activate(rules);
+        self.is_between_rules = self.head.id >= BlockId::FIRST;
     }
 
     /// The rules in force.
@@ -170,6 +175,7 @@ impl Machine {
     fn close(&mut self, number: BlockNumber, time: Millis) {
         let id = self.head.id.next();
         assert_eq!(number, id.number, "fast block gap");
+        self.is_between_rules = false;
         self.exchange.close_block(time, &mut self.outbox.open.raw);
         self.head =
             BlockHead { id, time: self.exchange.time(), count: std::mem::take(&mut self.ordinal) };
@@ -246,7 +252,7 @@ impl Machine {
 
     /// Whether the state is exactly that of [`Machine::head`], so that queries can be answered.
     pub fn at_rest(&self) -> bool {
-        self.started && self.ordinal == 0 && self.slow.settled() == 0
+        self.started && self.ordinal == 0 && self.slow.settled() == 0 && !self.is_between_rules
     }
 
     /// Calls that wait to settle.

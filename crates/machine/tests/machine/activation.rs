@@ -99,3 +99,13 @@ fn an_undecodable_request_is_skipped_under_the_first_rules_and_stops_later_ones(
         assert_eq!((outcome.err(), venue.account(ALICE).open_orders), (error, orders));
     }
 }
+
+#[test]
+fn no_reply_names_a_block_of_the_old_rules_once_newer_ones_are_in_force() {
+    let (mut venue, _) = with_calls_due();
+    assert!(venue.machine.at_rest());
+    venue.apply(Entry::Activate(Rules::NEWEST));
+    assert!(!venue.machine.at_rest());
+    venue.close();
+    assert!(venue.machine.at_rest());
+}
