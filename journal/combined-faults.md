@@ -53,7 +53,7 @@ Six in 500 would be missed by some commit sooner or later. So the default run ta
 
 ## What else it found
 
-All were in code that had passed its own tests, and all but the last are fixed.
+All were in code that had passed its own tests, and all but the last two were fixed at once.
 
 | Found | How often | Cause |
 |---|---|---|
@@ -63,8 +63,11 @@ All were in code that had passed its own tests, and all but the last are fixed.
 | The same | Once | A deposed leader's change, which could never commit, put a removed voter on the roll |
 | A wrong block stays in an archive, and spreads | 3 in 800 | A restart skipped it before it was compared |
 | The same | 1 in 7,200 | Fetching a good copy marked it as confirmed without comparing |
+| The same | 1 in 36,000 | A wrong replay replaced a confirmed copy, just behind a new checkpoint |
+| Two replies for one block differ | 2 in 36,000 | One was given after an activation, but named the block before it |
 | A panic, "the log settles calls that are not due" | 1 in 7,200 | A replica with a wrong state had fewer calls than the leader. By reasoning, a wrong leader with more would have stopped all the others for good |
 | A movement is left in doubt as too new | 1 in 7,200 | A gateway took the rules in force from a link that had not spoken |
+| Two lost disks stop the cluster | 1 in 36,000 | A rebuilt replica heard late of a dead, higher incarnation of itself, and took its current disk for a third lost one |
 | Two voters wait for ever | 1 in 7,200 | See below |
 
 ## What is left out, and why
