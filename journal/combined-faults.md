@@ -53,7 +53,7 @@ Six in 500 would be missed by some commit sooner or later. So the default run ta
 
 ## What else it found
 
-All were in code that had passed its own tests, and all but the last two were fixed at once.
+All were in code that had passed its own tests, and all but the last are fixed.
 
 | Found | How often | Cause |
 |---|---|---|
@@ -84,6 +84,7 @@ All were in code that had passed its own tests, and all but the last two were fi
 ## Where the simulator was wrong
 
 - It counted a disk as whole again once the status said so, which can be before the disk does.
+- It gave all closing readings the block of the last, though a mark can go stale between two of them.
 - It gave the model a genesis time, which the first leader now replaces.
 - It took each flip to cost one block. After two damaged pages in a row, one in its length, nothing shows that the next page is its
   block's first. That block's bytes are set aside and it is fetched again. It now needs a good copy elsewhere, like the two.

@@ -50,13 +50,14 @@ impl Closing {
         let from = *self.from.get_or_insert(BlockId { number: boundary.block(), lane: Lane::Slow });
         let all: Vec<_> = members.iter().map(|id| read(*id, from, auditor, env)).collect();
         let all = all.into_iter().collect::<Result<Vec<_>, _>>()?;
-        let (block, first) = all.first().ok_or("the leader knows no members")?;
+        let (blocks, first) = all.first().ok_or("the leader knows no members")?;
+        let last = blocks.iter().copied().max_by_key(|block| block.id).unwrap_or_default();
         let problem = match &first[..] {
             _ if all.iter().any(|(_, other)| other != first) => "members give different readings",
             [Reply::Venue(venue), ..] if venue.queued_calls > 0 => "calls are still queued",
             // An account that finds no buyer may stay pending, so look for rest and not for zero.
             [Reply::Venue(venue), ..]
-                if venue.liquidations_pending > 0 && !self.is_at_rest(*block, first) =>
+                if venue.liquidations_pending > 0 && !self.is_at_rest(last, first) =>
             {
                 "liquidations go on"
             }
@@ -71,7 +72,7 @@ impl Closing {
                 if clients.iter().any(is_behind) {
                     return Err("a client's streams are behind".to_owned());
                 }
-                record(*block, first, env);
+                record(blocks, first, env);
                 return Ok(());
             }
             _ => "the replies are of the wrong kinds",
@@ -87,13 +88,13 @@ impl Closing {
     }
 }
 
-/// One member's readings with the last of their blocks. It asks for those that are missing.
+/// One member's readings with their blocks. It asks for those that are missing.
 fn read(
     node: NodeId,
     from: BlockId,
     auditor: &mut Auditor,
     env: &mut Env,
-) -> Result<(BlockHead, Vec<Reply>), String> {
+) -> Result<(Vec<BlockHead>, Vec<Reply>), String> {
     let watch = auditor.watches.get_mut(&node).ok_or_else(|| format!("replica {node} is down"))?;
     if !watch.pulse.serves || watch.pulse.executed < from {
         return Err(format!("replica {node} is not level"));
@@ -109,8 +110,7 @@ fn read(
     }
     let have: Option<Vec<_>> = have.into_iter().collect();
     let have = have.ok_or_else(|| format!("replica {node} does not answer queries"))?;
-    let (blocks, replies): (Vec<_>, _) = have.into_iter().unzip();
-    Ok((blocks.into_iter().max_by_key(|block| block.id).unwrap_or_default(), replies))
+    Ok(have.into_iter().unzip())
 }
 
 fn stream_ends(replies: &[Reply]) -> Vec<(Stream, u64)> {
@@ -121,12 +121,13 @@ fn stream_ends(replies: &[Reply]) -> Vec<(Stream, u64)> {
     ends.collect()
 }
 
-fn record(block: BlockHead, replies: &[Reply], env: &mut Env) {
+/// Each goes with its own block, since time alone changes what an account may withdraw.
+fn record(blocks: &[BlockHead], replies: &[Reply], env: &mut Env) {
     if let [Reply::Venue(venue), ..] = replies {
         let since_opening = venue.net_deposits.0 - FIRST_DEPOSITS.iter().sum::<i128>();
         env.add("atoms deposited", since_opening.max(0) as u64);
     }
-    for pair in readings().zip(replies.iter().cloned()) {
+    for (pair, &block) in readings().zip(replies.iter().cloned()).zip(blocks) {
         env.record(match pair {
             (_, Reply::Venue(venue)) => Record::ClosingVenue(venue),
             (_, Reply::Account(info)) => Record::ClosingAccount { block, info },
