@@ -53,7 +53,8 @@ Six in 500 would be missed by some commit sooner or later. So the default run ta
 
 ## What else it found
 
-All were in code that had passed its own tests, and all but the last are fixed.
+All were in code that had passed its own tests, and all but the last two are fixed. Of those, the first is fixed only
+where the replica has not restarted since it was rebuilt.
 
 | Found | How often | Cause |
 |---|---|---|
