@@ -47,6 +47,12 @@ controls that number. It could move its margin away, have a friend buy shares ch
 A line that could default again would make that list grow without bound, so it closes for good. The write-off is of
 the whole line even if equity is just short, which costs suppliers nothing if it is repaid.
 
+## Loans that cannot be valued
+
+**Wrong guess.** At first any such loan stopped all supplies and withdrawals. The audit then locked a pool of 300,000 for the
+length of a halt with a loan of 0.08. Now the doubt goes against whoever moves: unasked up to 0.01% of the pool, and
+beyond that only for a leaver who names its least amount.
+
 ## The benchmark's loan
 
 `cargo run -p kestrel-examples --example cost`, for a borrow or a repayment:
@@ -54,7 +60,7 @@ the whole line even if equity is just short, which costs suppliers nothing if it
 | | Gas | Late gas | Memory |
 |---|---|---|---|
 | Before | 24,587 | 6,146 | 18,672 bytes |
-| After | 26,977 | 4,570 | 20,900 bytes |
+| After | 27,220 | 4,570 | 21,040 bytes |
 
 It reads and writes the same three values, with the same actions, so its conflicts are the same. Late gas fell because
 the interest index is now stored before the first action. With 7,500 loans a second from one pool

@@ -73,7 +73,8 @@ messages! {
         Enforce { borrower: u32 },
         /// Tells an account's pool shares, what withdrawing them would pay, and its debt.
         Balance { account: u32 },
-        /// `Withdraw`, unless that would pay less than `min_amount`.
+        /// `Withdraw`, unless that would pay less than `min_amount`. With a positive one it also
+        /// works while untrusted marks keep loans from being valued, and counts those as nothing.
         WithdrawAtLeast { shares: i128, min_amount: i128 },
         /// Pays the sender its part of what has been repaid on credit lines that were written off
         /// while it held shares.

@@ -5,7 +5,7 @@ use crate::Lender;
 use kestrel_example_messages::lender::{Collateral, SALE_COST_PPM};
 use kestrel_example_messages::{Input, vault};
 use kestrel_program::math::{Round, ppm};
-use kestrel_program::{AccountId, Atoms, Grant, abort};
+use kestrel_program::{AccountId, Atoms, Grant, abort, act};
 
 /// A borrower's pledge, at the vault's price now.
 #[derive(Clone, Copy, Default)]
@@ -21,6 +21,12 @@ pub struct Pledge {
 impl Lender<'_> {
     pub fn collateral(&self) -> &Collateral {
         self.terms.collateral.as_ref().unwrap_or_else(|| abort("this pool takes no collateral"))
+    }
+
+    /// Whether the vault would refuse to give a price. Its revert cannot be caught.
+    pub fn vault_in_doubt(&self) -> bool {
+        let vault = self.terms.collateral.as_ref().and_then(|terms| act::appraise(terms.vault));
+        vault.is_some_and(|vault| !vault.is_sure())
     }
 
     pub fn pledge(&self, holder: AccountId) -> Pledge {

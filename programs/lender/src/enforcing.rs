@@ -3,11 +3,11 @@
 
 use crate::collateral::{Pledge, after_sale};
 use crate::pool::{Debt, Loan};
-use crate::{Lender, defaults};
+use crate::{Lender, UNPRICED, defaults};
 use kestrel_example_messages::lender::{Outcome, SALE_COST_PPM, WrittenOff};
 use kestrel_example_messages::vault;
 use kestrel_program::math::{MILLION, Round, mul_div, ppm};
-use kestrel_program::{AccountId, Atoms, act, emit, require};
+use kestrel_program::{AccountId, Atoms, abort, act, emit, require};
 
 /// What the vault's rounding may take off a sale.
 const SALE_ROUNDING: Atoms = 2;
@@ -16,7 +16,7 @@ impl Lender<'_> {
     pub fn enforce(&self, borrower: AccountId) -> Outcome {
         let found = self.pool.debt(borrower);
         require(found.owed > 0, "the pool's books hold no loan to this account");
-        let mut debt = self.review_credit(&found);
+        let mut debt = self.review_credit(&found).unwrap_or_else(|| abort(UNPRICED));
         let (pledge, credit) = (self.pledge(borrower), self.credit(&debt));
         let mut recovered = 0;
         if debt.owed > pledge.cover + credit && pledge.shares > 0 {
@@ -31,21 +31,25 @@ impl Lender<'_> {
     }
 
     /// Closes a credit line if it is dead. From then on the loan stands on its collateral alone.
-    pub fn review_credit(&self, debt: &Debt) -> Debt {
+    /// Gives none if untrusted marks leave that open.
+    pub fn review_credit(&self, debt: &Debt) -> Option<Debt> {
         let overdue = self.context.time > debt.loan.due;
         let unused = debt.owed == 0 || self.credit(debt) == 0;
         if unused || (!overdue && act::try_require_margin(debt.account, debt.owed).is_ok()) {
-            return *debt;
+            return Some(*debt);
+        }
+        if self.vault_in_doubt() {
+            return None;
         }
         let pledge = self.pledge(debt.account);
         let dead = (overdue && debt.owed > pledge.cover)
-            || has_less_than(debt.account, debt.owed - after_sale(pledge.value));
+            || has_less_than(debt.account, debt.owed - after_sale(pledge.value))?;
         if !dead {
-            return *debt;
+            return Some(*debt);
         }
         let loan = Loan { pledged: pledge.shares, defaulted: true, ..debt.loan };
         let debt = self.pool.book(debt, loan, 0, || ());
-        if pledge.value == 0 { self.write_off(&debt) } else { debt }
+        Some(if pledge.value == 0 { self.write_off(&debt) } else { debt })
     }
 
     /// Sells what the vault can of a pledge. Gives the debt afterwards, and what suppliers got.
@@ -56,8 +60,11 @@ impl Lender<'_> {
         // of the rest, and there is none while suppliers lose, whoever calls.
         let their_part = mul_div(debt.owed, sold.shares, pledge.shares, Round::Up);
         let with_reward = MILLION + i128::from(reward_ppm);
-        let earned = mul_div(sold.amount, reward_ppm.into(), with_reward, Round::Down)
-            .min(ppm(debt.owed, reward_ppm, Round::Down));
+        let earned = mul_div(sold.amount, reward_ppm.into(), with_reward, Round::Down).min(ppm(
+            debt.owed,
+            reward_ppm,
+            Round::Down,
+        ));
         let reward = earned.min(sold.amount - their_part).max(0);
         let recovered = (sold.amount - reward).min(debt.owed);
 
@@ -103,14 +110,11 @@ impl Lender<'_> {
     }
 }
 
-/// Whether an account's equity is below a positive amount. Reverts if marks that cannot be trusted
-/// leave that open.
-fn has_less_than(account: AccountId, amount: Atoms) -> bool {
+/// Whether an account's equity is below a positive amount, unless untrusted marks leave that open.
+fn has_less_than(account: AccountId, amount: Atoms) -> Option<bool> {
     if amount <= 0 {
-        return false;
+        return Some(false);
     }
-    let Some(equity) = act::appraise(account) else { return true };
-    let short = equity.best < amount;
-    require(short || equity.worst >= amount, "a borrower's margin has no trusted price");
-    short
+    let equity = act::appraise(account)?;
+    (equity.best < amount || equity.worst >= amount).then_some(equity.best < amount)
 }

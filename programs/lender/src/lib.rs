@@ -27,17 +27,25 @@ use kestrel_program::{Context, require};
 use pool::Pool;
 
 const TERMS: Constant<Terms> = Constant::new(b't');
+const UNPRICED: &str = "a loan cannot be valued while a mark is stale, halted or jumping";
 
 kestrel_program::program!(init, call);
 
-fn init(context: &Context, terms: Terms) {
+fn init(context: &Context, mut terms: Terms) {
     if let Some(Collateral { borrow_ppm, seize_ppm, .. }) = terms.collateral {
         // Any higher, and suppliers would lose on a loan that nobody may enforce yet.
         let ordered = borrow_ppm <= seize_ppm && seize_ppm <= 1_000_000 - SALE_COST_PPM;
         require(ordered, "the ratio for seizing must be between that for borrowing and 97%");
     }
-    if let Credit::Accounts(accounts) = &terms.credit {
+    if let Credit::Accounts(accounts) = &mut terms.credit {
         require(accounts.len() <= CREDIT_LINES_MAX, "more than 64 credit lines");
+        // A line that is named twice must be valued once.
+        let named = core::mem::take(accounts);
+        for account in named {
+            if !accounts.contains(&account) {
+                accounts.push(account);
+            }
+        }
     }
     require(terms.credit_limit >= 0, "the credit limit is negative");
     TERMS.init(&terms);

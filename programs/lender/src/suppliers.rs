@@ -3,7 +3,7 @@
 use crate::collateral::after_sale;
 use crate::defaults::{self, Claims};
 use crate::ladder::{self, Secured};
-use crate::Lender;
+use crate::{Lender, UNPRICED};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kestrel_example_messages::lender::{Credit, Outcome};
 use kestrel_example_messages::vault;
@@ -14,8 +14,8 @@ use kestrel_program::{AccountId, Atoms, act, require};
 
 const HOLDINGS: Map<AccountId, Holding> = Map::new(b's');
 
-/// A shortfall of up to this share of the pool does not stop supplies, so that dust loans cannot.
-const SHORTFALL_IGNORED_PPM: u32 = 100;
+/// Loans that are short or unpriced by up to this share of the pool stop nobody, so dust cannot.
+const DUST_PPM: u32 = 100;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Holding {
@@ -24,20 +24,41 @@ struct Holding {
 }
 
 struct Valuation {
-    price: SharePrice,
+    assets: Atoms,
     shares: i128,
-    /// What secured loans owe beyond their collateral. The price has it taken off.
+    /// What secured loans owe beyond their collateral. The assets have it taken off.
     shortfall: Atoms,
+    /// The debts that untrusted marks keep from being valued. The assets count them in full.
+    unpriced: Atoms,
+}
+
+impl Valuation {
+    fn is_dust(&self, amount: Atoms) -> bool {
+        amount <= ppm(self.assets, DUST_PPM, Round::Down)
+    }
+
+    fn priced(self) -> Self {
+        require(self.is_dust(self.unpriced), UNPRICED);
+        self
+    }
+
+    /// Doubt goes against whoever moves: unpriced loans count in full here, and as nothing below.
+    fn entry_price(&self) -> SharePrice {
+        SharePrice::of_ledger(self.assets, self.shares)
+    }
+
+    fn exit_price(&self) -> SharePrice {
+        SharePrice::of_ledger(self.assets - self.unpriced, self.shares)
+    }
 }
 
 impl Lender<'_> {
     pub fn supply(&self, amount: Atoms) -> Outcome {
         let supplier = self.context.sender;
-        let pool = self.value();
+        let pool = self.value().priced();
         // Enforcing may bring in more than the books count, and that belongs to those who are in.
-        let ignored = ppm(pool.price.assets(), SHORTFALL_IGNORED_PPM, Round::Down);
-        require(pool.shortfall <= ignored, "a loan is short of collateral: enforce it first");
-        let shares = pool.price.issue(amount);
+        require(pool.is_dust(pool.shortfall), "a loan is short of collateral: enforce it first");
+        let shares = pool.entry_price().issue(amount);
         let (held, claimed) = change_holding(supplier, shares);
         // Nobody can list the borrowers of such a pool, so its price may hide a loss.
         let unlisted = self.terms.credit == Credit::Everyone && self.terms.credit_limit > 0;
@@ -52,9 +73,10 @@ impl Lender<'_> {
     pub fn withdraw(&self, shares: i128, min_amount: Atoms) -> Outcome {
         let supplier = self.context.sender;
         require(shares > 0, "the number of shares must be positive");
-        let price = self.value().price;
+        // A leaver who names its least amount may give up its part of the unpriced loans.
+        let pool = if min_amount > 0 { self.value() } else { self.value().priced() };
         let (_, claimed) = change_holding(supplier, -shares);
-        let value = price.value(shares);
+        let value = pool.exit_price().value(shares);
         let amount = value + claimed;
         require(amount >= min_amount, "the shares are worth too little");
         self.pool.swap(-value, -shares);
@@ -70,7 +92,7 @@ impl Lender<'_> {
     }
 
     pub fn balance(&self, account: AccountId) -> Outcome {
-        let price = self.value().price;
+        let price = self.value().priced().exit_price();
         let Holding { shares, mut claims } = HOLDINGS.get(&account).unwrap_or_default();
         let amount = price.value(shares) + claims.settle(shares);
         Outcome { shares, amount, debt: defaults::all_owed(&self.pool.debt(account)) }
@@ -78,23 +100,27 @@ impl Lender<'_> {
 
     /// Closes the credit lines that are dead, and values the pool.
     fn value(&self) -> Valuation {
+        let (mut unpriced, mut shortfall) = (0, 0);
         if let Credit::Accounts(accounts) = &self.terms.credit {
             for &account in accounts {
-                self.review_credit(&self.pool.debt(account));
+                let debt = self.pool.debt(account);
+                if self.review_credit(&debt).is_none() {
+                    unpriced += debt.owed;
+                }
             }
         }
-        let (totals, shortfall) = (self.pool.totals(), self.shortfall());
+        match ladder::all() {
+            Secured { shares: 0, .. } => {}
+            all if self.vault_in_doubt() => unpriced += self.pool.atoms(all.units, Round::Up),
+            all => shortfall = self.shortfall(all.shares),
+        }
+        let totals = self.pool.totals();
         let assets = totals.idle + self.pool.atoms(totals.debt_units, Round::Down) - shortfall;
-        let price = SharePrice::of_ledger(assets, totals.shares);
-        Valuation { price, shares: totals.shares, shortfall }
+        Valuation { assets, shares: totals.shares, shortfall, unpriced }
     }
 
     /// One borrower's spare collateral does not cover another's loan, so only short ones count.
-    fn shortfall(&self) -> Atoms {
-        let Secured { shares, .. } = ladder::all();
-        if shares == 0 {
-            return 0;
-        }
+    fn shortfall(&self, shares: i128) -> Atoms {
         let worth = after_sale(self.ask_vault(vault::Command::Appraise { shares }).amount);
         let just_covered = Secured { units: self.pool.units(worth, Round::Down), shares };
         let short = ladder::no_better_than(just_covered);

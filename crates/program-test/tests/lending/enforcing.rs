@@ -171,9 +171,33 @@ fn nothing_is_seized_lent_or_priced_on_a_mark_that_is_not_trusted() {
             _ => world.venue.set_mark(market, Ticks(700)),
         }
         let [refused @ .., repaid] = calls.map(|call| world.venue.settle(call));
-        for receipt in refused {
-            assert_eq!(receipt.outcome, Err(Revert::Refused(Reject::StalePrice)), "{doubt}");
-        }
+        let (stale, unpriced) =
+            (Revert::Refused(Reject::StalePrice), Revert::Aborted(UNPRICED.into()));
+        let expected = [stale.clone(), unpriced.clone(), unpriced, stale].map(Err);
+        assert_eq!(refused.map(|receipt| receipt.outcome), expected, "{doubt}");
         assert_eq!(output::<Outcome>(&repaid).debt, 0, "{doubt}");
     }
+}
+
+fn halt(world: &mut World) {
+    world.venue.admin(Admin::SetStatus { market: world.market, status: MarketStatus::Halted });
+}
+
+#[test]
+fn a_dust_loan_that_cannot_be_valued_stops_no_supplier() {
+    let mut world = borrowed(80);
+    halt(&mut world);
+    let newcomer = world.new_supplier(1_000_000);
+    assert_about(world.withdraw_all(newcomer), 1_000_000 - 40);
+}
+
+#[test]
+fn a_supplier_may_leave_during_a_halt_by_giving_up_the_loans_in_doubt() {
+    let mut world = borrowed(50_000);
+    let leaver = world.new_supplier(1_000_000);
+    let shares = world.balance(leaver).shares;
+    halt(&mut world);
+    assert_eq!(world.abort_message(leaver, Command::Withdraw { shares }), UNPRICED);
+    let paid = world.run(leaver, Command::WithdrawAtLeast { shares, min_amount: 970_000 });
+    assert_about(paid.amount, 975_000);
 }

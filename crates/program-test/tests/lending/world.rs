@@ -8,6 +8,8 @@ pub const RICH: Atoms = Atoms(1_000_000_000_000);
 pub const DAY: Millis = Millis(24 * 3_600_000);
 pub const YEAR: Millis = Millis(365 * DAY.0);
 
+pub const UNPRICED: &str = "a loan cannot be valued while a mark is stale, halted or jumping";
+
 pub struct World {
     pub venue: Venue,
     pub market: MarketId,
