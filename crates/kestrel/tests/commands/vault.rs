@@ -40,3 +40,15 @@ fn a_manager_is_held_to_the_terms_and_a_depositor_gets_out() {
     let script = Vec::from_iter(script.lines().map(buy)).join("\n");
     Up::start(dir.path()).play(&script.replace("VAULT", "program call 13 --example vault"));
 }
+
+#[test]
+fn a_vault_of_the_first_release_is_still_deployed_called_and_redeemed() {
+    let dir = tempfile::tempdir().unwrap();
+    let code = include_bytes!("../../../program-test/tests/vault/first-release.wasm");
+    std::fs::write(dir.path().join("old.wasm"), code).unwrap();
+    Up::start(dir.path()).play(
+        r#"program deploy --code old.wasm --example vault {"manager":1,"band_ppm":50000,"anyone_may_trade":false} => program 13
+           program call 13 --example vault --spend 5 {"deposit":{"amount":5000000,"min_shares":0}} => committed
+           program call 13 --example vault {"redeem":{"shares":5000000000000,"min_amount":0}} => "amount":5000000"#,
+    );
+}
