@@ -53,7 +53,7 @@ What remains in a redemption is mostly the budget's read and write, which its ta
 
 ## Wrong guesses
 
-An independent set of properties found these in a749cff, which had passed its own.
+An independent set of properties found these, mostly in a749cff, which had passed its own.
 
 - **That a stored equity would do while the vault cannot be valued.** The manager swelled the vault, traded once,
   shrank it, and waited for a stale mark. A holder lost 8.8%.
@@ -62,5 +62,7 @@ An independent set of properties found these in a749cff, which had passed its ow
 - **That only a halted market makes a speck.** One lot that nobody bid for kept everyone in, and one offer blocked
   leaving in kind.
 - **That a turn which pays nothing is harmless.** It cancelled the vault's orders and paused the manager, for gas.
+- **That a vault short of margin may be cut at everyone's cost,** in db57d04. A holder of 100 bid 0.9% under the mark
+  and redeemed, and those who stayed lost 7% to 21%. The leaver now pays, or the cut is at the mark.
 
 And the guide's own example, a sole holder redeeming into an empty book, stopped working. It harms nobody, so it is allowed.

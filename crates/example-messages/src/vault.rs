@@ -99,7 +99,8 @@ messages! {
         RedeemInKind { shares: i128, min_amount: i128 },
         /// Tells the terms, and how an account stands. It prices nothing, so it always answers.
         Report { account: u32 },
-        /// Anyone: closes the positions that pay funding, while that would pass the loss budget.
+        /// Anyone: closes positions at the mark or better, while the vault is short of margin or their
+        /// funding would pass the loss budget.
         Cut,
     }
 

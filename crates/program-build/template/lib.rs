@@ -25,7 +25,7 @@ pub enum Command {
     /// The way out when the books are empty: the sender, which must grant trading, takes over the
     /// shares' part of the positions. Returns the money paid.
     RedeemInKind { shares: i128, min_amount: Atoms },
-    /// Anyone: closes the positions whose funding would pass the loss budget. Returns the lots.
+    /// Anyone: closes positions at the mark, if margin is short or funding too dear. Returns the lots.
     Cut,
 }
 

@@ -100,13 +100,30 @@ fn a_holder_leaves_in_kind_when_the_books_are_empty_and_the_queue_is_not() {
 }
 
 #[test]
-fn a_vault_that_is_short_of_margin_is_cut_back_until_it_can_pay() {
-    let (mut world, _, bobs) = two_holders(300);
+fn a_small_leaver_has_a_vault_that_is_short_of_margin_cut_first_and_only_at_the_mark() {
+    let (mut world, _, bobs) = short_of_margin();
+    world.quote(0, 300, 995);
+    world.refused(world.bob, redeem(bobs), "the fund is short of margin: have it cut first");
+    world.refused(world.bob, Command::Cut, "nobody would trade at the mark");
+    world.quote(0, 300, 1_000);
+    assert_eq!(world.run(world.bob, Command::Cut).lots, 102);
+    assert_eq!((world.redeem(world.bob, bobs).amount, world.worth(world.alice)), (10_000, 90_000));
+}
+
+#[test]
+fn a_large_leaver_pays_for_all_that_a_vault_short_of_margin_must_close() {
+    let (mut world, alices, _) = short_of_margin();
+    world.quote(0, 300, 995);
+    assert_eq!(world.redeem(world.alice, alices).amount, 90_000 - 281 * 5);
+    assert_eq!((world.worth(world.bob), world.lots(world.vault, 0)), (10_000, 19));
+}
+
+/// Its 300 lots need 150,000 of margin.
+fn short_of_margin() -> (World, i128, i128) {
+    let (mut world, alices, bobs) = two_holders(300);
     let free = MarketTerms { maker_fee: Ppm(0), taker_fee: Ppm(0), ..MarketTerms::default() };
     world.set_terms(MarketTerms { leverage_max: 2, ..free });
-    world.quote(0, 300, 1_000);
-    assert_eq!(world.redeem(world.bob, bobs).amount, 10_000);
-    assert_eq!((world.worth(world.alice), world.lots(world.vault, 0)), (90_000, 162));
+    (world, alices, bobs)
 }
 
 #[test]
@@ -143,9 +160,9 @@ fn a_sole_holders_shares_are_foreclosed_in_part_even_without_free_margin() {
     world.run(world.alice, Command::Pledge { lender: world.bob.0, shares });
     world.venue.set_mark(world.market, Ticks(700));
     world.quote(0, 60, 700);
-    // A tenth is closed to free the margin, and then a ninth of the rest for the lender.
+    // Those are a fifth of the lots, but 17 of them go to free the margin.
     let seize = Command::Seize { holder: world.alice.0, amount: 50_000 };
-    assert_eq!(world.run(world.bob, seize).amount, 10_000 / 9);
+    assert_eq!(world.run(world.bob, seize).amount, 1_515);
 }
 
 #[test]

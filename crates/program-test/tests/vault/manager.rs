@@ -211,7 +211,7 @@ fn terms_that_would_lock_holders_in_are_refused() {
 fn anyone_can_close_a_position_whose_funding_would_pass_the_budget() {
     let mut world = funded();
     world.take(0, 200_000);
-    world.refused(world.bob, Command::Cut, "funding is within the budget");
+    world.refused(world.bob, Command::Cut, "funding is within the budget, and margin is not short");
     world.quote(0, 1_000_000_000, 1_040);
     world.venue.next_boundary();
     world.wait(Millis(3_600_000));

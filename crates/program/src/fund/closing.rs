@@ -3,12 +3,13 @@
 //! Lots are rounded up, so the leverage of those who stay does not rise. The cost is the fall in the
 //! fund's real equity, so their value does not fall.
 
+use super::cutting::excess_ppm;
 use super::leg::Leg;
 use super::limits::EXIT_BAND_MAX_PPM;
 use super::{Exit, Fund, Redeemed, Supply, holders};
-use crate::math::{Round, mul_div, ppm};
+use crate::math::{MILLION, Round, mul_div, ppm};
 use crate::shares::SharePrice;
-use crate::{Account, Atoms, Lots, act, require};
+use crate::{Atoms, Lots, act, require};
 use alloc::vec::Vec;
 
 /// How long the manager may add no risk after the books were too thin for a redemption.
@@ -38,28 +39,33 @@ impl Fund<'_> {
     #[inline(never)]
     pub(super) fn close(
         &mut self,
-        supply: Supply,
+        mut supply: Supply,
         shares: i128,
         exit: Exit,
         cash: Atoms,
     ) -> Redeemed {
         let program = self.context.program;
         let (mut account, stakes) = act::current_positions(program);
-        let mut legs = self.legs(&stakes);
+        let legs = self.legs(&stakes);
         let is_part = matches!(exit, Exit::Part { .. });
-        let frees_margin = is_tied(&account, cash) && (is_part || shares < supply.shares);
-        if frees_margin {
+        let cancelled = excess_ppm(&account, cash) > 0;
+        if cancelled {
             self.cancel_all(&stakes);
-            account = self.free_margin(&mut legs, cash);
-            if is_tied(&account, cash) && !legs.is_empty() {
-                require(is_part, TOO_THIN);
-                self.pause();
-                return Redeemed::default();
-            }
+            account = act::current_account(program);
         }
+        // An account that is short of margin can pay nobody until more than their part is closed.
+        // That is as if shares had been redeemed without closing, so the leaver bears it too.
+        let excess = excess_ppm(&account, cash);
+        supply.unclosed += mul_div(supply.shares, excess, MILLION - excess, Round::Up);
         let price = SharePrice::of_ledger(account.equity + cash, supply.shares);
         let mut closing = self.closing(supply, price, legs, shares, exit);
 
+        // A caller's own narrow band must not be a free way to disturb the manager.
+        let at_any_cost = closing.band_ppm >= self.limits.exit_band_ppm;
+        if excess > 0 && !closing.legs.is_empty() && !closing.bear_excess(shares) {
+            require(is_part, "the fund is short of margin: have it cut first");
+            return Redeemed::default();
+        }
         if self.may_stay_open(&closing, shares, exit, account.equity) {
             closing.legs.clear();
         }
@@ -70,9 +76,7 @@ impl Fund<'_> {
         if is_part && size == shares && closing.may_cost_more_than(shares, self.limits.fee_ppm) {
             return Redeemed { too_small: true, ..Redeemed::default() };
         }
-        // A caller's own narrow band must not be a free way to disturb the manager.
-        let at_any_cost = closing.band_ppm >= self.limits.exit_band_ppm;
-        if !frees_margin && (size > 0 || at_any_cost) {
+        if !cancelled && (size > 0 || at_any_cost) {
             self.cancel_all(&stakes);
         }
         let (closed, lots) = self.close_legs(&closing, size, exit);
@@ -81,29 +85,6 @@ impl Fund<'_> {
         }
         let amount = closing.payment(closed, act::current_account(program).equity + cash);
         Redeemed { shares: closed, amount, lots, too_small: false }
-    }
-
-    /// An account that is short of initial margin, or whose equity is all unrealised, can pay nobody
-    /// however fairly they close. Its positions are first cut at everyone's cost, until it can.
-    fn free_margin(&mut self, legs: &mut Vec<Leg>, cash: Atoms) -> Account {
-        let before = act::current_account(self.context.program);
-        let mut account = before;
-        // Each round closes a tenth of what was held, so the last one leaves nothing.
-        for rounds_left in (1..=10).rev() {
-            if !is_tied(&account, cash) {
-                break;
-            }
-            for leg in legs.iter_mut() {
-                let lots =
-                    self.sell_off(leg, leg.held.div_ceil(rounds_left), self.limits.exit_band_ppm);
-                leg.held -= lots;
-                leg.taken += lots;
-            }
-            legs.retain(|leg| leg.held > 0);
-            account = act::current_account(self.context.program);
-        }
-        self.charge_forced(&before, &account);
-        account
     }
 
     /// Sets aside the specks that cannot be closed, which would otherwise lock everyone in, and
@@ -139,7 +120,7 @@ impl Fund<'_> {
             Exit::Whole { min_amount } | Exit::InKind { min_amount }
                 if (value / 2 + 1..value).contains(&min_amount) =>
             {
-                let cost_ppm = mul_div(value - min_amount, 1_000_000, value, Round::Down);
+                let cost_ppm = mul_div(value - min_amount, MILLION, value, Round::Down);
                 band_for(cost_ppm).clamp(exit_band.into(), EXIT_BAND_MAX_PPM.into())
             }
             _ => exit_band.into(),
@@ -208,7 +189,17 @@ impl Closing {
         if self.is_fair_part(part) { part } else { 0 }
     }
 
-    /// Anyone can ask for a part, so it must not be so small that its holder pays mostly for rounding.
+    /// Narrows the band so that closing more than their part costs these shares no more. Says whether
+    /// they are enough to bear it.
+    fn bear_excess(&mut self, shares: i128) -> bool {
+        let bearable = self.is_fair_part(shares);
+        if bearable && shares < self.supply.shares {
+            self.band_ppm /= 2;
+        }
+        bearable
+    }
+
+    /// Anyone can ask for a part, so it must not be so small that its holder pays mostly for others' lots.
     fn is_fair_part(&self, shares: i128) -> bool {
         let exact = mul_div(self.notional, shares, self.supply.shares, Round::Up);
         shares > 0 && self.value_closed(shares) <= 2 * exact
@@ -237,8 +228,4 @@ impl Closing {
         require(amount >= 0, "closing would cost more than the shares are worth");
         amount
     }
-}
-
-fn is_tied(account: &Account, cash: Atoms) -> bool {
-    account.collateral + cash < 0 || account.equity + cash < account.initial_margin
 }

@@ -14,14 +14,14 @@ const IN_KIND_STEPS: u32 = 8;
 
 /// One position.
 pub struct Leg {
-    pub id: MarketId,
+    id: MarketId,
     pub market: Market,
     /// The side that closes it.
     pub side: Side,
     pub held: Lots,
     /// The levels that it would close into, and how much of them this call has taken.
     levels: Vec<Level>,
-    pub taken: Lots,
+    taken: Lots,
     /// The size and best price of the fund's own orders on that side, which it cannot close into.
     own: (Lots, Ticks),
 }

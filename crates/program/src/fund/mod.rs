@@ -13,8 +13,8 @@
 
 mod budget;
 mod closing;
+mod cutting;
 mod desk;
-mod funding;
 pub mod holders;
 mod leg;
 mod limits;
