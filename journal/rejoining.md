@@ -135,7 +135,8 @@ the roll was for, and the model finds nothing without it, even with two of four 
   that leader on the roll, while its answers were ignored. Only changes to the newest committed members count now. The model
   checks safety alone, and had not minded.
 - Once in 36,000, a current disk called itself lost. A start that got nowhere had told one peer of a high incarnation, and that
-  peer returned long after the replica had been rebuilt under a lower one. It now only rejoins again.
+  peer returned long after the replica had been rebuilt under a lower one. Our first fix trusted a process that had chosen its own
+  incarnation, and the same seed failed again, with a restart in between. Peers now also store whether an incarnation ever rejoined.
 
 ### Founding
 

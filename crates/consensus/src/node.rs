@@ -25,8 +25,6 @@ pub struct Consensus {
     non_voters: NonVoters,
     /// Present while the disk is in doubt.
     rejoin: Option<Rejoin>,
-    /// Whether this process began an incarnation, and did not just go on with its disk's.
-    has_renewed: bool,
     ask_at: Duration,
     /// The term and the leader as of the last [`Consensus::react`].
     seen: (u64, Option<NodeId>),
@@ -48,7 +46,6 @@ impl Consensus {
             leading: None,
             non_voters: NonVoters::default(),
             rejoin: None,
-            has_renewed: false,
             ask_at: Duration::ZERO,
             seen: (engine.term(), None),
             engine,
@@ -62,7 +59,6 @@ impl Consensus {
 
     fn begin_rejoin(&mut self) {
         self.engine.outbox.edit_incarnations().renew(self.config.id, self.config.seed);
-        self.has_renewed = true;
         self.rejoin = Some(Rejoin::new(&self.config, &self.report(0)));
     }
 
@@ -106,28 +102,29 @@ impl Consensus {
     /// Stores a peer's knowledge of incarnations. If that includes a later one of this replica,
     /// then this disk is in doubt, whatever its witness said.
     fn learn(&mut self, theirs: &Incarnations) {
-        let (id, engine) = (self.config.id, &mut self.engine);
-        let outlived = engine.incarnations().outlived_in(theirs);
-        if outlived.is_empty() {
-            return;
-        }
-        engine.outbox.edit_incarnations().merge(theirs);
-        outlived.iter().filter(|peer| **peer != id).for_each(|peer| engine.discount(*peer));
-        let is_outlived = outlived.contains(&id);
-        if is_outlived && self.config.start == Start::TrustDisk {
-            engine.outbox.edit_incarnations().renew(id, self.config.seed);
-        } else if is_outlived {
-            // If this process chose its own, the later one may be a start that got nowhere.
-            let doubt = if self.has_renewed { Doubt::Unproven } else { Doubt::Lost };
-            if doubt == Doubt::Lost {
-                tracing::warn!(
-                    "this replica has since run from another folder, so this one is old"
-                );
+        for id in self.engine.incarnations().news_in(theirs) {
+            match self.engine.outbox.edit_incarnations().adopt(theirs, id) {
+                true if id == self.config.id => self.outlived(),
+                true => self.engine.discount(id),
+                false => {}
             }
-            engine.outbox.set_doubt(doubt.max(engine.doubt()));
-            engine.step_down();
-            self.begin_rejoin();
         }
+    }
+
+    fn outlived(&mut self) {
+        let (id, engine) = (self.config.id, &mut self.engine);
+        if self.config.start == Start::TrustDisk {
+            return engine.outbox.edit_incarnations().renew(id, self.config.seed);
+        }
+        // One that never rejoined may have been a start that got nowhere, before this disk's time.
+        let doubt =
+            if engine.incarnations().has_rejoined(id) { Doubt::Lost } else { Doubt::Unproven };
+        if doubt == Doubt::Lost && engine.doubt() != Doubt::Lost {
+            tracing::warn!("this replica has since run from another folder, so this one is old");
+        }
+        engine.outbox.set_doubt(doubt.max(engine.doubt()));
+        engine.step_down();
+        self.begin_rejoin();
     }
 
     fn receive_raft(&mut self, from: NodeId, term: u64, says: Says) {
@@ -216,6 +213,7 @@ impl Consensus {
         let (last, committed) = (engine.store().last(), engine.committed().cursor.block);
         if self.rejoin.take_if(|rejoin| rejoin.is_over(last, committed)).is_some() {
             tracing::info!(index = last.index, "rejoined");
+            engine.outbox.edit_incarnations().rejoined(self.config.id);
             engine.outbox.set_doubt(Doubt::None);
         }
         let (term, leader) = (engine.term(), engine.leader());

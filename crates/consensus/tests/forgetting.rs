@@ -250,6 +250,8 @@ fn a_start_that_got_nowhere_does_not_make_a_rebuilt_disk_count_as_lost() {
     cluster.start(rebuilt, Start::Resume);
     cluster.run(1_000);
     cluster.assert_level([rebuilt]);
+    cluster.kill(rebuilt);
+    cluster.start(rebuilt, Start::Resume);
 
     for id in [a, b] {
         cluster.kill(id);

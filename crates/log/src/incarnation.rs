@@ -16,30 +16,45 @@ pub struct Incarnation {
     pub(crate) seed: u64,
 }
 
-/// The latest known incarnation of each replica.
+/// The latest known incarnation of each replica, and whether it is known to have rejoined.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Incarnations(BTreeMap<NodeId, Incarnation>);
+pub struct Incarnations(BTreeMap<NodeId, (Incarnation, bool)>);
 
 impl Incarnations {
+    fn get(&self, id: NodeId) -> (Incarnation, bool) {
+        self.0.get(&id).copied().unwrap_or_default()
+    }
+
     /// A replica's. One that was never heard of has the earliest.
     pub fn of(&self, id: NodeId) -> Incarnation {
-        self.0.get(&id).copied().unwrap_or_default()
+        self.get(id).0
+    }
+
+    /// Whether that one is known to have got out of doubt.
+    pub fn has_rejoined(&self, id: NodeId) -> bool {
+        self.get(id).1
     }
 
     /// Gives a replica an incarnation later than its known one. `seed` must be random.
     pub fn renew(&mut self, id: NodeId, seed: u64) {
-        self.0.insert(id, Incarnation { number: self.of(id).number.saturating_add(1), seed });
+        let number = self.of(id).number.saturating_add(1);
+        self.0.insert(id, (Incarnation { number, seed }, false));
     }
 
-    /// The replicas of which `other` knows a later incarnation.
-    pub fn outlived_in(&self, other: &Self) -> Vec<NodeId> {
-        other.0.keys().copied().filter(|id| other.of(*id) > self.of(*id)).collect()
+    /// Notes that a replica's incarnation has got out of doubt.
+    pub fn rejoined(&mut self, id: NodeId) {
+        self.0.insert(id, (self.of(id), true));
     }
 
-    /// Takes the later of each.
-    pub fn merge(&mut self, other: &Self) {
-        for (id, theirs) in &other.0 {
-            self.0.insert(*id, self.of(*id).max(*theirs));
-        }
+    /// The replicas of which `other` knows more.
+    pub fn news_in(&self, other: &Self) -> Vec<NodeId> {
+        other.0.keys().copied().filter(|id| other.get(*id) > self.get(*id)).collect()
+    }
+
+    /// Takes what `other` knows of a replica, and says whether that is a later incarnation.
+    pub fn adopt(&mut self, other: &Self, id: NodeId) -> bool {
+        let before = self.of(id);
+        self.0.insert(id, other.get(id));
+        before < other.of(id)
     }
 }
