@@ -15,6 +15,9 @@ pub struct PortLease {
 
 impl PortLease {
     /// Takes the lowest run that is wholly free.
+    ///
+    /// Trying a port takes it for a moment. Nodes have the lowest ports, so a run is tried from the
+    /// top: holding any high port then keeps this away from the nodes of a cluster that resumes.
     pub fn take() -> Result<Self> {
         let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
         PORTS
@@ -22,12 +25,12 @@ impl PortLease {
             .filter_map(|first| {
                 Some(Self { first, _guard: bind(first + PORTS_PER_LEASE - 1).ok()? })
             })
-            .find(|lease| lease.ports().all(|port| bind(port).is_ok()))
+            .find(|lease| lease.ports().rev().all(|port| bind(port).is_ok()))
             .context("no loopback ports are free")
     }
 
     /// The ports for nodes.
-    pub fn ports(&self) -> impl Iterator<Item = u16> + use<> {
+    pub fn ports(&self) -> std::ops::Range<u16> {
         self.first..self.first + PORTS_PER_LEASE - 1
     }
 }

@@ -5,6 +5,7 @@ mod lending;
 mod losses;
 mod marks;
 mod oracle;
+mod ports;
 mod starts;
 mod tripwire;
 mod vault;
@@ -46,6 +47,7 @@ impl<'a> Up<'a> {
         let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
         let nodes = lines.find_map(|line| Some(line.split_once("Process ids")?.1.to_owned()));
         assert!(lines.any(|line| line.contains("Ctrl-C")), "the venue did not start");
+        ports::keep(dir);
         let up = Self { dir, child, nodes: nodes.unwrap() };
         up.play("admin limits --price-age-ms 3600000 => done");
         up

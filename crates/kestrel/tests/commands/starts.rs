@@ -1,22 +1,19 @@
 //! A first `kestrel up` or `kestrel init` that is killed, and then run again.
 
 use crate::*;
-use kestrel_net::ClusterConfig;
+use rustix::process::{WaitId, WaitIdOptions, waitid};
 use serde_json::Value;
-use std::net::TcpListener;
 
 const MILLION: i64 = 1_000_000_000_000;
 
 /// A folder in which `up` is started and killed.
 struct Folder {
     dir: tempfile::TempDir,
-    /// Keeps other tests' clusters off its ports between starts.
-    ports: Option<TcpListener>,
 }
 
 impl Folder {
     fn new() -> Self {
-        Self { dir: tempfile::tempdir().unwrap(), ports: None }
+        Self { dir: tempfile::tempdir().unwrap() }
     }
 
     fn path(&self, name: &str) -> std::path::PathBuf {
@@ -24,7 +21,7 @@ impl Folder {
     }
 
     /// Kills `up` and its nodes as soon as `has_reached` says so, or the venue is ready.
-    fn kill_at(&mut self, has_reached: impl Fn(&Self) -> bool) {
+    fn kill_at(&self, has_reached: impl Fn(&Self) -> bool) {
         let mut up =
             kestrel(self.dir.path(), "up --no-oracle").stdout(Stdio::null()).spawn().unwrap();
         let deadline = Instant::now() + Duration::from_secs(90);
@@ -32,11 +29,13 @@ impl Folder {
             assert!(up.try_wait().unwrap().is_none() && Instant::now() < deadline, "`up` failed");
             std::thread::sleep(Duration::from_micros(200));
         }
+        // Frozen, it gets no further, and still has its ports.
+        let pid = Pid::from_child(&up);
+        kill_process(pid, Signal::STOP).unwrap();
+        waitid(WaitId::Pid(pid), WaitIdOptions::STOPPED).unwrap();
+        ports::keep(self.dir.path());
         up.kill().and_then(|()| up.wait()).unwrap();
         _ = std::fs::remove_file(self.path("endpoints.json"));
-        if let (None, Ok(config)) = (&self.ports, ClusterConfig::load(&self.path("cluster.toml"))) {
-            self.ports = TcpListener::bind(("127.0.0.1", config.gateways[0].http.port + 99)).ok();
-        }
     }
 
     fn has_totals(&self, check: impl Fn(&dyn Fn(&str) -> i64) -> bool) -> bool {
@@ -69,7 +68,7 @@ impl Folder {
 
 #[test]
 fn a_first_start_that_is_killed_at_each_step_in_turn_ends_with_everything_once() {
-    let mut folder = Folder::new();
+    let folder = Folder::new();
     for file in [
         "keys/authority.pem",
         "keys/replica-2.pem",
@@ -89,7 +88,7 @@ fn a_first_start_that_is_killed_at_each_step_in_turn_ends_with_everything_once()
 
 #[test]
 fn a_first_start_that_is_killed_while_its_vaults_are_queued_deploys_and_funds_each_once() {
-    let mut folder = Folder::new();
+    let folder = Folder::new();
     folder.kill_at(|it| it.has_totals(|total| total("queued_calls") > 1));
     folder.finish();
 }
