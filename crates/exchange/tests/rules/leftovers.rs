@@ -96,3 +96,19 @@ fn orders_that_were_not_the_positions_exits_stay() {
     );
     assert_eq!(desk.account(1).open_orders, 2);
 }
+
+#[test]
+fn an_isolated_debt_from_the_first_rules_stays_out_of_the_cross_pool_until_the_fund_has_paid() {
+    let mut desk = Desk::new(FREE, &[100], &[1_000, RICH, 10]).under(Rules::FIRST);
+    desk.isolate(1, 0, 6);
+    desk.script(
+        "1 sell 1@100\n 2 buy 1@100\n mark 0 200\n 2 sell 1@200\n 3 buy 1@200\n mark 0 100
+         close => 1 Deleveraged 1@190, 3 Liquidated 1@190",
+    );
+    let mut desk = desk.under(Rules::NEWEST);
+    let cross = Op::SetLeverage { market: MarketId(0), leverage: 20, mode: MarginMode::Cross };
+    assert_eq!(desk.apply(1, cross.clone()), "1 MarginMode");
+    desk.script("close => 1 Insurance 84");
+    assert_eq!(desk.apply(1, cross), "1 Done");
+    assert_eq!(desk.account(1).collateral, Atoms(994));
+}

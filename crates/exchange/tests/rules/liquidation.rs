@@ -107,14 +107,16 @@ fn a_crowd_that_the_book_cannot_take_is_visited_in_turns() {
 /// Elsewhere, a backstop that shared collateral with other vaults has never been deleveraged.
 #[test]
 fn a_squeezed_short_loses_only_its_own_and_the_best_entry_goes_first() {
-    let mut desk = Desk::new(FREE, &[100], &[100_000, RICH, RICH, 5_000_000]);
-    desk.script("2 buy 400@101\n 3 buy 600@99\n 1 sell 1000@99\n mark 0 150\n close =>");
-    desk.script(
-        "mark 0 400
-         close => 3 Deleveraged 600@400, 1 Liquidated 600@400, 1 Insurance 120120, 2 Deleveraged 400@400, 1 Liquidated 400@400, 1 Insurance 80080, 2 Insurance -79760, 3 Insurance -120440",
-    );
-    assert_eq!((desk.account(1).equity, desk.account(4).equity), (Atoms(0), Atoms(5_000_000)));
-    assert_eq!((desk.exchange.venue().insurance, desk.open_interest()), (Atoms(0), 0));
+    let first =
+        "3 Deleveraged 600@199, 1 Liquidated 600@199, 2 Deleveraged 400@199, 1 Liquidated 400@199";
+    let newest = "3 Deleveraged 600@400, 1 Liquidated 600@400, 1 Insurance 120120, 2 Deleveraged 400@400, 1 Liquidated 400@400, 1 Insurance 80080, 2 Insurance -79760, 3 Insurance -120440";
+    for (rules, events, left) in [(Rules::FIRST, first, 800), (Rules::NEWEST, newest, 0)] {
+        let mut desk = Desk::new(FREE, &[100], &[100_000, RICH, RICH, 5_000_000]).under(rules);
+        desk.script("2 buy 400@101\n 3 buy 600@99\n 1 sell 1000@99\n mark 0 150\n close =>");
+        desk.script(&format!("mark 0 400\n close => {events}"));
+        assert_eq!([1, 4].map(|id| desk.account(id).equity.0), [left, 5_000_000]);
+        assert_eq!((desk.exchange.venue().insurance, desk.open_interest()), (Atoms(0), 0));
+    }
 }
 
 #[test]

@@ -141,13 +141,18 @@ fn the_largest_values_overflow_nothing() {
 }
 
 #[test]
-fn under_the_first_rules_a_stale_mark_stops_withdrawals_and_new_risk_but_not_the_way_out() {
-    let mut desk = Desk::new(FREE, &[100, 100], &[1_000, RICH, 1_000, 1_000]);
-    desk.exchange.set_rules(Rules::FIRST);
+fn a_stale_mark_stops_withdrawals_and_new_risk_but_not_the_way_out() {
+    // The first rules stop any pool. Later ones stop those with no more free than the 250 in doubt.
+    stale_holders_are_stopped(Rules::FIRST, 1_000, 500);
+    stale_holders_are_stopped(Rules::NEWEST, 305, 450);
+}
+
+fn stale_holders_are_stopped(rules: Rules, cross: i128, isolated: i128) {
+    let mut desk = Desk::guarded(rules, &[100, 100], &[cross, RICH, 1_000, 1_000]);
     let withdraw = || Op::Withdraw(Atoms(1).into());
     let adjust = |amount| Op::AdjustIsolated { market: MarketId(0), amount: Atoms(amount).into() };
     desk.apply(4, Op::SetLeverage { market: MarketId(0), leverage: 5, mode: MarginMode::Isolated });
-    desk.apply(4, adjust(500));
+    desk.apply(4, adjust(isolated));
     desk.script("2 sell 20@100\n 1 buy 10@100\n 4 buy 10@100\n 2 buy 10@99 #1\n 1 buy 1@90 #1");
     desk.close(5_001);
     desk.script(

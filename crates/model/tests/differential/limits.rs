@@ -204,9 +204,14 @@ fn the_engine_stops_when_its_work_is_spent_even_on_accounts_that_it_cannot_price
 #[test]
 fn a_halted_position_counts_at_its_best_and_never_as_a_loss_when_the_rest_is_liquidated() {
     let halted = MarketId(1);
-    for (mark, liquidated) in [(1, 1), (1_000, 1), (1_010, 0), (2_000, 0)] {
+    // Under the first rules its best is its mark.
+    let first = [(1, 1), (1_000, 1), (1_010, 1), (2_000, 0)].map(|case| (Rules::FIRST, case));
+    let newest = [(1, 1), (1_000, 1), (1_010, 0), (2_000, 0)].map(|case| (Rules::NEWEST, case));
+    for (rules, (mark, liquidated)) in first.into_iter().chain(newest) {
         let mut log = venue(1);
-        log.admin(Admin::SetGuards(Guards { doubt: Ppm(10_000), ..Guards::NONE }));
+        if rules.guards_prices() {
+            log.admin(Admin::SetGuards(Guards { doubt: Ppm(10_000), ..Guards::NONE }));
+        }
         let terms = MarketTerms::default();
         let spec = MarketSpec { name: "H".into(), tick_value: 100, lot_decimals: 0, terms };
         log.admin(Admin::ListMarket { spec, mark: Ticks(1_000) });
@@ -222,7 +227,11 @@ fn a_halted_position_counts_at_its_best_and_never_as_a_loss_when_the_rest_is_liq
         log.close(100, 0);
         log.mark(905);
         log.close(100, 0);
-        assert_eq!(log.agree().get("Liquidated").copied().unwrap_or(0), liquidated, "at {mark}");
+        if rules == Rules::FIRST {
+            log.steps.push(Step::Activate);
+        }
+        let seen = log.agree().get("Liquidated").copied().unwrap_or(0);
+        assert_eq!(seen, liquidated, "at {mark} under rules {rules}");
     }
 }
 

@@ -18,7 +18,7 @@ fn anyone_can_enforce_a_covered_loan_and_the_borrower_pays_the_reward() {
     world.bid(200, 800);
     let (outcome, reward) = world.enforce(world.supplier, world.alice);
     assert_eq!((outcome, reward), (Outcome { shares: 0, amount: 50_001, debt: 0 }, 2_500));
-    assert_about(world.value(world.supplier), 1_000_000);
+    assert!(world.value(world.supplier).abs_diff(1_000_001) <= 1);
 }
 
 #[test]
@@ -92,8 +92,8 @@ fn nobody_earns_a_reward_while_suppliers_lose() {
         world.bid(200, 710);
         let (outcome, reward) =
             world.enforce(if by_itself { world.alice } else { friend }, world.alice);
-        assert_eq!((reward, outcome.debt), (0, 0));
-        assert_about(world.value(world.supplier), 992_000);
+        assert_eq!((outcome, reward), (Outcome { shares: 0, amount: 42_000, debt: 0 }, 0));
+        assert!(world.value(world.supplier).abs_diff(992_000) <= 1);
     }
 }
 
