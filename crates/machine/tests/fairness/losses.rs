@@ -4,6 +4,7 @@ use crate::property::*;
 use crate::story::*;
 use crate::world::*;
 use kestrel_types::*;
+use rand::Rng;
 use rand::seq::SliceRandom;
 
 /// A hundredth of a unit, on positions of thousands.
@@ -91,7 +92,11 @@ fn the_venue_owes_nothing_that_the_gains_could_bear() {
 
 /// The books are empty, as whoever is liquidated first must get their best prices.
 fn numbers_do_not_matter(rules: Rules, random: &mut Random) -> Verdict {
-    let story = Story { depth: 0, ..Story::draw(random) };
+    let mut story = Story { depth: 0, ..Story::draw(random) };
+    // Positions with one entry price share a deleveraging, in whole lots.
+    let ties = random.random();
+    story.deals.iter_mut().filter(|_| ties).for_each(|deal| deal.price = PAR);
+    let rounding = if ties { 3 * UNIT } else { ROUNDING };
     let mut shuffled = |count: usize| {
         let mut numbers: Vec<_> = (0..count).collect();
         numbers.shuffle(random);
@@ -113,7 +118,7 @@ fn numbers_do_not_matter(rules: Rules, random: &mut Random) -> Verdict {
     for (old, &new) in traders.iter().enumerate() {
         let worth = [one.world.worth(one.accounts[old]), two.world.worth(two.accounts[new])];
         ensure!(
-            (worth[0] - worth[1]).abs() <= ROUNDING,
+            (worth[0] - worth[1]).abs() <= rounding,
             "trader {old} ends with {worth:?} as traders become {traders:?} and markets {markets:?}: \
              {story:?}"
         );
