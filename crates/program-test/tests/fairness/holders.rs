@@ -297,3 +297,26 @@ fn a_halt_protects_holders_from_a_wrong_mark() {
     // The exchange now guards the first vault too, so a failure needs the market left open.
     breaks(10, "turned", |random| a_raider_meets_a_wrong_mark(false, random));
 }
+
+/// The vault has fallen to within a little of liquidation, and a small holder bids low and redeems.
+fn a_small_holder_leaves_a_wreck(release: Release, random: &mut Random) -> Verdict {
+    let mut world = World::new(release);
+    let other = world.venue.open_account(Atoms(RICH));
+    let shares = world.deposit(other, random.random_range(100..50_000) * UNIT).unwrap();
+    world.invest(0, 290);
+    world.wait(TWO_DAYS);
+    world.set_mark(0, random.random_range(6_720..7_100));
+    world.make_markets(10_000_000, 9_000);
+    let before = Holding::of(&mut world);
+    let short = world.venue.account(world.vault).withdrawable == Atoms::ZERO;
+    world.redeem(other, shares);
+    let after = Holding::of(&mut world);
+    ensure!(after.is_no_worse_than(before), "leaving turned {before:?} into {after:?}");
+    Ok(short)
+}
+
+#[test]
+fn leaving_a_vault_that_is_short_of_margin_costs_those_who_stay_nothing() {
+    holds(20, 30, |random| a_small_holder_leaves_a_wreck(Release::Newest, random));
+    breaks(20, "turned", |random| a_small_holder_leaves_a_wreck(Release::First, random));
+}

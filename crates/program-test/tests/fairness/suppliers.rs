@@ -158,3 +158,26 @@ fn a_defaulter_gains_nothing_while_suppliers_lose() {
     holds(20, 20, |random| a_defaulter_enforces_itself(Release::Newest, random));
     breaks(8, "took", |random| a_defaulter_enforces_itself(Release::First, random));
 }
+
+/// Somebody borrows against the vault's shares, and then the vault's market is halted.
+fn a_halt_meets_a_loan(loan: i128, random: &mut Random) -> Verdict {
+    let mut world = World::new(Release::Newest);
+    let (supplier, borrower) = (world.venue.open_account(Atoms(RICH)), world.holder);
+    let id = world.open_pool(&[], 0);
+    world.invest(0, random.random_range(50..195));
+    let shares = world.balance(borrower).shares;
+    world.ask(borrower, vault::Command::Pledge { lender: id.0, shares }).unwrap();
+    let mut pool = Pool { world, id, suppliers: [supplier; 3], borrowers: [borrower; 3] };
+    let shares = pool.ask(supplier, Command::Supply { amount: SUPPLY }).unwrap().shares / 2;
+    let lent = pool.ask(borrower, Command::Borrow { amount: loan }).is_some();
+    pool.world.venue.admin(Admin::SetStatus { market: MarketId(0), status: MarketStatus::Halted });
+    let paid = pool.ask(supplier, Command::Withdraw { shares }).map_or(0, |it| it.amount);
+    ensure!(paid >= SUPPLY / 2 - UNIT, "a loan of {loan} keeps a supplier in: it was paid {paid}");
+    Ok(lent)
+}
+
+#[test]
+fn a_dust_loan_that_cannot_be_valued_keeps_no_supplier_in() {
+    holds(4, 100, |random| a_halt_meets_a_loan(random.random_range(1..=UNIT), random));
+    breaks(1, "keeps", |random| a_halt_meets_a_loan(STAKE / 4, random));
+}
