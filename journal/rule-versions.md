@@ -72,7 +72,7 @@ second was not looked into; being turned away by a full gateway is a guess.
 
 - That an operator should wait for every node after each restart. Clients never move back, so the
   last of four gateways was due 23,700 of 40,000, ran out of files, and turned the waiting command
-  away too. The wait can now name one node.
+  away too. The wait can now name one node, and clients [go back](gateway-homes.md).
 - That a saved cluster is the same whenever it is opened. Its queued calls came from accounts with
   positions, and began to revert ten minutes after it was saved, when its prices went stale.
 - That a first run at peak load would say something. The machine was overloaded before the first

@@ -43,6 +43,10 @@ struct Question {
     failure: Option<ReadError>,
 }
 
+fn is_control(message: &ToGateway) -> bool {
+    matches!(message, ToGateway::Control { .. })
+}
+
 pub(crate) struct Driver {
     link: Link<Waiter>,
     questions: HashMap<u64, Question>,
@@ -97,6 +101,7 @@ impl Driver {
             }
             Command::Ask { mut message, deadline, answer } => {
                 self.next_question += 1;
+                self.link.must_stay |= is_control(&message);
                 if let ToGateway::Query { at_least, .. } = &mut message {
                     *at_least = self.link.session.seen();
                 }
@@ -179,8 +184,7 @@ impl Driver {
 
     /// After a logon: reads are sent again, but a control may already have had its effect.
     fn repeat_questions(&mut self) {
-        let is_lost_control =
-            |_: &u64, it: &mut Question| it.sent && matches!(it.message, ToGateway::Control { .. });
+        let is_lost_control = |_: &u64, it: &mut Question| it.sent && is_control(&it.message);
         for (_, question) in self.questions.extract_if(is_lost_control) {
             _ = question.answer.send(Err(ClientError::Control(CONTROL_UNANSWERED.into())));
         }
@@ -204,6 +208,7 @@ impl Driver {
             self.link.session.send(&question.message);
             question.sent = self.link.session.is_ready();
         }
+        self.link.must_stay = self.questions.values().any(|it| is_control(&it.message));
         if let Some(error) = &self.ended {
             self.receipts
                 .drain()

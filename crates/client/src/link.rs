@@ -1,14 +1,15 @@
 //! Keeps a [`Session`] connected to some gateway that serves.
 //!
 //! It moves on to the next gateway when the connection fails, stays silent after a ping, says
-//! that it has no leader, or is no longer vouched for by the cluster file.
+//! that it has no leader, or is no longer vouched for by the cluster file. It goes back
+//! to its first gateway when that serves again.
 
 use crate::gateways::{Dial, Gateways, Reached, Socket};
-use crate::{Notice, Session, SessionError, new_session_id};
+use crate::{Itinerary, Notice, Scout, Session, SessionError, new_session_id};
 use kestrel_types::{SessionId, client_wire::*};
-use std::{collections::VecDeque, io, time::Duration};
+use std::{collections::VecDeque, io, pin::Pin, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 const PING_EVERY: Duration = Duration::from_millis(500);
 /// Pings that a connection may leave in silence. Counted, not timed, so that a caller who stops
@@ -28,11 +29,13 @@ struct Connection {
     is_mute: bool,
     ping_at: Instant,
     silent_pings: u32,
+    /// Tells whether the home gateway serves.
+    scout: Option<Pin<Box<dyn Future<Output = bool> + Send + Sync>>>,
 }
 
 enum State {
     Dialling(Dial),
-    Connected(Connection),
+    Connected(Box<Connection>),
 }
 
 /// Why a connection was given up.
@@ -51,10 +54,10 @@ pub(crate) struct Link<T> {
     /// Why the last connection ended.
     pub last_failure: String,
     gateways: Gateways,
-    current: usize,
+    itinerary: Itinerary,
     state: State,
-    /// Attempts since the last logon.
-    failures: usize,
+    /// Set while a move would lose the answer to a control.
+    pub must_stay: bool,
     /// Whether a gateway has said, since the last logon, that it has no leader.
     leaderless: bool,
 }
@@ -68,23 +71,24 @@ impl<T> Link<T> {
             last_failure: "no gateway has answered".into(),
             state: State::Dialling(gateways.dial(current, Duration::ZERO)),
             gateways,
-            current,
-            failures: 0,
+            itinerary: Itinerary::new(current),
+            must_stay: false,
             leaderless: false,
         }
     }
 
     /// Whether every gateway was just tried in vain, and one said that there is no majority.
     pub fn lacks_majority(&self) -> bool {
-        self.leaderless && self.failures >= self.gateways.count()
+        self.leaderless && self.itinerary.failures() >= self.gateways.count()
     }
 
     /// Makes one step of progress. It may be cancelled. An error is final.
     pub async fn step(&mut self) -> Result<(), SessionError> {
+        let was_ready = self.session.is_ready();
         let result = match &mut self.state {
             State::Dialling(dial) => match dial.await {
                 Ok((socket, reached)) => {
-                    self.state = State::Connected(Connection::new(socket, reached));
+                    self.state = State::Connected(Box::new(Connection::new(socket, reached)));
                     Ok(())
                 }
                 Err(error) => Err(error.into()),
@@ -93,11 +97,25 @@ impl<T> Link<T> {
                 self.gateways.check(&connection.reached).map_err(Failure::from)
             }
             State::Connected(connection) => {
-                connection.exchange(&mut self.session, &mut self.notices).await
+                if self.itinerary.scout_at().is_some_and(|at| at <= now()) {
+                    self.itinerary.scouted(now());
+                    let dial = self.gateways.dial(self.itinerary.home(), Duration::ZERO);
+                    connection.scout = Some(Box::pin(serves(dial, Scout::new(&self.session))));
+                }
+                let wake_at = self.itinerary.scout_at().map(Instant::from_std);
+                match connection.exchange(&mut self.session, &mut self.notices, wake_at).await {
+                    Ok(true) if !self.must_stay => {
+                        self.itinerary.go_home(now());
+                        self.dial(Duration::ZERO);
+                        Ok(())
+                    }
+                    other => other.map(drop),
+                }
             }
         };
-        if self.session.is_ready() {
-            (self.failures, self.leaderless) = (0, false);
+        if self.session.is_ready() && !was_ready {
+            self.itinerary.arrive(self.gateways.count(), now());
+            self.leaderless = false;
         }
         let Err(failure) = result else { return Ok(()) };
         match &self.state {
@@ -108,12 +126,7 @@ impl<T> Link<T> {
             State::Dialling(_) if self.leaderless => {}
             State::Dialling(_) => self.last_failure = failure.to_string(),
         }
-        if matches!(failure, Failure::Session(SessionError::Bye(Goodbye::Stopping))) {
-            // Gateways restart in order, so each passing its clients to the next would gather all.
-            let others = self.gateways.count().saturating_sub(1).max(1);
-            self.current = self.current.wrapping_add(rand::random_range(0..others));
-        }
-        self.reconnect();
+        self.reconnect(matches!(failure, Failure::Session(SessionError::Bye(Goodbye::Stopping))));
         match failure {
             Failure::Io(_) => Ok(()),
             Failure::Session(SessionError::Bye(Goodbye::Version(version)))
@@ -133,19 +146,43 @@ impl<T> Link<T> {
     pub fn renew_above(&mut self, floor: SessionId) {
         let above = SessionId(floor.0.saturating_add(rand::random_range(1..1 << 20)));
         self.session.renew(new_session_id().max(above));
-        self.reconnect();
+        self.dial(Duration::ZERO);
     }
 
     /// Drops the connection, and tries the next gateway.
-    fn reconnect(&mut self) {
-        self.session.disconnected();
-        self.failures += 1;
-        self.current = self.current.wrapping_add(1);
-        let rested = self.failures.is_multiple_of(self.gateways.count());
+    fn reconnect(&mut self, is_stopping: bool) {
+        let count = self.gateways.count();
+        self.itinerary.move_on(count, is_stopping, now());
+        let rested = self.itinerary.failures().is_multiple_of(count);
         let pause = if rested { rand::random_range(0..2 * RETRY_MS) } else { 0 };
-        self.state =
-            State::Dialling(self.gateways.dial(self.current, Duration::from_millis(pause)));
+        self.dial(Duration::from_millis(pause));
     }
+
+    fn dial(&mut self, pause: Duration) {
+        self.session.disconnected();
+        self.state = State::Dialling(self.gateways.dial(self.itinerary.current(), pause));
+    }
+}
+
+fn now() -> std::time::Instant {
+    Instant::now().into_std()
+}
+
+async fn serves(dial: Dial, mut scout: Scout) -> bool {
+    let ask = async {
+        let (mut socket, _) = dial.await.ok()?;
+        loop {
+            let mut bytes = Vec::new();
+            socket.read_buf(&mut bytes).await.ok().filter(|count| *count > 0)?;
+            if let Some(verdict) = scout.receive(&bytes) {
+                return Some(verdict);
+            }
+            socket.write_all(scout.session.output()).await.ok()?;
+            socket.flush().await.ok()?;
+            scout.session.wrote(scout.session.output().len());
+        }
+    };
+    timeout(Scout::PATIENCE, ask).await == Ok(Some(true))
 }
 
 impl Connection {
@@ -161,14 +198,17 @@ impl Connection {
             is_mute: false,
             ping_at,
             silent_pings: 0,
+            scout: None,
         }
     }
 
+    /// Returns by `wake_at`, and says whether a scout has just found the home gateway serving.
     async fn exchange<T>(
         &mut self,
         session: &mut Session<T>,
         notices: &mut VecDeque<Notice<T>>,
-    ) -> Result<(), Failure> {
+        wake_at: Option<Instant>,
+    ) -> Result<bool, Failure> {
         self.buffer.clear();
         let (output, writer) = (session.output(), &mut self.writer);
         let write = async {
@@ -178,7 +218,13 @@ impl Connection {
                 writer.write(output).await
             }
         };
+        let scout = self.scout.as_mut();
         tokio::select! {
+            Some(serves) = async { Some(scout?.await) } => {
+                self.scout = None;
+                return Ok(serves);
+            }
+            () = sleep_until(wake_at.unwrap_or(self.ping_at)), if wake_at.is_some() => {}
             count = self.reader.read_buf(&mut self.buffer) => {
                 if count? == 0 {
                     return Err(io::Error::other("the gateway closed the connection").into());
@@ -208,6 +254,6 @@ impl Connection {
                 session.send(&ToGateway::Ping);
             }
         }
-        Ok(())
+        Ok(false)
     }
 }

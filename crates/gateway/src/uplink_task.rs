@@ -52,6 +52,10 @@ pub(crate) async fn run(
             _ = ticks.tick() => {
                 let now = task.shared.now();
                 task.uplink.tick(now);
+                if let Some(stats) = task.shared.stats.try_lock() {
+                    let Counters { connections_opened, connections_closed, .. } = stats.0.counters;
+                    task.uplink.connections = connections_opened - connections_closed;
+                }
                 if let Some(mut status) = task.shared.status.try_lock() {
                     *status = task.uplink.status(now);
                 }

@@ -295,6 +295,8 @@ pub struct ClusterStatus {
     pub rules: crate::Rules,
     /// The time since it passed on `head`, or else since it started.
     pub head_age_ms: u64,
+    /// The gateway's open connections.
+    pub connections: u64,
 }
 
 /// Takes the first frame off `bytes` once all of it has arrived, and returns its body.

@@ -65,7 +65,6 @@ impl Saboteur {
                 cluster.use_binary(&build.binary);
                 cluster.start_with(node, flags)
             })?;
-            // Only for this node: by now the last gateway may have no room for another client.
             let only = match node {
                 NodeName::Gateway(id) => format!("--gateway={id}"),
                 NodeName::Replica(id) => format!("--replica={id}"),

@@ -4,6 +4,7 @@
 //! [`Swarm::deliver`] decodes them later, a little at a time. So checking one client's answers is
 //! never counted as another's wait, and never holds up what is due to be sent.
 
+mod scouts;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -11,15 +12,16 @@ mod tests;
 pub use socket::Gateway;
 
 use anyhow::Result;
-use kestrel_client::{Notice, Session, SessionError};
+use kestrel_client::{Goodbye, Itinerary, Notice, Session, SessionError};
 use kestrel_types::{SessionId, client_wire::ToGateway};
-use mio::{Events, Interest, Poll, Token};
+use mio::{Events, Poll, Token};
 use socket::Socket;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 /// Connections that no gateway has greeted yet. More would overflow its accept queue.
 const DIALS_MAX: usize = 64;
+/// The pause after a failure. A planned move has none.
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 /// A gateway that owes an answer is pinged after one such silence, and left after a second.
 const SILENCE: Duration = Duration::from_secs(2);
@@ -49,7 +51,9 @@ pub enum Heard<T> {
 struct Client<T> {
     session: Session<T>,
     socket: Option<Socket>,
-    gateway: usize,
+    itinerary: Itinerary,
+    /// Whether its connection is ending because it goes home.
+    is_homeward: bool,
     /// Counts connections, so that nothing from an old one is taken for the current one's.
     epoch: u32,
     wanted: bool,
@@ -81,6 +85,7 @@ pub struct Swarm<T> {
     dirty: Vec<usize>,
     to_dial: VecDeque<(Instant, usize, u32)>,
     dialling: usize,
+    scouts: scouts::Scouts,
     scratch: Vec<u8>,
     inbox: Vec<u8>,
     arrivals: VecDeque<Arrival>,
@@ -102,6 +107,7 @@ impl<T> Swarm<T> {
             dirty: Vec::new(),
             to_dial: VecDeque::new(),
             dialling: 0,
+            scouts: Default::default(),
             scratch: vec![0; 64 << 10],
             inbox: Vec::new(),
             arrivals: VecDeque::new(),
@@ -111,12 +117,13 @@ impl<T> Swarm<T> {
         })
     }
 
-    /// Connects a session, trying first the gateway that `spread` picks, and returns its number.
+    /// Connects a session, whose home is the gateway that `spread` picks, and returns its number.
     pub fn add(&mut self, session: Session<T>, spread: usize) -> usize {
         self.clients.push(Client {
             session,
             socket: None,
-            gateway: spread % self.gateways.len(),
+            itinerary: Itinerary::new(spread % self.gateways.len()),
+            is_homeward: false,
             epoch: 0,
             wanted: false,
             reads: true,
@@ -137,6 +144,7 @@ impl<T> Swarm<T> {
         self.to_dial.clear();
         self.arrivals.clear();
         self.dialling = 0;
+        self.scouts = Default::default();
     }
 
     /// A client's session. What is submitted to it leaves at the next [`Swarm::flush`].
@@ -190,6 +198,7 @@ impl<T> Swarm<T> {
     pub fn poll(&mut self, patience: Duration) -> Result<()> {
         let now = Instant::now();
         self.dial(now);
+        self.send_scouts(now);
         self.patrol(now);
         if self.arrivals.is_empty() {
             self.inbox.clear();
@@ -205,6 +214,10 @@ impl<T> Swarm<T> {
         let events = std::mem::replace(&mut self.events, Events::with_capacity(0));
         for event in &events {
             let (number, closing) = (event.token().0, event.is_read_closed() || event.is_error());
+            if let Some(number) = number.checked_sub(scouts::FIRST_TOKEN) {
+                self.hear_scout(number, closing);
+                continue;
+            }
             if event.is_readable() || closing {
                 self.read(number, closing);
             }
@@ -228,7 +241,7 @@ impl<T> Swarm<T> {
             if epoch != client.epoch {
                 continue;
             }
-            let id = client.session.id();
+            let (id, mut is_stopping) = (client.session.id(), false);
             let trouble = match what {
                 Err(why) => Heard::Dropped(why),
                 Ok(range) => {
@@ -238,17 +251,24 @@ impl<T> Swarm<T> {
                         self.arrivals.push_front(Arrival { client: number, epoch, at, what });
                     }
                     budget -= end - range.start;
+                    let was_ready = client.session.is_ready();
                     let notify = |notice| {
                         client.silences = 0;
                         hear(number, id, Heard::Notice(notice, at));
                     };
                     match client.session.receive_runs(&self.inbox[range.start..end], notify) {
-                        Ok(()) if client.session.output().is_empty() => continue,
                         Ok(()) => {
-                            self.session(number);
+                            if client.session.is_ready() && !was_ready {
+                                client.itinerary.arrive(self.gateways.len(), at);
+                                self.plan_scout(number);
+                            }
+                            if !self.clients[number].session.output().is_empty() {
+                                self.session(number);
+                            }
                             continue;
                         }
                         Err(SessionError::Bye(why)) if why.is_transient() => {
+                            is_stopping = why == Goodbye::Stopping;
                             Heard::Dropped(why.to_string())
                         }
                         Err(error) => Heard::Broken(error),
@@ -263,7 +283,7 @@ impl<T> Swarm<T> {
             }
             match trouble {
                 Heard::Broken(_) => self.disconnect(number),
-                _ => self.redial(number),
+                _ => self.redial(number, is_stopping),
             }
             hear(number, id, trouble);
         }
@@ -303,18 +323,21 @@ impl<T> Swarm<T> {
         let client = &mut self.clients[number];
         self.dialling -= usize::from(client.socket.take().is_some() && !client.greeted);
         client.session.disconnected();
-        client.epoch += 1;
+        (client.epoch, client.is_homeward) = (client.epoch + 1, false);
         (client.greeted, client.failed, client.silences) = (false, false, 0);
     }
 
-    fn redial(&mut self, number: usize) {
+    fn redial(&mut self, number: usize, is_stopping: bool) {
+        let (client, now) = (&mut self.clients[number], Instant::now());
+        let at = if client.is_homeward || is_stopping { now } else { now + REDIAL_AFTER };
+        if client.is_homeward {
+            client.itinerary.go_home(now);
+        } else {
+            client.itinerary.move_on(self.gateways.len(), is_stopping, now);
+        }
         self.hang_up(number);
-        // Clients of a dead gateway must spread over all the others, or one would run out of files.
-        let (client, others) = (&mut self.clients[number], self.gateways.len() - 1);
-        // Steps that repeat could leave out the only one with room.
-        let step = rand::random_range(1..=others.max(1));
-        client.gateway = (client.gateway + step) % self.gateways.len();
-        self.to_dial.push_back((Instant::now() + REDIAL_AFTER, number, client.epoch));
+        let place = self.to_dial.partition_point(|other| other.0 <= at);
+        self.to_dial.insert(place, (at, number, self.clients[number].epoch));
     }
 
     fn dial(&mut self, now: Instant) {
@@ -325,12 +348,8 @@ impl<T> Swarm<T> {
             if epoch != client.epoch {
                 continue;
             }
-            let dialled = Socket::dial(&self.gateways[client.gateway]).and_then(|mut socket| {
-                let both = Interest::READABLE | Interest::WRITABLE;
-                self.poll.registry().register(&mut socket.tcp, Token(number), both)?;
-                Ok(socket)
-            });
-            match dialled {
+            let gateway = &self.gateways[client.itinerary.current()];
+            match Socket::open(gateway, self.poll.registry(), Token(number)) {
                 Ok(socket) => {
                     client.socket = Some(socket);
                     self.dialling += 1;

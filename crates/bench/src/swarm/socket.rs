@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use kestrel_net::rustls::{ClientConfig, ClientConnection};
 use kestrel_net::{ClusterConfig, NodeName, client_tls};
-use mio::net::TcpStream;
+use mio::{Interest, Registry, Token, net::TcpStream};
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -32,13 +32,19 @@ impl Gateway {
 
 #[derive(Debug)]
 pub struct Socket {
-    pub tcp: TcpStream,
+    tcp: TcpStream,
     tls: Option<Box<ClientConnection>>,
 }
 
 impl Socket {
-    /// Starts to connect.
-    pub fn dial(gateway: &Gateway) -> io::Result<Self> {
+    /// Starts to connect, and has a poll report the socket.
+    pub fn open(gateway: &Gateway, registry: &Registry, token: Token) -> io::Result<Self> {
+        let mut socket = Self::dial(gateway)?;
+        registry.register(&mut socket.tcp, token, Interest::READABLE | Interest::WRITABLE)?;
+        Ok(socket)
+    }
+
+    fn dial(gateway: &Gateway) -> io::Result<Self> {
         let tcp = TcpStream::connect(gateway.address)?;
         kestrel_client::tune_socket(&tcp)?;
         // Closing by reset frees the port at once. Setup opens more connections than there are ports.

@@ -38,8 +38,7 @@ pub struct Shard {
     settings: Settings,
     now: Duration,
     next_sweep: Duration,
-    /// Zero unless the gateway is stopping.
-    leaving_per_sweep: usize,
+    leaving: Option<leaving::Leaving>,
     connections: Connections,
     /// Connections by the time of their greeting, until their logon is due.
     greeted: VecDeque<(Duration, ConnId)>,
@@ -144,8 +143,8 @@ impl Shard {
             self.reads.wake();
             self.expire_logons();
             self.trim_backlogs();
-            self.send_some_away();
         }
+        self.send_some_away();
         // Without a feed, a request's answer could pass unseen.
         if self.open.is_some() {
             self.forward();

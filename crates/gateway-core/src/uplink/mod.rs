@@ -55,6 +55,8 @@ impl Link {
 /// only what two replicas agree on, unless the cluster has a single voter.
 #[derive(Debug)]
 pub struct Uplink {
+    /// How many connections the shards have. The owner counts them, for the status.
+    pub connections: u64,
     id: u32,
     settings: Settings,
     replicas: Vec<NodeId>,
@@ -87,6 +89,7 @@ impl Uplink {
     /// The uplink of gateway number `id`, with no link up yet.
     pub fn new(now: Duration, id: u32, replicas: &[NodeId], settings: Settings) -> Self {
         Self {
+            connections: 0,
             id,
             settings,
             replicas: replicas.into(),

@@ -27,6 +27,7 @@ impl Uplink {
             newest_rules: Rules::NEWEST,
             rules: self.route.rules,
             head_age_ms: now.saturating_sub(self.head_at).as_millis() as u64,
+            connections: self.connections,
         }
     }
 }

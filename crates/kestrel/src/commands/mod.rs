@@ -11,6 +11,7 @@ mod new_key;
 pub mod program;
 mod reference;
 pub mod show;
+mod spread;
 pub mod status;
 pub mod stream;
 pub mod trade;

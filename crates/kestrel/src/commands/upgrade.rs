@@ -38,6 +38,10 @@ impl Survey {
         self.0.iter().map(|(id, status)| (NodeName::Gateway(*id), status.as_ref()))
     }
 
+    fn connections(&self) -> Vec<(u32, u64)> {
+        self.0.iter().filter_map(|(id, view)| Some((*id, view.as_ref()?.connections))).collect()
+    }
+
     /// The view of a gateway that hears a leader, and that leader's status.
     fn led(&self) -> Option<(&ClusterStatus, &ReplicaStatus)> {
         let mut views = self.0.iter().flat_map(|(_, view)| view);
@@ -116,13 +120,25 @@ fn lacking(nodes: &[(NodeName, Option<Rules>)], rules: Rules) -> Option<String> 
     Some(names.collect::<Vec<_>>().join(", ")).filter(|names| !names.is_empty())
 }
 
-/// Waits until one replica, or every member and gateway, is back in service.
+/// Waits until one replica, or every member and gateway, is back in service. A gateway is not back
+/// before its clients are.
 pub async fn wait(only: Option<NodeId>, patience: Duration, plain: Plain) -> Result<()> {
     if let Some(id) = only {
         plain.connect.config()?.replica(id)?;
     }
     let deadline = Instant::now() + patience;
-    while let Some(missing) = Survey::take(&plain.connect).await?.missing(only) {
+    let mut spread = spread::Spread::default();
+    // A gateway's share depends on what the others have.
+    let everywhere = ConnectArgs { gateway: None, ..plain.connect.clone() };
+    loop {
+        let mut missing = Survey::take(&plain.connect).await?.missing(only);
+        if missing.is_some() {
+            spread = spread::Spread::default();
+        } else if only.is_none() {
+            let counts = Survey::take(&everywhere).await?.connections();
+            missing = spread.missing(&counts, plain.connect.gateway, Instant::now());
+        }
+        let Some(missing) = missing else { break };
         anyhow::ensure!(Instant::now() < deadline, "waited {patience:?} for {missing}");
         tokio::time::sleep(ASK_EVERY).await;
     }

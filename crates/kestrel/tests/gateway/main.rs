@@ -2,6 +2,7 @@
 
 mod access;
 mod health;
+mod homing;
 mod marks;
 mod movements;
 mod requests;
