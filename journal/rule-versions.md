@@ -53,6 +53,22 @@ anything is opened has neither problem, and runs only when the binary's digest h
 With the constant changed and no new version, all five saved folders of the first release now refuse
 the build. How many other constants the workload reaches was not measured.
 
+### The trial was slower than live
+
+It first ran on one thread, which computed every call, decoded, hashed and compared. At peak load that took
+[16 s for 1,165 entries](fault-runs.md). Now other threads decode, plan the calls and check the results, as in a replica.
+
+| 674 entries: 9 s of 30,000 operations and 5,000 calls a second | From the start until the build is admitted |
+|---|---|
+| One thread | 3.5 and 3.7 s |
+| Shared out, with seven planners | 1.3 and 0.9 s |
+
+These are of the dev profile, on a 32-core machine with a load average of 80. Peak load was not measured again.
+`verify` and `backup` share the code but have three planners, since they may run beside a replica.
+
+Remembering every build that has passed would spare a rollback the trial. It was not done: what that build
+passed was an older log, and the entries since were executed by the very build that is being given up.
+
 ## A rolling upgrade
 
 One run of `scenarios/upgrade.toml`, cut to 75 s, on a shared 32-core machine with other work on it.

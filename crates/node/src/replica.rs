@@ -113,7 +113,8 @@ impl ReplicaArgs {
 
     fn open(&self, cluster: &ClusterConfig) -> Result<Vec<Stage>> {
         let disk: Arc<dyn Disk> = Arc::new(RealDisk::new(&self.data)?);
-        kestrel_replica::admit_build(disk.clone(), build_name(), load_threads())?;
+        // Nothing else runs yet, and the cluster may be waiting.
+        kestrel_replica::admit_build(disk.clone(), build_name(), cores().min(8))?;
         let options = kestrel_log::Options::new(self.id, rand::random());
         let log = Log::open(disk.clone(), Witness::for_folder(&self.data)?, options)?;
         Ok(kestrel_replica::open(self.config(cluster), disk, log, now())?)

@@ -19,6 +19,16 @@ pub(crate) struct Decoded {
     pub requests: Option<Arc<Requests>>,
 }
 
+impl Decoded {
+    pub fn new(entry: LogEntry) -> Self {
+        let requests = match &entry.body {
+            Body::Venue(Entry::Requests(packed)) => Some(Arc::new(Requests::decode(packed))),
+            _ => None,
+        };
+        Self { entry, requests }
+    }
+}
+
 /// The same answer, ready to execute.
 pub(crate) enum Batch {
     Entries(Vec<Decoded>),
@@ -39,12 +49,9 @@ impl Decoder {
 
     fn decode(&mut self, entries: Vec<LogEntry>) -> Batch {
         let decode = |entry: LogEntry| {
-            let requests = match &entry.body {
-                Body::Venue(Entry::Requests(packed)) => Some(Arc::new(Requests::decode(packed))),
-                _ => None,
-            };
-            self.lent.extend(requests.clone());
-            Decoded { entry, requests }
+            let decoded = Decoded::new(entry);
+            self.lent.extend(decoded.requests.clone());
+            decoded
         };
         Batch::Entries(entries.into_iter().map(decode).collect())
     }

@@ -11,6 +11,9 @@ use kestrel_replica::{Error, RULES_FILE, admit_build, verify};
 use kestrel_types::{record::Records, *};
 use std::sync::Arc;
 
+/// Enough that calls are planned.
+const THREADS: usize = 4;
+
 /// A replica of the first release, killed eight boundaries after its checkpoint.
 fn killed() -> Arc<SimDisk> {
     saved::copy_of("../kestrel/tests/saved-cluster/1/replica-4")
@@ -18,7 +21,7 @@ fn killed() -> Arc<SimDisk> {
 
 fn refusal(disk: &Arc<SimDisk>) -> String {
     // A second try must not get in on what the first left behind.
-    let [first, second] = [(); 2].map(|()| admit_build(disk.clone(), "new", 1).unwrap_err());
+    let [first, second] = [(); 2].map(|()| admit_build(disk.clone(), "new", THREADS).unwrap_err());
     assert_eq!(first.to_string(), second.to_string());
     assert_eq!(disk.read(RULES_FILE).unwrap(), None);
     first.to_string()
@@ -27,7 +30,7 @@ fn refusal(disk: &Arc<SimDisk>) -> String {
 #[test]
 fn a_build_that_replays_the_same_is_admitted() {
     let disk = killed();
-    admit_build(disk.clone(), "new", 1).unwrap();
+    admit_build(disk.clone(), "new", THREADS).unwrap();
     assert!(disk.read(RULES_FILE).unwrap().is_some());
 }
 
@@ -38,7 +41,7 @@ fn a_build_that_would_give_a_saved_boundary_another_hash_is_turned_away() {
     let mut store = Store::open(disk.clone(), Tuning::default()).unwrap();
     store.add_run(Stamp { hash: StateHash(1), ..next }, &Records::default()).unwrap();
     assert!(refusal(&disk).contains("would rewrite history: it gives boundary 3 another hash"));
-    assert!(matches!(verify(disk, 1, |_, _| {}), Err(Error::ChangedRules(_))));
+    assert!(matches!(verify(disk, THREADS, |_, _| {}), Err(Error::ChangedRules(_))));
 }
 
 #[test]
@@ -64,5 +67,5 @@ fn a_log_with_rules_that_the_build_lacks_is_refused_before_a_start_and_by_verify
     state.commit = index;
     log.write(&[Write { number: 1, entries, state, ..Write::default() }]).unwrap();
     assert!(refusal(&disk).contains("but this build supports only rules up to"));
-    assert!(matches!(verify(disk, 1, |_, _| {}), Err(Error::Unsupported(_))));
+    assert!(matches!(verify(disk, THREADS, |_, _| {}), Err(Error::Unsupported(_))));
 }

@@ -2,6 +2,7 @@
 
 mod archive;
 mod copy;
+mod execute;
 mod overlay;
 mod replay;
 mod tail;

@@ -1,15 +1,18 @@
 //! Executes the log after a folder's checkpoint, and holds the results against those that its
 //! replica saved when it first executed them.
 
+use super::execute::{Outcome, execute};
 use super::tail::Tail;
 use crate::{Error, Result, checkpointer::*, monitor::DIVERGED_FILE};
 use kestrel_archive::{Archive, ArchiveReader};
 use kestrel_checkpoint::{Snapshot, Stamp, stamps_after};
 use kestrel_disk::Disk;
-use kestrel_log::{Body, Position};
+use kestrel_log::Position;
 use kestrel_machine::{Machine, Output, Sealed};
 use kestrel_types::{Boundary, Chunk, StateHash};
 use std::sync::Arc;
+
+const BOUNDARIES_PER_LOG_LINE: u64 = 5;
 
 /// What a replica had produced from its log's tail.
 #[derive(Default)]
@@ -58,26 +61,24 @@ fn differs(what: String) -> Error {
 /// Executes a tail on the machine of its checkpoint. `sealed` gets each boundary's hash.
 pub(super) fn replay(
     machine: &mut Machine,
-    (mut position, tail): (Position, &Tail),
+    (start, tail): (Position, &Tail),
+    threads: usize,
     mut saved: Saved,
     mut sealed: impl FnMut(Boundary, StateHash),
 ) -> Result<()> {
-    for entries in tail.batches() {
-        for entry in entries? {
-            position.advance(&entry);
-            let Body::Venue(entry) = &entry.body else { continue };
-            if let Some(boundary) = machine.try_apply(entry)?.map(|job| job.run()) {
-                saved.check_boundary(&boundary, &position)?;
-                sealed(boundary.boundary, boundary.hash);
-            }
-            // A block names no term, so only the commit index shows that it came from this entry.
-            saved.archive.take_if(|_| position.index > tail.commit());
-            while let Some(output) = machine.take_output() {
-                saved.check_output(output)?;
-            }
+    execute(machine, (start, tail), threads, |outcome| match outcome {
+        Outcome::Boundary(job, position) => {
+            let boundary = job.run();
+            saved.check_boundary(&boundary, &position)?;
+            sealed(boundary.boundary, boundary.hash);
+            Ok(())
         }
-    }
-    Ok(())
+        Outcome::Output { output, index } => {
+            // A block names no term, so only the commit index shows that it came from this entry.
+            saved.archive.take_if(|_| index > tail.commit());
+            saved.check_output(*output)
+        }
+    })
 }
 
 /// Fails if this build would give a stopped replica's saved boundaries or blocks other results.
@@ -86,11 +87,21 @@ pub(crate) fn rehearse(disk: &Arc<dyn Disk>, threads: usize) -> Result<()> {
     let snapshot = Snapshot::open(disk.clone())?;
     let start = position_at(snapshot.stamp())?;
     let tail = Tail::after(&start, disk.clone())?;
-    let entries = tail.end().index - start.index;
+    let end = tail.end();
+    let entries = end.index - start.index;
     let Some(saved) = Saved::hashes(&**disk, snapshot.stamp())?.filter(|_| entries > 0) else {
         return Ok(());
     };
     tracing::info!(entries, "trying a new build on the log");
     let archive = Some(Archive::open(disk.clone(), u64::MAX)?.reader());
-    replay(&mut *load(&snapshot, threads)?, (start, &tail), Saved { archive, ..saved }, |_, _| {})
+    let progress = |boundary: Boundary, _| {
+        if boundary.0.is_multiple_of(BOUNDARIES_PER_LOG_LINE) {
+            let blocks_left = end.cursor.block.0.saturating_sub(boundary.block().0);
+            tracing::info!(%boundary, blocks_left, "still trying the new build");
+        }
+    };
+    let (mut machine, saved) = (load(&snapshot, threads)?, Saved { archive, ..saved });
+    replay(&mut machine, (start, &tail), threads, saved, progress)?;
+    tracing::info!(entries, "the new build gives the same results");
+    Ok(())
 }

@@ -44,7 +44,7 @@ pub fn verify(
     let (start, mut last) = (position_at(stamp)?, (stamp.boundary, stamp.hash));
     let tail = Tail::after(&start, disk.clone())?;
     let saved = Saved::hashes(&*disk, stamp)?.unwrap_or_default();
-    replay(&mut machine, (start, &tail), saved, |boundary, hash| {
+    replay(&mut machine, (start, &tail), threads, saved, |boundary, hash| {
         last = (boundary, hash);
         sealed(boundary, hash);
     })?;
