@@ -95,3 +95,14 @@ where the replica has not restarted since it was rebuilt.
 More troubles thin out each one, and the product now has two defences where it had one. The planted "damage cuts the archive" was
 caught by about 1 seed in 1,000, since peers refill what one replica drops. So the simulator now checks the rule itself: after a start, an
 archive holds every block that it held before and that no fault touched. [Testing](../docs/testing.md#planted-bugs) has the rates.
+
+## The last two
+
+30,000 seeds at `112a501` gave two failures, and neither reached a client.
+
+- **516469.** A replica replayed a block wrongly, and only one peer still remembered that boundary's digest. The tie kept it from
+  checkpointing, and its wrong copy in place, until the digest aged out. A tie now ends once peers have agreed on the boundary, and
+  the blocks are checked against theirs.
+- **520965.** A replica installed a fetched checkpoint and lost power, which tore blocks that it had executed but never synced. Peers
+  had them. The archive is now synced whenever blocks are skipped. That races with the install, so a slow archivist can still leave
+  such a hole for peers to fill.

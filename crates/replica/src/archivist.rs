@@ -224,6 +224,8 @@ impl Logic for Archivist {
             ToArchivist::Block(block) => self.executed.push_back(block),
             ToArchivist::Skipped(boundary) => {
                 self.skipped_before = self.skipped_before.max(last_block(boundary).next());
+                // A power loss could tear what was executed before, and the log will not mend it.
+                self.archive.sync()?;
             }
             ToArchivist::Prefetch(boundary) => self.prefetch_before = last_block(boundary).next(),
             ToArchivist::Sync(boundary) => self.sync = Some(boundary),

@@ -74,12 +74,13 @@ impl Verdicts {
 
     /// Output does not carry over, so each boundary's needs its own confirmation. The exception is
     /// one that peers have agreed on without this replica: the archivist checks it against theirs.
+    /// That also ends a tie with the only peer that still remembers its digest.
     fn agreed(&self, facts: &Facts) -> Option<Boundary> {
         let settled = facts.peers.values().map(|(_, note)| note.agreed).max().unwrap_or_default();
         let is_confirmed = |(boundary, verdict): (Boundary, Verdict)| {
             boundary <= facts.agreed
                 || verdict == Verdict::Agreed
-                || verdict == Verdict::Open && boundary <= settled
+                || matches!(verdict, Verdict::Open | Verdict::Disputed) && boundary <= settled
         };
         let doubt = self.outputs.iter().find(|it| !is_confirmed(**it)).map(|it| it.0);
         let is_whole = |boundary: Boundary| {
@@ -133,5 +134,23 @@ impl Monitor {
         self.board.alarm("diverged", Some(format!("{cause}; a restart rebuilds it")));
         world.send(ToExecutor::Diverged);
         Ok(self.disk.replace(DIVERGED_FILE, format!("{cause}\n").as_bytes())?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tie_over_old_output_ends_once_peers_have_agreed_on_that_boundary() {
+        let [first, second] = [1, 2].map(Boundary);
+        let verdicts = Verdicts {
+            states: vec![(first, Verdict::Agreed), (second, Verdict::Agreed)],
+            outputs: vec![(first, Verdict::Disputed), (second, Verdict::Agreed)],
+        };
+        let mut facts = Facts { executed: last_block(second), ..Facts::default() };
+        assert_eq!(verdicts.agreed(&facts), None);
+        facts.peers.insert(NodeId(2), (Duration::ZERO, Note { agreed: first, ..Note::default() }));
+        assert_eq!(verdicts.agreed(&facts), Some(second));
     }
 }
