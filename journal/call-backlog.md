@@ -46,3 +46,19 @@ machines. Part of that is the slower drain once its load has stopped. On those h
 
 On separate machines, under faults as frequent, every backlog cleared and the median was 1.7 s. The rule stays because orders come first
 and calls may slip. The next step is to ask for a larger gain as the queue nears its bound; that is not built.
+
+## When the queue is full
+
+A full queue admits only as much as the last block settled. So any block that settled a sixteenth more than the one before
+seemed to gain, and could stop at 60% of its time while calls were being refused. After one short block, the rate climbed back
+by a sixteenth a second. Calls that the shared bound turns away now count as arrivals. Those over one sender's own bound do not,
+or that sender could take the time from orders. A test shows the rule; its effect at full load has not been measured.
+
+We found this after the example programs were rewritten. `panic` then refused about 200,000 of 463,000 calls, up from at most
+47,000, and its median block settled for 42 ms, which is about 60% of a trial's time. We first blamed wrong plans, since reruns had gone
+from 0 to 40. A trace of `panic` with a tenth of the orders and about a quarter of the calls ruled that out at that size: no call
+ran out of its allowance. Each replica had 31 reruns, all of them rebalances, at about a millisecond or less each. A rebalance reads the
+vault's loss budget, which an earlier parked call then writes, and the planner learns that key separately for each of the 50 vaults.
+
+What fills the queue is still open. In that trace most of the time went to the late part of rebalances and redemptions, which now keep
+the budget. A liquidation also reads the bot's equity twice, where it used to make one host call after parking.

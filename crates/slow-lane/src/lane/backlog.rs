@@ -8,13 +8,19 @@ const GAIN_DIVISOR: u64 = 16;
 pub(super) struct Backlog {
     /// Whether the last seal left calls that were due.
     pub exists: bool,
-    pub queued_at_boundary: u64,
+    queued_at_boundary: u64,
+    /// For want of room. A full queue admits only what the last block settled, however many come.
+    pub turned_away: u64,
     pub settled: u64,
 }
 
 impl Backlog {
+    pub fn open(&mut self, queued: u64) {
+        *self = Self { exists: self.exists, queued_at_boundary: queued, ..Self::default() };
+    }
+
     pub fn shrinks(&self, queued: u64) -> bool {
-        let arrived = queued.saturating_sub(self.queued_at_boundary);
+        let arrived = queued.saturating_sub(self.queued_at_boundary) + self.turned_away;
         self.exists && self.settled > arrived + arrived / GAIN_DIVISOR
     }
 }
