@@ -46,9 +46,15 @@ seeds: the quarter that a jumping position might have gained was left uncharged,
 winners had gone. A bankrupt's deficit now counts only prices that were really seen. The price is that a
 bankrupt keeps what a stale position later gains.
 
+A profit that was really seen can vanish too, and 2 of 6,000 seeds left it as debt. Ignoring it (reasoned) would
+let a bankrupt keep a whole halted hedge at the winners' cost. Waiting for every mark (reasoned) would let dust
+put off a bankruptcy. So claims ignore that profit, and the part of each losing position that it backs stays
+open. If the profit goes, there is still a loss to claim for, and a gain to pay it.
+
 ## Ties
 
-Equal entries split the lots by size, and only when the fund is short. I first let 100 positions share in
+Equal entries split the lots by size. At first they did so only when the fund was short, but whoever is
+spared in one close is left to pay in the next. I first let 100 positions share in
 each market (`b5b6718`), guessing that the extra trades would hardly count. In the engine's crash benchmark
 every entry ties, and they used up the close's 10,000 trades.
 
@@ -61,7 +67,8 @@ The counts are exact. The times are thread CPU time on a busy machine, from one 
 | 100 ties in each market | 433,032 | 45 | 2,584,992 | 1,501 ms |
 | 500 ties in each close (chosen) | 142,089 | 37 | 2,350,592 | 451 to 550 ms |
 
-With bids, rules 1 and 2 make the same trades in the same closes, in 183 and 188 ms.
+With bids, rules 1 and 2 make the same trades in the same closes, in 183 and 188 ms. Sharing ties under a
+sufficient fund too changed neither count of trades.
 
 So account numbers still decide among ties beyond that share, for single lots and atoms, for who reaches a
 thin book first, and for who falls into which close when there are more bankrupts than one takes.

@@ -93,6 +93,8 @@ All were in the new code, and had passed its own tests.
 | Marks | A key that had priced once and died left the other unable to move the mark by over 2%, for ever | A lone key is followed after a minute |
 | Sandbox | Its stand-in oracle repeated the old mark, so a crash set by hand never counted | It repeats the jump |
 | Losses | A bankrupt's doubted position counted at its imagined best, so a quarter of its value became the venue's debt while winners kept their gains (8 of 4,000 seeds, up to 5,130 in the five printed) | Only prices really seen count |
+| Losses | The profit that a bankrupt's jumping position showed at its old mark counted as backing, and vanished into debt (seeds 1598 and 3781) | What a doubted profit backs stays open |
+| Losses | While the fund covered a close, the lowest account among equal entries was deleveraged for free, and the others paid for the next wave (seed 308: 61,014 against 58,902) | Ties always share |
 | Losses | A chosen leverage stayed listed in a settled market | It is reset |
 | Vault | On a stale mark, losses were measured against an equity that no redemption updated. After swelling and shrinking the vault, a manager took 8.8% | No fills on a doubted mark |
 | Vault | Funding was outside the budget: an accomplice took 26 to 31% from a depositor within its lock-up | The lock-up ends at a loss of the budget, and anyone may `Cut` |
@@ -108,13 +110,10 @@ One suspicion was wrong: that a manager could sell at the old price while a jump
 
 ## What is left
 
-The programs' properties held for 300 seeds each. The exchange's held for 4,000, and those on losses for 6,000 with three exceptions, which
-a long run will show:
+The programs' properties held for 300 seeds each, and the exchange's for 6,000.
 
-- **Account numbers can decide a tie** (seed 308: 61,014 against 58,902). While the fund covers a close, the lowest account among equal
-  entries is deleveraged, at no cost. If a second wave then empties the fund, the others pay.
-- **A little debt beside rich winners** (seeds 1598 and 3781: 0.27 and 6.26). It is the profit that a bankrupt's position showed at its
-  old mark while a jump waited. That was counted as backing, and then vanished. It grows with that profit.
+A doubted profit can still become debt if the book or a settlement closes the position that it backed (reasoned). No property
+gets there, as the one on debt has empty books.
 
 What a depositor still risks, seen on a running venue or reasoned as marked:
 

@@ -20,15 +20,20 @@ type Camp = (MarketId, bool);
 #[derive(Default)]
 pub(super) struct Losses {
     /// Positions of bankrupt pools that the book did not take.
-    unsold: BTreeMap<Camp, Vec<StakeId>>,
-    /// What their pools lack.
-    deficits: Atoms,
+    unsold: BTreeMap<Camp, Vec<Unsold>>,
     /// What the fund has paid for losses that were each camp's gains.
     claims: BTreeMap<Camp, Atoms>,
     /// The profit of each party to each trade at the mark.
     profits: Vec<Profit>,
     /// Isolated collateral must stay where it is until its position's gain has paid.
     ended: Vec<(StakeId, Side)>,
+}
+
+#[derive(Clone, Copy)]
+struct Unsold {
+    stake: StakeId,
+    /// The lots that stay open.
+    kept: Lots,
 }
 
 #[derive(Clone, Copy)]
@@ -39,10 +44,24 @@ struct Profit {
 }
 
 impl Losses {
-    pub fn add_bankrupt(&mut self, exchange: &Exchange, unsold: &[StakeId], deficit: Atoms) {
-        self.deficits += deficit;
+    /// A doubted position's profit may yet vanish. If it shrank the claims, it would come back as
+    /// debt once the gains had left. If it were ignored, the bankrupt might keep it at their cost. So
+    /// the part of each losing position that it backs stays open, until that profit is known.
+    pub fn add_bankrupt(&mut self, exchange: &Exchange, pool: Pool, unsold: &[StakeId]) {
+        let (mut backed, mut claimable) = (Atoms::ZERO, Atoms::ZERO);
+        let doubted = exchange.doubted_profits(pool);
+        if doubted > Atoms::ZERO {
+            let lacking = -exchange.sure_equity(pool);
+            claimable = lacking.clamp(Atoms::ZERO, exchange.losses(pool));
+            backed = (claimable - (lacking - doubted)).clamp(Atoms::ZERO, claimable);
+        }
         for &stake in unsold {
-            self.unsold.entry(exchange.camp(stake)).or_default().push(stake);
+            let mut kept = Lots::ZERO;
+            if backed > Atoms::ZERO && exchange.loss(stake) > Atoms::ZERO {
+                let size = Atoms(exchange.position(stake).size().0.into());
+                kept = Lots(math::pro_rata(size, backed, claimable).0 as u64);
+            }
+            self.unsold.entry(exchange.camp(stake)).or_default().push(Unsold { stake, kept });
         }
     }
 }
@@ -50,9 +69,8 @@ impl Losses {
 impl Exchange {
     /// Deleverages what the book did not take, and recovers from gains what the fund lacks.
     pub(super) fn resolve_bankruptcies(&mut self, mut losses: Losses, out: &mut Output) {
-        // If the fund pays for all, a tie decides nothing that is worth disturbing more positions.
-        let ties = if losses.deficits > self.cover() { CLOSE_DELEVERAGE_TIES } else { 1 };
-        let ties = ties.div_ceil(losses.unsold.len().max(1));
+        // Ties share even while the fund pays for all: whoever stays may pay for the next bankrupt.
+        let ties = CLOSE_DELEVERAGE_TIES.div_ceil(losses.unsold.len().max(1));
         let mut trades_left = CLOSE_DELEVERAGE_TRADES;
         for (camp, stakes) in std::mem::take(&mut losses.unsold) {
             self.deleverage(camp, &stakes, ties, &mut trades_left, &mut losses, out);
@@ -66,16 +84,18 @@ impl Exchange {
     fn deleverage(
         &mut self,
         (market, long): Camp,
-        mut stakes: &[StakeId],
+        mut stakes: &[Unsold],
         ties: usize,
         trades_left: &mut u32,
         losses: &mut Losses,
         out: &mut Output,
     ) {
         let size = |this: &Self, id: StakeId| Atoms(this.position(id).size().0.into());
+        let to_close =
+            |this: &Self, Unsold { stake, kept }| this.position(stake).size().max(kept) - kept;
         let (price, taker_side) =
             (self.market_row(market).mark, if long { Side::Sell } else { Side::Buy });
-        let mut open: Atoms = stakes.iter().map(|&id| size(self, id)).sum();
+        let mut open: Atoms = stakes.iter().map(|&it| Atoms(to_close(self, it).0.into())).sum();
         while open > Atoms::ZERO && *trades_left > 0 {
             let others = self.first_ties(market, taker_side, ties);
             let whole: Atoms = others.iter().map(|&id| size(self, id)).sum();
@@ -85,12 +105,13 @@ impl Exchange {
             for other in others {
                 let mut due = Lots(split.share(size(self, other)).0 as u64);
                 while due > Lots::ZERO && *trades_left > 0 {
-                    let lots = due.min(self.position(stakes[0]).size());
+                    let lots = due.min(to_close(self, stakes[0]));
                     if lots == Lots::ZERO {
                         stakes = &stakes[1..];
                         continue;
                     }
-                    let pair = [(other, FillKind::Deleveraged), (stakes[0], FillKind::Liquidated)];
+                    let pair =
+                        [(other, FillKind::Deleveraged), (stakes[0].stake, FillKind::Liquidated)];
                     self.close_out(pair, &Deal { market, price, lots, taker_side }, losses, out);
                     (due, *trades_left) = (due - lots, *trades_left - 1);
                 }
@@ -136,8 +157,7 @@ impl Exchange {
         // A gain that a doubted position merely might have can spare a pool from bankruptcy. If it
         // also shrank a bankrupt's deficit, it would come back as debt once these gains had left.
         let equity = if kind == FillKind::Liquidated {
-            let profits = self.stakes_in(pool).into_iter().map(|it| self.profit_seen(it));
-            self.collateral(pool) + profits.sum()
+            self.sure_equity(pool)
         } else {
             self.standing_to_liquidate(pool).equity
         };
@@ -220,7 +240,20 @@ impl Exchange {
         profit + self.trust_rule().without_guesses().doubt(market, position.lots, profit).gain
     }
 
-    /// The sum of that over a pool. Its other positions' gains do not offset it.
+    /// What a pool's positions with doubted marks show as profit. Their losses do not offset it.
+    fn doubted_profits(&self, pool: Pool) -> Atoms {
+        let is_doubted = |&stake: &StakeId| !self.is_trusted(self.stakes.key(stake).1);
+        let doubted = self.stakes_in(pool).into_iter().filter(is_doubted);
+        doubted.map(|stake| self.profit_seen(stake).max(Atoms::ZERO)).sum()
+    }
+
+    /// A pool's equity without those profits.
+    fn sure_equity(&self, pool: Pool) -> Atoms {
+        let profits = self.stakes_in(pool).into_iter().map(|it| self.profit_seen(it));
+        self.collateral(pool) + profits.sum() - self.doubted_profits(pool)
+    }
+
+    /// The sum of a pool's losses. Its other positions' gains do not offset it.
     pub(super) fn losses(&self, pool: Pool) -> Atoms {
         self.stakes_in(pool).into_iter().map(|stake| self.loss(stake)).sum()
     }

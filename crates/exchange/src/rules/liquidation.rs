@@ -115,7 +115,7 @@ impl Exchange {
             let caused = caused.min(deficit);
             self.insure(pool, deficit - caused, out);
             *work += unsold.len() as u64;
-            losses.add_bankrupt(self, &unsold, caused);
+            losses.add_bankrupt(self, pool, &unsold);
         }
         self.clear_leftovers(out);
     }

@@ -216,3 +216,39 @@ fn what_a_stale_position_might_have_gained_does_not_become_debt() {
     desk.script("mark 1 50\n close\n mark 0 99");
     assert_eq!(closed(desk), [0, 103, 1_107, 0]);
 }
+
+#[test]
+fn a_doubted_profit_becomes_neither_debt_nor_the_bankrupts_gain() {
+    // Without the profit of 50 in X, the account lacks 790. So one of its ten lots of Y stays open.
+    let fates = |doubt: fn(&mut Desk), real: u32| {
+        let mut desk = two_longs(Rules::NEWEST, [0, 1], 0);
+        desk.script("mark 0 105\n mark 1 10");
+        doubt(&mut desk);
+        desk.script("close\n close");
+        desk.admin(Admin::SetGuards(Guards::NONE));
+        desk.script(&format!("mark 0 {real}\n mark 1 10"));
+        closed(desk)
+    };
+    let jumping: fn(&mut Desk) = |desk| {
+        desk.admin(Admin::SetGuards(Guards::default()));
+        desk.script("mark 0 70");
+    };
+    let stale: fn(&mut Desk) = |desk| {
+        desk.script("mark 1 100");
+        desk.close(6_000);
+        desk.script("mark 1 10");
+    };
+    for doubt in [jumping, stale] {
+        assert_eq!(fates(doubt, 70), [0, 108, 1_102, 0]);
+        assert_eq!(fates(doubt, 105), [0, 50, 1_160, 0]);
+    }
+}
+
+#[test]
+fn equally_ranked_positions_pay_alike_although_the_fund_covered_the_first_bankrupt() {
+    let mut desk = Desk::new(FREE, &[100], &[100, 1_000, 1_000, 300]);
+    desk.admin(Admin::FundInsurance(Atoms(100)));
+    desk.script("2 sell 10@100\n 3 sell 10@100\n 1 buy 10@100\n 4 buy 10@100");
+    desk.script("mark 0 80\n close\n mark 0 50");
+    assert_eq!(closed(desk), [0, 1_250, 1_250, 0, 0]);
+}

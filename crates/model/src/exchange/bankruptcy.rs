@@ -13,7 +13,7 @@ type Camp = (MarketId, bool);
 #[derive(Clone, Debug, Default)]
 pub struct Bankruptcies {
     unsold: BTreeMap<Camp, Vec<AccountId>>,
-    deficits: i128,
+    kept: BTreeMap<(AccountId, MarketId), i128>,
     claims: BTreeMap<Camp, i128>,
     profits: BTreeMap<(AccountId, Camp), i128>,
     ended: Vec<(AccountId, MarketId, Side)>,
@@ -40,6 +40,18 @@ impl Exchange {
         self.account(who).wallet.positions(pool).into_iter().map(|id| self.loss(who, id)).sum()
     }
 
+    /// What a pool lacks at the prices seen: with the profits of its doubted positions, and without.
+    fn lacks(&self, who: AccountId, pool: Pool) -> (i128, i128) {
+        let collateral = self.health(who, pool).collateral;
+        let (mut with, mut without) = (-collateral, -collateral);
+        for id in self.account(who).wallet.positions(pool) {
+            let profit = self.profit_seen(who, id);
+            with -= profit;
+            without -= if self.is_trusted(id) { profit } else { profit.min(0) };
+        }
+        (with.max(0), without.max(0))
+    }
+
     /// The fund pays a pool, or is paid if the amount is negative.
     pub(super) fn insure(&mut self, who: AccountId, pool: Pool, amount: i128) {
         self.insurance -= amount;
@@ -47,18 +59,21 @@ impl Exchange {
     }
 
     pub(super) fn declare_bankrupt(&mut self, who: AccountId, pool: Pool, unsold: &[MarketId]) {
-        self.bankruptcies.deficits += self.deficit(who, pool);
+        let (with, without) = self.lacks(who, pool);
+        let claimable = without.min(self.losses(who, pool));
         for &market in unsold {
+            let backed = if self.loss(who, market) > 0 { (claimable - with).max(0) } else { 0 };
+            let kept = pro_rata(self.stake(who, market).lots.abs(), backed, claimable);
+            self.bankruptcies.kept.insert((who, market), kept);
             let camp = (market, self.stake(who, market).lots > 0);
             self.bankruptcies.unsold.entry(camp).or_default().push(who);
         }
     }
 
     pub(super) fn resolve_bankruptcies(&mut self) {
-        let ties = if self.bankruptcies.deficits > self.insurance.max(0) { TIES_MAX } else { 1 };
         let last_trade = self.trades.len() + TRADES_MAX;
         for (camp, bankrupts) in self.bankruptcies.unsold.clone() {
-            let ties = ties.div_ceil(self.bankruptcies.unsold.len());
+            let ties = TIES_MAX.div_ceil(self.bankruptcies.unsold.len());
             self.deleverage(camp, &bankrupts, ties, last_trade);
         }
         self.charge_gains();
@@ -69,17 +84,18 @@ impl Exchange {
     fn deleverage(&mut self, camp: Camp, bankrupts: &[AccountId], ties: usize, last_trade: usize) {
         let (market, side) = (camp.0, if camp.1 { Side::Sell } else { Side::Buy });
         let size = |this: &Self, who: AccountId| this.stake(who, market).lots.abs();
+        let to_close = |this: &Self, who| size(this, who) - this.bankruptcies.kept[&(who, market)];
         let mut bankrupts = bankrupts.to_vec();
-        bankrupts.retain(|who| size(self, *who) > 0);
+        bankrupts.retain(|who| to_close(self, *who) > 0);
         while !bankrupts.is_empty() && self.trades.len() < last_trade {
-            let open: i128 = bankrupts.iter().map(|who| size(self, *who)).sum();
+            let open: i128 = bankrupts.iter().map(|who| to_close(self, *who)).sum();
             let mut others = self.first_ties(market, side.opposite());
             others.truncate(ties);
             let sizes: Vec<i128> = others.iter().map(|who| size(self, *who)).collect();
             let dues = divide(open.min(sizes.iter().sum()), &sizes);
             for (who, mut due) in others.into_iter().zip(dues) {
                 while due > 0 && self.trades.len() < last_trade {
-                    let lots = due.min(size(self, bankrupts[0]));
+                    let lots = due.min(to_close(self, bankrupts[0]));
                     let kind = FillKind::Deleveraged;
                     self.close_out(
                         Party { who, side: side.opposite(), kind, order: None },
@@ -87,7 +103,7 @@ impl Exchange {
                         Deal { market, price: self.market(market).mark, lots },
                     );
                     due -= lots;
-                    if size(self, bankrupts[0]) == 0 {
+                    if to_close(self, bankrupts[0]) == 0 {
                         bankrupts.remove(0);
                     }
                 }
@@ -102,10 +118,11 @@ impl Exchange {
             let pool = self.account(who).wallet.pool_of(market);
             let losses = (self.loss(who, market), self.losses(who, pool));
             let collateral = self.health(who, pool).collateral;
-            let held = self.account(who).wallet.positions(pool).into_iter();
-            let seen = collateral + held.map(|id| self.profit_seen(who, id)).sum::<i128>();
-            let deficit =
-                if kind == FillKind::Liquidated { (-seen).max(0) } else { self.deficit(who, pool) };
+            let deficit = if kind == FillKind::Liquidated {
+                self.lacks(who, pool).1
+            } else {
+                self.deficit(who, pool)
+            };
             (who, side, pool, collateral, deficit, losses)
         });
         self.trade(first, second, deal);
