@@ -51,8 +51,9 @@ and calls may slip. The next step is to ask for a larger gain as the queue nears
 
 A full queue admits only as much as the last block settled. So any block that settled a sixteenth more than the one before
 seemed to gain, and could stop at 60% of its time while calls were being refused. After one short block, the rate climbed back
-by a sixteenth a second. Calls that the shared bound turns away now count as arrivals. Those over one sender's own bound do not,
-or that sender could take the time from orders. A test shows the rule; its effect at full load has not been measured.
+by a sixteenth a second. `2e81a45` counted the calls that the shared bound turns away as arrivals. It lost, and was taken out again.
+On `panic` it still refused 158,000 and 170,000 calls, against 182,000 to 212,000 without it. Order p99 was 704 and 1,058 ms, against
+357 to 519, and one run refused orders. That was on another, noisier host, and a third run there was too disturbed to count.
 
 We found this after the example programs were rewritten. `panic` then refused about 200,000 of 463,000 calls, up from at most
 47,000, and its median block settled for 42 ms, which is about 60% of a trial's time. We first blamed wrong plans, since reruns had gone

@@ -137,13 +137,10 @@ impl Queue {
         1 + self.load.weight / WEIGHT_PER_PRICE
     }
 
-    pub fn sender_has_room_for(&self, call: &Queued) -> bool {
+    pub fn has_room_for(&self, call: &Queued) -> bool {
         let own = self.by_sender.get(call.sender.0 as usize).copied().unwrap_or_default();
         own.plus(call.load()).within(SENDER_LOAD_MAX)
-    }
-
-    pub fn has_room_for(&self, call: &Queued) -> bool {
-        self.load.plus(call.load()).within(LOAD_MAX)
+            && self.load.plus(call.load()).within(LOAD_MAX)
     }
 
     /// Starts to load what queueing or removing one of this sender's calls needs.

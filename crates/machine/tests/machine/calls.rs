@@ -148,36 +148,6 @@ fn a_trial_gains_only_on_calls_that_slipped_and_once_it_has_outrun_the_new_ones(
 }
 
 #[test]
-fn a_trial_must_also_outrun_the_calls_that_a_full_queue_turned_away() {
-    // Each sender has room for 39 of the heaviest calls, and the queue for 999.
-    let mut venue = Venue::new(27);
-    let program = venue.deploy(deploy(&[]));
-    let heavy = Call { gas_limit: Gas(250_000_000), ..probe::call(program, &[], Grant::default()) };
-    let offer = |venue: &mut Venue, sender: u32, count: usize| {
-        let calls = vec![Op::Call(heavy.clone().into()); count];
-        let events = venue.send(AccountId(sender), calls);
-        events.iter().filter(|event| matches!(event, Event::Queued { .. })).count()
-    };
-    let gains_after = |venue: &mut Venue| {
-        venue.reach_boundary();
-        let settled = (1..100).find(|_| {
-            assert_eq!(venue.machine.try_settle(Duration::from_secs(1)), Trial::Settled);
-            venue.machine.gains_on_backlog()
-        });
-        venue.seal(settled.unwrap());
-        settled.unwrap()
-    };
-    assert_eq!((1..=26).map(|sender| offer(&mut venue, sender, 39)).sum::<usize>(), 999);
-    venue.seal(0);
-    venue.seal(10);
-
-    assert_eq!(offer(&mut venue, 27, 32), 10);
-    assert_eq!(gains_after(&mut venue), 35);
-    assert_eq!(offer(&mut venue, 25, 32), 0);
-    assert_eq!(gains_after(&mut venue), 1, "one sender's own bound takes no time from orders");
-}
-
-#[test]
 fn gas_is_late_after_reading_what_a_late_call_wrote_even_if_that_was_undone() {
     let (mut venue, program) = with_probe();
     let act = || take(program, Atoms(1));

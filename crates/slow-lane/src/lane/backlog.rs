@@ -8,19 +8,13 @@ const GAIN_DIVISOR: u64 = 16;
 pub(super) struct Backlog {
     /// Whether the last seal left calls that were due.
     pub exists: bool,
-    queued_at_boundary: u64,
-    /// For want of room. A full queue admits only what the last block settled, however many come.
-    pub turned_away: u64,
+    pub queued_at_boundary: u64,
     pub settled: u64,
 }
 
 impl Backlog {
-    pub fn open(&mut self, queued: u64) {
-        *self = Self { exists: self.exists, queued_at_boundary: queued, ..Self::default() };
-    }
-
     pub fn shrinks(&self, queued: u64) -> bool {
-        let arrived = queued.saturating_sub(self.queued_at_boundary) + self.turned_away;
+        let arrived = queued.saturating_sub(self.queued_at_boundary);
         self.exists && self.settled > arrived + arrived / GAIN_DIVISOR
     }
 }

@@ -113,11 +113,7 @@ impl SlowLane {
         out: &mut Output,
     ) -> Result<(), Reject> {
         let queued = self.check(sender, call)?;
-        if !self.queue.sender_has_room_for(&queued) {
-            return Err(Reject::QueueFull);
-        }
         if !self.queue.has_room_for(&queued) {
-            self.backlog.turned_away += queued.weight();
             return Err(Reject::QueueFull);
         }
         let result_at = out.events.len();
@@ -153,7 +149,7 @@ impl SlowLane {
             && self.block.as_ref().is_none_or(|block| block.gas < BLOCK_GAS_MAX)
     }
 
-    /// Whether calls have slipped, and this block has outrun those that were offered since.
+    /// Whether calls have slipped, and the queue would be shorter for a seal now.
     pub fn gains_on_backlog(&self) -> bool {
         self.backlog.shrinks(self.queue.weight())
     }
@@ -253,7 +249,7 @@ impl SlowLane {
         self.plan.close();
         (self.snapshot.boundary, self.snapshot.time) = (boundary, time);
         self.snapshot.rules = self.row.rules;
-        self.backlog.open(self.queue.weight());
+        (self.backlog.queued_at_boundary, self.backlog.settled) = (self.queue.weight(), 0);
         let calls = self.queue.calls().iter().take(BLOCK_CALLS_MAX).cloned().collect();
         self.plan =
             Plan::new(self.snapshot.clone(), calls, self.plan.lessons().clone(), self.stopwatch);
