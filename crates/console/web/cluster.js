@@ -14,16 +14,15 @@ export function showCluster({ gateway, outage, troubles, replicas, venue }) {
   else showHealth(troubles.length > 0 ? "slow" : "good", `Taking orders · ${count}`);
   byId("troubles").replaceChildren(...troubles.map(troubleItem));
 
-  const [fund, debt] = [venue?.insurance, venue?.debt].map(
-    (amount) => amount?.replace(/(?<!\.\d*)\B(?=(\d{3})+\b)/g, ",") ?? UNKNOWN,
-  );
+  /** @param {string | undefined} amount */
+  const money = (amount) => amount?.replace(/(?<!\.\d*)\B(?=(\d{3})+\b)/g, ",") ?? UNKNOWN;
   byId("venue").replaceChildren(
     ...facts({
       Gateway: String(gateway),
       Accounts: whole(venue?.accounts),
       "Open orders": whole(venue?.open_orders),
-      "Insurance fund": fund,
-      Debt: debt,
+      "Insurance fund": money(venue?.insurance),
+      Debt: money(venue?.debt),
       "Oldest mark": whole(venue?.oracle_age_ms, " ms"),
       "Pending liquidations": whole(venue?.liquidations_pending),
     }),
