@@ -223,3 +223,23 @@ seconds and 15,712 operations were refused. The leader did not change. The cause
 Two attempts were our own mistakes. The first clean upgrade allowed each replica 18 s, too little for the replays, and was abandoned with
 nothing refused in its first 52 s, the part that was read. A trial of the deposits used the load's own operator key. Its commands pushed the load's idle session out of the
 128 that a key remembers, and `kestrel bench` does not open another.
+
+## The same runs after the fixes
+
+The section above describes runs at `1a2d4ae` and `ca966a4`. They were repeated once each at `6305b8c`, on slower machines: a slow block cost
+1.3 to 1.6 s, and a calm second's order p99 was near 180 ms.
+
+| Finding | Before | Now |
+|---|---|---|
+| Most connections on one gateway, where 5,000 is even | 12,176 | 5,947 sockets, and even again after each turn |
+| Worst second's order p99 while gateways restart | 2.0 s | 0.88 s, as clients go home. The goal is 0.3 s |
+| Trying a new build | 3 to 16 s | 0.8 to 7.5 s |
+| `activate` through a power loss | Boundary 0 | In doubt, and the right boundary when run again. The load had ended |
+| Refused while one wiped replica caught up | 15,712 | 0 in both such spells, of 8 and 10 s. But 50,712 just after an outage, while two caught up |
+
+**One load machine fell behind and stayed behind.** In the clean upgrade it also ran the HTTP clients and the operator's commands, on 4 cores. From second 23,
+before any gateway had restarted, 243,000 of 300,000 operations a second were acknowledged. The run counted 77,883 redials for a silent gateway, and
+ended 180 s late. Gateways refused 394 operations as overloaded. Four watchers were told `too many queries are waiting; try again`, and lost their stream, which fails the benchmark.
+
+The cause is not proven. The load generator judges silence by what it has decoded, and discards what it had read when it redials, so a lag of 4 s may feed itself.
+The run was not repeated. The later ones gave that part of the load 8 cores, and the gateways' restarts were measured at the start of the next.
