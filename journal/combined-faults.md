@@ -96,7 +96,7 @@ More troubles thin out each one, and the product now has two defences where it h
 caught by about 1 seed in 1,000, since peers refill what one replica drops. So the simulator now checks the rule itself: after a start, an
 archive holds every block that it held before and that no fault touched. [Testing](../docs/testing.md#planted-bugs) has the rates.
 
-## The last two
+## Two more
 
 30,000 seeds at `112a501` gave two failures, and neither reached a client.
 
@@ -106,3 +106,13 @@ archive holds every block that it held before and that no fault touched. [Testin
 - **520965.** A replica installed a fetched checkpoint and lost power, which tore blocks that it had executed but never synced. Peers
   had them. The archive is now synced whenever blocks are skipped. That races with the install, so a slow archivist can still leave
   such a hole for peers to fill.
+
+## Still open
+
+Seeds 1,000,000 to 1,099,999 at `636694d` gave six failures, and 40,000 seeds at `f960da3` one.
+
+| Seeds | What | Known so far |
+|---|---|---|
+| 1013355, 1019288, 1080009, 1083182 | No leader, or an unanswered request, 20 s after the faults end | In each, a replica in doubt waits for state or archive from peers, while others wait for a leader |
+| 1079873, and 631369 at `f960da3` | A block that had been intact is missing at a start | They look like 520965, whose race was only narrowed. Not traced |
+| 1072580 | The model rejects an order as stale that the venue took, under rules 1 | The time jumped 8 s among blocks that the auditor did not see. The replay may have guessed a block's time. Not confirmed |

@@ -61,3 +61,16 @@ history loses, which is one reason why diverged data is set aside.
   blocks are now checked against a peer's copy, which replaced one 33 times in 2,500 seeds.
 - That holding back the newest blocks costs only time. A replica in doubt, with rot in one of them, waited
   for that block before it would vote, and the block waited for a boundary that needed the vote.
+
+## What it costs
+
+`peak` on one 32-core machine, with `58e969f` and `abb072c` taking turns:
+
+| | Order p99, ms | The host kept its cores waiting, s |
+|---|---|---|
+| One replica is believed | 147, 129, 113 | 53, 32, 2 |
+| Two must agree | 120, 117, 117 | 7, 3, 12 |
+
+The host's noise is larger than the effect. The two quietest runs differ by 4 ms, and the processor time did not rise. `backlog` refuses nothing in three
+runs, and its gap is now the followers' whole stall. `mass-reconnect` refused 20 to 2,173 operations in three runs, where the first release refused none. We
+suspect the second read that each logon and each page of history now takes, but have not traced it.
