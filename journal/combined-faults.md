@@ -115,4 +115,4 @@ Seeds 1,000,000 to 1,099,999 at `636694d` gave six failures, and 40,000 seeds at
 |---|---|---|
 | 1013355, 1019288, 1080009, 1083182 | No leader, or an unanswered request, 20 s after the faults end | In each, a replica in doubt waits for state or archive from peers, while others wait for a leader |
 | 1079873, and 631369 at `f960da3` | A block that had been intact is missing at a start | They look like 520965, whose race was only narrowed. Not traced |
-| 1072580 | The model rejects an order as stale that the venue took, under rules 1 | The time jumped 8 s among blocks that the auditor did not see. The replay may have guessed a block's time. Not confirmed |
+| 1072580 | The model rejects an order as stale that the venue took, under rules 1 | The time jumped 8 s, and nobody recorded the head of block 13. So the replay guessed its time, as 100 ms before block 14's. The auditor should fetch the heads that it missed |
