@@ -123,12 +123,18 @@ test("a program's words stay text", async () => {
   assert.equal(await page.locator("main img").count(), 0);
 });
 
-test("every metric that an alert uses is served", async () => {
+test("every metric that an alert uses is served", async (t) => {
+  const flags = ["--health", "127.0.0.1:0", "--cluster", join(dir, "cluster.toml")];
+  const feeder = spawn(binary, ["oracle", "-", ...flags]);
+  t.after(() => feeder.kill());
+  const [firstLine] = await once(createInterface(feeder.stderr), "line");
+  const fed = await (await fetch(`http://${JSON.parse(firstLine).address}/metrics`)).text();
   const rules = readFileSync(join(import.meta.dirname, "../../deploy/alerts.yml"), "utf8");
   await eventually(async () => {
     const served = await metrics();
     for (const [name] of rules.matchAll(/kestrel_\w+/g)) {
-      assert.match(served, new RegExp(`^${name}[ {]`, "m"));
+      const source = name.startsWith("kestrel_feeder_") ? fed : served;
+      assert.match(source, new RegExp(`^${name}[ {]`, "m"));
     }
   });
 });
