@@ -54,6 +54,7 @@ seemed to gain, and could stop at 60% of its time while calls were being refused
 by a sixteenth a second. `2e81a45` counted the calls that the shared bound turns away as arrivals. It lost, and was taken out again.
 On `panic` it still refused 158,000 and 170,000 calls, against 182,000 to 212,000 without it. Order p99 was 704 and 1,058 ms, against
 357 to 519, and one run refused orders. That was on another, noisier host, and a third run there was too disturbed to count.
+One later run without it, on a third machine, gave 931 ms and also refused orders. So it did not help calls, and its harm to orders is not proven.
 
 We found this after the example programs were rewritten. `panic` then refused about 200,000 of 463,000 calls, up from at most
 47,000, and its median block settled for 42 ms, which is about 60% of a trial's time. We first blamed wrong plans, since reruns had gone
