@@ -7,8 +7,8 @@
 //! nothing behind.
 
 use crate::verdict::{Verdict, require};
-use crate::{Record, Rule};
-use kestrel_model::{Block, Model};
+use crate::{Record, Reference, Rule};
+use kestrel_model::Block;
 use kestrel_types::*;
 use std::collections::{BTreeMap, HashMap};
 
@@ -84,7 +84,8 @@ impl Replay {
             None if self.rules.is_empty() => Rules::NEWEST,
             first => first.copied().unwrap_or(Rules::FIRST),
         };
-        let mut model = Model::under(first, self.genesis.as_ref().ok_or(Incomplete::NoGenesis)?);
+        let mut model =
+            Reference::under(first, self.genesis.as_ref().ok_or(Incomplete::NoGenesis)?);
         let mut guessed = None;
         for seen in self.blocks.values().filter(|seen| seen.head.id >= BlockId::FIRST) {
             guessed = pass_unseen_blocks(&mut model, seen.head, &self.rules).or(guessed);
@@ -101,7 +102,7 @@ impl Replay {
                 }
                 Lane::Slow => model.seal(count.min(model.calls_ready())),
             };
-            seen.compare(block, &model, verdict);
+            seen.compare(block, &mut model, verdict);
             if verdict.broke(Rule::Model) {
                 if let Some(block) = guessed {
                     let note = format_args!("nobody saw block {block}, so its time was a guess");
@@ -122,7 +123,7 @@ impl Replay {
 /// the numbers in the next block will not match. Returns the last block whose time was guessed.
 /// Rules are activated on the way.
 fn pass_unseen_blocks(
-    model: &mut Model,
+    model: &mut Reference,
     until: BlockHead,
     rules: &BTreeMap<Boundary, Rules>,
 ) -> Option<BlockNumber> {
@@ -148,7 +149,7 @@ fn pass_unseen_blocks(
 }
 
 impl Seen {
-    fn compare(&self, block: Block, model: &Model, verdict: &mut Verdict) {
+    fn compare(&self, block: Block, model: &mut Reference, verdict: &mut Verdict) {
         let (head, due) = (self.head, block.head);
         require!(verdict, Model, head == due, "clients saw {head:?}; the model gives {due:?}");
         let items = (block.updates.into_iter().map(StreamItem::Update))

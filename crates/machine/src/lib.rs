@@ -22,7 +22,7 @@ mod streams;
 mod views;
 mod vitals;
 
-pub use fingerprint::{fingerprint, released_fingerprint};
+pub use fingerprint::{digest_of, fingerprint, released_fingerprint};
 pub use forks::Span;
 pub use keeper::{BoundaryJob, Sealed, record_hash};
 pub use kestrel_slow_lane::{DryRun, Plan, Stopwatch};

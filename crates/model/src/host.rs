@@ -63,7 +63,7 @@ impl<'a> Host<'a> {
             Target::Program(program) => (*program, Entry::Call),
             Target::Deploy(wasm) => {
                 self.meter.charge(gas::deploy(wasm.len()))?;
-                let code = Code::compile(wasm.clone(), self.now.exchange.rules)
+                let code = Code::compile(wasm.clone(), kestrel_types::Rules::NEWEST)
                     .map_err(|why| Revert::BadProgram(why.to_string()))?;
                 (self.deploy(code, wasm.len()), Entry::Init)
             }
@@ -143,7 +143,7 @@ impl<'a> Host<'a> {
                 Reply::Code(then.programs.get(&other).map(|it| it.code.clone()))
             }
             HostCall::CurrentAccount(who) | HostCall::CurrentTotals(who)
-                if exchange.account_info(who).is_some_and(|info| !exchange.can_value(&info)) =>
+                if exchange.account_info(who).is_some_and(|info| !exchange.is_sure(&info)) =>
             {
                 Reply::Acted(Err(Reject::StalePrice))
             }

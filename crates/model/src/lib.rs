@@ -5,7 +5,7 @@
 //! and reverts a call by putting a copy back. Whatever the engine does to be fast, it must give
 //! exactly these results.
 //!
-//! Left out, because no test can reach them at this speed: the caps of 2²⁴ accounts and 2²⁸
+//! It has only the newest rules. Also left out, because no test can reach them at this speed: the caps of 2²⁴ accounts and 2²⁸
 //! orders.
 
 mod exchange;
@@ -53,13 +53,8 @@ pub struct Model {
 impl Model {
     /// A new venue, under the newest rules.
     pub fn new(genesis: &Genesis) -> Self {
-        Self::under(Rules::NEWEST, genesis)
-    }
-
-    /// A new venue, under these rules.
-    pub fn under(rules: Rules, genesis: &Genesis) -> Self {
         let (mut exchange, mut keys) = (Exchange::default(), Keys::default());
-        (exchange.rules, exchange.now) = (rules, genesis.time);
+        exchange.now = genesis.time;
         let venue = exchange.open_account();
         for grant in &genesis.keys {
             keys.grant(venue, *grant);
@@ -73,12 +68,6 @@ impl Model {
     /// The last block that ended.
     pub fn head(&self) -> BlockHead {
         self.last
-    }
-
-    /// Puts newer rules in force, right after a seal.
-    pub fn activate(&mut self, rules: Rules) {
-        self.now.activate(rules);
-        self.slow.activate(rules);
     }
 
     /// Begins a new history, as a restore does.
@@ -98,7 +87,6 @@ impl Model {
         let next = UpdateSeq(self.next_update(account));
         let oldest = self.updates.get(&account).map_or(next, |(first, _)| UpdateSeq(*first));
         let well_formed = request.ops.len() <= REQUEST_OPS_MAX && id.seq > 0;
-        let well_formed = well_formed && Rules::needed_for(&request.ops) <= self.now.exchange.rules;
         let Some(key) = self.keys.get(account, id.key).filter(|_| well_formed) else { return };
         if let Err((first, last)) = key.admit(id, oldest, next, self.now.exchange.history) {
             return self.open.not_run.push(NotRun { account, id, first, last });

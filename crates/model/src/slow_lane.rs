@@ -19,15 +19,6 @@ pub struct Lanes {
     pub programs: BTreeMap<AccountId, Program>,
 }
 
-impl Lanes {
-    pub fn activate(&mut self, rules: Rules) {
-        self.exchange.rules = rules;
-        for Program { code, .. } in self.programs.values_mut() {
-            *code = Code::compile(code.wasm().clone(), rules).expect("deployed code compiles");
-        }
-    }
-}
-
 #[derive(Clone)]
 pub struct Program {
     pub code: Code,
@@ -82,10 +73,6 @@ impl SlowLane {
     pub fn new(now: &Lanes) -> Self {
         let (queue, snapshot) = (VecDeque::new(), now.clone());
         Self { queue, gas_fees: 0, last_call: 0, boundary: Boundary(0), snapshot, ready: 0 }
-    }
-
-    pub fn activate(&mut self, rules: Rules) {
-        self.snapshot.activate(rules);
     }
 
     pub fn ready(&self) -> u32 {

@@ -23,7 +23,7 @@ pub struct LinkVersions {
 
 impl LinkVersions {
     /// This build's.
-    pub const SPOKEN: Self = Self { newest: LinkVersion(2), oldest: LinkVersion(2) };
+    pub const SPOKEN: Self = Self { newest: LinkVersion(3), oldest: LinkVersion(2) };
 
     /// The highest version in both ranges.
     pub fn agree(self, other: Self) -> Option<LinkVersion> {

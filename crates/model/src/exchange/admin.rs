@@ -45,9 +45,7 @@ impl Exchange {
             }
             Admin::Deposit { account, amount } => {
                 self.check_account(account)?;
-                if self.rules.refuses_operator_slips() {
-                    need(account != AccountId::VENUE, Reject::UnknownAccount)?;
-                }
+                need(account != AccountId::VENUE, Reject::UnknownAccount)?;
                 check_amount(amount.0)?;
                 deposit = Some((account, amount));
             }
@@ -124,9 +122,8 @@ impl Exchange {
             && spec.lot_decimals <= 18;
         need(valid, Reject::SettingOutOfRange)?;
         check_terms(&spec.terms)?;
-        let is_strict = self.rules.refuses_operator_slips();
         let is_a_name = spec.name.contains(char::is_alphabetic) && !spec.name.starts_with('-');
-        need(is_a_name || !is_strict, Reject::SettingOutOfRange)?;
+        need(is_a_name, Reject::SettingOutOfRange)?;
         let market = Market {
             spec: spec.clone(),
             status: MarketStatus::Open,
@@ -144,8 +141,7 @@ impl Exchange {
         };
         market.check_price(mark)?;
         for other in self.markets.iter().map(|other| &other.spec.name) {
-            let clashes =
-                if is_strict { look_alike(other, &spec.name) } else { *other == spec.name };
+            let clashes = look_alike(other, &spec.name);
             need(!clashes, Reject::AlreadyInUse)?;
         }
         need(self.markets.len() < MARKETS_MAX, Reject::TableFull)?;

@@ -21,7 +21,7 @@ pub struct Bankruptcies {
 
 impl Exchange {
     pub(super) fn deficit(&self, who: AccountId, pool: Pool) -> i128 {
-        (-self.lenient_health(who, pool).equity).max(0)
+        (-self.standing_at_best(who, pool).equity).max(0)
     }
 
     /// A position's best profit at any price that its market has really seen.

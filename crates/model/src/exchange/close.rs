@@ -19,7 +19,7 @@ fn firing(live: &Live) -> Option<(bool, i64)> {
 impl Exchange {
     /// Ends a fast block, except for its book deltas.
     pub fn close(&mut self, time: Millis) {
-        if time < self.now && self.rules.time_steps_back() {
+        if time < self.now {
             self.step_back(time);
         }
         let (before, time) = (self.now, time.max(self.now));
@@ -36,7 +36,7 @@ impl Exchange {
         }
         for id in self.market_ids() {
             let is_usable = matches!(self.trust(id), Trust::Fresh | Trust::Stale);
-            if self.market(id).funding_is_due && (is_usable || !self.rules.doubts_marks()) {
+            if self.market(id).funding_is_due && is_usable {
                 self.market_mut(id).pay_funding();
             }
         }
@@ -112,11 +112,7 @@ impl Exchange {
                 let [long, short] = [(long, Side::Sell), (short, Side::Buy)]
                     .map(|(who, side)| Party { who, side, kind: FillKind::Settled, order: None });
                 let deal = Deal { market, price: self.market(market).mark, lots };
-                if self.rules.charges_losses_to_gains() {
-                    self.close_out(long, short, deal);
-                } else {
-                    self.trade(long, short, deal);
-                }
+                self.close_out(long, short, deal);
                 self.trades.last_mut().expect("a trade was just made").taker_side = Side::Sell;
             }
         }
@@ -130,7 +126,7 @@ impl Exchange {
     /// The price at which a side has depth enough for a funding sample.
     fn deep_price(&self, id: MarketId, side: Side) -> Option<Ticks> {
         let (market, mut lots) = (self.market(id), 0);
-        let depth = if self.rules.guards_prices() { self.guards.funding_depth.0 } else { 1 };
+        let depth = self.guards.funding_depth.0;
         self.levels(id, side).into_iter().take(128).find_map(|level| {
             lots += i128::from(level.lots.0);
             (market.value(lots, market.mark) >= depth).then_some(level.price)
@@ -189,10 +185,10 @@ impl Exchange {
         match self.enter(Some(live), fired, result) {
             Ok(()) => {}
             Err(Reject::WouldIncrease) => self.remove(live, RemoveReason::ReduceOnly),
-            Err(Reject::StalePrice) if self.rules.doubts_marks() => {
+            Err(Reject::StalePrice) => {
                 self.remove(live, RemoveReason::StalePrice);
             }
-            Err(Reject::MarginShort | Reject::PositionLimit | Reject::StalePrice) => {
+            Err(Reject::MarginShort | Reject::PositionLimit) => {
                 self.remove(live, RemoveReason::MarginShort);
             }
             Err(_) => self.remove(live, RemoveReason::Unfilled),

@@ -41,8 +41,7 @@ impl Exchange {
     pub(super) fn release_settled(&mut self, items_left: usize) {
         let mut stakes = Vec::new();
         for market in self.market_ids() {
-            if self.market(market).status == MarketStatus::Settled && self.rules.clears_leftovers()
-            {
+            if self.market(market).status == MarketStatus::Settled {
                 stakes.extend(self.account_ids().into_iter().map(|who| (who, market)));
             }
         }

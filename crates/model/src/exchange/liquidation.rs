@@ -1,12 +1,11 @@
 //! Liquidation, by the engine and by programs.
 
 use super::margin::Health;
-use super::matching::{Deal, Party, Taker};
+use super::matching::Taker;
 use super::*;
 
 const ENGINE_WORK: i64 = 10_000;
 const BOOK_CUSHION_MAX: i128 = 50_000;
-const DELEVERAGING_TRADES_MAX: i64 = 1_000;
 
 impl Exchange {
     pub(super) fn liquidate_failing(&mut self) {
@@ -24,8 +23,8 @@ impl Exchange {
                 if self.is_failing(who, pool) {
                     work -= 1;
                     self.cursor = who.0 as usize + 1;
-                    let Health { equity, backstop, .. } = self.lenient_health(who, pool);
-                    if self.check_priced(who, pool).is_ok() && equity < backstop {
+                    let Health { equity, backstop, .. } = self.standing_at_best(who, pool);
+                    if equity < backstop {
                         self.liquidate_pool(who, pool, &mut work);
                     }
                 }
@@ -50,26 +49,8 @@ impl Exchange {
     }
 
     fn is_below_maintenance(&self, who: AccountId, pool: Pool) -> bool {
-        let health = self.lenient_health(who, pool);
+        let health = self.standing_at_best(who, pool);
         health.equity < health.maintenance
-    }
-
-    /// A pool's totals, as if its positions in halted markets were only their gains.
-    pub(super) fn lenient_health(&self, who: AccountId, pool: Pool) -> Health {
-        if self.rules.doubts_marks() {
-            return self.standing_at_best(who, pool);
-        }
-        let mut wallet = self.account(who).wallet.clone();
-        let mut gains = 0;
-        for id in wallet.positions(pool) {
-            let (stake, market) = (wallet.stake_mut(id), self.market(id));
-            if market.status == MarketStatus::Halted {
-                gains += (stake.unrealised(market) + stake.funding(market)).max(0);
-                (stake.lots, stake.cost) = (0, 0);
-            }
-        }
-        let health = wallet.health(pool, &self.markets);
-        Health { equity: health.equity + gains, ..health }
     }
 
     fn liquidates(&self, market: MarketId) -> bool {
@@ -97,13 +78,10 @@ impl Exchange {
             *work -= 1 + (self.steps - steps) as i64;
             if self.stake(who, market).lots != 0 && stopped != Some(RemoveReason::WorkLimit) {
                 unsold.push(market);
-                if !self.rules.charges_losses_to_gains() && self.deficit(who, pool) > 0 {
-                    *work -= self.deleverage_1(who, market);
-                }
             }
         }
         let deficit = self.deficit(who, pool);
-        if self.rules.charges_losses_to_gains() && deficit > 0 {
+        if deficit > 0 {
             let still_open = self.losses(who, pool).min(losses_before);
             let caused = pro_rata(deficit_before.min(losses_before), still_open, losses_before);
             self.insure(who, pool, (deficit - caused).max(0));
@@ -120,7 +98,7 @@ impl Exchange {
         let (side, by_value) = self.closing(who, id, cover, BOOK_CUSHION_MAX);
         let pool = self.account(who).wallet.pool_of(id);
         let (lacking, losses) = (self.deficit(who, pool) - cover, self.losses(who, pool));
-        if lacking <= 0 || !self.rules.charges_losses_to_gains() {
+        if lacking <= 0 {
             return (side, by_value);
         }
         let (market, lots) = (self.market(id), self.stake(who, id).lots);
@@ -132,7 +110,7 @@ impl Exchange {
 
     /// The side on which a position closes, and its closing price.
     fn closing(&self, who: AccountId, id: MarketId, cover: i128, cap: i128) -> (Side, Ticks) {
-        let health = self.lenient_health(who, self.account(who).wallet.pool_of(id));
+        let health = self.standing_at_best(who, self.account(who).wallet.pool_of(id));
         let cushion =
             floor((health.equity + cover) * MILLION, health.notional).clamp(-MILLION, cap);
         let market = self.market(id);
@@ -156,26 +134,10 @@ impl Exchange {
         let sweep = self.sweep(Taker { who, market, side, limit, client_id: None });
         let pool = self.account(who).wallet.pool_of(market);
         let fee = share(sweep.value, self.market(market).spec.terms.liquidation_fee);
-        let fee = fee.min(self.lenient_health(who, pool).equity.max(0));
+        let fee = fee.min(self.standing_at_best(who, pool).equity.max(0));
         self.transfer(who, pool, -fee, TransferReason::Insurance);
         self.note(who, Effect::Credit { market: Some(market), amount: -fee });
         (sweep.stopped, fee)
-    }
-
-    /// Deleverages under rules 1. Returns the number of trades.
-    fn deleverage_1(&mut self, who: AccountId, market: MarketId) -> i64 {
-        let (side, price) = self.closing(who, market, self.insurance.max(0), 0);
-        let failing = Party { who, side, kind: FillKind::Liquidated, order: None };
-        let mut trades = 0;
-        while trades < DELEVERAGING_TRADES_MAX && self.stake(who, market).lots != 0 {
-            let side = side.opposite();
-            let other = self.first_ranked(market, side).expect("positions sum to zero");
-            let lots = self.stake(who, market).lots.abs().min(self.stake(other, market).lots.abs());
-            let other = Party { who: other, side, kind: FillKind::Deleveraged, order: None };
-            self.trade(other, failing, Deal { market, price, lots });
-            trades += 1;
-        }
-        trades
     }
 
     /// The first-ranked of the positions that close on `side`.
@@ -208,7 +170,6 @@ impl Exchange {
         let pool = self.account(who).wallet.pool_of(market);
         let holds = self.stake(who, market).lots != 0;
         need(holds && self.is_below_maintenance(who, pool), Reject::NotLiquidatable)?;
-        self.check_priced(who, pool)?;
         need(self.liquidates(market), Reject::MarketNotOpen)?;
         need(self.is_trusted(market), Reject::StalePrice)?;
         let (_, fee) = self.close_into_book(who, market, 0);

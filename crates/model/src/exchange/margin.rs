@@ -153,19 +153,12 @@ impl Exchange {
         self.account(who).wallet.health(pool, &self.markets)
     }
 
-    pub(super) fn check_priced(&self, who: AccountId, pool: Pool) -> Result<(), Reject> {
-        let positions = self.account(who).wallet.positions(pool);
-        let is_fresh = positions.into_iter().all(|market| self.is_fresh(market));
-        need(is_fresh || self.rules.doubts_marks(), Reject::StalePrice)
-    }
-
     pub(super) fn check_withdrawable(
         &self,
         who: AccountId,
         pool: Pool,
         amount: i128,
     ) -> Result<(), Reject> {
-        self.check_priced(who, pool)?;
         need(amount <= self.health(who, pool).collateral, Reject::MarginShort)?;
         self.check_free(who, pool, self.health(who, pool).free() - amount)
     }
@@ -173,7 +166,6 @@ impl Exchange {
     /// A program requires that an account has this much free margin.
     pub fn require_margin(&self, who: AccountId, amount: i128) -> Result<(), Reject> {
         self.check_account(who)?;
-        self.check_priced(who, Pool::Cross)?;
         self.check_free(who, Pool::Cross, self.health(who, Pool::Cross).free() - amount)
     }
 

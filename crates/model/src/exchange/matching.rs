@@ -91,7 +91,7 @@ impl Exchange {
             let lots = self.room(taker, market).min(self.room(maker, market));
             let closable = |party: Party| self.stake(party.who, market).closable(party.side);
             let trusted = match self.trust(market) {
-                Trust::Stale if self.rules.doubts_marks() => closable(taker).min(closable(maker)),
+                Trust::Stale => closable(taker).min(closable(maker)),
                 Trust::Jumping => 0,
                 _ => lots,
             };
@@ -187,7 +187,7 @@ impl Exchange {
         let (Party { who, side, kind, order }, Deal { market, price, .. }) = (party, deal);
         let (lots, fee) = (signed(side, deal.lots), self.fee(party, deal));
         let closable = self.stake(who, market).closable(side);
-        if closable > 0 && deal.lots >= closable && self.rules.clears_leftovers() {
+        if closable > 0 && deal.lots >= closable {
             self.ended.push((who, market, side));
         }
         let wallet = &mut self.accounts[who.0 as usize].wallet;

@@ -25,7 +25,6 @@ const MILLION: i128 = 1_000_000;
 /// Accounts, markets and books.
 #[derive(Clone, Debug, Default)]
 pub struct Exchange {
-    pub rules: Rules,
     pub history: HistoryId,
     pub now: Millis,
     /// The latest time that a step back has left.

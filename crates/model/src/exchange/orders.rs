@@ -112,7 +112,6 @@ impl Exchange {
         let (mark, price) = (i128::from(self.market(order.market).mark.0), order.price.0.into());
         let width = floor(mark * i128::from(self.guards.band.0), MILLION);
         Ticks(match order.side {
-            _ if !self.rules.guards_prices() => price,
             Side::Buy => (mark + width).min(price),
             Side::Sell => (mark - width).max(price),
         } as u32)
@@ -179,7 +178,6 @@ impl Exchange {
             let position_max = self.market(market).spec.terms.position_max.0.into();
             need(exposure <= position_max, Reject::PositionLimit)?;
             need(self.is_trusted(market), Reject::StalePrice)?;
-            self.check_priced(new.owner, wallet.pool_of(market))?;
             let free = wallet.health(wallet.pool_of(market), &self.markets).free();
             self.check_free(new.owner, wallet.pool_of(market), free)?;
         }

@@ -45,14 +45,10 @@ impl Exchange {
             self.market(*market).check_price(*price)?;
         }
         for &(market, price) in prices {
-            if self.market(market).status == MarketStatus::Settled {
-                continue;
-            } else if self.rules.guards_prices() {
+            if self.market(market).status != MarketStatus::Settled {
                 let vote = (price, self.now);
                 self.market_mut(market).oracle.votes.insert(key, vote);
                 self.count_votes(market);
-            } else {
-                self.set_mark(market, price);
             }
         }
         self.tell(AccountId::VENUE, Event::Done);
@@ -188,7 +184,7 @@ impl Exchange {
     /// The doubt of a wallet's positions in these markets.
     pub(super) fn doubt_in(&self, wallet: &Wallet, markets: Vec<MarketId>) -> Doubt {
         let mut doubt = Doubt::default();
-        for id in markets.into_iter().filter(|_| self.rules.doubts_marks()) {
+        for id in markets {
             let (stake, market) = (wallet.stake(id), self.market(id));
             let profit = |at| market.value(stake.lots, at) - stake.cost + stake.funding(market);
             let mut profits = self.plausible(id).map(profit).to_vec();
@@ -240,11 +236,6 @@ impl Exchange {
     pub fn is_sure(&self, account: &AccountInfo) -> bool {
         let Worth { worst, best, .. } = self.worth(account);
         worst == best || (best - worst).0 * 1_000 <= account.equity.0
-    }
-
-    /// The same for the real account, which rules 1 refuse on any stale mark.
-    pub fn can_value(&self, account: &AccountInfo) -> bool {
-        self.check_priced(account.id, Pool::Cross).is_ok() && self.is_sure(account)
     }
 
     pub fn marks(&self) -> MarksInfo {

@@ -6,8 +6,9 @@
 //! by applying each boundary's changes. None of that may change a result or a hash.
 
 use crate::script::{self, Step};
+use kestrel_check::{Reference, output_of};
 use kestrel_machine::{Machine, Trial};
-use kestrel_model::{Block, Model};
+use kestrel_model::Block;
 use kestrel_types::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -22,7 +23,10 @@ pub type Tally = BTreeMap<String, u64>;
 /// Gives the first difference.
 pub fn run(steps: &[Step], seed: u64) -> Result<Tally, String> {
     let activates = steps.iter().any(|step| matches!(step, Step::Activate));
-    let mut all = Comparison::new(seed, if activates { Rules::FIRST } else { Rules::NEWEST });
+    let mut all = Comparison::new(
+        seed,
+        if activates { Rules(1 + seed as u32 / 2 % (Rules::NEWEST.0 - 1)) } else { Rules::NEWEST },
+    );
     let run = || steps.iter().try_for_each(|step| all.step(step));
     catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| Err("a panic".into()))?;
     Ok(all.tally)
@@ -68,7 +72,7 @@ fn same_items<T: PartialEq + Debug>(
 }
 
 struct Comparison {
-    model: Model,
+    model: Reference,
     plain: Machine,
     busy: Machine,
     /// Executes nothing, and takes each boundary's changes.
@@ -83,7 +87,7 @@ struct Comparison {
 impl Comparison {
     fn new(seed: u64, rules: Rules) -> Self {
         let mut all = Self {
-            model: Model::under(rules, &script::genesis()),
+            model: Reference::under(rules, &script::genesis()),
             plain: Machine::new(),
             busy: Machine::new(),
             lagging: Machine::new(),
@@ -125,7 +129,7 @@ impl Comparison {
                 Ok(())
             }
             Step::Close { after_ms, calls } => {
-                let block = self.model.close(crate::script::after(&self.model, after_ms));
+                let block = self.model.close(script::after(self.model.head(), after_ms));
                 let BlockHead { id, time, .. } = block.head;
                 self.apply(&Entry::Close { block: id.number, time });
                 self.compare(&block)?;
@@ -191,13 +195,16 @@ impl Comparison {
     fn compare(&mut self, due: &Block) -> Result<(), String> {
         let mut queries = Vec::new();
         if due.head.id.lane == Lane::Slow || self.random.random_ratio(1, 3) {
-            queries = self.model.queries_of_everything();
+            queries = match &self.model {
+                Reference::Model(model) => model.queries_of_everything(),
+                Reference::Engine(..) => (0..20).map(|id| Query::Account(AccountId(id))).collect(),
+            };
         }
         if let Some((sender, call)) = self.last_call.take_if(|_| self.random.random_ratio(1, 4)) {
             _ = self.busy.query(&Query::DryRun { sender, call });
         }
         for (name, machine) in [("plain", &mut self.plain), ("busy", &mut self.busy)] {
-            let (got, what) = (output(machine), (name, due.head.id));
+            let (got, what) = (output_of(machine), (name, due.head.id));
             // A receipt says more about a difference than the events that come before it.
             same_items(what, &receipts(&got), &receipts(due))?;
             same_items(what, &got.updates, &due.updates)?;
@@ -268,17 +275,4 @@ fn load(machine: &mut Machine, records: &record::Records, hash: StateHash) -> Re
 fn receipts(block: &Block) -> Vec<&Event> {
     let events = block.updates.iter().flat_map(|update| &update.events);
     events.filter(|event| matches!(event, Event::Receipt(_))).collect()
-}
-
-fn output(machine: &mut Machine) -> Block {
-    let mut block = Block::default();
-    while let Some(output) = machine.take_output() {
-        let chunk = output.encode();
-        block.updates.extend(chunk.updates.iter().map(Result::unwrap));
-        block.trades.extend(chunk.trades.iter().map(Result::unwrap));
-        block.books.extend(chunk.books.iter().map(Result::unwrap));
-        block.not_run.extend(chunk.not_run);
-        block.head = chunk.close.unwrap_or(block.head);
-    }
-    block
 }

@@ -204,14 +204,9 @@ fn the_engine_stops_when_its_work_is_spent_even_on_accounts_that_it_cannot_price
 #[test]
 fn a_halted_position_counts_at_its_best_and_never_as_a_loss_when_the_rest_is_liquidated() {
     let halted = MarketId(1);
-    // Under the first rules its best is its mark.
-    let first = [(1, 1), (1_000, 1), (1_010, 1), (2_000, 0)].map(|case| (Rules::FIRST, case));
-    let newest = [(1, 1), (1_000, 1), (1_010, 0), (2_000, 0)].map(|case| (Rules::NEWEST, case));
-    for (rules, (mark, liquidated)) in first.into_iter().chain(newest) {
+    for (mark, liquidated) in [(1, 1), (1_000, 1), (1_010, 0), (2_000, 0)] {
         let mut log = venue(1);
-        if rules.guards_prices() {
-            log.admin(Admin::SetGuards(Guards { doubt: Ppm(10_000), ..Guards::NONE }));
-        }
+        log.admin(Admin::SetGuards(Guards { doubt: Ppm(10_000), ..Guards::NONE }));
         let terms = MarketTerms::default();
         let spec = MarketSpec { name: "H".into(), tick_value: 100, lot_decimals: 0, terms };
         log.admin(Admin::ListMarket { spec, mark: Ticks(1_000) });
@@ -227,37 +222,9 @@ fn a_halted_position_counts_at_its_best_and_never_as_a_loss_when_the_rest_is_liq
         log.close(100, 0);
         log.mark(905);
         log.close(100, 0);
-        if rules == Rules::FIRST {
-            log.steps.push(Step::Activate);
-        }
         let seen = log.agree().get("Liquidated").copied().unwrap_or(0);
-        assert_eq!(seen, liquidated, "at {mark} under rules {rules}");
+        assert_eq!(seen, liquidated, "at {mark}");
     }
-}
-
-#[test]
-fn a_flat_pool_in_debt_keeps_its_margin_mode_until_the_fund_has_paid() {
-    let mut log = venue(2);
-    log.open_account(10_100);
-    let mode = |mode| Op::SetLeverage { market: MARKET, leverage: 20, mode };
-    let fund = Op::AdjustIsolated { market: MARKET, amount: Atoms(6_000).into() };
-    log.ops(1, [mode(MarginMode::Isolated), fund, Op::place(order(0, Side::Sell, 1_000, 1))]);
-    log.ops(
-        2,
-        [Op::place(order(0, Side::Buy, 1_000, 1)), Op::place(order(1, Side::Sell, 2_000, 1))],
-    );
-    log.mark(2_000);
-    log.ops(3, [Op::place(order(0, Side::Buy, 2_000, 1))]);
-    log.mark(1_000);
-    // Account 3 is deleveraged against account 1, which the engine has already passed.
-    for _ in 0..2 {
-        log.close(100, 0);
-        log.ops(1, [mode(MarginMode::Cross)]);
-    }
-    // Only rules 1 put a sound pool in debt, and they hold until the boundary.
-    log.steps.push(Step::Activate);
-    let seen = log.agree();
-    assert_eq!((seen["Deleveraged"], seen["MarginMode"], seen["Insurance"]), (1, 1, 1));
 }
 
 #[test]

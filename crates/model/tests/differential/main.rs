@@ -111,7 +111,7 @@ fn two_restores_at_any_place() {
 }
 
 #[test]
-fn the_first_rules_and_then_an_activation() {
+fn earlier_rules_and_then_an_activation() {
     let history = |seed| {
         let mut steps = generate::history(seed, Mix { size: 1, admin: 4, extreme: 2, calls: 10 });
         steps.insert(steps.len() * (1 + seed as usize % 3) / 4, Step::Activate);

@@ -14,7 +14,7 @@ pub enum Step {
         after_ms: i64,
         calls: u32,
     },
-    /// The history began under the first rules, and the newest follow the next seal.
+    /// The history began under earlier rules, and the newest follow the next seal.
     Activate,
     /// A restore ends the log here.
     Fork(HistoryId),
@@ -32,14 +32,14 @@ pub fn genesis() -> Genesis {
     }
 }
 
-/// The model's time, moved either way.
-pub fn after(model: &Model, ms: i64) -> Millis {
-    Millis(model.head().time.0.saturating_add_signed(ms))
+/// A block's time, moved either way.
+pub fn after(head: BlockHead, ms: i64) -> Millis {
+    Millis(head.time.0.saturating_add_signed(ms))
 }
 
 /// Closes a block of the model, and the slow block after it if there is one.
 pub fn close(model: &mut Model, after_ms: i64, calls: u32) -> Vec<Block> {
-    let fast = model.close(after(model, after_ms));
+    let fast = model.close(after(model.head(), after_ms));
     let slow = fast.head.id.number.boundary().map(|_| model.seal(calls.min(model.calls_ready())));
     [fast].into_iter().chain(slow).collect()
 }

@@ -1,0 +1,124 @@
+//! What says how a log should have come out.
+
+use kestrel_machine::Machine;
+use kestrel_model::{Block, Model};
+use kestrel_types::*;
+
+/// The reference model, which has only the newest rules. For a history that began under earlier
+/// ones, an engine that does nothing but apply the log stands in: recorded logs hold it to what
+/// those rules gave when they were released.
+pub enum Reference {
+    /// The reference model.
+    Model(Box<Model>),
+    /// The engine, and how many calls were queued at its last seal.
+    Engine(Box<Machine>, u32),
+}
+
+impl Reference {
+    /// A new venue, under these rules.
+    pub fn under(rules: Rules, genesis: &Genesis) -> Self {
+        if rules == Rules::NEWEST {
+            return Self::Model(Model::new(genesis).into());
+        }
+        let mut machine = Machine::new();
+        machine.apply(&Entry::Genesis(genesis.clone()));
+        let mut engine = Self::Engine(machine.into(), 0);
+        engine.activate(rules);
+        engine
+    }
+
+    /// Puts newer rules in force, right after a seal.
+    pub fn activate(&mut self, rules: Rules) {
+        if let Self::Engine(machine, _) = self
+            && machine.rules() < rules
+        {
+            machine.apply(&Entry::Activate(rules));
+        }
+    }
+
+    /// Begins a new history, as a restore does.
+    pub fn fork(&mut self, history: HistoryId) {
+        match self {
+            Self::Model(model) => model.fork(history),
+            Self::Engine(machine, _) => _ = machine.apply(&Entry::Fork(history)),
+        }
+    }
+
+    /// The last block that ended.
+    pub fn head(&self) -> BlockHead {
+        match self {
+            Self::Model(model) => model.head(),
+            Self::Engine(machine, _) => machine.head(),
+        }
+    }
+
+    /// Runs the next request of the open fast block.
+    pub fn request(&mut self, request: &Request) {
+        match self {
+            Self::Model(model) => model.request(request),
+            Self::Engine(machine, _) => {
+                machine.apply(&Entry::Requests([request].into_iter().collect()));
+            }
+        }
+    }
+
+    /// Closes the open fast block.
+    pub fn close(&mut self, time: Millis) -> Block {
+        match self {
+            Self::Model(model) => model.close(time),
+            Self::Engine(machine, ready) => {
+                let close = Entry::Close { block: machine.head().id.next().number, time };
+                end_block(machine, ready, &close)
+            }
+        }
+    }
+
+    /// How many calls may settle at the open boundary.
+    pub fn calls_ready(&self) -> u32 {
+        match self {
+            Self::Model(model) => model.calls_ready(),
+            Self::Engine(_, ready) => *ready,
+        }
+    }
+
+    /// Settles the first `calls` calls, and seals the open boundary.
+    pub fn seal(&mut self, calls: u32) -> Block {
+        match self {
+            Self::Model(model) => model.seal(calls),
+            Self::Engine(machine, ready) => {
+                let boundary = machine.head().id.number.boundary().expect("a boundary is open");
+                end_block(machine, ready, &Entry::Seal { boundary, calls })
+            }
+        }
+    }
+
+    /// The reply to a query, unless it is refused.
+    pub fn query(&mut self, query: &Query) -> Option<Reply> {
+        match self {
+            Self::Model(model) => model.query(query),
+            Self::Engine(machine, _) => machine.query(query).ok().map(|(_, reply)| reply),
+        }
+    }
+}
+
+fn end_block(machine: &mut Machine, ready: &mut u32, entry: &Entry) -> Block {
+    if let Some(job) = machine.apply(entry) {
+        job.run();
+        *ready = machine.queued_calls();
+    }
+    output_of(machine)
+}
+
+/// Takes all that an engine has put out, up to the end of a block.
+pub fn output_of(machine: &mut Machine) -> Block {
+    let mut block = Block::default();
+    while let Some(output) = machine.take_output() {
+        let chunk = output.encode();
+        block.updates.extend(chunk.updates.iter().map(Result::unwrap));
+        block.trades.extend(chunk.trades.iter().map(Result::unwrap));
+        block.books.extend(chunk.books.iter().map(Result::unwrap));
+        block.not_run.extend(chunk.not_run);
+        block.head = chunk.close.unwrap_or(block.head);
+    }
+    block
+}
