@@ -52,7 +52,7 @@ impl ClusterConfig {
     /// rest of it stays as it was typed.
     pub fn amend(&self) -> Result<Self> {
         let Origin { path, text } = self.origin.clone().context("it came from no file")?;
-        let is_same = std::fs::read_to_string(&path)? == text;
+        let is_same = crate::read_text(&path)? == text;
         ensure!(is_same, "{} changed meanwhile; try again", path.display());
         let mut file: DocumentMut = text.parse()?;
         file["version"] = value(i64::from(CLUSTER_FILE_VERSION));

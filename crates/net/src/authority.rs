@@ -153,7 +153,7 @@ fn in_days(days: i32) -> OffsetDateTime {
 
 fn load_key(config: &ClusterConfig) -> Result<KeyPair> {
     let path = Authority::key_path(config);
-    let read = || anyhow::Ok(KeyPair::from_pem(&std::fs::read_to_string(&path)?)?);
+    let read = || anyhow::Ok(KeyPair::from_pem(&crate::read_text(&path)?)?);
     read().with_context(|| format!("cannot read the authority's key {}", path.display()))
 }
 

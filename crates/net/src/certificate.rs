@@ -76,7 +76,7 @@ impl Identity {
     pub fn load(config: &ClusterConfig, name: NodeName) -> Result<Self> {
         let path = name.identity_path(config);
         let read = || -> Result<_> {
-            let pem = std::fs::read(&path)?;
+            let pem = crate::read_text(&path)?.into_bytes();
             let certificate = Certificate::parse(&CertificateDer::from_pem_slice(&pem)?)?;
             let (chain, key) =
                 (vec![certificate.der.clone()], PrivateKeyDer::from_pem_slice(&pem)?);

@@ -151,8 +151,7 @@ impl std::fmt::Display for Address {
 impl ClusterConfig {
     /// Reads and checks a cluster file.
     pub fn load(path: &Path) -> Result<Self> {
-        let read =
-            || Self::parse(Origin { path: path.into(), text: std::fs::read_to_string(path)? });
+        let read = || Self::parse(Origin { path: path.into(), text: crate::read_text(path)? });
         read().with_context(|| format!("cannot use the cluster file {}", path.display()))
     }
 

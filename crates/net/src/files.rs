@@ -6,6 +6,16 @@ use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
+/// Reads a file that people may have saved in an editor of their own.
+pub fn read_text(path: &Path) -> std::io::Result<String> {
+    Ok(decode_text(&std::fs::read(path)?))
+}
+
+/// The text of such a file: UTF-8, or whatever its byte-order mark says.
+pub fn decode_text(bytes: &[u8]) -> String {
+    encoding_rs::UTF_8.decode(bytes).0.into()
+}
+
 /// Whether a file holds anything. Version 1 left an empty one if it was killed while writing.
 pub fn is_written(path: &Path) -> bool {
     path.metadata().is_ok_and(|it| it.len() > 0)

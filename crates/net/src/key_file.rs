@@ -35,7 +35,7 @@ impl KeyFile {
     pub fn load(path: &Path) -> Result<Self> {
         let read = || -> Result<Self> {
             // The parser's full report quotes the line, which may be the secret.
-            let key: Self = toml::from_str(&std::fs::read_to_string(path)?)
+            let key: Self = toml::from_str(&crate::read_text(path)?)
                 .map_err(|error| anyhow::anyhow!("{}", error.message()))?;
             ensure!(key.version == KEY_FILE_VERSION, "unknown version {}", key.version);
             Ok(key)

@@ -27,7 +27,7 @@ pub use complaints::*;
 pub use compression::*;
 pub use config::*;
 pub use credentials::{Credentials, Roll};
-pub use files::{is_written, replace_secret, write_secret};
+pub use files::{decode_text, is_written, read_text, replace_secret, write_secret};
 pub use founding::*;
 pub use framed::*;
 pub use key_file::*;

@@ -37,7 +37,7 @@ impl Rereader {
     /// The file, if it has changed and settled. After an error, the last good one still holds.
     pub async fn changed(&mut self) -> Result<Option<Trust>> {
         let path = &self.origin.path;
-        let read = tokio::fs::read_to_string(path).await;
+        let read = tokio::fs::read(path).await.map(|bytes| crate::decode_text(&bytes));
         let text = read.as_ref().ok();
         if self.seen.as_ref().is_none_or(|(seen, _)| seen.as_ref() != text) {
             self.seen = Some((text.cloned(), Instant::now()));

@@ -56,9 +56,10 @@ impl Scenario {
     /// Reads and checks a scenario file.
     pub fn load(path: &Path) -> Result<Self> {
         let read = || {
-            let mut text = String::new();
-            std::fs::File::open(path)?.take(FILE_BYTES_MAX + 1).read_to_string(&mut text)?;
-            ensure!(text.len() as u64 <= FILE_BYTES_MAX, "it is over {FILE_BYTES_MAX} bytes");
+            let mut bytes = Vec::new();
+            std::fs::File::open(path)?.take(FILE_BYTES_MAX + 1).read_to_end(&mut bytes)?;
+            ensure!(bytes.len() as u64 <= FILE_BYTES_MAX, "it is over {FILE_BYTES_MAX} bytes");
+            let text = kestrel_net::decode_text(&bytes);
             // The defaults are the peak load, which a file that lost its text should not start.
             ensure!(!text.trim().is_empty(), "it is empty");
             Self::parse(&text)

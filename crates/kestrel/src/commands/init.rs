@@ -58,7 +58,7 @@ pub fn write_host_folders(config: &ClusterConfig) -> Result<String> {
         let (host, path) = (for_host(config, address), node.identity_path(config));
         std::fs::create_dir_all(host.keys_dir())?;
         host.save()?;
-        let pem = std::fs::read_to_string(&path);
+        let pem = read_text(&path);
         let pem = pem.with_context(|| format!("cannot read {}", path.display()))?;
         replace_secret(&node.identity_path(&host), &pem)?;
         advice += &format!("{node} at {address}: copy {} to that host\n", host.dir.display());

@@ -1,0 +1,31 @@
+//! Files that operators copy, paste and edit.
+
+use crate::{kestrel, outcome};
+use std::path::Path;
+
+fn run(dir: &Path, line: &str) -> String {
+    let (succeeded, said) = outcome(kestrel(dir, line).output().unwrap());
+    assert!(succeeded, "{line}\ngave: {said}");
+    said
+}
+
+#[test]
+fn keys_certificates_and_the_cluster_file_may_be_saved_as_windows_saves_them() {
+    let utf8 = |text: &str| text.as_bytes().to_vec();
+    let utf16 = |text: &str| text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for encode in [utf8, utf16] {
+        let dir = tempfile::tempdir().unwrap();
+        let init = "init prod --replicas 127.0.0.1,127.0.0.2,127.0.0.3 --gateways 127.0.0.1";
+        run(dir.path(), init);
+        let before = run(dir.path(), "certs list prod");
+        let keys = dir.path().join("prod/keys").read_dir().unwrap().map(|it| it.unwrap().path());
+        for path in keys.chain([dir.path().join("prod/cluster.toml")]) {
+            let text = std::fs::read_to_string(&path).unwrap().replace('\n', "\r\n");
+            std::fs::write(path, encode(&format!("\u{feff}{text}"))).unwrap();
+        }
+        assert_eq!(run(dir.path(), "certs list prod"), before);
+        kestrel_net::KeyFile::load(&dir.path().join("prod/keys/oracle.key")).unwrap();
+        run(dir.path(), "certs renew prod replica-1");
+        run(dir.path(), "certs retire prod");
+    }
+}
