@@ -3,7 +3,7 @@
 use crate::ledger::{Health, Ledger};
 use axum::{Json, Router, extract::State, http::StatusCode, routing::get};
 use parking_lot::Mutex;
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
 use prometheus_client::{encoding::text::encode, registry::Registry};
 use std::sync::{Arc, atomic::AtomicU64};
 use std::time::Duration;
@@ -39,6 +39,11 @@ async fn metrics(State(ledger): State<Shared>) -> String {
     gauge("markets", "Markets that it should feed", markets().len() as f64);
     gauge("markets_late", "Those of which the venue has no recent price from it", late as f64);
     gauge("unchanged_seconds", "The time since any price changed", unchanged_ms as f64 / 1e3);
+    let skipped = Family::<[(&str, String); 1], Counter>::default();
+    for (reason, it) in &health.skipped {
+        skipped.get_or_create(&[("reason", reason.to_string())]).inc_by(it.count);
+    }
+    registry.register("skipped", "Messages and quotes that gave no price", skipped);
     let mut text = String::new();
     encode(&mut text, &registry).expect("a string accepts every write");
     text

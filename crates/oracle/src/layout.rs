@@ -1,134 +1,191 @@
-//! Finds the quotes in a source's message, which is JSON or lines of text.
+//! Finds the quotes in a source's message, only where the operator says that they are.
 
-use anyhow::{Context, Result, bail};
-use kestrel_types::Millis;
+use crate::quote::Quote;
+use crate::skip::{Reason, Skip, excerpt};
+use crate::source::Message;
+use anyhow::{Result, bail};
 use serde_json::Value;
+use serde_json_path::{JsonPath, LocatedNode, PathElement};
+use std::collections::HashMap;
 
-/// What a source says of one asset.
-#[derive(Clone, Debug, PartialEq)]
-pub(crate) struct Quote {
-    /// None if the message is a bare price.
-    pub symbol: Option<String>,
-    /// As it was written.
-    pub price: String,
-    /// When the source says that it was true, as it was written. None unless that was asked for.
-    pub time: Option<String>,
+/// The most channels that one connection may announce.
+const CHANNELS_MAX: usize = 100_000;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Where a message has its quotes, in JSONPath (RFC 9535)")]
+#[command(group = clap::ArgGroup::new("naming").args(["symbol", "fixed_symbol"]))]
+pub(crate) struct Layout {
+    /// Each quote of a message, such as '$.data[*]' [default: the message is one quote]
+    #[arg(long, value_name = "PATH", requires = "price", value_parser = from_message)]
+    quotes: Option<JsonPath>,
+    /// A quote's symbol: '@.s' within it, '$.s' within its message, or `key` for its own key
+    #[arg(long, value_name = "PATH", requires = "price", value_parser = Place::of_symbol)]
+    symbol: Option<Place>,
+    /// The symbol of every quote, for a source that has one asset and does not name it
+    #[arg(long, value_name = "SYMBOL", requires = "price")]
+    fixed_symbol: Option<String>,
+    /// Its price, such as '@.last', or '@' if it is nothing else
+    #[arg(long, value_name = "PATH", requires = "naming", value_parser = Place::parse)]
+    price: Option<Place>,
+    /// Its time. Give this whenever the source has one
+    #[arg(long, value_name = "PATH", requires = "price", value_parser = Place::parse)]
+    time: Option<Place>,
+    /// Skip messages that fail this filter, such as '@.type == "ticker"'
+    #[arg(long, value_name = "FILTER", requires = "price", value_parser = filter)]
+    only: Option<JsonPath>,
+    /// Where a stream announces a channel's id and its symbol. --symbol then finds that id
+    #[arg(long, value_names = ["ID", "SYMBOL"], num_args = 2, action = clap::ArgAction::Set,
+        requires = "symbol", value_parser = from_message)]
+    channel: Vec<JsonPath>,
+    /// Messages are lines of `SYMBOL PRICE [TIME]` [default for standard input]
+    #[arg(long, conflicts_with = "price")]
+    lines: bool,
+    #[command(flatten)]
+    _retired: Retired,
+    /// The symbols of this connection's channels.
+    #[arg(skip)]
+    channels: HashMap<String, String>,
 }
 
-#[derive(clap::Args, Default)]
-#[command(next_help_heading = "The source's JSON")]
-pub(crate) struct Layout {
-    /// Where the prices are, as a JSON pointer such as /data/mids [default: the whole message]
-    #[arg(long, value_name = "POINTER", default_value = "", hide_default_value = true)]
-    at: String,
-    /// The field of a quote that names its asset
-    #[arg(long, value_name = "FIELD", default_value = "symbol")]
-    symbol_field: String,
-    /// The field that holds its price
-    #[arg(long, value_name = "FIELD", default_value = "price")]
-    price_field: String,
-    /// The field that holds its time, since 1970. With one, old quotes are dropped
-    #[arg(long, value_name = "FIELD")]
+/// Flags of the second release, each of which fails with what to write now.
+#[derive(clap::Args)]
+struct Retired {
+    #[arg(long, hide = true, value_parser = retired(
+        "--quotes '$.data[*]' --symbol @.symbol --price @.price for a list at /data, \
+         or --quotes '$.data.*' --symbol key --price @ for a map"))]
+    at: Option<String>,
+    #[arg(long, hide = true, value_parser = retired("--symbol @.FIELD"))]
+    symbol_field: Option<String>,
+    #[arg(long, hide = true, value_parser = retired("--price @.FIELD"))]
+    price_field: Option<String>,
+    #[arg(long, hide = true, value_parser = retired("--time @.FIELD"))]
     time_field: Option<String>,
 }
 
-impl Layout {
-    pub fn quotes(&self, message: &str) -> Result<Vec<Quote>> {
-        let message = message.trim_start_matches('\u{feff}').trim();
-        if !message.starts_with(['{', '[']) {
-            return message.lines().filter_map(|line| self.line(line).transpose()).collect();
+fn retired(instead: &'static str) -> impl Fn(&str) -> Result<String, String> + Clone {
+    move |_| Err(format!("this flag is gone. Write {instead}, and check it with --dry-run"))
+}
+
+/// Where one part of a quote is.
+#[derive(Clone)]
+enum Place {
+    InQuote(JsonPath),
+    InMessage(JsonPath),
+    /// The name under which an object holds the quote. JSONPath selects only values.
+    Key,
+}
+
+impl Place {
+    fn parse(text: &str) -> Result<Self> {
+        match text.trim().split_at_checked(1) {
+            Some(("@", rest)) => Ok(Self::InQuote(JsonPath::parse(&format!("${rest}"))?)),
+            Some(("$", _)) => from_message(text).map(Self::InMessage),
+            _ => bail!("a path starts with @ for the quote or $ for the message, as in '@.{text}'"),
         }
-        let json: Value = serde_json::from_str(message).context("its JSON is malformed")?;
-        // Streams also carry confirmations and heartbeats, which are no error.
-        Ok(match json.pointer(&self.at) {
-            Some(Value::Array(all)) => all.iter().filter_map(|it| self.quote(None, it)).collect(),
-            Some(Value::Object(all)) if !all.contains_key(&self.price_field) => {
-                all.iter().filter_map(|(symbol, it)| self.quote(Some(symbol), it)).collect()
-            }
-            one => one.and_then(|it| self.quote(None, it)).into_iter().collect(),
-        })
     }
 
-    fn quote(&self, key: Option<&str>, quote: &Value) -> Option<Quote> {
-        let field = |name: &str| text(quote.get(name)?);
-        Some(Quote {
-            symbol: key.map(str::to_owned).or_else(|| field(&self.symbol_field)),
-            price: text(quote).or_else(|| field(&self.price_field))?,
-            time: self.time_field.as_ref().map(|name| field(name).unwrap_or_default()),
-        })
+    fn of_symbol(text: &str) -> Result<Self> {
+        if text == "key" { Ok(Self::Key) } else { Self::parse(text) }
     }
 
-    fn line(&self, line: &str) -> Result<Option<Quote>> {
-        // One comma or semicolon may follow the symbol. Any later one stays in the price, and spoils
-        // it: 65,000 and 65,5 must not pass for 65.
-        let is_gap = |it: char| it.is_whitespace() || it == ',' || it == ';';
-        let (symbol, price) = match line.trim() {
-            "" => return Ok(None),
-            line if line.starts_with('#') => return Ok(None),
-            line if line.parse::<f64>().is_ok() => (None, line),
-            line => match line.split_once(is_gap) {
-                Some((symbol, price)) => (Some(symbol), price.trim_start_matches(is_gap)),
-                None => bail!("`{line:.40}` is not a symbol and a price"),
-            },
-        };
-        let plain = |text: &str| text.trim_matches('"').to_owned();
-        let time = self.time_field.as_ref().map(|_| String::new());
-        Ok(Some(Quote { symbol: symbol.map(plain), price: plain(price), time }))
+    /// Gives what is here for each quote of one message, which is searched only once.
+    fn reader<'a>(&'a self, message: &Value) -> impl Fn(&LocatedNode) -> Option<String> + 'a {
+        let shared = if let Self::InMessage(path) = self { scalar(path, message) } else { None };
+        move |quote| match self {
+            Self::InQuote(path) => scalar(path, quote.node()),
+            Self::InMessage(_) => shared.clone(),
+            Self::Key => quote.location().last().and_then(PathElement::as_name).map(Into::into),
+        }
     }
 }
 
-fn text(value: &Value) -> Option<String> {
-    match value {
+fn from_message(text: &str) -> Result<JsonPath> {
+    Ok(JsonPath::parse(text.trim())?)
+}
+
+/// A filter selects among a list's items, so it is run on a list of one message.
+fn filter(text: &str) -> Result<JsonPath> {
+    from_message(&format!("$[?{text}]"))
+}
+
+/// The text or number at a path, if it matches exactly one.
+fn scalar(path: &JsonPath, within: &Value) -> Option<String> {
+    match path.query(within).exactly_one().ok()? {
         Value::String(text) => Some(text.trim().to_owned()),
         Value::Number(number) => Some(number.to_string()),
         _ => None,
     }
 }
 
-/// Reads seconds, milliseconds, microseconds or nanoseconds since 1970. For any date from 1973 to
-/// 5138, the size says which.
-pub(crate) fn parse_time(text: &str) -> Option<Millis> {
-    let number: f64 = text.parse().ok()?;
-    let mut readings = [1e3, 1.0, 1e-3, 1e-6].into_iter().map(|scale| number * scale);
-    readings.find(|ms| (1e11..1e14).contains(ms)).map(|ms| Millis(ms.round() as u64))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn found(at: &str, message: &str) -> String {
-        let (symbol_field, price_field) = ("symbol".into(), "price".into());
-        let layout = Layout { at: at.into(), symbol_field, price_field, time_field: None };
-        let show = |it: Quote| format!("{}={}", it.symbol.unwrap_or_default(), it.price);
-        layout.quotes(message).unwrap().into_iter().map(show).collect::<Vec<_>>().join(" ")
+impl Layout {
+    /// Whether the operator has said what messages are.
+    pub fn is_given(&self) -> bool {
+        self.lines || self.price.is_some()
     }
 
-    #[test]
-    fn each_shape_of_message_gives_its_quotes() {
-        for (at, message, quotes) in [
-            ("", r#"{"BTC": "65000.5", "ETH": 3e3, "ok": true}"#, "BTC=65000.5 ETH=3000.0"),
-            ("", r#"{"BTC": {"price": 1}, "ETH": {}}"#, "BTC=1"),
-            ("/data", r#"{"data": [{"symbol": "BTC", "price": "2"}, {}]}"#, "BTC=2"),
-            ("", r#"{"symbol": "BTC", "price": 3, "size": 9}"#, "BTC=3"),
-            ("/last", r#"{"last": "4"}"#, "=4"),
-            ("/data", r#"{"subscribed": true}"#, ""),
-            (
-                "",
-                "\u{feff}BTC 5\r\n\r\n# a note\r\n\"ETH\", \"6\"\r\nSOL;7\n8",
-                "BTC=5 ETH=6 SOL=7 =8",
-            ),
-            ("", "BTC,65,000", "BTC=65,000"),
-        ] {
-            assert_eq!(found(at, message), quotes, "{message}");
+    /// Each quote stands or falls alone.
+    pub fn quotes(&mut self, message: &Message) -> Vec<Result<Quote, Skip>> {
+        if message.may_repeat {
+            self.channels.clear();
         }
+        let cut_off = |text| Reason::CutOff.because(format!("{} has no line end", excerpt(text)));
+        if self.price.is_none() {
+            let line = |line| match Quote::from_line(line)? {
+                Ok(_) if !message.is_whole && !str::ends_with(line, '\n') => {
+                    Some(Err(cut_off(line)))
+                }
+                read => Some(read),
+            };
+            return message.text.split_inclusive('\n').filter_map(line).collect();
+        }
+        let text = message.text.trim_start_matches('\u{feff}').trim();
+        let quotes = match serde_json::from_str(text) {
+            _ if text.is_empty() => return Vec::new(),
+            // Any other JSON shows its own end.
+            Ok(Value::Number(_)) if !message.is_whole && !message.text.ends_with('\n') => {
+                Err(cut_off(text))
+            }
+            Ok(json) => Some(self.quotes_in(json))
+                .filter(|quotes| !quotes.is_empty())
+                .ok_or_else(|| Reason::NoQuote.because(excerpt(text))),
+            Err(error) => {
+                Err(Reason::Unreadable.because(format!("{} is not JSON: {error}", excerpt(text))))
+            }
+        };
+        quotes.unwrap_or_else(|skip| vec![Err(skip)])
     }
 
-    #[test]
-    fn a_time_means_the_same_in_any_unit() {
-        for text in ["1800000000.5", "1800000000500", "1800000000500000", "1800000000500000000"] {
-            assert_eq!(parse_time(text), Some(Millis(1_800_000_000_500)));
+    fn quotes_in(&mut self, message: Value) -> Vec<Result<Quote, Skip>> {
+        let list = Value::Array(vec![message]);
+        if self.only.as_ref().is_some_and(|only| only.query(&list).is_empty()) {
+            return Vec::new();
         }
-        assert_eq!(["", "0", "2027-01-05"].map(parse_time), [None; 3]);
+        let message = &list[0];
+        if let [id, symbol] = &self.channel[..]
+            && let Some((id, symbol)) = scalar(id, message).zip(scalar(symbol, message))
+            && self.channels.len() < CHANNELS_MAX
+        {
+            self.channels.insert(id, symbol);
+        }
+        let [symbol, price, time] = [&self.symbol, &self.price, &self.time]
+            .map(|place| place.as_ref().map(|place| place.reader(message)));
+        let read = |node: &LocatedNode| {
+            let lacks = |what| {
+                let quote = excerpt(&node.node().to_string());
+                Reason::NoQuote.because(format!("{what} in {quote}"))
+            };
+            let price = price.as_ref().and_then(|read| read(node));
+            let price = price.ok_or_else(|| lacks("no single price"))?;
+            let symbol = symbol.as_ref().map_or(self.fixed_symbol.clone(), |read| read(node));
+            let mut symbol = symbol.ok_or_else(|| lacks("no single symbol"))?;
+            if !self.channel.is_empty() {
+                let announced = self.channels.get(&symbol).cloned();
+                symbol = announced.ok_or_else(|| lacks("a channel that was not announced"))?;
+            }
+            let time = time.as_ref().map(|read| read(node).ok_or_else(|| lacks("no single time")));
+            Ok(Quote { symbol, price, time: time.transpose()? })
+        };
+        let whole = JsonPath::default();
+        self.quotes.as_ref().unwrap_or(&whole).query_located(message).iter().map(read).collect()
     }
 }

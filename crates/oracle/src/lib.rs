@@ -1,66 +1,73 @@
 //! The `kestrel oracle` command: reads prices from a source, and sends them to the venue.
 //!
-//! A mark's age counts from when it is set. So each quote is sent once, soon or never, and a source
-//! that stops leaves the marks to go stale. Wild prices are passed on: judging them is the venue's
-//! job, since only it hears the other oracles.
+//! It guesses nothing: a message gives a price only where the operator says, and all else is
+//! skipped and counted. A mark's age counts from when it is set. So each quote is sent once, soon or
+//! never, and a source that stops leaves the marks to go stale. Wild prices are passed on: judging
+//! them is the venue's job, since only it hears the other oracles.
 
 mod health;
 mod layout;
 mod ledger;
+mod quote;
+mod skip;
 mod source;
+mod symbols;
+mod venue;
 
-use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::join_all;
-use kestrel_client::{Client, ConnectArgs};
-use kestrel_net::ClusterConfig;
-use kestrel_types::{Event, Millis, Op, REQUEST_OPS_MAX, Role};
-use ledger::{Due, Ledger, Naming};
+use anyhow::{Context, Result, ensure};
+use kestrel_client::ConnectArgs;
+use ledger::Ledger;
 use parking_lot::Mutex;
-use std::{cell::Cell, net::SocketAddr, sync::Arc, time::Duration};
-use tokio::time::{Instant, MissedTickBehavior, interval};
-
-/// How often waiting quotes are sent: once a block.
-const SEND_EVERY: Duration = Duration::from_millis(kestrel_types::BLOCK_MS);
-/// How often to look for new markets, which also keeps the client's idea of the venue's time right.
-const MARKETS_EVERY: Duration = Duration::from_secs(2);
+use skip::Skip;
+use source::{Message, Source};
+use std::{cell::Cell, io::Write, net::SocketAddr, sync::Arc, time::Duration};
+use symbols::Symbols;
+use tokio::time::Instant;
+use venue::Venue;
 
 /// Feed the venue with mark prices from a stream or an HTTP source
 ///
-/// For example: kestrel oracle https://prices.example/v1/all --market BTC=BTCUSD
+/// For example: kestrel oracle https://prices.example/all --quotes '$[*]' --symbol @.s --price @.p
+/// --time @.t --pattern '{}USD' --dry-run
 #[derive(clap::Args)]
 pub struct OracleArgs {
     #[command(flatten)]
-    source: source::Source,
-    #[command(flatten)]
-    layout: layout::Layout,
-    /// A market to feed, and the source's name for it if that differs [default: every market]
-    #[arg(long = "market", value_name = "NAME[=SYMBOL]")]
-    markets: Vec<Naming>,
+    source: source::SourceArgs,
+    /// Send nothing, and print what would be sent and skipped. It needs no key
+    #[arg(long)]
+    dry_run: bool,
     /// Drop a price that cannot reach the venue within this many milliseconds
     #[arg(long, value_name = "MS", default_value_t = 2_000,
         value_parser = clap::value_parser!(u64).range(200..=60_000))]
     age_max: u64,
     /// Serve /health and /metrics at this address, such as 127.0.0.1:7400
-    #[arg(long, value_name = "ADDRESS")]
+    #[arg(long, value_name = "ADDRESS", conflicts_with = "dry_run")]
     health: Option<SocketAddr>,
+    #[command(flatten)]
+    layout: layout::Layout,
+    #[command(flatten)]
+    symbols: symbols::SymbolArgs,
     #[command(flatten)]
     connect: ConnectArgs,
 }
 
-/// Runs until standard input ends, if that is the source, and otherwise for ever.
+/// Runs until standard input ends, if that is the source, or until the venue refuses its key.
 pub async fn run(args: OracleArgs) -> Result<()> {
-    let client = args.connect.connect_or(ClusterConfig::oracle_key).await?;
+    let OracleArgs { source, dry_run, age_max, health, mut layout, symbols, connect } = args;
+    let age_max = Duration::from_millis(age_max);
+    let (source, symbols) = (Source::new(source, age_max)?, Symbols::load(symbols)?);
     ensure!(
-        client.key().is_some_and(|key| key.role == Role::Oracle),
-        "that is not an oracle's key"
+        layout.is_given() || matches!(source, Source::Pipe(_)),
+        "say where a message has its quotes, as in --quotes '$[*]' --symbol @.symbol \
+         --price @.price, or that it is --lines of `SYMBOL PRICE`. Check it with --dry-run"
     );
-    let mut ledger = Ledger::new(args.markets, Duration::from_millis(args.age_max));
-    ledger.set_markets(client.markets().await?);
-    if let Some(name) = ledger.unlisted().next() {
-        bail!("unknown market `{name}`; `kestrel markets` lists them");
-    }
+    let (venue, markets) = Venue::log_on(&connect, dry_run).await?;
+    symbols.check(markets.iter().map(|it| it.spec.name.as_str()))?;
+    let report = if dry_run { show_skip } else { log_skip };
+    let mut ledger = Ledger::new(symbols, age_max, Box::new(report));
+    venue.tell(&mut ledger, markets);
     let ledger = Arc::new(Mutex::new(ledger));
-    if let Some(address) = args.health {
+    if let Some(address) = health {
         let listener = tokio::net::TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
         tracing::info!(address = %listener.local_addr()?, "serving its health");
@@ -68,53 +75,39 @@ pub async fn run(args: OracleArgs) -> Result<()> {
     }
     tokio::spawn(health::log_changes(ledger.clone()));
 
-    let hear = |message: Result<&str>, asked: Instant| {
-        let quotes = message.and_then(|message| args.layout.quotes(message));
-        ledger.lock().hear(quotes, asked, client.venue_time());
+    let mut hear = |message: Result<Message>| match message {
+        Ok(message) => {
+            let quotes = layout.quotes(&message);
+            ledger.lock().hear(quotes, &message, Instant::now())
+        }
+        Err(error) => {
+            if dry_run {
+                show(format_args!("fail {error:#}"));
+            }
+            ledger.lock().source_failed(&error);
+            false
+        }
     };
     let has_ended = Cell::new(false);
-    let read = async { args.source.read(&hear).await.map(|()| has_ended.set(true)) };
-    let feed = async {
-        let mut sends = interval(SEND_EVERY);
-        sends.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        loop {
-            sends.tick().await;
-            let (is_last, due) = (has_ended.get(), ledger.lock().take_due(Instant::now()));
-            join_all(due.chunks(REQUEST_OPS_MAX).map(|due| send(&client, &ledger, due))).await;
-            if is_last {
-                return ledger.lock().outcome();
-            }
-        }
-    };
-    tokio::select! {
-        ended = async { tokio::try_join!(read, feed) } => ended.map(drop),
-        never = follow_markets(&client, &ledger) => never,
+    let read = async { source.read(&mut hear).await.map(|()| has_ended.set(true)) };
+    tokio::try_join!(read, venue.feed(&ledger, &has_ended))?;
+    ledger.lock().outcome()
+}
+
+fn show_skip(Skip { reason, detail }: &Skip, _count: u64) {
+    show(format_args!("skip {reason}: {detail}"));
+}
+
+/// Logs the first, tenth, hundredth and so on of each kind that a sound source does not give.
+fn log_skip(Skip { reason, detail }: &Skip, count: u64) {
+    if !reason.is_routine() && 10u64.pow(count.ilog10()) == count {
+        tracing::warn!(%reason, count, detail, "skipped");
     }
 }
 
-async fn follow_markets(client: &Client, ledger: &Mutex<Ledger>) -> ! {
-    loop {
-        tokio::time::sleep(MARKETS_EVERY).await;
-        // A failure here shows as soon as a price is not answered.
-        if let Ok(markets) = client.markets().await {
-            ledger.lock().set_markets(markets);
-        }
-    }
-}
-
-/// Each price is an operation of its own, so that one rejection does not hold up the rest.
-async fn send(client: &Client, ledger: &Mutex<Ledger>, due: &[Due]) {
-    let ops = due.iter().map(|it| Op::SetPrices(vec![(it.market, it.price)])).collect();
-    let life = due.iter().map(|it| it.life).min().unwrap_or_default();
-    let expires = client.venue_time() + Millis(life.as_millis() as u64);
-    let answer = client.submit(ops, Some(expires)).wait().await;
-    let mut results = answer.iter().flat_map(|ack| ack.update.per_op());
-    for due in due {
-        let failure = match (&answer, results.next()) {
-            (Err(error), _) => Some(error.to_string()),
-            (_, Some([Event::Rejected { reason, .. }, ..])) => Some(format!("rejected: {reason}")),
-            _ => None,
-        };
-        ledger.lock().answered(due, failure, Instant::now());
+/// Prints a line of a dry run, which is over once nobody reads it, as after `| head`.
+fn show(line: std::fmt::Arguments) {
+    if writeln!(std::io::stdout(), "{line}").is_err() {
+        std::process::exit(0);
     }
 }

@@ -1,0 +1,128 @@
+//! One market's quotes, of which only a new one is ever sent.
+
+use super::Due;
+use crate::skip::{Reason, Skip};
+use kestrel_types::{Limits, MarketInfo, MarketSpec, Millis, Ticks};
+use tokio::time::Instant;
+
+/// A quote that is readable and recent.
+#[derive(Clone, Copy)]
+pub(super) struct Offer {
+    pub price: Ticks,
+    /// The source's own time for it.
+    pub time: Option<Millis>,
+    pub expires: Instant,
+}
+
+pub(super) struct Feed {
+    info: MarketInfo,
+    symbol: String,
+    /// The newest quote so far, and whether it has yet to be sent.
+    newest: Option<Offer>,
+    is_waiting: bool,
+    /// Whether the next quote may be a copy of that one.
+    may_repeat: bool,
+    /// The last price that the venue took, when, and since when it has been the same.
+    taken: Option<(Ticks, Instant, Instant)>,
+    /// Why the last quote did not get there.
+    failure: Option<String>,
+}
+
+#[derive(Debug, serde::Serialize)]
+pub(crate) struct MarketHealth {
+    pub symbol: String,
+    pub price: Option<String>,
+    pub age_ms: Option<u64>,
+    pub unchanged_ms: Option<u64>,
+    /// Why the venue has no recent price from this feeder, if so.
+    pub problem: Option<String>,
+}
+
+impl Feed {
+    pub fn new(info: MarketInfo, symbol: String) -> Self {
+        let (newest, is_waiting, may_repeat, taken, failure) = Default::default();
+        Self { info, symbol, newest, is_waiting, may_repeat, taken, failure }
+    }
+
+    pub fn spec(&self) -> &MarketSpec {
+        &self.info.spec
+    }
+
+    /// After a restore, a name may have been listed again with another number or tick.
+    pub fn is_of(&self, info: &MarketInfo) -> bool {
+        self.info.id == info.id && self.spec().prices().format(1) == info.spec.prices().format(1)
+    }
+
+    pub fn forget_newest(&mut self) {
+        (self.newest, self.is_waiting) = (None, false);
+    }
+
+    pub fn expect_repeat(&mut self) {
+        self.may_repeat = true;
+    }
+
+    /// Keeps a quote for sending if it is new, and gives the one that it displaces. A mark's age
+    /// counts from when it is set, and a second price confirms a jump, so a copy must not pass.
+    pub fn offer(&mut self, offer: Offer) -> Result<Option<Skip>, Skip> {
+        let is_new = self.newest.is_none_or(|newest| match newest.time.zip(offer.time) {
+            // Of several with one time, only one is sent.
+            Some((last, time)) => time > last || (time == last && self.is_waiting),
+            None => !self.may_repeat || offer.price != newest.price,
+        });
+        self.may_repeat = false;
+        if !is_new {
+            return Err(Reason::NotNewer.because("its quote is no newer than the last"));
+        }
+        self.newest = Some(offer);
+        let displaced = std::mem::replace(&mut self.is_waiting, true);
+        Ok(displaced.then(|| Reason::Superseded.because("a newer quote came in the same block")))
+    }
+
+    pub fn skipped(&mut self, skip: &Skip) {
+        if !skip.reason.is_routine() {
+            self.failure = Some(skip.detail.clone());
+        }
+    }
+
+    pub fn take_waiting(&mut self) -> Option<Due> {
+        let Offer { price, expires, .. } = self.newest.filter(|_| self.is_waiting)?;
+        self.is_waiting = false;
+        let (name, text) = (self.spec().name.clone(), self.spec().prices().format(price.0));
+        Some(Due { name, market: self.info.id, price, text, expires })
+    }
+
+    pub fn answered(&mut self, price: Ticks, failure: Option<String>, now: Instant) {
+        if failure.is_none() {
+            let same = self.taken.filter(|taken| taken.0 == price);
+            self.taken = Some((price, now, same.map_or(now, |(.., since)| since)));
+        }
+        self.failure = failure;
+    }
+
+    pub fn failure(&self) -> Option<&str> {
+        self.failure.as_deref()
+    }
+
+    pub fn was_taken(&self) -> bool {
+        self.taken.is_some()
+    }
+
+    pub fn health(&self, source_failure: &Option<String>, now: Instant) -> MarketHealth {
+        let ms = |since: Instant| (now - since).as_millis() as u64;
+        let age_ms = self.taken.map(|(_, at, _)| ms(at));
+        // Half of what makes a mark stale, so that the alarm comes first.
+        let is_late = age_ms.is_none_or(|ms| ms > Limits::default().price_age_max.0 / 2);
+        let cause = || match (source_failure, &self.failure) {
+            (Some(failure), _) => format!("the source failed: {failure}"),
+            (_, Some(failure)) => failure.clone(),
+            _ => format!("no new quote of {} has come", self.symbol),
+        };
+        MarketHealth {
+            symbol: self.symbol.clone(),
+            price: self.taken.map(|(price, ..)| self.spec().prices().format(price.0)),
+            age_ms,
+            unchanged_ms: self.taken.map(|(.., since)| ms(since)),
+            problem: is_late.then(cause),
+        }
+    }
+}

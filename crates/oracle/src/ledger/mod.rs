@@ -1,0 +1,219 @@
+//! What has been heard, skipped and sent for each market. It owns no socket or clock.
+
+mod feed;
+#[cfg(test)]
+mod tests;
+
+use crate::quote::Quote;
+use crate::skip::{Reason, Skip, excerpt};
+use crate::{source::Message, symbols::Symbols};
+use anyhow::{Result, bail};
+use feed::{Feed, MarketHealth, Offer};
+use kestrel_types::{MarketId, MarketInfo, MarketStatus, Millis, Ticks};
+use serde::Serialize;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// A price to send now.
+pub(crate) struct Due {
+    pub name: String,
+    pub market: MarketId,
+    pub price: Ticks,
+    /// The price as people write it.
+    pub text: String,
+    /// When it will be too old.
+    pub expires: Instant,
+}
+
+/// Is told of each skip, and of how many of its kind there have been.
+pub(crate) type Report = Box<dyn FnMut(&Skip, u64) + Send>;
+
+pub(crate) struct Ledger {
+    symbols: Symbols,
+    age_max: Duration,
+    /// The venue's time at some instant.
+    clock: (Millis, Instant),
+    /// By name, which outlasts a restore where a number may not.
+    feeds: BTreeMap<String, Feed>,
+    /// The markets of each symbol in upper case.
+    markets: HashMap<String, Vec<String>>,
+    source_failure: Option<String>,
+    skipped: BTreeMap<Reason, Skipped>,
+    report: Report,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub(crate) struct Skipped {
+    pub count: u64,
+    last: String,
+}
+
+/// How the feeder is.
+#[derive(Debug, Serialize)]
+pub(crate) struct Health {
+    pub healthy: bool,
+    /// The source's last failure, if it has given no quote since.
+    pub source: Option<String>,
+    pub markets: BTreeMap<String, MarketHealth>,
+    pub skipped: BTreeMap<Reason, Skipped>,
+}
+
+impl Ledger {
+    pub fn new(symbols: Symbols, age_max: Duration, report: Report) -> Self {
+        let (feeds, markets, source_failure, skipped) = Default::default();
+        let clock = (Millis(0), Instant::now());
+        Self { symbols, age_max, clock, feeds, markets, source_failure, skipped, report }
+    }
+
+    pub fn set_time(&mut self, venue_time: Millis, now: Instant) {
+        // Once the venue's time has stepped back, no right time would be newer than the wrong ones.
+        if venue_time + Millis(self.age_max.as_millis() as u64) < self.clock.0 {
+            self.feeds.values_mut().for_each(Feed::forget_newest);
+        }
+        self.clock = (venue_time, now);
+    }
+
+    pub fn set_markets(&mut self, all: Vec<MarketInfo>) {
+        let mut old = std::mem::take(&mut self.feeds);
+        self.markets.clear();
+        for info in all.into_iter().filter(|info| info.status != MarketStatus::Settled) {
+            let name = info.spec.name.clone();
+            let Some(symbol) = self.symbols.of(&name) else { continue };
+            self.markets.entry(symbol.clone()).or_default().push(name.clone());
+            let known = old.remove(&name).filter(|feed| feed.is_of(&info));
+            self.feeds.insert(name, known.unwrap_or_else(|| Feed::new(info, symbol)));
+        }
+    }
+
+    pub fn source_failed(&mut self, error: &anyhow::Error) {
+        self.source_failure = Some(format!("{error:#}"));
+    }
+
+    /// Takes the quotes of one message, and says whether any is to be sent.
+    pub fn hear(&mut self, quotes: Vec<Result<Quote, Skip>>, of: &Message, now: Instant) -> bool {
+        if of.may_repeat {
+            self.feeds.values_mut().for_each(Feed::expect_repeat);
+        }
+        let mut offers = Vec::new();
+        for quote in quotes {
+            match quote {
+                Ok(quote) => self.weigh(&quote, of.since, now, &mut offers),
+                Err(skip) => self.skip(None, skip),
+            }
+        }
+        // The order within a message is the source's habit, and says nothing of which is newer.
+        let mut first = HashMap::new();
+        let differs = |(name, it): &&(String, Offer)| {
+            *first.entry((name.clone(), it.time)).or_insert(it.price) != it.price
+        };
+        let ambiguous: HashSet<_> =
+            offers.iter().filter(differs).map(|(name, it)| (name.clone(), it.time)).collect();
+        let mut is_usable = false;
+        for (name, offer) in offers {
+            let feed = self.feeds.get_mut(&name).expect("it was just weighed");
+            let taken = match ambiguous.contains(&(name.clone(), offer.time)) {
+                true => Err(Reason::Ambiguous.because("one message has two prices for one time")),
+                false => feed.offer(offer),
+            };
+            is_usable |= taken.is_ok();
+            if let Err(skip) | Ok(Some(skip)) = taken {
+                self.skip(Some(&name), skip);
+            }
+        }
+        is_usable
+    }
+
+    /// Adds what a quote offers to each market of its symbol.
+    fn weigh(
+        &mut self,
+        quote: &Quote,
+        since: Instant,
+        now: Instant,
+        to: &mut Vec<(String, Offer)>,
+    ) {
+        let Some(names) = self.markets.get(&quote.symbol.to_uppercase()).cloned() else {
+            let detail = format!("no market has the symbol {}", excerpt(&quote.symbol));
+            return self.skip(None, Reason::OtherSymbol.because(detail));
+        };
+        self.source_failure = None;
+        for name in names {
+            let offer = quote.ticks(self.feeds[&name].spec()).and_then(|price| {
+                let time = quote.millis()?;
+                Ok(Offer { price, time, expires: self.expiry(time, since, now)? })
+            });
+            match offer {
+                Ok(offer) => to.push((name, offer)),
+                Err(skip) => self.skip(Some(&name), skip),
+            }
+        }
+    }
+
+    /// A quote is as old as its own time says, or else as long as it may have waited to be read.
+    fn expiry(&self, time: Option<Millis>, since: Instant, now: Instant) -> Result<Instant, Skip> {
+        let elapsed = now.saturating_duration_since(self.clock.1);
+        let venue_time = self.clock.0 + Millis(elapsed.as_millis() as u64);
+        let off = |time: Millis| Duration::from_millis(time.0.abs_diff(venue_time.0));
+        let (age, reason, what) = match time {
+            None => (now - since, Reason::TooOld, "it may have waited to be read for"),
+            Some(time) if time <= venue_time => {
+                (off(time), Reason::TooOld, "its time is behind the venue's by")
+            }
+            Some(time) if off(time) < self.age_max => return Ok(now + self.age_max),
+            // It would pass for fresh however long the source had been stuck.
+            Some(time) => (off(time), Reason::BadTime, "its time is ahead of the venue's by"),
+        };
+        let life = self.age_max.checked_sub(age);
+        life.map(|life| now + life).ok_or_else(|| reason.because(format!("{what} {age:.1?}")))
+    }
+
+    fn skip(&mut self, market: Option<&str>, mut skip: Skip) {
+        if let Some((name, feed)) = market.and_then(|it| Some((it, self.feeds.get_mut(it)?))) {
+            feed.skipped(&skip);
+            skip.detail = format!("{name}: {}", skip.detail);
+        }
+        let skipped = self.skipped.entry(skip.reason).or_default();
+        skipped.count += 1;
+        (self.report)(&skip, skipped.count);
+        skipped.last = skip.detail;
+    }
+
+    /// Each price is given out once.
+    pub fn take_due(&mut self, now: Instant) -> Vec<Due> {
+        let waiting = self.feeds.values_mut().filter_map(Feed::take_waiting);
+        let (due, expired): (Vec<_>, Vec<_>) = waiting.partition(|it| it.expires > now);
+        for Due { name, .. } in expired {
+            self.skip(Some(&name), Reason::TooOld.because("it grew old before it could be sent"));
+        }
+        due
+    }
+
+    pub fn answered(&mut self, due: &Due, failure: Option<String>, now: Instant) {
+        if let Some(feed) = self.feeds.get_mut(&due.name) {
+            feed.answered(due.price, failure, now);
+        }
+    }
+
+    /// Whether all input could be read, each market's last quote reached the venue, and any did.
+    pub fn outcome(&self) -> Result<()> {
+        let last = |reason| self.skipped.get(&reason).map(|it| it.last.clone());
+        let failed = |(name, feed): (_, &Feed)| Some(format!("{name}: {}", feed.failure()?));
+        let unread = last(Reason::CutOff).or_else(|| last(Reason::Unreadable));
+        if let Some(failure) = unread.or_else(|| self.feeds.iter().find_map(failed)) {
+            bail!(failure);
+        }
+        if !self.feeds.values().any(Feed::was_taken) {
+            let cause = last(Reason::OtherSymbol).or_else(|| last(Reason::NoQuote));
+            bail!("it named none of the markets: {}", cause.unwrap_or("it was empty".into()));
+        }
+        Ok(())
+    }
+
+    pub fn health(&self, now: Instant) -> Health {
+        let source = self.source_failure.clone();
+        let market = |(name, feed): (&String, &Feed)| (name.clone(), feed.health(&source, now));
+        let markets: BTreeMap<_, _> = self.feeds.iter().map(market).collect();
+        let healthy = markets.values().all(|market| market.problem.is_none());
+        Health { healthy, source, markets, skipped: self.skipped.clone() }
+    }
+}

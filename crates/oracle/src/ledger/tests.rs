@@ -1,0 +1,209 @@
+//! Messages go in as a source gives them, and what would be sent and skipped comes out.
+
+use super::*;
+use crate::{OracleArgs, layout::Layout, venue::requests};
+use clap::{Args, Command, FromArgMatches};
+use kestrel_types::{MarketSpec, MarketTerms};
+use parking_lot::Mutex;
+use std::sync::Arc;
+
+/// The venue's time at the start.
+const NOW: u64 = 1_800_000_000_000;
+
+struct Rig {
+    layout: Layout,
+    ledger: Ledger,
+    now: Instant,
+    skips: Arc<Mutex<Vec<String>>>,
+}
+
+fn market(id: usize, name: &str) -> MarketInfo {
+    let terms = MarketTerms::default();
+    let spec = MarketSpec { name: name.into(), tick_value: 1_000_000, lot_decimals: 0, terms };
+    let (mark, mark_time, bid, ask, funding_rate, open_interest, last_trade) = Default::default();
+    let (id, status) = (MarketId(id as _), MarketStatus::Open);
+    MarketInfo {
+        id,
+        spec,
+        status,
+        mark,
+        mark_time,
+        bid,
+        ask,
+        funding_rate,
+        open_interest,
+        last_trade,
+    }
+}
+
+impl Rig {
+    fn new(flags: &str) -> Self {
+        let words = ["oracle", "-"].into_iter().chain(flags.split_whitespace());
+        let matches = OracleArgs::augment_args(Command::new("oracle")).get_matches_from(words);
+        let OracleArgs { layout, symbols, .. } = OracleArgs::from_arg_matches(&matches).unwrap();
+        let (now, skips) = (Instant::now(), Arc::<Mutex<Vec<_>>>::default());
+        let log = skips.clone();
+        let report = Box::new(move |skip: &Skip, _| log.lock().push(skip.reason.to_string()));
+        let mut ledger =
+            Ledger::new(Symbols::load(symbols).unwrap(), Duration::from_secs(2), report);
+        ledger.set_time(Millis(NOW), now);
+        ledger.set_markets(vec![market(0, "BTC"), market(1, "ETH"), market(2, "ID")]);
+        Self { layout, ledger, now, skips }
+    }
+
+    /// `T+5` and `T-5` stand for that many milliseconds from the start.
+    fn hear_with(&mut self, text: &str, change: impl FnOnce(&mut Message)) {
+        let mut parts = text.split("T+").flat_map(|it| it.split("T-").zip([1, -1, -1, -1]));
+        let mut text = parts.next().unwrap().0.to_owned();
+        for (part, sign) in parts {
+            let digits = part.find(|it: char| !it.is_ascii_digit()).unwrap_or(part.len());
+            let time = NOW as i64 + sign * part[..digits].parse::<i64>().unwrap();
+            text += &format!("{time}{}", &part[digits..]);
+        }
+        let mut message = Message { text, since: self.now, is_whole: true, may_repeat: false };
+        change(&mut message);
+        self.ledger.hear(self.layout.quotes(&message), &message, self.now);
+    }
+
+    /// Every skip since the last block, and then every price that is sent.
+    fn block(&mut self) -> String {
+        let sent = self.ledger.take_due(self.now).into_iter();
+        let skips = std::mem::take(&mut *self.skips.lock());
+        let all = skips.into_iter().chain(sent.map(|it| format!("{}={}", it.name, it.text)));
+        all.collect::<Vec<_>>().join(" ")
+    }
+
+    fn gives(&mut self, text: &str) -> String {
+        self.hear_with(text, |_| {});
+        self.block()
+    }
+}
+
+#[test]
+fn only_what_the_operator_described_is_a_price() {
+    let ticker = r#"{"type":"ticker","product_id":"ETH-USD","price":"2500"}"#;
+    let one = "--symbol @.product_id --price @.price";
+    let map = "--quotes $.mids.* --symbol key --price @";
+    for (flags, message, gives) in [
+        ("--market BTC=BTC-USD", ticker, "unreadable"),
+        ("--market BTC", "2500", "unreadable"),
+        ("", r#"{"result":null,"id":1}"#, "unreadable"),
+        (map, r#"{"result":null,"id":1}"#, "no_quote"),
+        (map, r#"{"mids":{"id":"7","btc":[1]},"ETH":2}"#, "no_quote ID=7"),
+        (map, "BTC 5", "unreadable"),
+        (&format!("{one} --market BTC=BTC-USD"), ticker, "other_symbol"),
+        (&format!("{one} --pattern {{}}-USD"), ticker, "ETH=2500"),
+        (
+            &format!("{one} --market BTC=ETH-USD --all-markets --pattern {{}}-USD"),
+            ticker,
+            "BTC=2500 ETH=2500",
+        ),
+        (&format!("{one} --pattern {{}}-USD --only @.type=='match'"), ticker, "no_quote"),
+        (&format!("{one} --market BTC"), r#"{"price":"2500"}"#, "no_quote"),
+        (&format!("{one} --time @.time --pattern {{}}-USD"), ticker, "no_quote"),
+        ("--fixed-symbol BTC --price @[*]", "[1, 2]", "no_quote"),
+        ("--fixed-symbol BTC --price @", "7", "BTC=7"),
+        ("--quotes $[*] --symbol key --price @", "[5]", "no_quote"),
+        ("", "BTC 5\nETH 6\nBTC 7", "ambiguous ambiguous ETH=6"),
+    ] {
+        assert_eq!(Rig::new(flags).gives(message), gives, "{flags} of {message}");
+    }
+}
+
+#[test]
+fn no_start_of_a_message_is_a_price() {
+    for (flags, whole) in [
+        ("", "BTC 65000\n"),
+        ("", "BTC,65000,1800000000000\n"),
+        ("--fixed-symbol BTC --price @", "65000\n"),
+        ("--symbol @[0] --price @[1]", r#"["BTC",65000]"#),
+    ] {
+        for end in 0..=whole.len() {
+            let mut rig = Rig::new(flags);
+            rig.hear_with(&whole[..end], |message| message.is_whole = false);
+            let gives = rig.block();
+            assert_eq!(gives.contains('='), end == whole.len(), "{} gave {gives}", &whole[..end]);
+        }
+    }
+}
+
+#[test]
+fn an_odd_quote_loses_no_other() {
+    for odd in ["?", "ID NaN", "ID 0", "ID 1e99", "ID,65,000", "ID 65 000 000", "ID 5 T-9000", "{"]
+    {
+        let gives = Rig::new("").gives(&format!("BTC 5\n{odd}\nETH 6"));
+        assert_eq!(gives.split_once(' ').unwrap().1, "BTC=5 ETH=6", "{odd}");
+    }
+    let mut rig = Rig::new("--quotes $[*] --symbol @[0] --price @[1]");
+    let message = r#"[["BTC",5],null,["ID",null],["ID","x"],[],["ETH","6"]]"#;
+    assert_eq!(rig.gives(message), "no_quote no_quote bad_price no_quote BTC=5 ETH=6");
+}
+
+#[test]
+fn a_quote_that_is_nearly_too_old_takes_no_other_with_it() {
+    let mut rig = Rig::new("");
+    rig.hear_with("BTC 5 T-10\nETH 6 T-1999\nID 7 T-20", |_| {});
+    let mut due = rig.ledger.take_due(rig.now);
+    let lives =
+        requests(&mut due, rig.now).map(|it| (it.len(), (it[0].expires - rig.now).as_millis()));
+    assert_eq!(lives.collect::<Vec<_>>(), [(1, 1), (2, 1_980)]);
+}
+
+#[test]
+fn only_a_newer_quote_is_sent_and_only_once() {
+    let mut rig = Rig::new("");
+    assert_eq!(rig.gives("BTC 5 T-100\nBTC 4 T-200"), "not_newer BTC=5");
+    assert_eq!(rig.block(), "");
+    for again in ["BTC 5 T-100", "BTC 6 T-100", "BTC 4 T-150"] {
+        assert_eq!(rig.gives(again), "not_newer", "{again}");
+    }
+    assert_eq!(rig.gives("BTC 6 T-90\nBTC 7 T-80"), "superseded BTC=7");
+    assert_eq!(rig.gives("BTC 8 T+60000"), "bad_time");
+    assert_eq!(rig.gives("BTC 7 T-70"), "BTC=7");
+    rig.ledger.set_markets(vec![market(0, "BTC")]);
+    assert_eq!(rig.gives("BTC 7 T-70"), "not_newer");
+
+    rig.ledger.set_time(Millis(NOW - 60_000), rig.now);
+    assert_eq!(rig.gives("BTC 9 T-60000"), "BTC=9");
+}
+
+#[test]
+fn without_a_time_a_snapshot_or_a_cached_answer_is_new_only_if_it_differs() {
+    let mut rig = Rig::new("");
+    assert_eq!(rig.gives("BTC 5\nETH 6"), "BTC=5 ETH=6");
+    rig.hear_with("# connected", |message| message.may_repeat = true);
+    assert_eq!(rig.gives("BTC 5\nETH 7"), "not_newer ETH=7");
+    assert_eq!(rig.gives("BTC 5"), "BTC=5");
+}
+
+#[test]
+fn a_quote_ages_while_it_waits_to_be_read_or_sent() {
+    let mut rig = Rig::new("");
+    let start = rig.now;
+    rig.now += Duration::from_millis(2_100);
+    rig.hear_with("BTC 5\nETH 6 T+2000", |message| message.since = start);
+    assert_eq!(rig.block(), "too_old ETH=6");
+    rig.hear_with("BTC 5", |_| {});
+    rig.now += Duration::from_secs(2);
+    assert_eq!(rig.block(), "too_old");
+}
+
+#[test]
+fn a_channel_means_what_this_connection_announced() {
+    let mut rig = Rig::new("--channel $.chanId $.pair --symbol @[0] --price @[1][0]");
+    assert_eq!(rig.gives("[7,[5]]"), "no_quote");
+    rig.gives(r#"{"chanId":7,"pair":"BTC"}"#);
+    assert_eq!(rig.gives("[7,[5]]"), "BTC=5");
+    rig.hear_with("[7,[6]]", |message| message.may_repeat = true);
+    assert_eq!(rig.block(), "no_quote");
+}
+
+#[test]
+fn a_price_does_not_go_to_a_market_that_has_taken_its_number() {
+    let mut rig = Rig::new("");
+    rig.hear_with("BTC 5", |_| {});
+    rig.ledger.set_markets(vec![market(0, "ETH"), market(1, "BTC")]);
+    assert_eq!(rig.block(), "");
+    rig.hear_with("BTC 5", |_| {});
+    assert_eq!(rig.ledger.take_due(rig.now)[0].market, MarketId(1));
+}

@@ -1,0 +1,91 @@
+//! Which markets to feed, and the source's symbol for each.
+
+use crate::quote::fields;
+use anyhow::{Context, Result, bail, ensure};
+use std::{collections::BTreeMap, path::PathBuf};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Markets and their symbols")]
+pub(crate) struct SymbolArgs {
+    /// The symbol of a market that is given none, with {} for its name, such as '{}USDT'
+    #[arg(long, value_name = "PATTERN", default_value = "{}")]
+    pattern: String,
+    /// A market to feed, and its symbol [default: every market]
+    #[arg(long = "market", value_name = "NAME[=SYMBOL]")]
+    markets: Vec<String>,
+    /// A file with one such market on each line
+    #[arg(long, value_name = "FILE")]
+    markets_file: Option<PathBuf>,
+    /// Feed the markets that are not named too, by the pattern
+    #[arg(long)]
+    all_markets: bool,
+}
+
+pub(crate) struct Symbols {
+    pattern: String,
+    /// By market. Both are in upper case.
+    named: BTreeMap<String, String>,
+    feeds_all: bool,
+}
+
+impl Symbols {
+    pub fn load(args: SymbolArgs) -> Result<Self> {
+        let SymbolArgs { pattern, markets, markets_file, all_markets } = args;
+        ensure!(pattern.contains("{}"), "--pattern needs {{}} for the market's name");
+        let feeds_all = all_markets || (markets.is_empty() && markets_file.is_none());
+        let mut symbols = Self { pattern, named: BTreeMap::new(), feeds_all };
+        for text in &markets {
+            symbols.add(&text.splitn(2, '=').map(str::trim).collect::<Vec<_>>())?;
+        }
+        if let Some(path) = markets_file {
+            let read = kestrel_net::read_text(&path).map_err(Into::into);
+            let added = read.and_then(|text| symbols.add_lines(&text));
+            added.with_context(|| format!("cannot use the markets file {}", path.display()))?;
+        }
+        Ok(symbols)
+    }
+
+    fn add_lines(&mut self, text: &str) -> Result<()> {
+        for (line, number) in text.lines().zip(1..) {
+            let cells = fields(line);
+            if !cells.is_empty() && !cells.join(",").eq_ignore_ascii_case("market,symbol") {
+                self.add(&cells).with_context(|| format!("line {number}"))?;
+            }
+        }
+        ensure!(self.feeds_all || !self.named.is_empty(), "it names no market");
+        Ok(())
+    }
+
+    fn add(&mut self, cells: &[&str]) -> Result<()> {
+        let (market, symbol) = match *cells {
+            [market] => (market, self.by_pattern(market)),
+            [market, symbol] if !market.is_empty() && !symbol.is_empty() => {
+                (market, symbol.to_uppercase())
+            }
+            _ => bail!("`{}` is not a market and its symbol", cells.join(" ")),
+        };
+        let before = self.named.insert(market.to_uppercase(), symbol.clone());
+        ensure!(before.is_none_or(|it| it == symbol), "the market `{market}` has two symbols");
+        Ok(())
+    }
+
+    fn by_pattern(&self, market: &str) -> String {
+        self.pattern.replace("{}", market).to_uppercase()
+    }
+
+    /// A market's symbol in upper case, if it is to be fed.
+    pub fn of(&self, market: &str) -> Option<String> {
+        let named = self.named.get(&market.to_uppercase()).cloned();
+        named.or_else(|| self.feeds_all.then(|| self.by_pattern(market)))
+    }
+
+    /// Fails if a market that was named is not among these.
+    pub fn check<'a>(&self, listed: impl Iterator<Item = &'a str>) -> Result<()> {
+        let mut unknown = self.named.clone();
+        listed.for_each(|name| _ = unknown.remove(&name.to_uppercase()));
+        match unknown.keys().next() {
+            Some(name) => bail!("unknown market `{name}`; `kestrel markets` lists them"),
+            None => Ok(()),
+        }
+    }
+}
