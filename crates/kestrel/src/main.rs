@@ -48,7 +48,7 @@ enum Command {
     Certs(certs::CertsCommand),
     /// Run a gateway, which serves clients and keeps nothing that matters
     Gateway(gateway::GatewayArgs),
-    Oracle(kestrel_oracle::OracleArgs),
+    Oracle(Box<kestrel_oracle::OracleArgs>),
     /// Run a load scenario, and check every promise meanwhile
     Bench(kestrel_bench::BenchArgs),
     Replica(kestrel_node::ReplicaArgs),
@@ -89,7 +89,7 @@ fn run(command: Command) -> Result<()> {
         Command::Init(args) => init::run(args),
         Command::Certs(command) => certs::run(command),
         Command::Gateway(args) => gateway::run(args),
-        Command::Oracle(args) => block_on(kestrel_oracle::run(args)),
+        Command::Oracle(args) => block_on(kestrel_oracle::run(*args)),
         Command::Bench(args) => kestrel_bench::run(args),
         Command::Replica(args) => kestrel_node::run_replica(args),
         Command::Verify(args) => kestrel_node::run_verify(args),
