@@ -1,22 +1,20 @@
 //! Compares the state hashes that replicas report.
 
 use kestrel_types::node_wire::{ReplicaRole, ReplicaStatus};
-use kestrel_types::{Boundary, StateHash};
+use kestrel_types::{Boundary, StateHash, agreement::agreed};
 
 /// Whether this replica's hash agrees, or `None` if no other replica has one to compare.
 ///
-/// It does not if it says so, or at some boundary no more replicas share its hash than have another.
+/// It does not if it says so, or if at some boundary the replicas do not agree on its hash.
 pub fn verdict(replica: &ReplicaStatus, all: &[&ReplicaStatus]) -> Option<bool> {
-    let outvoted = |&(boundary, own): &(Boundary, StateHash)| {
-        let hashes = all.iter().filter_map(|other| hash_at(other, boundary));
-        hashes.map(|hash| if hash == own { 1 } else { -1 }).sum::<i32>() <= 0
+    let sole_voter = replica.voters.first().copied().filter(|_| replica.voters.len() == 1);
+    let agrees = |(boundary, own): &(Boundary, StateHash)| {
+        let claims =
+            Vec::from_iter(all.iter().filter_map(|it| Some((it.id, hash_at(it, *boundary)?))));
+        (claims.len() > 1).then(|| agreed(&claims, sole_voter, StateHash::eq) == Some(own))
     };
-    if replica.role == ReplicaRole::Diverged || replica.hashes.iter().any(outvoted) {
-        return Some(false);
-    }
-    let is_shared =
-        |&(boundary, _): &_| all.iter().filter_map(|it| hash_at(it, boundary)).count() > 1;
-    replica.hashes.iter().any(is_shared).then_some(true)
+    let own_word = (replica.role == ReplicaRole::Diverged).then_some(false);
+    replica.hashes.iter().filter_map(agrees).chain(own_word).min()
 }
 
 /// The latest of the boundaries for which the most replicas report a hash.
@@ -36,16 +34,19 @@ pub fn hash_at(replica: &ReplicaStatus, boundary: Boundary) -> Option<StateHash>
 mod tests {
     use super::*;
 
-    fn replica(hashes: &[(u64, u128)]) -> ReplicaStatus {
+    fn replica(id: u64, hashes: &[(u64, u128)]) -> ReplicaStatus {
         let hashes = hashes.iter().map(|&(at, hash)| (Boundary(at), StateHash(hash))).collect();
-        ReplicaStatus { hashes, ..ReplicaStatus::default() }
+        ReplicaStatus { id: kestrel_types::NodeId(id), hashes, ..ReplicaStatus::default() }
     }
 
     #[test]
     fn the_odd_one_out_differs_and_one_that_only_lags_does_not() {
-        let replicas =
-            [&[(1, 7), (2, 8), (3, 9)][..], &[(1, 7), (2, 8)], &[(1, 7), (2, 666)], &[(0, 6)]]
-                .map(replica);
+        let replicas = [
+            replica(1, &[(1, 7), (2, 8), (3, 9)]),
+            replica(2, &[(1, 7), (2, 8)]),
+            replica(3, &[(1, 7), (2, 666)]),
+            replica(4, &[(0, 6)]),
+        ];
         let all: Vec<_> = replicas.iter().collect();
         assert_eq!(
             replicas.each_ref().map(|one| verdict(one, &all)),
@@ -56,7 +57,7 @@ mod tests {
 
     #[test]
     fn of_two_that_disagree_neither_is_trusted() {
-        let (a, b) = (replica(&[(1, 7)]), replica(&[(1, 8)]));
+        let (a, b) = (replica(1, &[(1, 7)]), replica(2, &[(1, 8)]));
         assert_eq!([&a, &b].map(|one| verdict(one, &[&a, &b])), [Some(false); 2]);
     }
 }

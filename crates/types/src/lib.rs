@@ -3,6 +3,7 @@
 //! Messages are encoded with `postcard`, which numbers enum variants by position. The order of
 //! variants and fields is therefore part of the wire and storage formats.
 
+pub mod agreement;
 pub mod call;
 pub mod client_wire;
 mod client_wire_1;

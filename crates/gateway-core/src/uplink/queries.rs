@@ -91,9 +91,12 @@ fn contradict(one: &QueryResult, other: &QueryResult) -> bool {
     matches!((one, other), (Ok((a, _)), Ok((b, _))) if a.id == b.id) && !agree(one, other)
 }
 
-/// Leaves of `result` only what `other`, which agrees with it, has too.
+/// Leaves of a page only what `other` has too, if that agrees with it.
 fn common(mut result: QueryResult, other: &QueryResult) -> QueryResult {
-    if let (Ok((_, Reply::History(page))), Ok((_, Reply::History(other)))) = (&mut result, other) {
+    if agree(&result, other)
+        && let (Ok((_, Reply::History(page))), Ok((_, Reply::History(other)))) =
+            (&mut result, other)
+    {
         page.truncate(other.len());
     }
     result
@@ -131,21 +134,23 @@ impl Uplink {
             }
             Err(QueryError::TooOld) if inquiry.too_old.contains(&node) => {}
             Err(QueryError::TooOld) => inquiry.too_old.push(node),
-            result if self.sole_voter() == Some(node) => return self.conclude(&inquiry, result),
             result => {
-                let mut others = inquiry.answers.iter().filter(|(other, _)| *other != node);
-                if let Some((_, other)) = others.find(|(_, other)| agree(&result, other)) {
-                    let result = common(result, other);
+                inquiry.answers.push((node, result));
+                if agreement::agreed(&inquiry.answers, self.sole_voter(), agree).is_some() {
+                    // Only the newest answer can have brought that about.
+                    let (_, result) = inquiry.answers.pop().expect("it was just added");
+                    let result =
+                        inquiry.answers.iter().fold(result, |it, other| common(it, &other.1));
                     return self.conclude(&inquiry, result);
                 }
+                let (_, result) = inquiry.answers.last().expect("it was just added");
                 // Either may be the wrong one, and other replicas can spare later queries the delay.
-                for (other, _) in inquiry.answers.iter().filter(|it| contradict(&result, &it.1)) {
+                for (other, _) in inquiry.answers.iter().filter(|it| contradict(result, &it.1)) {
                     tracing::debug!(%node, %other, "two replicas gave different replies");
                     self.pass_over(now, node);
                     self.pass_over(now, *other);
                 }
                 inquiry.round.answered += 1;
-                inquiry.answers.push((node, result));
             }
         }
         match self.pursue(now, id, &mut inquiry) {

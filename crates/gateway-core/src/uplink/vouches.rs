@@ -2,7 +2,7 @@
 //!
 //! A vouch outlives its link: what a replica computed stays true when it dies.
 
-use kestrel_types::{BlockDigest, BlockId, NodeId};
+use kestrel_types::{BlockDigest, BlockId, NodeId, agreement};
 use std::collections::BTreeMap;
 
 /// More than a feed can go back, so the oldest are of no use once there are this many.
@@ -28,14 +28,9 @@ impl Tally {
         self.0.get(&block)?.get(&node).copied()
     }
 
-    /// The digest that at least two replicas give, and more than give any other. Failing that,
-    /// the word of the cluster's only voter.
     pub fn agreed(&self, block: BlockId, sole_voter: Option<NodeId>) -> Option<BlockDigest> {
-        let digests = self.0.get(&block)?.values();
-        let count = |digest| digests.clone().filter(|other| *other == digest).count();
-        let best = digests.clone().max_by_key(|digest| count(*digest))?;
-        let is_clear = digests.clone().all(|other| other == best || count(other) < count(best));
-        if count(best) >= 2 && is_clear { Some(*best) } else { self.of(sole_voter?, block) }
+        let digests = Vec::from_iter(self.0.get(&block)?.iter().map(|(node, it)| (*node, *it)));
+        agreement::agreed(&digests, sole_voter, BlockDigest::eq).copied()
     }
 
     /// Whether replicas agree on the newest blocks, after `block`.

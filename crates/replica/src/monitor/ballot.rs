@@ -2,14 +2,14 @@
 
 use crate::board::Hashes;
 use kestrel_log::Membership;
-use kestrel_types::{Boundary, NodeId};
+use kestrel_types::{Boundary, NodeId, agreement::agreed};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
     /// Nobody has said enough yet.
     Open,
-    /// A second replica has the same, and no other hash has as many.
+    /// The replicas agree on its hash.
     Agreed,
     /// Others differ, and no hash prevails.
     Disputed,
@@ -36,25 +36,22 @@ impl<T: Copy + Eq> Ballot<'_, T> {
         let peers = || self.members.members().filter(|id| *id != self.id);
         let hashes = |id| self.peers.get(&id).map(|hashes| &hashes.0);
         let theirs = peers().filter_map(|id| Some((id, *hashes(id)?.get(&boundary)?)));
-        let votes: Vec<_> = theirs.chain([(self.id, own)]).collect();
-        let sharing = |hash: T| votes.iter().filter(move |vote| vote.1 == hash);
-        let has_majority = |hash: T| {
-            let voters = sharing(hash).filter(|(id, _)| self.members.voters.contains(id));
-            voters.count() >= self.members.majority()
-        };
-        let rivals = || votes.iter().map(|vote| vote.1).filter(|hash| *hash != own);
-        let (with, against) = (sharing(own).count(), rivals().map(|it| sharing(it).count()).max());
+        let mut votes: Vec<_> = theirs.chain([(self.id, own)]).collect();
+        let sole_voter = self.members.voters.first().filter(|_| self.members.voters.len() == 1);
+        let winner = |votes: &[_]| agreed(votes, sole_voter.copied(), T::eq).copied();
+        if winner(&votes) == Some(own) {
+            return Verdict::Agreed;
+        }
         let is_behind = |id| hashes(id).is_none_or(|it| it.range(boundary..).next().is_none());
-        let awaited = peers().filter(|id| self.alive.contains(id) && is_behind(*id)).count();
+        let awaited = peers().filter(|id| self.alive.contains(id) && is_behind(*id));
+        let spoken = votes.len();
+        votes.extend(awaited.map(|id| (id, own)));
         let is_newest = self.own.0.last_key_value().is_some_and(|(last, _)| *last == boundary);
-        match against {
-            _ if has_majority(own) => Verdict::Agreed,
-            Some(against) if rivals().any(has_majority) || against > with + awaited => {
-                Verdict::Outvoted
-            }
-            _ if with > against.unwrap_or(1) => Verdict::Agreed,
+        match winner(&votes) {
+            Some(hash) if hash != own => Verdict::Outvoted,
             // The wrong replica may just be the quickest. The others get until the next boundary.
-            Some(_) if awaited == 0 || !is_newest => Verdict::Disputed,
+            _ if is_newest && votes.len() > spoken => Verdict::Open,
+            _ if votes.iter().any(|vote| vote.1 != own) => Verdict::Disputed,
             _ => Verdict::Open,
         }
     }
