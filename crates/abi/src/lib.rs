@@ -17,9 +17,11 @@
 
 mod messages;
 mod mul_div;
+mod risk;
 
 pub use messages::*;
 pub use mul_div::MulDiv;
+pub use risk::*;
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 const _: () = assert!(cfg!(target_endian = "little"), "messages are read in place");
@@ -84,6 +86,21 @@ pub enum Op {
     /// An action that takes an [`AccountQuery`], and that no mark can get refused. Replies with an
     /// [`Appraisal`] and its [`Position`]s. Since version 2 of the rules.
     Appraise = 21,
+    /// Runs the [`Order`]s in `tail` for the program, and reverts if one is refused. Replies with
+    /// [`Totals`] and the first fills' [`Print`]s. This and the rest are since version 3 of the rules.
+    Trade = 22,
+    /// An action that replies with the program's [`Figures`]. If the `u32` in `head` is 1, it is
+    /// refused unless they are sure.
+    Measure = 23,
+    /// An action: holds [`Figures::lost`] to the `i128` in `head`, against the fills of the program's
+    /// resting orders and against funding.
+    LimitLoss = 24,
+    /// Does the [`Unwind`] in `head`, with the [`Carry`]s in `tail`. Replies with an [`Unwound`] and
+    /// the new ones.
+    Unwind = 25,
+    /// Replies with the boundary's time by the voters' clocks, a `u64` of milliseconds since the Unix
+    /// epoch. It jumps, either way, when those are wrong or corrected.
+    UnixTime = 26,
 }
 
 /// Why an action was refused.

@@ -22,6 +22,7 @@ macro_rules! messages {
         $item
     )*};
 }
+pub(crate) use messages;
 
 messages! {
     /// What a program knows without asking.
@@ -30,7 +31,8 @@ messages! {
         pub spend: Atoms,
         /// The boundary that its reads show.
         pub boundary: u64,
-        /// That boundary's time, in milliseconds since the Unix epoch.
+        /// That boundary's time in milliseconds, on a steady clock that counts blocks. It starts from
+        /// Unix time, and falls behind that by every outage.
         pub time: u64,
         /// Its own account.
         pub program: AccountId,

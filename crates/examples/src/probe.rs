@@ -171,6 +171,27 @@ pub fn liquidate(account: AccountId, market: MarketId) -> Step {
     host(HostOp::Liquidate, head.as_bytes(), &[])
 }
 
+/// Sends the probe's own orders, for their totals.
+pub fn trade(ops: &[Op]) -> Step {
+    let orders: Vec<_> = ops.iter().map(order).collect();
+    host(HostOp::Trade, &[], orders.as_bytes())
+}
+
+/// Asks for the probe's own figures, which may have to be sure.
+pub fn measure(sure: bool) -> Step {
+    host(HostOp::Measure, u32::from(sure).as_bytes(), &[])
+}
+
+/// Limits the probe's running total of losses.
+pub fn limit_loss(limit: Atoms) -> Step {
+    host(HostOp::LimitLoss, limit.0.as_bytes(), &[])
+}
+
+/// Closes a part of each of the probe's positions.
+pub fn unwind(ask: &abi::Unwind, carries: &[abi::Carry]) -> Step {
+    host(HostOp::Unwind, ask.as_bytes(), carries.as_bytes())
+}
+
 /// Emits an event.
 pub fn emit(event: &[u8]) -> Step {
     host(HostOp::Emit, &[], event)

@@ -48,6 +48,13 @@ pub const CLOSE_DELEVERAGE_TRADES: u32 = 10_000;
 pub const CLOSE_DELEVERAGE_TIES: usize = 500;
 /// Reduce-only orders that go with their position without using the block's removals.
 pub const LEFTOVER_ORDERS_FREE: u32 = 16;
+/// Accounts with a loss limit that one close reviews, and the positions and steps that it spends on them.
+pub const CLOSE_REVIEWS: usize = 64;
+pub const CLOSE_REVIEW_WORK: u64 = 500;
+/// Beyond any running total, and yet safe to subtract one from.
+pub const LOSS_LIMIT_MAX: Atoms = Atoms(1 << 120);
+/// The steps that an unwinding keeps for each position that it has yet to reach.
+pub const UNWIND_STEPS_KEPT: u64 = 64;
 
 pub fn check(holds: bool, otherwise: Reject) -> Result<(), Reject> {
     if holds { Ok(()) } else { Err(otherwise) }

@@ -193,6 +193,7 @@ fn removal(reason: RemoveReason) -> &'static str {
         | RemoveReason::CancelAll
         | RemoveReason::WorkLimit
         | RemoveReason::PriceBand
+        | RemoveReason::LossLimit
         | RemoveReason::StalePrice => "canceled",
         RemoveReason::SelfTrade => "selfTradeCanceled",
         RemoveReason::MarginShort => "marginCanceled",

@@ -167,6 +167,11 @@ impl Machine {
         self.is_between_rules = self.head.id >= BlockId::FIRST;
     }
 
+    /// For test benches, in place of so many closes: lets time pass for programs.
+    pub fn skip_program_time(&mut self, by: Millis) {
+        self.exchange.advance_program_time(by);
+    }
+
     /// The rules in force.
     pub fn rules(&self) -> Rules {
         self.exchange.rules()

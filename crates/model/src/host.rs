@@ -3,6 +3,7 @@
 use crate::exchange::{Effect, Exchange, need};
 use crate::slow_lane::{Lanes, Program, Queued};
 use bytes::Bytes;
+use kestrel_abi::{Figures, manner};
 use kestrel_types::{
     AccountId, Atoms, Boundary, Event, Fill, Op, Reject, Revert, Target, TransferReason,
 };
@@ -177,6 +178,8 @@ impl<'a> Host<'a> {
             HostCall::Orders { account, ops, strict } => {
                 Reply::Traded(self.orders(account, &ops, strict))
             }
+            HostCall::UnixTime => Reply::Time(then.exchange.now),
+            HostCall::Risk(action) => self.manage_risk(id, action),
             HostCall::Liquidate { account, market } => {
                 let mut traded = Traded::default();
                 self.trade(id, &mut traded, |exchange| {
@@ -199,6 +202,38 @@ impl<'a> Host<'a> {
         *cash -= amount;
         self.wrote.cash.insert(id);
         Ok(())
+    }
+
+    fn manage_risk(&mut self, id: AccountId, action: RiskAction) -> Reply {
+        match action {
+            RiskAction::Trade(ops) => {
+                let traded = self.orders(id, &ops, true);
+                let totals = self.now.exchange.total(&traded.fills);
+                RiskReply::traded(traded, &totals)
+            }
+            RiskAction::Measure { sure } => {
+                let cash = self.now.programs[&id].cash;
+                RiskReply::measured(&Figures { cash, ..self.now.exchange.figures(id) }, sure)
+            }
+            RiskAction::LimitLoss(limit) => {
+                self.now.exchange.limit_loss(id, limit.0);
+                Reply::Acted(Ok(()))
+            }
+            RiskAction::Unwind { ask, carries, heir } => {
+                let (exchange, first) = (&self.now.exchange, self.now.exchange.events.len());
+                let positions = exchange.positions_of(id).len();
+                let (unwound, work) =
+                    self.now.exchange.act(|it| it.unwind(id, heir, &ask, carries));
+                for (to, event) in &self.now.exchange.events[first..] {
+                    if let Event::Filled(fill) = event
+                        && (*to == id || *to == heir && ask.manner == manner::IN_KIND)
+                    {
+                        self.fills.push((*to, **fill));
+                    }
+                }
+                RiskReply::unwound(&unwound, positions, work)
+            }
+        }
     }
 
     fn orders(&mut self, who: AccountId, ops: &[Op], strict: bool) -> Traded {

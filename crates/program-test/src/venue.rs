@@ -154,7 +154,13 @@ impl Venue {
 
     /// Lets time pass, all within the open block.
     pub fn skip_time(&mut self, time: Millis) {
+        self.ledger.machine.skip_program_time(time);
         self.ledger.time += time;
+    }
+
+    /// Sets the voters' clocks ahead, or back if negative, while no time passes.
+    pub fn move_clocks(&mut self, by_ms: i64) {
+        self.ledger.time.0 = self.ledger.time.0.saturating_add_signed(by_ms);
     }
 
     /// Asks any question. Answers are of closed blocks, so this first closes the open one.

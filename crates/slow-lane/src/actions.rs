@@ -6,7 +6,7 @@ use kestrel_types::*;
 use kestrel_vm::{OpResult, Traded};
 
 /// What the exchange counts for an operation itself, which the host call's fixed gas has paid for.
-const OWN_WORK: u64 = 1;
+pub const OWN_WORK: u64 = 1;
 
 impl Host<'_> {
     pub fn orders(
@@ -61,7 +61,7 @@ impl Host<'_> {
 
     /// Collects the acting account's fills among the events from `first` on. The receipt gets the
     /// liquidated account's too, so that every trade of a slow block shows in some receipt.
-    fn collect_fills(
+    pub fn collect_fills(
         &mut self,
         actor: AccountId,
         liquidated: Option<AccountId>,
@@ -134,6 +134,6 @@ impl Host<'_> {
 }
 
 /// A reply that runs the call out of gas.
-fn too_much(work_left: u64) -> Traded {
+pub fn too_much(work_left: u64) -> Traded {
     Traded { work: work_left + 1, ..Traded::default() }
 }

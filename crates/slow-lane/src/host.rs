@@ -51,9 +51,10 @@ impl<'a> Host<'a> {
                 return Some(Response { reply: Reply::Cash(self.cash(program)), late });
             }
             HostCall::Account(account) => return self.account(account),
-            HostCall::GetAtBoundary(_) | HostCall::Market { .. } | HostCall::Code(_) => {
-                self.snapshot.read(program, &call, self.wait)?
-            }
+            HostCall::GetAtBoundary(_)
+            | HostCall::Market { .. }
+            | HostCall::Code(_)
+            | HostCall::UnixTime => self.snapshot.read(program, &call, self.wait)?,
             HostCall::Set { key, value } => {
                 self.block.storage.set(StorageKey::new(program, &key), value);
                 Reply::Stored
@@ -82,6 +83,7 @@ impl<'a> Host<'a> {
             HostCall::Appraise { account, positions } => {
                 Reply::Appraisal(self.appraise(account, positions))
             }
+            HostCall::Risk(action) => self.manage_risk(program, action, work_left),
             HostCall::Add { key, amounts } => {
                 Reply::Acted(self.add(&StorageKey::new(program, &key), &amounts))
             }

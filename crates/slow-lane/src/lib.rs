@@ -13,6 +13,7 @@ mod output;
 mod plan;
 mod programs;
 mod queue;
+mod risk;
 mod settle;
 mod snapshot;
 mod storage;

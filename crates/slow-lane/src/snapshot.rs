@@ -35,6 +35,7 @@ impl Snapshot {
                 Reply::Value(self.storage.get(&StorageKey::new(program, key)))
             }
             HostCall::Code(callee) => Reply::Code(self.code(*callee)),
+            HostCall::UnixTime => Reply::Time(self.views.view(self.boundary, wait)?.time()),
             HostCall::Market { market, depth } => {
                 let view = self.views.view(self.boundary, wait)?;
                 Reply::Market(market_view(&view, *market, *depth as usize))
@@ -100,7 +101,7 @@ fn market_view(view: &View, market: MarketId, depth: usize) -> Option<MarketView
         tick_value: info.spec.tick_value,
         mark: info.mark,
         // On the program's clock, so that the mark's age comes out right.
-        mark_time: info.mark_time + view.program_time_ahead(),
+        mark_time: view.on_program_clock(info.mark_time),
         funding_rate: info.funding_rate,
         bids: best(&book.bids),
         asks: best(&book.asks),

@@ -72,6 +72,8 @@ pub enum RemoveReason {
     PriceBand,
     /// Its next trade needed a mark that can be trusted.
     StalePrice,
+    /// Its fill would have taken a program's account past the loss limit that the program set.
+    LossLimit,
 }
 
 /// Why collateral changed other than by a fill.

@@ -122,6 +122,17 @@ impl Rules {
         self >= Self(2)
     }
 
+    /// Programs' time advances by one block at each close, whatever the clocks say. Before, it was the
+    /// venue's time, and stood still after a step back.
+    pub fn programs_count_blocks(self) -> bool {
+        self >= Self(3)
+    }
+
+    /// Programs have the host calls from `Trade` to `UnixTime`, and so accounts can have loss limits.
+    pub fn has_risk_actions(self) -> bool {
+        self >= Self(3)
+    }
+
     /// A close with an earlier time steps the venue's time back. Under version 1 it stood still.
     pub fn time_steps_back(self) -> bool {
         self >= Self(2)

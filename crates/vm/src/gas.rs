@@ -2,7 +2,7 @@
 //!
 //! Prices are part of the rules, so changing one needs a gate on [`crate::Code::rules`].
 
-use crate::{HostCall, Reply};
+use crate::{HostCall, Reply, RiskAction};
 use kestrel_types::Gas;
 use wasmi::{CustomFuelCosts, OperatorCost};
 
@@ -48,7 +48,9 @@ pub(crate) fn request(call: &HostCall) -> Gas {
             WRITE + kept(key.len() + value.as_ref().map_or(0, |value| value.len())).0
         }
         HostCall::Add { key, amounts } => ACTION + kept(key.len() + size_of_val(&amounts[..])).0,
-        HostCall::Orders { ops, .. } => ACTION + ORDER * ops.len() as u64,
+        HostCall::Orders { ops, .. } | HostCall::Risk(RiskAction::Trade(ops)) => {
+            ACTION + ORDER * ops.len() as u64
+        }
         call if call.is_action() => ACTION,
         _ => READ,
     })
@@ -61,6 +63,7 @@ pub(crate) fn reply(reply: &Reply) -> Gas {
         Reply::Account(Some(account)) => POSITION * account.positions.len() as u64,
         Reply::Totals(Some((_, positions))) => POSITION * *positions as u64,
         Reply::Appraisal(Some(appraisal)) => POSITION * appraisal.positions as u64,
+        Reply::Risk(it) => POSITION * it.positions as u64 + WORK * it.work,
         Reply::Traded(traded) => traded.work.saturating_mul(WORK),
         _ => 0,
     })

@@ -3,7 +3,7 @@
 //! By the time that a driver sees a host call, its sizes, amounts and rights have been checked and
 //! its fixed gas has been charged. "The program" is [`crate::Run::program`].
 
-use crate::Code;
+use crate::{Code, RiskAction, RiskReply};
 use bytes::Bytes;
 use kestrel_types::*;
 
@@ -50,6 +50,10 @@ pub enum HostCall {
     /// Action: the program liquidates an account's position. Gives [`Reply::Traded`], with one
     /// result.
     Liquidate { account: AccountId, market: MarketId },
+    /// Action: one on the program's own account, whose variant says what it gives.
+    Risk(RiskAction),
+    /// The venue's time at the boundary. Gives [`Reply::Time`].
+    UnixTime,
 }
 
 impl HostCall {
@@ -66,6 +70,7 @@ impl HostCall {
                 | Self::Appraise { .. }
                 | Self::Add { .. }
                 | Self::Liquidate { .. }
+                | Self::Risk(_)
         )
     }
 }
@@ -93,6 +98,10 @@ pub enum Reply {
     Traded(Traded),
     /// Whether an action was applied.
     Acted(Result<(), Reject>),
+    /// What a [`RiskAction`] found or did.
+    Risk(RiskReply),
+    /// A time.
+    Time(Millis),
 }
 
 /// An account, and the range of its equity.

@@ -15,11 +15,13 @@ mod instance;
 mod meter;
 mod reply;
 mod request;
+mod risk;
 mod run;
 
 pub use code::Code;
 pub use host::*;
 pub use meter::Meter;
+pub use risk::{RiskAction, RiskReply};
 pub use run::{Context, Entry, Output, Run, Step};
 
 /// Every size and depth that a program must stay within.

@@ -39,6 +39,8 @@ pub fn encode(reply: Reply, handles_refusal: bool, positions: bool) -> Result<An
             Some(reason) if !handles_refusal => return Err(Revert::Refused(reason)),
             _ => Answer::Bytes(traded(&reply).into()),
         },
+        Reply::Risk(reply) => Answer::Bytes(reply.bytes.into()),
+        Reply::Time(time) => Answer::Bytes(Bytes::copy_from_slice(time.0.as_bytes())),
         Reply::Code(_) => panic!("the driver gave code that nobody asked for"),
     })
 }

@@ -1,6 +1,6 @@
 //! Reads a program's request out of its memory, and checks its sizes and rights.
 
-use crate::{Context, HostCall, instance::RawRequest, limits::*};
+use crate::{Context, HostCall, RiskAction, instance::RawRequest, limits::*};
 use bytes::Bytes;
 use kestrel_abi::{self as abi, flag, kind};
 use kestrel_types::*;
@@ -18,13 +18,20 @@ pub enum Request {
     Host { call: HostCall, handles_refusal: bool, positions: bool },
 }
 
-pub fn decode(raw: &RawRequest, memory: &[u8], rules: Rules) -> Result<Request, Revert> {
+pub fn decode(
+    raw: &RawRequest,
+    memory: &[u8],
+    rules: Rules,
+    sender: AccountId,
+) -> Result<Request, Revert> {
     let op = u8::try_from(raw.op & !abi::HANDLE_REFUSAL)
         .ok()
         .and_then(|op| abi::Op::try_read_from_bytes(&[op]).ok())
         .filter(|op| *op != abi::Op::Appraise || rules.doubts_marks())
+        .filter(|op| (*op as u8) < abi::Op::Trade as u8 || rules.has_risk_actions())
         .ok_or_else(|| Revert::Trapped(format!("unknown host call {}", raw.op)))?;
-    let handles_refusal = raw.op & abi::HANDLE_REFUSAL != 0;
+    // The orders before a refused one stay, and totals could not tell which those are.
+    let handles_refusal = raw.op & abi::HANDLE_REFUSAL != 0 && op != abi::Op::Trade;
     let (head, tail) = (raw.head.of(memory)?, raw.tail.of(memory)?);
     let key = || bounded("a key", head, KEY_MAX).map(Bytes::from);
     let money = || read::<abi::Money>(head).map(|m| (AccountId(m.account), Atoms(m.amount)));
@@ -70,6 +77,11 @@ pub fn decode(raw: &RawRequest, memory: &[u8], rules: Rules) -> Result<Request, 
         abi::Op::RequireMargin => {
             money().map(|(account, free)| HostCall::RequireMargin { account, free })?
         }
+        abi::Op::UnixTime => HostCall::UnixTime,
+        abi::Op::Trade => HostCall::Risk(RiskAction::Trade(ops(tail)?)),
+        abi::Op::Measure => HostCall::Risk(RiskAction::Measure { sure: read::<u32>(head)? != 0 }),
+        abi::Op::LimitLoss => HostCall::Risk(RiskAction::LimitLoss(Atoms(read(head)?))),
+        abi::Op::Unwind => HostCall::Risk(RiskAction::unwind(read(head)?, tail, sender)?),
         abi::Op::Liquidate => {
             let abi::Liquidate { account, market, .. } = read(head)?;
             HostCall::Liquidate { account: AccountId(account), market: MarketId(market) }
@@ -94,6 +106,11 @@ pub fn permit(call: &HostCall, context: &Context) -> Result<Atoms, Reject> {
         }
         HostCall::Orders { account, .. } if account != program => {
             (account == sender && grant.trade).then_some(Atoms::ZERO).ok_or(Reject::NotPermitted)
+        }
+        HostCall::Risk(RiskAction::Unwind { ref ask, .. })
+            if ask.manner == abi::manner::IN_KIND =>
+        {
+            grant.trade.then_some(Atoms::ZERO).ok_or(Reject::NotPermitted)
         }
         _ => Ok(Atoms::ZERO),
     }

@@ -210,8 +210,8 @@ impl Run {
     fn serve(&mut self, stop: Stop) -> Result<Next, Revert> {
         let Stop::Asked(raw) = stop else { return self.leave(Vec::new()) };
         self.meter.charge(Gas(gas::HOST_CALL))?;
-        let rules = self.rules;
-        match request::decode(&raw, self.top().instance.memory(), rules)? {
+        let (rules, sender) = (self.rules, self.top().context.sender);
+        match request::decode(&raw, self.top().instance.memory(), rules, sender)? {
             Request::Context => {
                 let frame = self.top();
                 Ok(Next::Continue(reply::context(&frame.context, frame.unfetched.len())))

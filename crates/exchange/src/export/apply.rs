@@ -3,7 +3,7 @@
 use super::records::{Key, read_market, read_order, read_venue};
 use crate::Exchange;
 use crate::limits::{MARKETS_MAX, check_guards, check_size, check_spec};
-use crate::state::{Market, StakeId};
+use crate::state::{Market, StakeId, Venue};
 use kestrel_book::{Flags, HINT_DISTANCE, ORDERS_MAX, Resting};
 use kestrel_types::codec::decode;
 use kestrel_types::record::Change;
@@ -77,7 +77,14 @@ impl Exchange {
         markets: &mut Vec<(MarketId, Market)>,
     ) -> Option<()> {
         match key {
-            Key::Venue => self.venue = read_venue(value?)?,
+            Key::Venue => {
+                self.venue = Venue { for_programs: self.venue.for_programs, ..read_venue(value?)? };
+            }
+            Key::ForPrograms => self.venue.for_programs = decode(value?).ok()?,
+            Key::Meter(id) => {
+                self.check_account(id).ok()?;
+                self.set_meter(id, decode(value?).ok()?);
+            }
             Key::Guards => {
                 self.guards = value.map(decode).transpose().ok()?.unwrap_or_default();
                 check_guards(&self.guards).ok()?;

@@ -5,19 +5,43 @@
 
 use super::queries::account_totals;
 use crate::state::{Effect, Exchange, Pool, Savepoint, Stake, Standing};
+use kestrel_abi::Figures;
 use kestrel_types::*;
 use std::collections::BTreeMap;
 
 /// Past this many, the accounts are forgotten and appraised again.
 const ACCOUNTS_MAX: usize = 1_024;
 
+/// One stake's part in the totals, or their sum.
+#[derive(Clone, Copy, Default)]
+struct Part {
+    standing: Standing,
+    exposure: Atoms,
+    /// Funding that has yet to reach the collateral, and what the next would cost.
+    funding: Atoms,
+    funding_due: Atoms,
+    /// In the sum, the largest.
+    size: Lots,
+}
+
+impl Part {
+    fn swap(&mut self, old: Self, new: Self) {
+        self.standing = self.standing - old.standing + new.standing;
+        self.exposure += new.exposure - old.exposure;
+        self.funding += new.funding - old.funding;
+        self.funding_due += new.funding_due - old.funding_due;
+    }
+}
+
 #[derive(Default)]
 struct Appraisal {
     /// What each stake that holds anything adds to the cross pool.
-    parts: BTreeMap<MarketId, Standing>,
-    sum: Standing,
+    parts: BTreeMap<MarketId, Part>,
+    sum: Part,
     /// The markets whose parts may be wrong.
     stale: Vec<MarketId>,
+    /// Whether the largest position has shrunk since it was looked for.
+    lost_largest: bool,
 }
 
 /// Remembers accounts' totals through one slow block.
@@ -42,25 +66,56 @@ impl Appraiser {
         if self.accounts.len() == ACCOUNTS_MAX {
             self.accounts.clear();
         }
-        let Appraisal { parts, sum, stale } = self.accounts.entry(id).or_insert_with(|| {
-            exchange.stakes.prefetch_all(exchange.stake_ids(id));
-            let stale = exchange.stake_ids(id).map(|stake| exchange.slot(stake).market).collect();
-            Appraisal { stale, ..Appraisal::default() }
-        });
+        let Appraisal { parts, sum, stale, lost_largest } =
+            self.accounts.entry(id).or_insert_with(|| {
+                exchange.stakes.prefetch_all(exchange.stake_ids(id));
+                let stale =
+                    exchange.stake_ids(id).map(|stake| exchange.slot(stake).market).collect();
+                Appraisal { stale, ..Appraisal::default() }
+            });
         for market in stale.drain(..) {
             let new = part(exchange, id, market);
             let old = match new {
                 Some(new) => parts.insert(market, new),
                 None => parts.remove(&market),
             };
-            *sum = *sum - old.unwrap_or_default() + new.unwrap_or_default();
+            let (old, new) = (old.unwrap_or_default(), new.unwrap_or_default());
+            sum.swap(old, new);
+            *lost_largest |= old.size == sum.size && new.size < old.size;
+            sum.size = sum.size.max(new.size);
         }
         let account = &exchange.accounts[id.0 as usize];
-        let mut info = account_totals(id, &account.row, account.open_orders, *sum);
+        let mut info = account_totals(id, &account.row, account.open_orders, sum.standing);
         let doubt = exchange.doubt(Pool::Cross(id));
         doubt.withhold(&mut info);
         let (worst, best) = (info.equity - doubt.loss, info.equity + doubt.gain);
-        Some((info, parts.len(), Worth { worst, best, notional: sum.notional }))
+        Some((info, parts.len(), Worth { worst, best, notional: sum.standing.notional }))
+    }
+
+    /// A program's own figures, but for its cash.
+    pub fn figures(&mut self, exchange: &Exchange, id: AccountId) -> Figures {
+        let (info, markets, worth) = self.totals(exchange, id).expect("a program has an account");
+        let Appraisal { parts, sum, lost_largest, .. } =
+            self.accounts.get_mut(&id).expect("it has just been appraised");
+        if std::mem::take(lost_largest) {
+            sum.size = parts.values().map(|part| part.size).max().unwrap_or_default();
+        }
+        Figures {
+            cash: 0,
+            collateral: info.collateral.0,
+            equity: info.equity.0,
+            initial_margin: info.initial_margin.0,
+            withdrawable: info.withdrawable.0,
+            worst: worth.worst.0,
+            notional: worth.notional.0,
+            exposure: sum.exposure.0,
+            lost: exchange.meter(id).map_or(0, |meter| (meter.lost - sum.funding).0),
+            funding_due: sum.funding_due.0,
+            largest: sum.size.0,
+            orders: info.open_orders,
+            markets: markets as u16,
+            sure: exchange.can_value(&info).into(),
+        }
     }
 
     /// Call it just before the exchange rolls back to `to`.
@@ -91,7 +146,14 @@ impl Appraiser {
     }
 }
 
-fn part(exchange: &Exchange, account: AccountId, market: MarketId) -> Option<Standing> {
+fn part(exchange: &Exchange, account: AccountId, market: MarketId) -> Option<Part> {
     let stake = exchange.slot(exchange.find_stake(account, market)?).stake;
-    (stake != Stake::default()).then(|| stake.cross_standing(exchange.market_row(market)))
+    let (market, position) = (exchange.market_row(market), &stake.position);
+    (stake != Stake::default()).then(|| Part {
+        standing: stake.cross_standing(market),
+        exposure: market.value(stake.exposure(), market.mark),
+        funding: position.funding(market),
+        funding_due: market.funding_due(position.lots, None),
+        size: position.size(),
+    })
 }

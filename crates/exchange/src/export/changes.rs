@@ -61,6 +61,9 @@ impl Changes {
         let mut writer = Writer { sink, buffers: Default::default() };
         writer.put(Key::Venue, self.before.venue.as_ref(), self.after.venue.as_ref());
         writer.put(Key::Guards, stored(&self.before.guards), stored(&self.after.guards));
+        let [was, is] =
+            [&self.before, &self.after].map(|it| it.venue.unwrap_or_default().for_programs);
+        writer.put(Key::ForPrograms, stored(&was), stored(&is));
         for (at, market) in self.after.markets.iter().enumerate() {
             writer.put(Key::Market(MarketId(at as u16)), self.before.markets.get(at), Some(market));
         }
@@ -88,6 +91,11 @@ impl Changes {
             |first, last| {
                 writer.put(Key::Doom(first.key), first.old.as_ref(), last.new.as_ref());
             },
+        );
+        by_key(
+            &self.journal().meters,
+            |change| change.0.0.into(),
+            |first, last| writer.put(Key::Meter(first.0), first.1.as_ref(), Some(&last.2)),
         );
         let extras: BTreeMap<OrderId, OrderExtras> = extras.iter().copied().collect();
         let whole = |order: Resting| match order.flags.has_extras() {

@@ -4,17 +4,21 @@
 //! |---|---|---|
 //! | `0x10` | | version, [`Venue`]; [`SteppedBack`] unless it is the default |
 //! | `0x10` | `g` | [`Guards`], unless they are the default |
+//! | `0x10` | `p` | [`ForPrograms`], unless it is the default |
 //! | `0x11` | market | [`Market`]; [`Feed`] unless it is empty |
 //! | `0x12` | account | [`AccountRow`] |
 //! | `0x13` | account, market | [`Position`], unless it is the default |
 //! | `0x14` | account, market | [`Doom`] |
+//! | `0x14` | `0xff`, account | [`Meter`] |
 //! | `0x15` | order id; then account and client id as varints | [`OrderValue`]; extras if flagged |
 //!
 //! Other key parts are big-endian. So orders sort last and in queue order, and an order's key alone
 //! finds it in a live exchange.
 
 use crate::Exchange;
-use crate::state::{AccountRow, Doom, Feed, Market, Position, SteppedBack, Venue};
+use crate::state::{
+    AccountRow, Doom, Feed, ForPrograms, Market, Meter, Position, SteppedBack, Venue,
+};
 use kestrel_book::{Flags, Resting};
 use kestrel_types::codec::{decode, decode_prefix, encode_into};
 use kestrel_types::*;
@@ -26,6 +30,9 @@ pub const TABLES: std::ops::Range<u8> = 0x10..0x80;
 const VERSION: u8 = 1;
 const VENUE: u8 = 0x10;
 const GUARDS: u8 = b'g';
+const FOR_PROGRAMS: u8 = b'p';
+/// No account's number starts with it, so meters come after the dooms and before the orders.
+const METER: u8 = 0xff;
 const MARKET: u8 = 0x11;
 const ACCOUNT: u8 = 0x12;
 const POSITION: u8 = 0x13;
@@ -38,8 +45,10 @@ type OrderValue = (MarketId, Side, u8, Ticks, Lots);
 pub enum Key {
     Venue,
     Guards,
+    ForPrograms,
     Market(MarketId),
     Account(AccountId),
+    Meter(AccountId),
     Position((AccountId, MarketId)),
     Doom((AccountId, MarketId)),
     Order(OrderId, AccountId, ClientOrderId),
@@ -57,8 +66,10 @@ impl Key {
         match self {
             Self::Venue => out.push(VENUE),
             Self::Guards => out.extend([VENUE, GUARDS]),
+            Self::ForPrograms => out.extend([VENUE, FOR_PROGRAMS]),
             Self::Market(market) => encode_into(&(MARKET, market.0.to_be_bytes()), out),
             Self::Account(account) => encode_into(&(ACCOUNT, account.0.to_be_bytes()), out),
+            Self::Meter(account) => encode_into(&(DOOM, METER, account.0.to_be_bytes()), out),
             Self::Position(stake) => encode_into(&(POSITION, pair(stake)), out),
             Self::Doom(stake) => encode_into(&(DOOM, pair(stake)), out),
             Self::Order(id, account, client_id) => {
@@ -77,9 +88,11 @@ impl Key {
         match table {
             VENUE if rest.is_empty() => Some(Self::Venue),
             VENUE if rest == [GUARDS] => Some(Self::Guards),
+            VENUE if rest == [FOR_PROGRAMS] => Some(Self::ForPrograms),
             MARKET => market(rest).map(Self::Market),
             ACCOUNT => account(rest).map(Self::Account),
             POSITION => pair().map(Self::Position),
+            DOOM if rest.first() == Some(&METER) => account(&rest[1..]).map(Self::Meter),
             DOOM => pair().map(Self::Doom),
             ORDER => {
                 let (id, names) = rest.split_first_chunk()?;
@@ -104,6 +117,8 @@ pub trait Value {
 trait Plain: Serialize {}
 impl Plain for Guards {}
 impl Plain for AccountRow {}
+impl Plain for ForPrograms {}
+impl Plain for Meter {}
 impl Plain for Position {}
 impl Plain for Doom {}
 
@@ -180,6 +195,7 @@ impl Exchange {
         let accounts = || (0..self.account_count()).map(AccountId);
         put(Key::Venue, &self.venue);
         stored(&self.guards).into_iter().for_each(|guards| put(Key::Guards, guards));
+        stored(&self.venue.for_programs).into_iter().for_each(|it| put(Key::ForPrograms, it));
         self.market_ids().for_each(|id| put(Key::Market(id), self.market_row(id)));
         accounts().for_each(|id| put(Key::Account(id), self.account_row(id)));
         for slot in accounts().flat_map(|id| self.stake_ids(id)).map(|id| self.slot(id)) {
@@ -188,6 +204,7 @@ impl Exchange {
             }
         }
         self.dooms.iter().for_each(|(&stake, doom)| put(Key::Doom(stake), doom));
+        self.meters.iter().for_each(|(&id, meter)| put(Key::Meter(id), meter));
         let mut orders: Vec<_> =
             self.books.slots().map(|slot| (self.books.get(slot).id, slot)).collect();
         orders.sort_unstable();

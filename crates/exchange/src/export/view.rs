@@ -71,9 +71,10 @@ impl View {
         self.tables.venue.map(|venue| venue.time).unwrap_or_default()
     }
 
-    /// How far programs' time is ahead of the venue's, after a step back.
-    pub fn program_time_ahead(&self) -> Millis {
-        self.tables.venue.map(|venue| venue.program_time() - venue.time).unwrap_or_default()
+    /// A moment of the venue's time, on programs' clock: as long before the boundary on both.
+    pub fn on_program_clock(&self, time: Millis) -> Millis {
+        let venue = self.tables.venue.unwrap_or_default();
+        Millis(venue.program_time().0.saturating_add(time.0).saturating_sub(venue.time.0))
     }
 
     /// Accounts opened by the boundary.

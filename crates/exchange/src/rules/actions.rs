@@ -135,18 +135,25 @@ impl Exchange {
         out.transfer(account, amount, why);
     }
 
-    fn metered<T>(
+    pub(super) fn metered<T>(
         &mut self,
         work_max: u64,
         out: &mut Output,
         run: impl FnOnce(&mut Self, &mut Output) -> T,
     ) -> Result<(T, u64), OutOfWork> {
         self.all_or_nothing(out, |this, out| {
-            this.action = Some(Action { work: 0, work_max });
+            this.action = Some(Action { work: 0, work_max, steps: None });
             let result = this.spend_work().then(|| run(this, out));
             let work = this.action.take().map_or(0, |action| action.work);
             result.filter(|_| work <= work_max).map(|result| (result, work)).ok_or(OutOfWork)
         })
+    }
+
+    /// Runs part of an action, whose orders may meet this many resting ones. Gives what is left of that.
+    pub(super) fn with_steps(&mut self, steps: u64, run: impl FnOnce(&mut Self)) -> u64 {
+        self.action.iter_mut().for_each(|action| action.steps = Some(steps));
+        run(self);
+        self.action.as_mut().and_then(|action| action.steps.take()).unwrap_or(steps)
     }
 
     /// Charges the running action, if any, for one more unit. False if that is too much.

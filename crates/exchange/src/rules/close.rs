@@ -11,6 +11,7 @@ use kestrel_types::*;
 impl Exchange {
     /// Sets the time, does the block's bounded work, and ends with [`Self::publish_books`].
     pub fn close_block(&mut self, time: Millis, out: &mut Output) {
+        self.advance_program_time(Millis(BLOCK_MS));
         if time < self.venue.time && self.rules.time_steps_back() {
             self.step_back(time);
         }
@@ -22,6 +23,7 @@ impl Exchange {
         self.remove_doomed(out);
         let mut losses = Losses::default();
         let items_left = self.wind_down_settled(&mut losses, out);
+        self.review_loss_limits(out);
         self.sample_premiums();
         let interval = self.venue.limits.funding_interval.0;
         let interval_ended = self.venue.time.0 / interval > before.0 / interval

@@ -8,13 +8,19 @@ use kestrel_types::*;
 impl Exchange {
     pub(super) fn sample_premiums(&mut self) {
         for id in self.market_ids() {
-            let Some(mark) = self.live_mark(id) else { continue };
-            let through = self.depth_through(id, Side::Buy) - self.depth_through(id, Side::Sell);
-            let premium = through * MILLION / i64::from(mark.0);
+            let Some(premium) = self.premium(id) else { continue };
             let market = self.market_mut(id);
-            market.premium_sum += premium.clamp((-PREMIUM_MAX.0).into(), PREMIUM_MAX.0.into());
+            market.premium_sum += premium;
             market.premium_samples += 1;
         }
+    }
+
+    /// The sample that a market would give now, in parts per million.
+    pub(super) fn premium(&self, id: MarketId) -> Option<i64> {
+        let mark = self.live_mark(id)?;
+        let through = self.depth_through(id, Side::Buy) - self.depth_through(id, Side::Sell);
+        let premium = through * MILLION / i64::from(mark.0);
+        Some(premium.clamp((-PREMIUM_MAX.0).into(), PREMIUM_MAX.0.into()))
     }
 
     /// By how many ticks one side's real depth is through the mark.

@@ -37,7 +37,8 @@ pub(super) struct Matched {
 impl Exchange {
     pub(super) fn take(&mut self, taker: &Taker, out: &mut Output) -> Matched {
         let busy = self.action.is_none() && self.block.steps >= BLOCK_STEPS;
-        let steps_max = if busy { ORDER_STEPS_WHEN_BUSY } else { ORDER_STEPS };
+        let usual = if busy { ORDER_STEPS_WHEN_BUSY } else { ORDER_STEPS };
+        let steps_max = self.action.and_then(|action| action.steps).map_or(usual, |it| it as u32);
         let mut matched = Matched { left: taker.lots, stop: None, value: Atoms::ZERO, steps: 0 };
         while matched.left > Lots::ZERO && matched.stop.is_none() {
             if self.tradable(taker.stake, taker.side, taker.reduce_only, matched.left) == Lots::ZERO
@@ -56,8 +57,9 @@ impl Exchange {
             self.expect_fills(slot);
             self.meet(taker, slot, &mut matched, out);
         }
-        if self.action.is_none() {
-            self.block.steps += u64::from(matched.steps);
+        match &mut self.action {
+            None => self.block.steps += u64::from(matched.steps),
+            Some(action) => action.steps = action.steps.map(|it| it - u64::from(matched.steps)),
         }
         matched
     }
@@ -126,6 +128,9 @@ impl Exchange {
         let counted = |lots: Lots, reduce_only: bool| if reduce_only { 0 } else { lots.0 as i64 };
         if !self.affords(&maker, &deal, -counted(lots, resting.flags.reduce_only())) {
             return self.evict(slot, RemoveReason::MarginShort, out);
+        }
+        if self.passes_loss_limit(resting.account, &maker, &deal) {
+            return self.evict(slot, RemoveReason::LossLimit, out);
         }
         let still_open = counted(incoming.lots_left, taker.reduce_only);
         if kind == FillKind::Taker && !self.affords(&incoming, &deal, still_open) {

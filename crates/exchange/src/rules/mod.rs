@@ -11,6 +11,7 @@ mod funds;
 mod leftovers;
 mod liquidation;
 mod liquidation_1;
+mod loss_limit;
 mod matching;
 mod names;
 mod orders;
@@ -19,6 +20,7 @@ mod settlement;
 mod step_back;
 mod sweep;
 mod trade;
+mod unwind;
 
 pub use actions::{Liquidated, OutOfWork};
 

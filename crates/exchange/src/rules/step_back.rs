@@ -33,4 +33,11 @@ impl Exchange {
     pub fn program_time(&self) -> Millis {
         self.venue.program_time()
     }
+
+    /// Each close does this. A test bench may too, in place of a day's closes.
+    pub fn advance_program_time(&mut self, by: Millis) {
+        if self.rules.programs_count_blocks() {
+            self.venue.for_programs.time = Some(self.program_time() + by);
+        }
+    }
 }

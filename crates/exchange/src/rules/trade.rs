@@ -85,6 +85,8 @@ impl Exchange {
             self.ended.push((stake, side));
         }
         let proceeds = position.fill(self.market_row(market), side, price, lots);
+        self.meter_fill(account, party, deal, fee);
+        self.meter_funding(account, proceeds.funding);
         self.set_position(stake, position);
         let pool = self.pool_of(stake);
         self.add_collateral(pool, proceeds.funding + proceeds.realised - fee);

@@ -28,6 +28,7 @@ pub struct Account {
     pub ops_stamp: u64,
     pub row: AccountRow,
     pub isolated_stakes: u32,
+    pub is_metered: bool,
 }
 
 /// Where a stake is stored. It differs between replicas.

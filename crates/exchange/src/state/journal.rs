@@ -4,7 +4,7 @@
 //! holds no derived data, so placing or cancelling an order appends a single entry. Tables are
 //! independent of one another, so each has its own log, and a savepoint is their lengths.
 
-use super::{AccountRow, Doom, Exchange, Position, StakeId, Venue, counted_lots};
+use super::{AccountRow, Doom, Exchange, Meter, Position, StakeId, Venue, counted_lots};
 use kestrel_book::{Arena, Place, Resting};
 use kestrel_types::*;
 use parking_lot::Mutex;
@@ -78,6 +78,7 @@ pub struct Journal {
     pub positions: Arena<StakeChange<Position>>,
     pub accounts: Arena<(AccountId, Option<AccountRow>, AccountRow)>,
     pub dooms: Vec<StakeChange<Option<Doom>>>,
+    pub meters: Vec<(AccountId, Option<Meter>, Meter)>,
     /// The market of each trade, which took a number there.
     pub trades: Vec<MarketId>,
     pub effects: Vec<(AccountId, Effect)>,
@@ -93,6 +94,7 @@ impl Journal {
             positions: Arena::new(ENTRIES_RESERVED),
             accounts: Arena::new(ENTRIES_RESERVED),
             dooms: Vec::new(),
+            meters: Vec::new(),
             trades: Vec::new(),
             effects: Vec::new(),
             stakes: Vec::new(),
@@ -106,6 +108,7 @@ impl Journal {
         self.positions.clear();
         self.accounts.clear();
         self.dooms.clear();
+        self.meters.clear();
         self.trades.clear();
         self.effects.clear();
         self.stakes.clear();
@@ -141,6 +144,7 @@ pub struct Savepoint {
     orders: usize,
     positions: usize,
     accounts: usize,
+    meters: usize,
     trades: usize,
     effects: usize,
 }
@@ -154,6 +158,7 @@ impl Exchange {
             orders: orders.len(),
             positions: positions.len(),
             accounts: accounts.len(),
+            meters: self.journal.meters.len(),
             trades: trades.len(),
             effects: effects.len(),
         }
@@ -167,6 +172,11 @@ impl Exchange {
         }
         while let Some(change) = self.journal.positions.pop_above(to.positions) {
             self.put_position(change.id, change.old);
+        }
+        while self.journal.meters.len() > to.meters
+            && let Some((account, old, _)) = self.journal.meters.pop()
+        {
+            self.put_meter(account, old);
         }
         // Last, because it may drop the owner of the others.
         while let Some((account, old, _)) = self.journal.accounts.pop_above(to.accounts) {

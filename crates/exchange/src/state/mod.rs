@@ -7,6 +7,7 @@ mod headroom;
 mod hints;
 mod journal;
 mod market;
+mod meters;
 mod orders;
 mod ranking;
 mod stake;
@@ -18,6 +19,7 @@ pub use accounts::{AccountRow, Pool, StakeId, StakeList};
 pub use feed::{Feed, Quote};
 pub use journal::{Effect, Journal, OrderChange, OrderStep, Savepoint, Spares, StakeChange};
 pub use market::Market;
+pub use meters::Meter;
 pub use orders::{Doom, counted_lots};
 pub use stake::{Position, Reach, Stake, Standing};
 pub use stakes::Stakes;
@@ -50,13 +52,25 @@ pub struct Venue {
     /// Stored after the rest, and only once it has happened, as rules 1 have no such thing.
     #[serde(skip)]
     pub stepped_back: SteppedBack,
+    /// In a record of its own.
+    #[serde(skip)]
+    pub for_programs: ForPrograms,
 }
 
 impl Venue {
-    /// Programs were promised a time that never goes back, and have charged interest up to it.
+    /// It never goes back. Under earlier rules it waited for the venue's time after a step back.
     pub fn program_time(&self) -> Millis {
-        self.time.max(self.stepped_back.furthest)
+        self.for_programs.time.unwrap_or(self.time.max(self.stepped_back.furthest))
     }
+}
+
+/// What the closes keep up for programs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForPrograms {
+    /// Their time, once it counts blocks.
+    pub time: Option<Millis>,
+    /// Where the next review of loss limits starts.
+    pub review_cursor: AccountId,
 }
 
 /// What remains of the time having run ahead.
@@ -90,6 +104,8 @@ pub struct BlockUse {
 pub struct Action {
     pub work: u64,
     pub work_max: u64,
+    /// The resting orders that its orders may still meet, in place of each one's usual bound.
+    pub steps: Option<u64>,
 }
 
 /// The fast lane's whole state.
@@ -104,6 +120,7 @@ pub struct Exchange {
     pub(crate) books: Books,
     pub(crate) extras: BTreeMap<Slot, OrderExtras>,
     pub(crate) dooms: BTreeMap<(AccountId, MarketId), Doom>,
+    pub(crate) meters: BTreeMap<AccountId, Meter>,
 
     stake_index: Index,
     pub(crate) stakes_of: Vec<StakeList>,
@@ -149,6 +166,7 @@ impl Exchange {
             books: Books::default(),
             extras: BTreeMap::new(),
             dooms: BTreeMap::new(),
+            meters: BTreeMap::new(),
             stake_index: Index::default(),
             stakes_of: Vec::new(),
             tags: BTreeMap::new(),

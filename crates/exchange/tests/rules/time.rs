@@ -51,13 +51,25 @@ fn funding_that_was_paid_on_the_way_ahead_is_not_paid_again() {
 }
 
 #[test]
-fn the_time_that_programs_see_waits_for_the_venues() {
+fn the_time_that_programs_see_runs_on_whatever_the_clocks_say() {
     let (mut desk, now) = ahead();
-    let furthest = desk.exchange.time();
-    close_at(&mut desk, now);
-    assert_eq!((desk.exchange.time(), desk.exchange.program_time()), (Millis(now), furthest));
-    desk.close(9 * HOUR);
-    assert_eq!(desk.exchange.program_time(), desk.exchange.time());
+    let start = desk.exchange.program_time();
+    for (closes, time) in (1..).zip([now + 9 * HOUR, now, now, 0, now + 700, now + 1_400]) {
+        close_at(&mut desk, time);
+        assert_eq!(desk.exchange.program_time(), start + Millis(closes * BLOCK_MS));
+    }
+}
+
+#[test]
+fn under_the_second_rules_it_waits_for_the_venues_and_goes_on_from_there_under_the_third() {
+    let mut exchange = kestrel_exchange::Exchange::new(Millis(9 * HOUR));
+    let mut close_under = |rules, time| {
+        exchange.set_rules(Rules(rules));
+        exchange.close_block(Millis(time), &mut Default::default());
+        exchange.program_time().0
+    };
+    assert_eq!([close_under(2, HOUR), close_under(2, 10 * HOUR)], [9 * HOUR, 10 * HOUR]);
+    assert_eq!([close_under(2, HOUR), close_under(3, HOUR)], [10 * HOUR, 10 * HOUR + BLOCK_MS]);
 }
 
 #[test]

@@ -19,6 +19,7 @@ fn firing(live: &Live) -> Option<(bool, i64)> {
 impl Exchange {
     /// Ends a fast block, except for its book deltas.
     pub fn close(&mut self, time: Millis) {
+        self.program_time = Some(self.program_time() + Millis(BLOCK_MS));
         if time < self.now {
             self.step_back(time);
         }
@@ -28,6 +29,7 @@ impl Exchange {
         self.fire_dead_man_switches();
         self.remove_doomed();
         let items_left = self.wind_down();
+        self.review_loss_limits();
         self.sample_funding();
         let interval = self.limits.funding_interval.0;
         if time.0 / interval > before.0 / interval {
@@ -51,7 +53,6 @@ impl Exchange {
 
     fn step_back(&mut self, to: Millis) {
         let from = std::mem::replace(&mut self.now, to);
-        self.furthest = self.furthest.max(from);
         let interval = self.limits.funding_interval.0;
         self.funding_is_prepaid |= from.0 / interval != to.0 / interval;
         let stale = i128::from(to.0) - i128::from(self.limits.price_age_max.0) - 1;
@@ -68,7 +69,7 @@ impl Exchange {
 
     /// The time as programs see it.
     pub fn program_time(&self) -> Millis {
-        self.now.max(self.furthest)
+        self.program_time.unwrap_or(self.now)
     }
 
     fn fire_dead_man_switches(&mut self) {
@@ -119,7 +120,7 @@ impl Exchange {
         left
     }
 
-    fn is_live(&self, market: MarketId) -> bool {
+    pub(super) fn is_live(&self, market: MarketId) -> bool {
         self.market(market).status == MarketStatus::Open && self.is_trusted(market)
     }
 
@@ -133,15 +134,18 @@ impl Exchange {
         })
     }
 
+    pub(super) fn premium(&self, market: MarketId) -> Option<i128> {
+        let mark = i128::from(self.market(market).mark.0);
+        let [bid, ask] = [Side::Buy, Side::Sell]
+            .map(|side| self.deep_price(market, side).map_or(mark, |price| price.0.into()));
+        let premium = ((bid - mark).max(0) - (mark - ask).max(0)) * MILLION / mark;
+        self.is_live(market).then_some(premium.clamp(-40_000, 40_000))
+    }
+
     fn sample_funding(&mut self) {
         for market in self.market_ids() {
-            if self.is_live(market) {
-                let mark = i128::from(self.market(market).mark.0);
-                let [bid, ask] = [Side::Buy, Side::Sell]
-                    .map(|side| self.deep_price(market, side).map_or(mark, |price| price.0.into()));
-                let premium = ((bid - mark).max(0) - (mark - ask).max(0)) * MILLION / mark;
-                self.market_mut(market).samples.push(premium.clamp(-40_000, 40_000));
-            }
+            let premium = self.premium(market);
+            self.market_mut(market).samples.extend(premium);
         }
     }
 

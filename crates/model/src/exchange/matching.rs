@@ -69,7 +69,8 @@ impl Exchange {
     pub(super) fn sweep(&mut self, incoming: Taker) -> Sweep {
         let Taker { who, market, side, limit, client_id } = incoming;
         let full = self.steps >= BLOCK_STEPS && !self.in_action;
-        let last_step = self.steps + if full { ORDER_STEPS_IN_A_FULL_BLOCK } else { ORDER_STEPS };
+        let usual = if full { ORDER_STEPS_IN_A_FULL_BLOCK } else { ORDER_STEPS };
+        let last_step = self.steps + self.steps_allowed.unwrap_or(usual);
         let mut value = 0;
         let stopped = loop {
             let taker = match client_id.map(|id| self.find(who, &OrderRef::Id(id))) {
@@ -106,6 +107,8 @@ impl Exchange {
                 break Some(RemoveReason::StalePrice);
             } else if !self.can_afford(maker, deal) {
                 self.remove(resting, RemoveReason::MarginShort);
+            } else if self.passes_loss_limit(maker, deal) {
+                self.remove(resting, RemoveReason::LossLimit);
             } else if taker.order.is_some() && !self.can_afford(taker, deal) {
                 break Some(RemoveReason::MarginShort);
             } else {
@@ -132,7 +135,7 @@ impl Exchange {
         }
     }
 
-    fn fee(&self, party: Party, deal: Deal) -> i128 {
+    pub(super) fn fee(&self, party: Party, deal: Deal) -> i128 {
         let market = self.market(deal.market);
         let value = market.value(deal.lots, deal.price);
         match party.kind {
@@ -142,7 +145,7 @@ impl Exchange {
         }
     }
 
-    fn can_afford(&self, party: Party, deal: Deal) -> bool {
+    pub(super) fn can_afford(&self, party: Party, deal: Deal) -> bool {
         let mut wallet = self.account(party.who).wallet.clone();
         let pool = wallet.pool_of(deal.market);
         let before = wallet.health(pool, &self.markets);
@@ -152,7 +155,7 @@ impl Exchange {
         let only_shrinks = deal.lots <= wallet.stake(deal.market).closable(party.side);
         let market = (deal.market, self.market(deal.market));
         wallet.trade(market, signed(party.side, deal.lots), deal.price, self.fee(party, deal));
-        if !party.is_reduce_only() {
+        if party.order.is_some() && !party.is_reduce_only() {
             wallet.stake_mut(deal.market).open[party.side as usize] -= deal.lots;
         }
         let after = wallet.health(pool, &self.markets);
@@ -190,12 +193,14 @@ impl Exchange {
         if closable > 0 && deal.lots >= closable {
             self.ended.push((who, market, side));
         }
+        self.meter_fill(party, deal);
         let wallet = &mut self.accounts[who.0 as usize].wallet;
         let (funding, realised) =
             wallet.trade((market, &self.markets[usize::from(market.0)]), lots, price, fee);
         self.note(who, Effect::Fill { market, lots, price, fee });
         self.fees += fee;
         self.funding_pool -= funding;
+        self.meter_funding(who, funding);
         if funding != 0 {
             let (amount, reason) = (Atoms(funding).into(), TransferReason::Funding(market));
             self.tell(who, Event::Transfer { amount, reason });

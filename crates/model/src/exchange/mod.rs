@@ -8,10 +8,12 @@ mod bankruptcy;
 mod close;
 mod leftovers;
 mod liquidation;
+mod loss_limit;
 mod margin;
 mod matching;
 mod orders;
 mod trust;
+mod unwind;
 mod views;
 
 pub use views::Effect;
@@ -27,8 +29,8 @@ const MILLION: i128 = 1_000_000;
 pub struct Exchange {
     pub history: HistoryId,
     pub now: Millis,
-    /// The latest time that a step back has left.
-    furthest: Millis,
+    /// Programs' time, from the first close on.
+    program_time: Option<Millis>,
     funding_is_prepaid: bool,
     pub limits: Limits,
     guards: Guards,
@@ -37,11 +39,15 @@ pub struct Exchange {
     last_order: u64,
     /// The account at which the liquidation engine starts.
     cursor: usize,
+    /// The account at which the review of loss limits starts.
+    review_cursor: AccountId,
     /// Matching steps and cancel-all removals that the open block has used.
     steps: u64,
     removals: u64,
     /// Whether a program is acting, which the block's allowances do not bind.
     in_action: bool,
+    /// The steps that an unwinding allows its order, in place of the usual ones.
+    steps_allowed: Option<u64>,
     /// Positions that have ended and are yet to be cleared up, with the side that closed each.
     ended: Vec<(AccountId, MarketId, Side)>,
     /// The bankruptcies of the close that is running.
@@ -62,6 +68,7 @@ struct Account {
     wallet: Wallet,
     orders: BTreeMap<ClientOrderId, Live>,
     dead_man: Option<Millis>,
+    meter: Option<loss_limit::Meter>,
     ops_in_block: u32,
 }
 

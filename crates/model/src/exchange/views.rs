@@ -170,7 +170,7 @@ impl Exchange {
         });
         let status = self.market(id).oracle.jump().map_or(status, |_| MarketStatus::Halted);
         let tick_value = spec.tick_value;
-        let mark_time = mark_time + (self.program_time() - self.now);
+        let mark_time = Millis((mark_time + self.program_time()).0.saturating_sub(self.now.0));
         Some(MarketView { status, tick_value, mark, mark_time, funding_rate, bids, asks })
     }
 

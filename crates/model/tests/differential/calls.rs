@@ -4,7 +4,7 @@
 //! wrong read or reply shows in its receipt.
 
 use crate::generate::World;
-use kestrel_examples::probe::{self, Step};
+use kestrel_examples::probe::{self, Step, abi};
 use kestrel_types::*;
 
 impl World {
@@ -25,7 +25,12 @@ impl World {
     pub fn call(&mut self) -> (AccountId, Call) {
         let sender = if self.chance(60) { AccountId(1) } else { self.trader() };
         let program = self.program();
-        let (script, grant) = (self.script(program, sender, 0), self.grant());
+        let script = if self.chance(25) {
+            self.fund_script(program)
+        } else {
+            self.script(program, sender, 0)
+        };
+        let grant = self.grant();
         let mut call = probe::call(program, &script, grant);
         call.gas_limit = Gas(match self.range(0..10) {
             0 => self.range(1..60_000),
@@ -103,7 +108,8 @@ impl World {
         let anyone = self.account();
         let own = self.pick(&[program, program, program, sender, sender, sender, anyone]);
         let amount = Atoms(self.amount().0 / self.pick(&[1, 10]));
-        match self.range(0..24) {
+        match self.range(0..34) {
+            24..34 => self.risk_action(program),
             0..7 => {
                 let ops: Vec<Op> = (0..self.range(0..6)).map(|_| self.program_op(own)).collect();
                 probe::orders(own, &ops)
@@ -125,6 +131,51 @@ impl World {
                 probe::liquidate(account, market)
             }
         }
+    }
+
+    /// What a fund does, with nothing that is likely to revert it.
+    fn fund_script(&mut self, program: AccountId) -> Vec<Step> {
+        let orders: Vec<Op> = (0..self.range(0..5)).map(|_| Op::place(self.order())).collect();
+        let limit = probe::limit_loss(Atoms(self.pick(&[0, 100, 10_000])));
+        let action = if self.chance(50) { self.unwinding() } else { limit };
+        vec![probe::orders(program, &orders).handled(), action.handled(), probe::measure(false)]
+    }
+
+    fn risk_action(&mut self, program: AccountId) -> Step {
+        match self.range(0..12) {
+            0..4 => {
+                let ops: Vec<Op> =
+                    (0..self.range(0..4)).map(|_| self.program_op(program)).collect();
+                probe::trade(&ops)
+            }
+            4..6 => probe::measure(self.chance(50)),
+            6 => {
+                let limit = self.amount().0 / self.pick(&[-1_000, 10, 1_000]);
+                probe::limit_loss(Atoms(self.or_extreme(limit, &[i128::MIN, i128::MAX])))
+            }
+            7 => probe::host(abi::Op::UnixTime, &[], &[]),
+            _ => self.unwinding(),
+        }
+    }
+
+    fn unwinding(&mut self) -> Step {
+        let any = self.range(1..abi::WHOLE);
+        let part = self.pick(&[any, any, any / 10, abi::WHOLE]);
+        let ask = abi::Unwind {
+            cost_max: self.amount().0 / self.pick(&[1, 1, 1_000]),
+            lot_value_max: self.pick(&[0, 1 << 60]),
+            specks_max: self.pick(&[0, 0, 1 << 14, 1 << 60]),
+            part: self.or_extreme(part, &[0, u64::MAX]),
+            arrears: part / self.pick(&[1, 10, u64::MAX, u64::MAX]),
+            band_ppm: self.pick(&[0, 10_000, 250_000, 999_999]),
+            steps_max: self.pick(&[0, 3, 8, 100, u32::MAX]),
+            manner: self.range(0..4),
+        };
+        let (market, fraction) = (self.market().0.0, self.range(0..abi::WHOLE));
+        probe::unwind(
+            &ask,
+            &[abi::Carry { fraction, market, reserved: [0; 3] }][..self.range(0..2)],
+        )
     }
 
     /// The position most likely to be open to liquidation when the call settles.

@@ -232,6 +232,13 @@ impl Comparison {
             block.updates.iter().flat_map(|it| it.events.iter().map(|e| (it.head.account, e)));
         for (account, event) in events {
             names.push(match event {
+                Event::Placed { order, .. } if order.client_id.0 == kestrel_abi::CLOSING_ID => {
+                    if block.head.id.lane == Lane::Slow { "Unwinding" } else { "FundingRefused" }
+                        .into()
+                }
+                Event::Filled(fill) if fill.kind == FillKind::Maker && fill.client_id.is_none() => {
+                    "InKind".into()
+                }
                 Event::Rejected { reason, .. } => variant(reason),
                 Event::Filled(fill) => variant(&fill.kind),
                 Event::Removed { reason, .. } => format!("Removed:{reason:?}"),

@@ -1,6 +1,7 @@
 //! The example vault, and so the library's `Fund`, on the real engine.
 
 mod basics;
+mod clocks;
 mod fairness;
 mod gas;
 mod leaving;

@@ -106,7 +106,10 @@ impl Ahead<'_> {
     fn assume(&mut self, run: &Run, call: &HostCall) -> Option<Response> {
         let (program, meter, snapshot) = (run.program(), run.meter(), self.basis.snapshot);
         let (stop, response) = match *call {
-            HostCall::GetAtBoundary(_) | HostCall::Market { .. } | HostCall::Code(_) => {
+            HostCall::GetAtBoundary(_)
+            | HostCall::Market { .. }
+            | HostCall::Code(_)
+            | HostCall::UnixTime => {
                 return snapshot.read(program, call, true).map(Response::from);
             }
             HostCall::Get(ref key) => self.get(StorageKey::new(program, key), meter)?,

@@ -1,0 +1,141 @@
+//! A program's limit on what its account may lose against the marks.
+//!
+//! Resting orders fill and funding is paid between calls, where no program can refuse them. So the
+//! exchange keeps the total, and does the refusing. What the program's own orders take is counted
+//! too, but is the program's to judge.
+
+use super::trade::{Deal, Party};
+use crate::limits::*;
+use crate::math::{self, MILLION};
+use crate::state::{Market, Meter};
+use crate::{Exchange, Output};
+use kestrel_abi::Totals;
+use kestrel_types::*;
+
+/// What a fill loses. A gain makes no room for later losses, which others may have to bear.
+fn loss(market: &Market, bought: i64, price: Ticks, fee: Atoms) -> Atoms {
+    (market.value(bought, price) - market.value(bought, market.mark) + fee).max(Atoms::ZERO)
+}
+
+impl Market {
+    /// What the next funding would cost a position, by the samples so far and perhaps one more.
+    pub(crate) fn funding_due(&self, lots: i64, sample: Option<i64>) -> Atoms {
+        let sum = self.premium_sum + sample.unwrap_or(0);
+        if sum.signum() * lots.signum() <= 0 {
+            return Atoms::ZERO;
+        }
+        let samples = self.premium_samples + i64::from(sample.is_some());
+        let rate = sum / (PREMIUM_PER_RATE * samples);
+        Atoms(math::ceil(self.value(lots, self.mark).0 * i128::from(rate), MILLION))
+    }
+}
+
+impl Exchange {
+    /// Sets the most that an account's running total of losses may come to, and starts the total if
+    /// it has none.
+    pub fn limit_loss(&mut self, account: AccountId, limit: Atoms) {
+        let limit = limit.clamp(-LOSS_LIMIT_MAX, LOSS_LIMIT_MAX);
+        self.set_meter(account, Meter { limit, ..self.meter(account).unwrap_or_default() });
+    }
+
+    /// Adds up fills that were made at the present marks.
+    pub fn total(&self, fills: &[Fill]) -> Totals {
+        let mut totals = Totals::default();
+        for fill in fills {
+            let (sign, lots) = (math::sign(fill.side), fill.lots.0);
+            let bought = sign * lots as i64;
+            totals.lost += loss(self.market_row(fill.market), bought, fill.price, fill.fee).0;
+            totals.lots += lots;
+            totals.opened += lots.min((sign * fill.position.0).max(0) as u64);
+            totals.doubted += if self.is_trusted(fill.market) { 0 } else { lots };
+            totals.net += bought;
+        }
+        totals
+    }
+
+    /// Whether a resting order's fill would take its account past its limit.
+    #[inline(always)]
+    pub(super) fn passes_loss_limit(&self, account: AccountId, maker: &Party, deal: &Deal) -> bool {
+        self.meter(account).is_some_and(|meter| {
+            let value = self.market_row(deal.market).value(deal.lots.0 as i64, deal.price);
+            let (lost, owed) = self.costs(maker, deal, math::share(value, maker.fee));
+            lost + owed > meter.room().max(Atoms::ZERO)
+        })
+    }
+
+    /// Counts a fill. Call it before the position changes.
+    #[inline(always)]
+    pub(super) fn meter_fill(
+        &mut self,
+        account: AccountId,
+        party: &Party,
+        deal: &Deal,
+        fee: Atoms,
+    ) {
+        if let Some(meter) = self.meter(account) {
+            let (lost, owed) = self.costs(party, deal, fee);
+            self.set_meter(
+                account,
+                Meter { lost: meter.lost + lost, owed: meter.owed + owed, ..meter },
+            );
+        }
+    }
+
+    /// Counts funding that moves into an account's collateral, or out of it if negative.
+    #[inline(always)]
+    pub(super) fn meter_funding(&mut self, account: AccountId, amount: Atoms) {
+        if amount != Atoms::ZERO
+            && let Some(meter) = self.meter(account)
+        {
+            let (lost, owed) = (meter.lost - amount, meter.owed + amount);
+            self.set_meter(account, Meter { lost, owed, ..meter });
+        }
+    }
+
+    /// What a fill loses at once, and what it adds to the next funding.
+    fn costs(&self, party: &Party, deal: &Deal, fee: Atoms) -> (Atoms, Atoms) {
+        let (market, held) = (self.market_row(deal.market), self.position(party.stake).lots);
+        let bought = math::sign(party.side) * deal.lots.0 as i64;
+        let due = market.funding_due(held + bought, None) - market.funding_due(held, None);
+        (loss(market, bought, deal.price, fee), due.max(Atoms::ZERO))
+    }
+
+    /// Gives the next few accounts their turn. Call it before the close samples the premiums.
+    pub(super) fn review_loss_limits(&mut self, out: &mut Output) {
+        let (cursor, mut work) = (self.venue.for_programs.review_cursor, 0);
+        let round = self.meters.range(cursor..).chain(self.meters.range(..cursor));
+        let due: Vec<AccountId> = round.map(|(id, _)| *id).take(CLOSE_REVIEWS).collect();
+        for account in due {
+            if work >= CLOSE_REVIEW_WORK {
+                return;
+            }
+            self.venue.for_programs.review_cursor = AccountId(account.0 + 1);
+            work += self.review(account, out);
+        }
+    }
+
+    /// A position pays funding only while its book is through the mark in its favour. So one that
+    /// cannot afford to is closed into that book, at a gain, before the premium is sampled.
+    fn review(&mut self, account: AccountId, out: &mut Output) -> u64 {
+        let (mut owed, mut paying, mut work) = (Atoms::ZERO, Vec::new(), 0);
+        for stake in self.stake_ids(account).filter(|&id| self.position(id).lots != 0) {
+            let (id, position) = (self.stakes.key(stake).1, self.position(stake));
+            let (market, premium) = (self.market_row(id), self.premium(id));
+            owed += market.funding_due(position.lots, premium) - position.funding(market);
+            if premium.is_some_and(|premium| premium.signum() == position.lots.signum()) {
+                paying.push((stake, id));
+            }
+            work += 1;
+        }
+        let meter = Meter { owed, ..self.meters[&account] };
+        self.set_meter(account, meter);
+        let steps = self.block.steps;
+        for (stake, id) in paying.into_iter().filter(|_| meter.room() < Atoms::ZERO) {
+            let position = self.position(stake);
+            let better =
+                self.market_row(id).mark.0.saturating_add_signed(position.lots.signum() as i32);
+            self.close_some(stake, position.size(), Ticks(better), out);
+        }
+        work + self.block.steps - steps
+    }
+}

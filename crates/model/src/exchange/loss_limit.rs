@@ -1,0 +1,142 @@
+//! What a program's account has lost against the marks, and the limit on that.
+
+use super::matching::{Deal, Party};
+use super::{margin::signed, *};
+use kestrel_abi::{Figures, Totals};
+
+const REVIEWS_MAX: usize = 64;
+const REVIEW_WORK: u64 = 500;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Meter {
+    lost: i128,
+    owed: i128,
+    limit: i128,
+}
+
+impl Market {
+    /// What the next funding would cost so many lots, with perhaps one more sample.
+    fn funding_due(&self, lots: i128, more: Option<i128>) -> i128 {
+        let samples: Vec<i128> = self.samples.iter().copied().chain(more).collect();
+        let rate = samples.iter().sum::<i128>().checked_div(8 * samples.len() as i128);
+        ceil(self.value(lots, self.mark) * rate.unwrap_or(0), MILLION).max(0)
+    }
+
+    /// What buying at a price costs against the mark.
+    pub(super) fn overpaid(&self, bought: i128, price: Ticks) -> i128 {
+        self.value(bought, price) - self.value(bought, self.mark)
+    }
+}
+
+impl Exchange {
+    pub fn limit_loss(&mut self, who: AccountId, limit: i128) {
+        self.account_mut(who).meter.get_or_insert_default().limit =
+            limit.clamp(-1 << 120, 1 << 120);
+    }
+
+    pub fn positions_of(&self, who: AccountId) -> Vec<MarketId> {
+        self.account(who).wallet.positions(Pool::Cross)
+    }
+
+    pub fn figures(&self, who: AccountId) -> Figures {
+        let info = self.account_info(who).expect("a program has an account");
+        let worth = self.worth(&info);
+        let stakes =
+            || self.account(who).wallet.stakes.iter().map(|(id, it)| (self.market(*id), it));
+        let unpaid: i128 = stakes().map(|(market, it)| it.funding(market)).sum();
+        Figures {
+            cash: 0,
+            collateral: info.collateral.0,
+            equity: info.equity.0,
+            initial_margin: info.initial_margin.0,
+            withdrawable: info.withdrawable.0,
+            worst: worth.worst.0,
+            notional: worth.notional.0,
+            exposure: stakes().map(|(market, it)| market.value(it.exposure(), market.mark)).sum(),
+            lost: self.account(who).meter.map_or(0, |meter| meter.lost - unpaid),
+            funding_due: stakes().map(|(market, it)| market.funding_due(it.lots, None)).sum(),
+            largest: stakes().map(|(_, it)| it.lots.abs()).max().unwrap_or(0) as u64,
+            orders: info.open_orders,
+            markets: info.positions.len() as u16,
+            sure: self.is_sure(&info).into(),
+        }
+    }
+
+    pub fn total(&self, fills: &[Fill]) -> Totals {
+        let mut totals = Totals::default();
+        for fill in fills {
+            let (bought, after) =
+                (signed(fill.side, fill.lots.0.into()), i128::from(fill.position.0));
+            let before = after - bought;
+            let closed = if before * bought < 0 { before.abs().min(bought.abs()) } else { 0 };
+            totals.lost +=
+                (self.market(fill.market).overpaid(bought, fill.price) + fill.fee.0).max(0);
+            totals.lots += fill.lots.0;
+            totals.opened += fill.lots.0 - closed as u64;
+            totals.doubted += fill.lots.0 * u64::from(!self.is_trusted(fill.market));
+            totals.net += bought as i64;
+        }
+        totals
+    }
+
+    /// A party's meter as a deal would leave it.
+    fn meter_after(&self, party: Party, deal: Deal) -> Option<Meter> {
+        let mut meter = self.account(party.who).meter?;
+        let (market, held) = (self.market(deal.market), self.stake(party.who, deal.market).lots);
+        let bought = signed(party.side, deal.lots);
+        meter.lost += (market.overpaid(bought, deal.price) + self.fee(party, deal)).max(0);
+        meter.owed +=
+            (market.funding_due(held + bought, None) - market.funding_due(held, None)).max(0);
+        Some(meter)
+    }
+
+    pub(super) fn passes_loss_limit(&self, maker: Party, deal: Deal) -> bool {
+        let meters = self.account(maker.who).meter.zip(self.meter_after(maker, deal));
+        meters.is_some_and(|(was, is)| is.lost + is.owed > is.limit.max(was.lost + was.owed))
+    }
+
+    pub(super) fn meter_fill(&mut self, party: Party, deal: Deal) {
+        self.account_mut(party.who).meter = self.meter_after(party, deal);
+    }
+
+    pub(super) fn meter_funding(&mut self, who: AccountId, collected: i128) {
+        if let Some(meter) = &mut self.account_mut(who).meter {
+            meter.lost -= collected;
+            meter.owed += collected;
+        }
+    }
+
+    pub(super) fn review_loss_limits(&mut self) {
+        let mut round = self.account_ids();
+        round.retain(|who| self.account(*who).meter.is_some());
+        round.sort_by_key(|who| *who < self.review_cursor);
+        let mut work = 0;
+        for who in round.into_iter().take(REVIEWS_MAX) {
+            if work < REVIEW_WORK {
+                self.review_cursor = AccountId(who.0 + 1);
+                let (steps, positions) = (self.steps, self.positions_of(who).len());
+                self.review(who);
+                work += positions as u64 + self.steps - steps;
+            }
+        }
+    }
+
+    fn review(&mut self, who: AccountId) {
+        let mut markets = self.positions_of(who);
+        let owes = |id: &MarketId| {
+            let (market, stake) = (self.market(*id), self.stake(who, *id));
+            market.funding_due(stake.lots, self.premium(*id)) - stake.funding(market)
+        };
+        let owed = markets.iter().map(owes).sum();
+        let meter = self.account_mut(who).meter.get_or_insert_default();
+        meter.owed = owed;
+        let is_past = meter.lost + owed > meter.limit;
+        markets
+            .retain(|id| is_past && self.premium(*id).unwrap_or(0) * self.stake(who, *id).lots > 0);
+        for id in markets {
+            let lots = self.stake(who, id).lots;
+            let better = i128::from(self.market(id).mark.0) + lots.signum();
+            self.close_some(who, id, lots.abs(), Ticks(better as u32));
+        }
+    }
+}

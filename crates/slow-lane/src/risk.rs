@@ -1,0 +1,36 @@
+//! The actions with which a program manages its own account's risk.
+
+use crate::actions::{OWN_WORK, too_much};
+use crate::host::Host;
+use kestrel_abi::{Figures, manner};
+use kestrel_types::AccountId;
+use kestrel_vm::{Reply, RiskAction, RiskReply, Traded};
+
+impl Host<'_> {
+    pub fn manage_risk(&mut self, program: AccountId, action: RiskAction, work_left: u64) -> Reply {
+        match action {
+            RiskAction::Trade(ops) => {
+                let traded = self.orders(program, &ops, true, work_left);
+                let totals = self.exchange.total(&traded.fills);
+                RiskReply::traded(traded, &totals)
+            }
+            RiskAction::Measure { sure } => {
+                let figures = self.block.appraiser.figures(self.exchange, program);
+                RiskReply::measured(&Figures { cash: self.cash(program).0, ..figures }, sure)
+            }
+            RiskAction::LimitLoss(limit) => {
+                self.exchange.limit_loss(program, limit);
+                Reply::Acted(Ok(()))
+            }
+            RiskAction::Unwind { ask, carries, heir } => {
+                let (out, bound) = (&mut self.block.output.raw, OWN_WORK + work_left);
+                let (first, positions) = (out.events.len(), self.exchange.position_count(program));
+                let done = self.exchange.unwind([program, heir], (&ask, &carries), bound, out);
+                let Ok((unwound, work)) = done else { return Reply::Traded(too_much(work_left)) };
+                let other = (ask.manner == manner::IN_KIND).then_some(heir);
+                self.collect_fills(program, other, first, &mut Traded::default());
+                RiskReply::unwound(&unwound, positions, work - OWN_WORK)
+            }
+        }
+    }
+}

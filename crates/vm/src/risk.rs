@@ -1,0 +1,90 @@
+//! The actions with which a program manages its own account's risk, and their replies.
+
+use crate::{Reply, Traded, limits::AMOUNT_MAX};
+use kestrel_abi::{self as abi, CARRIES_MAX, Carry, Figures, Totals, Unwind, Unwound};
+use kestrel_types::*;
+use zerocopy::{FromBytes, IntoBytes};
+
+/// An action on the program's own account. See [`abi::Op`] for each.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant's text covers its fields")]
+pub enum RiskAction {
+    /// Runs orders, up to the first refusal. Gives [`RiskReply::traded`].
+    Trade(Vec<Op>),
+    /// Gives [`RiskReply::measured`].
+    Measure { sure: bool },
+    /// Gives [`Reply::Acted`].
+    LimitLoss(Atoms),
+    /// `heir` is the sender, which takes the positions if that is in kind. Gives [`RiskReply::unwound`].
+    Unwind { ask: Box<Unwind>, carries: Vec<Carry>, heir: AccountId },
+}
+
+/// A reply as the program reads it, and what it is charged for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RiskReply {
+    pub(crate) bytes: Vec<u8>,
+    pub(crate) positions: usize,
+    pub(crate) work: u64,
+}
+
+impl RiskAction {
+    pub(crate) fn unwind(ask: Unwind, tail: &[u8], heir: AccountId) -> Result<Self, Revert> {
+        let chunks = tail.chunks(size_of::<Carry>()).take(CARRIES_MAX + 1);
+        let carries: Vec<Carry> = chunks.flat_map(Carry::read_from_bytes).collect();
+        let amounts = [ask.cost_max, ask.lot_value_max, ask.specks_max];
+        let is_valid = amounts.iter().all(|amount| (0..=AMOUNT_MAX).contains(amount))
+            && (1..=abi::WHOLE).contains(&ask.part)
+            && ask.arrears <= ask.part
+            && ask.band_ppm < 1_000_000
+            && ask.manner <= abi::manner::IN_KIND
+            && carries.len() <= CARRIES_MAX
+            && size_of_val(&carries[..]) == tail.len()
+            && carries.iter().all(|carry| carry.fraction < abi::WHOLE)
+            && carries.is_sorted_by(|one, next| one.market < next.market);
+        let action = is_valid.then(|| Self::Unwind { ask: ask.into(), carries, heir });
+        action.ok_or_else(|| Revert::Trapped("an unwinding is out of range".into()))
+    }
+}
+
+impl RiskReply {
+    /// The reply to orders with these totals.
+    pub fn traded(traded: Traded, totals: &Totals) -> Reply {
+        if traded.results.iter().any(|result| result.refusal().is_some()) {
+            return Reply::Traded(traded);
+        }
+        let fills = &traded.fills[..traded.fills.len().min(abi::PRINTS_MAX)];
+        let mut bytes =
+            Vec::with_capacity(size_of::<Totals>() + fills.len() * size_of::<abi::Print>());
+        bytes.extend(totals.as_bytes());
+        for fill in fills {
+            let lots = fill.lots.0 as i64;
+            let lots = if fill.side == Side::Buy { lots } else { -lots };
+            bytes.extend(abi::Print { price: fill.price.0, lots }.as_bytes());
+        }
+        Reply::Risk(Self { bytes, positions: 0, work: traded.work })
+    }
+
+    /// The reply to a program that has these figures, and may have asked that they be `sure`.
+    pub fn measured(figures: &Figures, sure: bool) -> Reply {
+        if sure && figures.sure == 0 {
+            return Reply::Acted(Err(Reject::StalePrice));
+        }
+        let (bytes, positions) = (figures.as_bytes().to_vec(), figures.markets.into());
+        Reply::Risk(Self { bytes, positions, work: 0 })
+    }
+
+    /// The reply to an unwinding of so many positions.
+    pub fn unwound(
+        (unwound, carries): &(Unwound, Vec<Carry>),
+        positions: usize,
+        work: u64,
+    ) -> Reply {
+        // Each position takes some wide divisions, in each of two attempts.
+        let positions = 4 * positions;
+        Reply::Risk(Self {
+            bytes: [unwound.as_bytes(), carries.as_bytes()].concat(),
+            positions,
+            work,
+        })
+    }
+}
