@@ -40,6 +40,8 @@ pub const BLOCK_STEPS: u64 = 100_000;
 pub const BLOCK_REMOVALS: u32 = 50_000;
 pub const CLOSE_DEAD_MEN: usize = 1_000;
 pub const CLOSE_DOOMED: u32 = 20_000;
+/// Accounts and positions whose funding or balance one close tells.
+pub const CLOSE_ROUND_WORK: usize = 2_000;
 pub const CLOSE_WIND_DOWN: u32 = 5_000;
 pub const CLOSE_LIQUIDATION_WORK: u64 = 10_000;
 pub const CLOSE_TRIGGER_WORK: u64 = 5_000;

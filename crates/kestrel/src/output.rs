@@ -95,15 +95,41 @@ pub fn describe(event: &Event, markets: &Markets) -> String {
         }
         Event::Triggered { client_id, .. } => format!("order {client_id} triggered"),
         Event::Transfer { ref amount, reason } => {
-            let reason = match reason {
-                TransferReason::Funding(market) => format!("funding in {}", markets.name(market)),
-                TransferReason::Program(program) => format!("program {program}"),
-                plain => word(plain),
-            };
-            format!("collateral changed by {}: {reason}", money(**amount))
+            format!(
+                "collateral changed by {}: {}",
+                money(**amount),
+                describe_reason(reason, markets)
+            )
         }
         Event::Receipt(ref receipt) => describe_receipt(receipt),
         Event::Moved(ref moved) => describe_moved(moved),
+        Event::Balance(ref balance) => format!(
+            "the day begins with collateral of {} and {} position(s)",
+            money(balance.collateral),
+            balance.positions.len()
+        ),
+        Event::Custody(ref moved) => format!(
+            "custody of account {} changed by {} (reference {})",
+            moved.account,
+            money(moved.amount),
+            or_dash(moved.reference.as_ref())
+        ),
+        Event::Marked(ref marks) => format!("{} market(s) marked", marks.len()),
+        Event::Administered(_) => "recorded as the operator's action".into(),
+    }
+}
+
+fn describe_reason(reason: TransferReason, markets: &Markets) -> String {
+    match reason {
+        TransferReason::Funding(market) | TransferReason::FundingPaid { market, .. } => {
+            format!("funding in {}", markets.name(market))
+        }
+        TransferReason::Program(program) => format!("program {program}"),
+        TransferReason::LiquidationFee(market) => {
+            format!("liquidation fee in {}", markets.name(market))
+        }
+        TransferReason::LiquidationReward(target) => format!("liquidating account {target}"),
+        plain => word(plain),
     }
 }
 

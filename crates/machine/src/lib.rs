@@ -6,6 +6,7 @@
 //! [`Machine::apply`] therefore gets the same results as any other schedule.
 
 mod backlog;
+mod custody;
 mod fingerprint;
 mod forks;
 mod keeper;

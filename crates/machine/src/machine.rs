@@ -162,6 +162,9 @@ impl Machine {
         let at_boundary = self.head.id.number.0.is_multiple_of(BLOCKS_PER_BOUNDARY);
         assert!(at_boundary && self.ordinal == 0, "rules change only at a boundary");
         assert!(rules > self.rules(), "rules never go back");
+        if rules.keeps_ledger() && !self.rules().keeps_ledger() {
+            self.exchange.open_ledger();
+        }
         self.exchange.set_rules(rules);
         self.slow.activate(rules);
         self.is_between_rules = self.head.id >= BlockId::FIRST;

@@ -124,7 +124,7 @@ impl Machine {
             return Err(Reject::TooManySmallWithdrawals);
         }
         let result_at = self.outbox.open.raw.events.len();
-        self.run_op(sender, &sent.funds.unreferenced())?;
+        self.run_op(sender, &sent.funds.unreferenced(), Some(&sent.reference))?;
         let account = match (&self.outbox.open.raw.events[result_at].1, &sent.funds) {
             (Event::Rejected { .. }, _) => return Ok(()),
             (Event::AccountOpened(account), _) | (_, Funds::Deposit { account, .. }) => *account,

@@ -103,7 +103,7 @@ impl Machine {
             } else if let Op::SetPrices(prices) = op {
                 self.exchange.quote_prices(request.id.key, prices, &mut self.outbox.open.raw)
             } else {
-                self.run_op(account, op)
+                self.run_op(account, op, None)
             };
             if let Err(reason) = result {
                 self.emit(account, Event::Rejected { client_id: client_id(op), reason });
@@ -119,8 +119,14 @@ impl Machine {
     }
 
     /// Puts out the operation's events, or gives the reason for a rejection that is still to tell.
-    pub(crate) fn run_op(&mut self, account: AccountId, op: &Op) -> Result<(), Reject> {
+    pub(crate) fn run_op(
+        &mut self,
+        account: AccountId,
+        op: &Op,
+        reference: Option<&Reference>,
+    ) -> Result<(), Reject> {
         let out = &mut self.outbox.open.raw;
+        let result_at = out.events.len();
         match op {
             Op::Call(call) => {
                 self.slow.admit(account, (**call).clone(), &mut self.exchange, out)?
@@ -139,7 +145,6 @@ impl Machine {
             }
             Op::Admin(admin) if let Admin::OpenAccount { owners, .. } = &**admin => {
                 self.keys.check_owners(owners)?;
-                let result_at = out.events.len();
                 self.exchange.apply(account, op, out);
                 if let Event::AccountOpened(opened) = out.events[result_at].1 {
                     for key in owners {
@@ -160,6 +165,9 @@ impl Machine {
                 self.slow.note_withdrawal(account);
             }
             _ => self.exchange.apply(account, op, out),
+        }
+        if matches!(op, Op::Admin(_) | Op::Withdraw(_)) && self.rules().keeps_ledger() {
+            self.tell_venue(account, op, reference, result_at);
         }
         Ok(())
     }

@@ -92,7 +92,7 @@ impl Model {
             return self.open.not_run.push(NotRun { account, id, first, last });
         }
         for op in &request.ops {
-            if let Err(reason) = self.operation(request, op) {
+            if let Err(reason) = self.operation(request, op, None) {
                 let client_id = match op {
                     Op::Place { order, .. } => Some(order.client_id),
                     Op::Cancel(OrderRef::Id(id)) | Op::Replace { order: OrderRef::Id(id), .. } => {
@@ -133,11 +133,17 @@ impl Model {
         block
     }
 
-    fn operation(&mut self, request: &Request, op: &Op) -> Result<(), Reject> {
+    fn operation(
+        &mut self,
+        request: &Request,
+        op: &Op,
+        reference: Option<&Reference>,
+    ) -> Result<(), Reject> {
         let (who, exchange) = (request.account, &mut self.now.exchange);
         need(request.expires.is_none_or(|expires| exchange.now <= expires), Reject::Expired)?;
         let allowed = self.keys.get(who, request.id.key).is_some_and(|key| key.allows(op));
         need(allowed, Reject::NotPermitted)?;
+        let (deposits, result_at) = (exchange.net_deposits, exchange.events.len());
         match op {
             Op::AddKey(grant) => exchange.tell(who, Event::KeyAdded(self.keys.add(who, **grant)?)),
             Op::RevokeKey(key) => {
@@ -163,6 +169,7 @@ impl Model {
             }
             _ => exchange.execute(who, op),
         }
+        self.now.exchange.tell_venue(who, op, reference, deposits, result_at);
         Ok(())
     }
 

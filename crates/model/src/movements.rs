@@ -34,7 +34,7 @@ impl Model {
             Funds::Withdraw(amount) => self.check_room(who, amount).map(|()| who)?,
         };
         let told = self.now.exchange.events.len();
-        self.operation(request, &sent.funds.unreferenced())?;
+        self.operation(request, &sent.funds.unreferenced(), Some(&sent.reference))?;
         if !matches!(self.now.exchange.events[told].1, Event::Rejected { .. }) {
             let block = BlockNumber(self.last.id.number.0 + 1);
             let moved = Moved { movement: sent.clone(), account, block, repeat: false };

@@ -15,20 +15,16 @@ impl FromGateway {
                     *reply = ControlReply::Status1(Box::new(std::mem::take(&mut **new).into()));
                 }
             }
-            Self::Item(item) => age_item(item),
-            Self::Answered(update) => age_update(update),
             Self::Ended { why: ReadError::Query(error), .. }
             | Self::Bye(Goodbye::CannotResume(error)) => age_error(error),
-            Self::Reply { result, .. } => match &mut **result {
-                Ok((_, Reply::History(items))) => {
-                    items.iter_mut().for_each(|it| age_item(&mut it.1))
+            Self::Reply { result, .. } => {
+                if let Err(ReadError::Query(error)) = &mut **result {
+                    age_error(error);
                 }
-                Ok((_, Reply::FirstAnswer(Some((_, update))))) => age_update(update),
-                Err(ReadError::Query(error)) => age_error(error),
-                _ => {}
-            },
+            }
             _ => {}
         }
+        self.each_update(age_update);
         self
     }
 }
@@ -40,18 +36,9 @@ fn age_error(error: &mut QueryError) {
     }
 }
 
-fn age_item(item: &mut StreamItem) {
-    if let StreamItem::Update(update) = item {
-        age_update(update);
-    }
-}
-
 fn age_update(update: &mut Update) {
-    update.events.retain(|event| !matches!(event, Event::Moved(_)));
-    // The update has to stay, since its number is part of the stream, and none was ever empty.
-    if update.events.is_empty() {
-        update.events.push(Event::Done);
-    }
+    update.age_to_version_2();
+    update.drop_events(|event| matches!(event, Event::Moved(_)));
     for event in &mut update.events {
         if let Event::Removed { reason, .. } = event {
             *reason = match *reason {

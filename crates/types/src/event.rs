@@ -1,6 +1,6 @@
 //! What happens to an account. Its events are enough to rebuild its orders and positions.
 
-use crate::{call::Receipt, movement::Moved, op::*, units::*};
+use crate::{accounting::*, call::Receipt, movement::Moved, op::*, rules::Rules, units::*};
 use serde::{Deserialize, Serialize};
 
 /// An account's part in a trade.
@@ -84,14 +84,40 @@ pub enum TransferReason {
     Deposit,
     /// Money left the venue.
     Withdrawal,
-    /// A funding payment.
+    /// A funding payment, as rules 1 and 2 tell it.
     Funding(MarketId),
-    /// The insurance fund covered a loss, or took a fee or a share of the gain that caused one.
+    /// The insurance fund covered a loss, or took a share of the gain that caused one.
     Insurance,
     /// Money moved to or from this program's cash.
     Program(AccountId),
     /// A call's largest possible fee was held, or the unused part returned.
     Gas,
+    /// A position's funding since its last payment or fill.
+    FundingPaid {
+        /// Where.
+        market: MarketId,
+        /// The market's latest rate.
+        rate: Ppm,
+        /// The position that paid or was paid.
+        position: NetLots,
+    },
+    /// The fee for being liquidated in this market.
+    LiquidationFee(MarketId),
+    /// That fee, paid to the program that liquidated this account.
+    LiquidationReward(AccountId),
+}
+
+impl TransferReason {
+    /// The same reason, as these rules tell it.
+    pub fn under(self, rules: Rules) -> Self {
+        match self {
+            _ if rules.keeps_ledger() => self,
+            Self::FundingPaid { market, .. } => Self::Funding(market),
+            Self::LiquidationFee(_) => Self::Insurance,
+            Self::LiquidationReward(target) => Self::Program(target),
+            older => older,
+        }
+    }
 }
 
 /// Why the engine turned an operation down. It had no effect, and the answer is durable.
@@ -214,6 +240,14 @@ pub enum Event {
     Receipt(Box<Receipt>),
     /// Consequence: the reference under which money has just moved, or had moved before.
     Moved(Box<Moved>),
+    /// Consequence: what the account holds. It comes once a day, soon after midnight UTC.
+    Balance(Box<Balance>),
+    /// Consequence, for the venue's account: the markets whose worth changed in this block.
+    Marked(Box<[Marked]>),
+    /// Consequence, for the venue's account: what the operator has just done.
+    Administered(Box<Admin>),
+    /// Consequence, for the venue's account: money has entered or left the venue.
+    Custody(Box<Custody>),
 }
 
 impl Event {
@@ -227,6 +261,10 @@ impl Event {
                 | Self::Transfer { .. }
                 | Self::Receipt(_)
                 | Self::Moved(_)
+                | Self::Balance(_)
+                | Self::Marked(_)
+                | Self::Administered(_)
+                | Self::Custody(_)
         )
     }
 }

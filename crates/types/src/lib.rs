@@ -3,6 +3,7 @@
 //! Messages are encoded with `postcard`, which numbers enum variants by position. The order of
 //! variants and fields is therefore part of the wire and storage formats.
 
+pub mod accounting;
 pub mod agreement;
 pub mod call;
 pub mod client_wire;
@@ -21,6 +22,7 @@ pub mod mark;
 pub mod market;
 pub mod movement;
 pub mod node_wire;
+mod older_updates;
 pub mod op;
 pub mod query;
 pub mod record;
@@ -32,6 +34,7 @@ pub mod table;
 pub mod time;
 pub mod units;
 
+pub use accounting::*;
 pub use call::*;
 pub use digest::*;
 pub use entry::*;

@@ -133,6 +133,13 @@ impl Rules {
         self >= Self(3)
     }
 
+    /// Events alone give every account's equity: funding is paid out as it falls due, and marks,
+    /// daily balances and the operator's actions are told. Before version 3 funding reached
+    /// collateral only at a fill.
+    pub fn keeps_ledger(self) -> bool {
+        self >= Self(3)
+    }
+
     /// A close with an earlier time steps the venue's time back. Under version 1 it stood still.
     pub fn time_steps_back(self) -> bool {
         self >= Self(2)

@@ -88,6 +88,8 @@ unit! {
     NetLots(i64);
     /// Money, in millionths of the settlement currency.
     Atoms(#[serde(with = "wide")] i128);
+    /// What one long lot has paid in funding since its market's listing, in millionths of an atom.
+    FundingIndex(#[serde(with = "wide")] i128);
     /// A rate, in parts per million.
     Ppm(i32);
     /// The name that an account gives an order. Unique among its live orders, and kept by a replace.

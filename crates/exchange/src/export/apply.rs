@@ -37,6 +37,8 @@ impl Exchange {
         let applied = self.apply_each(records);
         self.books.note_changes(true);
         self.note_all_trust();
+        // The blocks that moved these marks have told of it.
+        self.block.lot_values.clear();
         applied
     }
 

@@ -2,7 +2,7 @@
 //!
 //! | Table | Key after the table byte | Value (`postcard`) |
 //! |---|---|---|
-//! | `0x10` | | version, [`Venue`]; [`SteppedBack`] unless it is the default |
+//! | `0x10` | | version, [`Venue`]; [`SteppedBack`] and then [`Round`], up to the last that is not the default |
 //! | `0x10` | `g` | [`Guards`], unless they are the default |
 //! | `0x10` | `p` | [`ForPrograms`], unless it is the default |
 //! | `0x11` | market | [`Market`]; [`Feed`] unless it is empty |
@@ -17,7 +17,7 @@
 
 use crate::Exchange;
 use crate::state::{
-    AccountRow, Doom, Feed, ForPrograms, Market, Meter, Position, SteppedBack, Venue,
+    AccountRow, Doom, Feed, ForPrograms, Market, Meter, Position, Round, SteppedBack, Venue,
 };
 use kestrel_book::{Flags, Resting};
 use kestrel_types::codec::{decode, decode_prefix, encode_into};
@@ -131,7 +131,9 @@ impl<T: Plain> Value for T {
 impl Value for Venue {
     fn write(&self, out: &mut Vec<u8>) {
         encode_into(&(VERSION, self), out);
-        if self.stepped_back != SteppedBack::default() {
+        if self.round != Round::default() {
+            encode_into(&(self.stepped_back, self.round), out);
+        } else if self.stepped_back != SteppedBack::default() {
             encode_into(&self.stepped_back, out);
         }
     }
@@ -139,8 +141,10 @@ impl Value for Venue {
 
 pub fn read_venue(value: &[u8]) -> Option<Venue> {
     let (venue, rest) = decode_prefix(value.strip_prefix(&[VERSION])?).ok()?;
-    let stepped_back = if rest.is_empty() { SteppedBack::default() } else { decode(rest).ok()? };
-    Some(Venue { stepped_back, ..venue })
+    let (stepped_back, rest) =
+        if rest.is_empty() { (SteppedBack::default(), rest) } else { decode_prefix(rest).ok()? };
+    let round = if rest.is_empty() { Round::default() } else { decode(rest).ok()? };
+    Some(Venue { stepped_back, round, ..venue })
 }
 
 impl Value for Market {

@@ -67,7 +67,8 @@ impl Exchange {
             if reward > Atoms::ZERO {
                 this.journal.effects.push((target, Effect::Charge { market, amount: reward }));
                 this.add_collateral(Pool::Cross(liquidator), reward);
-                this.report_cash(liquidator, reward, TransferReason::Program(target), out);
+                let reason = TransferReason::LiquidationReward(target).under(this.rules);
+                this.report_cash(liquidator, reward, reason, out);
             }
             this.clear_leftovers(out);
             Ok(Liquidated { lots: size - matched.left, reward })

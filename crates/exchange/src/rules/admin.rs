@@ -105,6 +105,7 @@ impl Exchange {
             |other: &str| other == spec.name || is_strict && names::alike(other, &spec.name);
         check(!self.markets.iter().any(|other| clashes(&other.spec.name)), Reject::AlreadyInUse)?;
         check(self.markets.len() < MARKETS_MAX, Reject::TableFull)?;
+        self.block.listed += 1;
         Ok(self.add_market(market))
     }
 

@@ -28,7 +28,10 @@ impl Exchange {
         let interval = self.venue.limits.funding_interval.0;
         let interval_ended = self.venue.time.0 / interval > before.0 / interval
             && !std::mem::take(&mut self.venue.stepped_back.skips_funding);
-        self.pay_funding(interval_ended);
+        let funded = self.pay_funding(interval_ended);
+        if self.rules.keeps_ledger() {
+            self.keep_ledger(before, &funded, out);
+        }
         self.liquidate_failing(&mut losses, out);
         self.resolve_bankruptcies(losses, out);
         self.release_settled(items_left, out);

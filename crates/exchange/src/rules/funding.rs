@@ -45,7 +45,8 @@ impl Exchange {
 
     /// Moves each market's index, which pays every position without touching one. The amount is
     /// priced on the mark, so it waits out a halt or a jump. A stale mark is the one that was sampled.
-    pub(super) fn pay_funding(&mut self, interval_ended: bool) {
+    /// Returns the markets that paid.
+    pub(super) fn pay_funding(&mut self, interval_ended: bool) -> Vec<MarketId> {
         let mut paying = Vec::new();
         for id in self.market_ids() {
             if interval_ended || self.market_row(id).feed.funding_due {
@@ -57,7 +58,7 @@ impl Exchange {
             }
         }
         self.revalue(|markets| {
-            for id in paying {
+            for &id in &paying {
                 let market = markets.market(id);
                 let rate =
                     market.premium_sum.checked_div(PREMIUM_PER_RATE * market.premium_samples);
@@ -67,5 +68,6 @@ impl Exchange {
                 (market.premium_sum, market.premium_samples) = (0, 0);
             }
         });
+        paying
     }
 }

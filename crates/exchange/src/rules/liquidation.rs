@@ -145,7 +145,11 @@ impl Exchange {
         let due = math::share(matched.value, self.market_row(slot.market).terms().liquidation_fee);
         let fee = due.min(self.standing_while(closing).equity.max(Atoms::ZERO));
         self.add_collateral(self.pool_of(stake), -fee);
-        out.transfer(slot.account, -fee, TransferReason::Insurance);
+        out.transfer(
+            slot.account,
+            -fee,
+            TransferReason::LiquidationFee(slot.market).under(self.rules),
+        );
         (matched, fee)
     }
 

@@ -8,6 +8,7 @@ mod bankruptcy;
 mod close;
 mod funding;
 mod funds;
+mod ledger;
 mod leftovers;
 mod liquidation;
 mod liquidation_1;

@@ -95,7 +95,10 @@ impl Exchange {
         if self.action.is_some() {
             self.journal.effects.push((account, Effect::Fill { market, side, price, lots, fee }));
         }
-        out.transfer(account, proceeds.funding, TransferReason::Funding(market));
+        if proceeds.funding != Atoms::ZERO {
+            let before = position.lots - math::sign(side) * lots.0 as i64;
+            self.tell_funding(account, market, before, proceeds.funding, out);
+        }
         let fill = Fill {
             client_id,
             market,

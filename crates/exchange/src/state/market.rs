@@ -128,6 +128,12 @@ impl Exchange {
         let mut revaluation = Revaluation { markets: &mut self.markets, before: Vec::new() };
         change(&mut revaluation);
         let before = revaluation.before;
+        for (id, old) in &before {
+            let market = self.market_row(*id);
+            if old.lot_value != market.lot_value(market.mark) {
+                self.block.lot_values.entry(*id).or_insert(old.lot_value);
+            }
+        }
         let moves = before.iter().map(|(id, old)| Drift::between(old, self.market_row(*id)));
         self.drift = self.drift.then(moves.max().unwrap_or_default());
     }

@@ -55,6 +55,27 @@ pub struct Venue {
     /// In a record of its own.
     #[serde(skip)]
     pub for_programs: ForPrograms,
+    /// Stored last, and only while there is one.
+    #[serde(skip)]
+    pub round: Round,
+}
+
+/// The walk through all accounts, a few at each close, that pays out their funding.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Round {
+    /// What this one does, and the account that is next.
+    pub running: Option<(Errand, AccountId)>,
+    /// What the one after it has to do.
+    pub due: Option<Errand>,
+    /// Whether the next close counts as a day's first.
+    pub opens_day: bool,
+}
+
+/// What a round does for each account. The later includes the earlier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Errand {
+    Funding,
+    Balance,
 }
 
 impl Venue {
@@ -97,6 +118,10 @@ pub struct BlockUse {
     pub stamp: u64,
     pub steps: u64,
     pub removals: u32,
+    /// How many markets it has listed.
+    pub listed: usize,
+    /// What a lot was worth when it began, in the markets whose mark it has moved.
+    pub lot_values: BTreeMap<MarketId, u64>,
 }
 
 /// The allowance of the program's action that is running.

@@ -66,10 +66,10 @@ fn words((account, event): &(AccountId, Event)) -> String {
         Event::Rejected { reason, .. } => format!("{reason:?}"),
         Event::Filled(fill) => format!("{:?} {}@{}", fill.kind, fill.lots, fill.price),
         Event::Removed { lots, reason, .. } => format!("removed {lots} {reason:?}"),
-        Event::Transfer { amount, reason: TransferReason::Funding(_) } => {
-            format!("Funding {amount}")
-        }
-        Event::Transfer { amount, reason } => format!("{reason:?} {amount}"),
+        Event::Transfer { amount, reason } => match reason.under(Rules::FIRST) {
+            TransferReason::Funding(_) => format!("Funding {amount}"),
+            reason => format!("{reason:?} {amount}"),
+        },
         Event::Gone(_) => "gone".into(),
         other => format!("{other:?}"),
     };
@@ -114,13 +114,14 @@ impl Desk {
         desk.under(rules)
     }
 
-    /// Runs one step, and returns its events in words.
+    /// Runs one step, and returns its events in words, but for the marks that a close repeats.
     pub fn step(&mut self, step: impl FnOnce(&mut Exchange, &mut Output)) -> String {
         self.out = Output::default();
         step(&mut self.exchange, &mut self.out);
         let money = self.exchange.money();
         assert_eq!(money.held(), money.net_deposits, "money is conserved");
-        self.out.events.iter().map(words).collect::<Vec<_>>().join(", ")
+        let told = self.out.events.iter().filter(|it| !matches!(it.1, Event::Marked(_)));
+        told.map(words).collect::<Vec<_>>().join(", ")
     }
 
     pub fn apply(&mut self, account: u32, op: Op) -> String {

@@ -198,6 +198,8 @@ fn history(seed: u64, fills: &mut [u32; 5]) {
         let guards = Guards { jump: Ppm(50_000), jump_wait: Millis(500), ..Guards::default() };
         desk.admin(Admin::SetGuards(Guards { funding_depth: Atoms(5_000), ..guards }));
     }
+    // A boundary comes only after a close.
+    desk.close(0);
     let (mut live, mut follower) = (desk.exchange, Exchange::new(Millis(0)));
     let (mut store, mut views) = (Store::default(), [View::default(), View::default()]);
     for boundary in 0..25 {

@@ -96,6 +96,7 @@ fn a_crowd_that_the_book_cannot_take_is_visited_in_turns() {
     let mut visited = Vec::new();
     for _ in 0..2 {
         desk.close(100);
+        desk.out.events.retain(|(account, _)| *account != AccountId::VENUE);
         assert_eq!(desk.out.events.len(), 5_000);
         visited.extend(desk.out.events.iter().map(|(account, _)| account.0));
     }

@@ -3,6 +3,7 @@
 mod bankruptcy;
 mod desk;
 mod histories;
+mod ledger;
 mod leftovers;
 mod liquidation;
 mod margin;

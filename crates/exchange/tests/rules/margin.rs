@@ -112,8 +112,9 @@ fn an_isolated_position_loses_only_its_own_collateral() {
 }
 
 #[test]
-fn funding_counts_at_once_and_is_collected_at_the_next_fill() {
+fn under_rules_2_funding_counts_at_once_and_is_collected_at_the_next_fill() {
     let mut desk = Desk::new(FREE, &[10_001], &[RICH; 3]);
+    desk.exchange.set_rules(Rules(2));
     desk.admin(Admin::SetLimits(Limits { funding_interval: Millis(1_000), ..Limits::default() }));
     desk.script("2 sell 10@10001\n 1 buy 10@10001\n 3 buy 99@10101");
     desk.close(1_000);

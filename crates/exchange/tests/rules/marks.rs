@@ -219,6 +219,7 @@ fn funding_is_not_priced_on_a_halted_mark() {
     desk.close(1_000);
     assert_eq!(desk.account(1).positions[0].funding, Atoms::ZERO);
     desk.admin(Admin::SetStatus { market: MarketId(0), status: MarketStatus::Open });
+    let before = desk.account(1).collateral;
     desk.close(100);
-    assert_eq!(desk.account(1).positions[0].funding, Atoms(-100_000));
+    assert_eq!(desk.account(1).collateral - before, Atoms(-100_000));
 }

@@ -70,8 +70,8 @@ fn skips_bad_requests(rules: Rules) {
     let before = venue.feed.updates.len();
     venue.apply(Entry::Requests(packer.take()));
     let answers: Vec<_> =
-        venue.feed.updates[before..].iter().map(|(_, it)| it.head.answer).collect();
-    assert_eq!(answers, [Some(Answer { id: good.id, ordinal: 2 })]);
+        venue.feed.updates[before..].iter().filter_map(|(_, it)| it.head.answer).collect();
+    assert_eq!(answers, [Answer { id: good.id, ordinal: 2 }]);
     assert_eq!(venue.feed.not_run, []);
 }
 

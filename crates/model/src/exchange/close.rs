@@ -36,12 +36,15 @@ impl Exchange {
             self.markets.iter_mut().for_each(|it| it.funding_is_due |= !self.funding_is_prepaid);
             self.funding_is_prepaid = false;
         }
+        let mut funded = Vec::new();
         for id in self.market_ids() {
             let is_usable = matches!(self.trust(id), Trust::Fresh | Trust::Stale);
             if self.market(id).funding_is_due && is_usable {
                 self.market_mut(id).pay_funding();
+                funded.push(id);
             }
         }
+        self.keep_ledger(before, &funded);
         self.liquidate_failing();
         self.resolve_bankruptcies();
         self.release_settled(items_left);

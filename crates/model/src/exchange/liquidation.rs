@@ -135,7 +135,7 @@ impl Exchange {
         let pool = self.account(who).wallet.pool_of(market);
         let fee = share(sweep.value, self.market(market).spec.terms.liquidation_fee);
         let fee = fee.min(self.standing_at_best(who, pool).equity.max(0));
-        self.transfer(who, pool, -fee, TransferReason::Insurance);
+        self.transfer(who, pool, -fee, TransferReason::LiquidationFee(market));
         self.note(who, Effect::Credit { market: Some(market), amount: -fee });
         (sweep.stopped, fee)
     }
@@ -173,7 +173,7 @@ impl Exchange {
         need(self.liquidates(market), Reject::MarketNotOpen)?;
         need(self.is_trusted(market), Reject::StalePrice)?;
         let (_, fee) = self.close_into_book(who, market, 0);
-        self.transfer(program, Pool::Cross, fee, TransferReason::Program(who));
+        self.transfer(program, Pool::Cross, fee, TransferReason::LiquidationReward(who));
         self.note(program, Effect::Credit { market: None, amount: fee });
         self.clear_leftovers();
         Ok(())

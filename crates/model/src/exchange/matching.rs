@@ -202,8 +202,8 @@ impl Exchange {
         self.funding_pool -= funding;
         self.meter_funding(who, funding);
         if funding != 0 {
-            let (amount, reason) = (Atoms(funding).into(), TransferReason::Funding(market));
-            self.tell(who, Event::Transfer { amount, reason });
+            let reason = self.funding_reason(market, self.stake(who, market).lots - lots);
+            self.tell(who, Event::Transfer { amount: Atoms(funding).into(), reason });
         }
         let position = self.stake(who, market).lots;
         let lots_left = Lots(match order {

@@ -6,6 +6,7 @@
 mod admin;
 mod bankruptcy;
 mod close;
+mod ledger;
 mod leftovers;
 mod liquidation;
 mod loss_limit;
@@ -32,6 +33,7 @@ pub struct Exchange {
     /// Programs' time, from the first close on.
     program_time: Option<Millis>,
     funding_is_prepaid: bool,
+    round: ledger::Round,
     pub limits: Limits,
     guards: Guards,
     accounts: Vec<Account>,

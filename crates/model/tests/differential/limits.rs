@@ -182,7 +182,7 @@ fn later_calls_read_what_a_bot_did() {
     log.ops(1, (10..20).map(|id| Op::place(order(id, Side::Sell, 2_000, 9))));
     (0..10).for_each(|_| _ = log.close(100, 2));
     let seen = log.agree();
-    assert_eq!((seen["Liquidated"], seen["Program"]), (1, 1));
+    assert_eq!((seen["Liquidated"], seen["LiquidationReward"]), (1, 1));
 }
 
 #[test]

@@ -61,7 +61,9 @@ fn agree_on(history: impl Fn(u64) -> Vec<Step> + Sync, default: Range<u64>, must
 
 #[test]
 fn orders_through_price_crashes() {
-    let must_see = "Maker Taker Liquidated Deleveraged Triggered Replaced Gone Funding Insurance
+    let must_see =
+        "Maker Taker Liquidated Deleveraged Triggered Replaced Gone FundingPaid Insurance
+        LiquidationFee Marked Administered Custody
         Removed:SelfTrade Removed:MarginShort Removed:ReduceOnly Removed:DeadMan
         Removed:PriceBand Removed:StalePrice StalePrice
         Removed:Liquidation WouldCross CannotFill WouldIncrease MarginShort NotRun GainCharged";
@@ -107,7 +109,7 @@ fn two_restores_at_any_place() {
         }
         steps
     };
-    agree_on(history, 0..40, "Committed Slipped Funding Moved");
+    agree_on(history, 0..40, "Committed Slipped FundingPaid Moved");
 }
 
 #[test]
@@ -117,5 +119,5 @@ fn earlier_rules_and_then_an_activation() {
         steps.insert(steps.len() * (1 + seed as usize % 3) / 4, Step::Activate);
         steps
     };
-    agree_on(history, 0..60, "Committed Slipped Funding Moved CallsAcrossActivation");
+    agree_on(history, 0..60, "Committed Slipped FundingPaid Moved CallsAcrossActivation");
 }

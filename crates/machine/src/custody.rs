@@ -1,0 +1,37 @@
+//! Puts the operator's actions, and all money that enters or leaves, into the venue's own stream.
+
+use crate::Machine;
+use kestrel_types::{AccountId, Admin, Atoms, Custody, Event, Op, Reference};
+
+impl Machine {
+    /// Tells of an operation that has just run, and whose result is the event at `result_at`.
+    #[cold]
+    pub(crate) fn tell_venue(
+        &mut self,
+        sender: AccountId,
+        op: &Op,
+        reference: Option<&Reference>,
+        result_at: usize,
+    ) {
+        let (account, amount) = match (&self.outbox.open.raw.events[result_at].1, op) {
+            (Event::Rejected { .. }, _) => return,
+            (_, Op::Withdraw(amount)) => (sender, -**amount),
+            (result, Op::Admin(admin)) => {
+                let moved = match (result, &**admin) {
+                    (Event::AccountOpened(account), Admin::OpenAccount { deposit: amount, .. })
+                    | (_, Admin::Deposit { account, amount }) => (*account, *amount),
+                    (_, Admin::FundInsurance(amount)) => (sender, *amount),
+                    (_, Admin::WithdrawFees(amount)) => (sender, -*amount),
+                    _ => (sender, Atoms::ZERO),
+                };
+                self.emit(sender, Event::Administered(admin.clone()));
+                moved
+            }
+            _ => return,
+        };
+        if amount != Atoms::ZERO {
+            let custody = Custody { account, amount, reference: reference.cloned() };
+            self.emit(AccountId::VENUE, Event::Custody(custody.into()));
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! Rewrites updates for clients of earlier protocols, which could not decode newer events.
+
+use crate::client_wire::FromGateway;
+use crate::{Event, Reply, Rules, StreamItem, Update};
+
+impl FromGateway {
+    /// Changes every update in this message.
+    pub(crate) fn each_update(&mut self, change: fn(&mut Update)) {
+        match self {
+            Self::Item(StreamItem::Update(update)) | Self::Answered(update) => change(update),
+            Self::Reply { result, .. } => match &mut **result {
+                Ok((_, Reply::History(items))) => items.iter_mut().for_each(|(_, item)| {
+                    if let StreamItem::Update(update) = item {
+                        change(update);
+                    }
+                }),
+                Ok((_, Reply::FirstAnswer(Some((_, update))))) => change(update),
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+}
+
+impl Update {
+    /// Leaves nothing that version 2 of the client protocol lacks.
+    pub(crate) fn age_to_version_2(&mut self) {
+        self.drop_events(|event| {
+            matches!(
+                event,
+                Event::Balance(_) | Event::Marked(_) | Event::Administered(_) | Event::Custody(_)
+            )
+        });
+        for event in &mut self.events {
+            if let Event::Transfer { reason, .. } = event {
+                *reason = reason.under(Rules(2));
+            }
+        }
+    }
+
+    pub(crate) fn drop_events(&mut self, is_unknown: fn(&Event) -> bool) {
+        self.events.retain(|event| !is_unknown(event));
+        // The update has to stay, since its number is part of the stream, and none was ever empty.
+        if self.events.is_empty() {
+            self.events.push(Event::Done);
+        }
+    }
+}
