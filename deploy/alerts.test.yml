@@ -7,6 +7,9 @@ tests:
     input_series:
       - { series: 'up{job="kestrel"}', values: 1x10 0x10 }
       - { series: kestrel_has_leader, values: 1x10 0x10 }
+      - { series: kestrel_trading, values: 1x10 0x10 }
+      - { series: kestrel_markets_trading, values: 3x10 0x10 }
+      - { series: 'kestrel_trouble{name="gateway_down"}', values: _x11 1x10 }
       - { series: kestrel_block_age_seconds, values: 0.1x10 9x10 }
       - { series: 'kestrel_replica_hash_agrees{replica="1"}', values: 1x10 0x10 }
       - { series: kestrel_stale_markets, values: 0x10 1x10 }
@@ -30,7 +33,7 @@ tests:
         exp_samples: []
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{ labels: "{}", value: 16 }]
+        exp_samples: [{ labels: "{}", value: 19 }]
 
   # Troubles that leave everything else looking healthy.
   - interval: 15s
@@ -63,6 +66,16 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warn }
             exp_annotations: { summary: "Calls wait for more than five seconds" }
+
+  # A mark that jumps again and again.
+  - interval: 15s
+    input_series:
+      - { series: 'up{job="kestrel"}', values: 1x12 }
+      - { series: kestrel_trading, values: 0 1 0 1 0 1 0 1 0 1 0 1 0 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{ labels: '{alertname="KestrelMarketsNotTrading"}', value: 1 }]
 
   # An upgrade may be tried for a while before its rules are activated.
   - interval: 5m

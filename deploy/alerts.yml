@@ -12,7 +12,7 @@ groups:
 
       # Every trouble that has no rule of its own, so that a newer build's alarms fire too.
       - alert: KestrelAlarm
-        expr: max by (name, replica) (kestrel_trouble{name!~"no_leader|no_blocks|stale_marks|calls_stuck|bad_debt|overloaded|hash_differs|replica_down|replica_behind|rules_waiting"}) == 1
+        expr: max by (name, replica) (kestrel_trouble{name!~"no_leader|no_blocks|stale_marks|calls_stuck|bad_debt|overloaded|hash_differs|replica_down|replica_behind|rules_waiting|no_answers|markets_closed|gateway_down"}) == 1
         for: 10s
         labels: { severity: page }
         annotations: { summary: "Alarm {{ $labels.name }}{{ with $labels.replica }} on replica {{ . }}{{ end }}; see kestrel status" }
@@ -22,6 +22,26 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations: { summary: "Gateway {{ $labels.instance }} does not answer" }
+
+      # It may still be scraped, and yet take no clients.
+      - alert: KestrelGatewayNotServing
+        expr: kestrel_trouble{name="gateway_down"} == 1
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} finds that another gateway takes no clients" }
+
+      - alert: KestrelNotTrading
+        expr: kestrel_markets_trading == 0
+        for: 10s
+        labels: { severity: page }
+        annotations: { summary: "No order can trade through {{ $labels.instance }}; see kestrel status" }
+
+      # An average, since a mark that keeps jumping never stops its market for long.
+      - alert: KestrelMarketsNotTrading
+        expr: max(avg_over_time(kestrel_trading[2m])) < 0.75
+        for: 1m
+        labels: { severity: warn }
+        annotations: { summary: "Some market is closed, or keeps stopping; see kestrel status" }
 
       - alert: KestrelNoLeader
         expr: kestrel_has_leader == 0

@@ -26,6 +26,16 @@ Going through the other gauges found more of the kind:
 | "5 of 5" | Counted the cluster file, and not the members. |
 | Every alert | Silent if nothing was scraped under the job's name. |
 
+## Trading has to be seen
+
+A list of troubles is green for whatever nobody thought of: halted markets, a venue with none, a frozen gateway. We had
+taken an empty list for health. Now the header needs evidence as well: a recent answer, through this gateway, that
+every market is open on a fresh mark.
+
+That answer comes from two ordinary queries. A new field in the status would have been cheaper, but could not be sent during an
+upgrade, and would prove nothing about the gateway's own path. For the same reason gateways log on to each other as clients,
+where they could have asked the replicas which links are up. Neither of those was built.
+
 ## Pending liquidations
 
 The number was the size of the engine's list of suspects. While closes are full, that list keeps everyone already

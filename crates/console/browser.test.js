@@ -165,12 +165,53 @@ test("it fits a phone", async () => {
 test("it is not green while stale marks reject orders", async () => {
   await shows("#health.good", "Taking orders");
   assert.equal(kestrel("admin", "limits", "--price-age-ms", "1").status, 0);
-  await shows("#health.bad", "In trouble: stale marks");
+  await shows("#health.bad", "Not taking orders: stale marks");
   await shows("#troubles li", "no fresh price for BTC");
   await screenshot("stale-marks");
   assert.equal(kestrel("admin", "limits", "--price-age-ms", "5000").status, 0);
   await shows("#health.good", "Taking orders");
   assert.equal(await page.locator("#troubles").isVisible(), false);
+});
+
+test("it does not say that it takes orders while markets are closed or jumping", async () => {
+  const admin = (...args) => assert.equal(kestrel("admin", ...args).status, 0);
+  admin("halt", "BTC");
+  await shows("#health.bad", "Only 2 of 3 markets trade: markets closed");
+  admin("cancel-only", "ETH");
+  admin("cancel-only", "SOL");
+  await shows("#health.bad", "Not taking orders: markets closed");
+  await shows("#troubles li", "no orders are taken in BTC, ETH, SOL");
+  await screenshot("closed");
+  for (const market of ["BTC", "ETH", "SOL"]) admin("open", market);
+  await shows("#health.good", "Taking orders");
+
+  // `up` repeats whichever price it last read, so it may overwrite one that is set by hand.
+  const priceUntil = (price, words) =>
+    eventually(async () => {
+      admin("price", "SOL", price);
+      assert.match(await page.textContent("#health"), words);
+    });
+  admin("guards", "--jump-wait-ms", "60000");
+  await priceUntil("900", /^Only 2 of 3 markets trade: jumping marks/);
+  await shows("#health.bad", "jumping marks");
+  await priceUntil("150", /^Taking orders/);
+  await shows("#health.good", "Taking orders");
+});
+
+test("it is not green while a gateway or a voter is frozen", async () => {
+  for (const [node, trouble] of [
+    ["gateway-2", "new clients cannot trade through gateway 2"],
+    [`replica-${await idOf("follower")}`, /replica (behind|down)/],
+  ]) {
+    process.kill(pids.get(node), "SIGSTOP");
+    try {
+      await shows("#troubles li", trouble);
+      await shows("#health.slow", "Taking orders");
+    } finally {
+      process.kill(pids.get(node), "SIGCONT");
+    }
+    await shows("#health.good", "Taking orders · 5 of 5");
+  }
 });
 
 test("it carries on through the leader's death", async () => {

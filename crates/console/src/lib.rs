@@ -9,10 +9,14 @@ mod market;
 mod metrics;
 mod observer;
 mod overview;
+mod sight;
 mod trouble;
+mod verdict;
 
 pub use agreement::{common_boundary, hash_at};
-pub use trouble::{Trouble, troubles};
+pub use sight::{Market, Sight, ask_gateway};
+pub use trouble::{Trouble, outage, troubles};
+pub use verdict::{Tone, Verdict};
 
 use axum::{Json, Router, extract::State, http::HeaderMap, http::StatusCode, routing::get};
 use kestrel_gateway::Handle;

@@ -1,7 +1,7 @@
 //! Prometheus metrics of this gateway, and of the replicas as it sees them.
 
 use crate::observer::{Observer, Totals};
-use crate::{agreement, trouble};
+use crate::{Sight, Verdict, agreement, trouble};
 use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
 use kestrel_gateway_core::Latencies;
 use kestrel_types::node_wire::{ReplicaRole, ReplicaStatus, SlowBlockCost};
@@ -73,10 +73,10 @@ impl fmt::Debug for Scrape {
 impl Collector for Scrape {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let mut out = Writer(encoder);
-        let status = self.0.handle.status();
-        out.troubles(&self.0, &status)?;
-        out.venue(&self.0, &status)?;
-        out.replicas(&status)?;
+        let sight = self.0.sight();
+        out.troubles(&self.0, &sight)?;
+        out.venue(&self.0, &sight.status)?;
+        out.replicas(&sight.status)?;
         out.gateway(&self.0)
     }
 }
@@ -84,11 +84,17 @@ impl Collector for Scrape {
 struct Writer<'a>(DescriptorEncoder<'a>);
 
 impl Writer<'_> {
-    fn troubles(&mut self, observer: &Observer, status: &ClusterStatus) -> fmt::Result {
+    fn troubles(&mut self, observer: &Observer, sight: &Sight) -> fmt::Result {
+        let troubles = observer.troubles(sight);
+        let Verdict { trading, markets_trading, .. } = Verdict::new(sight, &troubles);
+        let help = "1 if an order sent through this gateway can trade in every market";
+        self.gauge("trading", help, Some(flag(trading)))?;
+        self.gauge("markets_trading", "The markets in which it can", Some(markets_trading as f64))?;
+
         let name = |name: &str| ("name", name.to_string());
         let mut samples: BTreeMap<Labels, f64> =
             trouble::OF_THE_VENUE.iter().map(|(it, _)| (vec![name(it)], 0.0)).collect();
-        for it in observer.troubles(status) {
+        for it in troubles {
             let whose =
                 it.replicas.iter().map(|id| vec![name(&it.name), ("replica", id.to_string())]);
             let nobodys = it.replicas.is_empty().then(|| vec![name(&it.name)]);

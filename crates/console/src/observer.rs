@@ -1,12 +1,14 @@
 //! Watches the gateway in the background, so that no page or scrape waits for the cluster.
 
-use crate::{Trouble, troubles};
+use crate::{Market, Sight, Trouble, ask_gateway, outage, troubles};
+use futures_util::future::join_all;
 use kestrel_gateway::Handle;
 use kestrel_gateway_core::Stats;
-use kestrel_types::{client_wire::ClusterStatus, *};
+use kestrel_net::Rereader;
+use kestrel_types::*;
 use parking_lot::Mutex;
 use serde::Serialize;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use tokio::sync::{Semaphore, broadcast::error::RecvError};
@@ -16,6 +18,10 @@ const BLOCKS_KEPT: usize = 160;
 const SECONDS_KEPT: usize = 120;
 const SECOND: Duration = Duration::from_secs(1);
 const REFUSALS_SHOW_FOR: Duration = Duration::from_secs(3);
+/// How long an answer about the markets or another gateway stands without a newer one.
+const ANSWERS_LAST: Duration = Duration::from_secs(3);
+/// Often enough to see any jump.
+const MARKETS_EVERY: Duration = Duration::from_millis(500);
 /// More than a block's time can be old or ahead without some other trouble.
 const CLOCK_ERROR_MAX_MS: i64 = 5_000;
 /// Viewers whose queries may be under way at once. Each query waits for a block to close.
@@ -38,6 +44,9 @@ pub struct Seen {
     pub venue: Option<(BlockHead, VenueInfo, Instant)>,
     /// When this gateway last refused a request for overload.
     refused_at: Option<Instant>,
+    markets: Option<(Instant, Vec<Market>)>,
+    /// The other gateways, each with the time when it was last found to serve.
+    gateways: BTreeMap<u32, Option<Instant>>,
 }
 
 /// What the whole venue has done while this gateway watched.
@@ -63,12 +72,27 @@ impl Observer {
         tokio::spawn(observer.clone().follow_blocks());
         tokio::spawn(observer.clone().sample_seconds());
         tokio::spawn(observer.clone().poll_venue());
+        tokio::spawn(observer.clone().poll_markets());
+        tokio::spawn(observer.clone().poll_gateways());
         observer
     }
 
+    pub fn sight(&self) -> Sight {
+        let (status, seen) = (self.handle.status(), self.seen.lock());
+        let is_recent = |at: &Instant| at.elapsed() < ANSWERS_LAST;
+        let markets = seen.markets.as_ref().filter(|(at, _)| is_recent(at));
+        let down =
+            seen.gateways.iter().filter(|(_, served)| !served.as_ref().is_some_and(is_recent));
+        Sight {
+            status,
+            markets: markets.map(|(_, markets)| markets.clone()),
+            gateways_down: down.map(|(id, _)| *id).collect(),
+        }
+    }
+
     /// What is wrong with the cluster, and with this gateway.
-    pub fn troubles(&self, status: &ClusterStatus) -> Vec<Trouble> {
-        let mut all = troubles(status);
+    pub fn troubles(&self, sight: &Sight) -> Vec<Trouble> {
+        let mut all = troubles(sight);
         if self.seen.lock().refused_at.is_some_and(|at| at.elapsed() < REFUSALS_SHOW_FOR) {
             all.push(Trouble::new(
                 "overloaded",
@@ -78,7 +102,7 @@ impl Observer {
         }
         // Blocks can also be late, or on the wrong time themselves, which other troubles say.
         if all.iter().all(|it| !it.grave && it.name != "replica_behind")
-            && let Some(ahead_ms) = status.head.and_then(|head| clock_error_ms(head.time))
+            && let Some(ahead_ms) = sight.status.head.and_then(|head| clock_error_ms(head.time))
         {
             let detail =
                 format!("this gateway's clock is {} the venue's", clock_error_text(ahead_ms));
@@ -149,6 +173,40 @@ impl Observer {
                     *known = Some((head, venue, Instant::now()));
                 }
             }
+            tokio::time::sleep(SECOND).await;
+        }
+    }
+
+    async fn poll_markets(self: Arc<Self>) {
+        let observer = &*self;
+        loop {
+            let ask = |query| async move { observer.ask(query).await.ok() };
+            if let Some(markets) = Market::read(ask).await {
+                self.seen.lock().markets = Some((Instant::now(), markets));
+            }
+            tokio::time::sleep(MARKETS_EVERY).await;
+        }
+    }
+
+    async fn poll_gateways(self: Arc<Self>) {
+        let mut config = self.handle.config().clone();
+        let mut file = Rereader::new(&config);
+        loop {
+            if let Some(file) = &mut file
+                && let Ok(Some(trust)) = file.changed().await
+            {
+                config = trust.config;
+            }
+            let others =
+                config.gateways.iter().map(|it| it.id).filter(|id| *id != self.handle.id());
+            let (config, observer) = (&config, &self);
+            let visit = |id| async move {
+                let serves = ask_gateway(config, id).await.is_some_and(|it| outage(&it).is_none());
+                let before = observer.seen.lock().gateways.get(&id).copied().flatten();
+                (id, serves.then(Instant::now).or(before))
+            };
+            let gateways = join_all(others.map(visit)).await;
+            self.seen.lock().gateways = gateways.into_iter().collect();
             tokio::time::sleep(SECOND).await;
         }
     }

@@ -1,7 +1,7 @@
 //! The JSON behind the console's page, but for its market. `web/types.d.ts` mirrors it.
 
 use crate::observer::{Observer, Second};
-use crate::{Messages, Trouble, agreement, trouble};
+use crate::{Messages, Trouble, Verdict, agreement, trouble};
 use kestrel_types::node_wire::{ReplicaRole, ReplicaStatus, SlowBlockCost};
 use kestrel_types::{decimal::Scale, *};
 use serde::Serialize;
@@ -11,8 +11,7 @@ pub struct Overview {
     gateway: u32,
     /// The other gateways' consoles.
     others: Vec<String>,
-    /// Why it cannot take orders.
-    outage: Option<String>,
+    verdict: Verdict,
     troubles: Vec<Trouble>,
     replicas: Vec<Replica>,
     blocks: Vec<Block>,
@@ -81,15 +80,16 @@ struct PublicReceipt {
 }
 
 pub fn gather(observer: &Observer, messages: Messages) -> Overview {
-    let (handle, status) = (&observer.handle, observer.handle.status());
-    let (all, troubles) = (trouble::reachable(&status), observer.troubles(&status));
-    let (members, foremost) = (trouble::members(&status), trouble::foremost(&status));
+    let (handle, sight) = (&observer.handle, observer.sight());
+    let status = &sight.status;
+    let (all, troubles) = (trouble::reachable(status), observer.troubles(&sight));
+    let (members, foremost) = (trouble::members(status), trouble::foremost(status));
     let leader = all.iter().find(|replica| Some(replica.id) == status.leader);
     let common = agreement::common_boundary(&all);
-    let replicas = trouble::listed(&status).into_iter().map(|(id, state)| Replica {
+    let replicas = trouble::listed(status).into_iter().map(|(id, state)| Replica {
         id,
         is_member: members.contains(&id),
-        state: state.map(|state| replica_state(state, &status, common)),
+        state: state.map(|state| replica_state(state, status, common)),
     });
     let others = handle.config().gateways.iter().filter(|gateway| gateway.id != handle.id());
     let others = others.map(|gateway| {
@@ -108,7 +108,7 @@ pub fn gather(observer: &Observer, messages: Messages) -> Overview {
     Overview {
         gateway: handle.id(),
         others: others.collect(),
-        outage: trouble::outage(&status),
+        verdict: Verdict::new(&sight, &troubles),
         troubles,
         replicas: replicas.collect(),
         blocks: blocks.collect(),

@@ -1,16 +1,18 @@
 //! What is wrong with a cluster. `kestrel status`, the metrics and the console all show this list.
 
-use crate::agreement;
+use crate::{Market, Sight, agreement};
 use kestrel_types::client_wire::ClusterStatus;
 use kestrel_types::node_wire::{ReplicaRole, ReplicaStatus};
-use kestrel_types::{Millis, NodeId, span_text};
+use kestrel_types::{BLOCK_MS, MarketStatus, Millis, NodeId, Trust, span_text};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A gateway that has passed on no block for this long has stopped serving.
 const SILENCE_MAX_MS: u64 = 2_000;
-/// A replica that is further behind cannot take over without a pause.
-const LAG_MAX_MS: u32 = 2_000;
+/// A replica that is further behind is not level. Statuses are a few blocks apart by themselves.
+const LAG_MAX_MS: u64 = 1_000;
+/// The most markets that one trouble names.
+const NAMES_MAX: usize = 5;
 /// A call normally waits for up to two seconds.
 const CALL_WAIT_MAX_MS: u64 = 5_000;
 
@@ -36,21 +38,31 @@ impl Trouble {
     }
 }
 
-type Check = fn(&ClusterStatus) -> Option<String>;
+type Check = fn(&Sight) -> Option<String>;
 
-pub(crate) const OF_THE_VENUE: [(&str, Check); 5] = [
-    ("no_leader", no_leader),
-    ("no_blocks", no_blocks),
-    ("stale_marks", stale_marks),
-    ("calls_stuck", calls_stuck),
-    ("bad_debt", bad_debt),
+pub(crate) const OF_THE_VENUE: [(&str, Check); 8] = [
+    ("no_leader", |it| no_leader(&it.status)),
+    ("no_blocks", |it| no_blocks(&it.status)),
+    ("no_answers", no_answers),
+    ("markets_closed", markets_closed),
+    ("stale_marks", |it| stale_marks(&it.status)),
+    ("jumping_marks", jumping_marks),
+    ("calls_stuck", |it| calls_stuck(&it.status)),
+    ("bad_debt", |it| bad_debt(&it.status)),
 ];
 
-/// Everything that a status shows to be wrong, the gravest first.
-pub fn troubles(status: &ClusterStatus) -> Vec<Trouble> {
-    let of_the_venue = OF_THE_VENUE
-        .iter()
-        .filter_map(|(name, check)| Some(Trouble::new(name, vec![], check(status)?)));
+const AHEAD_OF_HARM: [(&str, Check); 3] = [
+    ("gateway_down", gateway_down),
+    ("oracle_silent", |it| oracle_silent(&it.status)),
+    ("rules_waiting", |it| rules_waiting(&it.status)),
+];
+
+/// Everything that is seen to be wrong, the gravest first.
+pub fn troubles(sight: &Sight) -> Vec<Trouble> {
+    let status = &sight.status;
+    let checks = OF_THE_VENUE.iter().chain(&AHEAD_OF_HARM);
+    let checked =
+        checks.filter_map(|(name, check)| Some(Trouble::new(name, vec![], check(sight)?)));
     let mut shared = BTreeMap::<(&str, String), Vec<NodeId>>::new();
     let mut note = |id, name, detail| shared.entry((name, detail)).or_default().push(id);
     let all = reachable(status);
@@ -67,14 +79,13 @@ pub fn troubles(status: &ClusterStatus) -> Vec<Trouble> {
         replica.alarms.iter().for_each(|it| note(replica.id, &it.name, it.detail.clone()));
     }
     let shared = shared.into_iter().map(|((name, detail), ids)| Trouble::new(name, ids, detail));
-    let mut troubles: Vec<_> =
-        of_the_venue.chain(shared).chain(of_prices(status)).chain(rules_waiting(status)).collect();
+    let mut troubles: Vec<_> = checked.chain(shared).collect();
     troubles.sort_by_key(|trouble| !trouble.grave);
     troubles
 }
 
-/// Why this gateway cannot take orders, if it cannot.
-pub(crate) fn outage(status: &ClusterStatus) -> Option<String> {
+/// Why a gateway cannot take orders, if it cannot.
+pub fn outage(status: &ClusterStatus) -> Option<String> {
     no_leader(status).or_else(|| no_blocks(status))
 }
 
@@ -107,21 +118,27 @@ pub(crate) fn shortfall(replica: &ReplicaStatus, status: &ClusterStatus) -> Opti
     if outage(status).is_some() && replica.role != ReplicaRole::Rejoining {
         return None;
     }
-    let lag = span_text(Millis(replica.pulse.lag_ms.into()));
+    // Its own word for its lag stands still when it does.
+    let ahead = foremost(status).map_or(0, |it| it.pulse.executed.number.0);
+    let blocks = ahead.saturating_sub(replica.pulse.executed.number.0);
+    let lag_ms = (blocks * BLOCK_MS).max(replica.pulse.lag_ms.into());
+    let lag = span_text(Millis(lag_ms));
     match &replica.waiting_for {
         Some(what) => Some(format!("it is {lag} behind, and waits for {what}")),
-        None => (replica.pulse.lag_ms > LAG_MAX_MS || replica.role == ReplicaRole::Rejoining)
-            .then(|| format!("it is {lag} behind")),
+        None if replica.role == ReplicaRole::Rejoining || !replica.pulse.serves => {
+            Some(format!("it is {lag} behind, and does not serve"))
+        }
+        None => (lag_ms > LAG_MAX_MS).then(|| format!("it is {lag} behind")),
     }
 }
 
-fn rules_waiting(status: &ClusterStatus) -> Option<Trouble> {
+fn rules_waiting(status: &ClusterStatus) -> Option<String> {
     let newest = |it: &Option<&ReplicaStatus>| it.map(|it| it.newest_rules);
     let (all, foremost) = (listed(status), foremost(status)?);
     let rules = foremost.voters.iter().map(|id| newest(&all[id])).min()??;
-    let detail =
-        format!("every voter has rules {rules}, which wait for `kestrel cluster activate`");
-    (rules > foremost.pulse.rules).then(|| Trouble::new("rules_waiting", vec![], detail))
+    (rules > foremost.pulse.rules).then(|| {
+        format!("every voter has rules {rules}, which wait for `kestrel cluster activate`")
+    })
 }
 
 fn no_leader(status: &ClusterStatus) -> Option<String> {
@@ -133,32 +150,63 @@ fn no_blocks(status: &ClusterStatus) -> Option<String> {
         .then(|| format!("no block has arrived for {}", span_text(Millis(status.head_age_ms))))
 }
 
+fn no_answers(sight: &Sight) -> Option<String> {
+    (sight.markets.is_none() && outage(&sight.status).is_none())
+        .then(|| "blocks arrive, but this gateway gets no answer about the markets".into())
+}
+
+/// In an outage no gateway takes orders, which is no news.
+fn gateway_down(Sight { status, gateways_down, .. }: &Sight) -> Option<String> {
+    let names = Vec::from_iter(gateways_down.iter().map(|id| format!("gateway {id}")));
+    (!names.is_empty() && outage(status).is_none())
+        .then(|| format!("new clients cannot trade through {}", names.join(", ")))
+}
+
+/// The first few of `count` names, if there are any.
+fn some_of(names: &[String], count: usize) -> Option<String> {
+    let named = names[..names.len().min(NAMES_MAX)].join(", ");
+    match count.saturating_sub(names.len().min(NAMES_MAX)) {
+        0 => (count > 0).then_some(named),
+        more => Some(format!("{named} and {more} more")),
+    }
+}
+
+fn markets_that(sight: &Sight, are_so: impl Fn(&Market) -> bool) -> Option<String> {
+    let markets = sight.markets.iter().flatten().filter(|it| are_so(it));
+    let names = Vec::from_iter(markets.map(|it| it.name.clone()));
+    some_of(&names, names.len())
+}
+
+fn markets_closed(sight: &Sight) -> Option<String> {
+    if sight.markets.as_ref()?.is_empty() {
+        return Some("there is no market to trade: `kestrel admin list` adds one".into());
+    }
+    let names = markets_that(sight, |it| it.status != MarketStatus::Open)?;
+    Some(format!("no orders are taken in {names}, until `kestrel admin open`"))
+}
+
 fn stale_marks(status: &ClusterStatus) -> Option<String> {
-    let vitals = &foremost(status).filter(|it| it.vitals.stale_markets > 0)?.vitals;
-    let more = match (vitals.stale_markets as usize).saturating_sub(vitals.stale_names.len()) {
-        0 => String::new(),
-        count => format!(" and {count} more"),
-    };
-    let names = vitals.stale_names.join(", ");
+    let vitals = &foremost(status)?.vitals;
+    let names = some_of(&vitals.stale_names, vitals.stale_markets as usize)?;
     Some(format!(
-        "no fresh price for {names}{more}: new risk is rejected, and positions count at their worst"
+        "no fresh price for {names}: new risk is rejected, and positions count at their worst"
     ))
 }
 
-/// What the guards on prices are coping with.
-fn of_prices(status: &ClusterStatus) -> Vec<Trouble> {
-    let Some(ReplicaStatus { vitals, .. }) = foremost(status) else { return Vec::new() };
-    let names = vitals.jumping_names.join(", ");
-    let jumping = (!names.is_empty()).then(|| {
-        let detail = format!("a wild price waits to stand in {names}: nothing trades there");
-        Trouble::new("jumping_marks", vec![], detail)
-    });
-    let keys: Vec<_> = vitals.silent_oracles.iter().map(|key| format!("key {key}")).collect();
-    let silent = (!keys.is_empty()).then(|| {
-        let detail = format!("no price from {}: restart its feeder, or revoke it", keys.join(", "));
-        Trouble::new("oracle_silent", vec![], detail)
-    });
-    jumping.into_iter().chain(silent).collect()
+/// A jump is short, so it counts as soon as either the markets or the status show it.
+fn jumping_marks(sight: &Sight) -> Option<String> {
+    let names = markets_that(sight, |it| it.trust == Trust::Jumping).or_else(|| {
+        let names = &foremost(&sight.status)?.vitals.jumping_names;
+        some_of(names, names.len())
+    })?;
+    Some(format!("a wild price waits to stand in {names}: nothing trades there"))
+}
+
+fn oracle_silent(status: &ClusterStatus) -> Option<String> {
+    let keys = &foremost(status)?.vitals.silent_oracles;
+    let keys = Vec::from_iter(keys.iter().map(|key| format!("key {key}")));
+    (!keys.is_empty())
+        .then(|| format!("no price from {}: restart its feeder, or revoke it", keys.join(", ")))
 }
 
 fn calls_stuck(status: &ClusterStatus) -> Option<String> {
@@ -176,22 +224,73 @@ fn bad_debt(status: &ClusterStatus) -> Option<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use kestrel_types::{BlockHead, node_wire::Alarm};
+    use crate::Verdict;
+    use kestrel_types::BlockHead;
+    use kestrel_types::node_wire::{Alarm, Pulse};
 
-    /// The troubles of three healthy replicas, after a change.
-    fn found(change: impl FnOnce(&mut ClusterStatus, &mut [ReplicaStatus])) -> Vec<String> {
+    /// Three healthy replicas and two open markets, after a change.
+    fn seen(change: impl FnOnce(&mut Sight, &mut [ReplicaStatus])) -> Sight {
         let voters: Vec<_> = (1..=3).map(NodeId).collect();
-        let role = ReplicaRole::Follower;
+        let (role, pulse) = (ReplicaRole::Follower, Pulse { serves: true, ..Pulse::default() });
         let replica =
-            |&id| ReplicaStatus { id, role, voters: voters.clone(), ..Default::default() };
+            |&id| ReplicaStatus { id, role, pulse, voters: voters.clone(), ..Default::default() };
         let mut replicas: Vec<_> = voters.iter().map(replica).collect();
         replicas[0].pulse.executed.number.0 = 1;
         let (leader, head) = (Some(NodeId(1)), Some(BlockHead::default()));
-        let mut status = ClusterStatus { leader, head, ..ClusterStatus::default() };
-        change(&mut status, &mut replicas);
-        status.replicas.extend(replicas.into_iter().map(|it| (it.id, Some(it))));
+        let status = ClusterStatus { leader, head, ..ClusterStatus::default() };
+        let open = |name: &str| Market {
+            name: name.into(),
+            status: MarketStatus::Open,
+            trust: Trust::Fresh,
+        };
+        let markets = Some(vec![open("A"), open("B")]);
+        let mut sight = Sight { status, markets, gateways_down: vec![] };
+        change(&mut sight, &mut replicas);
+        sight.status.replicas.extend(replicas.into_iter().map(|it| (it.id, Some(it))));
+        sight
+    }
+
+    fn found(change: impl FnOnce(&mut ClusterStatus, &mut [ReplicaStatus])) -> Vec<String> {
         let word = |it: Trouble| it.replicas.iter().fold(it.name, |all, id| format!("{all} {id}"));
-        troubles(&status).into_iter().map(word).collect()
+        troubles(&seen(|sight, all| change(&mut sight.status, all))).into_iter().map(word).collect()
+    }
+
+    fn verdict(change: impl FnOnce(&mut Sight, &mut [ReplicaStatus])) -> String {
+        let sight = seen(change);
+        let Verdict { tone, headline, .. } = Verdict::new(&sight, &troubles(&sight));
+        format!("{tone:?} {headline}")
+    }
+
+    #[test]
+    fn it_takes_orders_only_if_every_market_is_seen_to_trade() {
+        let markets = |count: usize, change: fn(&mut Market)| {
+            verdict(|it, _| it.markets.iter_mut().flatten().take(count).for_each(change))
+        };
+        let halt = |it: &mut Market| it.status = MarketStatus::Halted;
+        let cancel_only = |it: &mut Market| it.status = MarketStatus::CancelOnly;
+        assert_eq!(markets(0, halt), "Good Taking orders");
+        assert_eq!(markets(1, halt), "Bad Only 1 of 2 markets trade: markets closed");
+        assert_eq!(markets(2, cancel_only), "Bad Not taking orders: markets closed");
+        assert_eq!(
+            markets(2, |it| it.trust = Trust::Jumping),
+            "Bad Not taking orders: jumping marks"
+        );
+        assert_eq!(markets(1, |it| it.trust = Trust::Stale), "Bad Only 1 of 2 markets trade");
+        assert_eq!(verdict(|it, _| it.markets = None), "Bad Not taking orders: no answers");
+        let empty = verdict(|it, _| it.markets = Some(vec![]));
+        assert_eq!(empty, "Bad Not taking orders: markets closed");
+        let leaderless = verdict(|it, _| it.status.leader = None);
+        assert_eq!(leaderless, "Bad Not taking orders: no leader has a majority");
+        assert_eq!(verdict(|_, all| all[0].vitals.has_bad_debt = true), "Bad In trouble: bad debt");
+    }
+
+    #[test]
+    fn it_is_good_only_if_every_voter_is_level_and_every_gateway_serves() {
+        assert_eq!(verdict(|it, _| it.gateways_down.push(2)), "Slow Taking orders");
+        assert_eq!(verdict(|_, all| all[2].pulse.serves = false), "Slow Taking orders");
+        assert_eq!(found(|_, all| all[1].pulse.lag_ms = 1_001), ["replica_behind 2"]);
+        let run_on = |it: &mut ReplicaStatus| it.pulse.executed.number.0 = 11;
+        assert_eq!(found(|_, all| all[..2].iter_mut().for_each(run_on)), ["replica_behind 3"]);
     }
 
     #[test]

@@ -3,15 +3,11 @@
 import { byId, bytes, facts, html, table, UNKNOWN, whole } from "./dom.js";
 
 /** @param {Overview} overview */
-export function showCluster({ gateway, outage, troubles, replicas, venue }) {
+export function showCluster({ gateway, verdict, troubles, replicas, venue }) {
   document.body.classList.remove("stale");
   const members = replicas.filter(({ is_member }) => is_member);
   const up = members.filter(({ state }) => state && !state.is_behind).length;
-  const count = `${up} of ${members.length} replicas up`;
-  const grave = new Set(troubles.filter(({ grave }) => grave).map(title));
-  if (outage) showHealth("bad", `Not taking orders: ${outage} · ${count}`);
-  else if (grave.size > 0) showHealth("bad", `In trouble: ${[...grave].join(", ")} · ${count}`);
-  else showHealth(troubles.length > 0 ? "slow" : "good", `Taking orders · ${count}`);
+  showHealth(verdict.tone, `${verdict.headline} · ${up} of ${members.length} replicas up`);
   byId("troubles").replaceChildren(...troubles.map(troubleItem));
 
   /** @param {string | undefined} amount */
@@ -62,15 +58,9 @@ function showHealth(tone, text) {
 }
 
 /** @param {Trouble} trouble */
-function title({ name }) {
-  return name.replaceAll("_", " ");
-}
-
-/** @param {Trouble} trouble */
-function troubleItem(trouble) {
-  const { replicas, detail, grave } = trouble;
+function troubleItem({ name, replicas, detail, grave }) {
   const whose = `, replica${replicas.length > 1 ? "s" : ""} ${replicas.join(" ")}`;
-  const heading = title(trouble) + (replicas.length > 0 ? whose : "");
+  const heading = name.replaceAll("_", " ") + (replicas.length > 0 ? whose : "");
   return html("li", "", html("strong", grave ? "bad" : "slow", heading), `: ${detail}`);
 }
 

@@ -3,7 +3,7 @@
 interface Overview {
   gateway: number;
   others: string[];
-  outage: string | null;
+  verdict: { trading: boolean; markets_trading: number; tone: string; headline: string };
   troubles: Trouble[];
   replicas: { id: number; is_member: boolean; state: ReplicaState | null }[];
   blocks: Block[];

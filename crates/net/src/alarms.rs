@@ -35,7 +35,13 @@ impl Credentials {
             .chain([(self.name.to_string(), &self.identity.certificate)])
             .chain(authority.map(|it| ("the authority".into(), it)));
         let due = all.filter(|(_, it)| it.is_due());
-        let due = Vec::from_iter(due.map(|(who, it)| format!("{who} on {}", it.expires.date())));
+        let due = Vec::from_iter(due.map(|(who, it)| {
+            format!(
+                "{who}{} on {}",
+                if it.is_expired() { " EXPIRED" } else { "" },
+                it.expires.date()
+            )
+        }));
         (!due.is_empty())
             .then(|| format!("certificates expire: {}; see `kestrel certs --help`", due.join(", ")))
     }

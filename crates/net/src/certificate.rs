@@ -55,7 +55,8 @@ impl Certificate {
         read().context("`authority` is not a PEM certificate")
     }
 
-    pub(crate) fn is_expired(&self) -> bool {
+    /// Whether its life is over.
+    pub fn is_expired(&self) -> bool {
         OffsetDateTime::now_utc() > self.expires
     }
 

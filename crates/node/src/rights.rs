@@ -91,7 +91,8 @@ fn verify(signed: &SignedControl, config: &ClusterConfig) -> Result<Control> {
     let SignedControl { challenge, control, key, signature: [r, s] } = signed;
     ensure!(
         config.operators().contains(&OperatorKey(*key)),
-        "the cluster file of replica {} does not have the key {} among its `operators`",
+        "the cluster file of replica {} does not have the key {} among its `operators`; \
+         add it there, on every replica",
         challenge.node,
         hex::encode(key)
     );

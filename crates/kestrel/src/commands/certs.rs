@@ -70,7 +70,8 @@ fn list(config: &ClusterConfig) -> Result<String> {
     let row = |name: String, it: &Certificate, older_ones_hold: bool| {
         let notes = [
             (it.serial == 0 && name != "authority", "from the first release: renew it"),
-            (it.is_due(), "expires soon"),
+            (it.is_expired(), "EXPIRED: renew it"),
+            (it.is_due() && !it.is_expired(), "expires soon"),
             (older_ones_hold, "older ones hold until `retire`"),
         ];
         let notes = Vec::from_iter(notes.iter().filter(|it| it.0).map(|it| it.1));

@@ -2,26 +2,39 @@
 
 use super::*;
 use crate::output::{or_dash, table, word};
-use kestrel_console::{Trouble, common_boundary, hash_at, troubles};
+use kestrel_console::{Market, Sight, Trouble, Verdict, common_boundary, hash_at, troubles};
 use kestrel_types::{client_wire::ClusterStatus, node_wire::ReplicaStatus};
+use std::time::Duration;
+
+/// How long the markets may take to be read. In an outage they cannot be.
+const MARKETS_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(serde::Serialize)]
 struct Report<'a> {
     #[serde(flatten)]
     status: &'a ClusterStatus,
+    verdict: &'a Verdict,
     troubles: &'a [Trouble],
 }
 
 pub async fn run(Plain { output, connect }: Plain) -> Result<()> {
-    let status = connect.connect_guest().await?.status().await?;
-    let builds = upgrade::Survey::take(&connect).await?.describe(&status);
-    let troubles = troubles(&status);
-    output.print(&Report { status: &status, troubles: &troubles }, || {
+    let client = &connect.connect_guest().await?;
+    let ask = |query| async {
+        tokio::time::timeout(MARKETS_PATIENCE, client.query(query)).await.ok()?.ok()
+    };
+    let everywhere = ConnectArgs { gateway: None, ..connect };
+    let (survey, markets) = tokio::join!(upgrade::Survey::take(&everywhere), Market::read(ask));
+    let (survey, status) = (survey?, client.status().await?);
+    let sight = Sight { status, markets, gateways_down: survey.gateways_down() };
+    let (status, troubles) = (&sight.status, troubles(&sight));
+    let verdict = Verdict::new(&sight, &troubles);
+    output.print(&Report { status, verdict: &verdict, troubles: &troubles }, || {
+        let (replicas, builds) = (replica_table(&status.replicas), survey.describe(status));
         let leader = status
             .leader
             .map_or("no leader: orders are refused".into(), |id| format!("leader {id}"));
         let troubles: String = troubles.iter().map(line).collect();
-        format!("{}\n\n{builds}\n{leader}{troubles}", replica_table(&status.replicas))
+        format!("{replicas}\n\n{builds}\n{leader}\n{}{troubles}", verdict.headline)
     })
 }
 

@@ -5,14 +5,13 @@ use crate::output::{or_dash, table};
 use crate::{interrupt::unless_interrupted, sending::InDoubt};
 use anyhow::bail;
 use futures_util::future::join_all;
-use kestrel_client::{ClientError, Options};
-use kestrel_net::{ClusterConfig, NodeName};
-use kestrel_types::client_wire::ClusterStatus;
+use kestrel_client::ClientError;
+use kestrel_console::{ask_gateway, outage};
+use kestrel_net::NodeName;
+use kestrel_types::client_wire::{CONTROL_UNANSWERED, ClusterStatus};
 use kestrel_types::node_wire::{Control, ReplicaRole, ReplicaStatus};
 use std::time::{Duration, Instant};
 
-/// How long one gateway has to say how it is.
-const GATEWAY_PATIENCE: Duration = Duration::from_secs(1);
 /// A gateway has a fresh status of each replica after this long.
 const STATUS_AGE_MAX: Duration = Duration::from_millis(300);
 const ASK_EVERY: Duration = Duration::from_millis(100);
@@ -27,15 +26,18 @@ impl Survey {
             Some(id) => vec![config.gateway(id)?.id],
             None => config.gateways.iter().map(|it| it.id).collect(),
         };
-        let ask = async |config: &ClusterConfig, id| {
-            let options = Options { gateway: Some(id), timeout: GATEWAY_PATIENCE };
-            Client::connect_with(config, None, options).await.ok()?.status().await.ok()
-        };
-        Ok(Self(join_all(ids.into_iter().map(async |id| (id, ask(&config, id).await))).await))
+        let ask = async |id| (id, ask_gateway(&config, id).await);
+        Ok(Self(join_all(ids.into_iter().map(ask)).await))
     }
 
     fn gateways(&self) -> impl Iterator<Item = (NodeName, Option<&ClusterStatus>)> {
         self.0.iter().map(|(id, status)| (NodeName::Gateway(*id), status.as_ref()))
+    }
+
+    /// Those that do not answer, or cannot take orders.
+    pub fn gateways_down(&self) -> Vec<u32> {
+        let is_down = |view: &Option<_>| view.as_ref().is_none_or(|it| outage(it).is_some());
+        self.0.iter().filter(|(_, view)| is_down(view)).map(|(id, _)| *id).collect()
     }
 
     fn connections(&self) -> Vec<(u32, u64)> {
@@ -156,7 +158,8 @@ async fn ask_until_active(wanted: Option<Rules>, Plain { output, connect }: Plai
     let deadline = Instant::now() + Duration::from_secs(connect.timeout);
     // The leader checks the voters again. Only this can check every gateway.
     let everywhere = ConnectArgs { gateway: None, ..connect };
-    let mut has_asked = false;
+    // A replica that says no has done nothing.
+    let mut may_have_run = false;
     loop {
         let survey = Survey::take(&everywhere).await?;
         let mut obstacle = "there is no leader".to_string();
@@ -175,21 +178,24 @@ async fn ask_until_active(wanted: Option<Rules>, Plain { output, connect }: Plai
             if let Some(names) = lacking(&nodes, rules) {
                 bail!("rules {rules} are not supported by {names}; upgrade every node first");
             }
-            has_asked = true;
             // A change of leader or of members gets in the way only for a moment.
             obstacle = match client.control(None, Control::Activate(rules)).await {
                 Ok(_) => {
+                    may_have_run = true;
                     tokio::time::sleep(STATUS_AGE_MAX).await;
                     continue;
                 }
-                Err(ClientError::Control(why)) => why,
+                Err(ClientError::Control(why)) => {
+                    may_have_run |= why == CONTROL_UNANSWERED;
+                    why
+                }
                 Err(error) => bail!(InDoubt::harmless(error)),
             };
         }
-        match (Instant::now() < deadline, has_asked) {
+        match (Instant::now() < deadline, may_have_run) {
             (true, _) => tokio::time::sleep(ASK_EVERY).await,
             (false, true) => bail!(InDoubt::harmless(obstacle)),
-            (false, false) => bail!(obstacle),
+            (false, false) => bail!("nothing was activated: {obstacle}"),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Files that operators copy, paste and edit.
 
 use crate::{kestrel, outcome};
+use kestrel_net::{Authority, ClusterConfig, KeyFile};
 use std::path::Path;
 
 fn run(dir: &Path, line: &str) -> String {
@@ -24,8 +25,21 @@ fn keys_certificates_and_the_cluster_file_may_be_saved_as_windows_saves_them() {
             std::fs::write(path, encode(&format!("\u{feff}{text}"))).unwrap();
         }
         assert_eq!(run(dir.path(), "certs list prod"), before);
-        kestrel_net::KeyFile::load(&dir.path().join("prod/keys/oracle.key")).unwrap();
+        KeyFile::load(&dir.path().join("prod/keys/oracle.key")).unwrap();
         run(dir.path(), "certs renew prod replica-1");
         run(dir.path(), "certs retire prod");
     }
+}
+
+#[test]
+fn a_certificate_that_has_expired_is_not_said_to_expire_soon() {
+    let dir = tempfile::tempdir().unwrap();
+    run(dir.path(), "init prod --replicas 127.0.0.1,127.0.0.2,127.0.0.3 --gateways 127.0.0.1");
+    run(dir.path(), "certs renew prod replica-2 --days 5");
+    let config = ClusterConfig::load(&dir.path().join("prod/cluster.toml")).unwrap();
+    Authority::open(config).unwrap().renew(&["replica-1".parse().unwrap()], -1).unwrap();
+    let list = run(dir.path(), "certs list prod");
+    let note = |id| list.split(" replica-").find(|it| it.starts_with(id)).unwrap();
+    assert!(note('1').contains("EXPIRED") && !note('1').contains("soon"), "{list}");
+    assert!(note('2').contains("expires soon") && !note('2').contains("EXPIRED"), "{list}");
 }

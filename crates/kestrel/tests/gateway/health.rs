@@ -3,6 +3,7 @@
 use crate::venue::*;
 use anyhow::Result;
 use kestrel_examples::probe;
+use kestrel_net::NodeName;
 use kestrel_types::node_wire::{Control, Fault};
 use kestrel_types::*;
 use serde_json::Value;
@@ -20,6 +21,15 @@ impl Shown {
     fn metric(&self, series: &str) -> Option<f64> {
         let value = |line: &str| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok();
         self.metrics.lines().find_map(value)
+    }
+
+    /// Whether each of the three says that orders trade.
+    fn says_trading(&self) -> [bool; 3] {
+        [
+            self.status.contains("Taking orders"),
+            self.metric("kestrel_trading") == Some(1.0),
+            self.overview["verdict"]["tone"] != "bad",
+        ]
     }
 
     /// Whether each of the three shows a trouble.
@@ -60,7 +70,9 @@ impl Venue {
 
     async fn until_healthy(&self) -> Result<Shown> {
         self.until_shown(|shown| {
-            shown.overview["troubles"] == Value::Array(vec![]) && !shown.status.contains("TROUBLE")
+            shown.overview["troubles"] == Value::Array(vec![])
+                && !shown.status.contains("TROUBLE")
+                && shown.says_trading() == [true; 3]
         })
         .await
     }
@@ -110,6 +122,34 @@ async fn stale_marks_show_and_so_does_a_venue_that_has_a_leader_but_executes_not
     let stopped =
         |it: &Shown| it.has("no_blocks") == [true; 3] && it.has("no_leader") == [false; 3];
     venue.until_shown(stopped).await.map(drop)
+}
+
+#[tokio::test]
+async fn all_three_say_that_orders_trade_exactly_when_one_is_taken() -> Result<()> {
+    let venue = Venue::start(&[]).await?;
+    let trader = venue.client(Some(&venue.open_account().await?), None).await?;
+    let is_taken = async |id| trader.run(order(id, Side::Buy, 990)).await.is_ok();
+    for (id, status) in [(1, MarketStatus::Halted), (2, MarketStatus::CancelOnly)] {
+        venue.operator.admin(Admin::SetStatus { market: MARKET, status }).await?;
+        assert_eq!(venue.until_trouble("markets_closed").await?.says_trading(), [false; 3]);
+        assert!(!is_taken(id).await);
+        let open = Admin::SetStatus { market: MARKET, status: MarketStatus::Open };
+        venue.operator.admin(open).await?;
+        venue.until_healthy().await?;
+        assert!(is_taken(id).await);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_gateway_that_is_frozen_shows_at_the_others() -> Result<()> {
+    let venue = Venue::start(&[]).await?;
+    venue.until_healthy().await?;
+    venue.cluster.pause(NodeName::Gateway(2))?;
+    let shown = venue.until_trouble("gateway_down").await?;
+    assert!(shown.status.contains("cannot trade through gateway 2"), "{}", shown.status);
+    venue.cluster.resume(NodeName::Gateway(2))?;
+    venue.until_healthy().await.map(drop)
 }
 
 #[tokio::test]

@@ -7,7 +7,7 @@ use crate::venue::*;
 use kestrel_check::Record;
 use kestrel_examples::probe;
 use kestrel_local::Options;
-use kestrel_net::NodeName;
+use kestrel_net::{KeyFile, NodeName};
 use kestrel_types::*;
 
 const OLD: &str = "--rules=1";
@@ -55,6 +55,24 @@ impl Venue {
         let why = "have been activated, but this build supports only rules up to 1";
         assert!(last_words.to_string().contains(why), "{last_words}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_activation_by_a_key_that_the_cluster_file_lacks_is_refused_and_not_in_doubt() {
+    let mut venue = old_venue(0).await;
+    let key = KeyFile::generate(AccountId::VENUE);
+    let path = venue.cluster.config().keys_dir().join("unlisted.key");
+    key.save(&path).unwrap();
+    let grant = KeyGrant { key: key.public(), role: Role::Operator };
+    venue.operator.run(vec![Op::AddKey(grant.into())]).await;
+    for id in 1..=5 {
+        venue.upgrade(id).await;
+    }
+    let line = format!("cluster activate --timeout 3 --key {}", path.display());
+    let said = venue.command(&line).await.unwrap_err();
+    assert!(said.contains("nothing was activated") && said.contains("`operators`"), "{said}");
+    assert!(!said.contains("again"), "{said}");
+    assert_eq!(venue.operator.client.rules().await, Ok(Rules::FIRST));
 }
 
 #[tokio::test(flavor = "multi_thread")]
