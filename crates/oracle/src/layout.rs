@@ -2,7 +2,7 @@
 
 use crate::quote::Quote;
 use crate::skip::{Reason, Skip, excerpt};
-use crate::source::Message;
+use crate::source::{End, Message};
 use anyhow::{Result, bail};
 use serde_json::Value;
 use serde_json_path::{JsonPath, LocatedNode, PathElement};
@@ -131,7 +131,7 @@ impl Layout {
         let cut_off = |text| Reason::CutOff.because(format!("{} has no line end", excerpt(text)));
         if self.price.is_none() {
             let line = |line| match Quote::from_line(line)? {
-                Ok(_) if !message.is_whole && !str::ends_with(line, '\n') => {
+                Ok(_) if message.end != End::Frame && !str::ends_with(line, '\n') => {
                     Some(Err(cut_off(line)))
                 }
                 read => Some(read),
@@ -141,8 +141,10 @@ impl Layout {
         let text = message.text.trim_start_matches('\u{feff}').trim();
         let quotes = match serde_json::from_str(text) {
             _ if text.is_empty() => return Vec::new(),
-            // Any other JSON shows its own end.
-            Ok(Value::Number(_)) if !message.is_whole && !message.text.ends_with('\n') => {
+            // Any other JSON shows its own end. Services that answer a bare number add no line end.
+            Ok(Value::Number(_))
+                if message.end == End::Unmarked && !message.text.ends_with('\n') =>
+            {
                 Err(cut_off(text))
             }
             Ok(json) => Some(self.quotes_in(json))

@@ -1,7 +1,7 @@
 //! Messages go in as a source gives them, and what would be sent and skipped comes out.
 
 use super::*;
-use crate::{OracleArgs, layout::Layout, venue::requests};
+use crate::{OracleArgs, layout::Layout, source::End, venue::requests};
 use clap::{Args, Command, FromArgMatches};
 use kestrel_types::{MarketSpec, MarketTerms};
 use parking_lot::Mutex;
@@ -60,7 +60,7 @@ impl Rig {
             let time = NOW as i64 + sign * part[..digits].parse::<i64>().unwrap();
             text += &format!("{time}{}", &part[digits..]);
         }
-        let mut message = Message { text, since: self.now, is_whole: true, may_repeat: false };
+        let mut message = Message { text, since: self.now, end: End::Frame, may_repeat: false };
         change(&mut message);
         self.ledger.hear(self.layout.quotes(&message), &message, self.now);
     }
@@ -120,7 +120,7 @@ fn no_start_of_a_message_is_a_price() {
     ] {
         for end in 0..=whole.len() {
             let mut rig = Rig::new(flags);
-            rig.hear_with(&whole[..end], |message| message.is_whole = false);
+            rig.hear_with(&whole[..end], |message| message.end = End::Unmarked);
             let gives = rig.block();
             assert_eq!(gives.contains('='), end == whole.len(), "{} gave {gives}", &whole[..end]);
         }

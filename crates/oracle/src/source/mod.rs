@@ -18,12 +18,22 @@ const MESSAGE_BYTES_MAX: usize = 8 << 20;
 /// How long a source may take to connect, to answer or to give another quote.
 const PATIENCE: Duration = Duration::from_secs(3);
 
+/// What shows that a message's writer did not die in the middle of it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum End {
+    /// It was sent as one message.
+    Frame,
+    /// It was served whole, but may be a file that is half written.
+    Length,
+    /// Only the text itself can.
+    Unmarked,
+}
+
 pub(crate) struct Message {
     pub text: String,
     /// The source gave it no earlier than this.
     pub since: Instant,
-    /// Whether its transport showed where it ends. Otherwise its writer may have died in mid-line.
-    pub is_whole: bool,
+    pub end: End,
     /// Whether it opens a connection or comes from a cache, so that old quotes may come again.
     pub may_repeat: bool,
 }

@@ -1,6 +1,6 @@
 //! Standard input, a line at a time.
 
-use super::{Hear, MESSAGE_BYTES_MAX, Message};
+use super::{End, Hear, MESSAGE_BYTES_MAX, Message};
 use anyhow::{Context, Result, ensure};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::{io::retry_on_intr, stdio::stdin};
@@ -44,7 +44,7 @@ fn next_line(input: &mut BufReader<Input>) -> Result<Option<Message>> {
     input.take(MESSAGE_BYTES_MAX as u64 + 1).read_until(b'\n', &mut line)?;
     ensure!(line.len() <= MESSAGE_BYTES_MAX, "a line is over {MESSAGE_BYTES_MAX} bytes");
     let text = String::from_utf8_lossy(&line).into();
-    Ok(Some(Message { text, since, is_whole: false, may_repeat: false }))
+    Ok(Some(Message { text, since, end: End::Unmarked, may_repeat: false }))
 }
 
 /// Reads standard input, and keeps track of when it was last seen to be empty.

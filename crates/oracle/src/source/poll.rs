@@ -1,7 +1,7 @@
 //! A URL that is asked again and again.
 
 use super::backoff::{Backoff, Refusal};
-use super::{Hear, MESSAGE_BYTES_MAX, Message, PATIENCE};
+use super::{End, Hear, MESSAGE_BYTES_MAX, Message, PATIENCE};
 use anyhow::{Context, Result, ensure};
 use reqwest::header::{AGE, HeaderMap, TRANSFER_ENCODING};
 use reqwest::{Client, Url, redirect::Policy};
@@ -44,8 +44,9 @@ impl Poll {
         let (status, headers) = (response.status(), response.headers());
         ensure!(status.is_success(), Refusal::new(status, headers));
         // Without either, the body ends wherever the connection does.
-        let is_whole =
+        let has_length =
             response.content_length().is_some() || headers.contains_key(TRANSFER_ENCODING);
+        let end = if has_length { End::Length } else { End::Unmarked };
         let cached_for = headers.get(AGE).and_then(|age| age.to_str().ok()?.parse().ok());
         let since = asked.checked_sub(Duration::from_secs(cached_for.unwrap_or(0)));
         let since = since.context("its answer is from a cache, and far too old")?;
@@ -58,6 +59,6 @@ impl Poll {
             );
         }
         let text = String::from_utf8_lossy(&body).into();
-        Ok(Message { text, since, is_whole, may_repeat: since < asked })
+        Ok(Message { text, since, end, may_repeat: since < asked })
     }
 }

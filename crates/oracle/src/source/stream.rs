@@ -1,7 +1,7 @@
 //! A WebSocket that is opened again whenever it stops giving prices.
 
 use super::backoff::{Backoff, Refusal};
-use super::{Hear, MESSAGE_BYTES_MAX, Message, PATIENCE};
+use super::{End, Hear, MESSAGE_BYTES_MAX, Message, PATIENCE};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{SinkExt, StreamExt};
 use reqwest::{Url, header::HeaderMap};
@@ -74,7 +74,7 @@ impl Stream {
                     let text = String::from_utf8_lossy(&frame?.into_data()).into();
                     let since = pings.waiting_since().unwrap_or(now);
                     let may_repeat = std::mem::take(&mut is_first);
-                    if hear(Ok(Message { text, since, is_whole: true, may_repeat })) {
+                    if hear(Ok(Message { text, since, end: End::Frame, may_repeat })) {
                         quoted = now;
                         // A source that gives one snapshot and hangs up has not recovered.
                         if now - opened > PATIENCE {

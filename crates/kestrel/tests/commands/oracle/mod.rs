@@ -113,7 +113,7 @@ fn a_polled_source_sets_marks_only_while_it_answers_with_new_and_whole_quotes() 
     let up = Up::start(dir.path());
     let flags = "http://MOCK --lines --header x-key:secret --market btc=XBTUSD --market ETH";
     let feeder = Feeder::start(&up, &mock, &format!("{flags} --every 100"));
-    let quotes = "eth 3.1e3 NOW\nX 1\nXBTUSD 65123.4 NOW";
+    let quotes = "eth 3.1e3 NOW\nX 1\nXBTUSD 65123.4 NOW\n";
     mock.say(&[quotes]);
     feeder.shows("health", 200, r#""price":"3100""#);
     up.play("markets => 65123.4");
@@ -121,10 +121,11 @@ fn a_polled_source_sets_marks_only_while_it_answers_with_new_and_whole_quotes() 
 
     for (head, says, cause) in [
         (Some("502 Bad Gateway"), quotes, "the source failed: it answered 502"),
-        (None, "XBTUSD 65200 1700000000", "behind the venue's"),
-        (None, "XBTUSD 65,200", "`65,200` is not a price"),
-        (None, "XBTUSD 0", "is out of range"),
-        (Some("200 OK"), "XBTUSD 6520", "has no line end"),
+        (None, "XBTUSD 65200 1700000000\n", "behind the venue's"),
+        (None, "XBTUSD 65,200\n", "`65,200` is not a price"),
+        (None, "XBTUSD 0\n", "is out of range"),
+        (None, "XBTUSD 652", "`XBTUSD 652` has no line end"),
+        (Some("200 OK"), "XBTUSD 6520", "`XBTUSD 6520` has no line end"),
         (Some("200 OK\r\ncontent-length: 12"), "XBTUSD 6520", "the source failed"),
         (Some("200 OK\r\nage: 9"), "XBTUSD 65200\n", "may have waited"),
     ] {
@@ -155,7 +156,7 @@ fn a_source_that_asks_for_fewer_requests_gets_them() {
         for (visits, pause) in mock.next_visits(pauses.len() + 1).windows(2).zip(pauses) {
             assert!(visits[1] - visits[0] >= Duration::from_secs(*pause), "{scheme}");
         }
-        mock.say(&["BTC 65100"]);
+        mock.say(&["BTC 65100\n"]);
         mock.script().head = None;
         assert_eq!(feeder.first_price(), "65100");
     }
