@@ -28,6 +28,8 @@ impl Default for Venue {
             };
             venue.send(0, Op::Admin(Admin::ListMarket { spec, mark: Ticks(100) }.into()));
         }
+        let guards = Guards { funding_depth: Atoms(200_000), ..Guards::default() };
+        venue.send(0, Op::Admin(Admin::SetGuards(guards).into()));
         for deposit in [60, 1_000_000, 10_i128.pow(24)] {
             let (owners, deposit) = (vec![PublicKey::Ed25519([2; 32])], Atoms(deposit));
             venue.send(0, Op::Admin(Admin::OpenAccount { owners, deposit }.into()));

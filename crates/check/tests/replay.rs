@@ -24,6 +24,7 @@ fn history() -> Vec<Record> {
     let spec = MarketSpec { name: "M".into(), tick_value: 1, lot_decimals: 0, terms };
     let mut set_up = vec![Admin::OpenAccount { owners: vec![key], deposit: Atoms(1_000) }; 3];
     set_up.push(Admin::ListMarket { spec, mark: Ticks(100) });
+    set_up.push(Admin::SetGuards(Guards { funding_depth: Atoms(1), ..Guards::default() }));
     let set_up = set_up.into_iter().map(|admin| Op::Admin(admin.into())).collect();
 
     let (mut model, mut records) = (Model::new(&genesis), vec![Record::Genesis(genesis)]);

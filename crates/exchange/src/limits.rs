@@ -28,7 +28,7 @@ pub const PREMIUM_MAX: Ppm = Ppm(40_000);
 pub const PREMIUM_PER_RATE: i64 = 8;
 /// The most levels of a side in which a funding sample looks for depth.
 pub const FUNDING_LEVELS: usize = 128;
-/// How far through the mark a liquidation may trade.
+/// How far through the mark a pool that is short of margin may close a position.
 pub const LIQUIDATION_BAND: Ppm = Ppm(50_000);
 
 /// Resting orders that one incoming order may meet.
@@ -45,11 +45,6 @@ pub const CLOSE_ROUND_WORK: usize = 2_000;
 pub const CLOSE_WIND_DOWN: u32 = 5_000;
 pub const CLOSE_LIQUIDATION_WORK: u64 = 10_000;
 pub const CLOSE_TRIGGER_WORK: u64 = 5_000;
-pub const CLOSE_DELEVERAGE_TRADES: u32 = 10_000;
-/// Equally ranked positions that may share a deleveraging, over all the markets of one close.
-pub const CLOSE_DELEVERAGE_TIES: usize = 500;
-/// Reduce-only orders that go with their position without using the block's removals.
-pub const LEFTOVER_ORDERS_FREE: u32 = 16;
 /// Accounts with a loss limit that one close reviews, and the positions and steps that it spends on them.
 pub const CLOSE_REVIEWS: usize = 64;
 pub const CLOSE_REVIEW_WORK: u64 = 500;
@@ -57,6 +52,9 @@ pub const CLOSE_REVIEW_WORK: u64 = 500;
 pub const LOSS_LIMIT_MAX: Atoms = Atoms(1 << 120);
 /// The steps that an unwinding keeps for each position that it has yet to reach.
 pub const UNWIND_STEPS_KEPT: u64 = 64;
+/// Reduce-only orders that go at once with their positions in one block. The rest are doomed, and
+/// a close removes as many of those.
+pub const BLOCK_EXITS: u32 = 2_500;
 
 pub fn check(holds: bool, otherwise: Reject) -> Result<(), Reject> {
     if holds { Ok(()) } else { Err(otherwise) }

@@ -151,6 +151,10 @@ async fn main() -> Result<()> {
     else {
         bail!("no market was listed");
     };
+    // Bitstamp lets an order rest however little is left of it.
+    operator
+        .admin(Admin::SetGuards(Guards { funding_depth: Atoms(1), ..Guards::default() }))
+        .await?;
     let open = async || {
         let (mut key, deposit) = (KeyFile::generate(AccountId::VENUE), Atoms(1 << 70));
         let opened =

@@ -165,7 +165,7 @@ impl Machine {
         if rules.keeps_ledger() && !self.rules().keeps_ledger() {
             self.exchange.open_ledger();
         }
-        self.exchange.set_rules(rules);
+        self.exchange.activate(rules);
         self.slow.activate(rules);
         self.is_between_rules = self.head.id >= BlockId::FIRST;
     }

@@ -109,6 +109,7 @@ impl Machine {
                 self.emit(account, Event::Rejected { client_id: client_id(op), reason });
             }
         }
+        self.exchange.answer_moves(&mut self.outbox.open.raw);
         let answer = Answer { id: request.id, ordinal: self.ordinal };
         self.outbox.number_answer(account, answer, &mut self.streams);
         self.ordinal += 1;

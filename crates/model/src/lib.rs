@@ -103,6 +103,7 @@ impl Model {
                 self.now.exchange.tell(account, Event::Rejected { client_id, reason });
             }
         }
+        self.now.exchange.answer_moves();
         let own = self.now.exchange.events.extract_if(.., |(who, _)| *who == account);
         let own = own.map(|(_, event)| event).collect();
         self.update(account, Some(Answer { id, ordinal: self.open.head.count }), own);

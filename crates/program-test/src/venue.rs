@@ -24,7 +24,11 @@ impl Venue {
     /// test sets the default [`Guards`].
     pub fn new() -> Self {
         let mut venue = Self { ledger: Ledger::new(), marks: Vec::new(), serial: 0 };
-        venue.admin(Admin::SetGuards(Guards { jump_wait: Millis(0), ..Guards::default() }));
+        venue.admin(Admin::SetGuards(Guards {
+            jump_wait: Millis(0),
+            funding_depth: Atoms(1),
+            ..Guards::default()
+        }));
         venue
     }
 

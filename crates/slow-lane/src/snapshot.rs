@@ -54,7 +54,7 @@ impl Snapshot {
         let view = self.views.view(self.boundary, wait)?;
         let mut account = (id.0 < view.account_count()).then(|| describe(&view));
         let is_sure = !self.rules.doubts_marks()
-            || account.as_mut().is_none_or(|it| view.allow_for_doubt(it));
+            || account.as_mut().is_none_or(|it| view.allow_for_doubt(it, self.rules));
         Some(if is_sure { Reply::Account(account) } else { Reply::Acted(Err(Reject::StalePrice)) })
     }
 

@@ -141,7 +141,7 @@ pub enum Reject {
     MarketNotOpen,
     #[error("price out of range")]
     PriceOutOfRange,
-    #[error("size out of range")]
+    #[error("size out of range, or worth too little to rest")]
     SizeOutOfRange,
     #[error("amount out of range")]
     AmountOutOfRange,

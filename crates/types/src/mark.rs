@@ -28,9 +28,10 @@ pub struct Guards {
     pub doubt: Ppm,
     /// How far apart two oracle keys still agree, and how far a key that is left alone is followed.
     pub tolerance: Ppm,
-    /// How far through the mark an incoming order may trade.
+    /// How far through the mark an order may trade or rest.
     pub band: Ppm,
-    /// The value that must be bid above the mark, or offered below it, to count for funding.
+    /// The value that must be bid above the mark, or offered below it, to count for funding. An
+    /// order that can rest must be worth a thousandth of it.
     pub funding_depth: Atoms,
 }
 
@@ -50,7 +51,8 @@ impl Default for Guards {
 }
 
 impl Guards {
-    /// For test venues: prices count at once, orders trade anywhere, and one lot sets funding.
+    /// For test venues: prices count at once, orders of any size trade anywhere, and one lot sets
+    /// funding.
     pub const NONE: Self = Self {
         jump: Ppm(i32::MAX),
         jump_wait: Millis(0),
@@ -59,6 +61,14 @@ impl Guards {
         band: Ppm(i32::MAX),
         funding_depth: Atoms(1),
     };
+
+    /// Whether an order of this value is too small to rest. An incoming order meets up to a thousand,
+    /// so it can always get as deep as the funding depth.
+    #[inline]
+    pub fn is_dust(&self, value: Atoms) -> bool {
+        // No order is worth 2⁸³ atoms, and this form needs no check for overflow.
+        value.0.wrapping_mul(1_000) < self.funding_depth.0
+    }
 }
 
 /// One oracle key's last price for a market.

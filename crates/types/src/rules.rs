@@ -110,6 +110,29 @@ impl Rules {
         self >= Self(2)
     }
 
+    /// A deficit falls on those whom the same move of the marks paid, and no closing price can make
+    /// one. Under version 2 losses counted from entry prices, and the fund paid for slippage.
+    pub fn counts_losses_from_marks(self) -> bool {
+        self >= Self(3)
+    }
+
+    /// A book holds no dust, nothing beyond the band, and nothing that keeps others from closing on
+    /// a stale mark. Under version 2 all of those stayed.
+    pub fn clears_the_book(self) -> bool {
+        self >= Self(3)
+    }
+
+    /// A jump counts only once a later price confirms it. Under version 2 time was enough.
+    pub fn confirms_jumps(self) -> bool {
+        self >= Self(3)
+    }
+
+    /// Every exit of an ended position draws on the block's budget, and isolated collateral goes with
+    /// a stake's last order too. Under version 2 sixteen exits were free, and that collateral stayed.
+    pub fn bounds_leftovers(self) -> bool {
+        self >= Self(3)
+    }
+
     /// A position's reduce-only orders and isolated collateral end with it. Under version 1 they
     /// stayed.
     pub fn clears_leftovers(self) -> bool {

@@ -116,6 +116,14 @@ impl Exchange {
                 self.checked_stake(account, market)?;
                 self.set_doom((account, market), value.map(decode).transpose().ok()?);
             }
+            Key::ExitDoom(key) => {
+                self.checked_stake(key.0, key.1)?;
+                self.set_exit_doom(key, value.map(decode).transpose().ok()?);
+            }
+            Key::Levy(key) => {
+                self.checked_stake(key.0, key.1)?;
+                self.set_levy(key, value.map(decode).transpose().ok()?);
+            }
             Key::Order(..) => unreachable!("orders are applied apart"),
         }
         Some(())

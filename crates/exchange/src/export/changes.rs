@@ -2,7 +2,7 @@
 
 use super::records::{Key, Value, stored};
 use crate::Exchange;
-use crate::state::{Journal, SmallTables, Spares};
+use crate::state::{Journal, NoteChange, SmallTables, Spares, StakeKey};
 use kestrel_book::{Resting, prefetch};
 use kestrel_types::record::ChangeSink;
 use kestrel_types::*;
@@ -67,10 +67,8 @@ impl Changes {
         for (at, market) in self.after.markets.iter().enumerate() {
             writer.put(Key::Market(MarketId(at as u16)), self.before.markets.get(at), Some(market));
         }
-        let Journal { accounts, positions, dooms, orders, extras, .. } = self.journal();
-        let stake = |(account, market): (AccountId, MarketId)| {
-            u64::from(account.0) << 16 | u64::from(market.0)
-        };
+        let Journal { accounts, positions, dooms, exit_dooms, levies, orders, extras, .. } =
+            self.journal();
         by_key(
             accounts,
             |change| change.0.0.into(),
@@ -80,18 +78,14 @@ impl Changes {
         );
         by_key(
             positions,
-            |change| stake(change.key),
+            |change| in_order(change.key),
             |first, last| {
                 writer.put(Key::Position(first.key), stored(&first.old), stored(&last.new));
             },
         );
-        by_key(
-            dooms,
-            |change| stake(change.key),
-            |first, last| {
-                writer.put(Key::Doom(first.key), first.old.as_ref(), last.new.as_ref());
-            },
-        );
+        writer.put_notes(Key::Doom, dooms);
+        writer.put_notes(Key::ExitDoom, exit_dooms);
+        writer.put_notes(Key::Levy, levies);
         by_key(
             &self.journal().meters,
             |change| change.0.0.into(),
@@ -113,6 +107,10 @@ impl Changes {
     }
 }
 
+fn in_order((account, market): StakeKey) -> u64 {
+    u64::from(account.0) << 16 | u64::from(market.0)
+}
+
 /// Gives the first and the last entry of each key, in key order.
 fn by_key<T>(log: &[T], key: impl Fn(&T) -> u64, mut each: impl FnMut(&T, &T)) {
     const LOOK_AHEAD: usize = 16;
@@ -131,6 +129,14 @@ struct Writer<'a> {
 }
 
 impl Writer<'_> {
+    fn put_notes<V: Value>(&mut self, key: fn(StakeKey) -> Key, log: &[NoteChange<V>]) {
+        by_key(
+            log,
+            |change| in_order(change.0),
+            |first, last| self.put(key(first.0), first.1.as_ref(), last.2.as_ref()),
+        );
+    }
+
     fn put<V: Value>(&mut self, key: Key, old: Option<&V>, new: Option<&V>) {
         fn write<'a>(value: Option<&impl Value>, out: &'a mut Vec<u8>) -> Option<&'a [u8]> {
             out.clear();

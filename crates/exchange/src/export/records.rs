@@ -9,6 +9,8 @@
 //! | `0x12` | account | [`AccountRow`] |
 //! | `0x13` | account, market | [`Position`], unless it is the default |
 //! | `0x14` | account, market | [`Doom`] |
+//! | `0x14` | `e`, account, market | [`ExitDoom`] |
+//! | `0x14` | `l`, account, market | A levy that may yet be returned |
 //! | `0x14` | `0xff`, account | [`Meter`] |
 //! | `0x15` | order id; then account and client id as varints | [`OrderValue`]; extras if flagged |
 //!
@@ -17,7 +19,8 @@
 
 use crate::Exchange;
 use crate::state::{
-    AccountRow, Doom, Feed, ForPrograms, Market, Meter, Position, Round, SteppedBack, Venue,
+    AccountRow, Doom, ExitDoom, Feed, ForPrograms, Market, Meter, Position, Round, SteppedBack,
+    Venue,
 };
 use kestrel_book::{Flags, Resting};
 use kestrel_types::codec::{decode, decode_prefix, encode_into};
@@ -37,6 +40,9 @@ const MARKET: u8 = 0x11;
 const ACCOUNT: u8 = 0x12;
 const POSITION: u8 = 0x13;
 const DOOM: u8 = 0x14;
+/// No account's number starts with these bytes.
+const EXITS: u8 = b'e';
+const LEVY: u8 = b'l';
 const ORDER: u8 = 0x15;
 
 type OrderValue = (MarketId, Side, u8, Ticks, Lots);
@@ -51,6 +57,8 @@ pub enum Key {
     Meter(AccountId),
     Position((AccountId, MarketId)),
     Doom((AccountId, MarketId)),
+    ExitDoom((AccountId, MarketId)),
+    Levy((AccountId, MarketId)),
     Order(OrderId, AccountId, ClientOrderId),
 }
 
@@ -72,6 +80,8 @@ impl Key {
             Self::Meter(account) => encode_into(&(DOOM, METER, account.0.to_be_bytes()), out),
             Self::Position(stake) => encode_into(&(POSITION, pair(stake)), out),
             Self::Doom(stake) => encode_into(&(DOOM, pair(stake)), out),
+            Self::ExitDoom(stake) => encode_into(&(DOOM, EXITS, pair(stake)), out),
+            Self::Levy(stake) => encode_into(&(DOOM, LEVY, pair(stake)), out),
             Self::Order(id, account, client_id) => {
                 out.push(ORDER);
                 out.extend_from_slice(&id.0.to_be_bytes());
@@ -84,16 +94,20 @@ impl Key {
         let (&table, rest) = key.split_first()?;
         let account = |bytes: &[u8]| Some(AccountId(u32::from_be_bytes(bytes.try_into().ok()?)));
         let market = |bytes: &[u8]| Some(MarketId(u16::from_be_bytes(bytes.try_into().ok()?)));
-        let pair = || Some((account(rest.get(..4)?)?, market(&rest[4..])?));
+        let pair = |bytes: &[u8]| Some((account(bytes.get(..4)?)?, market(&bytes[4..])?));
         match table {
             VENUE if rest.is_empty() => Some(Self::Venue),
             VENUE if rest == [GUARDS] => Some(Self::Guards),
             VENUE if rest == [FOR_PROGRAMS] => Some(Self::ForPrograms),
             MARKET => market(rest).map(Self::Market),
             ACCOUNT => account(rest).map(Self::Account),
-            POSITION => pair().map(Self::Position),
-            DOOM if rest.first() == Some(&METER) => account(&rest[1..]).map(Self::Meter),
-            DOOM => pair().map(Self::Doom),
+            POSITION => pair(rest).map(Self::Position),
+            DOOM => match rest {
+                [EXITS, stake @ ..] => pair(stake).map(Self::ExitDoom),
+                [LEVY, stake @ ..] => pair(stake).map(Self::Levy),
+                [METER, id @ ..] => account(id).map(Self::Meter),
+                _ => pair(rest).map(Self::Doom),
+            },
             ORDER => {
                 let (id, names) = rest.split_first_chunk()?;
                 let (account, client_id) = decode(names).ok()?;
@@ -121,6 +135,8 @@ impl Plain for ForPrograms {}
 impl Plain for Meter {}
 impl Plain for Position {}
 impl Plain for Doom {}
+impl Plain for ExitDoom {}
+impl Plain for Atoms {}
 
 impl<T: Plain> Value for T {
     fn write(&self, out: &mut Vec<u8>) {
@@ -208,6 +224,8 @@ impl Exchange {
             }
         }
         self.dooms.iter().for_each(|(&stake, doom)| put(Key::Doom(stake), doom));
+        self.exit_dooms.iter().for_each(|(&stake, doom)| put(Key::ExitDoom(stake), doom));
+        self.levies.iter().for_each(|(&stake, paid)| put(Key::Levy(stake), paid));
         self.meters.iter().for_each(|(&id, meter)| put(Key::Meter(id), meter));
         let mut orders: Vec<_> =
             self.books.slots().map(|slot| (self.books.get(slot).id, slot)).collect();

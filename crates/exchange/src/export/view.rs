@@ -95,9 +95,10 @@ impl View {
 
     /// Allows for doubted marks in a description of an account, and tells whether a program may
     /// price on it.
-    pub fn allow_for_doubt(&self, account: &mut AccountInfo) -> bool {
+    pub fn allow_for_doubt(&self, account: &mut AccountInfo, rules: Rules) -> bool {
         let SmallTables { venue, guards, markets, .. } = &*self.tables;
-        let doubt = TrustRule::new(&venue.unwrap_or_default(), guards).doubt_of(account, markets);
+        let rule = TrustRule::new(&venue.unwrap_or_default(), guards, rules);
+        let doubt = rule.doubt_of(account, markets);
         doubt.withhold(account);
         doubt.is_slight(account.equity)
     }

@@ -57,13 +57,16 @@ impl Exchange {
             // Initial margin covers maintenance, so most targets need no look at their stakes.
             check(!this.has_free(pool, Atoms::ZERO), Reject::NotLiquidatable)?;
             let standing = this.standing_to_liquidate(pool);
-            check(standing.above_maintenance() < Atoms::ZERO, Reject::NotLiquidatable)?;
+            check(standing.is_below_maintenance(), Reject::NotLiquidatable)?;
             check(this.is_priced(pool), Reject::StalePrice)?;
             check(this.market_row(market).liquidates(), Reject::MarketNotOpen)?;
             check(this.is_trusted(market), Reject::StalePrice)?;
 
-            let closing = this.closing(stake, standing, this.losses(pool));
-            let (matched, reward) = this.close_into_book(&closing, Atoms::ZERO, out);
+            let (matched, reward) = if this.rules.counts_losses_from_marks() {
+                this.close_into_book(stake, this.standing(pool), ORDER_STEPS, out)
+            } else {
+                this.close_for_program_2(stake, out)
+            };
             if reward > Atoms::ZERO {
                 this.journal.effects.push((target, Effect::Charge { market, amount: reward }));
                 this.add_collateral(Pool::Cross(liquidator), reward);

@@ -39,7 +39,12 @@ impl Exchange {
             Admin::SetStatus { market, status } => {
                 self.unsettled_market(market)?;
                 check(status != MarketStatus::Settled, Reject::SettingOutOfRange)?;
-                self.market_mut(market).status = status;
+                let (now, keeps_mark) = (self.venue.time, self.rules.counts_losses_from_marks());
+                let row = self.market_mut(market);
+                row.status = status;
+                if status == MarketStatus::Halted && keeps_mark {
+                    row.feed.leave(row.mark, now);
+                }
                 self.note_trust(market);
             }
             Admin::SettleMarket { market, price } => {

@@ -1,264 +1,152 @@
-//! Who pays for a pool that has lost more than it had: the insurance fund, then the gains that
-//! caused the loss, and last the venue, as debt.
+//! Who pays when the marks take more from a pool than it had: the insurance fund, then those whom
+//! the same move paid, and last the venue, as debt.
 //!
-//! Positions close at the mark, and the fund pays each deficit at once, even with money that it
-//! lacks. Only when all of a close's bankruptcies are known is the lack shared out. So the order in
-//! which accounts and markets were met does not decide who pays, and no price rounds a share.
+//! No trade, fee or withdrawal leaves a deficit, so only a move can. It is answered before anyone
+//! can trade on the new marks. Every lot on the other side has then gained exactly that move, so
+//! entry prices, counterparties and the order of liquidation have no say in who pays.
 
-use super::trade::Deal;
-use crate::limits::*;
-use crate::math::{self, Split};
+use crate::math::{self, MILLION, Split};
 use crate::state::{Pool, StakeId};
 use crate::{Exchange, Output};
 use kestrel_types::*;
 use std::collections::BTreeMap;
 
-/// The longs of a market, if true, or its shorts.
-type Camp = (MarketId, bool);
-
-/// One close's bankruptcies.
-#[derive(Default)]
-pub(super) struct Losses {
-    /// Positions of bankrupt pools that the book did not take.
-    unsold: BTreeMap<Camp, Vec<Unsold>>,
-    /// What the fund has paid for losses that were each camp's gains.
-    claims: BTreeMap<Camp, Atoms>,
-    /// The profit of each party to each trade at the mark.
-    profits: Vec<Profit>,
-    /// Isolated collateral must stay where it is until its position's gain has paid.
-    ended: Vec<(StakeId, Side)>,
-}
-
-#[derive(Clone, Copy)]
-struct Unsold {
-    stake: StakeId,
-    /// The lots that stay open.
-    kept: Lots,
-}
-
-#[derive(Clone, Copy)]
-struct Profit {
-    stake: StakeId,
-    camp: Camp,
-    amount: Atoms,
-}
-
-impl Losses {
-    /// A doubted position's profit may yet vanish. If it shrank the claims, it would come back as
-    /// debt once the gains had left. If it were ignored, the bankrupt might keep it at their cost. So
-    /// the part of each losing position that it backs stays open, until that profit is known.
-    pub fn add_bankrupt(&mut self, exchange: &Exchange, pool: Pool, unsold: &[StakeId]) {
-        let (mut backed, mut claimable) = (Atoms::ZERO, Atoms::ZERO);
-        let doubted = exchange.doubted_profits(pool);
-        if doubted > Atoms::ZERO {
-            let lacking = -exchange.sure_equity(pool);
-            claimable = lacking.clamp(Atoms::ZERO, exchange.losses(pool));
-            backed = (claimable - (lacking - doubted)).clamp(Atoms::ZERO, claimable);
-        }
-        for &stake in unsold {
-            let mut kept = Lots::ZERO;
-            if backed > Atoms::ZERO && exchange.loss(stake) > Atoms::ZERO {
-                let size = Atoms(exchange.position(stake).size().0.into());
-                kept = Lots(math::pro_rata(size, backed, claimable).0 as u64);
-            }
-            self.unsold.entry(exchange.camp(stake)).or_default().push(Unsold { stake, kept });
-        }
-    }
-}
+/// What one long lot has just gained in each market, in millionths of an atom.
+type Moves = BTreeMap<MarketId, i128>;
 
 impl Exchange {
-    /// Deleverages what the book did not take, and recovers from gains what the fund lacks.
-    pub(super) fn resolve_bankruptcies(&mut self, mut losses: Losses, out: &mut Output) {
-        // Ties share even while the fund pays for all: whoever stays may pay for the next bankrupt.
-        let ties = CLOSE_DELEVERAGE_TIES.div_ceil(losses.unsold.len().max(1));
-        let mut trades_left = CLOSE_DELEVERAGE_TRADES;
-        for (camp, stakes) in std::mem::take(&mut losses.unsold) {
-            self.deleverage(camp, &stakes, ties, &mut trades_left, &mut losses, out);
-        }
-        self.charge_gains(&losses, out);
-        self.ended.append(&mut losses.ended);
-        self.clear_leftovers(out);
-    }
-
-    /// Closes one camp's bankrupt positions against the first-ranked of the other camp.
-    fn deleverage(
-        &mut self,
-        (market, long): Camp,
-        mut stakes: &[Unsold],
-        ties: usize,
-        trades_left: &mut u32,
-        losses: &mut Losses,
-        out: &mut Output,
-    ) {
-        let size = |this: &Self, id: StakeId| Atoms(this.position(id).size().0.into());
-        let to_close =
-            |this: &Self, Unsold { stake, kept }| this.position(stake).size().max(kept) - kept;
-        let (price, taker_side) =
-            (self.market_row(market).mark, if long { Side::Sell } else { Side::Buy });
-        let mut open: Atoms = stakes.iter().map(|&it| Atoms(to_close(self, it).0.into())).sum();
-        while open > Atoms::ZERO && *trades_left > 0 {
-            let others = self.first_ties(market, taker_side, ties);
-            let whole: Atoms = others.iter().map(|&id| size(self, id)).sum();
-            assert!(whole > Atoms::ZERO, "positions sum to zero");
-            let mut split = Split { amount: open.min(whole), whole };
-            open -= split.amount;
-            for other in others {
-                let mut due = Lots(split.share(size(self, other)).0 as u64);
-                while due > Lots::ZERO && *trades_left > 0 {
-                    let lots = due.min(to_close(self, stakes[0]));
-                    if lots == Lots::ZERO {
-                        stakes = &stakes[1..];
-                        continue;
-                    }
-                    let pair =
-                        [(other, FillKind::Deleveraged), (stakes[0].stake, FillKind::Liquidated)];
-                    self.close_out(pair, &Deal { market, price, lots, taker_side }, losses, out);
-                    (due, *trades_left) = (due - lots, *trades_left - 1);
-                }
-            }
-        }
-    }
-
-    /// Offsets two positions at the mark. Either may be a bankrupt's, and either may have gained.
-    pub(super) fn close_out(
-        &mut self,
-        pair: [(StakeId, FillKind); 2],
-        deal: &Deal,
-        losses: &mut Losses,
-        out: &mut Output,
-    ) {
-        let parties = pair.map(|(stake, kind)| {
-            let mut after = *self.position(stake);
-            let (market, side) = (self.market_row(deal.market), after.closing_side());
-            let proceeds = after.fill(market, side, deal.price, deal.lots);
-            let amount = proceeds.funding + proceeds.realised;
-            (
-                Profit { stake, camp: self.camp(stake), amount },
-                self.deficit_from(stake, kind, -amount),
-            )
-        });
-        self.offset(pair, deal, out);
-        losses.ended.append(&mut self.ended);
-        for (profit @ Profit { stake, camp: (market, long), .. }, deficit) in parties {
-            losses.profits.push(profit);
-            if deficit > Atoms::ZERO {
-                self.insure(self.pool_of(stake), deficit, out);
-                *losses.claims.entry((market, !long)).or_default() += deficit;
-            }
-        }
-    }
-
-    /// The part of its pool's deficit that is due to `lost` of a position's loss.
-    fn deficit_from(&mut self, stake: StakeId, kind: FillKind, lost: Atoms) -> Atoms {
-        let (pool, lost) = (self.pool_of(stake), lost.min(self.loss(stake)));
-        if lost <= Atoms::ZERO || self.plainly_has_free(pool, Atoms::ZERO) {
-            return Atoms::ZERO;
-        }
-        // A gain that a doubted position merely might have can spare a pool from bankruptcy. If it
-        // also shrank a bankrupt's deficit, it would come back as debt once these gains had left.
-        let equity = if kind == FillKind::Liquidated {
-            self.sure_equity(pool)
-        } else {
-            self.standing_to_liquidate(pool).equity
-        };
-        let all = self.losses(pool);
-        math::pro_rata((-equity).clamp(Atoms::ZERO, all), lost, all)
-    }
-
-    /// Shares what the fund lacks among the camps by their claims, and within each by gains.
-    fn charge_gains(&mut self, losses: &Losses, out: &mut Output) {
-        let whole: Atoms = losses.claims.values().copied().sum();
-        // Older debt is not these gains' doing.
-        let mut lack = Split { amount: whole.min(-self.venue.insurance), whole };
-        if lack.amount <= Atoms::ZERO {
+    /// Levies from the gains of the latest moves what the fund lacks to pay for their losses. Call
+    /// it after each request that may have moved a mark.
+    #[inline]
+    pub fn answer_moves(&mut self, out: &mut Output) {
+        if self.unanswered.is_empty() {
             return;
         }
-        let mut payers = self.bearable_gains(losses);
-        for (camp, &claim) in &losses.claims {
-            let payers = payers.remove(camp).unwrap_or_default();
-            let whole: Atoms = payers.iter().map(|gain| gain.amount).sum();
-            let mut due = Split { amount: lack.share(claim).min(whole), whole };
-            for Profit { stake, amount, .. } in payers {
-                self.insure(self.pool_of(stake), -due.share(amount), out);
-            }
+        let mut moves = std::mem::take(&mut self.unanswered);
+        moves.iter_mut().for_each(|(&id, was)| *was = self.market_row(id).long_worth() - *was);
+        moves.retain(|_, gain| *gain != 0);
+        if !moves.is_empty() {
+            // A mark that comes back takes the gain away again, so its levy must be back first.
+            self.return_levies(out);
+            self.levy(&moves, out);
         }
     }
 
-    /// The most that each gain in a camp with a claim can give up, in account order.
-    fn bearable_gains(&self, losses: &Losses) -> BTreeMap<Camp, Vec<Profit>> {
-        // By account, pool and market, so that a pool's gains are neighbours.
-        let mut gains = BTreeMap::new();
-        for profit in losses.profits.iter().filter(|it| losses.claims.contains_key(&it.camp)) {
-            let (account, market) = self.stakes.key(profit.stake);
-            gains
-                .entry((account, self.stakes.is_isolated(profit.stake), market))
-                .or_insert(Profit { amount: -self.loss(profit.stake), ..*profit })
-                .amount += profit.amount;
+    fn levy(&mut self, moves: &Moves, out: &mut Output) {
+        let mut deficits = self.deficits();
+        // A hedge whose other leg waits to jump is not bankrupt.
+        deficits.iter_mut().for_each(|(pool, deficit)| *deficit -= self.waiting_gain(*pool));
+        deficits.retain(|(_, deficit)| *deficit > Atoms::ZERO);
+        let lacking = deficits.iter().map(|it| it.1).sum::<Atoms>() - self.venue.insurance;
+        if lacking <= Atoms::ZERO {
+            return;
         }
-        let gains: Vec<Profit> = gains.into_values().filter(|it| it.amount > Atoms::ZERO).collect();
+        let claims = self.claims(&deficits, moves);
+        let whole: Atoms = claims.values().copied().sum();
+        // Older debt is not these gains' doing.
+        let mut lack = Split { amount: lacking.min(whole), whole };
+        let mut payers = self.bearable_gains(claims.keys().copied(), moves);
+        for (market, claim) in claims {
+            let payers = payers.remove(&market).unwrap_or_default();
+            let whole: Atoms = payers.iter().map(|it| it.1).sum();
+            let mut due = Split { amount: lack.share(claim).min(whole), whole };
+            payers.into_iter().for_each(|(stake, gain)| self.charge(stake, due.share(gain), out));
+        }
+    }
+
+    /// Puts each deficit down to the markets in which its pool has just lost.
+    fn claims(&self, deficits: &[(Pool, Atoms)], moves: &Moves) -> BTreeMap<MarketId, Atoms> {
+        let mut claims = BTreeMap::new();
+        for &(pool, deficit) in deficits {
+            let losses = self.stakes_in(pool).into_iter().map(|it| (it, -self.gain(it, moves)));
+            let losses: Vec<_> = losses.filter(|(_, loss)| *loss > Atoms::ZERO).collect();
+            let whole: Atoms = losses.iter().map(|it| it.1).sum();
+            let mut caused = Split { amount: deficit.min(whole), whole };
+            for (stake, loss) in losses {
+                *claims.entry(self.stakes.key(stake).1).or_default() += caused.share(loss);
+            }
+        }
+        claims
+    }
+
+    /// The most that each gain in these markets can give up, by market and then by account.
+    fn bearable_gains(
+        &self,
+        markets: impl Iterator<Item = MarketId>,
+        moves: &Moves,
+    ) -> BTreeMap<MarketId, Vec<(StakeId, Atoms)>> {
+        let gains = markets.flat_map(|it| self.holders(it)).map(|it| (it, self.gain(it, moves)));
+        let mut gains: Vec<_> = gains.filter(|(_, gain)| *gain > Atoms::ZERO).collect();
+        gains.sort_by_cached_key(|&(stake, _)| {
+            let (account, market) = self.stakes.key(stake);
+            (account, self.stakes.is_isolated(stake), market)
+        });
         let mut bearable = BTreeMap::<_, Vec<_>>::new();
-        for gains in gains.chunk_by(|a, b| self.pool_of(a.stake) == self.pool_of(b.stake)) {
-            // A gain that backs a hedge is not spare. Taking it would fail that pool too, and pass
-            // the loss on to markets that had no part in it.
-            let pool = self.pool_of(gains[0].stake);
+        for gains in gains.chunk_by(|a, b| self.pool_of(a.0) == self.pool_of(b.0)) {
+            // A gain that backs a hedge is not spare. Taking it would fail that pool too.
+            let pool = self.pool_of(gains[0].0);
             let spare = self.standing(pool).above_maintenance() - self.doubt(pool).loss;
-            let whole: Atoms = gains.iter().map(|gain| gain.amount).sum();
+            let whole: Atoms = gains.iter().map(|it| it.1).sum();
             let mut spare = Split { amount: spare.clamp(Atoms::ZERO, whole), whole };
-            for gain in gains {
-                let amount = spare.share(gain.amount);
-                bearable.entry(gain.camp).or_default().push(Profit { amount, ..*gain });
+            for &(stake, gain) in gains {
+                let market = self.stakes.key(stake).1;
+                bearable.entry(market).or_default().push((stake, spare.share(gain)));
             }
         }
         bearable
     }
 
+    /// Gives levies back, as far as the fund turns out not to need them: the book may have paid more
+    /// than the mark, or a price may have returned. They are final once no pool has a deficit.
+    pub(super) fn return_levies(&mut self, out: &mut Output) {
+        if self.levies.is_empty() {
+            return;
+        }
+        let deficits = self.deficits();
+        let owed = |&(pool, deficit): &(Pool, Atoms)| {
+            let stakes = self.stakes_in(pool).into_iter();
+            let paid = stakes.filter_map(|it| self.levies.get(&self.stakes.key(it)).copied());
+            (deficit - paid.sum()).max(Atoms::ZERO)
+        };
+        let spare = self.venue.insurance - deficits.iter().map(owed).sum();
+        if spare <= Atoms::ZERO && !deficits.is_empty() {
+            return;
+        }
+        let whole: Atoms = self.levies.values().copied().sum();
+        let mut spare = Split { amount: spare.clamp(Atoms::ZERO, whole), whole };
+        for (key @ (account, market), paid) in self.levies.clone() {
+            let stake = self.stake_id(account, market);
+            self.charge(stake, -spare.share(paid), out);
+            if deficits.is_empty() {
+                self.set_levy(key, None);
+            }
+        }
+    }
+
+    fn charge(&mut self, stake: StakeId, amount: Atoms, out: &mut Output) {
+        if amount != Atoms::ZERO {
+            let key = self.stakes.key(stake);
+            let paid = self.levies.get(&key).copied().unwrap_or_default() + amount;
+            self.set_levy(key, (paid > Atoms::ZERO).then_some(paid));
+            let is_held = self.position(stake).lots != 0;
+            self.insure(
+                if is_held { self.pool_of(stake) } else { Pool::Cross(key.0) },
+                -amount,
+                out,
+            );
+        }
+    }
+
     /// Moves money from the fund to a pool, or back if negative.
     pub(super) fn insure(&mut self, pool: Pool, amount: Atoms, out: &mut Output) {
-        let account = match pool {
-            Pool::Cross(account) => account,
-            Pool::Isolated(stake) => self.stakes.key(stake).0,
-        };
         self.add_collateral(pool, amount);
         self.venue.insurance -= amount;
-        out.transfer(account, amount, TransferReason::Insurance);
+        out.transfer(self.owner(pool), amount, TransferReason::Insurance);
     }
 
-    /// What a position has lost, funding included. On a doubted mark its part of a deficit thus
-    /// waits for it, and falls on nobody else.
-    pub(super) fn loss(&self, stake: StakeId) -> Atoms {
-        (-self.profit_seen(stake)).max(Atoms::ZERO)
-    }
-
-    /// A position's profit and funding, on a doubted mark at the best price that was really seen.
-    fn profit_seen(&self, stake: StakeId) -> Atoms {
-        let (position, id) = (self.position(stake), self.stakes.key(stake).1);
-        let market = self.market_row(id);
-        let profit = position.unrealised(market) + position.funding(market);
-        if self.is_trusted(id) {
-            return profit;
-        }
-        profit + self.trust_rule().without_guesses().doubt(market, position.lots, profit).gain
-    }
-
-    /// What a pool's positions with doubted marks show as profit. Their losses do not offset it.
-    fn doubted_profits(&self, pool: Pool) -> Atoms {
-        let is_doubted = |&stake: &StakeId| !self.is_trusted(self.stakes.key(stake).1);
-        let doubted = self.stakes_in(pool).into_iter().filter(is_doubted);
-        doubted.map(|stake| self.profit_seen(stake).max(Atoms::ZERO)).sum()
-    }
-
-    /// A pool's equity without those profits.
-    fn sure_equity(&self, pool: Pool) -> Atoms {
-        let profits = self.stakes_in(pool).into_iter().map(|it| self.profit_seen(it));
-        self.collateral(pool) + profits.sum() - self.doubted_profits(pool)
-    }
-
-    /// The sum of a pool's losses. Its other positions' gains do not offset it.
-    pub(super) fn losses(&self, pool: Pool) -> Atoms {
-        self.stakes_in(pool).into_iter().map(|stake| self.loss(stake)).sum()
-    }
-
-    fn camp(&self, stake: StakeId) -> Camp {
-        (self.stakes.key(stake).1, self.position(stake).lots > 0)
+    /// What the moves gave a position.
+    fn gain(&self, stake: StakeId, moves: &Moves) -> Atoms {
+        let per_lot = moves.get(&self.stakes.key(stake).1).copied().unwrap_or(0);
+        Atoms(math::floor(per_lot * i128::from(self.position(stake).lots), MILLION))
     }
 }

@@ -1,6 +1,6 @@
 //! The close of a block: time passes, and everything that waits for it gets its bounded turn.
 
-use super::bankruptcy::Losses;
+use super::earlier::Losses;
 use super::orders::Incoming;
 use crate::limits::*;
 use crate::state::{BlockUse, StakeId};
@@ -19,21 +19,31 @@ impl Exchange {
         self.venue.time = time.max(before);
         self.let_jumps_stand(self.venue.time - before);
         self.note_all_trust();
+        self.answer_moves(out);
         self.fire_dead_men(out);
         self.remove_doomed(out);
+        self.remove_doomed_exits(out);
         let mut losses = Losses::default();
         let items_left = self.wind_down_settled(&mut losses, out);
+        self.return_vacated();
         self.review_loss_limits(out);
         self.sample_premiums();
         let interval = self.venue.limits.funding_interval.0;
         let interval_ended = self.venue.time.0 / interval > before.0 / interval
             && !std::mem::take(&mut self.venue.stepped_back.skips_funding);
         let funded = self.pay_funding(interval_ended);
+        self.answer_moves(out);
         if self.rules.keeps_ledger() {
             self.keep_ledger(before, &funded, out);
         }
-        self.liquidate_failing(&mut losses, out);
-        self.resolve_bankruptcies(losses, out);
+        if !self.rules.counts_losses_from_marks() {
+            self.liquidate_failing(|it, pool, work| {
+                it.liquidate_pool_2(pool, work, &mut losses, out)
+            });
+            self.resolve_bankruptcies(losses, out);
+        } else if self.liquidate_failing(|it, pool, work| it.liquidate_pool(pool, work, out)) {
+            self.return_levies(out);
+        }
         self.release_settled(items_left, out);
         self.fire_triggers(out);
         self.hold_further_jumps();
@@ -79,6 +89,7 @@ impl Exchange {
                 if let Err(reason) = self.fire(slot, out) {
                     self.evict(slot, reason, out);
                 }
+                self.return_vacated();
             }
         }
     }

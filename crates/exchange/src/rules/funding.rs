@@ -57,7 +57,7 @@ impl Exchange {
                 paying.extend((!waits).then_some(id));
             }
         }
-        self.revalue(|markets| {
+        self.move_marks(|markets| {
             for &id in &paying {
                 let market = markets.market(id);
                 let rate =

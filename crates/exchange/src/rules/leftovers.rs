@@ -6,39 +6,107 @@
 use crate::limits::*;
 use crate::state::{Effect, Pool, StakeId};
 use crate::{Exchange, Output};
+use kestrel_book::Slot;
 use kestrel_types::*;
 
 impl Exchange {
     #[inline]
     pub(super) fn clear_leftovers(&mut self, out: &mut Output) {
+        self.clear_exits(out);
+        self.return_vacated();
+    }
+
+    #[inline]
+    pub(super) fn clear_exits(&mut self, out: &mut Output) {
         for at in 0..self.ended.len() {
             let (stake, side) = self.ended[at];
-            self.remove_reducing(stake, side, out);
-            // Its orders may open the next position, which the same collateral is then to back.
-            if self.stakes.is_isolated(stake)
-                && self.position(stake).lots == 0
-                && self.stakes.orders(stake).first().is_none()
-            {
-                self.return_isolated(stake);
+            if self.rules.bounds_leftovers() {
+                self.remove_exits(stake, side, out);
+            } else {
+                self.remove_exits_2(stake, side, out);
             }
+            self.vacated.push(stake);
         }
         self.ended.clear();
     }
 
-    fn remove_reducing(&mut self, stake: StakeId, side: Side, out: &mut Output) {
-        let mut removed = 0;
+    fn remove_exits(&mut self, stake: StakeId, side: Side, out: &mut Output) {
         while let Some(slot) = self.first_reducing(stake, side)
             && self.spend_work()
         {
-            if removed >= LEFTOVER_ORDERS_FREE && self.action.is_none() {
-                if self.block.removals == BLOCK_REMOVALS {
-                    // A doom covers a whole stake. Losing a quote is safer than keeping a stop.
-                    return self.sweep_stake(stake, RemoveReason::ReduceOnly, out);
+            if self.action.is_none() {
+                if self.block.exits == BLOCK_EXITS {
+                    return self.doom_exits(stake, side, self.venue.last_order);
                 }
-                self.block.removals += 1;
+                self.block.exits += 1;
             }
-            removed += 1;
             self.evict(slot, RemoveReason::ReduceOnly, out);
+        }
+    }
+
+    pub(super) fn remove_doomed_exits(&mut self, out: &mut Output) {
+        let mut left = BLOCK_EXITS;
+        while let Some((&key, &through)) = self.exit_dooms.first_key_value() {
+            let stake = self.stake_id(key.0, key.1);
+            for side in [Side::Buy, Side::Sell] {
+                while let Some(slot) = self.first_reducing(stake, side)
+                    && self.books.get(slot).id <= through[side as usize]
+                {
+                    if left == 0 {
+                        return;
+                    }
+                    left -= 1;
+                    self.evict(slot, RemoveReason::ReduceOnly, out);
+                }
+            }
+            self.set_exit_doom(key, None);
+        }
+    }
+
+    /// Puts newer rules in force, at a boundary of a running venue.
+    ///
+    /// Rules 1 let exits outlive their position. Those look like exits that wait for one, so all go
+    /// that have neither a position nor an older order that could open it.
+    pub fn activate(&mut self, rules: Rules) {
+        if rules.bounds_leftovers() && !self.rules.bounds_leftovers() {
+            for (stake, side) in self.sides_with_exits() {
+                let first = self.stakes.orders(stake).first();
+                let orders = std::iter::successors(first, |&slot| self.books.next_in_group(slot));
+                let mut orders = orders.map(|slot| self.books.get(slot));
+                if self.position(stake).closable(side) == Lots::ZERO {
+                    let entry = orders.find(|it| it.side != side && !it.flags.reduce_only());
+                    self.doom_exits(stake, side, entry.map_or(self.venue.last_order, |it| it.id));
+                }
+            }
+        }
+        self.set_rules(rules);
+    }
+
+    /// Removes an order that has not been filled.
+    #[inline]
+    pub(super) fn withdraw_order(&mut self, slot: Slot) {
+        let stake = StakeId(self.books.get(slot).group);
+        self.remove_order(slot);
+        if self.stakes.is_isolated(stake) && self.rules.bounds_leftovers() {
+            self.vacated.push(stake);
+        }
+    }
+
+    /// It waits for the end of an operation, as the order that removed the last may need the money.
+    #[inline]
+    pub(super) fn return_vacated(&mut self) {
+        while let Some(stake) = self.vacated.pop() {
+            self.return_if_idle(stake);
+        }
+    }
+
+    /// Its orders may open the next position, which the same collateral is then to back.
+    fn return_if_idle(&mut self, stake: StakeId) {
+        if self.stakes.is_isolated(stake)
+            && self.position(stake).lots == 0
+            && self.stakes.orders(stake).first().is_none()
+        {
+            self.return_isolated(stake);
         }
     }
 

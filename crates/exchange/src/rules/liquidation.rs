@@ -1,27 +1,23 @@
-//! Liquidation into the book, by the engine. A pool that has no equity left afterwards goes on to
-//! [`super::bankruptcy`].
+//! Closing the positions of failing pools: into the book, and a bankrupt's by deleveraging.
 //!
-//! Closing prices never let the book take more than the pool and the insurance fund have.
+//! Closing a part of a pool never costs more than that part's share of its equity, and a pool without
+//! equity closes at the mark. So nobody can take money from the fund by bidding for it.
 
-use super::bankruptcy::Losses;
 use super::matching::{Matched, Taker};
+use super::trade::Deal;
 use crate::limits::*;
-use crate::math::{self, MILLION};
+use crate::math;
 use crate::state::{Pool, StakeId, Standing};
 use crate::{Exchange, Output};
 use kestrel_types::*;
-use smallvec::SmallVec;
-
-/// One position of a pool, and the pool's totals without it. They stay true while it is closed.
-pub(super) struct Closing {
-    pub stake: StakeId,
-    others: Standing,
-    others_losses: Atoms,
-}
 
 impl Exchange {
-    /// Goes once round the suspects from the cursor, or as far as the close's work allows.
-    pub(super) fn liquidate_failing(&mut self, losses: &mut Losses, out: &mut Output) {
+    /// Goes once round the suspects from the cursor, or as far as the close's work allows. Tells
+    /// whether any work is left.
+    pub(super) fn liquidate_failing(
+        &mut self,
+        mut liquidate: impl FnMut(&mut Self, Pool, &mut u64),
+    ) -> bool {
         self.ring_alarms();
         let count = self.account_count();
         if self.venue.liquidation_cursor.0 >= count {
@@ -43,188 +39,111 @@ impl Exchange {
                 self.venue.liquidation_cursor = AccountId(account.0 + 1);
                 let isolated: Vec<Pool> = self.isolated_pools(account).collect();
                 for pool in std::iter::once(Pool::Cross(account)).chain(isolated) {
-                    self.liquidate_pool(pool, &mut work, losses, out);
+                    liquidate(self, pool, &mut work);
                 }
             }
         }
+        // Any sooner, the order of the round would decide whether it pays for its owner's cross pool.
+        self.return_vacated();
+        work < CLOSE_LIQUIDATION_WORK
     }
 
-    fn liquidate_pool(
-        &mut self,
-        pool: Pool,
-        work: &mut u64,
-        losses: &mut Losses,
-        out: &mut Output,
-    ) {
-        if !self.standing(pool).is_failing() {
+    pub(super) fn liquidate_pool(&mut self, pool: Pool, work: &mut u64, out: &mut Output) {
+        let mut at_marks = self.standing(pool);
+        if !at_marks.is_failing() {
             return;
         }
         *work += 1;
-        if !self.is_priced(pool) {
-            return;
-        }
-        let mut standing = self.standing_to_liquidate(pool);
-        if !standing.is_failing() {
+        // Only trusted positions are closed, so this stays the same.
+        let doubted = self.standing_at_best(pool) - at_marks;
+        if !(at_marks + doubted).is_failing() {
             return;
         }
         let stakes = self.stakes_in(pool);
         for &stake in &stakes {
             self.sweep_stake(stake, RemoveReason::Liquidation, out);
         }
-        let mut pool_losses = self.losses(pool);
-        let before = (standing.deficit(), pool_losses);
-        let mut unsold = SmallVec::<[StakeId; 8]>::new();
-        for &stake in &stakes {
-            if *work >= CLOSE_LIQUIDATION_WORK || standing.above_maintenance() >= Atoms::ZERO {
-                break;
-            }
-            let market = self.slot(stake).market;
-            // A long wind-down would reach it last, when the gains that it owes have been paid out.
-            let is_settled = self.market_row(market).status == MarketStatus::Settled;
-            if is_settled && self.position(stake).lots != 0 {
-                unsold.push(stake);
-            }
-            let liquidates = self.market_row(market).liquidates() && self.is_trusted(market);
-            if self.position(stake).lots == 0 || !liquidates {
+        let mut is_cut_short = false;
+        for stake in stakes {
+            let market = self.stakes.key(stake).1;
+            let can_close = self.market_row(market).liquidates() && self.is_trusted(market);
+            if self.position(stake).lots == 0 || !can_close {
                 continue;
             }
-            let closing = self.closing(stake, standing, pool_losses);
-            let (matched, fee) = self.close_into_book(&closing, self.cover(), out);
-            self.venue.insurance += fee;
-            *work += 1 + u64::from(matched.steps);
-            if matched.left > Lots::ZERO && matched.stop.is_none() {
-                if self.rules.charges_losses_to_gains() {
-                    unsold.push(stake);
-                } else {
-                    *work += self.deleverage_1(&closing, out);
+            if *work < CLOSE_LIQUIDATION_WORK && (at_marks + doubted).is_below_maintenance() {
+                let steps_max = (CLOSE_LIQUIDATION_WORK - *work) as u32;
+                let others = at_marks - self.part_with_collateral(stake);
+                let (matched, fee) = self.close_into_book(stake, at_marks, steps_max, out);
+                self.venue.insurance += fee;
+                *work += 1 + u64::from(matched.steps);
+                if (others + self.part_with_collateral(stake) + doubted).equity < Atoms::ZERO {
+                    self.deleverage(stake, work, out);
                 }
+                at_marks = others + self.part_with_collateral(stake);
             }
-            standing = self.standing_while(&closing);
-            pool_losses = closing.others_losses + self.loss(stake);
+            is_cut_short |= self.position(stake).lots != 0;
         }
-        let deficit = standing.deficit();
-        if !self.rules.charges_losses_to_gains() {
-            if stakes.iter().all(|&id| self.position(id).lots == 0) {
-                self.insure(pool, deficit, out);
-            }
-        } else if deficit > Atoms::ZERO {
-            // Gains answer only for what the remaining positions have lost. Fees, old losses and
-            // what the book has just cost are the fund's, now, so that no cover is used twice.
-            let caused =
-                math::pro_rata(before.0.min(before.1), pool_losses.min(before.1), before.1);
-            let caused = caused.min(deficit);
-            self.insure(pool, deficit - caused, out);
-            *work += unsold.len() as u64;
-            losses.add_bankrupt(self, pool, &unsold);
+        // Paid any sooner, a bankrupt would keep what its positions might yet win back.
+        if !is_cut_short {
+            self.insure(pool, (at_marks + doubted).deficit(), out);
         }
-        self.clear_leftovers(out);
+        self.clear_exits(out);
     }
 
-    pub(super) fn cover(&self) -> Atoms {
-        self.venue.insurance.max(Atoms::ZERO)
-    }
-
-    /// Matches a whole position, and takes the liquidation fee, which the caller pays out.
+    /// Matches a whole position of a pool with these totals, and takes the liquidation fee, which
+    /// the caller pays out.
     pub(super) fn close_into_book(
         &mut self,
-        closing: &Closing,
-        cover: Atoms,
+        stake: StakeId,
+        pool: Standing,
+        steps_max: u32,
         out: &mut Output,
     ) -> (Matched, Atoms) {
-        let (stake, slot) = (closing.stake, self.slot(closing.stake));
-        let taker = Taker {
-            stake,
-            market: slot.market,
-            side: slot.stake.position.closing_side(),
-            limit: self.book_limit(closing, cover),
-            lots: slot.stake.position.size(),
-            client_id: None,
-            reduce_only: true,
-        };
-        let matched = self.take(&taker, out);
-        let due = math::share(matched.value, self.market_row(slot.market).terms().liquidation_fee);
-        let fee = due.min(self.standing_while(closing).equity.max(Atoms::ZERO));
+        let ((account, id), position) = (self.stakes.key(stake), *self.position(stake));
+        let (market, side, lots) = (self.market_row(id), position.closing_side(), position.size());
+        let cushion = pool.cushion(market, lots, lots).0;
+        let ticks = math::floor(math::floor(cushion, lots.0 as i64), market.spec.tick_value.into());
+        let limit = i128::from(market.mark.0) + ticks * i128::from(math::sign(side));
+        let limit = Ticks(limit.clamp(1, market.price_max().0.into()) as u32);
+        let taker =
+            Taker { stake, market: id, side, limit, lots, client_id: None, reduce_only: true };
+        let matched = self.take_within(&taker, steps_max, out);
+
+        let (market, closed) = (self.market_row(id), lots - matched.left);
+        let over_mark = matched.value - market.value(closed.0 as i64, market.mark);
+        let cost = Atoms(over_mark.0 * i128::from(math::sign(side)));
+        // A bankrupt that the book pays over the mark owes that to the fund already.
+        let unspent = pool.cushion(market, lots, closed).min(pool.equity) - cost;
+        let due = math::share(matched.value, market.terms().liquidation_fee);
+        let fee = due.min(unspent.max(Atoms::ZERO));
         self.add_collateral(self.pool_of(stake), -fee);
-        out.transfer(
-            slot.account,
-            -fee,
-            TransferReason::LiquidationFee(slot.market).under(self.rules),
-        );
+        out.transfer(account, -fee, TransferReason::LiquidationFee(id));
         (matched, fee)
     }
 
-    /// The worst price that the book may give.
-    fn book_limit(&self, closing: &Closing, cover: Atoms) -> Ticks {
-        let lacking = self.standing_while(closing).deficit() - cover;
-        if lacking <= Atoms::ZERO || !self.rules.charges_losses_to_gains() {
-            return self.closing_price(closing, cover, LIQUIDATION_BAND);
+    /// Closes a position at the mark against the largest of the other side, while work is left.
+    fn deleverage(&mut self, stake: StakeId, work: &mut u64, out: &mut Output) {
+        let (market, taker_side) = (self.stakes.key(stake).1, self.position(stake).closing_side());
+        while *work < CLOSE_LIQUIDATION_WORK && self.position(stake).lots != 0 {
+            *work += 1;
+            let other = self.first_ranked(market, taker_side).expect("positions sum to zero");
+            let lots = self.position(stake).size().min(self.position(other).size());
+            let deal = Deal { market, price: self.market_row(market).mark, lots, taker_side };
+            self.offset(
+                [(other, FillKind::Deleveraged), (stake, FillKind::Liquidated)],
+                &deal,
+                out,
+            );
         }
-        // The book must pay what the gains in this market would otherwise bear.
-        let (position, own) = (self.position(closing.stake), self.loss(closing.stake));
-        let all = closing.others_losses + own;
-        let share = math::pro_rata(lacking.min(all), own, all);
-        let market = self.market_row(self.slot(closing.stake).market);
-        let per_lot = math::ceil(share.0, position.lots.abs());
-        let ticks = math::ceil(per_lot, market.spec.tick_value.into());
-        let price = i128::from(market.mark.0) + ticks * i128::from(position.lots.signum());
-        Ticks(price.clamp(1, market.price_max().0.into()) as u32)
     }
 
-    /// Shares the pool's equity and the cover among its positions by value.
-    pub(super) fn closing_price(&self, closing: &Closing, cover: Atoms, cap: Ppm) -> Ticks {
-        let Standing { equity, notional, .. } = self.standing_while(closing);
-        // Clamping first keeps the product small, and changes no result.
-        let backing = (equity + cover).clamp(-notional, notional);
-        let cushion = (backing.0 * i128::from(MILLION)).div_euclid(notional.0).min(cap.0.into());
-        let market = self.market_row(self.slot(closing.stake).market);
-        let (mark, one) = (i128::from(market.mark.0), i128::from(MILLION));
-        let price = match self.position(closing.stake).closing_side() {
-            Side::Sell => math::ceil(mark * (one - cushion), MILLION),
-            Side::Buy => math::floor(mark * (one + cushion), MILLION),
-        };
-        Ticks(price.clamp(1, market.price_max().0.into()) as u32)
-    }
-
-    /// Starts to close one position of a pool with these totals and [losses](Self::losses).
-    pub(super) fn closing(&self, stake: StakeId, pool: Standing, losses: Atoms) -> Closing {
-        let others_losses = losses - self.loss(stake);
-        let alone = Closing { stake, others: Standing::default(), others_losses };
-        Closing { others: pool - self.standing_while(&alone), ..alone }
-    }
-
-    /// The pool's present totals, without a look at its other stakes.
-    pub(super) fn standing_while(&self, closing: &Closing) -> Standing {
-        let slot = self.slot(closing.stake);
-        let shared = match self.pool_of(closing.stake) {
+    /// All of a pool's totals that closing one stake can change.
+    pub(super) fn part_with_collateral(&self, stake: StakeId) -> Standing {
+        let slot = self.slot(stake);
+        let shared = match self.pool_of(stake) {
             pool @ Pool::Cross(_) => self.collateral(pool),
             Pool::Isolated(_) => Atoms::ZERO,
         };
-        let own = slot.stake.standing(self.market_row(slot.market));
-        closing.others + own + Standing::of_collateral(shared)
-    }
-
-    pub(super) fn stakes_in(&self, pool: Pool) -> SmallVec<[StakeId; 8]> {
-        match pool {
-            Pool::Isolated(stake) => SmallVec::from_slice(&[stake]),
-            Pool::Cross(account) => {
-                self.stake_ids(account).filter(|&id| !self.position(id).isolated).collect()
-            }
-        }
-    }
-
-    /// A pool's totals with only the gains of its positions in halted markets. A halt may be for a
-    /// wrong mark, which must cost nobody a position, and yet must not shield the others.
-    pub(super) fn standing_to_liquidate(&self, pool: Pool) -> Standing {
-        if self.rules.doubts_marks() {
-            return self.standing_at_best(pool);
-        }
-        self.stakes_in(pool).into_iter().fold(self.standing(pool), |sum, id| {
-            let (stake, market) = (&self.slot(id).stake, self.market_row(self.slot(id).market));
-            if market.status != MarketStatus::Halted {
-                return sum;
-            }
-            let own = stake.standing(market);
-            sum - own + Standing::of_collateral(own.equity.max(stake.position.collateral))
-        })
+        slot.stake.standing(self.market_row(slot.market)) + Standing::of_collateral(shared)
     }
 }

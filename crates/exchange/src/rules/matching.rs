@@ -39,6 +39,15 @@ impl Exchange {
         let busy = self.action.is_none() && self.block.steps >= BLOCK_STEPS;
         let usual = if busy { ORDER_STEPS_WHEN_BUSY } else { ORDER_STEPS };
         let steps_max = self.action.and_then(|action| action.steps).map_or(usual, |it| it as u32);
+        self.take_within(taker, steps_max, out)
+    }
+
+    pub(super) fn take_within(
+        &mut self,
+        taker: &Taker,
+        steps_max: u32,
+        out: &mut Output,
+    ) -> Matched {
         let mut matched = Matched { left: taker.lots, stop: None, value: Atoms::ZERO, steps: 0 };
         while matched.left > Lots::ZERO && matched.stop.is_none() {
             if self.tradable(taker.stake, taker.side, taker.reduce_only, matched.left) == Lots::ZERO
@@ -74,14 +83,11 @@ impl Exchange {
         self.tradable(StakeId(maker.group), maker.side, maker.flags.reduce_only(), maker.lots)
     }
 
-    /// What may trade without a trusted mark: on a stale one, what shrinks both positions.
+    /// What a party may trade without a trusted mark: on a stale one, what shrinks its position.
     #[cold]
-    fn tradable_in_doubt(&self, taker: &Taker, maker: &Resting) -> Lots {
-        let closable = |stake, side| self.position(stake).closable(side);
-        match self.trust(self.market_row(taker.market)) {
-            Trust::Stale => {
-                closable(taker.stake, taker.side).min(closable(StakeId(maker.group), maker.side))
-            }
+    fn tradable_in_doubt(&self, stake: StakeId, side: Side) -> Lots {
+        match self.trust(self.market_row(self.stakes.key(stake).1)) {
+            Trust::Stale => self.position(stake).closable(side),
             _ => Lots::ZERO,
         }
     }
@@ -100,12 +106,20 @@ impl Exchange {
         let mut lots =
             self.tradable(taker.stake, taker.side, taker.reduce_only, matched.left).min(offered);
         if !self.is_trusted(taker.market) && self.rules.doubts_marks() {
-            lots = lots.min(self.tradable_in_doubt(taker, &resting));
-            // The resting order stays, so that the book is there when prices are back.
+            let closing = self.tradable_in_doubt(taker.stake, taker.side);
+            lots =
+                lots.min(closing).min(self.tradable_in_doubt(StakeId(resting.group), resting.side));
             if lots == Lots::ZERO {
+                // Left in place, it would keep those behind it from closing too.
+                if closing > Lots::ZERO && self.rules.clears_the_book() {
+                    return self.evict(slot, RemoveReason::StalePrice, out);
+                }
                 matched.stop = Some(RemoveReason::StalePrice);
                 return;
             }
+        }
+        if self.rules.clears_the_book() && self.within_band(&resting.order()) != resting.price {
+            return self.evict(slot, RemoveReason::PriceBand, out);
         }
         let deal =
             Deal { market: taker.market, price: resting.price, lots, taker_side: taker.side };
@@ -152,6 +166,6 @@ impl Exchange {
     pub(super) fn evict(&mut self, slot: Slot, reason: RemoveReason, out: &mut Output) {
         let order = &self.books.get(slot);
         out.removed(order.account, &order.order(), reason);
-        self.remove_order(slot);
+        self.withdraw_order(slot);
     }
 }

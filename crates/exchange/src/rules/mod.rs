@@ -6,12 +6,12 @@ mod actions;
 mod admin;
 mod bankruptcy;
 mod close;
+mod earlier;
 mod funding;
 mod funds;
 mod ledger;
 mod leftovers;
 mod liquidation;
-mod liquidation_1;
 mod loss_limit;
 mod matching;
 mod names;
@@ -38,6 +38,7 @@ impl Exchange {
         if let Err(reason) = self.run(account, op, out) {
             self.reject(account, op, reason, out);
         }
+        self.return_vacated();
     }
 
     #[inline]
@@ -70,7 +71,9 @@ impl Exchange {
                 self.count_op(account)?;
                 self.withdraw(account, **amount, out)
             }
-            Op::SetPrices(prices) => self.quote_prices(KeyId(0), prices, out),
+            Op::SetPrices(prices) => {
+                self.quote_prices(KeyId(0), prices, out).map(|()| self.answer_moves(out))
+            }
             Op::Admin(admin) => self.administer(account, admin, out),
             Op::AddKey(_) | Op::RevokeKey(_) | Op::Call(_) | Op::Move(_) => {
                 Err(Reject::NotPermitted)

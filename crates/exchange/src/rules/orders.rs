@@ -40,6 +40,7 @@ impl Exchange {
             market.check_price(level)?;
         }
         check_size(order.lots)?;
+        self.check_value(account, order)?;
         let taken = self.books.find(account, order.client_id).is_some()
             || extras.tag.is_some_and(|tag| self.tags.contains_key(&(account, tag)));
         check(!taken, Reject::DuplicateClientId)?;
@@ -54,6 +55,19 @@ impl Exchange {
         self.enter(&Incoming { account, stake, order, extras, replaces: None }, placed, out)
     }
 
+    /// Dust in a book would use up the steps of whoever has to trade through it.
+    #[inline(always)]
+    fn check_value(&self, account: AccountId, order: &Order) -> Result<(), Reject> {
+        let market = self.market_row(order.market);
+        let value = market.value(order.lots.0 as i64, order.price.max(market.mark));
+        if !self.guards.is_dust(value) || is_immediate(order) {
+            return Ok(());
+        }
+        let held = self.find_stake(account, order.market).map(|id| self.position(id).size());
+        let closes_all = order.reduce_only && order.lots >= held.unwrap_or_default();
+        check(closes_all || !self.rules.clears_the_book(), Reject::SizeOutOfRange)
+    }
+
     #[inline]
     pub(super) fn cancel(&mut self, account: AccountId, order: &OrderRef, out: &mut Output) {
         let Some(slot) = self.find_order(account, order) else {
@@ -61,7 +75,7 @@ impl Exchange {
         };
         let Resting { client_id, market, lots, .. } = self.books.get(slot);
         out.emit(account, || Event::Cancelled { client_id, market, lots });
-        self.remove_order(slot);
+        self.withdraw_order(slot);
     }
 
     pub(super) fn replace(
@@ -80,6 +94,7 @@ impl Exchange {
         self.market_row(market).check_open()?;
         self.market_row(market).check_price(price)?;
         check_size(lots)?;
+        self.check_value(account, &Order { price, lots, ..old.order() })?;
         let replaced = |order_id| Event::Replaced { client_id, market, order_id, price, lots };
         if price == old.price && lots <= old.lots {
             self.resize_order(slot, lots);
@@ -105,7 +120,9 @@ impl Exchange {
         if incoming.extras.trigger.is_none() {
             let crosses = self.books.crossed(order.market, order.side, order.price).is_some();
             self.check_entry(incoming, crosses)?;
-            trades = crosses || is_immediate(order);
+            // Matching removes what is beyond the band.
+            let is_wild = self.within_band(order) != order.price && self.rules.clears_the_book();
+            trades = crosses || is_immediate(order) || is_wild;
         }
         if trades {
             return self.accept_and_match(incoming, result, out);
@@ -142,7 +159,12 @@ impl Exchange {
         }
         let market = self.market_row(order.market);
         let needed = reach.initial(market, after) - reach.initial(market, before);
-        self.check_free(pool, needed).or_else(|reason| check(after <= before, reason))
+        // Resting orders fill whatever the doubt, so a pool in doubt gets no new ones that add risk.
+        let adds_risk = self.rules.counts_losses_from_marks()
+            && order.lots > self.position(id).closable(order.side);
+        self.check_free(pool, needed).or_else(|reason| {
+            check(after <= before && !(adds_risk && reason == Reject::StalePrice), reason)
+        })
     }
 
     #[inline(always)]
@@ -155,7 +177,7 @@ impl Exchange {
         self.venue.last_order.0 += 1;
         out.emit(incoming.account, || result(self.venue.last_order));
         if let Some(slot) = incoming.replaces {
-            self.remove_order(slot);
+            self.withdraw_order(slot);
         }
     }
 
@@ -167,8 +189,9 @@ impl Exchange {
         self.add_order(Resting { lots, ..resting }, extras);
     }
 
-    /// The worst price at which an incoming order trades.
-    fn within_band(&self, order: &Order) -> Ticks {
+    /// The worst price at which an order trades.
+    #[inline]
+    pub(super) fn within_band(&self, order: &Order) -> Ticks {
         if !self.rules.guards_prices() {
             return order.price;
         }

@@ -59,8 +59,9 @@ impl Exchange {
     /// Makes marks of the jumps that have stood, now that this much more time has passed.
     pub(super) fn let_jumps_stand(&mut self, passed: Millis) {
         let (now, wait) = (self.venue.time, self.guards.jump_wait);
+        let confirmed_since = self.rules.confirms_jumps().then_some(self.trust_rule().since);
         let stand = |(id, market): (MarketId, &mut Market)| {
-            Some((id, market.feed.stand(market.mark, now, passed, wait)?))
+            Some((id, market.feed.stand(market.mark, now, passed, wait, confirmed_since)?))
         };
         let stood: Vec<_> = self.market_ids().zip(&mut self.markets).filter_map(stand).collect();
         self.reprice(stood.into_iter(), Market::take_mark);
@@ -92,7 +93,7 @@ impl Exchange {
         items: impl Iterator<Item = (MarketId, T)> + Clone,
         change: impl Fn(&mut Market, T),
     ) {
-        self.revalue(|markets| {
+        self.move_marks(|markets| {
             for (id, item) in items.clone() {
                 let market = markets.market(id);
                 if market.status != MarketStatus::Settled {

@@ -1,6 +1,6 @@
 //! Winding down settled markets: their orders, their positions, and then their stakes.
 
-use super::bankruptcy::Losses;
+use super::earlier::Losses;
 use super::trade::Deal;
 use crate::limits::CLOSE_WIND_DOWN;
 use crate::state::Position;
@@ -35,10 +35,11 @@ impl Exchange {
             let price = self.market_row(market).mark;
             let deal = Deal { market, price, lots, taker_side: Side::Sell };
             let pair = [long, short].map(|stake| (stake, FillKind::Settled));
-            if self.rules.charges_losses_to_gains() {
+            if self.rules.charges_losses_to_gains() && !self.rules.counts_losses_from_marks() {
                 self.close_out(pair, &deal, losses, out);
             } else {
                 self.offset(pair, &deal, out);
+                self.clear_leftovers(out);
             }
         } else {
             return false;
@@ -46,8 +47,8 @@ impl Exchange {
         true
     }
 
-    /// Resets the stakes of settled markets and returns their collateral, once gains have paid their
-    /// share. While items are `left`, no settled market has an order or a position.
+    /// Resets the stakes of settled markets and returns their collateral. While items
+    /// are `left`, no settled market has an order or a position.
     pub(super) fn release_settled(&mut self, mut left: u32, out: &mut Output) {
         if !self.rules.clears_leftovers() {
             return;

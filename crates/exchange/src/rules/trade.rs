@@ -1,7 +1,8 @@
 //! One trade between two accounts: whether a party can afford it, and what it does to both.
 
+use crate::limits::LIQUIDATION_BAND;
 use crate::math;
-use crate::state::{Effect, Reach, StakeId, Standing};
+use crate::state::{Effect, Reach, StakeId};
 use crate::{Exchange, Output};
 use kestrel_types::*;
 
@@ -39,23 +40,23 @@ impl Exchange {
         let loss = market.value(bought, deal.price) - market.value(bought, market.mark);
         let fee = math::share(market.value(deal.lots.0 as i64, deal.price), party.fee);
         let pool = self.pool_of(party.stake);
-        self.surely_has_free(pool, margin + loss + fee)
-            || shrinks && self.may_shrink(party, deal, fee)
-    }
-
-    /// Whether a pool without the free margin for a deal is left solvent, and no nearer liquidation.
-    #[cold]
-    fn may_shrink(&self, party: &Party, deal: &Deal, fee: Atoms) -> bool {
-        let (before, market) = (self.slot(party.stake).stake, self.market_row(deal.market));
-        let mut after = before;
-        let proceeds = after.position.fill(market, party.side, deal.price, deal.lots);
-        let cash = Standing::of_collateral(proceeds.funding + proceeds.realised - fee);
-        let pool = self.pool_of(party.stake);
-        let (was, doubt) = (self.standing(pool), self.doubt_besides(pool, Some(party.stake)));
-        let is = was - before.standing(market) + after.standing(market) + cash;
-        // Doubt elsewhere must neither keep it from closing, nor let it give away what may be owed.
-        is.equity + doubt.gain >= Atoms::ZERO
-            && is.above_maintenance() >= was.above_maintenance().min(doubt.loss)
+        if self.surely_has_free(pool, margin + loss + fee) {
+            return true;
+        }
+        if !self.rules.counts_losses_from_marks() {
+            return shrinks && self.may_shrink_2(party, deal, fee);
+        }
+        // Doubt was weighed when a resting order came in. A price that is soon corrected must not
+        // take it from the book, unless it gives money away.
+        let market = self.market_row(deal.market);
+        let is_near =
+            loss <= math::share(market.value(bought.abs(), market.mark), LIQUIDATION_BAND);
+        let rests = party.kind == FillKind::Maker && party.client_id.is_some();
+        if rests && is_near && self.has_free(pool, margin + loss + fee) {
+            return true;
+        }
+        let (market, held) = (self.market_row(deal.market), self.position(party.stake).size());
+        shrinks && loss + fee <= self.standing(pool).cushion(market, held, deal.lots)
     }
 
     /// Settles a deal, and returns its value.

@@ -9,6 +9,7 @@ use crate::limits::check;
 use kestrel_book::Hash;
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 /// The replicated part of an account.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,6 +142,23 @@ impl Exchange {
             Pool::Isolated(id)
         } else {
             Pool::Cross(self.stakes.key(id).0)
+        }
+    }
+
+    pub(crate) fn owner(&self, pool: Pool) -> AccountId {
+        match pool {
+            Pool::Cross(account) => account,
+            Pool::Isolated(stake) => self.stakes.key(stake).0,
+        }
+    }
+
+    /// A pool's stakes, in market order.
+    pub(crate) fn stakes_in(&self, pool: Pool) -> SmallVec<[StakeId; 8]> {
+        match pool {
+            Pool::Isolated(stake) => SmallVec::from_slice(&[stake]),
+            Pool::Cross(account) => {
+                self.stake_ids(account).filter(|&id| !self.stakes.is_isolated(id)).collect()
+            }
         }
     }
 

@@ -39,7 +39,7 @@ impl Jump {
     }
 }
 
-/// The span of the marks that recent jumps have left.
+/// The span of the marks that recent jumps and halts have left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Left {
     span: [Ticks; 2],
@@ -158,22 +158,41 @@ impl Feed {
         self.jump.map(|jump| jump.latest.price)
     }
 
-    /// Lets time pass at a close, and gives the new mark if a jump has now stood.
+    /// Whether most keys with a vote since `live` have borne a jump out in a later block than its first.
+    fn confirms(&self, jump: &Jump, mark: Ticks, now: Millis, live: Millis) -> bool {
+        let votes = self.votes.iter().filter(|vote| vote.time >= live);
+        let agrees = |vote: &&Vote| {
+            vote.time + jump.stood > now
+                && vote.price.0.abs_diff(jump.nearest.0) <= vote.price.0.abs_diff(mark.0)
+        };
+        2 * votes.clone().filter(agrees).count() > votes.count()
+    }
+
+    /// Lets time pass at a close, and gives the new mark if a jump has now stood, and the votes since
+    /// `live` confirm it. Rules 2 asked for none.
     pub fn stand(
         &mut self,
         mark: Ticks,
         now: Millis,
         passed: Millis,
         wait: Millis,
+        live: Option<Millis>,
     ) -> Option<Quote> {
         for jump in self.jump.iter_mut().chain(&mut self.further) {
             jump.stood += passed.min(STOOD_PER_CLOSE_MAX);
         }
-        let stood = self.jump.take_if(|jump| jump.stood >= wait)?;
-        let [low, high] = self.left.map_or([mark; 2], |left| left.span);
-        self.left = Some(Left { span: [low.min(mark), high.max(mark)], time: now });
+        let is_confirmed = |jump| live.is_none_or(|live| self.confirms(jump, mark, now, live));
+        let stood = *self.jump.as_ref().filter(|jump| jump.stood >= wait && is_confirmed(jump))?;
+        self.jump = None;
+        self.leave(mark, now);
         self.anchors = None;
         Some(stood.latest)
+    }
+
+    /// Remembers a trusted mark, which a jump or a halt leaves behind.
+    pub fn leave(&mut self, mark: Ticks, now: Millis) {
+        let [low, high] = self.left.map_or([mark; 2], |left| left.span);
+        self.left = Some(Left { span: [low.min(mark), high.max(mark)], time: now });
     }
 
     /// Ends a close. A jump that stood has had this one close of trust, although a further one

@@ -4,7 +4,9 @@
 //! holds no derived data, so placing or cancelling an order appends a single entry. Tables are
 //! independent of one another, so each has its own log, and a savepoint is their lengths.
 
-use super::{AccountRow, Doom, Exchange, Meter, Position, StakeId, Venue, counted_lots};
+use super::{
+    AccountRow, Doom, Exchange, ExitDoom, Meter, NoteChange, Position, StakeId, Venue, counted_lots,
+};
 use kestrel_book::{Arena, Place, Resting};
 use kestrel_types::*;
 use parking_lot::Mutex;
@@ -64,21 +66,23 @@ pub enum Effect {
 }
 
 #[derive(Clone, Copy)]
-pub struct StakeChange<T> {
+pub struct StakeChange {
     pub id: StakeId,
     pub key: (AccountId, MarketId),
-    pub old: T,
-    pub new: T,
+    pub old: Position,
+    pub new: Position,
 }
 
 pub struct Journal {
     pub orders: Arena<OrderChange>,
     /// One for each entry of `orders` whose order has extras.
     pub extras: Vec<(OrderId, OrderExtras)>,
-    pub positions: Arena<StakeChange<Position>>,
+    pub positions: Arena<StakeChange>,
     pub accounts: Arena<(AccountId, Option<AccountRow>, AccountRow)>,
-    pub dooms: Vec<StakeChange<Option<Doom>>>,
     pub meters: Vec<(AccountId, Option<Meter>, Meter)>,
+    pub dooms: Vec<NoteChange<Doom>>,
+    pub exit_dooms: Vec<NoteChange<ExitDoom>>,
+    pub levies: Vec<NoteChange<Atoms>>,
     /// The market of each trade, which took a number there.
     pub trades: Vec<MarketId>,
     pub effects: Vec<(AccountId, Effect)>,
@@ -95,6 +99,8 @@ impl Journal {
             accounts: Arena::new(ENTRIES_RESERVED),
             dooms: Vec::new(),
             meters: Vec::new(),
+            exit_dooms: Vec::new(),
+            levies: Vec::new(),
             trades: Vec::new(),
             effects: Vec::new(),
             stakes: Vec::new(),
@@ -109,6 +115,8 @@ impl Journal {
         self.accounts.clear();
         self.dooms.clear();
         self.meters.clear();
+        self.exit_dooms.clear();
+        self.levies.clear();
         self.trades.clear();
         self.effects.clear();
         self.stakes.clear();
@@ -190,6 +198,7 @@ impl Exchange {
         }
         self.journal.effects.truncate(to.effects);
         self.ended.clear();
+        self.vacated.clear();
         self.venue = to.venue;
     }
 

@@ -2,6 +2,7 @@
 
 use super::{Exchange, Feed, headroom::Drift};
 use crate::limits::{LOT_VALUE_MAX, check};
+use crate::math::MILLION;
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +60,11 @@ impl Market {
     pub fn value(&self, lots: i64, price: Ticks) -> Atoms {
         // Two 64-bit factors cannot overflow, and this form needs no check for it.
         Atoms(i128::from(lots).wrapping_mul((self.lot_value(price) as i64).into()))
+    }
+
+    /// What one long lot is worth, less the funding that it has ever paid, in millionths of an atom.
+    pub fn long_worth(&self) -> i128 {
+        i128::from(self.lot_value(self.mark)) * i128::from(MILLION) - self.funding_index
     }
 
     pub fn price_max(&self) -> Ticks {
@@ -123,8 +129,21 @@ impl Exchange {
         MarketId(self.markets.len() as u16 - 1)
     }
 
+    /// Changes marks or funding indexes. [`Self::answer_moves`] must follow before any trade.
+    pub(crate) fn move_marks(&mut self, change: impl FnOnce(&mut Revaluation)) {
+        let before = self.revalue(change);
+        if self.rules.counts_losses_from_marks() {
+            for (id, old) in before {
+                self.unanswered.entry(id).or_insert(old.long_worth);
+            }
+        }
+    }
+
     /// Changes marks, funding indexes or terms, and records how far that can move any margin.
-    pub(crate) fn revalue(&mut self, change: impl FnOnce(&mut Revaluation)) {
+    pub(crate) fn revalue(
+        &mut self,
+        change: impl FnOnce(&mut Revaluation),
+    ) -> Vec<(MarketId, Valuation)> {
         let mut revaluation = Revaluation { markets: &mut self.markets, before: Vec::new() };
         change(&mut revaluation);
         let before = revaluation.before;
@@ -136,6 +155,7 @@ impl Exchange {
         }
         let moves = before.iter().map(|(id, old)| Drift::between(old, self.market_row(*id)));
         self.drift = self.drift.then(moves.max().unwrap_or_default());
+        before
     }
 }
 
@@ -144,6 +164,7 @@ pub struct Valuation {
     pub lot_value: u64,
     pub funding_index: i128,
     pub terms: MarketTerms,
+    long_worth: i128,
 }
 
 /// Markets that change together, so that only the largest move counts.
@@ -156,7 +177,8 @@ impl Revaluation<'_> {
     pub fn market(&mut self, id: MarketId) -> &mut Market {
         let market = &mut self.markets[usize::from(id.0)];
         let (lot_value, funding_index) = (market.lot_value(market.mark), market.funding_index);
-        self.before.push((id, Valuation { lot_value, funding_index, terms: *market.terms() }));
+        let (terms, long_worth) = (*market.terms(), market.long_worth());
+        self.before.push((id, Valuation { lot_value, funding_index, terms, long_worth }));
         market
     }
 }

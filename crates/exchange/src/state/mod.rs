@@ -8,6 +8,7 @@ mod hints;
 mod journal;
 mod market;
 mod meters;
+mod notes;
 mod orders;
 mod ranking;
 mod stake;
@@ -20,6 +21,7 @@ pub use feed::{Feed, Quote};
 pub use journal::{Effect, Journal, OrderChange, OrderStep, Savepoint, Spares, StakeChange};
 pub use market::Market;
 pub use meters::Meter;
+pub use notes::{ExitDoom, NoteChange, StakeKey};
 pub use orders::{Doom, counted_lots};
 pub use stake::{Position, Reach, Stake, Standing};
 pub use stakes::Stakes;
@@ -118,6 +120,7 @@ pub struct BlockUse {
     pub stamp: u64,
     pub steps: u64,
     pub removals: u32,
+    pub exits: u32,
     /// How many markets it has listed.
     pub listed: usize,
     /// What a lot was worth when it began, in the markets whose mark it has moved.
@@ -144,8 +147,11 @@ pub struct Exchange {
     pub(crate) stakes: Stakes,
     pub(crate) books: Books,
     pub(crate) extras: BTreeMap<Slot, OrderExtras>,
-    pub(crate) dooms: BTreeMap<(AccountId, MarketId), Doom>,
     pub(crate) meters: BTreeMap<AccountId, Meter>,
+    pub(crate) dooms: BTreeMap<StakeKey, Doom>,
+    pub(crate) exit_dooms: BTreeMap<StakeKey, ExitDoom>,
+    /// What gains have paid into the fund, and may yet get back.
+    pub(crate) levies: BTreeMap<StakeKey, Atoms>,
 
     stake_index: Index,
     pub(crate) stakes_of: Vec<StakeList>,
@@ -160,6 +166,10 @@ pub struct Exchange {
     chosen: BTreeSet<(MarketId, AccountId)>,
     /// Positions that have just ended, and the side that closed each. Empty between operations.
     pub(crate) ended: Vec<(StakeId, Side)>,
+    /// Stakes that have just lost a position or an order. Empty between operations.
+    pub(crate) vacated: Vec<StakeId>,
+    /// Each market's [`Market::long_worth`] before it moved. Empty between requests.
+    pub(crate) unanswered: BTreeMap<MarketId, i128>,
     pub(crate) dead_men: BTreeSet<(Millis, AccountId)>,
     drift: headroom::Drift,
     /// The markets whose mark is not trusted, in order. While it is empty, no check looks further.
@@ -192,6 +202,8 @@ impl Exchange {
             extras: BTreeMap::new(),
             dooms: BTreeMap::new(),
             meters: BTreeMap::new(),
+            exit_dooms: BTreeMap::new(),
+            levies: BTreeMap::new(),
             stake_index: Index::default(),
             stakes_of: Vec::new(),
             tags: BTreeMap::new(),
@@ -200,6 +212,8 @@ impl Exchange {
             reducing: BTreeMap::new(),
             chosen: BTreeSet::new(),
             ended: Vec::new(),
+            vacated: Vec::new(),
+            unanswered: BTreeMap::new(),
             dead_men: BTreeSet::new(),
             drift: headroom::Drift::default(),
             doubted: Vec::new(),
@@ -221,9 +235,11 @@ impl Exchange {
         self.rules
     }
 
-    /// Puts rules in force. Call it only at a boundary.
+    /// Says which rules the state is under. Call it only at a boundary.
     pub fn set_rules(&mut self, rules: Rules) {
-        self.rules = rules;
+        if std::mem::replace(&mut self.rules, rules) != rules {
+            self.rankings.iter_mut().for_each(ranking::Ranking::forget_order);
+        }
     }
 
     /// The time of the last close.
@@ -250,6 +266,7 @@ impl Exchange {
             + size_of_val(&self.markets[..])
             + self.rankings.iter().map(ranking::Ranking::bytes).sum::<usize>()
             + (self.reducing.len() + self.chosen.len()) * TREE_ENTRY
+            + (self.exit_dooms.len() + self.levies.len()) * TREE_ENTRY
             + (trees + self.dead_men.len() + self.bookmarks.len()) * TREE_ENTRY;
         bytes as u64
     }

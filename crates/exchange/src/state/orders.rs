@@ -2,7 +2,7 @@
 //!
 //! Each journals and then calls its unjournalled half, which undoing calls directly.
 
-use super::{Effect, Exchange, OrderChange, OrderStep, StakeChange, StakeId};
+use super::{Effect, Exchange, OrderChange, OrderStep, StakeId};
 use kestrel_book::bulk::Draft;
 use kestrel_book::{HINT_DISTANCE, Place, Resting, Slot};
 use kestrel_types::*;
@@ -91,18 +91,28 @@ impl Exchange {
     /// Why an order is doomed, if it is.
     #[inline]
     pub(crate) fn doom_of(&self, order: &Resting) -> Option<RemoveReason> {
-        let doom = self.dooms.get(&(order.account, order.market))?;
-        (order.id <= doom.through).then_some(doom.reason)
+        let key = (order.account, order.market);
+        let swept = self.dooms.get(&key).filter(|doom| order.id <= doom.through);
+        swept.map(|doom| doom.reason).or_else(|| {
+            let through = self.exit_dooms.get(&key).filter(|_| order.flags.reduce_only())?;
+            (order.id <= through[order.side as usize]).then_some(RemoveReason::ReduceOnly)
+        })
     }
 
-    /// Programs never call this, so it needs no undoing.
-    pub(crate) fn set_doom(&mut self, key: (AccountId, MarketId), new: Option<Doom>) {
-        let old = match new {
-            Some(doom) => self.dooms.insert(key, doom),
-            None => self.dooms.remove(&key),
-        };
-        let id = self.stake_id(key.0, key.1);
-        self.journal.dooms.push(StakeChange { id, key, old, new });
+    /// Each side of a stake that has reduce-only orders.
+    pub(crate) fn sides_with_exits(&self) -> Vec<(StakeId, Side)> {
+        let side = |(key, &slot): (&ReducingKey, _)| (StakeId(key.0), self.books.get(slot).side);
+        let mut sides: Vec<_> = self.reducing.iter().map(side).collect();
+        sides.dedup();
+        sides
+    }
+
+    /// Dooms the reduce-only orders on one side of a stake, up to this id.
+    pub(crate) fn doom_exits(&mut self, stake: StakeId, side: Side, through: OrderId) {
+        let key = self.stakes.key(stake);
+        let mut sides = self.exit_dooms.get(&key).copied().unwrap_or_default();
+        sides[side as usize] = through;
+        self.set_exit_doom(key, Some(sides));
     }
 
     #[inline(always)]

@@ -29,13 +29,21 @@ impl Ranking {
     pub fn bytes(&self) -> usize {
         size_of_val(&self.holders[..])
     }
+
+    pub fn forget_order(&mut self) {
+        (self.heaps, self.changes_left) = Default::default();
+    }
 }
 
 /// The side that opened a position, and its rank there.
-fn rank(position: &Position) -> Option<(Side, u64)> {
+fn rank(position: &Position, rules: Rules) -> Option<(Side, u64)> {
     let entry = |lots: i64| math::floor(position.cost.0.abs(), lots) as u64;
     match position.lots {
         0 => None,
+        // The largest go first, as they take the fewest trades.
+        _ if rules.counts_losses_from_marks() => {
+            Some((position.closing_side().opposite(), !position.size().0))
+        }
         long @ 1.. => Some((Side::Buy, entry(long))),
         short => Some((Side::Sell, !entry(-short))),
     }
@@ -51,14 +59,19 @@ impl Exchange {
             ranking.holders.push(id);
         }
         if ranking.changes_left > 0
-            && let Some((side, rank)) = rank(self.stakes.position(id))
+            && let Some((side, rank)) = rank(self.stakes.position(id), self.rules)
         {
             ranking.heaps[side as usize].push(Reverse((rank, account, id.0)));
             ranking.changes_left -= 1;
             if ranking.changes_left == 0 {
-                ranking.heaps = Default::default();
+                ranking.forget_order();
             }
         }
+    }
+
+    /// Every stake with a position in a market, and some without, in no fixed order.
+    pub(crate) fn holders(&self, market: MarketId) -> impl Iterator<Item = StakeId> {
+        self.rankings[usize::from(market.0)].holders.iter().copied()
     }
 
     /// The first-ranked position that was opened by this side.
@@ -69,7 +82,7 @@ impl Exchange {
         let heap = &mut self.rankings[usize::from(market.0)].heaps[side as usize];
         loop {
             let &Reverse((filed, _, id)) = heap.peek()?;
-            if rank(self.stakes.position(StakeId(id))) == Some((side, filed)) {
+            if rank(self.stakes.position(StakeId(id)), self.rules) == Some((side, filed)) {
                 return Some(StakeId(id));
             }
             heap.pop();
@@ -102,7 +115,7 @@ impl Exchange {
         for group in std::mem::take(&mut ranking.holders).chunks(LOOK_AHEAD) {
             self.stakes.prefetch_all(group.iter().copied());
             for &id in group {
-                let Some((side, rank)) = rank(self.stakes.position(id)) else {
+                let Some((side, rank)) = rank(self.stakes.position(id), self.rules) else {
                     self.stakes.set_holder(id, false);
                     continue;
                 };

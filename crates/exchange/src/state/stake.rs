@@ -2,6 +2,7 @@
 //! by the live exchange and the boundary view.
 
 use super::Market;
+use crate::limits::LIQUIDATION_BAND;
 use crate::math::{self, MILLION};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
@@ -191,6 +192,20 @@ impl Standing {
 
     pub fn above_maintenance(&self) -> Atoms {
         self.equity - self.maintenance
+    }
+
+    pub fn is_below_maintenance(&self) -> bool {
+        self.equity < self.maintenance
+    }
+
+    /// The most that closing some lots of one of its positions may cost a pool that is short of
+    /// margin: their share of its equity. What stays open is then backed as well as before.
+    pub fn cushion(&self, market: &Market, held: Lots, closed: Lots) -> Atoms {
+        let share = |lots: Lots, rate| math::share(market.value(lots.0 as i64, market.mark), rate);
+        let [before, after] = [held, held - closed].map(|it| share(it, market.terms().maintenance));
+        let equity = self.equity.max(Atoms::ZERO);
+        let kept = math::pro_rata(equity, self.maintenance - before + after, self.maintenance);
+        (equity - kept).min(share(closed, LIQUIDATION_BAND))
     }
 
     /// What it lacks to be solvent.

@@ -45,13 +45,14 @@ pub struct TrustRule {
     /// Prices from this time on are recent.
     pub since: Millis,
     doubt: Ppm,
+    rules: Rules,
 }
 
 impl TrustRule {
     #[inline]
-    pub fn new(venue: &Venue, guards: &Guards) -> Self {
+    pub fn new(venue: &Venue, guards: &Guards, rules: Rules) -> Self {
         let since = Millis(venue.time.0.saturating_sub(venue.limits.price_age_max.0));
-        Self { since, doubt: guards.doubt }
+        Self { since, doubt: guards.doubt, rules }
     }
 
     #[inline]
@@ -93,8 +94,9 @@ impl TrustRule {
     pub fn doubt(&self, market: &Market, lots: i64, profit: Atoms) -> Doubt {
         let at_mark = market.value(lots, market.mark);
         let [a, b] = self.plausible(market).map(|price| market.value(lots, price) - at_mark);
-        // A halted mark may be wrong by any amount, so neither its profit nor its loss is sure.
-        let undone = if market.status == MarketStatus::Halted { -profit } else { Atoms::ZERO };
+        let doubts_entry =
+            market.status == MarketStatus::Halted && !self.rules.counts_losses_from_marks();
+        let undone = if doubts_entry { -profit } else { Atoms::ZERO };
         Doubt { loss: -a.min(b).min(undone), gain: a.max(b).max(undone) }
     }
 
@@ -111,7 +113,7 @@ impl TrustRule {
 impl Exchange {
     #[inline]
     pub(crate) fn trust_rule(&self) -> TrustRule {
-        TrustRule::new(&self.venue, &self.guards)
+        TrustRule::new(&self.venue, &self.guards, self.rules)
     }
 
     #[inline]
@@ -216,6 +218,15 @@ impl Exchange {
             sum - own
                 + Standing::of_collateral(own.equity + self.doubt_of_position(id, market).gain)
         })
+    }
+
+    /// What the jumps that wait would give those of a pool's positions that they favour.
+    pub(crate) fn waiting_gain(&self, pool: Pool) -> Atoms {
+        let gain = |(id, market): (StakeId, &Market)| {
+            let value = |price| market.value(self.position(id).lots, price);
+            Some((value(market.feed.jump()?) - value(market.mark)).max(Atoms::ZERO))
+        };
+        self.doubted_positions(pool).filter_map(gain).sum()
     }
 
     /// Whether a pool's free margin is at least `amount`, even at its worst.

@@ -133,6 +133,22 @@ impl Exchange {
     /// Examines the suspects that are in doubt, and counts the failing. It only brings forward
     /// work of the next close.
     pub(crate) fn count_pending(&mut self) {
+        self.examine_suspects();
+        self.watch.pending = self.watch.failing.iter().map(|word| word.count_ones()).sum();
+    }
+
+    /// Each pool whose equity at the marks is negative, and what it lacks.
+    pub(crate) fn deficits(&mut self) -> Vec<(Pool, Atoms)> {
+        self.examine_suspects();
+        let next = |from: u32| self.watch.first_suspect(from..self.account_count());
+        let failing = std::iter::successors(next(0), |account| next(account.0 + 1));
+        (failing.flat_map(|it| std::iter::once(Pool::Cross(it)).chain(self.isolated_pools(it))))
+            .map(|pool| (pool, self.standing(pool).deficit()))
+            .filter(|(_, deficit)| *deficit > Atoms::ZERO)
+            .collect()
+    }
+
+    fn examine_suspects(&mut self) {
         self.ring_alarms();
         let mut expected = 0;
         for word in 0..self.watch.doubted.len() {
@@ -144,7 +160,6 @@ impl Exchange {
                 self.acquit_if_healthy(AccountId(account));
             }
         }
-        self.watch.pending = self.watch.failing.iter().map(|word| word.count_ones()).sum();
     }
 
     /// The drift that an account with plenty of free margin survives, without a look at its stakes.

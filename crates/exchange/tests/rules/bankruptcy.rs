@@ -14,8 +14,7 @@ fn two_longs(rules: Rules, [x, y]: [u16; 2], fund: i128) -> Desk {
     let mut desk = Desk::new(FREE, &[100, 100], &[110, 100, 1_000]).under(rules);
     desk.admin(Admin::FundInsurance(Atoms(fund)));
     desk.script(&format!(
-        "2 sell 10@100 m{x}\n 1 buy 10@100 m{x}\n 3 sell 10@100 m{y}\n 1 buy 10@100 m{y}
-         mark {x} 99\n mark {y} 50"
+        "2 sell 10@100 m{x}\n 1 buy 10@100 m{x}\n 3 sell 10@100 m{y}\n 1 buy 10@100 m{y}"
     ));
     desk
 }
@@ -25,151 +24,175 @@ fn closed(mut desk: Desk) -> Vec<i128> {
     worth(&desk)
 }
 
+fn after(mut desk: Desk, script: &str) -> Vec<i128> {
+    desk.script(script);
+    closed(desk)
+}
+
 #[test]
 fn a_bystander_pays_only_for_the_loss_that_its_own_gain_caused() {
-    assert_eq!(closed(two_longs(Rules::FIRST, [0, 1], 0)), [0, 0, 1_370, -160]);
+    assert_eq!(after(two_longs(Rules::FIRST, [0, 1], 0), "mark 0 99 1 50"), [0, 0, 1_370, -160]);
     // Of the 400 that is missing, X caused 10 parts in 510. Only the rounding follows the order.
-    assert_eq!(closed(two_longs(Rules::NEWEST, [0, 1], 0)), [0, 102, 1_108, 0]);
-    assert_eq!(closed(two_longs(Rules::NEWEST, [1, 0], 0)), [0, 103, 1_107, 0]);
+    assert_eq!(after(two_longs(Rules::NEWEST, [0, 1], 0), "mark 0 99 1 50"), [0, 102, 1_108, 0]);
+    assert_eq!(after(two_longs(Rules::NEWEST, [1, 0], 0), "mark 1 99 0 50"), [0, 103, 1_107, 0]);
 }
 
 #[test]
 fn the_fund_pays_before_any_gain() {
-    assert_eq!(closed(two_longs(Rules::NEWEST, [0, 1], 450)), [0, 110, 1_500, 50]);
-    assert_eq!(closed(two_longs(Rules::NEWEST, [0, 1], 300)), [0, 108, 1_402, 0]);
+    let with = |fund| after(two_longs(Rules::NEWEST, [0, 1], fund), "mark 0 99 1 50");
+    assert_eq!([with(450), with(300)], [[0, 110, 1_500, 50], [0, 108, 1_402, 0]]);
+}
+
+#[test]
+fn a_pair_cannot_choose_entry_prices_that_hide_its_gain() {
+    let [second, newest] = since_2(|rules| {
+        let desk = Desk::new(FREE, &[1_000], &[1_000_000, 5_000_000, 1_000_000]).under(rules);
+        after(
+            desk,
+            "2 sell 20000@800\n 1 buy 20000@800\n 2 buy 10000@651\n 1 sell 10000@651\n mark 0 800",
+        )
+    });
+    assert_eq!(second, [0, 6_490_000, 1_000_000, -490_000]);
+    assert_eq!(newest, [0, 6_000_000, 1_000_000, 0]);
+}
+
+#[test]
+fn an_old_profit_pays_for_no_later_loss() {
+    let [second, newest] = since_2(|rules| {
+        let desk = Desk::new(FREE, &[200], &[20_000, RICH, 50_000, 50_000]).under(rules);
+        let story =
+            "1 sell 500@200\n 2 buy 500@200\n mark 0 100\n 3 sell 10000@100\n 4 buy 10000@100";
+        after(desk, &format!("{story}\n mark 0 90"))[0]
+    });
+    // It had 70,000. The move gave it 5,000, and it is a 21st of the shorts.
+    assert_eq!([second, newest], [56_666, 75_000 - 2_381]);
+}
+
+#[test]
+fn a_wild_entry_price_in_a_halted_market_shields_nothing() {
+    let [second, newest] = since_2(|rules| {
+        let mut desk = Desk::new(FREE, &[1_000, 1_000], &[600_000, RICH]).under(rules);
+        desk.script("2 sell 1@500000 m1\n 1 buy 1@500000 m1\n 2 sell 1900@1000\n 1 buy 1900@1000");
+        desk.admin(Admin::SetStatus { market: MarketId(1), status: MarketStatus::Halted });
+        for mark in (740..1_000).step_by(10).rev() {
+            desk.script(&format!("mark 0 {mark}\n 2 cancel-all\n 2 buy 1900@{mark}\n close"));
+        }
+        worth(&desk)[0]
+    });
+    assert_eq!([second, newest], [-393_000, 25_000]);
+}
+
+#[test]
+fn whoever_held_through_the_move_pays_and_whoever_came_after_it_does_not() {
+    let [second, newest] = since_2(|rules| {
+        let desk = Desk::new(FREE, &[100], &[100, 1_000, 1_000]).under(rules);
+        after(desk, "2 sell 10@100\n 1 buy 10@100\n mark 0 50\n 3 sell 10@50\n 2 buy 10@50")
+    });
+    assert_eq!([second, newest], [[0, 1_500, 1_000, -400], [0, 1_100, 1_000, 0]]);
 }
 
 #[test]
 fn a_gain_in_a_market_that_caused_no_loss_pays_nothing() {
-    let mut desk = Desk::new(FREE, &[100, 100], &[110, 100, 1_000, 1_000]);
-    desk.script(
-        "mark 0 120\n 2 sell 10@120\n 4 buy 10@120\n mark 0 100\n 4 sell 10@100\n 1 buy 10@100
-         3 sell 10@100 m1\n 1 buy 10@100 m1\n mark 0 101\n mark 1 50",
-    );
-    assert_eq!(closed(desk), [0, 290, 1_120, 800, 0]);
+    assert_eq!(after(two_longs(Rules::NEWEST, [0, 1], 0), "mark 0 101 1 50"), [0, 90, 1_120, 0]);
 }
 
 #[test]
-fn bankrupts_of_one_close_share_the_fund_whatever_their_numbers() {
+fn bankrupts_of_one_move_share_the_fund_whatever_their_numbers() {
     for (first, second) in [(1, 2), (2, 1)] {
         let mut desk = Desk::new(FREE, &[100, 100], &[100, 100, 1_000, 1_000]);
         desk.admin(Admin::FundInsurance(Atoms(300)));
         desk.script(&format!(
-            "3 sell 10@100\n {first} buy 10@100\n 4 sell 10@100 m1\n {second} buy 10@100 m1
-             mark 0 50\n mark 1 70"
+            "3 sell 10@100\n {first} buy 10@100\n 4 sell 10@100 m1\n {second} buy 10@100 m1"
         ));
-        assert_eq!(closed(desk), [0, 0, 1_300, 1_200, 0]);
+        assert_eq!(after(desk, "mark 0 50 1 70"), [0, 0, 1_300, 1_200, 0]);
     }
 }
 
 #[test]
-fn equally_ranked_positions_pay_alike() {
-    let mut desk = Desk::new(FREE, &[100], &[100, 1_000, 1_000, 1_000]);
-    desk.script("2 sell 10@100\n 3 sell 10@100\n 1 buy 10@100\n 4 buy 10@100\n mark 0 50");
-    assert_eq!(closed(desk), [0, 1_300, 1_300, 500, 0]);
+fn every_lot_pays_alike_whatever_its_entry_and_whoever_is_deleveraged() {
+    let desk = Desk::new(FREE, &[100], &[100, 1_000, 1_000, 10_000]);
+    let story = "2 sell 10@100\n 1 buy 10@100\n 3 sell 30@90\n 4 buy 30@90\n mark 0 50";
+    assert_eq!(after(desk, story), [0, 1_500 - 100, 2_200 - 300, 8_800, 0]);
 }
 
-#[test]
-fn what_gains_cannot_bear_is_debt_until_the_funds_income_repays_it() {
-    let terms = MarketTerms { liquidation_fee: Ppm(10_000), ..FREE };
-    let mut desk = Desk::new(terms, &[100], &[100, 1_000, 1_000, 30]);
-    // The short that gained most of the fall has left with it.
-    desk.script(
-        "2 sell 10@100\n 1 buy 10@100\n mark 0 60\n 3 sell 10@60\n 2 buy 10@60\n mark 0 50\n close",
-    );
-    assert_eq!(worth(&desk), [0, 1_400, 1_000, 30, -300]);
-    assert_eq!(
-        (desk.exchange.venue().debt(), desk.exchange.venue().fund()),
-        (Atoms(300), Atoms(0))
-    );
-    desk.script("2 sell 12@50\n 4 buy 12@50\n 3 buy 12@48\n mark 0 48\n close");
-    assert_eq!(desk.exchange.venue().debt(), Atoms(294));
-    desk.admin(Admin::FundInsurance(Atoms(300)));
-    assert_eq!((desk.exchange.venue().debt(), desk.exchange.venue().fund()), (Atoms(0), Atoms(6)));
-}
-
-#[test]
-fn old_debt_is_not_charged_to_later_gains() {
-    let mut desk = Desk::new(FREE, &[100], &[100, 1_000, 1_000, 50]);
-    desk.script("2 sell 10@100\n 1 buy 10@100\n mark 0 50\n 3 sell 10@50\n 2 buy 10@50\n close");
-    desk.script("2 sell 10@50\n 4 buy 10@50\n mark 0 40");
-    assert_eq!(closed(desk), [0, 1_550, 1_000, 0, -400]);
+/// Account 2 is short X against a bankrupt, and its gain only makes up for its long in Y.
+fn in_debt(terms: MarketTerms) -> Desk {
+    let mut desk = Desk::new(terms, &[100, 100, 100], &[100, 100, 1_000, 50]);
+    desk.script("2 sell 10@100\n 1 buy 10@100\n 3 sell 10@100 m1\n 2 buy 10@100 m1");
+    desk.script("mark 0 50 1 50\n close\n close");
+    desk
 }
 
 #[test]
 fn a_gain_that_backs_a_hedge_is_taken_only_down_to_maintenance() {
-    let mut desk = Desk::new(FREE, &[100, 100], &[100, 100, 1_000]);
-    desk.script("2 sell 10@100\n 1 buy 10@100\n 3 sell 10@100 m1\n 2 buy 10@100 m1");
-    desk.script("mark 0 50\n mark 1 50\n close\n close");
-    assert_eq!(worth(&desk), [0, 15, 1_500, -315]);
+    let desk = in_debt(FREE);
+    assert_eq!(worth(&desk), [0, 30, 1_500, 50, -330]);
     assert_eq!(desk.account(2).positions[0].lots, NetLots(10));
 }
 
 #[test]
-fn a_counterparty_that_is_bankrupt_too_pays_nothing_and_passes_nothing_on() {
-    let mut desk = Desk::new(FREE, &[100], &[100, 100, 1_000]);
-    desk.script(
-        "3 sell 10@100\n 1 buy 10@100\n mark 0 60\n 2 sell 10@60\n 3 buy 10@60\n mark 0 80",
-    );
-    assert_eq!(closed(desk), [0, 0, 1_400, -200]);
+fn what_gains_cannot_bear_is_debt_until_the_funds_income_repays_it() {
+    let mut desk = in_debt(MarketTerms { liquidation_fee: Ppm(10_000), ..FREE });
+    let debt_and_fund =
+        |desk: &Desk| (desk.exchange.venue().debt().0, desk.exchange.venue().fund().0);
+    assert_eq!(debt_and_fund(&desk), (330, 0));
+    desk.script("3 sell 10@100 m2\n 4 buy 10@100 m2\n 3 buy 10@96 m2\n mark 2 96\n close");
+    assert_eq!(debt_and_fund(&desk), (320, 0));
+    desk.admin(Admin::FundInsurance(Atoms(326)));
+    assert_eq!(debt_and_fund(&desk), (0, 6));
+}
+
+#[test]
+fn old_debt_is_not_charged_to_later_gains() {
+    let story = "3 sell 10@100 m2\n 4 buy 10@100 m2\n mark 2 80";
+    assert_eq!(after(in_debt(FREE), story), [0, 30, 1_550, 0, -330]);
 }
 
 #[test]
 fn an_isolated_gain_pays_before_its_collateral_returns() {
     let mut desk = Desk::new(FREE, &[100], &[100, 1_000]);
     desk.isolate(2, 0, 50);
-    desk.script("2 sell 10@100\n 1 buy 10@100\n mark 0 50");
-    assert_eq!(closed(desk), [0, 1_100, 0]);
+    assert_eq!(after(desk, "2 sell 10@100\n 1 buy 10@100\n mark 0 50"), [0, 1_100, 0]);
 }
 
 #[test]
 fn a_deficit_from_funding_falls_on_those_who_received_it() {
-    let mut desk = Desk::new(FREE, &[10_000], &[5_000, 100_000, 100_000]);
+    let mut desk = Desk::new(FREE, &[10_000], &[5_200, 100_000, 100_000]);
     let (funding_interval, price_age_max) = (Millis(1_000), Millis(u64::MAX));
     desk.admin(Admin::SetLimits(Limits { funding_interval, price_age_max, ..Limits::default() }));
     desk.script("2 sell 10@10000\n 1 buy 10@10000\n 3 buy 1@10400");
-    while desk.account(1).equity > Atoms(2_400) {
-        desk.close(1_000);
-    }
-    desk.script("3 cancel-all\n mark 0 9700");
-    assert_eq!(closed(desk), [0, 105_000, 100_000, 0]);
+    desk.admin(Admin::SetTerms {
+        market: MarketId(0),
+        terms: MarketTerms { backstop: Ppm(1), ..FREE },
+    });
+    (0..10).for_each(|_| drop(desk.close(1_000)));
+    // The last payment of 500 is 300 more than it has.
+    desk.script("close\n 3 cancel-all");
+    desk.close(900);
+    assert_eq!(worth(&desk)[0], 0);
+    assert_eq!(closed(desk), [0, 105_200, 100_000, 0]);
 }
 
 #[test]
-fn a_deficit_that_no_open_position_caused_is_the_venues() {
-    let mut desk = Desk::new(FREE, &[100, 100], &[110, 1_000, 1_000, 1_000]);
+fn a_profit_that_shrinks_is_a_loss_like_any_other() {
+    let desk = Desk::new(FREE, &[100, 100], &[110, 1_000, 1_000, 1_000]);
     // It loses 300 in the second market against a gain in the first, which then shrinks.
-    desk.script(
-        "2 sell 10@100\n 1 buy 10@100\n 3 sell 10@100 m1\n 1 buy 10@100 m1
-         mark 0 140\n mark 1 70\n 3 buy 10@70 m1\n 1 sell 10@70 m1
-         4 sell 10@140\n 2 buy 10@140\n mark 0 110",
-    );
-    assert_eq!(closed(desk), [0, 600, 1_300, 1_300, -90]);
+    let story = "2 sell 10@100\n 1 buy 10@100\n 3 sell 10@100 m1\n 1 buy 10@100 m1
+         mark 0 140 1 70\n 3 buy 10@70 m1\n 1 sell 10@70 m1
+         4 sell 10@140\n 2 buy 10@140\n mark 0 110";
+    assert_eq!(after(desk, story), [0, 600, 1_300, 1_210, 0]);
 }
 
 #[test]
-fn the_book_takes_a_bankrupts_position_only_if_it_pays_that_markets_share() {
-    let mut desk = two_longs(Rules::NEWEST, [0, 1], 0);
-    // By value, Y's share would be met at 69, and X would be left to answer for the rest.
-    desk.script("3 buy 10@89 m1\n 2 buy 10@100\n close");
-    let kinds = desk.out.events.iter().filter_map(|(_, event)| match event {
-        Event::Filled(fill) if fill.kind != FillKind::Liquidated => Some((fill.kind, fill.price.0)),
-        _ => None,
-    });
-    assert_eq!(Vec::from_iter(kinds), [(FillKind::Maker, 100), (FillKind::Maker, 89)]);
-    let mut desk = two_longs(Rules::NEWEST, [0, 1], 0);
-    desk.script("3 buy 10@70 m1");
-    assert_eq!(closed(desk), [0, 102, 1_108, 0]);
-}
-
-#[test]
-fn a_program_does_not_leave_one_markets_loss_to_another() {
-    let mut desk = two_longs(Rules::NEWEST, [0, 1], 0);
-    desk.script("3 buy 10@70 m1");
-    let events = desk.step(|exchange, out| {
-        exchange.liquidate(AccountId(2), AccountId(1), MarketId(1), 9, out).unwrap().0.unwrap();
-    });
-    assert_eq!(events, "");
+fn gains_get_back_what_the_book_or_the_next_price_makes_good() {
+    let story = |then| {
+        let desk = Desk::new(FREE, &[100], &[100, 50, 1_000]);
+        after(desk, &format!("2 sell 10@100\n 1 buy 10@100\n mark 0 50\n {then}"))
+    };
+    assert_eq!(story("3 buy 10@70"), [0, 350, 800, 0]);
+    assert_eq!(story("3 buy 10@95"), [50, 550, 550, 0]);
+    assert_eq!(story("mark 0 80"), [0, 150, 1_000, 0]);
+    assert_eq!(story("mark 0 100"), [100, 50, 1_000, 0]);
 }
 
 #[test]
@@ -187,68 +210,65 @@ fn a_bankruptcy_at_a_final_price_falls_on_that_markets_gains() {
 #[test]
 fn a_wind_down_that_takes_several_closes_does_not_pay_out_the_gains_first() {
     const PAIRS: u32 = 6_000;
-    let mut desk = Desk::new(FREE, &[100], &[100; 2 * PAIRS as usize]);
-    // The last shorts in the ranking have no gain, and the last long is the bankrupt.
-    desk.script("1 sell 10@100\n 2 buy 10@100\n mark 0 60");
-    let sellers = (1..PAIRS).map(|at| (2 * at + 1, "sell 1@60".to_owned()));
-    let buyers = (1..PAIRS).map(|at| (2 * at + 2, "buy 1@60".to_owned()));
+    let mut desk = Desk::new(FREE, &[100], &[1_000; 2 * PAIRS as usize]);
+    desk.script("1 sell 1@100\n 2 buy 1@100");
+    desk.apply(2, Op::Withdraw(Atoms(990).into()));
+    let sellers = (1..PAIRS).map(|at| (2 * at + 1, "sell 2@100".to_owned()));
+    let buyers = (1..PAIRS).map(|at| (2 * at + 2, "buy 2@100".to_owned()));
     desk.bulk(sellers.chain(buyers));
     desk.admin(Admin::SettleMarket { market: MarketId(0), price: Ticks(60) });
     desk.script("close\n close");
-    let equities = [1, 2].map(|id| desk.account(id).equity.0);
-    assert_eq!((equities, desk.exchange.venue().insurance.0), ([200, 0], 0));
+    assert_eq!((desk.account(2).equity.0, desk.exchange.venue().insurance.0), (0, 0));
 }
 
 #[test]
-fn the_share_of_a_stale_market_waits_for_its_price() {
-    let mut desk = two_longs(Rules::NEWEST, [0, 1], 0);
-    desk.close(6_000);
-    desk.script("mark 0 99\n close");
-    assert_eq!((desk.account(1).positions.len(), desk.exchange.venue().insurance), (1, Atoms(0)));
-    desk.script("mark 1 50");
-    assert_eq!(closed(desk), [0, 102, 1_108, 0]);
-}
-
-#[test]
-fn what_a_stale_position_might_have_gained_does_not_become_debt() {
-    let mut desk = two_longs(Rules::NEWEST, [0, 1], 0);
-    desk.close(6_000);
-    desk.script("mark 1 50\n close\n mark 0 99");
-    assert_eq!(closed(desk), [0, 103, 1_107, 0]);
-}
-
-#[test]
-fn a_doubted_profit_becomes_neither_debt_nor_the_bankrupts_gain() {
-    // Without the profit of 50 in X, the account lacks 790. So one of its ten lots of Y stays open.
-    let fates = |doubt: fn(&mut Desk), real: u32| {
+fn a_bankrupt_keeps_nothing_that_a_stale_position_later_gains() {
+    let fates = |real| {
         let mut desk = two_longs(Rules::NEWEST, [0, 1], 0);
-        desk.script("mark 0 105\n mark 1 10");
-        doubt(&mut desk);
-        desk.script("close\n close");
-        desk.admin(Admin::SetGuards(Guards::NONE));
-        desk.script(&format!("mark 0 {real}\n mark 1 10"));
-        closed(desk)
-    };
-    let jumping: fn(&mut Desk) = |desk| {
-        desk.admin(Admin::SetGuards(Guards::default()));
-        desk.script("mark 0 70");
-    };
-    let stale: fn(&mut Desk) = |desk| {
-        desk.script("mark 1 100");
         desk.close(6_000);
-        desk.script("mark 1 10");
+        after(desk, &format!("mark 1 50\n close\n close\n mark 0 {real}"))
     };
-    for doubt in [jumping, stale] {
-        assert_eq!(fates(doubt, 70), [0, 108, 1_102, 0]);
-        assert_eq!(fates(doubt, 105), [0, 50, 1_160, 0]);
+    assert_eq!(fates(100), [0, 100, 1_110, 0]);
+    assert_eq!(fates(90), [0, 100, 1_110, 0]);
+    assert_eq!(fates(105), [0, 50, 1_160, 0]);
+}
+
+#[test]
+fn a_loss_that_a_doubted_profit_backed_falls_on_whoever_gains_when_it_vanishes() {
+    let jumping: fn(&mut Desk) = |desk| {
+        desk.admin(Admin::SetGuards(Guards { funding_depth: Atoms(1), ..Guards::default() }));
+        desk.script("mark 0 70");
+        desk.admin(Admin::SetGuards(Guards { jump_wait: Millis(60_000), ..Guards::NONE }));
+    };
+    let stale: fn(&mut Desk) = |desk| drop(desk.close(6_000));
+    for (doubt, ending) in [jumping, stale].into_iter().zip(["", "3 buy 10@10 m1"]) {
+        let fates = |real: u32| {
+            let mut desk = two_longs(Rules::NEWEST, [0, 1], 0);
+            desk.script("mark 0 105");
+            doubt(&mut desk);
+            after(desk, &format!("mark 1 10\n {ending}\n close\n close\n mark 0 {real}"))
+        };
+        // Y's short pays the 740 that was missing at the marks. X's pays if its own gain comes.
+        assert_eq!([fates(70), fates(105)], [[0, 50, 1_160, 0]; 2]);
     }
 }
 
 #[test]
-fn equally_ranked_positions_pay_alike_although_the_fund_covered_the_first_bankrupt() {
-    let mut desk = Desk::new(FREE, &[100], &[100, 1_000, 1_000, 300]);
-    desk.admin(Admin::FundInsurance(Atoms(100)));
-    desk.script("2 sell 10@100\n 3 sell 10@100\n 1 buy 10@100\n 4 buy 10@100");
-    desk.script("mark 0 80\n close\n mark 0 50");
-    assert_eq!(closed(desk), [0, 1_250, 1_250, 0, 0]);
+fn a_hedge_whose_other_leg_waits_to_jump_costs_nobody_anything() {
+    let mut desk = Desk::guarded(Rules::NEWEST, &[100, 100], &[110, 1_000, 1_000]);
+    desk.script("2 sell 10@100\n 1 buy 10@100\n 3 buy 10@100 m1\n 1 sell 10@100 m1");
+    desk.script("mark 0 80 1 70 => 0 Done\n close =>\n mark 1 70");
+    (0..2).for_each(|_| assert_eq!(desk.close(1_000), ""));
+    assert_eq!(worth(&desk), [210, 1_200, 700, 0]);
+}
+
+#[test]
+fn gains_get_back_what_they_paid_for_a_hedge_whose_other_leg_was_stale() {
+    let mut desk = Desk::new(FREE, &[100, 100], &[110, 1_000, 1_000]);
+    desk.script("2 sell 10@100\n 1 buy 10@100\n 3 buy 10@100 m1\n 1 sell 10@100 m1");
+    desk.close(6_000);
+    desk.script(
+        "mark 0 80 => 0 Done, 2 Insurance -90\n close =>\n mark 1 80 => 0 Done, 2 Insurance 90",
+    );
+    assert_eq!(closed(desk), [110, 1_200, 800, 0]);
 }

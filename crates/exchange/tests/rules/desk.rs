@@ -14,6 +14,11 @@ pub const FREE: MarketTerms = MarketTerms {
 };
 pub const RICH: i128 = 1_000_000_000_000;
 
+/// Tells a story under rules 2, and under the newest.
+pub fn since_2<T>(story: impl Fn(Rules) -> T) -> [T; 2] {
+    [Rules(2), Rules::NEWEST].map(story)
+}
+
 pub struct Desk {
     pub exchange: Exchange,
     /// What the last step put out.
@@ -95,7 +100,7 @@ impl Desk {
 
     /// The same desk, from now on under these rules.
     pub fn under(mut self, rules: Rules) -> Self {
-        self.exchange.set_rules(rules);
+        self.exchange.activate(rules);
         self
     }
 
@@ -107,11 +112,19 @@ impl Desk {
         assert_eq!(done, format!("{account} Done"));
     }
 
-    /// The same with the default guards, under some rules.
+    /// The same with the default guards, under some rules. Orders of any size may rest.
     pub fn guarded(rules: Rules, marks: &[u32], deposits: &[i128]) -> Self {
         let mut desk = Self::new(FREE, marks, deposits);
-        desk.admin(Admin::SetGuards(Guards::default()));
+        desk.admin(Admin::SetGuards(Guards { funding_depth: Atoms(1), ..Guards::default() }));
         desk.under(rules)
+    }
+
+    /// Sends a price until it has stood.
+    pub fn jump_to(&mut self, market: u16, price: u32) {
+        for _ in 0..2 {
+            self.script(&format!("mark {market} {price}"));
+            self.close(1_000);
+        }
     }
 
     /// Runs one step, and returns its events in words, but for the marks that a close repeats.
@@ -128,7 +141,7 @@ impl Desk {
         self.step(|exchange, out| exchange.apply(AccountId(account), &op, out))
     }
 
-    /// Runs lines such as `1 buy 5@100 => 1 placed 1`, `mark 0 96` and `close => `. What follows an
+    /// Runs lines such as `1 buy 5@100 => 1 placed 1`, `mark 0 96 1 50` and `close => `. What follows an
     /// arrow is the expected events; a line without one must not be rejected.
     #[track_caller]
     pub fn script(&mut self, lines: &str) {
@@ -138,11 +151,9 @@ impl Desk {
             let got = match command.trim().split_once(' ') {
                 None => self.close(100),
                 Some(("mark", rest)) => {
-                    let (market, mark) = rest.split_once(' ').unwrap();
-                    self.apply(
-                        0,
-                        Op::SetPrices(vec![(market.parse().unwrap(), mark.parse().unwrap())]),
-                    )
+                    let words: Vec<_> = rest.split(' ').collect();
+                    let price = |it: &[&str]| (it[0].parse().unwrap(), it[1].parse().unwrap());
+                    self.apply(0, Op::SetPrices(words.chunks(2).map(price).collect()))
                 }
                 Some((account, text)) => self.apply(account.parse().unwrap(), op(text)),
             };

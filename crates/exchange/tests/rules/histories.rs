@@ -168,7 +168,7 @@ fn play(exchange: &mut Exchange, dice: &mut Dice) -> Output {
 }
 
 fn as_read(view: &View, mut account: AccountInfo) -> AccountInfo {
-    view.allow_for_doubt(&mut account);
+    view.allow_for_doubt(&mut account, Rules::NEWEST);
     account
 }
 

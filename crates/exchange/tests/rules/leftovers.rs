@@ -59,6 +59,61 @@ fn isolated_collateral_stays_for_a_flipped_position_and_for_live_orders() {
 }
 
 #[test]
+fn isolated_collateral_returns_with_the_last_order_however_that_goes() {
+    for ending in ["1 cancel #1", "1 cancel-all", "1 sell 1@90 ioc", "1 replace 5@200 #1"] {
+        let [second, newest] = since_2(|rules| {
+            let mut desk = isolated_long(rules);
+            desk.admin(Admin::SetGuards(Guards { band: Ppm(400_000), ..Guards::NONE }));
+            desk.script(&format!("1 buy 5@90 #1\n 2 buy 10@100\n 1 sell 10@100\n {ending}"));
+            cross_and_isolated(&desk, 1)
+        });
+        assert_eq!([second, newest], [(600, Some(400)), (1_000, Some(0))], "{ending}");
+    }
+}
+
+#[test]
+fn a_stop_that_the_first_rules_left_behind_closes_no_later_position() {
+    let [second, newest] = since_2(|rules| {
+        let mut desk = Desk::new(FREE, &[100], &[1_000, RICH, 1_000]).under(Rules::FIRST);
+        desk.script(
+            "2 sell 10@100\n 1 buy 10@100\n 1 sell 10@70 reduce stop=80 #1\n 2 buy 10@100\n 1 sell 10@100
+             3 buy 10@95\n 3 sell 10@70 reduce stop=80 #1",
+        );
+        let mut desk = desk.under(Rules(2)).under(rules);
+        desk.script("2 sell 20@95\n 1 buy 10@95\n 2 buy 20@79 #1\n mark 0 80\n close");
+        [1, 3].map(|id| desk.account(id).positions.first().map_or(0, |it| it.lots.0))
+    });
+    // Account 3's stop waited behind the order that was to open its position, and still works.
+    assert_eq!([second, newest], [[0, 0], [10, 0]]);
+}
+
+#[test]
+fn a_block_removes_only_so_many_exits_and_the_rest_never_fire() {
+    const HOLDERS: u32 = 1_000;
+    let mut desk = Desk::new(FREE, &[100], &[RICH; HOLDERS as usize + 1]);
+    let (maker, holders) = (HOLDERS + 1, || 1..=HOLDERS);
+    desk.script(&format!("{maker} sell 2000@100"));
+    let stops = |id| (2..18).map(move |it| (id, format!("sell 1@1 reduce stop=90 #{it}")));
+    desk.bulk(holders().flat_map(|id| [(id, "buy 1@100".into())].into_iter().chain(stops(id))));
+    desk.bulk(
+        holders().flat_map(|id| [(id, "buy 1@50 #20".into()), (id, "sell 1@99 reduce".into())]),
+    );
+    let removed = |desk: &Desk| {
+        desk.out.events.iter().filter(|it| matches!(it.1, Event::Removed { .. })).count()
+    };
+    desk.script(&format!("{maker} buy 1000@99 #1"));
+    let mut counts = vec![removed(&desk)];
+    desk.bulk(holders().map(|id| (id, "buy 1@100".into())));
+    desk.script(&format!("{maker} buy 1000@90 #2\n mark 0 90"));
+    for _ in 0..3 {
+        desk.close(100);
+        counts.push(removed(&desk));
+    }
+    assert_eq!((counts, desk.open_interest()), (vec![2_500, 7_500, 6_000, 0], 1_000));
+    assert!(holders().all(|id| desk.account(id).open_orders == 1));
+}
+
+#[test]
 fn the_exits_of_a_position_never_hit_a_later_one() {
     let closed = "2 buy 10@100\n 1 sell 10@100\n 2 sell 10@100\n 1 buy 10@100";
     let taken = "1 sell 10@100\n 2 buy 10@100\n 2 sell 10@100\n 1 buy 10@100";

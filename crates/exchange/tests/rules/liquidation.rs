@@ -19,11 +19,45 @@ fn the_fund_covers_a_liquidation_of_the_whole_open_interest() {
     desk.script(
         "1 sell 1@120 #1
          2 buy 10@94
-         mark 0 96
+         mark 0 94
          close => 1 removed 1 Liquidation, 2 Maker 10@94, 1 Liquidated 10@94, 1 Insurance 10",
     );
     assert_eq!(desk.account(1).equity, Atoms(0));
     assert_eq!((desk.exchange.venue().insurance, desk.open_interest()), (Atoms(90), 0));
+}
+
+/// Account 1 is long 10,000 against account 2, which takes all that it can by these trades.
+fn milked(rules: Rules, trades: &str, mark: u32) -> i128 {
+    let terms = MarketTerms { liquidation_fee: Ppm(5_000), ..FREE };
+    let mut desk = Desk::new(terms, &[10_000], &[5_001_000, RICH]).under(rules);
+    desk.admin(Admin::FundInsurance(Atoms(RICH)));
+    desk.script(&format!("2 sell 10001@10000\n 1 buy 10001@10000\n {trades}\n 2 cancel-all"));
+    desk.script(&format!("mark 0 {mark}\n 2 buy 7000@{}", mark * 9_706 / 10_000));
+    desk.step(|it, out| _ = it.liquidate(AccountId(2), AccountId(1), MarketId(0), 99, out));
+    desk.script(&format!("2 cancel-all\n 2 buy 10000@{}\n close", mark * 9_501 / 10_000));
+    desk.script(&format!("2 cancel-all\n mark 0 {}\n close", mark - 1));
+    RICH - desk.exchange.venue().insurance.0
+}
+
+#[test]
+fn a_pair_takes_nothing_from_the_fund_on_a_tick() {
+    // The first hands its margin over down to maintenance, and the second loses it to the mark.
+    for (trades, mark) in [("2 buy 206@1\n 1 sell 206@1", 9_999), ("", 9_790)] {
+        let [second, newest] = since_2(|rules| milked(rules, trades, mark));
+        assert!(second > 500_000 && newest <= 0, "{trades}: {second}, {newest}");
+    }
+}
+
+#[test]
+fn closing_a_part_costs_a_pool_without_free_margin_at_most_that_parts_share() {
+    let mut desk = Desk::new(FREE, &[10_000], &[50_000, RICH]);
+    desk.script(
+        "2 sell 100@10000\n 1 buy 100@10000\n mark 0 9900
+         2 buy 10@9499
+         1 sell 10@1 ioc => 1 placed 4, 1 removed 10 MarginShort
+         2 buy 10@9500 #1
+         1 sell 10@1 ioc => 1 placed 6, 2 Maker 10@9500, 1 Taker 10@9500",
+    );
 }
 
 #[test]
@@ -36,15 +70,18 @@ fn nobody_is_liquidated_on_a_stale_price() {
 }
 
 #[test]
-fn a_halted_position_shields_no_other_and_its_loss_liquidates_none() {
+fn a_halted_position_shields_only_by_its_doubt_and_its_loss_liquidates_none() {
     let mut desk = Desk::new(FREE, &[100, 100], &[55, RICH]);
     desk.script("2 sell 10@100\n 1 buy 10@100\n 2 sell 1@100 m1\n 1 buy 1@100 m1");
     desk.admin(Admin::SetStatus { market: MarketId(1), status: MarketStatus::Halted });
+    desk.admin(Admin::FundInsurance(Atoms(1_000)));
     desk.script(
         "2 buy 10@96
          mark 1 1
          close =>
-         mark 0 96
+         mark 0 93
+         close =>
+         mark 0 92
          close => 2 Maker 10@96, 1 Liquidated 10@96
          close =>",
     );
@@ -107,10 +144,10 @@ fn a_crowd_that_the_book_cannot_take_is_visited_in_turns() {
 
 /// Elsewhere, a backstop that shared collateral with other vaults has never been deleveraged.
 #[test]
-fn a_squeezed_short_loses_only_its_own_and_the_best_entry_goes_first() {
+fn a_squeezed_short_loses_only_its_own_and_the_largest_long_goes_first() {
     let first =
         "3 Deleveraged 600@199, 1 Liquidated 600@199, 2 Deleveraged 400@199, 1 Liquidated 400@199";
-    let newest = "3 Deleveraged 600@400, 1 Liquidated 600@400, 1 Insurance 120120, 2 Deleveraged 400@400, 1 Liquidated 400@400, 1 Insurance 80080, 2 Insurance -79760, 3 Insurance -120440";
+    let newest = "3 Deleveraged 600@400, 1 Liquidated 600@400, 2 Deleveraged 400@400, 1 Liquidated 400@400, 1 Insurance 200200";
     for (rules, events, left) in [(Rules::FIRST, first, 800), (Rules::NEWEST, newest, 0)] {
         let mut desk = Desk::new(FREE, &[100], &[100_000, RICH, RICH, 5_000_000]).under(rules);
         desk.script("2 buy 400@101\n 3 buy 600@99\n 1 sell 1000@99\n mark 0 150\n close =>");

@@ -2,6 +2,7 @@
 
 mod bankruptcy;
 mod desk;
+mod dust;
 mod histories;
 mod ledger;
 mod leftovers;

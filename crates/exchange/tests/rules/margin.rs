@@ -107,7 +107,7 @@ fn an_isolated_position_loses_only_its_own_collateral() {
     desk.apply(1, Op::AdjustIsolated { market: MarketId(0), amount: Atoms(100).into() });
     desk.script("1 buy 10@100");
     assert_eq!(desk.apply(1, set_leverage(10, MarginMode::Cross)), "1 MarginMode");
-    desk.script("mark 0 50\n close => 2 Deleveraged 10@50, 1 Liquidated 10@50, 1 Insurance 400, 2 Insurance -400");
+    desk.script("mark 0 50 => 0 Done, 2 Insurance -400\n close => 2 Deleveraged 10@50, 1 Liquidated 10@50, 1 Insurance 400");
     assert_eq!(desk.account(1).collateral, Atoms(900));
 }
 

@@ -95,13 +95,13 @@ fn no_fill_adds_risk_on_a_stale_mark() {
         (desk.apply(2, op("sell 1890@100 ioc")), desk)
     });
     assert_eq!(first.0, "2 placed 4, 1 Maker 1890@100, 2 Taker 1890@100");
-    assert_eq!(newest.0, "2 placed 4, 2 removed 1890 StalePrice");
+    assert_eq!(newest.0, "2 placed 4, 1 removed 1890 StalePrice, 2 removed 1890 Unfilled");
     let mut desk = newest.1;
     desk.script(
-        "3 buy 90@101
-         2 sell 100@100 => 2 placed 6, 3 Maker 90@101, 2 Taker 90@101, 2 removed 10 StalePrice
+        "3 buy 1900@101
+         2 sell 1900@100 => 2 placed 6, 3 Maker 1890@101, 2 Taker 1890@101, 2 removed 10 StalePrice
          mark 0 100
-         2 sell 10@100 => 2 placed 7, 1 Maker 10@100, 2 Taker 10@100",
+         2 sell 10@100 => 2 placed 7, 3 Maker 10@101, 2 Taker 10@101",
     );
 }
 
@@ -117,6 +117,31 @@ fn a_mistyped_price_that_is_corrected_liquidates_and_triggers_nothing() {
     });
     assert_eq!(first, (false, 0, 100_000 - 18_526));
     assert_eq!(newest, (true, 39_974, 100_000));
+}
+
+#[test]
+fn a_mistyped_price_elsewhere_takes_no_order_from_a_sound_maker() {
+    for bid in [999, 1_010] {
+        let [second, newest] = since_2(|rules| {
+            let mut desk = Desk::guarded(rules, &[1_000, 1_000], &[100_000, RICH]);
+            desk.script(&format!(
+                "2 buy 100@1000\n 1 sell 100@1000\n 1 buy 100@{bid} m1\n mark 0 10000"
+            ));
+            desk.apply(2, op("sell 100@900 m1 ioc"))
+        });
+        assert!(second.contains("1 removed 100 MarginShort"), "{second}");
+        assert_eq!(newest, format!("2 placed 4, 1 Maker 100@{bid}, 2 Taker 100@{bid}"));
+    }
+}
+
+#[test]
+fn money_that_is_in_doubt_cannot_leave_through_resting_orders() {
+    let mut desk = Desk::guarded(Rules::NEWEST, &[1_000, 1_000], &[100_000, RICH]);
+    desk.script(
+        "2 buy 100@1000\n 1 sell 100@1000\n 1 buy 100@1300 m1\n 1 sell 500@2000 m1 #1\n mark 0 10000
+         2 sell 100@1300 m1 ioc => 2 placed 5, 1 removed 100 MarginShort, 2 removed 100 Unfilled
+         1 buy 100@1040 m1 => 1 StalePrice",
+    );
 }
 
 #[test]
@@ -162,8 +187,8 @@ fn no_order_trigger_replace_or_program_takes_beyond_the_band() {
 fn no_program_values_an_account_on_a_halted_mark() {
     let valued = under_both(|rules| {
         let mut desk = Desk::guarded(rules, &[100], &[100_000, RICH]);
-        desk.script("2 sell 2000@100\n 1 buy 2000@100\n mark 0 70");
-        (0..2).for_each(|_| drop(desk.close(1_000)));
+        desk.script("2 sell 2000@100\n 1 buy 2000@100");
+        desk.jump_to(0, 70);
         halt(&mut desk, 0);
         let account = desk.account(1);
         assert_eq!(account.equity, Atoms(40_000));
@@ -178,10 +203,8 @@ fn a_halted_mark_that_is_wrong_in_a_holders_favour_frees_nothing() {
         // The short has lost 5,000 of its 6,000, and a wrong mark hides that.
         let mut desk = Desk::guarded(rules, &[50], &[6_000, RICH]);
         desk.script("2 buy 100@50\n 1 sell 100@50");
-        for mark in ["mark 0 100", "mark 0 10"] {
-            desk.script(mark);
-            (0..2).for_each(|_| drop(desk.close(1_000)));
-        }
+        desk.jump_to(0, 100);
+        desk.jump_to(0, 10);
         halt(&mut desk, 0);
         withdraw(&mut desk, 2_000)
     });
@@ -191,6 +214,7 @@ fn a_halted_mark_that_is_wrong_in_a_holders_favour_frees_nothing() {
 /// A lot is worth 100, so the default depth is 100 lots.
 fn funding_desk(rules: Rules, bids: &str) -> Desk {
     let mut desk = Desk::guarded(rules, &[100_000_000], &[RICH, RICH]);
+    desk.admin(Admin::SetGuards(Guards::default()));
     desk.admin(Admin::SetLimits(Limits { funding_interval: Millis(1_000), ..Limits::default() }));
     desk.script("2 sell 1@100000000\n 1 buy 1@100000000");
     desk.script(bids);
@@ -207,7 +231,7 @@ fn only_real_depth_sets_the_funding_rate() {
         })
     };
     assert_eq!(rates("2 buy 1@104000000"), [5_000, 0]);
-    assert_eq!(rates("2 buy 1@4000000000\n 2 buy 900@99000000 #1"), [5_000, 0]);
+    assert_eq!(rates("2 buy 1@140000000\n 2 buy 900@99000000 #1"), [5_000, 0]);
     assert_eq!(rates("2 buy 1@104000000\n 2 buy 99@100800000 #1"), [5_000, 1_000]);
     assert_eq!(rates("2 sell 1@96000000\n 2 sell 99@99200000 #1"), [-5_000, -1_000]);
 }

@@ -40,8 +40,10 @@ fn the_venue_takes_no_deposit_and_an_old_one_can_be_taken_out() {
 #[test]
 fn fees_can_be_withdrawn_as_far_as_they_exceed_the_debt() {
     let terms = MarketTerms { taker_fee: Ppm(100_000), ..FREE };
-    let mut desk = Desk::new(terms, &[100], &[200, RICH, RICH]);
+    // Under rules 2, a winner who left before the close left debt behind.
+    let mut desk = Desk::new(terms, &[100], &[200, RICH, RICH]).under(Rules(2));
     desk.script("2 sell 10@100\n 1 buy 10@100\n mark 0 80\n 3 sell 10@80\n 2 buy 10@80\n close");
+    let mut desk = desk.under(Rules::NEWEST);
     let venue = desk.exchange.venue();
     assert_eq!((venue.fees, venue.debt()), (Atoms(180), Atoms(100)));
     assert_eq!(desk.admin(Admin::WithdrawFees(Atoms(81))), "0 CashShort");

@@ -90,8 +90,8 @@ fn revoking_a_key_takes_back_its_jump() {
 }
 
 #[test]
-fn a_real_jump_counts_within_two_seconds_however_seldom_it_is_sent() {
-    for (price, every_ms) in [(500, 50), (740, 1_000), (1_260, 2_000), (10_000, 2_000)] {
+fn a_real_jump_counts_within_two_seconds_if_it_is_sent_again_by_then() {
+    for (price, every_ms) in [(500, 50), (740, 1_000), (1_260, 1_900), (10_000, 1_950)] {
         let mut feeds = Feeds::new(1);
         for ms in (0..2_000).step_by(50) {
             if ms % every_ms == 0 {
@@ -103,6 +103,24 @@ fn a_real_jump_counts_within_two_seconds_however_seldom_it_is_sent() {
         assert_eq!(feeds.mark(), (price, Trust::Fresh));
     }
     assert_eq!(Feeds::new(1).send(0, 750), (750, Trust::Fresh));
+}
+
+#[test]
+fn only_a_later_price_confirms_a_jump() {
+    for keys in 1..=5 {
+        let [second, newest] = since_2(|rules| {
+            // Most keys slip once and fall silent. The others go on with the true price.
+            let (mut feeds, slipping) = (Feeds::under(rules, keys), keys / 2 + 1);
+            (0..slipping).chain(0..slipping).for_each(|key| _ = feeds.send(key, 100));
+            let others: Vec<_> = (slipping..keys).map(|key| (key, 1_000)).collect();
+            for _ in 0..3 {
+                feeds.wait(1_000);
+                others.iter().for_each(|&(key, price)| _ = feeds.send(key, price));
+            }
+            (feeds.mark().0, feeds.hold(&others).0)
+        });
+        assert_eq!((second.0, newest), (100, (1_000, 1_000)), "{keys} keys");
+    }
 }
 
 #[test]

@@ -18,10 +18,11 @@ pub struct GuardsArgs {
     /// How far apart oracle keys still agree, and how far one left alone is followed, such as 0.02
     #[arg(long, value_parser = parse_rate)]
     tolerance: Option<Ppm>,
-    /// How far through the mark an incoming order may trade, such as 0.4
+    /// How far through the mark an order may trade or rest, such as 0.4
     #[arg(long, value_parser = parse_rate)]
     band: Option<Ppm>,
-    /// The value that a side of a book needs through the mark to count for funding
+    /// The value that a side of a book needs through the mark to count for funding. An order
+    /// that can rest must be worth a thousandth of it
     #[arg(long, value_parser = parse_money)]
     funding_depth: Option<Atoms>,
 }
@@ -98,7 +99,7 @@ pub async fn warn_unless_mark(client: &Client, (market, price): (MarketId, Ticks
     if let Some(it) = markets.0.iter().find(|it| it.id == market && it.mark != price) {
         let mark = markets.price(market, it.mark);
         eprintln!(
-            "the mark is {mark}: a jump must stand, and keys must agree; see `kestrel marks`"
+            "the mark is {mark}: a jump must be sent again and stand, and keys must agree; see `kestrel marks`"
         );
     }
 }

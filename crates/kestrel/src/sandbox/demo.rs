@@ -71,9 +71,9 @@ impl Demo {
     }
 
     async fn commit(&self) -> Result<()> {
-        println!("\n3. One call: the vault withdraws margin, sends 200 orders and reads its fills");
+        println!("\n3. One call: the vault sends 200 orders and reads its fills");
         let receipt =
-            self.manager.call(stock::rebalance(stock::VAULT, &self.markets.0[0], false)).await?;
+            self.manager.call(stock::requote(stock::VAULT, &self.markets.0[0], false)).await?;
         println!("   {}", describe_receipt(&receipt));
         ensure!(receipt.outcome.is_ok() && !receipt.fills.is_empty(), "the call did not trade");
         println!(
@@ -87,7 +87,7 @@ impl Demo {
         println!("\n4. The same call again, but it aborts after all its orders");
         let before = self.traces().await?;
         let receipt =
-            self.manager.call(stock::rebalance(stock::VAULT, &self.markets.0[0], true)).await?;
+            self.manager.call(stock::requote(stock::VAULT, &self.markets.0[0], true)).await?;
         println!("   {}", describe_receipt(&receipt));
         ensure!(matches!(receipt.outcome, Err(Revert::Aborted(_))), "the call did not abort");
         ensure!(self.traces().await? == before, "the reverted call left a trace");

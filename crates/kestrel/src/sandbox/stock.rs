@@ -1,6 +1,6 @@
 //! What a new sandbox holds. Each step looks before it acts, so an interrupted start can resume.
 
-use super::Sandbox;
+use super::{Sandbox, traffic};
 use crate::commands::ask;
 use anyhow::{Result, bail, ensure};
 use kestrel_client::{Client, ClientError, ReadError};
@@ -8,6 +8,7 @@ use kestrel_examples::{Load, vault};
 use kestrel_hyperliquid::{Hex, Wallet};
 use kestrel_net::{ClusterConfig, KeyFile, is_written, write_secret};
 use kestrel_types::*;
+use rand::{random_bool, random_range};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -159,15 +160,22 @@ fn openings(config: &ClusterConfig) -> Result<Vec<Admin>> {
 }
 
 /// A call in which a vault sets margin aside, sends 200 orders and reads their fills.
-pub fn rebalance(vault: AccountId, market: &MarketInfo, abort: bool) -> Call {
-    let plan = vault::Rebalance {
-        market: market.id.0,
-        orders: 200,
-        depth_ticks: market.mark.0 / 500,
-        take_lots: 5,
-        sell_ppm: 500_000,
-        reserve_lots: 1,
-        seed: rand::random(),
+pub fn requote(vault: AccountId, market: &MarketInfo, abort: bool) -> Call {
+    let depth = i64::from(market.mark.0 / 500 + 1);
+    let draw = |number| {
+        let side = if random_bool(0.5) { Side::Buy } else { Side::Sell };
+        // The takes go first, where they cannot meet the new quotes and remove them.
+        let ticks = if number < 20 { depth } else { -random_range(depth / 4..depth) };
+        let order =
+            traffic::order(random_range(0..1 << 63), market, side, ticks, random_range(11..50));
+        vault::Order {
+            client_id: order.client_id.0,
+            market: market.id.0,
+            sell: side == Side::Sell,
+            lots: order.lots.0,
+            price: order.price.0,
+            immediate: ticks > 0,
+        }
     };
-    vault::call(vault, vault::Command::Rebalance(plan), Load { spin: 0, abort })
+    vault::call(vault, vault::Command::Trade((0..200).map(draw).collect()), Load { spin: 0, abort })
 }

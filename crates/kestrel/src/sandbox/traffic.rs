@@ -4,6 +4,7 @@ use super::{Sandbox, stock};
 use crate::commands::ask;
 use anyhow::Result;
 use kestrel_client::Client;
+use kestrel_examples::{Load, vault};
 use kestrel_types::*;
 use rand::{random_bool, random_range};
 use std::time::Duration;
@@ -43,18 +44,17 @@ pub async fn oracle(
     Ok(every(Duration::from_secs(1), publish))
 }
 
-/// A maker that quotes every market, a taker that hits it, and a vault that rebalances.
+/// A maker that quotes every market, a taker that hits it, and a vault that does both.
 pub async fn trading(sandbox: &Sandbox) -> Result<impl Future<Output = Result<()>> + use<>> {
     let (maker, taker) = (sandbox.trader(stock::MAKER).await?, sandbox.trader(stock::TAKER).await?);
     Ok(async move {
         let quoting = every(Duration::from_millis(400), async || quote(&maker).await.map(drop));
         let taking = every(Duration::from_millis(250), async || take(&taker).await);
         let calling = every(Duration::from_millis(700), async || {
-            let call = stock::rebalance(
-                stock::TRAFFIC_VAULT,
-                &any_market(&maker).await?,
-                random_bool(0.15),
-            );
+            let (vault, market) = (stock::TRAFFIC_VAULT, any_market(&maker).await?);
+            let cancel = vault::Command::Cancel { market: market.id.0 };
+            drop(maker.queue_call(vault::call(vault, cancel, Load::default())).await?);
+            let call = stock::requote(vault, &market, random_bool(0.15));
             Ok(maker.queue_call(call).await.map(drop)?)
         });
         tokio::try_join!(quoting, taking, calling).map(drop)

@@ -20,7 +20,7 @@ fn a_bankruptcy_falls_on_the_fund_then_on_its_gains_and_then_shows_as_debt() {
     let dir = tempfile::tempdir().unwrap();
     let up = Up::start(dir.path());
     set_up(&up, &["X", "Y"], &[1_100_000, 1_000_000, 10_000_000, 1_000_000, 10_000_000]);
-    // The fund starts with a million, so 3 of the missing 4 fall on gains: 1 part in 51 on X's.
+    // The fund starts with a million, so 3 of the missing 4 fall on the gains of the fall.
     up.play(
         "order sell 100000 X 100 --key b => accepted
          order buy 100000 X 100 --key a => bought
@@ -28,18 +28,20 @@ fn a_bankruptcy_falls_on_the_fund_then_on_its_gains_and_then_shows_as_debt() {
          order buy 100000 Y 100 --key a => bought
          admin price X 99 => done
          admin price Y 50 => done
+         admin price Y 50 => done
          fills --key c ~> bought 100000 Y at 50 (order -, deleveraged
-         account --key b => equity 1041176.47
-         account --key c => equity 12058823.52
+         account --key b => equity 1100000
+         account --key c => equity 12000000
          venue => insurance fund 0 debt 0",
     );
-    // A short that gained from the fall leaves before the price follows, for one that did not.
+    // The only short needs all its gain to back a position in a halted market.
     up.play(
-        "order sell 100000 X 100 --key c => accepted
-         order buy 100000 X 100 --key d => bought
-         order sell 100000 X 80 --key e => accepted
-         order buy 100000 X 80 --key c => bought
-         admin price X 80 => done
+        "order sell 100000 X 99 --key b => accepted
+         order buy 100000 X 99 --key d => bought
+         order sell 220000 Y 50 --key e => accepted
+         order buy 220000 Y 50 --key b => bought
+         admin halt Y => done
+         admin price X 79 => done
          venue ~> insurance fund 0 debt 1000000
          status ~> the venue is in debt
          account --key e => equity 10000000

@@ -24,6 +24,7 @@ fn a_slip_costs_nothing_and_a_crash_gets_through() {
          account {ANN} => equity 39974
          admin guards --jump-wait-ms 1500 => done
          marks => jump 0.25 jump wait (ms) 1500 doubt 0.25 tolerance 0.02 band 0.4
+         admin price BTC 20000 => a jump must be sent again
          admin price BTC 20000 => done
          fills {ANN} ~> liquidated
          marks => BTC fresh 20000"
@@ -55,19 +56,20 @@ fn one_oracle_key_of_three_moves_nothing() {
 }
 
 #[test]
-fn halted_dust_locks_nothing_and_one_lot_sets_no_funding() {
+fn halted_dust_locks_nothing_and_the_least_order_sets_no_funding() {
     let dir = tempfile::tempdir().unwrap();
     let up = Up::start(dir.path());
     up.play(&format!(
         "admin list DUST --lot-decimals 0 --tick 0.01 --mark 1 => listed
          admin open-account --new-key ann.key --deposit 1000000 => opened
-         order sell 1 DUST 1 => accepted
-         order buy 1 DUST 1 {ANN} => bought
+         order sell 9 DUST 1 !> worth too little
+         order sell 10 DUST 1 => accepted
+         order buy 1 DUST 1 --ioc {ANN} => bought
          admin halt DUST => done
          marks => DUST halted 1 - 0.75 to 1.34
          withdraw 999999.9 {ANN} !> stale, halted or jumping
          withdraw 999999 {ANN} => withdrawal
-         order buy 0.00001 BTC 67600 => accepted
+         order buy 0.00015 BTC 67600 => accepted
          order buy 1 BTC 65520 => accepted
          admin limits --funding-interval-ms 1000 => done
          markets --json ~> \"funding_rate\":1000,"

@@ -34,7 +34,13 @@ async fn a_program_cannot_price_on_a_jumping_or_halted_mark_but_learns_its_range
         anyhow::Ok([it.worst, it.account.equity, it.best])
     };
 
-    let waiting = |ms| Admin::SetGuards(Guards { jump_wait: Millis(ms), ..Guards::default() });
+    let waiting = |ms| {
+        Admin::SetGuards(Guards {
+            jump_wait: Millis(ms),
+            funding_depth: Atoms(1),
+            ..Guards::default()
+        })
+    };
     venue.operator.admin(waiting(60_000)).await?;
     oracle(&venue).await?.run(Op::SetPrices(vec![(MARKET, Ticks(700))])).await?;
     venue.until_trouble("jumping_marks").await?;
@@ -51,12 +57,13 @@ async fn a_program_cannot_price_on_a_jumping_or_halted_mark_but_learns_its_range
 
     venue.operator.admin(Admin::SetStatus { market: MARKET, status: MarketStatus::Halted }).await?;
     venue.operator.admin(waiting(0)).await?;
+    oracle(&venue).await?.run(Op::SetPrices(vec![(MARKET, Ticks(700))])).await?;
     assert_eq!(range_and_refusals().await?, [24, 199, 833]);
     Ok(())
 }
 
 #[tokio::test]
-async fn a_resting_order_outlasts_an_oracles_silence_unfilled() -> Result<()> {
+async fn a_resting_order_adds_no_risk_during_an_oracles_silence() -> Result<()> {
     let venue = Venue::start(&[]).await?;
     let long = venue.client(Some(&venue.open_account().await?), None).await?;
     let other = venue.client(Some(&venue.open_account().await?), None).await?;
@@ -70,8 +77,10 @@ async fn a_resting_order_outlasts_an_oracles_silence_unfilled() -> Result<()> {
         .admin(Admin::SetLimits(Limits { price_age_max: Millis(1), ..Limits::default() }))
         .await?;
     venue.until_trouble("stale_marks").await?;
-    let events = long.run(order(2, Side::Sell, 1_000)).await?.update.events;
-    assert!(matches!(events[1], Event::Removed { reason: RemoveReason::StalePrice, .. }));
-    assert_eq!(bidder.orders(bidder_key.account).await?.len(), 1);
+    long.run(order(2, Side::Sell, 1_000)).await?;
+    bidder.run(Op::CancelAll { market: None }).await?;
+    assert_eq!(bidder.account(bidder_key.account).await?.positions, []);
+    other.run(order(2, Side::Buy, 1_000)).await?;
+    assert_eq!(other.markets().await?[0].open_interest, Lots::ZERO);
     Ok(())
 }

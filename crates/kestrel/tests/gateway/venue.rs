@@ -38,6 +38,9 @@ impl Venue {
         // It has no oracle.
         let limits = Limits { price_age_max: Millis(u64::MAX), ..Limits::default() };
         operator.admin(Admin::SetLimits(limits)).await?;
+        operator
+            .admin(Admin::SetGuards(Guards { funding_depth: Atoms(1), ..Guards::default() }))
+            .await?;
         // Tests dial gateways by hand, so both must be serving.
         let key = KeyFile::load(&cluster.config().operator_key())?;
         for gateway in [1, 2] {

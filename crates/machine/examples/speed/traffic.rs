@@ -81,6 +81,7 @@ impl Traffic {
             price_age_max: Millis(u64::MAX),
             ..Limits::default()
         }));
+        traffic.admin(Admin::SetGuards(Guards { funding_depth: Atoms(1), ..Guards::default() }));
         // The last account has only enough for its fees, so its large loans fail when they settle.
         for deposit in (0..MAKERS).map(|_| FUNDS).chain([Atoms(1 << 26)]) {
             traffic.admin(Admin::OpenAccount { owners: vec![key], deposit });

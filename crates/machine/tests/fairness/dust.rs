@@ -40,7 +40,8 @@ impl Dust {
     fn add(self, scene: &mut Scene, trader: usize, market: usize) {
         if self.lots != 0 {
             let seller = scene.world.open(RICH);
-            scene.world.trade([scene.accounts[trader], seller], market, self.lots, PAR);
+            scene.world.rest(seller, market, -self.lots * 10, PAR);
+            assert!(scene.world.take(scene.accounts[trader], market, self.lots, PAR));
         }
         if let Some(trouble) = self.trouble {
             scene.world.trouble(market, trouble);
@@ -106,7 +107,9 @@ fn dust_sets_no_funding(rules: Rules, random: &mut Random) -> Verdict {
         world.rest(maker, 0, side * 1_000_000, through(-5));
         world.rest(maker, 0, -side * 1_000_000, through(500));
     }
-    let quoted = world.rest(meddler, 0, side, through(ticks));
+    // It is what is left of the least that may rest.
+    let quoted = world.rest(meddler, 0, side * 11, through(ticks));
+    world.take(maker, 0, -side * 10, through(ticks));
     world.run_ms(2_000);
     let moved = world.worth(long) - RICH;
     ensure!(moved.abs() <= ABOUT_THE_DUST, "one lot {ticks} ticks through the mark moved {moved}");

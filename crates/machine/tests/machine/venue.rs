@@ -103,7 +103,10 @@ impl Venue {
         // It sends no prices.
         let limits = Limits { price_age_max: Millis(u64::MAX), ..Limits::default() };
         let listing = Admin::ListMarket { spec, mark: Ticks(MARK) };
-        venue.send(AccountId::VENUE, [listing, Admin::SetLimits(limits)].map(admin));
+        let any_size = Admin::SetGuards(Guards { funding_depth: Atoms(1), ..Guards::default() });
+        let guards = rules.guards_prices().then_some(any_size);
+        let setup = [listing, Admin::SetLimits(limits)].into_iter().chain(guards);
+        venue.send(AccountId::VENUE, setup.map(admin));
         for number in 1..=accounts {
             let open = Admin::OpenAccount { owners: vec![key(number)], deposit: FUNDS };
             venue.send(AccountId::VENUE, [admin(open)]);

@@ -60,6 +60,11 @@ impl Exchange {
                 self.check_unsettled(market)?;
                 need(status != MarketStatus::Settled, Reject::SettingOutOfRange)?;
                 self.market_mut(market).status = status;
+                if status == MarketStatus::Halted {
+                    let (now, Market { mark, oracle, .. }) = (self.now, self.market_mut(market));
+                    oracle.left.0.push(*mark);
+                    oracle.left.1 = now;
+                }
             }
             Admin::SettleMarket { market, price } => {
                 self.check_unsettled(market)?;
@@ -133,6 +138,7 @@ impl Exchange {
             funding_is_due: false,
             queues: Default::default(),
             funding_index: 0,
+            answered: (mark, 0),
             funding_rate: 0,
             samples: Vec::new(),
             last_trade: self.history.floor(),

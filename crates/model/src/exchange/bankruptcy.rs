@@ -1,171 +1,103 @@
-//! Deleveraging, and who pays for a bankruptcy.
+//! Who pays when the marks take more from a pool than it had.
 
-use super::matching::{Deal, Party};
 use super::*;
 
-const TRADES_MAX: usize = 10_000;
-const TIES_MAX: usize = 500;
-
-/// A market, and whether its longs are meant.
-type Camp = (MarketId, bool);
-
-/// What one close has gathered.
-#[derive(Clone, Debug, Default)]
-pub struct Bankruptcies {
-    unsold: BTreeMap<Camp, Vec<AccountId>>,
-    kept: BTreeMap<(AccountId, MarketId), i128>,
-    claims: BTreeMap<Camp, i128>,
-    profits: BTreeMap<(AccountId, Camp), i128>,
-    ended: Vec<(AccountId, MarketId, Side)>,
-}
-
 impl Exchange {
-    pub(super) fn deficit(&self, who: AccountId, pool: Pool) -> i128 {
-        (-self.standing_at_best(who, pool).equity).max(0)
-    }
-
-    /// A position's best profit at any price that its market has really seen.
-    fn profit_seen(&self, who: AccountId, id: MarketId) -> i128 {
-        let (stake, market) = (self.stake(who, id), self.market(id));
-        let profit = |at| market.value(stake.lots, at) - stake.cost + stake.funding(market);
-        let [a, b] = self.plausible_within(id, Ppm(0)).map(profit);
-        if self.trust(id) == Trust::Halted { a.max(b).max(0) } else { a.max(b) }
-    }
-
-    pub(super) fn loss(&self, who: AccountId, id: MarketId) -> i128 {
-        (-self.profit_seen(who, id)).max(0)
-    }
-
-    pub(super) fn losses(&self, who: AccountId, pool: Pool) -> i128 {
-        self.account(who).wallet.positions(pool).into_iter().map(|id| self.loss(who, id)).sum()
-    }
-
-    /// What a pool lacks at the prices seen: with the profits of its doubted positions, and without.
-    fn lacks(&self, who: AccountId, pool: Pool) -> (i128, i128) {
-        let collateral = self.health(who, pool).collateral;
-        let (mut with, mut without) = (-collateral, -collateral);
-        for id in self.account(who).wallet.positions(pool) {
-            let profit = self.profit_seen(who, id);
-            with -= profit;
-            without -= if self.is_trusted(id) { profit } else { profit.min(0) };
-        }
-        (with.max(0), without.max(0))
-    }
-
     /// The fund pays a pool, or is paid if the amount is negative.
     pub(super) fn insure(&mut self, who: AccountId, pool: Pool, amount: i128) {
         self.insurance -= amount;
         self.transfer(who, pool, amount, TransferReason::Insurance);
     }
 
-    pub(super) fn declare_bankrupt(&mut self, who: AccountId, pool: Pool, unsold: &[MarketId]) {
-        let (with, without) = self.lacks(who, pool);
-        let claimable = without.min(self.losses(who, pool));
-        for &market in unsold {
-            let backed = if self.loss(who, market) > 0 { (claimable - with).max(0) } else { 0 };
-            let kept = pro_rata(self.stake(who, market).lots.abs(), backed, claimable);
-            self.bankruptcies.kept.insert((who, market), kept);
-            let camp = (market, self.stake(who, market).lots > 0);
-            self.bankruptcies.unsold.entry(camp).or_default().push(who);
-        }
+    fn all_pools(&self) -> Vec<(AccountId, Pool)> {
+        let pools = |who| self.pools(who).into_iter().map(move |pool| (who, pool));
+        self.account_ids().into_iter().flat_map(pools).collect()
     }
 
-    pub(super) fn resolve_bankruptcies(&mut self) {
-        let last_trade = self.trades.len() + TRADES_MAX;
-        for (camp, bankrupts) in self.bankruptcies.unsold.clone() {
-            let ties = TIES_MAX.div_ceil(self.bankruptcies.unsold.len());
-            self.deleverage(camp, &bankrupts, ties, last_trade);
-        }
-        self.charge_gains();
-        self.ended = std::mem::take(&mut self.bankruptcies).ended;
-        self.clear_leftovers();
+    /// What one long lot has gained since the last move was answered, in millionths of an atom.
+    fn moved(&self, id: MarketId) -> i128 {
+        let market = self.market(id);
+        let (mark, index) = market.answered;
+        (market.value(1, market.mark) - market.value(1, mark)) * MILLION
+            - (market.funding_index - index)
     }
 
-    fn deleverage(&mut self, camp: Camp, bankrupts: &[AccountId], ties: usize, last_trade: usize) {
-        let (market, side) = (camp.0, if camp.1 { Side::Sell } else { Side::Buy });
-        let size = |this: &Self, who: AccountId| this.stake(who, market).lots.abs();
-        let to_close = |this: &Self, who| size(this, who) - this.bankruptcies.kept[&(who, market)];
-        let mut bankrupts = bankrupts.to_vec();
-        bankrupts.retain(|who| to_close(self, *who) > 0);
-        while !bankrupts.is_empty() && self.trades.len() < last_trade {
-            let open: i128 = bankrupts.iter().map(|who| to_close(self, *who)).sum();
-            let mut others = self.first_ties(market, side.opposite());
-            others.truncate(ties);
-            let sizes: Vec<i128> = others.iter().map(|who| size(self, *who)).collect();
-            let dues = divide(open.min(sizes.iter().sum()), &sizes);
-            for (who, mut due) in others.into_iter().zip(dues) {
-                while due > 0 && self.trades.len() < last_trade {
-                    let lots = due.min(to_close(self, bankrupts[0]));
-                    let kind = FillKind::Deleveraged;
-                    self.close_out(
-                        Party { who, side: side.opposite(), kind, order: None },
-                        Party { who: bankrupts[0], side, kind: FillKind::Liquidated, order: None },
-                        Deal { market, price: self.market(market).mark, lots },
-                    );
-                    due -= lots;
-                    if to_close(self, bankrupts[0]) == 0 {
-                        bankrupts.remove(0);
-                    }
-                }
+    /// What that gave each of a pool's positions.
+    fn gains(&self, who: AccountId, pool: Pool) -> (Vec<MarketId>, Vec<i128>) {
+        let gain = |id| (id, floor(self.moved(id) * self.stake(who, id).lots, MILLION));
+        self.account(who).wallet.positions(pool).into_iter().map(gain).unzip()
+    }
+
+    /// Follows whatever may have moved marks or funding.
+    pub fn answer_moves(&mut self) {
+        if self.market_ids().into_iter().any(|id| self.moved(id) != 0) {
+            self.return_levies();
+            self.levy();
+        }
+        self.markets.iter_mut().for_each(|it| it.answered = (it.mark, it.funding_index));
+    }
+
+    /// A pool's deficit, with each jumping position at the better of its two prices.
+    fn likely_deficit(&self, who: AccountId, pool: Pool) -> i128 {
+        let mut equity = self.health(who, pool).equity;
+        for id in self.account(who).wallet.positions(pool) {
+            let (market, lots) = (self.market(id), self.stake(who, id).lots);
+            let jump = market.oracle.jump().unwrap_or(market.mark);
+            equity += (market.value(lots, jump) - market.value(lots, market.mark)).max(0);
+        }
+        (-equity).max(0)
+    }
+
+    fn levy(&mut self) {
+        let (mut claims, mut lacking) = (vec![0; self.markets.len()], -self.insurance);
+        for (who, pool) in self.all_pools() {
+            let (deficit, (markets, gains)) =
+                (self.likely_deficit(who, pool), self.gains(who, pool));
+            let losses: Vec<i128> = gains.iter().map(|gain| (-gain).max(0)).collect();
+            let parts = divide(deficit.min(losses.iter().sum()), &losses);
+            markets.iter().zip(parts).for_each(|(id, part)| claims[usize::from(id.0)] += part);
+            lacking += deficit;
+        }
+        let mut payers = vec![Vec::new(); self.markets.len()];
+        for (who, pool) in self.all_pools() {
+            let (markets, gains) = self.gains(who, pool);
+            let liable =
+                |(id, gain): (&MarketId, i128)| gain.max(0) * claims[usize::from(id.0)].min(1);
+            let gains: Vec<i128> = markets.iter().zip(gains).map(liable).collect();
+            let health = self.health(who, pool);
+            let spare = health.equity - health.maintenance - self.doubt(who, pool).loss;
+            for (id, part) in markets.iter().zip(divide(spare.clamp(0, gains.iter().sum()), &gains))
+            {
+                payers[usize::from(id.0)].push((who, part));
             }
         }
-    }
-
-    /// Trades at the mark, and has the fund pay for what that realises of a deficit.
-    pub(super) fn close_out(&mut self, first: Party, second: Party, deal: Deal) {
-        let market = deal.market;
-        let before = [first, second].map(|Party { who, side, kind, .. }| {
-            let pool = self.account(who).wallet.pool_of(market);
-            let losses = (self.loss(who, market), self.losses(who, pool));
-            let collateral = self.health(who, pool).collateral;
-            let deficit = if kind == FillKind::Liquidated {
-                self.lacks(who, pool).1
-            } else {
-                self.deficit(who, pool)
-            };
-            (who, side, pool, collateral, deficit, losses)
-        });
-        self.trade(first, second, deal);
-        self.bankruptcies.ended.append(&mut self.ended);
-        for (who, side, pool, collateral, deficit, (loss, losses)) in before {
-            let (profit, long) =
-                (self.health(who, pool).collateral - collateral, side == Side::Sell);
-            *self.bankruptcies.profits.entry((who, (market, long))).or_default() += profit;
-            let claim = pro_rata(deficit.min(losses), (-profit).clamp(0, loss), losses);
-            if claim > 0 {
-                self.insure(who, pool, claim);
-                *self.bankruptcies.claims.entry((market, !long)).or_default() += claim;
-            }
-        }
-    }
-
-    fn charge_gains(&mut self) {
-        let (camps, claims): (Vec<Camp>, Vec<i128>) =
-            self.bankruptcies.claims.clone().into_iter().unzip();
-        let lack = (-self.insurance).clamp(0, claims.iter().sum());
-        let mut gains = Vec::new();
-        for (&(who, camp), profit) in &self.bankruptcies.profits {
-            let pool = self.account(who).wallet.pool_of(camp.0);
-            if camps.contains(&camp) {
-                gains.push((who, pool, camp, (profit - self.loss(who, camp.0)).max(0)));
-            }
-        }
-        gains.sort_by_key(|(who, pool, camp, _)| (*who, *pool != Pool::Cross, *camp));
-        for of_pool in gains.chunk_by_mut(|a, b| (a.0, a.1) == (b.0, b.1)) {
-            let health = self.health(of_pool[0].0, of_pool[0].1);
-            let amounts: Vec<i128> = of_pool.iter().map(|gain| gain.3).collect();
-            let doubt = self.doubt(of_pool[0].0, of_pool[0].1);
-            let spare =
-                (health.equity - health.maintenance - doubt.loss).clamp(0, amounts.iter().sum());
-            of_pool.iter_mut().zip(divide(spare, &amounts)).for_each(|(gain, part)| gain.3 = part);
-        }
-        for (camp, due) in camps.into_iter().zip(divide(lack, &claims)) {
-            let payers: Vec<_> = gains.iter().filter(|gain| gain.2 == camp).collect();
-            let bearable: Vec<i128> = payers.iter().map(|gain| gain.3).collect();
+        let dues = divide(lacking.clamp(0, claims.iter().sum()), &claims);
+        for ((market, due), payers) in self.market_ids().into_iter().zip(dues).zip(payers) {
+            let (payers, bearable): (Vec<_>, Vec<_>) = payers.into_iter().unzip();
             let shares = divide(due.min(bearable.iter().sum()), &bearable);
-            for (&(who, pool, ..), share) in payers.into_iter().zip(shares) {
-                self.insure(who, pool, -share);
-            }
+            payers.into_iter().zip(shares).for_each(|(who, share)| self.charge(who, market, share));
         }
+    }
+
+    pub(super) fn return_levies(&mut self) {
+        let (mut spare, mut is_final) = (self.insurance, true);
+        for (who, pool) in self.all_pools() {
+            let (equity, wallet) = (self.health(who, pool).equity, &self.account(who).wallet);
+            let own =
+                self.levies.iter().filter(|(it, _)| it.0 == who && wallet.pool_of(it.1) == pool);
+            spare += (equity + own.map(|(_, paid)| paid).sum::<i128>()).min(0);
+            is_final &= equity >= 0;
+        }
+        let (payers, paid): (Vec<_>, Vec<_>) = self.levies.clone().into_iter().unzip();
+        let shares = divide(spare.clamp(0, paid.iter().sum()), &paid);
+        payers.into_iter().zip(shares).for_each(|((who, id), share)| self.charge(who, id, -share));
+        self.levies.retain(|_, paid| !is_final && *paid > 0);
+    }
+
+    fn charge(&mut self, who: AccountId, market: MarketId, amount: i128) {
+        *self.levies.entry((who, market)).or_default() += amount;
+        let is_held = self.stake(who, market).lots != 0;
+        let pool = if is_held { self.account(who).wallet.pool_of(market) } else { Pool::Cross };
+        self.insure(who, pool, -amount);
     }
 }

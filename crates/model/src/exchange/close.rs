@@ -26,9 +26,12 @@ impl Exchange {
         let (before, time) = (self.now, time.max(self.now));
         self.now = time;
         self.let_jumps_stand(time - before);
+        self.answer_moves();
         self.fire_dead_man_switches();
         self.remove_doomed();
+        self.remove_left_over();
         let items_left = self.wind_down();
+        self.clear_leftovers();
         self.review_loss_limits();
         self.sample_funding();
         let interval = self.limits.funding_interval.0;
@@ -44,13 +47,15 @@ impl Exchange {
                 funded.push(id);
             }
         }
+        self.answer_moves();
         self.keep_ledger(before, &funded);
-        self.liquidate_failing();
-        self.resolve_bankruptcies();
+        if self.liquidate_failing() > 0 {
+            self.return_levies();
+        }
         self.release_settled(items_left);
         self.fire_triggers();
         self.end_close_of_marks();
-        (self.steps, self.removals) = (0, 0);
+        (self.steps, self.removals, self.exits) = (0, 0, 0);
         self.accounts.iter_mut().for_each(|account| account.ops_in_block = 0);
     }
 
@@ -86,7 +91,7 @@ impl Exchange {
         }
     }
 
-    fn all_orders(&self) -> impl Iterator<Item = &Live> {
+    pub(super) fn all_orders(&self) -> impl Iterator<Item = &Live> {
         self.accounts.iter().flat_map(|account| account.orders.values())
     }
 
@@ -116,8 +121,9 @@ impl Exchange {
                 let [long, short] = [(long, Side::Sell), (short, Side::Buy)]
                     .map(|(who, side)| Party { who, side, kind: FillKind::Settled, order: None });
                 let deal = Deal { market, price: self.market(market).mark, lots };
-                self.close_out(long, short, deal);
+                self.trade(long, short, deal);
                 self.trades.last_mut().expect("a trade was just made").taker_side = Side::Sell;
+                self.clear_leftovers();
             }
         }
         left
@@ -176,6 +182,7 @@ impl Exchange {
                 if due && self.is_live(market) && spent < TRIGGER_WORK {
                     let steps = self.steps;
                     self.fire(live);
+                    self.clear_leftovers();
                     spent += 1 + self.steps - steps;
                 }
             }
@@ -183,7 +190,7 @@ impl Exchange {
     }
 
     fn fire(&mut self, live: Live) {
-        if let Some(reason) = live.doom {
+        if let Some(reason) = live.doomed() {
             return self.remove(live, reason);
         }
         let Order { client_id, market, .. } = live.order;

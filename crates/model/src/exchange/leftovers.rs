@@ -1,31 +1,49 @@
 //! What goes with a position that has ended, and with a market that has settled.
 
-use super::orders::BLOCK_REMOVALS;
 use super::*;
 
-const ORDERS_FREE: usize = 16;
+const EXITS_MAX: usize = 2_500;
 
 impl Exchange {
-    pub(super) fn clear_leftovers(&mut self) {
+    pub(super) fn clear_exits(&mut self) {
         for (who, market, side) in std::mem::take(&mut self.ended) {
             let mut orders = self.orders_by_market(who);
             orders.retain(|Live { order, .. }| {
                 order.reduce_only && order.market == market && order.side == side
             });
-            for (at, live) in orders.into_iter().enumerate() {
-                if self.in_action || (at >= ORDERS_FREE && self.removals < BLOCK_REMOVALS) {
+            for live in orders {
+                if self.in_action {
                     self.removals += 1;
-                } else if at >= ORDERS_FREE {
-                    self.cancel_all(who, RemoveReason::ReduceOnly, |it| it == market);
-                    break;
+                } else if self.exits < EXITS_MAX {
+                    self.exits += 1;
+                } else {
+                    let doomed = Live { is_left_over: true, ..live };
+                    self.account_mut(who).orders.insert(live.order.client_id, doomed);
+                    continue;
                 }
                 self.remove(live, RemoveReason::ReduceOnly);
             }
-            let has_orders = self.account(who).orders.values().any(|it| it.order.market == market);
-            if self.stake(who, market).lots == 0 && !has_orders {
+            self.vacated.push((who, market));
+        }
+    }
+
+    pub(super) fn clear_leftovers(&mut self) {
+        self.clear_exits();
+        for (who, market) in std::mem::take(&mut self.vacated) {
+            let has_orders =
+                || self.account(who).orders.values().any(|it| it.order.market == market);
+            let stake = self.stake(who, market);
+            if stake.isolated.is_some() && stake.lots == 0 && !has_orders() {
                 self.return_isolated(who, market);
             }
         }
+    }
+
+    pub(super) fn remove_left_over(&mut self) {
+        let mut doomed: Vec<Live> =
+            self.all_orders().filter(|it| it.is_left_over).copied().collect();
+        doomed.sort_by_key(|live| (live.owner, live.order.market, live.order.side, live.id));
+        doomed.into_iter().take(EXITS_MAX).for_each(|it| self.remove(it, RemoveReason::ReduceOnly));
     }
 
     fn return_isolated(&mut self, who: AccountId, market: MarketId) {

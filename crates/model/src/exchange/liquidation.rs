@@ -1,14 +1,14 @@
 //! Liquidation, by the engine and by programs.
 
 use super::margin::Health;
-use super::matching::Taker;
+use super::matching::{Deal, Party, Taker};
 use super::*;
 
 const ENGINE_WORK: i64 = 10_000;
-const BOOK_CUSHION_MAX: i128 = 50_000;
 
 impl Exchange {
-    pub(super) fn liquidate_failing(&mut self) {
+    /// Returns the work that is left.
+    pub(super) fn liquidate_failing(&mut self) -> i64 {
         let mut round = self.account_ids();
         if self.cursor >= round.len() {
             self.cursor = 0;
@@ -30,6 +30,8 @@ impl Exchange {
                 }
             }
         }
+        self.clear_leftovers();
+        work
     }
 
     pub fn failing_accounts(&self) -> u32 {
@@ -37,7 +39,7 @@ impl Exchange {
         self.account_ids().into_iter().filter(fails).count() as u32
     }
 
-    fn pools(&self, who: AccountId) -> Vec<Pool> {
+    pub(super) fn pools(&self, who: AccountId) -> Vec<Pool> {
         let stakes = self.account(who).wallet.stakes.iter();
         let isolated = stakes.filter_map(|(id, stake)| stake.isolated.map(|_| Pool::Isolated(*id)));
         [Pool::Cross].into_iter().chain(isolated).collect()
@@ -60,102 +62,71 @@ impl Exchange {
     fn liquidate_pool(&mut self, who: AccountId, pool: Pool, work: &mut i64) {
         let wallet = self.account(who).wallet.clone();
         self.cancel_all(who, RemoveReason::Liquidation, |market| wallet.pool_of(market) == pool);
-        let (deficit_before, losses_before) = (self.deficit(who, pool), self.losses(who, pool));
-        let mut unsold = Vec::new();
-        for market in wallet.positions(pool) {
+        let mut markets = wallet.positions(pool);
+        markets.retain(|&market| self.liquidates(market) && self.is_trusted(market));
+        for &market in &markets {
             if *work <= 0 || !self.is_below_maintenance(who, pool) {
                 break;
             }
-            if self.market(market).status == MarketStatus::Settled {
-                unsold.push(market);
-            }
-            if !self.liquidates(market) || !self.is_trusted(market) {
-                continue;
-            }
             let steps = self.steps;
-            let (stopped, fee) = self.close_into_book(who, market, self.insurance.max(0));
-            self.insurance += fee;
+            self.insurance += self.close_into_book(who, market, *work as u64);
             *work -= 1 + (self.steps - steps) as i64;
-            if self.stake(who, market).lots != 0 && stopped != Some(RemoveReason::WorkLimit) {
-                unsold.push(market);
+            while *work > 0 && self.deficit(who, pool) > 0 && self.stake(who, market).lots != 0 {
+                *work -= 1;
+                self.deleverage(who, market);
             }
         }
-        let deficit = self.deficit(who, pool);
-        if deficit > 0 {
-            let still_open = self.losses(who, pool).min(losses_before);
-            let caused = pro_rata(deficit_before.min(losses_before), still_open, losses_before);
-            self.insure(who, pool, (deficit - caused).max(0));
-            *work -= unsold.len() as i64;
-            self.declare_bankrupt(who, pool, &unsold);
-        } else if self.account(who).wallet.positions(pool).is_empty() {
-            self.insure(who, pool, deficit);
+        if markets.iter().all(|&market| self.stake(who, market).lots == 0) {
+            self.insure(who, pool, self.deficit(who, pool));
         }
-        self.clear_leftovers();
+        self.clear_exits();
     }
 
-    /// The side on which a position closes, and the worst price that the book may give.
-    fn book_limit(&self, who: AccountId, id: MarketId, cover: i128) -> (Side, Ticks) {
-        let (side, by_value) = self.closing(who, id, cover, BOOK_CUSHION_MAX);
-        let pool = self.account(who).wallet.pool_of(id);
-        let (lacking, losses) = (self.deficit(who, pool) - cover, self.losses(who, pool));
-        if lacking <= 0 {
-            return (side, by_value);
-        }
-        let (market, lots) = (self.market(id), self.stake(who, id).lots);
-        let share = pro_rata(lacking.min(losses), self.loss(who, id), losses);
-        let ticks = ceil(share, market.value(lots.abs(), Ticks(1)));
-        let price = i128::from(market.mark.0) + if lots > 0 { ticks } else { -ticks };
-        (side, Ticks(price.clamp(1, price_max(&market.spec)) as u32))
+    fn deficit(&self, who: AccountId, pool: Pool) -> i128 {
+        (-self.standing_at_best(who, pool).equity).max(0)
     }
 
-    /// The side on which a position closes, and its closing price.
-    fn closing(&self, who: AccountId, id: MarketId, cover: i128, cap: i128) -> (Side, Ticks) {
-        let health = self.standing_at_best(who, self.account(who).wallet.pool_of(id));
-        let cushion =
-            floor((health.equity + cover) * MILLION, health.notional).clamp(-MILLION, cap);
-        let market = self.market(id);
-        let mark = i128::from(market.mark.0);
-        let (side, price) = if self.stake(who, id).lots > 0 {
-            (Side::Sell, ceil(mark * (MILLION - cushion), MILLION))
-        } else {
-            (Side::Buy, floor(mark * (MILLION + cushion), MILLION))
-        };
-        (side, Ticks(price.clamp(1, price_max(&market.spec)) as u32))
+    pub(super) fn closing_side(&self, who: AccountId, market: MarketId) -> Side {
+        if self.stake(who, market).lots > 0 { Side::Sell } else { Side::Buy }
     }
 
-    /// Returns why matching stopped, and the fee that the pool paid.
-    fn close_into_book(
-        &mut self,
-        who: AccountId,
-        market: MarketId,
-        cover: i128,
-    ) -> (Option<RemoveReason>, i128) {
-        let (side, limit) = self.book_limit(who, market, cover);
-        let sweep = self.sweep(Taker { who, market, side, limit, client_id: None });
-        let pool = self.account(who).wallet.pool_of(market);
-        let fee = share(sweep.value, self.market(market).spec.terms.liquidation_fee);
-        let fee = fee.min(self.standing_at_best(who, pool).equity.max(0));
-        self.transfer(who, pool, -fee, TransferReason::LiquidationFee(market));
-        self.note(who, Effect::Credit { market: Some(market), amount: -fee });
-        (sweep.stopped, fee)
+    /// Returns the fee that the pool paid.
+    fn close_into_book(&mut self, who: AccountId, id: MarketId, steps: u64) -> i128 {
+        let (pool, market) = (self.account(who).wallet.pool_of(id), self.market(id).clone());
+        let (before, side) = (self.health(who, pool), self.closing_side(who, id));
+        let held = self.stake(who, id).lots.abs();
+        let value = market.value(held, market.mark);
+        let others = before.maintenance - share(value, market.spec.terms.maintenance);
+        let ticks = before.cushion(others, value) / market.value(held, Ticks(1));
+        let limit = i128::from(market.mark.0) + margin::signed(side, ticks);
+        let limit = Ticks(limit.clamp(1, price_max(&market.spec)) as u32);
+        let sweep = self.sweep(Taker { who, market: id, side, limit, client_id: None }, steps);
+
+        let (after, closed) = (self.health(who, pool), held - self.stake(who, id).lots.abs());
+        let cushion = before.cushion(after.maintenance, market.value(closed, market.mark));
+        let kept = (before.equity - cushion).max(0);
+        let fee = share(sweep.value, market.spec.terms.liquidation_fee);
+        let fee = fee.min(after.equity - kept).max(0);
+        self.transfer(who, pool, -fee, TransferReason::LiquidationFee(id));
+        self.note(who, Effect::Credit { market: Some(id), amount: -fee });
+        fee
     }
 
-    /// The first-ranked of the positions that close on `side`.
+    fn deleverage(&mut self, who: AccountId, market: MarketId) {
+        let side = self.closing_side(who, market);
+        let other = self.first_ranked(market, side.opposite()).expect("positions sum to zero");
+        let lots = self.stake(who, market).lots.abs().min(self.stake(other, market).lots.abs());
+        self.trade(
+            Party { who: other, side: side.opposite(), kind: FillKind::Deleveraged, order: None },
+            Party { who, side, kind: FillKind::Liquidated, order: None },
+            Deal { market, price: self.market(market).mark, lots },
+        );
+    }
+
+    /// The largest of the positions that close on `side`.
     pub(super) fn first_ranked(&self, market: MarketId, side: Side) -> Option<AccountId> {
-        self.first_ties(market, side).first().copied()
-    }
-
-    /// It and all that tie with it, by account.
-    pub(super) fn first_ties(&self, market: MarketId, side: Side) -> Vec<AccountId> {
-        let rank = |who: &AccountId| {
-            let stake = self.stake(*who, market);
-            stake.cost.abs() / stake.lots.abs() * stake.lots.signum()
-        };
-        let mut holders = self.account_ids();
-        holders.retain(|who| self.stake(*who, market).closable(side) > 0);
-        let first = holders.iter().map(rank).min();
-        holders.retain(|who| Some(rank(who)) == first);
-        holders
+        let size = |who: &AccountId| self.stake(*who, market).closable(side);
+        self.account_ids().into_iter().filter(|who| size(who) > 0).min_by_key(|who| -size(who))
     }
 
     /// A program liquidates one position, and earns the fee.
@@ -172,7 +143,7 @@ impl Exchange {
         need(holds && self.is_below_maintenance(who, pool), Reject::NotLiquidatable)?;
         need(self.liquidates(market), Reject::MarketNotOpen)?;
         need(self.is_trusted(market), Reject::StalePrice)?;
-        let (_, fee) = self.close_into_book(who, market, 0);
+        let fee = self.close_into_book(who, market, self.steps_allowed());
         self.transfer(program, Pool::Cross, fee, TransferReason::LiquidationReward(who));
         self.note(program, Effect::Credit { market: None, amount: fee });
         self.clear_leftovers();

@@ -2,6 +2,8 @@
 
 use super::*;
 
+pub const CUSHION_MAX: Ppm = Ppm(50_000);
+
 /// An account's money and stakes: all that margin depends on.
 #[derive(Clone, Debug, Default)]
 pub struct Wallet {
@@ -40,6 +42,13 @@ pub struct Health {
 impl Health {
     pub fn free(&self) -> i128 {
         self.equity - self.initial
+    }
+
+    /// What it may lose on closing this much value, which leaves this maintenance margin.
+    pub fn cushion(&self, maintenance_left: i128, value: i128) -> i128 {
+        let equity = self.equity.max(0);
+        (equity - pro_rata(equity, maintenance_left, self.maintenance))
+            .min(share(value, CUSHION_MAX))
     }
 
     pub fn withdrawable(&self, doubt: i128) -> i128 {

@@ -1,6 +1,7 @@
 //! Matching, and what a trade does to its two parties.
 
-use super::{margin::signed, *};
+use super::margin::{CUSHION_MAX, signed};
+use super::*;
 
 const ORDER_STEPS: u64 = 1_000;
 const ORDER_STEPS_IN_A_FULL_BLOCK: u64 = 16;
@@ -66,11 +67,16 @@ impl Exchange {
         })
     }
 
-    pub(super) fn sweep(&mut self, incoming: Taker) -> Sweep {
-        let Taker { who, market, side, limit, client_id } = incoming;
+    /// The steps of an order that starts now.
+    pub(super) fn steps_allowed(&self) -> u64 {
         let full = self.steps >= BLOCK_STEPS && !self.in_action;
         let usual = if full { ORDER_STEPS_IN_A_FULL_BLOCK } else { ORDER_STEPS };
-        let last_step = self.steps + self.steps_allowed.unwrap_or(usual);
+        self.steps_allowed.unwrap_or(usual)
+    }
+
+    pub(super) fn sweep(&mut self, incoming: Taker, steps: u64) -> Sweep {
+        let Taker { who, market, side, limit, client_id } = incoming;
+        let last_step = self.steps + steps;
         let mut value = 0;
         let stopped = loop {
             let taker = match client_id.map(|id| self.find(who, &OrderRef::Id(id))) {
@@ -97,14 +103,18 @@ impl Exchange {
                 _ => lots,
             };
             let deal = Deal { market, price: resting.order.price, lots: lots.min(trusted) };
-            if let Some(reason) = resting.doom {
+            if let Some(reason) = resting.doomed() {
                 self.remove(resting, reason);
             } else if maker.who == who {
                 self.remove(resting, RemoveReason::SelfTrade);
             } else if lots == 0 {
                 self.remove(resting, RemoveReason::ReduceOnly);
+            } else if deal.lots == 0 && self.trust(market) == Trust::Stale && closable(taker) > 0 {
+                self.remove(resting, RemoveReason::StalePrice);
             } else if deal.lots == 0 {
                 break Some(RemoveReason::StalePrice);
+            } else if self.banded(resting.order) != deal.price {
+                self.remove(resting, RemoveReason::PriceBand);
             } else if !self.can_afford(maker, deal) {
                 self.remove(resting, RemoveReason::MarginShort);
             } else if self.passes_loss_limit(maker, deal) {
@@ -149,9 +159,6 @@ impl Exchange {
         let mut wallet = self.account(party.who).wallet.clone();
         let pool = wallet.pool_of(deal.market);
         let before = wallet.health(pool, &self.markets);
-        let mut others = wallet.positions(pool);
-        others.retain(|market| *market != deal.market);
-        let (doubt, elsewhere) = (self.doubt(party.who, pool), self.doubt_in(&wallet, others));
         let only_shrinks = deal.lots <= wallet.stake(deal.market).closable(party.side);
         let market = (deal.market, self.market(deal.market));
         wallet.trade(market, signed(party.side, deal.lots), deal.price, self.fee(party, deal));
@@ -159,14 +166,17 @@ impl Exchange {
             wallet.stake_mut(deal.market).open[party.side as usize] -= deal.lots;
         }
         let after = wallet.health(pool, &self.markets);
-        let [was, is] =
-            [before, after].map(|health| health.equity - elsewhere.loss - health.maintenance);
+        let loss = before.equity - after.equity - self.fee(party, deal);
+        let is_near = loss <= share(market.1.value(deal.lots, market.1.mark), CUSHION_MAX);
+        let rests = party.kind == FillKind::Maker && party.order.is_some() && is_near;
+        let has_margin = after.free() >= if rests { 0 } else { self.doubt(party.who, pool).loss };
         if only_shrinks {
-            after.free() >= doubt.loss
-                || (after.equity + elsewhere.gain >= 0 && (is >= 0 || is >= was))
+            let cushion =
+                before.cushion(after.maintenance, market.1.value(deal.lots, market.1.mark));
+            has_margin || before.equity - after.equity <= cushion
         } else {
             let position_max = market.1.spec.terms.position_max.0.into();
-            after.free() >= doubt.loss && wallet.stake(deal.market).lots.abs() <= position_max
+            has_margin && wallet.stake(deal.market).lots.abs() <= position_max
         }
     }
 

@@ -46,14 +46,17 @@ pub struct Exchange {
     /// Matching steps and cancel-all removals that the open block has used.
     steps: u64,
     removals: u64,
+    exits: usize,
     /// Whether a program is acting, which the block's allowances do not bind.
     in_action: bool,
     /// The steps that an unwinding allows its order, in place of the usual ones.
     steps_allowed: Option<u64>,
     /// Positions that have ended and are yet to be cleared up, with the side that closed each.
     ended: Vec<(AccountId, MarketId, Side)>,
-    /// The bankruptcies of the close that is running.
-    bankruptcies: bankruptcy::Bankruptcies,
+    /// Stakes that have just lost an order.
+    vacated: Vec<(AccountId, MarketId)>,
+    /// What gains have paid, and may get back.
+    levies: BTreeMap<(AccountId, MarketId), i128>,
     pub net_deposits: i128,
     pub insurance: i128,
     pub fees: i128,
@@ -82,6 +85,8 @@ struct Live {
     order: Order,
     extras: OrderExtras,
     doom: Option<RemoveReason>,
+    /// Whether it is an exit whose position has ended.
+    is_left_over: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -95,6 +100,8 @@ struct Market {
     /// Bids and asks, in matching order.
     queues: [BTreeMap<(i64, OrderId), (AccountId, ClientOrderId)>; 2],
     funding_index: i128,
+    /// The mark and that index when their last move was answered.
+    answered: (Ticks, i128),
     funding_rate: i128,
     samples: Vec<i128>,
     last_trade: u64,
@@ -189,6 +196,7 @@ impl Exchange {
             };
             self.tell(who, Event::Rejected { client_id, reason });
         }
+        self.clear_leftovers();
     }
 
     /// Does something on a program's behalf. Returns its steps and removals too.

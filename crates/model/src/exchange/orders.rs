@@ -14,6 +14,11 @@ impl Live {
         if self.order.reduce_only || self.extras.trigger.is_some() { 0 } else { self.lots() }
     }
 
+    /// Why it may neither trade nor trigger, if so.
+    pub fn doomed(&self) -> Option<RemoveReason> {
+        self.doom.or(self.is_left_over.then_some(RemoveReason::ReduceOnly))
+    }
+
     fn queue_place(&self) -> (i64, OrderId) {
         let price = i64::from(self.order.price.0);
         (if self.order.side == Side::Buy { -price } else { price }, self.id)
@@ -44,6 +49,7 @@ impl Exchange {
             market.check_price(level)?;
         }
         check_size(order.lots)?;
+        self.check_value(who, order)?;
         let tag = extras.tag.map(|tag| OrderRef::Tag(tag.into()));
         let mut names = [OrderRef::Id(order.client_id)].into_iter().chain(tag);
         need(names.all(|name| self.find(who, &name).is_none()), Reject::DuplicateClientId)?;
@@ -53,7 +59,17 @@ impl Exchange {
             Reject::OpenOrderLimit,
         )?;
         let result = |order_id| Event::Placed { order, order_id, extras: sent_extras };
-        self.enter(None, Live { owner: who, id: OrderId(0), order, extras, doom: None }, result)
+        let new =
+            Live { owner: who, id: OrderId(0), order, extras, doom: None, is_left_over: false };
+        self.enter(None, new, result)
+    }
+
+    fn check_value(&self, who: AccountId, order: Order) -> Result<(), Reject> {
+        let (market, lots) = (self.market(order.market), i128::from(order.lots.0));
+        let value = market.value(lots, order.price).max(market.value(lots, market.mark));
+        let closes_all = order.reduce_only && lots >= self.stake(who, order.market).lots.abs();
+        let is_enough = value >= ceil(self.guards.funding_depth.0, 1_000);
+        need(is_enough || closes_all || is_immediate(&order), Reject::SizeOutOfRange)
     }
 
     pub(super) fn replace(
@@ -71,13 +87,19 @@ impl Exchange {
         need(self.market(market).status == MarketStatus::Open, Reject::MarketNotOpen)?;
         self.market(market).check_price(price)?;
         check_size(lots)?;
+        self.check_value(who, Order { price, lots, ..old.order })?;
         let result = |order_id| Event::Replaced { client_id, market, order_id, price, lots };
         if price == old.order.price && lots <= old.order.lots {
             self.resize(old, lots);
             self.tell(who, result(old.id));
             return Ok(());
         }
-        let new = Live { order: Order { price, lots, ..old.order }, doom: None, ..old };
+        let new = Live {
+            order: Order { price, lots, ..old.order },
+            doom: None,
+            is_left_over: false,
+            ..old
+        };
         self.enter(Some(old), new, result)
     }
 
@@ -86,7 +108,7 @@ impl Exchange {
             return self.tell(who, Event::Gone(name.clone()));
         };
         let Order { client_id, market, lots, .. } = live.order;
-        self.delete(live);
+        self.withdraw(live);
         self.tell(who, Event::Cancelled { client_id, market, lots });
     }
 
@@ -108,7 +130,7 @@ impl Exchange {
     }
 
     /// An order's price, kept within the band.
-    fn banded(&self, order: Order) -> Ticks {
+    pub(super) fn banded(&self, order: Order) -> Ticks {
         let (mark, price) = (i128::from(self.market(order.market).mark.0), order.price.0.into());
         let width = floor(mark * i128::from(self.guards.band.0), MILLION);
         Ticks(match order.side {
@@ -131,7 +153,7 @@ impl Exchange {
             self.check_entry(old, new)?;
         }
         let saved = (new.order.tif == TimeInForce::FillOrKill).then(|| self.clone());
-        old.inspect(|old| self.delete(*old));
+        old.inspect(|old| self.withdraw(*old));
         self.last_order += 1;
         self.insert(new);
         self.tell(new.owner, result(new.id));
@@ -139,12 +161,12 @@ impl Exchange {
             return Ok(());
         }
         let Order { market, side, price, .. } = new.order;
-        let (meets, limit) =
-            (self.best_within(market, side, price).is_some(), self.banded(new.order));
-        let mut stopped = self.sweep(Taker { limit, ..Taker::order(new) }).stopped;
+        let limit = self.banded(new.order);
+        let mut stopped =
+            self.sweep(Taker { limit, ..Taker::order(new) }, self.steps_allowed()).stopped;
         let could_go_on =
             self.best_within(market, side, price).is_some() || !is_immediate(&new.order);
-        if meets && limit != price && could_go_on {
+        if limit != price && could_go_on {
             stopped = stopped.or(Some(RemoveReason::PriceBand));
         }
         let Some(left) = self.find(new.owner, &OrderRef::Id(new.order.client_id)) else {
@@ -158,6 +180,8 @@ impl Exchange {
         if let Some(reason) = stopped.or(is_immediate(&new.order).then_some(RemoveReason::Unfilled))
         {
             self.remove(left, reason);
+            // It never rested.
+            self.vacated.pop();
         }
         self.clear_leftovers();
         Ok(())
@@ -174,14 +198,16 @@ impl Exchange {
             new.counted_lots() - old.map_or(0, |old| old.counted_lots());
         let exposure = wallet.stake(market).exposure();
         need(new.counted_lots() == 0 || exposure <= 1 << 42, Reject::PositionLimit)?;
+        let free = wallet.health(wallet.pool_of(market), &self.markets).free();
+        let margin = self.check_free(new.owner, wallet.pool_of(market), free);
         if exposure > before.exposure() {
             let position_max = self.market(market).spec.terms.position_max.0.into();
             need(exposure <= position_max, Reject::PositionLimit)?;
             need(self.is_trusted(market), Reject::StalePrice)?;
-            let free = wallet.health(wallet.pool_of(market), &self.markets).free();
-            self.check_free(new.owner, wallet.pool_of(market), free)?;
+            return margin;
         }
-        Ok(())
+        let adds_risk = new.counted_lots() > before.closable(side);
+        need(!adds_risk || margin != Err(Reject::StalePrice), Reject::StalePrice)
     }
 
     pub(super) fn find(&self, who: AccountId, name: &OrderRef) -> Option<Live> {
@@ -207,8 +233,13 @@ impl Exchange {
     /// Removes an order, and tells its owner why.
     pub(super) fn remove(&mut self, live: Live, reason: RemoveReason) {
         let Order { client_id, market, lots, .. } = live.order;
-        self.delete(live);
+        self.withdraw(live);
         self.tell(live.owner, Event::Removed { client_id, market, lots, reason });
+    }
+
+    fn withdraw(&mut self, live: Live) {
+        self.delete(live);
+        self.vacated.push((live.owner, live.order.market));
     }
 
     /// Changes an order's size where it stands. Nothing is left of an order of no size.

@@ -14,8 +14,8 @@ pub struct Oracle {
     jumps: Vec<Jump>,
     /// Whether the further one is held back for the rest of this close.
     has_just_stood: bool,
-    /// The marks that jumps have left, and when the last did.
-    left: (Vec<Ticks>, Millis),
+    /// The marks that jumps and halts have left, and when the last did.
+    pub left: (Vec<Ticks>, Millis),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -126,7 +126,17 @@ impl Exchange {
     pub(super) fn let_jumps_stand(&mut self, passed: Millis) {
         for Market { mark, mark_time, oracle, .. } in &mut self.markets {
             oracle.jumps.iter_mut().for_each(|jump| jump.stood += passed.0.min(1_000));
-            if oracle.jumps.first().is_some_and(|jump| jump.stood >= self.guards.jump_wait.0) {
+            let has_stood = |jump: &Jump| {
+                let ages = oracle.votes.values().map(|(price, time)| (price, self.now - *time));
+                let (agreeing, others): (Vec<_>, Vec<_>) = ages
+                    .filter(|it| it.1 <= self.limits.price_age_max)
+                    .partition(|(price, age)| {
+                        let from = |it: Ticks| it.0.abs_diff(price.0);
+                        age.0 < jump.stood && from(jump.nearest) <= from(*mark)
+                    });
+                jump.stood >= self.guards.jump_wait.0 && agreeing.len() > others.len()
+            };
+            if oracle.jumps.first().is_some_and(has_stood) {
                 let jump = oracle.jumps.remove(0);
                 oracle.left.0.push(*mark);
                 (oracle.left.1, oracle.has_just_stood) = (self.now, true);
@@ -162,10 +172,6 @@ impl Exchange {
     }
 
     fn plausible(&self, id: MarketId) -> [Ticks; 2] {
-        self.plausible_within(id, self.guards.doubt)
-    }
-
-    pub(super) fn plausible_within(&self, id: MarketId, doubt: Ppm) -> [Ticks; 2] {
         let market = self.market(id);
         let mut prices: Vec<Ticks> = market.oracle.jumps.iter().map(|jump| jump.price).collect();
         match self.trust(id) {
@@ -175,7 +181,7 @@ impl Exchange {
         }
         prices.push(market.mark);
         prices.sort();
-        let kept = MILLION - i128::from(doubt.0);
+        let kept = MILLION - i128::from(self.guards.doubt.0);
         let low = floor(i128::from(prices[0].0) * kept, MILLION);
         let high = ceil(i128::from(prices[prices.len() - 1].0) * MILLION, kept);
         [Ticks(low as u32), Ticks(high.min(price_max(&market.spec)) as u32)]
@@ -188,7 +194,6 @@ impl Exchange {
             let (stake, market) = (wallet.stake(id), self.market(id));
             let profit = |at| market.value(stake.lots, at) - stake.cost + stake.funding(market);
             let mut profits = self.plausible(id).map(profit).to_vec();
-            profits.extend((self.trust(id) == Trust::Halted).then_some(0));
             profits.sort();
             doubt.loss += profit(market.mark) - profits[0];
             doubt.gain += profits[profits.len() - 1] - profit(market.mark);

@@ -194,10 +194,6 @@ impl Exchange {
         }
     }
 
-    fn closing_side(&self, who: AccountId, market: MarketId) -> Side {
-        if self.stake(who, market).lots > 0 { Side::Sell } else { Side::Buy }
-    }
-
     pub(super) fn close_some(
         &mut self,
         who: AccountId,

@@ -14,6 +14,7 @@ fn venue(rich_accounts: u32) -> Writer {
     let terms = MarketTerms::default();
     let spec = MarketSpec { name: "M".into(), tick_value: 100, lot_decimals: 0, terms };
     log.admin(Admin::ListMarket { spec, mark: Ticks(1_000) });
+    log.admin(Admin::SetGuards(Guards { funding_depth: Atoms(1), ..Guards::default() }));
     (0..rich_accounts).for_each(|_| log.open_account(RICH));
     log
 }
@@ -228,7 +229,7 @@ fn a_halted_position_counts_at_its_best_and_never_as_a_loss_when_the_rest_is_liq
 }
 
 #[test]
-fn more_counterparties_than_one_close_deleverages_and_more_ties_than_share() {
+fn more_counterparties_than_one_close_deleverages() {
     let mut log = venue(10_150);
     log.open_account(10_150 * 5_100);
     (1..=10_150).for_each(|id| log.ops(id, [Op::place(order(0, Side::Sell, 1_000, 1))]));
@@ -239,28 +240,30 @@ fn more_counterparties_than_one_close_deleverages_and_more_ties_than_share() {
 }
 
 #[test]
-fn a_bankrupt_does_not_wait_for_a_wind_down_that_orders_hold_up() {
+fn gains_do_not_wait_for_a_wind_down_that_orders_hold_up() {
     let mut log = venue(1);
     log.open_account(6_000);
     log.offer(1, 5_100);
     log.ops(2, [Op::place(order(0, Side::Buy, 1_001, 1))]);
     log.admin(Admin::SettleMarket { market: MARKET, price: Ticks(800) });
     let seen = log.agree();
-    assert_eq!((seen["Deleveraged"], seen["GainCharged"]), (1, 1));
+    assert_eq!((seen["Settled"], seen["GainCharged"]), (2, 1));
 }
 
 #[test]
-fn a_position_ends_with_more_reduce_only_orders_than_the_block_has_removals_for() {
+fn a_position_ends_with_more_reduce_only_orders_than_a_block_removes() {
     let mut log = venue(3);
     log.ops(1, [Op::place(order(0, Side::Sell, 1_000, 1))]);
     log.ops(2, [Op::place(order(0, Side::Buy, 1_000, 1)), Op::place(order(1, Side::Buy, 900, 1))]);
     let exit = |id| Op::place(Order { reduce_only: true, ..order(id, Side::Sell, 1_001, 1) });
-    log.ops(2, (2..42).map(exit));
-    log.offer(3, 49_990);
-    log.ops(3, [Op::CancelAll { market: None }]);
+    log.ops(2, (2..6_002).map(exit));
     log.ops(1, [Op::place(order(1, Side::Buy, 1_001, 1))]);
-    // The bid is doomed along with the exits that were left.
-    assert_eq!(log.agree()["Removed:ReduceOnly"], 40);
+    // The next position meets none of those that are left, and the bid stays.
+    log.ops(3, [Op::place(order(0, Side::Sell, 1_000, 1))]);
+    log.ops(2, [Op::place(order(0, Side::Buy, 1_000, 1))]);
+    log.ops(1, [Op::place(order(2, Side::Buy, 1_001, 1))]);
+    let seen = log.agree();
+    assert_eq!((seen["Removed:ReduceOnly"], seen["Maker"]), (5_999, 3));
 }
 
 #[test]

@@ -1,7 +1,7 @@
-//! Deleveraging under rules 1, which is kept only to replay stored logs.
+//! Deleveraging under rules 1.
 
 use super::liquidation::Closing;
-use super::trade::Deal;
+use crate::rules::trade::Deal;
 use crate::{Exchange, Output};
 use kestrel_types::*;
 

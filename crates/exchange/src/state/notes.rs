@@ -1,0 +1,33 @@
+//! The tables that few stakes have a row in. Programs never change them, so they need no undoing.
+
+use super::{Doom, Exchange};
+use kestrel_types::*;
+use std::collections::BTreeMap;
+
+pub type StakeKey = (AccountId, MarketId);
+/// A row's key, and its value before and after a change.
+pub type NoteChange<T> = (StakeKey, Option<T>, Option<T>);
+/// The last order id that is doomed among a stake's reduce-only bids, and among such asks.
+pub type ExitDoom = [OrderId; 2];
+
+fn set<T: Copy>(table: &mut BTreeMap<StakeKey, T>, key: StakeKey, new: Option<T>) -> NoteChange<T> {
+    let old = match new {
+        Some(value) => table.insert(key, value),
+        None => table.remove(&key),
+    };
+    (key, old, new)
+}
+
+impl Exchange {
+    pub(crate) fn set_doom(&mut self, key: StakeKey, new: Option<Doom>) {
+        self.journal.dooms.push(set(&mut self.dooms, key, new));
+    }
+
+    pub(crate) fn set_exit_doom(&mut self, key: StakeKey, new: Option<ExitDoom>) {
+        self.journal.exit_dooms.push(set(&mut self.exit_dooms, key, new));
+    }
+
+    pub(crate) fn set_levy(&mut self, key: StakeKey, new: Option<Atoms>) {
+        self.journal.levies.push(set(&mut self.levies, key, new));
+    }
+}
