@@ -20,6 +20,8 @@ const SPIN_GAS: u64 = 12;
 const PLAIN_GAS: u64 = 150_000;
 /// Enough for a command that calls other programs, or makes a few hundred fills.
 const TRADING_GAS: u64 = 1_000_000;
+/// Enough to read and check one order of a command.
+const DECODING_GAS: u64 = 1_000;
 
 /// Encodes a program's input.
 pub fn encode(value: &impl BorshSerialize) -> Bytes {
@@ -117,7 +119,7 @@ pub mod vault {
                 let lots_taken = u64::from(plan.orders / 10) * plan.take_lots.min(1_000);
                 (orders(plan.orders.into()) + lots_taken * gas::WORK, 0)
             }
-            Command::Trade(list) => (orders(list.len()), 0),
+            Command::Trade(list) => (orders(list.len()) + list.len() as u64 * DECODING_GAS, 0),
             Command::Cancel { .. }
             | Command::Redeem { .. }
             | Command::RedeemInKind { .. }

@@ -63,9 +63,7 @@ impl<'a> Host<'a> {
         let (program, entry) = match &call.target {
             Target::Program(program) => (*program, Entry::Call),
             Target::Deploy(wasm) => {
-                self.meter.charge(gas::deploy(wasm.len()))?;
-                let code = Code::compile(wasm.clone(), kestrel_types::Rules::NEWEST)
-                    .map_err(|why| Revert::BadProgram(why.to_string()))?;
+                let code = Code::deploy(wasm, kestrel_types::Rules::NEWEST, &mut self.meter)?;
                 (self.deploy(code, wasm.len()), Entry::Init)
             }
             Target::DeployCopy(original) => {

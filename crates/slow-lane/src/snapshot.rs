@@ -70,10 +70,7 @@ impl Snapshot {
         match &call.target {
             Target::Program(id) => existing(*id),
             Target::DeployCopy(id) => meter.charge(gas::deploy(0)).and_then(|()| existing(*id)),
-            Target::Deploy(wasm) => {
-                meter.charge(gas::deploy(wasm.len()))?;
-                Code::compile(wasm.clone(), self.rules).map_err(Revert::BadProgram)
-            }
+            Target::Deploy(wasm) => Code::deploy(wasm, self.rules, meter),
         }
     }
 

@@ -98,6 +98,18 @@ impl Rules {
         self >= Self::FIRST_WITH_REFERENCES
     }
 
+    /// Instructions are priced for their worst case, and paid for shortly before they run. Before,
+    /// many were free, and a function paid for all of them when it began.
+    pub fn gas_bounds_time(self) -> bool {
+        self >= Self(3)
+    }
+
+    /// A trap or a refused deployment gives a number and our own words. Before, it quoted the
+    /// interpreter.
+    pub fn numbers_faults(self) -> bool {
+        self >= Self(3)
+    }
+
     /// A logged request that cannot be decoded stops the replica. Under version 1 leaders logged
     /// whatever gateways sent, and such a request was skipped.
     pub fn stops_at_unknown_requests(self) -> bool {

@@ -2,11 +2,12 @@
 //!
 //! Compilation is eager, so that no call's gas depends on who ran a function first.
 
-use crate::{gas, limits::*};
+use crate::fault::{BadCode, Cause, Fault};
+use crate::{Meter, code_2, gas, limits::*, metering};
 use bytes::Bytes;
-use kestrel_types::{Gas, Rules};
+use kestrel_types::{Gas, Revert, Rules};
 use std::sync::Arc;
-use wasmi::{CompilationMode, Config, EnforcedLimits, Engine, ExternType, Module, ValType};
+use wasmi::{CompilationMode, Config, Engine, ExternType, Module, OperatorCost, ValType};
 use wasmparser::{ElementItems, Parser, Payload};
 
 /// A valid, compiled program. Cheap to clone; equal if the WebAssembly and the rules are.
@@ -22,35 +23,37 @@ struct Compiled {
 
 /// The sizes that decide what starting a program costs.
 #[derive(Default)]
-struct Shape {
+pub(crate) struct Shape {
     items: u64,
+    functions: u64,
+    exports: u64,
+    declared_locals: u64,
     table_entries: u64,
     memory_bytes: u64,
     data_bytes: u64,
     locals_max: u64,
-    function_bytes_max: usize,
+    parameters_max: u64,
+    pub function_bytes_max: usize,
 }
 
 impl Code {
-    /// Checks and compiles WebAssembly, or gives the text of a `Revert::BadProgram`.
-    pub fn compile(wasm: Bytes, rules: Rules) -> Result<Self, String> {
-        within("bytes of code", wasm.len() as u64, CODE_MAX as u64)?;
-        if !wasm.starts_with(b"\0asm") {
-            return Err("it is not a WebAssembly binary".into());
-        }
-        let shape = Shape::of(&wasm).map_err(|error| error.to_string())?;
-        within("functions, globals, exports and segments", shape.items, ITEMS_MAX)?;
-        within("table entries and initial values", shape.table_entries, TABLE_MAX as u64)?;
-        within("bytes of memory", shape.memory_bytes, MEMORY_MAX as u64)?;
-        within("locals in one function", shape.locals_max, LOCALS_MAX)?;
-        // An engine never frees code, so each program has its own, which goes when it does.
-        let engine = Engine::new(&config(&shape));
-        // Compiling validates too, but only as it goes, and it trusts what it has not yet checked.
-        let module = Module::validate(&engine, &wasm)
-            .and_then(|()| Module::new(&engine, &wasm))
-            .map_err(|error| error.to_string())?;
-        check_interface(&module)?;
+    /// Checks and compiles WebAssembly.
+    pub fn compile(wasm: Bytes, rules: Rules) -> Result<Self, BadCode> {
+        let (module, shape) = compile(&wasm, rules).map_err(|fault| BadCode { fault, rules })?;
         Ok(Self(Arc::new(Compiled { wasm, rules, module, shape })))
+    }
+
+    /// Charges for deploying WebAssembly, and only then checks and compiles it.
+    pub fn deploy(wasm: &Bytes, rules: Rules, meter: &mut Meter) -> Result<Self, Revert> {
+        let by_size = gas::deploy(wasm.len());
+        meter.charge(by_size)?;
+        if rules.gas_bounds_time()
+            && let Ok(shape) = Shape::of(wasm)
+        {
+            let by_shape = gas::deploy_dense(wasm.len(), shape.functions, shape.locals());
+            meter.charge(by_shape.max(by_size) - by_size)?;
+        }
+        Ok(Self::compile(wasm.clone(), rules)?)
     }
 
     /// The WebAssembly.
@@ -65,8 +68,15 @@ impl Code {
 
     /// What every start of this program costs, before its first instruction.
     pub fn start_gas(&self) -> Gas {
-        let Shape { items, table_entries, memory_bytes, data_bytes, .. } = self.0.shape;
-        Gas(gas::START + gas::START_ITEM * (items + table_entries))
+        let Shape { items, exports, table_entries, memory_bytes, data_bytes, .. } = self.0.shape;
+        let spare_exports = if self.rules().gas_bounds_time() {
+            exports.saturating_sub(gas::USUAL_EXPORTS)
+        } else {
+            0
+        };
+        Gas(gas::START
+            + gas::START_ITEM * (items + table_entries)
+            + gas::START_EXPORT * spare_exports)
             + gas::copy((memory_bytes + data_bytes) as usize)
     }
 
@@ -96,17 +106,43 @@ impl std::fmt::Debug for Code {
     }
 }
 
-fn within(what: &str, count: u64, limit: u64) -> Result<(), String> {
+/// Whatever earlier rules accepted must pass here too, since deployed code is compiled again.
+fn compile(wasm: &[u8], rules: Rules) -> Result<(Module, Shape), Fault> {
+    within("bytes of code", wasm.len() as u64, CODE_MAX as u64)?;
+    if !wasm.starts_with(b"\0asm") {
+        return Err(Cause::Invalid.because("it is not a WebAssembly binary"));
+    }
+    let shape = Shape::of(wasm).map_err(|error| Cause::Invalid.quoting(error))?;
+    within("functions, globals, exports and segments", shape.items, ITEMS_MAX)?;
+    within("table entries and initial values", shape.table_entries, TABLE_MAX as u64)?;
+    within("bytes of memory", shape.memory_bytes, MEMORY_MAX as u64)?;
+    within("locals in one function", shape.locals_max, LOCALS_MAX)?;
+    let module = if rules.gas_bounds_time() {
+        compile_metered(wasm, &shape)?
+    } else {
+        code_2::compile(wasm, &shape).map_err(|error| Cause::Invalid.quoting(error))?
+    };
+    check_interface(&module).map_err(|text| Cause::Interface.because(text))?;
+    Ok((module, shape))
+}
+
+fn compile_metered(wasm: &[u8], shape: &Shape) -> Result<Module, Fault> {
+    within("parameters in one function", shape.parameters_max, PARAMETERS_MAX)?;
+    // An engine never frees code, so each program has its own, which goes when it does.
+    let engine = Engine::new(&config(metering::fuel()));
+    Module::validate(&engine, wasm).map_err(|error| Cause::Invalid.quoting(error))?;
+    let metered = metering::insert_charges(wasm).map_err(|error| Cause::Invalid.quoting(error))?;
+    Module::new(&engine, &metered).map_err(|error| Cause::Invalid.quoting(error))
+}
+
+fn within(what: &str, count: u64, limit: u64) -> Result<(), Fault> {
     if count > limit {
-        return Err(format!("it has {count} {what}; the limit is {limit}"));
+        return Err(Cause::TooLarge.because(format!("it has {count} {what}; the limit is {limit}")));
     }
     Ok(())
 }
 
-fn config(shape: &Shape) -> Config {
-    // A function's gas, but for its loops and `if`s, is charged when it is entered. Without this
-    // bound, a deep stack of long functions could pay early for work that it does after an action.
-    let depth = RECURSION_MAX.min(PREPAID_CODE_MAX / shape.function_bytes_max.max(1));
+pub(crate) fn config(instructions: OperatorCost) -> Config {
     let mut config = Config::default();
     config
         .floats(false)
@@ -119,12 +155,11 @@ fn config(shape: &Shape) -> Config {
         .wasm_custom_page_sizes(true)
         .allow_start_fn(false)
         .ignore_custom_sections(true)
-        .enforced_limits(EnforcedLimits::strict())
         .compilation_mode(CompilationMode::Eager)
         .consume_fuel(true)
-        .operator_cost(gas::instructions())
+        .operator_cost(instructions)
         .fuel_cost(gas::bulk())
-        .set_max_recursion_depth(depth)
+        .set_max_recursion_depth(RECURSION_MAX)
         .set_max_stack_height(STACK_MAX)
         .set_max_cached_stacks(0);
     config
@@ -166,12 +201,26 @@ impl Shape {
         Ok(shape)
     }
 
+    /// At least the locals and parameters of all functions together.
+    fn locals(&self) -> u64 {
+        self.declared_locals + self.functions * self.parameters_max
+    }
+
     fn add(&mut self, payload: Payload) -> wasmparser::Result<()> {
         match payload {
-            Payload::FunctionSection(section) => self.items += u64::from(section.count()),
+            // Errors are left to validation, whose words for them the first rules quote.
+            Payload::TypeSection(section) => {
+                let types = section.into_iter_err_on_gc_types().map_while(Result::ok);
+                self.parameters_max = types.map(|ty| ty.params().len() as u64).max().unwrap_or(0);
+            }
+            Payload::FunctionSection(section) => {
+                self.functions = section.count().into();
+                self.items += self.functions;
+            }
             Payload::GlobalSection(section) => self.items += u64::from(section.count()),
             Payload::ExportSection(section) => {
-                self.items += u64::from(section.count());
+                self.exports = section.count().into();
+                self.items += self.exports;
                 // Each start copies the names.
                 self.data_bytes += section.range().len() as u64;
             }
@@ -206,6 +255,7 @@ impl Shape {
                 for group in body.get_locals_reader()? {
                     locals += u64::from(group?.0);
                 }
+                self.declared_locals += locals.min(LOCALS_MAX);
                 self.locals_max = self.locals_max.max(locals);
                 self.function_bytes_max = self.function_bytes_max.max(body.range().len());
             }

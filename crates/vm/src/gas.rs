@@ -1,10 +1,10 @@
-//! The price list. One gas is about a nanosecond of one core.
+//! The price list of all but instructions. One gas is about a nanosecond of one core.
 //!
 //! Prices are part of the rules, so changing one needs a gate on [`crate::Code::rules`].
 
 use crate::{HostCall, Reply, RiskAction};
 use kestrel_types::Gas;
-use wasmi::{CustomFuelCosts, OperatorCost};
+use wasmi::CustomFuelCosts;
 
 /// The most gas that one call may use.
 pub const CALL_MAX: Gas = Gas(250_000_000);
@@ -15,10 +15,16 @@ pub const LATE_MAX: Gas = Gas(10_000_000);
 pub const START: u64 = 2_000;
 /// Each of its functions, globals, exports, segments and table entries, at every start.
 pub const START_ITEM: u64 = 30;
+/// Each export past [`USUAL_EXPORTS`], on top of that.
+pub const START_EXPORT: u64 = 200;
+/// The exports that [`START`] covers.
+pub const USUAL_EXPORTS: u64 = 8;
 /// Bytes of memory that one gas clears or copies.
 pub const BYTES_PER_GAS: u64 = 8;
 /// Every host call.
 pub const HOST_CALL: u64 = 200;
+/// Dividing a product that passes 128 bits.
+pub const WIDE_DIVISION: u64 = 150;
 /// Reading a value, cash, a market, an account or a program's code.
 pub const READ: u64 = 300;
 /// Writing or deleting a value.
@@ -39,6 +45,11 @@ pub const WORK: u64 = 700;
 /// Deploying, before the constructor runs.
 pub fn deploy(code_bytes: usize) -> Gas {
     Gas(50_000 + 100 * code_bytes as u64)
+}
+
+/// What deploying costs instead, if it is more: a few bytes can declare much that takes time.
+pub(crate) fn deploy_dense(code_bytes: usize, functions: u64, locals: u64) -> Gas {
+    deploy(code_bytes / 2) + Gas(1_000 * functions + 10 * locals)
 }
 
 /// The part of a host call's price that is known before it is answered, beyond [`HOST_CALL`].
@@ -75,43 +86,6 @@ pub(crate) fn copy(bytes: usize) -> Gas {
 
 pub(crate) fn kept(bytes: usize) -> Gas {
     Gas(KEPT_BYTE * bytes as u64)
-}
-
-/// Instructions cost 1, but for these.
-pub(crate) fn instructions() -> OperatorCost {
-    const DIVIDE: u8 = 6;
-    const BULK: u8 = 20;
-    OperatorCost {
-        // The interpreter folds these into the instruction that uses them.
-        local_get: 0,
-        i32_const: 0,
-        i64_const: 0,
-        br_table: 4,
-        call: 15,
-        call_indirect: 25,
-        i32_div_s: DIVIDE,
-        i32_div_u: DIVIDE,
-        i32_rem_s: DIVIDE,
-        i32_rem_u: DIVIDE,
-        i64_div_s: DIVIDE,
-        i64_div_u: DIVIDE,
-        i64_rem_s: DIVIDE,
-        i64_rem_u: DIVIDE,
-        memory_grow: 50,
-        memory_copy: BULK,
-        memory_fill: BULK,
-        memory_init: BULK,
-        data_drop: BULK,
-        elem_drop: BULK,
-        table_get: BULK,
-        table_set: BULK,
-        table_size: BULK,
-        table_grow: 50,
-        table_copy: BULK,
-        table_fill: BULK,
-        table_init: BULK,
-        ..OperatorCost::default()
-    }
 }
 
 /// What bulk instructions add for their size.

@@ -2,13 +2,29 @@
 //!
 //! An instance is never reused, so nothing can leak from one call into the next.
 
-use crate::{Code, Entry, Meter, limits};
-use kestrel_types::{Gas, Revert};
-use std::ops::Range;
+use crate::{Code, Entry, Meter, code_2, fault::Fault, limits};
+use corosensei::stack::DefaultStack;
+use kestrel_types::{Gas, Revert, Rules};
+use std::{cell::RefCell, ops::Range};
 use wasmi::{
     Caller, Error, Func, Memory, Store, StoreLimits, StoreLimitsBuilder, TrapCode,
     TypedResumableCall, TypedResumableCallHostTrap, Val,
 };
+
+/// The most gas that the interpreter uses before it returns to us.
+///
+/// Each of its steps calls the next, and whether that call keeps a frame is up to the optimiser.
+/// So we assume that all do. A step costs at least a gas, and returning frees every frame.
+const SLICE: u64 = 1 << 16;
+/// Several times the frame of a step in an unoptimised build.
+const STEP_FRAME_BYTES: usize = 4 << 10;
+
+thread_local! {
+    /// Where programs run, so that no thread's own stack matters. Only what is used takes memory.
+    static STACK: RefCell<DefaultStack> = RefCell::new(
+        DefaultStack::new(SLICE as usize * STEP_FRAME_BYTES).expect("no room for a stack"),
+    );
+}
 
 /// A place in a program's memory, as the program gave it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,6 +56,7 @@ struct Host {
 
 #[derive(Debug)]
 pub struct Instance {
+    rules: Rules,
     store: Store<Host>,
     exports: wasmi::Instance,
     memory: Memory,
@@ -64,15 +81,16 @@ impl Instance {
             .table_elements(limits::TABLE_MAX)
             .tables(1)
             .build();
-        let module = code.module();
+        let (module, rules) = (code.module(), code.rules());
         let mut store =
             Store::new(module.engine(), Host { limits, request: RawRequest::default() });
         store.limiter(|host| &mut host.limits);
         let import = [Func::wrap(&mut store, suspend).into()];
         let exports = wasmi::Instance::new(&mut store, module, &import[..module.imports().len()])
-            .map_err(|error| trapped(&error))?;
+            .map_err(|error| Fault::of_trap(&error).trapped(rules))?;
         let memory = exports.get_memory(&store, "memory").expect("checked when compiled");
-        Ok(Self { store, exports, memory, tables_bytes: code.tables_bytes(), suspended: None })
+        let tables_bytes = code.tables_bytes();
+        Ok(Self { rules, store, exports, memory, tables_bytes, suspended: None })
     }
 
     pub fn start(&mut self, entry: Entry, meter: &mut Meter) -> Result<Stop, Revert> {
@@ -129,10 +147,25 @@ impl Instance {
         meter: &mut Meter,
         run: impl FnOnce(&mut Store<Host>) -> Result<TypedResumableCall<()>, Error>,
     ) -> Result<Stop, Revert> {
-        let fuel = meter.left().0;
-        self.store.set_fuel(fuel).expect("fuel is on");
-        let result = run(&mut self.store);
-        meter.charge(Gas(fuel - self.store.get_fuel().expect("fuel is on")))?;
+        let store = &mut self.store;
+        let slice =
+            if self.rules.gas_bounds_time() { SLICE } else { SLICE / code_2::STEPS_PER_GAS };
+        let result = STACK.with_borrow_mut(|stack| {
+            corosensei::on_stack(stack, || {
+                let mut result = with_fuel(store, meter, slice, run);
+                loop {
+                    result = match result {
+                        Ok(TypedResumableCall::OutOfFuel(paused))
+                            if paused.required_fuel() <= meter.left().0 =>
+                        {
+                            let slice = slice.max(paused.required_fuel());
+                            with_fuel(store, meter, slice, |store| paused.resume(store))
+                        }
+                        stopped => return stopped,
+                    }
+                }
+            })
+        });
         match result {
             Ok(TypedResumableCall::Finished(())) => Ok(Stop::Finished),
             Ok(TypedResumableCall::HostTrap(suspended)) => {
@@ -141,9 +174,24 @@ impl Instance {
             }
             Ok(TypedResumableCall::OutOfFuel(_)) => Err(meter.exhaust()),
             Err(error) if error.as_trap_code() == Some(TrapCode::OutOfFuel) => Err(meter.exhaust()),
-            Err(error) => Err(trapped(&error)),
+            Err(error) => Err(Fault::of_trap(&error).trapped(self.rules)),
         }
     }
+}
+
+/// Runs on at most `slice` of the gas that is left, and charges what that used.
+fn with_fuel(
+    store: &mut Store<Host>,
+    meter: &mut Meter,
+    slice: u64,
+    run: impl FnOnce(&mut Store<Host>) -> Result<TypedResumableCall<()>, Error>,
+) -> Result<TypedResumableCall<()>, Error> {
+    let fuel = slice.min(meter.left().0);
+    store.set_fuel(fuel).expect("fuel is on");
+    let result = run(store);
+    let used = fuel - store.get_fuel().expect("fuel is on");
+    meter.charge(Gas(used)).expect("it had no more fuel than was left");
+    result
 }
 
 fn addresses<T: ?Sized>(value: &T) -> Range<usize> {
@@ -170,12 +218,6 @@ fn suspend(
         out: Span { start: out, length: out_length },
     };
     Err(Error::i32_exit(0))
-}
-
-/// Only trap codes are quoted: other errors print handles, which differ between replicas.
-fn trapped(error: &Error) -> Revert {
-    let text = error.as_trap_code().map_or("it cannot be started", |code| code.trap_message());
-    Revert::Trapped(text.into())
 }
 
 fn outside_memory() -> Revert {

@@ -9,16 +9,20 @@
 //! rules.
 
 mod code;
+mod code_2;
+mod fault;
 pub mod gas;
 mod host;
 mod instance;
 mod meter;
+mod metering;
 mod reply;
 mod request;
 mod risk;
 mod run;
 
 pub use code::Code;
+pub use fault::BadCode;
 pub use host::*;
 pub use meter::Meter;
 pub use risk::{RiskAction, RiskReply};
@@ -44,14 +48,14 @@ pub mod limits {
     pub const STACK_MAX: usize = 32 << 10;
     /// Nested function calls within one program.
     pub const RECURSION_MAX: usize = 256;
-    /// That depth, times the bytes of the program's largest function.
-    pub const PREPAID_CODE_MAX: usize = 1 << 20;
     /// Functions, globals, exports and segments of one program, together.
     pub const ITEMS_MAX: u64 = 4_096;
     /// Entries of its function table. At deployment, their initial values count too.
     pub const TABLE_MAX: usize = 4_096;
     /// Locals of one function.
     pub const LOCALS_MAX: u64 = 1_024;
+    /// Parameters of one function.
+    pub const PARAMETERS_MAX: u64 = 32;
     /// Programs running at once in one call.
     pub const PROGRAMS_MAX: usize = 4;
     /// Operations in one batch of orders.

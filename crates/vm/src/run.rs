@@ -1,5 +1,6 @@
 //! One call, from its start to its end.
 
+use crate::fault::{Cause, as_host_call};
 use crate::instance::{Instance, Stop};
 use crate::reply::Answer;
 use crate::request::Request;
@@ -190,7 +191,7 @@ impl Run {
             Answer::Bytes(bytes) => bytes,
         };
         self.meter.charge(gas::copy(bytes.len()))?;
-        if !frame.instance.write_reply(bytes)? {
+        if !frame.instance.write_reply(bytes).map_err(|revert| as_host_call(revert, self.rules))? {
             frame.unfetched = bytes.to_vec();
         }
         frame.instance.resume(bytes.len() as i32, &mut self.meter)
@@ -211,7 +212,8 @@ impl Run {
         let Stop::Asked(raw) = stop else { return self.leave(Vec::new()) };
         self.meter.charge(Gas(gas::HOST_CALL))?;
         let (rules, sender) = (self.rules, self.top().context.sender);
-        match request::decode(&raw, self.top().instance.memory(), rules, sender)? {
+        let request = request::decode(&raw, self.top().instance.memory(), rules, sender);
+        match request.map_err(|revert| as_host_call(revert, rules))? {
             Request::Context => {
                 let frame = self.top();
                 Ok(Next::Continue(reply::context(&frame.context, frame.unfetched.len())))
@@ -220,6 +222,9 @@ impl Run {
                 Ok(Next::Continue(Answer::Bytes(std::mem::take(&mut self.top().unfetched).into())))
             }
             Request::MulDiv(sum) => {
+                if rules.gas_bounds_time() && sum.a.checked_mul(sum.b).is_none() {
+                    self.meter.charge(Gas(gas::WIDE_DIVISION))?;
+                }
                 Ok(Next::Continue(sum.result().map_or(Answer::NONE, Answer::Number)))
             }
             Request::Return(output) => self.leave(output),
@@ -247,7 +252,8 @@ impl Run {
         self.meter.charge(gas::kept(size))?;
         self.event_bytes += size;
         if self.event_bytes > limits::EVENTS_MAX {
-            return Err(request::too_large("the call's events", limits::EVENTS_MAX));
+            let revert = request::too_large("the call's events", limits::EVENTS_MAX);
+            return Err(as_host_call(revert, self.rules));
         }
         self.events.push((self.program(), event));
         Ok(Next::Continue(Answer::DONE))
@@ -255,13 +261,12 @@ impl Run {
 
     fn call(&mut self, program: AccountId, grant: Grant, input: Vec<u8>) -> Result<Next, Revert> {
         if self.frames.iter().any(|frame| frame.context.program == program) {
-            return Err(Revert::Trapped(format!("program {program} is already running")));
+            let text = format!("program {program} is already running");
+            return Err(Cause::Reentry.because(text).trapped(self.rules));
         }
         if self.frames.len() == limits::PROGRAMS_MAX {
-            return Err(Revert::Trapped(format!(
-                "more than {} programs deep",
-                limits::PROGRAMS_MAX
-            )));
+            let text = format!("more than {} programs deep", limits::PROGRAMS_MAX);
+            return Err(Cause::ProgramsTooDeep.because(text).trapped(self.rules));
         }
         let call = HostCall::Code(program);
         self.meter.charge(gas::request(&call))?;

@@ -4,7 +4,7 @@
 
 mod support;
 
-use kestrel_types::{Gas, Rules};
+use kestrel_types::{Gas, Revert, Rules};
 use kestrel_vm::{Code, Meter, Step};
 use rand::{RngCore, SeedableRng};
 
@@ -46,9 +46,13 @@ fn generate(seed: u64) -> Option<Vec<u8>> {
     Some(wasm)
 }
 
+fn seeds() -> u64 {
+    std::env::var("KESTREL_SEED_COUNT").map_or(2_000, |count| count.parse().unwrap())
+}
+
 #[test]
 fn a_random_program_ends_the_same_way_with_any_limit_that_is_enough() {
-    let seeds = std::env::var("KESTREL_SEED_COUNT").map_or(2_000, |count| count.parse().unwrap());
+    let seeds = seeds();
     let mut finished = 0;
     for seed in 0..seeds {
         let Some(wasm) = generate(seed) else { continue };
@@ -65,4 +69,44 @@ fn a_random_program_ends_the_same_way_with_any_limit_that_is_enough() {
         finished += agree.unwrap_or_else(|_| panic!("seed {seed}")).map_or(0, |()| 1);
     }
     assert!(finished > seeds / 10, "only {finished} programs ran to their end");
+}
+
+/// Rules 2 run a module as it is, so they show what the charges must leave unchanged.
+#[test]
+fn a_random_program_of_rules_2_still_compiles_and_ends_alike() {
+    let mut compared = 0;
+    for seed in 0..seeds() {
+        let Some(wasm) = generate(seed) else { continue };
+        let Ok(old) = Code::compile(wasm.clone().into(), Rules(2)) else { continue };
+        let new = Code::compile(wasm.into(), Rules::NEWEST)
+            .unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+        let end = |code, limit| support::start_with(code, &[], Meter::new(limit, limit)).1;
+        let before = end(&old, Gas(200_000));
+        if before == Step::Done(Err(Revert::OutOfGas)) {
+            continue;
+        }
+        compared += 1;
+        match (before, end(&new, support::GAS)) {
+            (Step::Done(Err(Revert::Trapped(old))), Step::Done(Err(Revert::Trapped(new)))) => {
+                assert!(new.starts_with(number_of(&old)), "seed {seed}: {old} became {new}");
+            }
+            (before, now) => assert_eq!(before, now, "seed {seed}"),
+        }
+    }
+    assert!(compared > seeds() / 4, "only {compared} programs were compared");
+}
+
+fn number_of(trap: &str) -> &str {
+    let numbers = [
+        ("cannot be started", "E10:"),
+        ("unreachable", "E11:"),
+        ("memory access", "E12:"),
+        ("table access", "E13:"),
+        ("uninitialized element", "E14:"),
+        ("type mismatch", "E14:"),
+        ("by zero", "E15:"),
+        ("integer overflow", "E16:"),
+        ("stack exhausted", "E17:"),
+    ];
+    numbers.iter().find(|(words, _)| trap.contains(words)).expect(trap).1
 }

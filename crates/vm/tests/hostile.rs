@@ -9,7 +9,7 @@ use support::*;
 use zerocopy::IntoBytes;
 
 fn refusal(text: &str) -> String {
-    Code::compile(wat::parse_str(text).unwrap().into(), Rules::NEWEST).unwrap_err()
+    Code::compile(wat::parse_str(text).unwrap().into(), Rules::NEWEST).unwrap_err().to_string()
 }
 
 fn trap(code: &Code) -> String {
@@ -48,7 +48,7 @@ fn endless_loops_use_exactly_their_gas() {
 fn endless_recursion_traps() {
     let locals = "(local i64)".repeat(1_000);
     for function in ["(func $f (call $f))".into(), format!("(func $f {locals} (call $f))")] {
-        assert_eq!(trap(&program(&function, "(call $f)")), "call stack exhausted");
+        assert_eq!(trap(&program(&function, "(call $f)")), "E17: its stack is full");
     }
 }
 
@@ -73,6 +73,7 @@ fn code_outside_the_rules_is_refused_with_its_cause() {
         (with(r#"(import "env" "clock" (func))"#), "may import only"),
         (with(r#"(import "kestrel" "host_v1" (func))"#), "may import only"),
         (with("(func $f) (start $f)"), "start"),
+        (with(&format!("(func (param {}))", "i64 ".repeat(33))), "parameters"),
         (with("(table 1000000 funcref)"), "table entries"),
         (with(&"(func)".repeat(5_000)), "functions, globals"),
         (with(&format!("(func (local {}))", "i64 ".repeat(2_000))), "locals"),
@@ -88,11 +89,13 @@ fn code_outside_the_rules_is_refused_with_its_cause() {
     assert!(
         Code::compile(vec![0; limits::CODE_MAX + 1].into(), Rules::NEWEST)
             .unwrap_err()
+            .to_string()
             .contains("bytes of code")
     );
     assert!(
         Code::compile("(module)".into(), Rules::NEWEST)
             .unwrap_err()
+            .to_string()
             .contains("not a WebAssembly binary")
     );
 }
@@ -132,7 +135,7 @@ fn bad_host_calls_trap_with_their_cause() {
     }
     assert_eq!(
         trap(&program(r#"(data (i32.const 65536) "x")"#, "")),
-        "out of bounds memory access"
+        "E12: it reached outside its memory"
     );
 }
 
@@ -193,14 +196,14 @@ fn calls_between_programs_cannot_reenter_or_go_too_deep() {
     let (mut run, _) = start(&calling(10), &[]);
     assert_eq!(
         run.resume(Reply::Code(Some(calling(PROGRAM.0)))),
-        trapped("program 2 is already running")
+        trapped("E21: program 2 is already running")
     );
 
     let (mut run, mut step) = start(&calling(10), &[]);
     while let Step::Host(HostCall::Code(AccountId(callee))) = step {
         step = run.resume(Reply::Code(Some(calling(callee + 1))));
     }
-    assert_eq!(step, trapped("more than 4 programs deep"));
+    assert_eq!(step, trapped("E22: more than 4 programs deep"));
 }
 
 #[test]
@@ -212,7 +215,7 @@ fn a_loop_after_an_action_stops_at_the_late_limit() {
 }
 
 #[test]
-fn recursion_cannot_prepay_much_work_that_follows_an_action() {
+fn under_rules_2_recursion_cannot_prepay_much_work_that_follows_an_action() {
     // Each level is charged for its long tail on the way down, and runs it on the way back up.
     let tail = "i64.popcnt ".repeat(60_000);
     let outcome = |depth: u32| {
@@ -222,7 +225,7 @@ fn recursion_cannot_prepay_much_work_that_follows_an_action() {
                local.get $x {tail} local.set $x)",
             ask(Op::CurrentAccount, 8, 0)
         );
-        start(&program(&function, &format!("(call $f (i32.const {depth}))")), &[]).1
+        start(&under(Rules(2), &function, &format!("(call $f (i32.const {depth}))")), &[]).1
     };
     assert!(matches!(outcome(10), Step::Host(HostCall::CurrentTotals(_))));
     assert_eq!(outcome(250), Step::Done(Err(Revert::Trapped("call stack exhausted".into()))));
@@ -234,6 +237,9 @@ fn instructions_after_a_functions_end_are_refused() {
     let wasm =
         b"\0asm\x01\0\0\0\x01\x04\x01\x60\0\0\x03\x02\x01\0\x0a\x07\x01\x05\0\x0b\x02\x40\x0b";
     assert!(
-        Code::compile(wasm[..].into(), Rules::NEWEST).unwrap_err().contains("operators remaining")
+        Code::compile(wasm[..].into(), Rules::NEWEST)
+            .unwrap_err()
+            .to_string()
+            .contains("operators remaining")
     );
 }

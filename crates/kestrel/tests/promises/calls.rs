@@ -132,6 +132,33 @@ async fn blocks_keep_closing_during_a_900_ms_slow_block() {
     assert_eq!(venue.audit().await.calls_reverted, 0);
 }
 
+/// Rules 2 priced its 84,000 copies a round at 2 gas, and these calls took them hours.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_loop_that_only_copies_operands_runs_out_of_gas_and_holds_up_nobody() {
+    let copies = "local.get 0 ".repeat(3_000) + "block end " + &"drop ".repeat(3_000);
+    let text = format!(
+        r#"(module (memory (export "memory") 1) (func (export "call") (local i64) (loop {} br 0)))"#,
+        copies.repeat(28)
+    );
+    let venue = Venue::open(&[RICH; 2]).await;
+    let [sender, maker] = [0, 1].map(|at| venue.traders[at].clone());
+    let (target, gas_limit) =
+        (Target::Deploy(wat::parse_str(text).unwrap().into()), Gas(30_000_000));
+    let deployed = sender.call(Call { target, gas_limit, ..probe::deploy(&[]) }).await;
+    let program = deployed.program.unwrap();
+
+    for gas_limit in [Gas(300_000), Gas(250_000_000)] {
+        let call = probe::call(program, &[], Grant::default());
+        let call = sender.queue(Call { gas_limit, late_gas_limit: Gas(0), ..call }).await;
+        maker.run(vec![place(1, Side::Sell, MARK, 10_000)]).await;
+        maker.run(vec![Op::cancel(ClientOrderId(1))]).await;
+        let receipt = sender.receipt(call).await;
+        assert_eq!((receipt.outcome, receipt.gas), (Err(Revert::OutOfGas), gas_limit));
+    }
+    assert_eq!(venue.operator.orders(maker.account).await, []);
+    assert_eq!(venue.audit().await.calls_reverted, 2);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn calls_settle_whole_and_in_order_when_the_leader_dies_while_settling() {
     let mut venue = Venue::open(&[RICH; 2]).await;

@@ -11,6 +11,14 @@ pub const GAS: Gas = Gas(20_000_000);
 
 /// A program with one page of memory, these other items, and this body for `call`.
 pub fn program(items: &str, body: &str) -> Code {
+    under(Rules::NEWEST, items, body)
+}
+
+pub fn under(rules: Rules, items: &str, body: &str) -> Code {
+    Code::compile(wasm(items, body).into(), rules).unwrap()
+}
+
+pub fn wasm(items: &str, body: &str) -> Vec<u8> {
     let text = format!(
         r#"(module
             (import "kestrel" "host_v1" (func $host (param i32 i32 i32 i32 i32 i32 i32) (result i32)))
@@ -18,7 +26,13 @@ pub fn program(items: &str, body: &str) -> Code {
             {items}
             (func (export "call") (local $a i64) (local $b i64) (local $i i32) {body}))"#
     );
-    Code::compile(wat::parse_str(text).unwrap().into(), Rules::NEWEST).unwrap()
+    wat::parse_str(text).unwrap()
+}
+
+/// An endless loop that copies 84,000 operands in each round, which rules 2 price at 2 gas.
+pub fn pending_locals() -> Vec<u8> {
+    let copies = "local.get $a ".repeat(3_000) + "block end " + &"drop ".repeat(3_000);
+    wasm("", &format!("(loop {} (br 0))", copies.repeat(28)))
 }
 
 /// Puts bytes at the start of memory.
@@ -93,10 +107,10 @@ pub const WORKLOADS: [(&str, &str, &str); 15] = [
     ),
 ];
 
-/// A program that runs a workload so many times.
-pub fn repeated(items: &str, body: &str, times: u32) -> Code {
+/// A loop that runs a body so many times.
+pub fn times(body: &str, times: u32) -> String {
     let count = format!(
         "(br_if 0 (i32.ne (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const {times})))"
     );
-    program(items, &format!("(loop {body} {count})"))
+    format!("(loop {body} {count})")
 }
