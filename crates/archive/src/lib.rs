@@ -167,26 +167,19 @@ impl Archive {
         Ok(())
     }
 
+    /// Whether this block is here with other contents. Damage next to it does not hide that.
+    pub fn contradicts(&mut self, block: &[Chunk]) -> io::Result<bool> {
+        // Reading is what finds the damage.
+        let at_once = self.reader().contradicts(block);
+        let was_damaged = !self.segments_where(Segment::is_damaged).is_empty();
+        self.isolate_damage()?;
+        Ok(if was_damaged { self.reader().contradicts(block) } else { at_once })
+    }
+
     /// Drops one block, because it is wrong.
     pub fn drop_block(&mut self, wrong: BlockId) -> io::Result<()> {
         let holder = self.reader().holder(wrong);
         holder.map_or(Ok(()), |segment| self.rebuild(&segment, |block| block != wrong))
-    }
-
-    /// Drops this block and all later ones, because they are wrong.
-    pub fn truncate(&mut self, from: BlockId) -> io::Result<()> {
-        for segment in self.segments_where(|it| it.next() > from).iter().rev() {
-            self.rebuild(segment, |block| block < from)?;
-        }
-        Ok(())
-    }
-
-    /// Drops every block, because they are wrong. All of them then count as missing.
-    pub fn clear(&mut self) -> io::Result<()> {
-        for segment in self.segments_where(|_| true) {
-            self.remove(&segment)?;
-        }
-        self.set_start(BlockId::FIRST)
     }
 
     fn segments_where(&self, test: impl Fn(&Segment) -> bool) -> Vec<Arc<Segment>> {

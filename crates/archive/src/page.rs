@@ -114,13 +114,15 @@ pub fn parse_frame<T: DeserializeOwned>(bytes: &[u8], place: u64) -> Option<(T, 
     Some((value, HEADER_BYTES + length))
 }
 
-/// How many frames some damaged bytes were, if their lengths or the last checksum still say so.
+/// How many frames some damaged bytes were, if their lengths or their checksums still say so.
 pub fn count_frames(bytes: &[u8], place: impl Fn(usize) -> u64) -> Option<usize> {
     let (mut at, mut count) = (0, 0);
     while at < bytes.len() {
         let (length, checksum, rest) = split_frame(&bytes[at..])?;
-        let is_last = checksum == xxh3_64_with_seed(rest, place(at));
-        let length = if is_last { rest.len() } else { length };
+        // If the damage is in the length, the checksum holds at the true one.
+        let mut guesses = (0..u32::BITS).map(|bit| length ^ 1 << bit).chain([rest.len()]);
+        let holds = |body| checksum == xxh3_64_with_seed(body, place(at));
+        let length = guesses.find(|guess| rest.get(..*guess).is_some_and(holds)).unwrap_or(length);
         (at, count) = (at + HEADER_BYTES + rest.get(..length)?.len(), count + 1);
         if length == 0 {
             return None;

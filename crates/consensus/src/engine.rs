@@ -75,13 +75,12 @@ impl Engine {
         let mut raft = Raft::new(&config, store, &silent).expect("ids start at 1");
         let HardState { term, vote, commit, .. } = state;
         raft.load_state(&eraftpb::HardState { term, vote, commit, ..Default::default() });
-        let health = Health { checkpoint: checkpoint.index, ..Health::default() };
         let mut engine = Self {
             raft,
             outbox,
             committed,
             enforced: Default::default(),
-            health,
+            health: Health::default(),
             executed: BlockNumber(0),
             covered: 0,
             limits,

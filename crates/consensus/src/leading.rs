@@ -97,7 +97,7 @@ impl Leading {
         heard_at.is_some_and(|at| now - at < self.timing.election / 2)
     }
 
-    /// A member's lag, if it is reachable, has a state and holds nearly the whole log.
+    /// A member's lag, if it is reachable, is whole and holds nearly the whole log.
     fn lag(&self, engine: &Engine, id: NodeId, now: Duration) -> Option<Duration> {
         let store = engine.store();
         let lacks = store.bytes_after(engine.matched(id));
@@ -149,13 +149,19 @@ impl Leading {
         let index = engine.store().last().index + 1;
         let members = change.clone().apply(engine.members(), index)?;
         let is_level = |id| self.lag(engine, id, now).is_some_and(|lag| lag <= self.timing.level);
-        let is_up = |id: &&NodeId| **id == engine.id() || self.is_reachable(**id, now);
+        let is_up = |id| id == engine.id() || self.is_reachable(id, now);
+        let health =
+            |id| if id == engine.id() { engine.health } else { self.followers[&id].health };
+        let is_whole = |id| is_up(id) && health(id).lag.is_some();
+        let are_most = |test: &dyn Fn(NodeId) -> bool| {
+            members.voters.iter().filter(|id| test(**id)).count() >= members.majority()
+        };
         match change {
             Change::Promote(id) if !is_level(id) => return Err(ChangeError::NotLevel(id)),
             Change::Remove(id) if id == engine.id() => return Err(ChangeError::Leads(id)),
-            _ if members.voters.iter().filter(is_up).count() < members.majority() => {
-                return Err(ChangeError::NoMajority);
-            }
+            _ if !are_most(&is_up) => return Err(ChangeError::NoMajority),
+            // The member that goes may have the last copy of what they lack.
+            Change::Remove(_) if !are_most(&is_whole) => return Err(ChangeError::NotWhole),
             _ => {}
         }
         if let Change::Promote(id) = change {

@@ -55,6 +55,8 @@ pub enum ChangeError {
     Leads(NodeId),
     #[error("the voters that would remain have no reachable majority")]
     NoMajority,
+    #[error("too few of the voters that would remain are ready; the status says what they lack")]
+    NotWhole,
 }
 
 impl Change {

@@ -67,7 +67,7 @@ pub(crate) struct EntryId {
 /// What a follower tells the leader about its executor.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Health {
-    /// `None` if it has no usable state, or its disk is in doubt.
+    /// `None` unless it is whole, and its disk is not in doubt.
     pub lag: Option<Duration>,
     /// The index of its newest durable checkpoint.
     pub checkpoint: u64,

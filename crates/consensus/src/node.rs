@@ -9,7 +9,7 @@ use crate::{
     non_voters::NonVoters,
     rejoin::Rejoin,
 };
-use kestrel_log::{Doubt, Incarnations, LogEntry, Membership, Position, Recovered};
+use kestrel_log::{Doubt, Incarnation, Incarnations, LogEntry, Membership, Position, Recovered};
 use kestrel_types::{
     BlockNumber, Boundary, NodeId, Request, Rules, codec::Packed, node_wire::ReplicaRole,
 };
@@ -36,6 +36,10 @@ impl Consensus {
         tracing::info!(finding = ?log.finding, doubt = ?log.state.doubt, "opened the log");
         let mut engine = Engine::new(config.id, config.limits, log, checkpoint);
         engine.health.rules = config.rules;
+        // The first release told no folder from its copies, so any of its folders may be an old one.
+        if engine.incarnations().of(config.id) == Incarnation::default() {
+            engine.outbox.set_doubt(engine.doubt().max(Doubt::Unproven));
+        }
         if config.start == Start::TrustDisk && engine.doubt() != Doubt::None {
             engine.outbox.edit_incarnations().renew(config.id, config.seed);
             engine.outbox.set_doubt(Doubt::None);
@@ -73,17 +77,18 @@ impl Consensus {
         self.update_rejoin(|rejoin| rejoin.meet(from));
         let (sender, known) = (incarnations.of(from), self.engine.incarnations());
         match message {
-            // Even an earlier incarnation is answered, which is how it learns that it is one.
-            Message::Ask(call) => {
-                let report = Message::Report(sender, self.report(call).into());
-                self.engine.outbox.send(from, report);
-            }
-            _ if sender < known.of(from) => {}
+            Message::Ask(call) => self.answer(from, sender, call),
+            // The answer is how an earlier incarnation learns that it is one.
+            _ if sender < known.of(from) => self.answer(from, sender, 0),
             Message::Raft { term, says } => self.receive_raft(from, term, says),
             Message::Report(asker, _) if asker != known.of(self.config.id) => {}
             Message::Report(_, report) => self.update_rejoin(|rejoin| rejoin.hear(from, &report)),
         }
         self.react();
+    }
+
+    fn answer(&mut self, to: NodeId, asker: Incarnation, call: u64) {
+        self.engine.outbox.send(to, Message::Report(asker, self.report(call).into()));
     }
 
     /// Whether a replica says what only a voter may, without being one in any members known here.
@@ -132,14 +137,9 @@ impl Consensus {
         if rejoin.is_some_and(|rejoin| rejoin.cover().is_none()) {
             return;
         }
-        let committed = engine.committed().cursor.block;
         let (mut from_leader, mut health) = (false, None);
         match says {
-            Says::AskVote { last, .. }
-                if rejoin.is_some_and(|it| !it.may_back(last, committed)) =>
-            {
-                return;
-            }
+            Says::AskVote { last, .. } if rejoin.is_some_and(|it| !it.may_back(last)) => return,
             Says::AskVote { last, .. } if last >= engine.store().last() => {
                 if rejoin.is_some() {
                     tracing::debug!(%from, "may back a candidate while in doubt");
@@ -210,8 +210,8 @@ impl Consensus {
     /// Follows up on whatever an input changed.
     fn react(&mut self) {
         let engine = &mut self.engine;
-        let (last, committed) = (engine.store().last(), engine.committed().cursor.block);
-        if self.rejoin.take_if(|rejoin| rejoin.is_over(last, committed)).is_some() {
+        let last = engine.store().last();
+        if self.rejoin.take_if(|rejoin| rejoin.is_over(last)).is_some() {
             tracing::info!(index = last.index, "rejoined");
             engine.outbox.edit_incarnations().rejoined(self.config.id);
             engine.outbox.set_doubt(Doubt::None);
@@ -286,7 +286,8 @@ impl Consensus {
         }
     }
 
-    /// Reports how far execution is behind the log, or `None` while there is no usable state.
+    /// Reports how far execution is behind the log, or `None` unless the replica is *whole*: able
+    /// to give the state and every block from its own disk.
     pub fn set_lag(&mut self, lag: Option<Duration>) {
         self.engine.health.lag = lag;
     }
@@ -294,12 +295,6 @@ impl Consensus {
     /// Reports the last fast block that has been executed.
     pub fn set_executed(&mut self, block: BlockNumber) {
         self.engine.executed = block;
-    }
-
-    /// Reports the last fast block that both the state and the archive have, or `None` while there
-    /// is no usable state. A replica whose disk is in doubt does not vote until that has caught up.
-    pub fn set_restored(&mut self, block: Option<BlockNumber>) {
-        self.update_rejoin(|rejoin| rejoin.restored = block);
     }
 
     /// Reports the index of the newest durable checkpoint, behind which the log may be trimmed.
@@ -412,6 +407,12 @@ impl Consensus {
         self.engine.committed()
     }
 
+    /// The index before the log's first, and the last block that the log does not have whole.
+    pub fn log_start(&self) -> (u64, BlockNumber) {
+        let Position { index, cursor, .. } = self.engine.store().base();
+        (*index, BlockNumber(cursor.block.0 + u64::from(cursor.begun && !cursor.at_boundary)))
+    }
+
     /// Committed entries from index `from`, until they reach `max_bytes`.
     pub fn committed(&self, from: u64, max_bytes: u64) -> Committed {
         let (store, commit) = (self.engine.store(), self.commit_index());
@@ -442,7 +443,7 @@ impl Consensus {
             () => ReplicaRole::Observer,
         };
         let waiting_for = match &self.rejoin {
-            Some(rejoin) => rejoin.waiting_for(),
+            Some(rejoin) => Some(rejoin.waiting_for()),
             None if leads || (!engine.is_leader() && self.election.is_loyal(awake)) => None,
             None if !engine.members().contains(engine.id()) => {
                 Some("the leader to add it to the cluster".to_owned())

@@ -1,7 +1,7 @@
 //! How a replica whose disk is in doubt learns a bound on what it may have forgotten.
 //!
 //! Until it has that [`Cover`], it ignores Raft altogether. With it, it follows. The doubt is over
-//! once its log reaches the cover, and its state and archive have caught up with that log.
+//! once its log reaches the cover. Its state and archive have no part in that: they may need a leader.
 //!
 //! Only a leader can send it the log, so after a power loss on all, replicas must elect one while
 //! still in doubt. They back only candidates whose log reaches the cover. One that is known to have
@@ -19,7 +19,7 @@ mod roll;
 
 use crate::Config;
 use crate::message::{Cover, EntryId, Report};
-use kestrel_types::{BlockNumber, NodeId};
+use kestrel_types::NodeId;
 use roll::Roll;
 use std::collections::BTreeSet;
 
@@ -30,10 +30,6 @@ pub(crate) struct Rejoin {
     roll: Roll,
     barrier: Option<EntryId>,
     cover: Option<Cover>,
-    /// The last committed block, as of when the log reached the cover.
-    restore_to: Option<BlockNumber>,
-    /// How far the state and the archive have got.
-    pub restored: Option<BlockNumber>,
 }
 
 impl Rejoin {
@@ -41,8 +37,7 @@ impl Rejoin {
     pub fn new(config: &Config, own: &Report) -> Self {
         let (id, peers) = (config.id, config.peers.iter().copied().collect());
         let roll = Roll::new(id, own, config.successors.clone());
-        let (barrier, cover, restore_to, restored) = Default::default();
-        Self { id, peers, roll, barrier, cover, restore_to, restored }
+        Self { id, peers, roll, barrier: None, cover: None }
     }
 
     /// Asks a caller too from now on. Every voter that this replica knows of may have been replaced.
@@ -60,16 +55,13 @@ impl Rejoin {
     }
 
     /// Whether it may back a candidate whose log ends at `last`, although it is in doubt.
-    pub fn may_back(&self, last: EntryId, committed: BlockNumber) -> bool {
-        self.cover.is_some_and(|cover| last >= cover.last)
-            && (!self.roll.is_lost(self.id) || self.roll.needs_the_lost)
-            && self.restored >= Some(committed)
+    pub fn may_back(&self, last: EntryId) -> bool {
+        self.is_over(last) && (!self.roll.is_lost(self.id) || self.roll.needs_the_lost)
     }
 
-    /// Whether the doubt is over, now that its own log ends at `last`.
-    pub fn is_over(&mut self, last: EntryId, committed: BlockNumber) -> bool {
+    /// Whether a log that ends at `last` has all that this replica may have forgotten.
+    pub fn is_over(&self, last: EntryId) -> bool {
         self.cover.is_some_and(|cover| last >= cover.last)
-            && self.restored >= Some(*self.restore_to.get_or_insert(committed))
     }
 
     /// The number of the call, and whom to put it to.
@@ -112,12 +104,7 @@ impl Rejoin {
         cover.last = cover.last.min(found.last);
     }
 
-    /// Nothing, once it waits only for its state, of which the caller knows more.
-    pub fn waiting_for(&self) -> Option<String> {
-        self.restore_to.is_none().then(|| self.log_waits_for())
-    }
-
-    fn log_waits_for(&self) -> String {
+    pub fn waiting_for(&self) -> String {
         let list =
             |ids: Vec<NodeId>| ids.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
         let (roll, members) = (&self.roll, self.roll.committed());

@@ -2,10 +2,12 @@
 
 mod cluster;
 
-use cluster::Cluster;
+use cluster::{Cluster, Node};
 use kestrel_consensus::{Change, ChangeError, Start};
 use kestrel_disk::SimDisk;
+use kestrel_log::{HardState, Incarnations, Log, Options, Witness, Write};
 use kestrel_types::{NodeId, node_wire::ReplicaRole};
+use std::{sync::Arc, time::Duration};
 
 fn propose(cluster: &mut Cluster, change: Change) -> Result<u64, ChangeError> {
     let (leader, now) = (cluster.leader().unwrap(), cluster.now());
@@ -165,17 +167,88 @@ fn current_folders_come_back_from_another_host_without_an_operator() {
 }
 
 #[test]
-fn an_observer_in_doubt_is_not_promoted() {
+fn an_observer_is_promoted_only_once_it_is_whole() {
     let mut cluster = Cluster::new(8);
-    cluster.node(6).restores = false;
+    cluster.node(6).lag = None;
     cluster.start(6, Start::Resume);
     commit(&mut cluster, add_observer(6));
     cluster.run(1_000);
     let promote = Change::Promote(NodeId(6));
     assert_eq!(propose(&mut cluster, promote.clone()), Err(ChangeError::NotLevel(NodeId(6))));
-    cluster.node(6).restores = true;
+    cluster.node(6).lag = Some(Duration::ZERO);
     cluster.run(100);
     commit(&mut cluster, promote);
+}
+
+#[test]
+fn a_member_is_removed_only_if_most_who_stay_are_whole() {
+    let mut cluster = Cluster::new(13);
+    let [leader, b, _, _, going] = cluster.roles();
+    [leader, b].into_iter().for_each(|id| cluster.node(id).lag = None);
+    cluster.run(100);
+    let remove = Change::Remove(NodeId(going));
+    assert_eq!(propose(&mut cluster, remove.clone()), Err(ChangeError::NotWhole));
+    cluster.node(b).lag = Some(Duration::ZERO);
+    cluster.run(2_000);
+    commit(&mut cluster, remove);
+}
+
+/// Rewrites a stopped replica's log and witness as if it had never had an incarnation. That is how
+/// the first release left them, and how the second kept them.
+fn drop_incarnations(cluster: &mut Cluster, id: u64) {
+    let Node { disk, memory, .. } = cluster.node(id);
+    let (old, reader) = Log::inspect(Arc::new(disk.clone())).unwrap();
+    let entries = reader.read(1, old.entries.len() as u64, u64::MAX).unwrap();
+    (*disk, *memory) = (SimDisk::new(0), SimDisk::new(0));
+    let (witness, options) = (Witness::on(Arc::new(memory.clone())), Options::new(NodeId(id), id));
+    let (mut log, _) = Log::open(Arc::new(disk.clone()), witness, options).unwrap();
+    let state = HardState { incarnations: Incarnations::default(), ..old.state };
+    log.write(&[Write { entries, state, ..Write::default() }]).unwrap();
+}
+
+#[test]
+fn a_folder_that_was_left_behind_under_the_first_release_has_no_vote() {
+    let mut cluster = Cluster::new(14);
+    (1..=5).for_each(|id| cluster.kill(id));
+    (1..=5).for_each(|id| drop_incarnations(&mut cluster, id));
+    let first = (cluster.node(1).disk.copy(), cluster.node(1).memory.copy());
+    (1..=5).for_each(|id| cluster.start(id, Start::Resume));
+    cluster.run(2_000);
+    cluster.assert_level(1..=5);
+    [4, 5].into_iter().for_each(|id| cluster.kill(id));
+    cluster.run(1_000);
+    order(&mut cluster);
+
+    (1..=3).for_each(|id| cluster.kill(id));
+    (cluster.node(1).disk, cluster.node(1).memory) = first;
+    [1, 4, 5].into_iter().for_each(|id| cluster.start(id, Start::Resume));
+    assert_waits_for(&mut cluster, 1, "replicas 2, 3");
+    [2, 3].into_iter().for_each(|id| cluster.start(id, Start::Resume));
+    cluster.run(2_000);
+    cluster.assert_level(1..=5);
+}
+
+#[test]
+fn a_leader_is_told_of_a_later_start_of_its_own_that_only_an_observer_heard() {
+    let mut cluster = Cluster::new(15);
+    cluster.start(6, Start::Resume);
+    commit(&mut cluster, add_observer(6));
+    cluster.run(500);
+    (1..=5).for_each(|id| cluster.kill(id));
+    let first = (cluster.node(1).disk.copy(), cluster.node(1).memory.copy());
+    cluster.node(1).memory = SimDisk::new(0);
+    cluster.start(1, Start::Resume);
+    cluster.run(1_000);
+    cluster.kill(1);
+
+    (cluster.node(1).disk, cluster.node(1).memory) = first;
+    (2..=5).for_each(|id| cluster.node(id).lag = None);
+    cluster.isolate(&[6]);
+    (1..=5).for_each(|id| cluster.start(id, Start::Resume));
+    cluster.run_until(|cluster| cluster.leader() == Some(1));
+    cluster.heal();
+    cluster.run(3_000);
+    cluster.assert_level(1..=6);
 }
 
 #[test]

@@ -78,24 +78,22 @@ fn trusting_an_old_disk_loses_the_order() {
     survives_amnesia(Start::TrustDisk, |cluster, c, old| cluster.node(c).disk = old);
 }
 
+/// Its state may have to come from peers that get no further without a leader.
 #[test]
-fn an_empty_or_old_disk_has_no_vote_until_its_state_has_caught_up_too() {
+fn an_empty_or_old_disk_votes_once_it_has_the_log_even_without_a_state() {
     for (wiped, start) in [(true, Start::Resume), (true, Start::Create), (false, Start::Resume)] {
         let mut cluster = Cluster::new(6);
         let [a, b, c, d, e] = cluster.roles();
         let disk = if wiped { SimDisk::new(0) } else { cluster.node(c).disk.copy() };
         cluster.run(1_000);
         cluster.lose_power(c);
-        (cluster.node(c).disk, cluster.node(c).restores) = (disk, false);
+        (cluster.node(c).disk, cluster.node(c).lag) = (disk, None);
         cluster.start(c, start);
         cluster.run(1_000);
-        assert!(cluster.process(c).consensus.commit_index() + 3 >= cluster.history.len() as u64);
 
         [a, b].into_iter().for_each(|id| cluster.kill(id));
-        cluster.run(5_000);
-        assert_eq!((cluster.leader(), cluster.status(c).role), (None, ReplicaRole::Rejoining));
-        cluster.node(c).restores = true;
         cluster.run(2_000);
+        assert!(cluster.leader().is_some_and(|leader| leader != c));
         cluster.assert_level([c, d, e]);
     }
 }
@@ -112,11 +110,13 @@ fn wiped_replicas_leave_an_election_to_the_others_unless_those_are_too_few() {
         }
         (1..=5).for_each(|id| cluster.lose_power(id));
         [c, d].into_iter().for_each(|id| cluster.node(id).disk = SimDisk::new(0));
-        cluster.node(e).restores = false;
         (1..=5).for_each(|id| cluster.start(id, Start::Resume));
+        // It answers the roll call, and then falls silent.
+        cluster.run(60);
+        cluster.isolate(&[e]);
         cluster.run(3_000);
         assert_eq!(cluster.leader().is_some(), voters == 4);
-        cluster.node(e).restores = true;
+        cluster.heal();
         cluster.run(2_000);
         cluster.assert_level([a, b, c, d]);
     }

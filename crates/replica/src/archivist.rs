@@ -14,7 +14,7 @@ use kestrel_types::{BlockId, Boundary, Chunk, NodeId};
 use std::{collections::VecDeque, time::Duration};
 use trust::Trust;
 
-/// How long a checkpoint waits for blocks that too few replicas have, while none of them arrives.
+/// How long the log is kept for missing blocks while none of them arrives. The disk would fill.
 const SOURCE_PATIENCE: Duration = Duration::from_secs(30);
 /// For this long all voters must lack a block before clients are told that it is gone.
 const LOSS_PATIENCE: Duration = Duration::from_secs(5);
@@ -47,8 +47,6 @@ pub(crate) struct Archivist {
     /// Every block before this one must come from a peer, unless it is here already.
     skipped_before: BlockId,
     prefetch_before: BlockId,
-    /// See [`Holes::survey`].
-    owed_from: BlockId,
     /// When a fetch last began or brought something.
     progress_at: Duration,
     hopeless_since: Option<Duration>,
@@ -58,14 +56,7 @@ pub(crate) struct Archivist {
 }
 
 impl Archivist {
-    /// `disk_lost` says that the disk is known to be empty, old or damaged.
-    pub fn new(
-        config: &Config,
-        board: &Board,
-        mut archive: Archive,
-        room: Room,
-        disk_lost: bool,
-    ) -> Result<Self> {
+    pub fn new(config: &Config, board: &Board, mut archive: Archive, room: Room) -> Result<Self> {
         archive.set_segment_bytes(config.archive_segment_bytes);
         archive.set_start(archive.reader().start())?;
         let checkpoint = last_block(board.lock().checkpoint);
@@ -81,7 +72,6 @@ impl Archivist {
             executed_before: BlockId::FIRST,
             skipped_before: checkpoint.next(),
             prefetch_before: BlockId::FIRST,
-            owed_from: if disk_lost { BlockId::FIRST } else { checkpoint.next() },
             progress_at: Duration::ZERO,
             hopeless_since: None,
             scrub_every: config.scrub_every,
@@ -93,19 +83,23 @@ impl Archivist {
         Ok(this)
     }
 
-    fn store(&mut self, block: &[Chunk], world: &mut dyn World) -> Result<()> {
-        let (id, started, reader) = (block[0].block, world.elapsed(), self.archive.reader());
-        // Output that was archived before a restart, and never agreed on, may have been wrong.
-        // Against a confirmed copy it is this execution that is wrong, and will be outvoted.
-        if id >= self.skipped_before && !self.trust.is_confirmed(id) && reader.contradicts(block) {
-            tracing::error!(block = %id.number, "replacing archived blocks that replay differently");
-            self.archive.truncate(id)?;
-            self.trust.withdraw(id);
+    /// A copy that was never confirmed may be wrong, and gives way. Against a confirmed one it is
+    /// this execution that is wrong, and will be outvoted.
+    fn store(&mut self, block: &[Chunk]) -> Result<()> {
+        let id = block[0].block;
+        if !self.trust.is_confirmed(id) && self.archive.contradicts(block)? {
+            tracing::error!(block = %id.number, "replacing an archived block that was never confirmed");
+            self.archive.drop_block(id)?;
         }
-        // Comparing may have found the stored copy damaged, and this one must not be ignored for it.
+        // A read may have found the stored copy damaged, and this one must not be ignored for it.
         self.archive.isolate_damage()?;
-        if id >= reader.start() {
-            self.archive.append(block)?;
+        Ok(self.archive.append(block)?)
+    }
+
+    fn store_executed(&mut self, block: &[Chunk], world: &mut dyn World) -> Result<()> {
+        let (id, started) = (block[0].block, world.elapsed());
+        if id >= self.archive.reader().start() {
+            self.store(block)?;
         }
         self.executed_before = self.executed_before.max(id.next());
         self.board.time("archive_block", world.elapsed() - started);
@@ -113,13 +107,7 @@ impl Archivist {
     }
 
     fn store_fetched(&mut self, block: &[Chunk]) -> Result<()> {
-        let id = block[0].block;
-        if !self.trust.is_confirmed(id) && self.archive.reader().contradicts(block) {
-            tracing::error!(block = %id.number, "replacing an archived block that peers have otherwise");
-            self.archive.drop_block(id)?;
-        }
-        self.trust.fetched(id);
-        Ok(self.archive.append(block)?)
+        self.store(block).map(|()| self.trust.fetched(block[0].block))
     }
 
     fn scrub(&mut self, now: Duration) -> Result<()> {
@@ -137,14 +125,16 @@ impl Archivist {
         let passed = self.skipped_before.max(self.executed_before).max(start);
         let end = held.get(&passed).map_or(passed, |run| run.end);
         let mut facts = self.board.lock();
-        // Later blocks are still in the log, and no peer offers them before the next boundary,
-        // which may need this replica's vote.
-        let owed = self.owed_from..self.skipped_before.max(last_block(facts.agreed).next());
-        let holes = Holes::survey(&facts, self.id, now, &held, start..end, owed);
+        let holes = Holes::survey(&facts, self.id, now, &held, start..end);
+        let needs_log = holes.owed.last().is_some_and(|run| run.end.number > facts.log_start.1);
+        if !needs_log || facts.leader.is_none() {
+            self.progress_at = now;
+        }
+        facts.archive_needs_log = needs_log && now < self.progress_at + SOURCE_PATIENCE;
         let offered =
             self.trust.update(&facts, now, &held, (self.executed_before, self.skipped_before));
         (facts.archive, facts.archive_start, facts.archived_before) = (offered, start, end);
-        (facts.archive_has_gap, facts.archive_is_owed) = (holes.can_be_filled, holes.are_owed);
+        facts.archive_is_owed = !holes.owed.is_empty();
         drop(facts);
         self.board.alarm("archive_short", holes.describe());
         holes
@@ -195,18 +185,12 @@ impl Archivist {
         source.map_or_else(Blocks::new, |(_, note)| &note.archive & wanted)
     }
 
-    /// A checkpoint lets peers trim their logs, which may be all that can still give blocks that
-    /// few archives have. So it waits for those, but not for ever: the disk would fill.
+    /// A restart executes nothing before a checkpoint, and takes the blocks there as confirmed.
     fn sync(&mut self, holes: &Holes, world: &mut dyn World) -> Result<()> {
-        let now = world.elapsed();
-        if !holes.are_at_risk || self.board.lock().leader.is_none() {
-            self.progress_at = now;
-        }
-        let waits = holes.are_at_risk && now < self.progress_at + SOURCE_PATIENCE;
         let held = self.archive.reader().held();
         let is_ready = |boundary: &mut Boundary| {
             let last = last_block(*boundary);
-            last < holes.end && !waits && self.trust.unconfirmed(&held, last.next()).is_empty()
+            last < holes.end && self.trust.unconfirmed(&held, last.next()).is_empty()
         };
         if let Some(boundary) = self.sync.take_if(is_ready) {
             self.archive.sync()?;
@@ -224,8 +208,6 @@ impl Logic for Archivist {
             ToArchivist::Block(block) => self.executed.push_back(block),
             ToArchivist::Skipped(boundary) => {
                 self.skipped_before = self.skipped_before.max(last_block(boundary).next());
-                // A power loss could tear what was executed before, and the log will not mend it.
-                self.archive.sync()?;
             }
             ToArchivist::Prefetch(boundary) => self.prefetch_before = last_block(boundary).next(),
             ToArchivist::Sync(boundary) => self.sync = Some(boundary),
@@ -247,7 +229,7 @@ impl Logic for Archivist {
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
         self.room.fit(&mut self.archive, world.elapsed())?;
         if let Some(block) = self.executed.pop_front() {
-            self.store(&block, world)?;
+            self.store_executed(&block, world)?;
         }
         let now = world.elapsed();
         self.scrub(now)?;
@@ -295,10 +277,10 @@ mod tests {
         let mut archive = Archive::open(disk.clone(), u64::MAX).unwrap();
         archive.append(&block(1)).unwrap();
         let (reader, room) = (archive.reader(), Room::new(&config, &board, disk));
-        let mut archivist = Archivist::new(&config, &board, archive, room, false).unwrap();
+        let mut archivist = Archivist::new(&config, &board, archive, room).unwrap();
         archivist.store_fetched(&block(2)).unwrap();
         assert_eq!(reader.blocks(BlockId::FIRST, 0).unwrap(), [block(2)]);
-        archivist.store(&block(3), &mut Idle).unwrap();
+        archivist.store_executed(&block(3), &mut Idle).unwrap();
         assert_eq!(reader.blocks(BlockId::FIRST, 0).unwrap(), [block(2)]);
     }
 }

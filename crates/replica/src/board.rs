@@ -52,6 +52,10 @@ pub(crate) struct Facts {
     pub leader: Option<NodeId>,
     pub membership: Membership,
     pub committed: BlockNumber,
+    pub commit_index: u64,
+    /// The index before the log's first, and the last block that the log does not have whole.
+    pub log_start: (u64, BlockNumber),
+    pub is_leaving: bool,
     pub consensus_waits_for: Option<String>,
 
     // From the executor and the stages after it.
@@ -70,16 +74,18 @@ pub(crate) struct Facts {
     pub archive_start: BlockId,
     /// Each block before this one is in the archive, or is left to peers to give.
     pub archived_before: BlockId,
-    /// Whether the archive lacks blocks that a peer can give.
-    pub archive_has_gap: bool,
-    /// Whether it lacks blocks without which this disk must not count as whole.
+    /// Whether it lacks blocks that a peer has, or may have.
     pub archive_is_owed: bool,
+    /// Whether trimming the log could end the last way to get some of those.
+    pub archive_needs_log: bool,
     pub spare_bytes: Option<u64>,
 
     // From the checkpointer.
     pub runs_after: Boundary,
     pub saved: Boundary,
     pub checkpoint: Boundary,
+    /// The log's index at the checkpoint, or 0 if that is damaged.
+    pub checkpoint_index: u64,
     pub checkpoints: u64,
     pub state_waits_for: Option<String>,
     /// When the last load ended, and the block that it reached.
@@ -125,20 +131,11 @@ impl Facts {
         self.agreed = boundary;
     }
 
-    /// The last fast block that both the state and the archive have, for rejoining.
-    ///
-    /// A state that no voter can give counts as restored while there is no leader. Only a leader can
-    /// bring the peers any further, and this replica's vote or log may be needed to elect one.
-    pub fn restored(&self, id: NodeId, now: Duration) -> Option<BlockNumber> {
-        if self.executing {
-            let reached = self.executed.number.min(self.archived_before.number);
-            return (!self.archive_is_owed).then_some(reached);
-        }
-        let has_nothing = |peer: &NodeId| {
-            self.note_of(*peer, now).is_some_and(|note| note.diverged || note.saved <= self.saved)
-        };
-        let mut others = self.membership.voters.iter().filter(|peer| **peer != id);
-        (self.leader.is_none() && others.all(has_nothing)).then_some(self.committed)
+    /// Whether it would still have the state and every block if all its peers were gone. A vote
+    /// never waits for that. Removing a member, promoting one and being called ready do.
+    pub fn is_whole(&self) -> bool {
+        let can_restart = self.checkpoint_index >= self.log_start.0;
+        self.has_sound_state() && can_restart && !self.archive_is_owed && !self.is_leaving
     }
 
     /// A peer's latest note, unless it has gone silent.
@@ -197,30 +194,4 @@ impl Samples {
 pub(crate) fn last_block(boundary: Boundary) -> BlockId {
     let lane = if boundary.0 == 0 { Lane::Fast } else { Lane::Slow };
     BlockId { number: boundary.block(), lane }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_replica_is_restored_only_with_its_state_and_archive_unless_no_voter_has_them() {
-        let (now, end) = (Duration::ZERO, last_block(Boundary(3)).next());
-        let note = Note { saved: Boundary(3), ..Note::default() };
-        let mut facts = Facts { committed: BlockNumber(35), ..Facts::default() };
-        facts.membership.voters = (1..=3).map(NodeId).collect();
-        facts.peers = [2, 3].map(|id| (NodeId(id), (now, note.clone()))).into();
-        assert_eq!(facts.restored(NodeId(1), now), None, "without a state");
-
-        facts.peers.values_mut().for_each(|(_, note)| note.saved = Boundary(0));
-        assert_eq!(facts.restored(NodeId(1), now), Some(BlockNumber(35)), "nobody has it");
-        assert_eq!(facts.restored(NodeId(1), now + SILENCE_MAX), None, "an absentee may have it");
-
-        (facts.executing, facts.executed) = (true, last_block(Boundary(3)));
-        (facts.archive_is_owed, facts.archived_before) = (true, end);
-        assert_eq!(facts.restored(NodeId(1), now), None, "without the archive");
-
-        facts.archive_is_owed = false;
-        assert_eq!(facts.restored(NodeId(1), now), Some(BlockNumber(30)));
-    }
 }

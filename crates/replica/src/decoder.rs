@@ -32,8 +32,8 @@ impl Decoded {
 /// The same answer, ready to execute.
 pub(crate) enum Batch {
     Entries(Vec<Decoded>),
-    /// The log starts after this index.
-    Trimmed(u64),
+    /// The log starts later.
+    Trimmed,
 }
 
 pub(crate) struct Decoder {
@@ -66,7 +66,7 @@ impl Logic for Decoder {
         world: &mut dyn World,
     ) -> Result<()> {
         let batch = match committed {
-            Committed::Trimmed { base } => Batch::Trimmed(base),
+            Committed::Trimmed { .. } => Batch::Trimmed,
             Committed::Entries(entries) => self.decode(entries),
             Committed::OnDisk { through } => {
                 self.decode(self.log.read(from, through, BATCH_BYTES)?)

@@ -51,7 +51,7 @@ pub use stage::{Input, Kind, LinkId, Stage, StageId, Wake, World};
 use board::Board;
 use kestrel_consensus::Consensus;
 use kestrel_disk::Disk;
-use kestrel_log::{Doubt, Log, Recovered};
+use kestrel_log::{Log, Recovered};
 use std::sync::Arc;
 
 /// Why a replica must stop. What is on its disk stays consistent.
@@ -90,10 +90,10 @@ pub fn open(
     let (config, board) = (Arc::new(config), Board::default());
     monitor::set_aside_if_diverged(&*disk)?;
     let archive = room::open_archive(&disk, &config)?;
-    let checkpointer = checkpointer::Checkpointer::open(&config, &board, disk.clone(), &recovered)?;
+    let checkpointer = checkpointer::Checkpointer::open(&config, &board, disk.clone())?;
     let positions = [&recovered.base, &checkpointer.position()?];
     orderer::check_rules(positions, &recovered.entries, config.consensus.rules)?;
-    let (room, doubt) = (room::Room::new(&config, &board, disk.clone()), recovered.state.doubt);
+    let room = room::Room::new(&config, &board, disk.clone());
     let consensus =
         Consensus::new(config.consensus.clone(), recovered, &checkpointer.position()?, now);
     let mut stages: Vec<Stage> = vec![
@@ -101,13 +101,13 @@ pub fn open(
         decoder::Decoder::new(log.reader()).into(),
         executor::Executor::new(&config, &board).into(),
         helpers::LogFetcher(log.reader()).into(),
+        peer::Source::new(&board, disk.clone(), archive.reader(), log.reader()).into(),
         helpers::LogWriter::new(log, &board).into(),
         helpers::Keeper(board.clone()).into(),
         helpers::DryRunner.into(),
         publisher::Publisher::new(&config, &board).into(),
         librarian::Librarian::new(archive.reader()).into(),
-        peer::Source::new(&board, disk.clone(), archive.reader()).into(),
-        archivist::Archivist::new(&config, &board, archive, room, doubt == Doubt::Lost)?.into(),
+        archivist::Archivist::new(&config, &board, archive, room)?.into(),
         checkpointer.into(),
         monitor::Monitor::new(&config, &board, disk, now).into(),
     ];

@@ -39,8 +39,6 @@ pub(crate) enum ToOrderer {
     /// The executor has taken on this many more bytes of requests, or `None` if it has skipped some.
     Executed(Option<u64>),
     Tried(TrialReport),
-    /// The index of the newest checkpoint that is durable, with the archive up to it.
-    Checkpointed(u64),
     HandOver(Caller, Option<NodeId>),
     Change(Caller, Change),
     Activate(Caller, Rules),
@@ -74,6 +72,7 @@ pub(crate) struct Orderer {
 
 impl Orderer {
     pub fn new(consensus: Consensus, config: &Config, board: &Board) -> Self {
+        board.lock().log_start = consensus.log_start();
         Self {
             id: config.id(),
             consensus,
@@ -131,7 +130,8 @@ impl Orderer {
         let mut facts = self.board.lock();
         (facts.role, facts.leader) = (status.role, status.leader);
         facts.consensus_waits_for.clone_from(&status.waiting_for);
-        facts.committed = committed.cursor.block;
+        (facts.committed, facts.commit_index) = (committed.cursor.block, committed.index);
+        (facts.log_start, facts.is_leaving) = (self.consensus.log_start(), self.leaving.is_some());
         let new_members = facts.membership != committed.membership;
         if new_members {
             facts.membership.clone_from(&committed.membership);
@@ -154,8 +154,8 @@ impl Orderer {
             rules_since: committed.cursor.rules_since,
         };
         facts.pulse = pulse;
-        let usable = facts.has_sound_state() && self.leaving.is_none();
-        let restored = facts.restored(self.id, now.elapsed);
+        let is_whole = facts.is_whole();
+        let checkpoint = if facts.archive_needs_log { 0 } else { facts.checkpoint_index };
         drop(facts);
 
         if new_members {
@@ -163,8 +163,8 @@ impl Orderer {
             world.set_members(&committed.membership);
         }
         self.consensus.set_executed(pulse.executed.number);
-        self.consensus.set_restored(restored);
-        self.consensus.set_lag(usable.then_some(lag));
+        self.consensus.set_checkpoint(checkpoint);
+        self.consensus.set_lag(is_whole.then_some(lag));
         let news = pulse != Pulse { lag_ms, ..self.pulse };
         if news || now.elapsed >= self.next_pulse {
             (self.pulse, self.next_pulse) = (pulse, now.elapsed + Duration::from_millis(PULSE_MS));
@@ -245,7 +245,6 @@ impl Logic for Orderer {
             ToOrderer::Tried(TrialReport { term, boundary, calls, done }) => {
                 self.consensus.settled(now, term, boundary, calls, done);
             }
-            ToOrderer::Checkpointed(index) => self.consensus.set_checkpoint(index),
             ToOrderer::HandOver(caller, to) => {
                 let begun = self.consensus.hand_over(now, to).map(|()| Outcome::Leader(to));
                 self.await_outcome(caller, begun, world);

@@ -4,12 +4,13 @@ use crate::{Result, board::*, stage::*};
 use kestrel_archive::{ArchiveReader, Blocks};
 use kestrel_checkpoint::{Reply, Request};
 use kestrel_disk::Disk;
+use kestrel_log::{LogEntry, LogReader};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
-/// The stored bytes of archive in one answer.
-const BLOCKS_BYTES: u64 = 1 << 20;
+/// The stored bytes of archive or log in one answer.
+const ANSWER_BYTES: u64 = 1 << 20;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a source that failed is left alone.
 const REST: Duration = Duration::from_millis(200);
@@ -20,12 +21,23 @@ pub(crate) const FETCH_POLL: Duration = Duration::from_millis(20);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerMessage(pub(crate) Body);
 
-impl LinkMessage for PeerMessage {}
+impl LinkMessage for PeerMessage {
+    fn encode(&self, version: LinkVersion, out: &mut Vec<u8>) {
+        match self.0 {
+            // Version 2 lends no log. It answers this with nothing, and the asker moves on.
+            Body::Ask(ticket, Ask::Log(_)) if version.0 < 3 => {
+                let nothing = Ask::Blocks(BlockId::FIRST..BlockId::FIRST);
+                codec::encode_into(&Body::Ask(ticket, nothing), out);
+            }
+            _ => codec::encode_into(self, out),
+        }
+    }
+}
 
 impl PeerMessage {
     /// Whether it is large and in no hurry, so that it should not share a link with the log.
     pub fn is_bulk(&self) -> bool {
-        matches!(self.0, Body::State(..) | Body::Blocks(..))
+        matches!(self.0, Body::State(..) | Body::Blocks(..) | Body::Entries(..))
     }
 }
 
@@ -37,6 +49,7 @@ pub(crate) enum Body {
     Ask(Ticket, Ask),
     State(Ticket, Reply),
     Blocks(Ticket, Vec<Vec<Chunk>>),
+    Entries(Ticket, Vec<LogEntry>),
 }
 
 /// What a replica regularly tells the others about itself.
@@ -65,6 +78,12 @@ impl Note {
         (self.runs_after..self.saved).contains(&boundary)
     }
 
+    /// Whether its checkpoint is past `tip`, and it can take a state from there as far as `block`.
+    /// Any other checkpoint would be of no use, and might replace a damaged one that is.
+    pub fn leads_from(&self, tip: Boundary, block: BlockNumber) -> bool {
+        self.checkpoint > tip && self.checkpoint.max(self.saved).block().max(self.executed) >= block
+    }
+
     pub fn has_block(&self, block: BlockId) -> bool {
         self.archive.contains(&block)
     }
@@ -81,6 +100,8 @@ pub(crate) enum Ask {
     Blocks(Range<BlockId>),
     /// The same, but starting with the source's newest segment that has any of them.
     NewestBlocks(Range<BlockId>),
+    /// The first few committed entries from this index on.
+    Log(u64),
 }
 
 pub(crate) struct Asked {
@@ -94,15 +115,16 @@ pub(crate) struct Source {
     board: Board,
     disk: Arc<dyn Disk>,
     archive: ArchiveReader,
+    log: LogReader,
 }
 
 impl Source {
-    pub fn new(board: &Board, disk: Arc<dyn Disk>, archive: ArchiveReader) -> Self {
-        Self { board: board.clone(), disk, archive }
+    pub fn new(board: &Board, disk: Arc<dyn Disk>, archive: ArchiveReader, log: LogReader) -> Self {
+        Self { board: board.clone(), disk, archive, log }
     }
 
     fn blocks(&self, wanted: Range<BlockId>) -> Vec<Vec<Chunk>> {
-        let mut blocks = self.archive.blocks(wanted.start, BLOCKS_BYTES).unwrap_or_else(|error| {
+        let mut blocks = self.archive.blocks(wanted.start, ANSWER_BYTES).unwrap_or_else(|error| {
             tracing::error!(%error, "cannot read the archive for a peer");
             Vec::new()
         });
@@ -121,11 +143,15 @@ impl Logic for Source {
         let facts = self.board.lock();
         // A certificate is not enough. Members ask only those who send them notes, as members.
         let may_answer = !facts.diverged && facts.membership.contains(from);
+        let committed = facts.commit_index;
         drop(facts);
         if may_answer {
             let answer = match ask {
                 Ask::State(it) => Body::State(ticket, kestrel_checkpoint::answer(&*self.disk, it)),
                 Ask::Blocks(wanted) => Body::Blocks(ticket, self.blocks(wanted)),
+                Ask::Log(first) => {
+                    Body::Entries(ticket, self.log.read(first, committed, ANSWER_BYTES)?)
+                }
                 Ask::NewestBlocks(wanted) => {
                     let from = self.archive.newest_part(wanted.clone());
                     Body::Blocks(ticket, self.blocks(from..wanted.end))
@@ -221,12 +247,25 @@ mod tests {
     }
 
     #[test]
+    fn link_version_2_is_never_asked_for_its_log() {
+        let ask = PeerMessage(Body::Ask(Ticket(0), Ask::Log(1)));
+        for (version, lends) in [(LinkVersion(2), false), (LinkVersion(3), true)] {
+            let mut bytes = Vec::new();
+            ask.encode(version, &mut bytes);
+            let sent = PeerMessage::decode(version, &bytes).unwrap();
+            assert_eq!(matches!(sent.0, Body::Ask(_, Ask::Log(1))), lends);
+        }
+    }
+
+    #[test]
     fn only_members_can_fetch_from_a_replica() {
         let (board, disk) = (Board::default(), Arc::new(kestrel_disk::SimDisk::new(0)));
         board.lock().membership.voters = [NodeId(1)].into();
         board.lock().membership.observers = [NodeId(2)].into();
         let archive = kestrel_archive::Archive::open(disk.clone(), u64::MAX).unwrap().reader();
-        let (mut source, mut world) = (Source::new(&board, disk, archive), Answered(Vec::new()));
+        let (_, log) = kestrel_log::Log::inspect(disk.clone()).unwrap();
+        let (mut source, mut world) =
+            (Source::new(&board, disk, archive, log), Answered(Vec::new()));
         for from in (1..=3).map(NodeId) {
             let ask = Ask::Blocks(BlockId::FIRST..BlockId::FIRST.next());
             source.handle(Asked { from, ticket: Ticket(0), ask }, &mut world).unwrap();

@@ -50,7 +50,7 @@ fn a_build_that_would_give_a_block_after_the_last_boundary_other_fills_is_turned
     let mut archive = Archive::open(disk.clone(), u64::MAX).unwrap();
     let mut block = archive.reader().blocks(id, 0).unwrap().remove(0);
     block.iter_mut().for_each(|chunk| chunk.trades = Default::default());
-    archive.truncate(id).unwrap();
+    archive.drop_block(id).unwrap();
     archive.append(&block).unwrap();
     assert!(refusal(&disk).contains("it gives block 103 other results"));
 }

@@ -1,7 +1,7 @@
 //! Watches every replica over a perfect link, and checks what no client can see.
 //!
 //! - All replicas publish the same bytes for each block, and have the same hashes.
-//! - When a block is first published, a majority of disks already hold its closing entry.
+//! - When a block is first published, a majority of its voters' disks hold its closing entry.
 
 use crate::{
     env::{Env, Event, Place, Wire, ms},
@@ -198,20 +198,35 @@ impl Auditor {
         // Reading every disk is slow, so fast blocks are sampled.
         if id.lane == Lane::Slow || env.chance(0.1) {
             env.count("blocks looked for on the disks");
-            let majority = env.roster.majority();
-            let holders = hosts.values().filter(|host| may_hold(host, id)).take(majority).count();
-            if holders < majority {
-                env.violation(format!(
-                    "replica {node} published {id:?}, which is on {holders} disks"
-                ));
+            if !is_durable(id, hosts) {
+                env.violation(format!("replica {node} published {id:?}, which too few disks have"));
             }
+        }
+    }
+
+    /// Records the blocks that were published while it watched nobody, from the leader's archive.
+    /// The model needs every block's time.
+    pub fn record_missed(&self, hosts: &BTreeMap<NodeId, Host>, env: &mut Env) {
+        let leader = &hosts[&self.leader().expect("the cluster has recovered")];
+        for head in leader.archived_heads(|id| !self.blocks.contains_key(&id)) {
+            env.count("heads that only an archive had");
+            env.record(Record::Block(head));
         }
     }
 }
 
-/// Whether a disk has a block's closing entry, or may have had it before it was harmed.
-fn may_hold(host: &Host, block: BlockId) -> bool {
-    host.harm != Harm::None || host.logged().0 >= block
+/// Whether one closing entry of a block is with a majority of the voters that it was logged under.
+/// A disk that was harmed may have had it.
+fn is_durable(block: BlockId, hosts: &BTreeMap<NodeId, Host>) -> bool {
+    let closings: BTreeMap<_, _> =
+        hosts.iter().filter_map(|(id, host)| Some((*id, host.closing(block)?))).collect();
+    closings.values().any(|(entry, is_trimmed)| {
+        let holds = |id: &&NodeId| {
+            hosts[*id].harm != Harm::None || closings.get(*id).is_some_and(|it| it.0 == *entry)
+        };
+        *is_trimmed
+            || entry.membership.voters.iter().filter(holds).count() >= entry.membership.majority()
+    })
 }
 
 impl Output {
@@ -249,7 +264,6 @@ impl Watch {
             }
             _ => {}
         }
-        host.checkpoint = status.checkpoint;
         let rebuilt = status.pulse.serves && status.waiting_for.is_none() && status.checkpoints > 1;
         // The status can be ahead of the disk.
         let is_stored = |(last, doubt): (BlockId, _)| {

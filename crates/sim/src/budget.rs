@@ -11,10 +11,11 @@ use crate::{
     roster::Ids,
     simulation::Simulation,
 };
-use kestrel_archive::{Archive, Blocks};
+use kestrel_archive::{Archive, ArchiveReader, Blocks};
+use kestrel_checkpoint::Manifest;
 use kestrel_disk::{Disk, SimDisk};
 use kestrel_log::Doubt;
-use kestrel_types::{BlockId, NodeId};
+use kestrel_types::{BlockHead, BlockId, NodeId};
 use std::sync::Arc;
 
 const HARMED_MAX: usize = 2;
@@ -63,20 +64,16 @@ impl Simulation {
         // A copy shares the disk's seed, so it shows where the flip would land.
         let trial = host.disk.copy();
         let Some((name, at)) = trial.flip_bit("archive") else { return false };
-        // A bit is in one block, and if the product loses others for it, that is its own fault. But
-        // after two damaged pages in a row, nothing may show that the next is its block's first.
+        // A bit is in one block, and if the product loses others for it, that is its own fault.
         let after = intact(&trial);
-        let mut lost = before.iter().flat_map(|run| after.gaps(run)).map(|gap| gap.start);
-        let hit = lost.next();
-        let joins_damage = hit.is_some_and(|hit| host.rotten.contains(&hit.next()));
-        let blocks: Vec<_> = hit.into_iter().chain(lost.next().filter(|_| joins_damage)).collect();
-        if !blocks.iter().all(|block| self.affords(Cost::Copy(id, *block))) {
+        let hit = before.iter().flat_map(|run| after.gaps(run)).map(|gap| gap.start).next();
+        if hit.is_some_and(|block| !self.affords(Cost::Copy(id, block))) {
             return false;
         }
-        tracing::info!(name, at, ?blocks, "rots");
+        tracing::info!(name, at, ?hit, "rots");
         let host = self.hosts.get_mut(&id).expect("all machines exist");
         assert_eq!(host.disk.flip_bit("archive"), Some((name, at)));
-        host.rotten.extend(blocks);
+        host.rotten.extend(hit);
         true
     }
 }
@@ -85,20 +82,32 @@ impl Host {
     /// Whether this disk has held a block intact. Only a fault may take it away again.
     fn has_had(&mut self, block: BlockId) -> bool {
         if !self.intact.contains(&block) {
-            self.intact.extend(intact(&self.disk));
+            self.note_intact();
         }
         self.intact.contains(&block)
     }
 
-    /// The first block that no fault has touched, and that this disk held for good but lacks now.
-    pub(crate) fn discarded(&self) -> Option<BlockId> {
-        if self.rotten.is_empty() || self.harm != Harm::None {
-            return None;
-        }
+    pub(crate) fn note_intact(&mut self) {
+        self.intact.extend(intact(&self.disk));
+    }
+
+    /// After a start: the first block that no fault has touched, and that this disk held but lacks
+    /// now, although its checkpoint has passed that block. Later ones may have been unsynced.
+    pub(crate) fn discarded(&mut self) -> Option<BlockId> {
         let mut accounted_for = intact(&self.disk);
+        let before = std::mem::replace(&mut self.intact, accounted_for.clone());
+        let manifest = Manifest::read(&self.disk).ok()?.filter(|_| self.harm == Harm::None)?;
         accounted_for.extend(self.rotten.iter().map(|block| *block..block.next()));
-        let mut gaps = self.intact.iter().flat_map(|run| accounted_for.gaps(run));
-        gaps.next().map(|gap| gap.start).filter(|block| block.number < self.checkpoint.block())
+        let mut gaps = before.iter().flat_map(|run| accounted_for.gaps(run));
+        gaps.next().map(|gap| gap.start).filter(|it| it.number <= manifest.stamp.boundary.block())
+    }
+
+    /// The heads of those of its archived blocks that are `wanted`.
+    pub(crate) fn archived_heads(&self, wanted: impl Fn(BlockId) -> bool) -> Vec<BlockHead> {
+        let archive = open_archive(&self.disk.copy());
+        let all = std::iter::successors(Some(BlockId::FIRST), |block| Some(block.next()));
+        let missed = all.take_while(|it| Some(*it) < archive.next()).filter(|it| wanted(*it));
+        missed.filter_map(|id| archive.blocks(id, 0).ok()?.first()?.last()?.close).collect()
     }
 
     /// Whether a full disk could make it drop old blocks, which it may once it has 1 MiB of them.
@@ -116,12 +125,14 @@ impl Host {
 /// The blocks of a disk's archive that pass their checks.
 fn intact(disk: &SimDisk) -> Blocks {
     let copy = disk.copy();
-    let read = || {
-        // Without its index, a segment is read page by page.
-        for name in copy.list("archive")?.iter().filter(|name| name.ends_with(".index")) {
-            copy.remove(&format!("archive/{name}"))?;
-        }
-        Archive::open(Arc::new(copy.clone()), u64::MAX)
-    };
-    marks::unheard(read).expect("a copy works").reader().held()
+    // Without its index, a segment is read page by page.
+    for name in copy.list("archive").iter().flatten().filter(|name| name.ends_with(".index")) {
+        copy.remove(&format!("archive/{name}")).expect("a copy works");
+    }
+    open_archive(&copy).held()
+}
+
+fn open_archive(copy: &SimDisk) -> ArchiveReader {
+    let open = || Archive::open(Arc::new(copy.clone()), u64::MAX);
+    marks::unheard(open).expect("a copy works").reader()
 }

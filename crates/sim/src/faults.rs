@@ -124,8 +124,6 @@ impl Simulation {
             }
             // A replica sets its data aside three times, and then wants an operator.
             Fault::Err(..) if self.env.counted("wrong results") >= 3 => return,
-            // State spreads only once two agree on it, which a pair may need this very disk for.
-            Fault::FlipBit(..) if self.env.roster.cores.iter().any(|core| core.len() < 3) => return,
             Fault::FillDisk(id, _) if self.hosts[&id].may_drop_history() => return,
             Fault::Rot(id) if !self.rot(id) => return,
             Fault::Harm(id, Loss::OldFolder, death) if self.hosts[&id].left_behind.is_empty() => {

@@ -4,6 +4,7 @@ use crate::{
     clocks::Clock,
     env::{Env, Event, Place, ms},
     faults::Loss,
+    marks,
     process::Process,
     roster::machines,
     weather::{self, Trouble},
@@ -12,9 +13,9 @@ use crate::{
 use kestrel_archive::Blocks;
 use kestrel_consensus::Start;
 use kestrel_disk::{Disk, SimDisk};
-use kestrel_log::{Doubt, Finding, Log, Options, Witness};
+use kestrel_log::{Doubt, Finding, Log, Options, Position, Recovered, Witness};
 use kestrel_replica::{Config, Kind};
-use kestrel_types::{BlockId, Boundary, Lane, NodeId, Rules};
+use kestrel_types::{BlockId, Lane, NodeId, Rules};
 use rand::Rng;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -61,8 +62,6 @@ pub(crate) struct Host {
     pub rotten: BTreeSet<BlockId>,
     /// The blocks that this disk was seen to hold.
     pub intact: Blocks,
-    /// Its archive is durable up to here.
-    pub checkpoint: Boundary,
     /// Set while the disk is full, which a restart does not cure.
     pub capacity: Option<u64>,
     /// Whether a failure to store is the simulator's doing.
@@ -100,7 +99,6 @@ impl Host {
             harm: Harm::None,
             rotten: BTreeSet::new(),
             intact: Blocks::new(),
-            checkpoint: Boundary(0),
             capacity: None,
             disk_may_fail: false,
             doom: None,
@@ -215,6 +213,10 @@ impl Host {
     pub fn die(&mut self, death: Death, env: &mut Env) {
         tracing::info!(id = self.id.0, ?death, "dies");
         self.doom = None;
+        // What a failing disk reads back may never have been stored.
+        if self.process.is_some() && !self.disk_may_fail {
+            self.note_intact();
+        }
         self.repair_disk();
         if self.process.take().is_some() {
             let noticed_within = if death.power { ms(1_500) } else { env.weather.delay };
@@ -254,7 +256,7 @@ impl Host {
 
     pub fn lose(&mut self, loss: Loss, env: &mut Env) {
         self.harm = self.harm.max(Harm::Passing);
-        (self.intact, self.checkpoint) = Default::default();
+        self.intact.clear();
         match (loss, &self.backup) {
             (Loss::OldFolder, _) => {
                 let site = env.pick(&Vec::from_iter(self.left_behind.keys().copied()));
@@ -267,11 +269,25 @@ impl Host {
 
     /// The last block in a disk's log, and the doubt that is stored with it.
     pub fn logged(&self) -> (BlockId, Doubt) {
-        let (log, _) = Log::inspect(Arc::new(self.disk.clone())).expect("reads do not fail");
+        let log = self.log();
         let mut end = log.base;
         log.entries.iter().for_each(|entry| end.advance(entry));
-        let lane = if end.cursor.settling.is_none() { Lane::Slow } else { Lane::Fast };
-        (BlockId { number: end.cursor.block, lane }, log.state.doubt)
+        (last_closed(&end), log.state.doubt)
+    }
+
+    /// The first place in a disk's log at which a block is closed, which may be the log's start.
+    /// That case comes with `true`.
+    pub fn closing(&self, block: BlockId) -> Option<(Position, bool)> {
+        let Recovered { base: mut at, entries, .. } = self.log();
+        let (is_trimmed, mut entries) = (last_closed(&at) >= block, entries.iter());
+        while last_closed(&at) < block {
+            at.advance(entries.next()?);
+        }
+        Some((at, is_trimmed))
+    }
+
+    fn log(&self) -> Recovered {
+        marks::unheard(|| Log::inspect(Arc::new(self.disk.clone()))).expect("reads do not fail").0
     }
 
     /// Ends the failures that were set. The disk stays full until its time is up.
@@ -281,4 +297,9 @@ impl Host {
         self.disk.set_capacity(None);
         self.disk_may_fail = false;
     }
+}
+
+fn last_closed(Position { cursor, .. }: &Position) -> BlockId {
+    let is_sealed = cursor.settling.is_none() && cursor.block.boundary().is_some();
+    BlockId { number: cursor.block, lane: if is_sealed { Lane::Slow } else { Lane::Fast } }
 }

@@ -23,11 +23,13 @@ mod network;
 mod plots;
 mod process;
 mod roster;
+mod scripts;
 mod simulation;
 mod upgrades;
 mod weather;
 mod workload;
 
+pub use scripts::Script;
 pub use weather::Trouble;
 
 use std::{borrow::Cow, collections::BTreeMap};
@@ -52,12 +54,11 @@ pub fn run(seed: u64, without: &[Trouble]) -> Outcome {
     simulation::Simulation::new(env::Env::new(seed, |weather| weather.without(without))).run()
 }
 
-/// Runs a seed whose only faults leave one replica to execute some boundaries alone, offer them to
-/// the others without their blocks, and then lose its disk.
-pub fn run_lone_executor(seed: u64) -> Outcome {
-    let env = env::Env::new(seed, |weather| weather.for_plot(env::ms(8_000)));
+/// Runs a seed whose only faults are a script's.
+pub fn run_script(seed: u64, script: Script) -> Outcome {
+    let env = env::Env::new(seed, |weather| weather.for_script(script.founders()));
     let mut simulation = simulation::Simulation::new(env);
-    simulation.hatch(plots::lone_executor(), env::ms(1_500));
+    simulation.hatch(script.plot(), env::ms(0));
     simulation.run()
 }
 

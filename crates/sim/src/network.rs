@@ -91,7 +91,7 @@ impl Env {
 
     fn note_outage(&mut self) {
         let replicas = self.network.listening.iter().filter(|it| matches!(it, Place::Replica(_)));
-        if replicas.count() < self.roster.majority() {
+        if replicas.count() < self.roster.smallest_majority() {
             // The wall clock rounds down.
             self.network.outage = self.network.outage.or(Some(self.wall() + Millis(1)));
         }

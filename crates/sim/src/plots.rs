@@ -253,13 +253,3 @@ fn partition(cast: &[NodeId], lasts: Duration, env: &mut Env) -> Fault {
     let [from, to] = sides;
     Fault::Cut(from, to, env.chance(0.6), lasts)
 }
-
-/// Four replicas fall behind, and the fifth stops archiving before they come for its changes.
-pub(crate) fn lone_executor() -> Plot {
-    let (lone, others) = (NodeId(1), (2..=5).map(NodeId).collect());
-    vec![
-        (ms(0), Fault::Stall(others, Kind::Executor, ms(4_500))),
-        (ms(1_300), Fault::Stall(vec![lone], Kind::Archivist, ms(5_000))),
-        (ms(6_000), Fault::Harm(lone, Loss::Wipe, Death { power: false, down_for: ms(100) })),
-    ]
-}

@@ -39,8 +39,7 @@ impl Roster {
         Self { founders, voters, observers: Vec::new(), staying, leaving: Ids::new(), cores }
     }
 
-    /// The smallest majority of any membership so far.
-    pub fn majority(&self) -> usize {
+    pub fn smallest_majority(&self) -> usize {
         self.cores.iter().map(|core| core.len() / 2 + 1).min().expect("there are founders")
     }
 

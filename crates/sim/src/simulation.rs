@@ -198,7 +198,10 @@ impl Simulation {
         let (closing, env) = (self.closing.get_or_insert_default(), &mut self.env);
         env.after(ms(150), Place::Fate, Event::Tick);
         match closing.attempt(&mut self.auditor, &self.clients, env) {
-            Ok(()) => self.over = true,
+            Ok(()) => {
+                self.auditor.record_missed(&self.hosts, env);
+                self.over = true;
+            }
             Err(problem) if env.now > env.weather.storm + RECOVERY_MAX => {
                 let statuses =
                     self.auditor.watches.values().filter_map(|watch| watch.status.as_ref());

@@ -205,9 +205,9 @@ impl Weather {
     }
 
     /// Calm, and without random faults.
-    pub fn for_plot(mut self, storm: Duration) -> Self {
+    pub fn for_script(mut self, founders: usize) -> Self {
         self.calm();
-        Self { storm, troubles: 0, founders: 5, ..self }
+        Self { storm: ms(8_000), troubles: 0, founders, voters_min: founders, ..self }
     }
 
     /// Ends the network's troubles and the slowest disks.

@@ -1,7 +1,7 @@
 //! Runs the simulator. `SEEDS=FROM..TO` or `SEEDS=N` chooses the seeds, `JOBS` the threads,
 //! `WITHOUT=Rot,Move` leaves troubles out, and `RUST_LOG=info` narrates.
 
-use kestrel_sim::{Outcome, Tally, Trouble};
+use kestrel_sim::{Outcome, Script, Tally, Trouble};
 use std::{
     ops::Range,
     panic,
@@ -114,11 +114,28 @@ fn ten_thousand_deposits_arrive_exactly_once_on_every_replica() {
     }
 }
 
+/// Asserts that a script breaks no promise, and returns how often `what` happened.
+fn run_script(script: Script, seeds: u64, what: &str) -> u64 {
+    let count = |seed| {
+        let Outcome { violations, tally } = kestrel_sim::run_script(seed, script);
+        assert_eq!(violations, [""; 0], "seed {seed}");
+        tally.get(what).copied().unwrap_or(0)
+    };
+    (0..seeds).map(count).sum()
+}
+
 /// Whoever takes a peer's recorded changes must first have the blocks that they skip.
 #[test]
 fn fills_that_one_replica_executed_alone_outlive_its_disk() {
-    for seed in 0..8 {
-        let Outcome { violations, tally } = kestrel_sim::run_lone_executor(seed);
-        assert_eq!((violations, tally["fault: wiped disk"]), (vec![], 1), "seed {seed}");
-    }
+    assert_eq!(run_script(Script::LoneExecutor, 8, "fault: wiped disk"), 8);
+}
+
+#[test]
+fn the_only_replica_with_a_state_gets_a_second_witness_by_lending_its_log() {
+    assert!(run_script(Script::LoneState, 24, "path: executed a peer's log") > 0);
+}
+
+#[test]
+fn a_fetched_checkpoint_waits_until_the_archive_is_durable() {
+    assert!(run_script(Script::HastyCheckpoint, 24, "path: fetched a checkpoint") > 0);
 }

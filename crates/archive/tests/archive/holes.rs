@@ -203,12 +203,39 @@ fn segments_copied_in_from_a_backup_fill_holes_whatever_they_overlap() {
 }
 
 #[test]
-fn blocks_that_replay_differently_can_be_cut_off_and_replaced() {
+fn blocks_that_replay_differently_can_be_dropped_and_replaced() {
     let (right, wrong) = (blocks_of(6, 20, 20), blocks_of(7, 20, 20));
     let disk = disk_with(0, &[&right[..9], &wrong[9..]].concat(), 1_000);
     let mut archive = open(&disk);
     assert!(!archive.reader().contradicts(&right[8]) && archive.reader().contradicts(&right[9]));
-    archive.truncate(right[9][0].block).unwrap();
+    right[9..].iter().for_each(|block| archive.drop_block(block[0].block).unwrap());
     assert_eq!(lacking(&archive, &right), 11);
     assert_whole(&filled(&disk, u64::MAX, &right), &right);
+}
+
+#[test]
+fn damage_next_to_a_wrong_block_does_not_pass_it_for_right() {
+    let (right, wrong) = (blocks_of(6, 20, 20), blocks_of(7, 20, 20));
+    let disk = disk_with(0, &[&right[..9], &wrong[9..]].concat(), u64::MAX);
+    let mut archive = open(&disk);
+    disk.open(&segments(&disk, ".pages")[0]).unwrap().write_at(60, b"rot").unwrap();
+    assert!(archive.contradicts(&right[9]).unwrap() && !archive.contradicts(&right[8]).unwrap());
+}
+
+#[test]
+fn flips_in_two_pages_in_a_row_spare_the_next_block_even_if_one_is_in_a_length() {
+    let blocks = blocks_of(8, 6, 4);
+    let end_of = |count| {
+        let disk = disk_with(0, &blocks[..count], u64::MAX);
+        disk.open(&segments(&disk, ".pages")[0]).unwrap().size().unwrap()
+    };
+    for bit in 0..32 {
+        let disk = disk_with(0, &blocks, u64::MAX);
+        let name = &segments(&disk, ".pages")[0];
+        let bytes = disk.read(name).unwrap().unwrap();
+        for (at, mask) in [(end_of(1) + bit / 8, 1 << (bit % 8)), (end_of(3) - 1, 1)] {
+            disk.open(name).unwrap().write_at(at, &[bytes[at as usize] ^ mask]).unwrap();
+        }
+        assert_eq!(lacking(&open(&disk), &blocks), 2, "bit {bit}");
+    }
 }

@@ -131,7 +131,7 @@ fn a_reader_that_keeps_pages_gives_the_same_history_even_after_the_archive_is_re
     let keeper = archive.reader().keeping_pages();
     for seed in [4, 5] {
         let blocks = blocks(seed, 30);
-        archive.clear().unwrap();
+        blocks.iter().rev().for_each(|block| archive.drop_block(block[0].block).unwrap());
         blocks.iter().for_each(|block| archive.append(block).unwrap());
         for account in ACCOUNTS {
             let end = of_account(&blocks, account).len() as u64;

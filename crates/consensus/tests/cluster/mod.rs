@@ -28,8 +28,6 @@ pub struct Node {
     pub process: Option<Process>,
     pub sync_ms: u64,
     pub lag: Option<Duration>,
-    /// Whether its state and archive keep up with its log.
-    pub restores: bool,
     pub frozen: bool,
     inbox: Vec<(u64, PeerMessage)>,
 }
@@ -80,7 +78,6 @@ impl Cluster {
             process: None,
             sync_ms: 2,
             lag: Some(Duration::ZERO),
-            restores: true,
             frozen: false,
             inbox: Vec::new(),
         })
@@ -237,13 +234,11 @@ impl Cluster {
 impl Node {
     fn step(&mut self, now: Now, mut send: impl FnMut(NodeId, PeerMessage)) {
         let (inbox, ms) = (std::mem::take(&mut self.inbox), now.elapsed.as_millis() as u64);
-        let Some(Process { consensus, log, unsynced, sync_ends, trials, executed }) =
-            &mut self.process
+        let Some(Process { consensus, log, unsynced, sync_ends, trials, .. }) = &mut self.process
         else {
             return;
         };
         consensus.set_lag(self.lag);
-        consensus.set_restored(self.restores.then_some(executed.cursor.block));
         if let Some(last) = unsynced.last().filter(|_| ms >= *sync_ends) {
             log.write(unsynced).unwrap();
             consensus.written(now, last.number);

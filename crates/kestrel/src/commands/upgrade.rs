@@ -95,8 +95,9 @@ impl Survey {
         let members = leader.voters.iter().chain(&leader.observers).copied();
         for id in only.map_or_else(|| members.collect(), |id| vec![id]) {
             let Some(status) = replica(view, id) else { return Some(format!("replica {id}")) };
-            if !status.pulse.serves || status.role == ReplicaRole::Rejoining {
-                let what = status.waiting_for.as_deref().unwrap_or("its vote");
+            let waits = status.role == ReplicaRole::Rejoining || status.waiting_for.is_some();
+            if waits || !status.pulse.serves {
+                let what = status.waiting_for.as_deref().unwrap_or("its restart");
                 return Some(format!("replica {id}, which waits for {what}"));
             }
         }
@@ -129,13 +130,17 @@ pub async fn wait(only: Option<NodeId>, patience: Duration, plain: Plain) -> Res
         plain.connect.config()?.replica(id)?;
     }
     let deadline = Instant::now() + patience;
-    let mut spread = spread::Spread::default();
+    let (mut spread, mut missed_at) = (spread::Spread::default(), Instant::now());
     // A gateway's share depends on what the others have.
     let everywhere = ConnectArgs { gateway: None, ..plain.connect.clone() };
     loop {
         let mut missing = Survey::take(&plain.connect).await?.missing(only);
         if missing.is_some() {
-            spread = spread::Spread::default();
+            (spread, missed_at) = (spread::Spread::default(), Instant::now());
+        } else if missed_at.elapsed() < STATUS_AGE_MAX {
+            // What the gateways know may be from before a stop or a restart.
+            tokio::time::sleep(STATUS_AGE_MAX).await;
+            continue;
         } else if only.is_none() {
             let counts = Survey::take(&everywhere).await?.connections();
             missing = spread.missing(&counts, plain.connect.gateway, Instant::now());

@@ -116,7 +116,7 @@ async fn two_damaged_checkpoints_mend_each_other_and_do_not_give_way_to_an_old_o
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_wiped_replica_has_no_vote_while_an_absent_one_may_hold_what_it_lacks() {
+async fn a_wiped_replica_votes_but_is_not_ready_while_an_absent_one_may_hold_what_it_lacks() {
     let mut venue = forgetful_venue(0).await;
     let replicas = venue.replicas().await;
     let [first, second, third, wiped, absent] = replicas[..] else { panic!() };
@@ -130,6 +130,19 @@ async fn a_wiped_replica_has_no_vote_while_an_absent_one_may_hold_what_it_lacks(
     let keeps_up = |it: &ReplicaStatus| it.pulse.executed.number.0 > head.0 + 30;
     let status = venue.status_when(wiped, "it to execute", keeps_up).await;
     assert!(status.role == ReplicaRole::Rejoining && is_short(&status), "{status:?}");
+
+    // Without its vote there is no majority now.
+    venue.kill_all(&[third]);
+    venue.traders[0].run(vec![place(2, Side::Sell, MARK + 1, 1)]).await;
+    let leader = venue.cluster.leader().await.unwrap();
+    let file = format!("--cluster={}", venue.cluster.config().path().display());
+    for id in [wiped, leader] {
+        let wait = ["cluster", "wait", &format!("--replica={id}"), "--at-most=2", &file];
+        let refusal = kestrel(&wait).await.unwrap_err();
+        assert!(refusal.contains("the archive's missing blocks"), "{refusal}");
+    }
+    let refusal = kestrel(&["cluster", "remove", &absent.to_string(), &file]).await.unwrap_err();
+    assert!(refusal.contains("too few of the voters that would remain are ready"), "{refusal}");
 
     venue.heal().await;
     venue.assert_archive_is_whole(wiped).await;

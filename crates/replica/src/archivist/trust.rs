@@ -37,11 +37,6 @@ impl Trust {
         self.confirmed.insert(block..block.next());
     }
 
-    /// The blocks from this one on are being written anew.
-    pub fn withdraw(&mut self, from: BlockId) {
-        self.confirmed = &self.confirmed & &before(from);
-    }
-
     /// Takes in the monitor's verdicts, and gives the blocks that may be offered.
     pub fn update(
         &mut self,

@@ -5,11 +5,10 @@
 //! included, so damaged checkpoints can mend each other. The files go only once a checkpoint that
 //! the log joins on to has taken their place.
 
-use super::{Checkpointer, position_at};
+use super::Checkpointer;
 use crate::Result;
 use kestrel_checkpoint::*;
 use kestrel_types::Boundary;
-use std::time::Duration;
 
 const ALARM: &str = "checkpoint_damaged";
 
@@ -40,18 +39,6 @@ impl Checkpointer {
     pub(super) fn forget_damage(&mut self) {
         self.damaged = None;
         self.board.alarm(ALARM, None);
-    }
-
-    /// Whether the source's checkpoint is too old to be worth the damaged one: the log, which
-    /// starts after entry `needs`, does not join on to it, and nor do the source's runs.
-    pub(super) fn is_step_back(&self, reply: &Reply, needs: u64, now: Duration) -> Result<bool> {
-        let (Some(damaged), Reply::Manifest(manifest)) = (self.damaged, reply) else {
-            return Ok(false);
-        };
-        let facts = self.board.lock();
-        let source = self.asker.source().and_then(|id| facts.note_of(id, now));
-        let runs_reach = damaged.0 > 0 && source.is_some_and(|note| note.saved >= damaged);
-        Ok(position_at(&manifest.stamp)?.index < needs && !runs_reach)
     }
 
     /// Takes a transfer on which a peer got stuck as far as the damaged checkpoint can.

@@ -5,17 +5,16 @@
 //! before it. The log is trimmed only behind such a checkpoint. And it commits only as far as a
 //! second replica agrees, so that neither a restart nor a peer takes on a wrong state.
 
+mod borrowing;
 mod damage;
 mod recovery;
 
 pub(crate) use recovery::{Handback, load};
 
-use crate::{
-    Config, Result, archivist::ToArchivist, board::Board, orderer::ToOrderer, peer::*, stage::*,
-};
+use crate::{Config, Result, archivist::ToArchivist, board::Board, peer::*, stage::*};
 use kestrel_checkpoint::{Reply, Stamp, Store};
 use kestrel_disk::Disk;
-use kestrel_log::{Position, Recovered};
+use kestrel_log::{LogEntry, Position};
 use kestrel_machine::Sealed;
 use kestrel_types::Boundary;
 use recovery::Recovering;
@@ -27,6 +26,7 @@ pub(crate) enum ToCheckpointer {
     /// The archive is durable up to this boundary.
     Archived(Boundary),
     Answer(Ticket, Reply),
+    Entries(Ticket, Vec<LogEntry>),
 }
 
 pub(crate) struct Checkpointer {
@@ -36,8 +36,6 @@ pub(crate) struct Checkpointer {
     store: Store,
     /// The boundary of a damaged checkpoint that is still on the disk, or 0 if that is unknown.
     damaged: Option<Boundary>,
-    /// The index before the log's first, as of the start.
-    log_starts_after: u64,
     asker: Asker,
     recovering: Option<Recovering>,
     /// The boundary up to which the archivist has been asked to sync.
@@ -58,33 +56,22 @@ pub(crate) fn position_at(stamp: &Stamp) -> Result<Position> {
 }
 
 impl Checkpointer {
-    pub fn open(
-        config: &Arc<Config>,
-        board: &Board,
-        disk: Arc<dyn Disk>,
-        log: &Recovered,
-    ) -> Result<Self> {
+    pub fn open(config: &Arc<Config>, board: &Board, disk: Arc<dyn Disk>) -> Result<Self> {
         let mut this = Self {
             store: Store::ignoring_files(disk.clone(), config.checkpoint_tuning),
             damaged: None,
-            log_starts_after: log.base.index,
             config: config.clone(),
             board: board.clone(),
             disk,
             asker: Asker::new(board, !config.consensus.seed),
-            recovering: Some(Handback { machine: None, needs: 0 }.into()),
+            recovering: Some(Recovering::default()),
             syncing: None,
             archived: None,
             merge_at: None,
         };
         this.reopen()?;
-        // Consensus starts the log afresh at a checkpoint that it does not reach.
-        let checkpoint = this.position()?.index;
-        if log.entries.last().is_none_or(|last| last.index < checkpoint) {
-            this.log_starts_after = this.log_starts_after.max(checkpoint);
-        }
         // Peers take even the first note as all that this disk has.
-        this.report();
+        this.report()?;
         Ok(this)
     }
 
@@ -98,13 +85,11 @@ impl Checkpointer {
         let (started, position) = (world.elapsed(), position.encode().into());
         self.store.add_run(Stamp { boundary, hash, position }, &changes)?;
         self.board.time("save_boundary", world.elapsed() - started);
-        self.advanced(world);
-        Ok(())
+        self.advanced(world)
     }
 
     /// Reports a new tip, and starts a checkpoint if one is due.
-    fn advanced(&mut self, world: &mut dyn World) {
-        self.report();
+    fn advanced(&mut self, world: &mut dyn World) -> Result<()> {
         // Replicas take turns, so that a majority is seldom merging at once.
         let every = self.config.checkpoint_boundaries;
         let turn = |stamp: &Stamp| (stamp.boundary.0 + 2 * (self.config.id().0 % every)) / every;
@@ -112,13 +97,14 @@ impl Checkpointer {
             || self.store.fresh_bytes()
                 >= self.config.checkpoint_bytes.min(self.board.spare_bytes());
         if due && self.syncing.or(self.archived).is_none() {
-            self.sync_archive(world);
+            self.sync_archive(self.store.tip().boundary, world);
         }
+        self.report()
     }
 
-    fn sync_archive(&mut self, world: &mut dyn World) {
-        (self.syncing, self.archived) = (Some(self.store.tip().boundary), None);
-        world.send(ToArchivist::Sync(self.store.tip().boundary));
+    fn sync_archive(&mut self, boundary: Boundary, world: &mut dyn World) {
+        (self.syncing, self.archived) = (Some(boundary), None);
+        world.send(ToArchivist::Sync(boundary));
     }
 
     fn commit(&mut self, boundary: Boundary, world: &mut dyn World) -> Result<()> {
@@ -129,10 +115,8 @@ impl Checkpointer {
             self.board.time("commit_checkpoint", world.elapsed() - started);
             self.board.lock().checkpoints += 1;
         }
-        world.send(ToOrderer::Checkpointed(self.position()?.index));
         self.merge_at = self.merge_at.or(AGAIN);
-        self.report();
-        Ok(())
+        self.report()
     }
 
     fn merge(&mut self, world: &mut dyn World) -> Result<()> {
@@ -146,11 +130,13 @@ impl Checkpointer {
         Ok(())
     }
 
-    fn report(&self) {
-        let mut facts = self.board.lock();
+    fn report(&self) -> Result<()> {
+        let (index, mut facts) = (self.position()?.index, self.board.lock());
+        facts.checkpoint_index = index;
         facts.checkpoint = self.damaged.unwrap_or(self.store.committed().stamp().boundary);
-        facts.agreed = facts.agreed.max(facts.checkpoint);
+        facts.agreed = facts.agreed.max(self.store.committed().stamp().boundary);
         (facts.runs_after, facts.saved) = (self.store.runs_after(), self.store.tip().boundary);
+        Ok(())
     }
 }
 
@@ -166,11 +152,10 @@ impl Logic for Checkpointer {
                     self.archived = Some(boundary);
                 }
             }
-            ToCheckpointer::Answer(ticket, reply) => {
-                if self.asker.accepts(ticket) {
-                    self.receive(reply, world)?;
-                }
-            }
+            ToCheckpointer::Answer(ticket, _) | ToCheckpointer::Entries(ticket, _)
+                if !self.asker.accepts(ticket) => {}
+            ToCheckpointer::Answer(_, reply) => self.receive(reply, world)?,
+            ToCheckpointer::Entries(_, entries) => self.execute_borrowed(entries, world)?,
         }
         Ok(())
     }
@@ -189,7 +174,7 @@ impl Logic for Checkpointer {
         }
         self.store.limit_spare(self.board.spare_bytes())?;
         self.merge(world)?;
-        self.report();
+        self.report()?;
         let awaits_agreement = self.archived.map(|_| world.elapsed() + FETCH_POLL);
         Ok(self.merge_at.into_iter().chain(awaits_agreement).min())
     }

@@ -4,6 +4,7 @@
 //! - While a peer has the next boundary's run, *adopt* it: store it and apply it. That takes time
 //!   in proportion to what changed, however long the boundary's programs computed.
 //! - If neither the log nor any peer's runs join on, *transfer* a peer's whole checkpoint.
+//! - If no peer offers either, [*borrow*](super::borrowing) the missing log.
 //!
 //! The blocks that this skips are the archivist's to fetch. While the log could still produce a
 //! boundary's blocks, they are fetched *before* its run is adopted. Otherwise a majority could skip
@@ -12,9 +13,10 @@
 use super::{Checkpointer, position_at};
 use crate::{
     Result, archivist::ToArchivist, board::last_block, executor::ToExecutor, monitor::ToMonitor,
-    orderer::ToOrderer, peer::*, publisher::ToPublisher, stage::*,
+    peer::*, publisher::ToPublisher, stage::*,
 };
 use kestrel_checkpoint::*;
+use kestrel_log::LogEntry;
 use kestrel_machine::{Machine, record_hash};
 use kestrel_types::{BlockId, Boundary};
 use std::time::Duration;
@@ -26,17 +28,16 @@ const SETBACKS_MAX: u32 = 8;
 /// How long the archive may stand still before the log is executed instead.
 const ARCHIVE_PATIENCE: Duration = Duration::from_secs(1);
 
-/// The executor's request for a machine.
-pub(crate) struct Handback {
-    /// Its old one, if that stands at the store's tip.
-    pub machine: Option<Box<Machine>>,
-    /// The new one must have executed this entry, because the log starts after it.
-    pub needs: u64,
-}
+/// The executor's request for a machine, with its old one if that stands at the store's tip.
+pub(crate) struct Handback(pub Option<Box<Machine>>);
 
-enum Fetch {
+pub(super) enum Fetch {
     Run(Download),
     Checkpoint(Box<Transfer>),
+    /// Like any checkpoint, it takes effect only once the archive is durable up to it.
+    Fetched(Manifest),
+    /// The entries after the store's tip, so far.
+    Log(Vec<LogEntry>),
 }
 
 /// What peers can give.
@@ -51,18 +52,19 @@ struct Offers {
 
 enum Move {
     Wait,
-    Ask(Request),
+    Ask(Ask),
     /// Waits for the archive, which should get as far as this boundary.
     Prefetch(Boundary),
     StartTransfer,
+    Install(Manifest),
     Load,
     Finish(Box<Machine>),
 }
 
+#[derive(Default)]
 pub(super) struct Recovering {
-    machine: Option<Box<Machine>>,
-    needs: u64,
-    fetch: Option<Fetch>,
+    pub machine: Option<Box<Machine>>,
+    pub fetch: Option<Fetch>,
     /// Failed tries at the next run.
     setbacks: u32,
     /// Where the archive ends, and since when it has been awaited there.
@@ -70,8 +72,8 @@ pub(super) struct Recovering {
 }
 
 impl From<Handback> for Recovering {
-    fn from(Handback { machine, needs }: Handback) -> Self {
-        Self { machine, needs, fetch: None, setbacks: 0, archive_wait: None }
+    fn from(Handback(machine): Handback) -> Self {
+        Self { machine, ..Self::default() }
     }
 }
 
@@ -100,27 +102,34 @@ impl Checkpointer {
     /// Takes the next step, and keeps `state` unless the executor has its machine again.
     pub(super) fn recover(&mut self, mut state: Recovering, world: &mut dyn World) -> Result<Wake> {
         let (tip, position) = (self.store.tip().boundary, position_at(self.store.tip())?);
-        if self.damaged.is_some() {
-            state.needs = state.needs.max(self.log_starts_after);
-        }
-        let cut_off = position.index < state.needs;
+        let cut_off = position.index < self.board.lock().log_start.0;
         if state.machine.is_none() || cut_off {
             self.break_feed(world);
         }
         let now = world.elapsed();
         let mut wake = Some(now + FETCH_POLL);
-        match self.next_move(&mut state, cut_off, now) {
+        match self.next_move(&mut state, position.index, now) {
             Move::Wait => {}
-            Move::Ask(request) => self.asker.ask(Ask::State(request), world),
+            Move::Ask(ask) => self.asker.ask(ask, world),
             Move::Prefetch(boundary) => world.send(ToArchivist::Prefetch(boundary)),
             Move::StartTransfer => {
                 tracing::info!(%tip, "fetching a checkpoint from peers");
                 (state.machine, state.setbacks) = (None, 0);
                 (state.fetch, wake) = (Some(Fetch::Checkpoint(Box::default())), AGAIN);
             }
+            Move::Install(manifest) => {
+                self.store =
+                    Store::install(self.disk.clone(), self.config.checkpoint_tuning, &manifest)?;
+                tracing::info!(boundary = %manifest.stamp.boundary, "fetched a checkpoint");
+                self.forget_damage();
+                self.report()?;
+                (state.fetch, wake) = (None, AGAIN);
+            }
             Move::Load => (state.machine, wake) = (self.load(world)?, AGAIN),
             Move::Finish(machine) => {
                 self.board.lock().state_waits_for = None;
+                // If the log starts after the checkpoint, a restart would need the peers again.
+                self.sync_archive(tip, world);
                 world.send(ToArchivist::Prefetch(Boundary(0)));
                 world.send(ToExecutor::Machine(machine, Box::new(position)));
                 return Ok(AGAIN);
@@ -137,16 +146,21 @@ impl Checkpointer {
         Ok(wake)
     }
 
-    /// `cut_off` says that the log does not reach back to the store's tip.
-    fn next_move(&mut self, state: &mut Recovering, cut_off: bool, now: Duration) -> Move {
-        let tip = self.store.tip().boundary;
+    /// `index` is the log's at the store's tip.
+    fn next_move(&mut self, state: &mut Recovering, index: u64, now: Duration) -> Move {
+        let (tip, (base, first_block)) = (self.store.tip().boundary, self.board.lock().log_start);
+        let cut_off = index < base;
         if self.asker.is_waiting(now) {
             return Move::Wait;
         }
+        if let Some(Fetch::Fetched(manifest)) = &state.fetch {
+            let is_due = self.archived == Some(manifest.stamp.boundary);
+            return if is_due { Move::Install(manifest.clone()) } else { Move::Wait };
+        }
         if let Some(Fetch::Checkpoint(transfer)) = &mut state.fetch {
             transfer.change_source();
-            let found = self.asker.choose(now, |note| note.checkpoint > tip);
-            return if found { Move::Ask(transfer.request()) } else { Move::Wait };
+            let found = self.asker.choose(now, |note| note.leads_from(tip, first_block));
+            return if found { Move::Ask(Ask::State(transfer.request())) } else { Move::Wait };
         }
         // A run that is still under way has lost its source.
         state.setbacks += u32::from(state.fetch.take().is_some());
@@ -158,8 +172,10 @@ impl Checkpointer {
         if !joins && ahead > if cut_off { 0 } else { EXECUTED_BOUNDARIES_MAX } {
             return Move::StartTransfer;
         }
+        let lends =
+            cut_off && self.asker.choose(now, |note| note.executed > Boundary(tip.0 + 1).block());
         if state.machine.is_none() {
-            return if !cut_off || on_offer { Move::Load } else { Move::Wait };
+            return if !cut_off || on_offer || lends { Move::Load } else { Move::Wait };
         }
         if !cut_off && archived_before <= last_block(Boundary(tip.0 + 1)) {
             state.archive_wait.take_if(|(end, _)| *end != archived_before);
@@ -167,11 +183,14 @@ impl Checkpointer {
             if let Some(boundary) = runs_to.filter(|_| now < since + ARCHIVE_PATIENCE) {
                 return Move::Prefetch(boundary);
             }
+        } else if lends && (gave_up || !on_offer) {
+            state.fetch = Some(Fetch::Log(Vec::new()));
+            return Move::Ask(Ask::Log(index + 1));
         } else if (cut_off || !gave_up) && self.asker.choose(now, |note| note.has_run_after(tip)) {
             let download = Download::new(FileName::Run(Boundary(tip.0 + 1)));
             let request = download.request();
             state.fetch = Some(Fetch::Run(download));
-            return Move::Ask(request);
+            return Move::Ask(Ask::State(request));
         }
         state.machine.take_if(|_| !cut_off).map_or(Move::Wait, Move::Finish)
     }
@@ -179,7 +198,8 @@ impl Checkpointer {
     fn offers(&self, cut_off: bool, now: Duration) -> Offers {
         let (tip, facts) = (self.store.tip().boundary, self.board.lock());
         let notes = facts.sound_peers(now).map(|(_, note)| note);
-        let ahead = notes.clone().map(|note| note.checkpoint.0.saturating_sub(tip.0)).max();
+        let newer = notes.clone().filter(|note| note.leads_from(tip, facts.log_start.1));
+        let ahead = newer.map(|note| note.checkpoint.0 - tip.0).max();
         let archived_before = facts.archived_before;
         let archive_follows = cut_off
             || archived_before > last_block(Boundary(tip.0 + 1))
@@ -201,19 +221,16 @@ impl Checkpointer {
         let (started, stamp) = (world.elapsed(), self.store.tip().clone());
         self.board.lock().state_waits_for =
             Some(format!("its checkpoint of boundary {} to load", stamp.boundary));
-        self.report();
+        self.report()?;
         world.send(ToArchivist::Skipped(stamp.boundary));
         let mut machine = match load(self.store.committed(), self.config.load_threads) {
             Err(crate::Error::Checkpoint(error @ Error::Damaged(_))) => {
                 self.note_damage(&error);
-                world.send(ToOrderer::Checkpointed(0));
-                self.sync_archive(world);
-                self.report();
+                self.report()?;
                 return Ok(None);
             }
             other => other?,
         };
-        self.sync_archive(world);
         if let Some(stopwatch) = self.config.stopwatch {
             machine.set_stopwatch(stopwatch);
         }
@@ -243,11 +260,6 @@ impl Checkpointer {
                     }
                 }
             },
-            Some(Fetch::Checkpoint(_))
-                if self.is_step_back(&reply, state.needs, world.elapsed())? =>
-            {
-                self.asker.drop_source(world.elapsed());
-            }
             Some(Fetch::Checkpoint(transfer)) => {
                 if let Reply::Manifest(manifest) = &reply {
                     world.send(ToArchivist::Skipped(manifest.stamp.boundary));
@@ -263,17 +275,13 @@ impl Checkpointer {
                     }
                     Progress::Stuck => self.asker.drop_source(world.elapsed()),
                     Progress::Done(manifest) => {
-                        let tuning = self.config.checkpoint_tuning;
-                        self.store = Store::install(self.disk.clone(), tuning, &manifest)?;
-                        tracing::info!(boundary = %manifest.stamp.boundary, "fetched a checkpoint");
-                        state.fetch = None;
-                        self.forget_damage();
-                        self.sync_archive(world);
-                        self.report();
+                        world.send(ToArchivist::Skipped(manifest.stamp.boundary));
+                        self.sync_archive(manifest.stamp.boundary, world);
+                        state.fetch = Some(Fetch::Fetched(manifest));
                     }
                 }
             }
-            None => {}
+            _ => {}
         }
         self.recovering = Some(state);
         Ok(())
@@ -292,7 +300,7 @@ impl Checkpointer {
                 machine.finish_records(hash);
                 self.board.lock().take_state(boundary, hash);
                 self.board.time("adopt_boundary", world.elapsed() - started);
-                self.advanced(world);
+                self.advanced(world)?;
                 Ok(true)
             }
             Adoption::Foreign(hash) => {

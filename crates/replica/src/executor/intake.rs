@@ -29,18 +29,18 @@ impl Intake {
         }
     }
 
-    /// Takes an answer. Gives the log's base if the entries are gone.
-    pub fn take(&mut self, from: u64, batch: Batch, world: &mut dyn World) -> Option<u64> {
+    /// Takes an answer. Says whether the entries are gone from the log.
+    pub fn take(&mut self, from: u64, batch: Batch, world: &mut dyn World) -> bool {
         let entries = match batch {
-            _ if from != self.wanted => return None,
-            Batch::Trimmed(base) => return Some(base),
+            _ if from != self.wanted => return false,
+            Batch::Trimmed => return true,
             Batch::Entries(entries) => entries,
         };
         self.wanted += entries.len() as u64;
         self.entries.extend(entries);
         self.has_asked = false;
         self.ask(world);
-        None
+        false
     }
 
     pub fn is_empty(&self) -> bool {

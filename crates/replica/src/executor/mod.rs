@@ -98,10 +98,9 @@ impl Executor {
         self.running.take()
     }
 
-    /// Asks for a machine that has executed at least the entry `needs`.
-    fn hand_back(&mut self, needs: u64, world: &mut dyn World) {
+    fn hand_back(&mut self, world: &mut dyn World) {
         if let Some(Running { machine, at_seal, .. }) = self.stop(world) {
-            world.send(ToKeeper::Handback(Handback { machine: at_seal.then_some(machine), needs }));
+            world.send(ToKeeper::Handback(Handback(at_seal.then_some(machine))));
         }
     }
 
@@ -174,7 +173,7 @@ impl Executor {
         let sealed_at = (facts.committed.0 <= boundary.block().0 + 1).then_some(now);
         drop(facts);
         if catch_up {
-            return self.hand_back(0, world);
+            return self.hand_back(world);
         }
         self.plan(Some(Assignment { plan: machine.plan(), sealed_at }), world);
     }
@@ -217,9 +216,9 @@ impl Logic for Executor {
             ToExecutor::Machine(machine, position) => self.start(machine, *position, world),
             ToExecutor::Committed(from, batch) => {
                 if let Some(running) = &mut self.running
-                    && let Some(base) = running.intake.take(from, batch, world)
+                    && running.intake.take(from, batch, world)
                 {
-                    self.hand_back(base, world);
+                    self.hand_back(world);
                 }
             }
             ToExecutor::Trial(order) => self.trial = Some(Trying::new(order)),

@@ -66,7 +66,7 @@ impl Verdicts {
         state.or_else(|| first(&self.outputs).map(|(boundary, _)| ("output", boundary)))
     }
 
-    /// A state follows from those before it, so the newest verdict speaks for them all.
+    /// What it would serve follows from its newest state alone.
     fn disputed(&self) -> Option<Boundary> {
         let (boundary, verdict) = self.states.iter().rfind(|it| it.1 != Verdict::Open)?;
         (*verdict == Verdict::Disputed).then_some(*boundary)
@@ -78,11 +78,13 @@ impl Verdicts {
     fn agreed(&self, facts: &Facts) -> Option<Boundary> {
         let settled = facts.peers.values().map(|(_, note)| note.agreed).max().unwrap_or_default();
         let is_confirmed = |(boundary, verdict): (Boundary, Verdict)| {
-            boundary <= facts.agreed
-                || verdict == Verdict::Agreed
+            verdict == Verdict::Agreed
                 || matches!(verdict, Verdict::Open | Verdict::Disputed) && boundary <= settled
         };
-        let doubt = self.outputs.iter().find(|it| !is_confirmed(**it)).map(|it| it.0);
+        // A wrong state can come right again, and its run must not be offered for that.
+        let contested = self.states.iter().filter(|it| it.1 == Verdict::Disputed);
+        let doubts = self.outputs.iter().filter(|it| !is_confirmed(**it)).chain(contested);
+        let doubt = doubts.map(|it| it.0).filter(|it| *it > facts.agreed).min();
         let is_whole = |boundary: Boundary| {
             last_block(boundary) <= facts.executed && doubt.is_none_or(|doubt| boundary < doubt)
         };
@@ -140,6 +142,16 @@ impl Monitor {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_state_that_came_right_again_is_not_agreed_while_an_earlier_one_is_in_dispute() {
+        let all_agreed = Vec::from_iter((1..=3).map(|at| (Boundary(at), Verdict::Agreed)));
+        let mut verdicts = Verdicts { states: all_agreed.clone(), outputs: all_agreed };
+        let facts = Facts { executed: last_block(Boundary(3)), ..Facts::default() };
+        assert_eq!(verdicts.agreed(&facts), Some(Boundary(3)));
+        verdicts.states[1].1 = Verdict::Disputed;
+        assert_eq!(verdicts.agreed(&facts), Some(Boundary(1)));
+    }
 
     #[test]
     fn a_tie_over_old_output_ends_once_peers_have_agreed_on_that_boundary() {

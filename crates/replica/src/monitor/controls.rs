@@ -1,9 +1,9 @@
 //! Passes each operator's command to the stage that carries it out.
 
 use super::Monitor;
-use crate::{executor::ToExecutor, orderer::ToOrderer, peer::Note, stage::*};
+use crate::{executor::ToExecutor, orderer::ToOrderer, stage::*};
 use kestrel_consensus::Change;
-use kestrel_types::{BLOCKS_PER_BOUNDARY, NodeId, node_wire::*};
+use kestrel_types::node_wire::*;
 use std::time::Duration;
 
 impl Monitor {
@@ -17,9 +17,6 @@ impl Monitor {
             Control::HandOver { to } => world.send(ToOrderer::HandOver(caller, to)),
             Control::AddObserver { id, address } => {
                 world.send(change(Change::AddObserver { id, address }))
-            }
-            Control::Promote(id) if !self.is_level_peer(id, world.elapsed()) => {
-                caller.controlled(world, Err(format!("replica {id} is not a level observer")));
             }
             Control::Promote(id) => world.send(change(Change::Promote(id))),
             Control::Remove(id) => world.send(change(Change::Remove(id))),
@@ -43,12 +40,5 @@ impl Monitor {
             }
             Control::Fault(fault) => world.send(ToExecutor::Fault(caller, fault)),
         }
-    }
-
-    /// Whether a peer has the state too. Consensus knows only about its log.
-    fn is_level_peer(&self, peer: NodeId, now: Duration) -> bool {
-        let facts = self.board.lock();
-        let recent = |note: &Note| note.executed.0 + 2 * BLOCKS_PER_BOUNDARY >= facts.committed.0;
-        facts.sound_peers(now).any(|(id, note)| id == peer && recent(note))
     }
 }

@@ -71,7 +71,7 @@ impl Monitor {
             archive_start: facts.archive_start,
             ..Note::default()
         };
-        // A blank disk knows no members, and they may be waiting to hear that it has nothing.
+        // A blank disk knows no members, and link version 2 waits to hear that it has nothing.
         let unsure =
             self.config.consensus.peers.iter().filter(|_| facts.membership.voters.is_empty());
         let peers = facts.membership.members().chain(unsure.copied());
@@ -94,11 +94,12 @@ impl Monitor {
         let mut facts = self.board.lock();
         let peers = facts.sound_peers(now).map(|(_, note)| note.executed);
         let newest = peers.fold(facts.committed, BlockNumber::max);
+        // Until the leader's note comes, a replica that was away takes its own log for the newest.
+        let has_spoken = |id| id == self.config.id() || facts.note_of(id, now).is_some();
         let caught_up = facts.executed.number.0 + LEVEL_BLOCKS >= newest.0
             && facts.executing
-            && facts.leader.is_some()
-            && facts.role != ReplicaRole::Rejoining
-            && !facts.archive_has_gap;
+            && facts.leader.is_some_and(has_spoken)
+            && facts.role != ReplicaRole::Rejoining;
         if facts.level || !caught_up {
             return;
         }
@@ -149,5 +150,26 @@ impl Logic for Monitor {
             self.send_notes(world);
         }
         Ok(Some(self.next_note))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replica_is_not_level_with_its_own_old_log_before_the_leader_has_said_where_it_is() {
+        let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
+        let config = Config::new(kestrel_consensus::Config::new(NodeId(1), 0, vec![], genesis));
+        let (board, disk) = (Board::default(), Arc::new(kestrel_disk::SimDisk::new(0)));
+        let mut monitor = Monitor::new(&Arc::new(config), &board, disk, Now::default());
+        let (role, leader) = (ReplicaRole::Follower, Some(NodeId(2)));
+        *board.lock() = Facts { role, leader, executing: true, ..Facts::default() };
+        for (leader_at, is_level) in [(None, false), (Some(50), false), (Some(2), true)] {
+            let note = leader_at.map(|at| Note { executed: BlockNumber(at), ..Note::default() });
+            board.lock().peers.extend(note.map(|note| (NodeId(2), (Duration::ZERO, note))));
+            monitor.check_level(Duration::ZERO);
+            assert_eq!(board.lock().level, is_level, "the leader is at {leader_at:?}");
+        }
     }
 }

@@ -71,12 +71,10 @@ impl Monitor {
 }
 
 fn role(facts: &Facts) -> ReplicaRole {
-    match facts.role {
+    match facts.serves() && facts.is_whole() {
         _ if facts.diverged => ReplicaRole::Diverged,
-        ReplicaRole::Follower | ReplicaRole::Observer if !facts.pulse.serves => {
-            ReplicaRole::Rejoining
-        }
-        role => role,
+        true => facts.role,
+        false => ReplicaRole::Rejoining,
     }
 }
 
@@ -87,10 +85,14 @@ fn waiting_for(facts: &Facts) -> Option<String> {
     if facts.disputed {
         return Some("a second replica with the same hash".into());
     }
-    let gap = facts.archive_is_owed.then(|| "the archive's missing blocks, from a peer".into());
-    let behind = (!facts.level).then(|| match facts.leader {
-        Some(_) => format!("execution, at block {} of {}", facts.executed.number, facts.committed),
-        None => "a leader".into(),
-    });
-    facts.consensus_waits_for.clone().or_else(|| facts.state_waits_for.clone()).or(gap).or(behind)
+    let own = || match facts.leader {
+        None if !facts.level => Some("a leader".into()),
+        _ if !facts.level => {
+            Some(format!("execution, at block {} of {}", facts.executed.number, facts.committed))
+        }
+        _ if facts.is_leaving => Some("its restart".into()),
+        _ if facts.archive_is_owed => Some("the archive's missing blocks, from a peer".into()),
+        _ => (!facts.is_whole()).then(|| "its next checkpoint".into()),
+    };
+    facts.consensus_waits_for.clone().or_else(|| facts.state_waits_for.clone()).or_else(own)
 }

@@ -165,9 +165,7 @@ pub fn begin_history(
         return Err(io::Error::other("its log has been damaged since; restore it again"));
     }
     let fork = LogEntry { index: index + 1, term, body: Body::Venue(Entry::Fork(history)) };
-    log.write(&[Write {
-        entries: vec![fork],
-        state: hard_state(term, index + 1),
-        ..Write::default()
-    }])
+    let mut state = hard_state(term, index + 1);
+    state.incarnations.renew(node, seed);
+    log.write(&[Write { entries: vec![fork], state, ..Write::default() }])
 }

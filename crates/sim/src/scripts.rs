@@ -1,0 +1,58 @@
+//! Fixed runs of faults, for what random storms reach too seldom. Each keeps a cause that they found.
+
+use crate::{
+    env::{Place, ms},
+    faults::{Fault, Loss},
+    host::Death,
+    plots::Plot,
+};
+use kestrel_replica::Kind;
+use kestrel_types::NodeId;
+
+/// A run's only faults.
+#[derive(Clone, Copy, Debug)]
+pub enum Script {
+    /// Four replicas fall behind. The fifth stops archiving before they come for its changes, and
+    /// then loses its disk.
+    LoneExecutor,
+    /// Of two voters, one has never checkpointed. The other has a bit flipped in the log behind its
+    /// checkpoint, and then in that checkpoint.
+    LoneState,
+    /// A replica fetches a checkpoint while its archive is stuck, and then loses power.
+    HastyCheckpoint,
+}
+
+impl Script {
+    pub(crate) fn founders(self) -> usize {
+        if matches!(self, Self::LoneState) { 2 } else { 5 }
+    }
+
+    pub(crate) fn plot(self) -> Plot {
+        let (first, second, others) = (NodeId(1), NodeId(2), (2..=5).map(NodeId));
+        let down = |power, for_ms| Death { power, down_for: ms(for_ms) };
+        let plot = match self {
+            Self::LoneExecutor => vec![
+                (1_500, Fault::Stall(others.collect(), Kind::Executor, ms(4_500))),
+                (2_800, Fault::Stall(vec![first], Kind::Archivist, ms(5_000))),
+                (7_500, Fault::Harm(first, Loss::Wipe, down(false, 100))),
+            ],
+            Self::LoneState => vec![
+                (600, Fault::Stall(vec![second], Kind::Checkpointer, ms(9_000))),
+                (5_000, Fault::Away(second, down(false, 1_000))),
+                (5_000, Fault::FlipBit(first, "log")),
+                (5_000, Fault::Away(first, down(false, 10))),
+                (5_500, Fault::FlipBit(first, "checkpoint")),
+                (5_500, Fault::Away(first, down(false, 10))),
+            ],
+            Self::HastyCheckpoint => {
+                let (one, rest) = (vec![Place::Replica(first)], others.map(Place::Replica));
+                vec![
+                    (900, Fault::Cut(one, rest.collect(), true, ms(5_000))),
+                    (5_800, Fault::Stall(vec![first], Kind::Archivist, ms(2_000))),
+                    (7_500, Fault::Away(first, down(true, 10))),
+                ]
+            }
+        };
+        plot.into_iter().map(|(at, fault)| (ms(at), fault)).collect()
+    }
+}
