@@ -57,6 +57,10 @@ class Venue:
     def command(self, *words: str | Path) -> None:
         subprocess.run([BINARY, *words, "--cluster", self.dir / "cluster.toml"], check=True)
 
+    def key(self, wallet: int) -> Path:
+        """The native key file of a wallet's account."""
+        return self.dir / f"keys/account-{self.wallets[wallet]['account']}.key"
+
     def pid(self, node: str) -> int:
         """The id of the newest process of a node such as `replica-3`, as `up` printed it."""
         return int(re.findall(rf"{node} (\d+)", self.output.read_text())[-1])

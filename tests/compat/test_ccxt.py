@@ -1,25 +1,14 @@
 """ccxt, unmodified apart from its URLs."""
 
 import asyncio
-from typing import Any
 
 import ccxt
 import ccxt.pro
 import pytest
 from conftest import Venue
+from trading import connect
 
 ETH = "ETH/USDC:USDC"
-
-
-def connect(venue: Venue, wallet: int, library: Any = ccxt) -> Any:
-    keys = venue.wallets[wallet]
-    client = library.hyperliquid(
-        {"walletAddress": keys["address"], "privateKey": keys["private_key"]}
-    )
-    socket = {"public": venue.url.replace("http", "ws") + "/ws"}
-    client.urls["api"] = {"public": venue.url, "private": venue.url, "ws": socket}
-    client.enableRateLimit = False
-    return client
 
 
 def test_a_day_of_trading_through_a_leader_kill(venue: Venue) -> None:

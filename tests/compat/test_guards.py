@@ -15,12 +15,9 @@ import websocket
 from conftest import BINARY, ROOT, Venue
 from eth_account import Account
 from hyperliquid.utils.signing import sign_l1_action
+from trading import now
 
 DAY_MS = 86_400_000
-
-
-def now() -> int:
-    return int(time.time() * 1000)
 
 
 def buy(price: str) -> dict[str, Any]:

@@ -8,8 +8,7 @@ import pytest
 from conftest import Venue, eventually
 from hyperliquid.info import Info
 from hyperliquid.utils.types import Cloid
-
-GTC, ALO, IOC = ({"limit": {"tif": tif}} for tif in ("Gtc", "Alo", "Ioc"))
+from trading import ALO, GTC, IOC, status
 
 
 @pytest.fixture
@@ -17,12 +16,6 @@ def info(venue: Venue) -> Iterator[Any]:
     info = Info(venue.url)
     yield info
     info.disconnect_websocket()
-
-
-def status(response: Any) -> Any:
-    assert response["status"] == "ok", response
-    (only,) = response["response"]["data"]["statuses"]
-    return only
 
 
 def test_place_modify_fill_and_cancel(venue: Venue, info: Any) -> None:
@@ -37,15 +30,15 @@ def test_place_modify_fill_and_cancel(venue: Venue, info: Any) -> None:
     cloid = Cloid.from_int(2**127 + 5)
     oid = status(maker.order("ETH", False, 0.5, 2510.5, ALO, cloid=cloid))["resting"]["oid"]
     assert status(maker.modify_order(cloid, "ETH", False, 0.4, 2505, ALO))["resting"]["oid"] == oid
-    assert info.l2_snapshot("ETH")["levels"] == [[], [{"px": "2505", "sz": "0.4", "n": 1}]]
+    assert info.l2_snapshot("ETH")["levels"] == [[], [{"px": "2505.0", "sz": "0.4", "n": 1}]]
     assert "Post only" in status(taker.order("ETH", True, 0.1, 2505, ALO))["error"]
     filled = status(taker.market_open("ETH", True, 0.1))["filled"]
-    assert (filled["totalSz"], filled["avgPx"]) == ("0.1", "2505")
+    assert (filled["totalSz"], filled["avgPx"]) == ("0.1", "2505.0")
 
     (order,) = info.open_orders(user)
     assert (order["oid"], order["sz"], order["origSz"], order["side"]) == (oid, "0.3", "0.4", "A")
     (position,) = (it["position"] for it in info.user_state(user)["assetPositions"])
-    assert (position["szi"], position["entryPx"]) == ("-0.1", "2505")
+    assert (position["szi"], position["entryPx"]) == ("-0.1", "2505.0")
     (fill,) = info.user_fills(user)
     assert (fill["oid"], fill["dir"], fill["fee"]) == (oid, "Open Short", "0.02505")
 
@@ -74,7 +67,7 @@ def test_leverage_triggers_and_the_dead_man_switch(venue: Venue, info: Any) -> N
     stop = {"trigger": {"triggerPx": 160, "isMarket": True, "tpsl": "sl"}}
     oid = status(trader.order("SOL", True, 1, 165, stop))["resting"]["oid"]
     (order,) = info.frontend_open_orders(user)
-    assert (order["orderType"], order["triggerCondition"]) == ("Stop Market", "Price above 160")
+    assert (order["orderType"], order["triggerCondition"]) == ("Stop Market", "Price above 160.0")
     assert trader.schedule_cancel(int(time.time() * 1000) + 2000)["status"] == "ok"
     eventually(lambda: not info.open_orders(user))
     assert info.query_order_by_oid(user, oid)["order"]["status"] == "scheduledCancel"

@@ -3,12 +3,14 @@
 //! Streams are spread over buckets, each an append-only list of (owner, page). Writing is then a
 //! few bytes to the end of a buffer, and a look-up reads one bucket of the many.
 
-use kestrel_types::{Stream, codec};
+use kestrel_types::{Millis, Stream, codec};
 use serde::{Deserialize, Serialize};
 
 const ACCOUNT_BUCKETS: u32 = 256;
 const MARKET_BUCKETS: u32 = 16;
-pub const BUCKETS: usize = (ACCOUNT_BUCKETS + 2 * MARKET_BUCKETS) as usize;
+pub const STREAM_BUCKETS: usize = (ACCOUNT_BUCKETS + 2 * MARKET_BUCKETS) as usize;
+/// Those of [`crate::topics`] come last, where builds that lack them do not look.
+pub const BUCKETS: usize = STREAM_BUCKETS + crate::topics::BUCKETS;
 
 /// A stream's bucket, and its name within that bucket.
 pub fn locate(stream: Stream) -> (usize, u32) {
@@ -26,6 +28,16 @@ pub struct Bucket {
     entries: Vec<u8>,
     #[serde(skip)]
     last: (u32, u64),
+    #[serde(skip)]
+    last_time: Millis,
+}
+
+/// An entry of a bucket that has its pages' times too.
+#[derive(Clone, Copy, Default)]
+pub struct Timed {
+    pub name: u32,
+    pub offset: u64,
+    pub time: Millis,
 }
 
 impl Bucket {
@@ -35,6 +47,35 @@ impl Bucket {
             codec::encode_into(&(name, offset - self.last.1), &mut self.entries);
             self.last = (name, offset);
         }
+    }
+
+    /// The same, in a bucket in which a page's first entry is followed by its step in time.
+    pub fn note_timed(&mut self, Timed { name, offset, time }: Timed) {
+        let is_new_page = offset != self.last.1;
+        self.note(name, offset);
+        if is_new_page {
+            let before = std::mem::replace(&mut self.last_time, time);
+            codec::encode_into(&(time.0.wrapping_sub(before.0) as i64), &mut self.entries);
+        }
+    }
+
+    /// Every entry of such a bucket.
+    pub fn timed(&self) -> impl Iterator<Item = Timed> {
+        let (mut rest, mut last) = (&self.entries[..], Timed::default());
+        std::iter::from_fn(move || {
+            let (step, time_step): (u64, i64);
+            ((last.name, step), rest) = codec::decode_prefix(rest).ok()?;
+            if step > 0 {
+                (time_step, rest) = codec::decode_prefix(rest).ok()?;
+                last.offset += step;
+                last.time.0 = last.time.0.wrapping_add_signed(time_step);
+            }
+            Some(last)
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
     }
 
     /// The offsets of the pages that mention `name`, rising.

@@ -1,20 +1,23 @@
 //! Keeps every block's output, so that fills and receipts outlive the log that produced them.
 //!
 //! The archive is a set of segments, each a run of consecutive blocks in small checksummed pages,
-//! with an index from a stream to the pages that mention it. Only the pages are the truth: an
-//! index is rebuilt from them whenever it is missing or damaged.
+//! with an index from a stream, a topic or an order to the pages that mention it. Only the pages
+//! are the truth: an index is rebuilt from them whenever it is missing or damaged.
 //!
 //! Between two segments there may be a *hole*: blocks that were skipped, torn or damaged. Blocks
 //! can be added in any order, so one method fills them all. A hole never costs the blocks around
 //! it, and no read passes over one that could hold its answer.
 
+mod account;
 mod index;
 mod page;
 mod reader;
 mod retention;
 mod segment;
 mod shelf;
+mod topics;
 
+pub use account::Past;
 pub use reader::ArchiveReader;
 pub use retention::drop_oldest_unopened;
 
@@ -61,6 +64,7 @@ pub struct Archive {
     retention_bytes: u64,
     segment_bytes_max: u64,
     scrubbed: Option<BlockId>,
+    reindexing: Option<segment::Reindexing>,
 }
 
 impl Archive {
@@ -80,6 +84,7 @@ impl Archive {
             retention_bytes,
             segment_bytes_max: SEGMENT_BYTES_MAX,
             scrubbed: None,
+            reindexing: None,
         };
         // Newest first: after a crash in a salvage, its finished parts outrank their source.
         let mut held = Blocks::new();
@@ -174,6 +179,17 @@ impl Archive {
         let was_damaged = !self.segments_where(Segment::is_damaged).is_empty();
         self.isolate_damage()?;
         Ok(if was_damaged { self.reader().contradicts(block) } else { at_once })
+    }
+
+    /// Does a little of indexing the segments that an earlier release wrote, newest first.
+    pub fn reindex(&mut self) -> io::Result<()> {
+        let next =
+            || self.segments_where(|it| !it.has_topics()).pop().map(segment::Reindexing::new);
+        let next = if self.reindexing.is_none() { next() } else { self.reindexing.take() };
+        match next.map_or(Ok(None), |it| it.step(&*self.disk)) {
+            Err(error) if page::is_damage(&error) => self.isolate_damage(),
+            step => step.map(|rest| self.reindexing = rest),
+        }
     }
 
     /// Drops one block, because it is wrong.

@@ -24,17 +24,17 @@ pub struct ArchiveReader {
 
 /// A segment as a read found it. Its hole is fixed before its index is read, so one that is filled
 /// meanwhile still counts.
-struct Stop {
-    segment: Arc<Segment>,
+pub(crate) struct Stop {
+    pub segment: Arc<Segment>,
     /// What to answer for blocks right before it, if those are not here.
-    hole_before: Option<QueryError>,
+    pub hole_before: Option<QueryError>,
 }
 
 /// What a search found, unless the blocks that would tell are not here.
-type Found<T> = io::Result<Result<T, QueryError>>;
+pub(crate) type Found<T> = io::Result<Result<T, QueryError>>;
 
 /// One stream's pages within one segment. There is at least one.
-struct Trail<'a> {
+pub(crate) struct Trail<'a> {
     stream: Stream,
     segment: &'a Arc<Segment>,
     shelf: Option<&'a Shelf>,
@@ -49,7 +49,7 @@ impl Trail<'_> {
     }
 
     /// The number of the stream's first item in one of its pages.
-    fn first_number(&self, at: usize) -> io::Result<u64> {
+    pub fn first_number(&self, at: usize) -> io::Result<u64> {
         let number = self.page(at)?.items_of(self.stream).next().map(|(number, _)| number);
         number.ok_or_else(|| damaged("an index names the wrong page"))
     }
@@ -244,7 +244,7 @@ impl ArchiveReader {
         Ok(Err(worse(doubt, &hole).unwrap_or(QueryError::TooOld)))
     }
 
-    fn stops(&self) -> Vec<Stop> {
+    pub(crate) fn stops(&self) -> Vec<Stop> {
         let Catalogue { segments, start, lost } = &*self.catalogue.read();
         let mut due = BlockId::FIRST;
         let stop = |segment: &Arc<Segment>| {
@@ -257,7 +257,7 @@ impl ArchiveReader {
         segments.iter().map(stop).collect()
     }
 
-    fn trail<'a>(
+    pub(crate) fn trail<'a>(
         &'a self,
         segment: &'a Arc<Segment>,
         stream: Stream,
@@ -276,7 +276,7 @@ fn worse(one: Option<QueryError>, other: &Option<QueryError>) -> Option<QueryErr
     if one == Some(QueryError::Unavailable) { one } else { other.clone().or(one) }
 }
 
-fn answer<T>(found: Found<T>) -> Result<T, QueryError> {
+pub(crate) fn answer<T>(found: Found<T>) -> Result<T, QueryError> {
     found.unwrap_or_else(|error| {
         // Otherwise the segment was dropped or rebuilt during the read.
         if error.kind() != io::ErrorKind::NotFound {

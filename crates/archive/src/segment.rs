@@ -1,16 +1,19 @@
 //! One run of consecutive blocks: a `.pages` file, and once it is full an `.index` file.
 //!
 //! `.pages` is a frame with the format's version, then pages. `.index` is the bucket frames, a
-//! frame with the [`Table`], and that frame's offset as eight bytes.
+//! frame with the [`Table`], and that frame's offset as eight bytes. An empty bucket of topics has
+//! no frame.
 
+mod reindex;
 mod salvage;
 mod scrub;
 
+pub use reindex::Reindexing;
 pub use salvage::{keep_tail, salvage};
 
-use crate::index::{self, BUCKETS, Bucket};
+use crate::index::{self, BUCKETS, Bucket, STREAM_BUCKETS, Timed};
 use crate::page::{self, Page, damaged, is_damage};
-use crate::{FOLDER, Open};
+use crate::{FOLDER, Open, topics};
 use kestrel_disk::{Disk, File};
 use kestrel_types::{BlockId, BlockNumber, Lane, Stream};
 use parking_lot::RwLock;
@@ -165,6 +168,12 @@ impl Segment {
                 let (bucket, name) = index::locate(stream);
                 buckets[bucket].note(name, *offset);
             }
+            let (offset, time) = (*offset, page.head.time);
+            for update in page.chunk.updates.iter().flatten() {
+                topics::entries(&update, |bucket, name| {
+                    buckets[bucket].note_timed(Timed { name, offset, time });
+                });
+            }
         }
         if table.landmarks.last().is_none_or(|(_, at)| table.pages_end - at >= LANDMARK_GAP_BYTES) {
             table.landmarks.push((table.next, table.pages_end));
@@ -177,9 +186,11 @@ impl Segment {
         file.sync()?;
         let mut bytes = Vec::new();
         let mut table = self.state.read().table.clone();
-        for bucket in &self.state.read().buckets {
+        for (at, bucket) in self.state.read().buckets.iter().enumerate() {
             table.bucket_offsets.push(bytes.len() as u64);
-            page::put_frame(bucket, place(self.first, bytes.len() as u64), &mut bytes);
+            if at < STREAM_BUCKETS || !bucket.is_empty() {
+                page::put_frame(bucket, place(self.first, bytes.len() as u64), &mut bytes);
+            }
         }
         let table_offset = bytes.len() as u64;
         table.bucket_offsets.push(table_offset);
@@ -234,19 +245,31 @@ impl Segment {
     /// The offsets of the pages that mention a stream, rising.
     pub fn offsets_of(&self, disk: &dyn Disk, stream: Stream) -> io::Result<Vec<u64>> {
         let (bucket, owner) = index::locate(stream);
+        self.with_bucket(disk, bucket, |bucket| bucket.pages(owner))
+    }
+
+    pub fn with_bucket<T>(
+        &self,
+        disk: &dyn Disk,
+        bucket: usize,
+        look: impl FnOnce(&Bucket) -> T,
+    ) -> io::Result<T> {
         let state = self.state.read();
         if state.retired {
             return Err(io::ErrorKind::NotFound.into());
         }
         if let Some(bucket) = state.buckets.get(bucket) {
-            return Ok(bucket.pages(owner));
+            return Ok(look(bucket));
         }
         let [start, end] = [bucket, bucket + 1].map(|n| state.table.bucket_offsets[n]);
+        if start == end {
+            return Ok(look(&Bucket::default()));
+        }
         let read = disk.open(&name(self.first, INDEX)).and_then(|file| {
             page::read_frame::<Bucket>(&*file, place(self.first, start), start, end)
         });
         let (bucket, _) = self.noting_damage(read)?;
-        Ok(bucket.pages(owner))
+        Ok(look(&bucket))
     }
 }
 

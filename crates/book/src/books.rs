@@ -158,6 +158,11 @@ impl Books {
         levels
     }
 
+    /// How many orders rest at a price.
+    pub fn orders_at(&self, market: MarketId, side: Side, price: Ticks) -> u32 {
+        self.levels.find(Key::new(market, side, price)).map_or(0, |id| self.levels.count(id))
+    }
+
     /// One side's levels, best first, for a reader that will stop early.
     pub fn walk(&self, market: MarketId, side: Side) -> impl Iterator<Item = Level> {
         let lots = move |price| Lots(self.queue(Key::new(market, side, price)).lots);

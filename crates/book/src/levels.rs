@@ -66,6 +66,8 @@ const UNCHANGED: u64 = u64::MAX;
 pub(crate) struct Levels {
     /// The first is unused, for hints that find none.
     queues: Arena<Queue>,
+    /// Each level's orders. Apart, since a [`Queue`] fills its half of a cache line.
+    counts: Vec<u32>,
     free: Vec<LevelId>,
     index: Index,
     ladders: Vec<Ladder>,
@@ -89,7 +91,7 @@ impl Levels {
         let mut queues = Arena::new(ORDERS_MAX / 4);
         queues.push(Queue::default());
         let (free, index, ladders, noted, changes) = Default::default();
-        Self { queues, free, index, ladders, noted, changes, noting: true }
+        Self { queues, counts: vec![0], free, index, ladders, noted, changes, noting: true }
     }
 
     pub fn add_market(&mut self) {
@@ -138,6 +140,10 @@ impl Levels {
         self.index.get(self.hash(key), |id| self[LevelId(id)].key == key).map(LevelId)
     }
 
+    pub fn count(&self, id: LevelId) -> u32 {
+        self.counts[id.0 as usize]
+    }
+
     /// The level for an order that [`Self::add`] is about to count in.
     #[inline(always)]
     pub fn open(&mut self, key: Key) -> LevelId {
@@ -148,6 +154,7 @@ impl Levels {
     fn create(&mut self, key: Key) -> LevelId {
         let id = self.free.pop().unwrap_or_else(|| {
             self.queues.push(Queue::default());
+            self.counts.push(0);
             LevelId(self.queues.len() as u32 - 1)
         });
         self.queues[id.0 as usize] = Queue { key, before: UNCHANGED, ..Queue::default() };
@@ -165,20 +172,22 @@ impl Levels {
         queue
     }
 
-    /// Adds to a level's size, and gives its list to link an order into.
+    /// Counts an order into a level, and gives its list to link the order into.
     #[inline(always)]
     pub fn add(&mut self, id: LevelId, lots: Lots) -> &mut Chain {
         if self[id].lots == 0 {
             self.show(id);
         }
+        self.counts[id.0 as usize] += 1;
         let queue = self.note(id);
         queue.lots += lots.0;
         &mut queue.chain
     }
 
-    /// Takes from a level's size, and lets `unlink` change its list.
+    /// Counts an order out of a level, and lets `unlink` change its list.
     #[inline(always)]
     pub fn take<R>(&mut self, id: LevelId, lots: Lots, unlink: impl FnOnce(&mut Chain) -> R) -> R {
+        self.counts[id.0 as usize] -= 1;
         let queue = self.note(id);
         queue.lots -= lots.0;
         let result = unlink(&mut queue.chain);
@@ -246,6 +255,7 @@ impl Levels {
 
     pub fn bytes(&self) -> usize {
         let ladders = self.ladders.iter().map(Ladder::bytes).sum::<usize>();
-        self.queues.bytes() + size_of_val(&self.free[..]) + self.index.bytes() + ladders
+        let lists = size_of_val(&self.free[..]) + size_of_val(&self.counts[..]);
+        self.queues.bytes() + lists + self.index.bytes() + ladders
     }
 }

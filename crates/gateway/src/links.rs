@@ -2,8 +2,8 @@
 
 use crate::{shared::Shared, uplink_task::UplinkInput};
 use kestrel_net::{LinkReader, LinkWriter, Linker, ReplicaConfig, complain, expand};
-use kestrel_types::NodeId;
 use kestrel_types::node_wire::{FromReplica, ToReplica};
+use kestrel_types::{NodeId, QueryError};
 use std::{io, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -24,8 +24,10 @@ pub(crate) async fn keep_up(linker: Linker, replica: ReplicaConfig, shared: Arc<
                 tracing::info!(replica = node.0, "link up");
                 let (sender, queue) = mpsc::channel(QUEUE_MAX);
                 _ = uplink.send(UplinkInput::Up(node, sender));
-                let Err(error) =
-                    tokio::try_join!(read(node, reader, &linker, &shared), write(writer, queue));
+                let Err(error) = tokio::try_join!(
+                    read(node, reader, &linker, &shared),
+                    write(node, writer, queue, &shared)
+                );
                 _ = uplink.send(UplinkInput::Down(node));
                 tracing::warn!(replica = node.0, %error, "link down");
                 // Most likely a certificate has changed, and then all links end at once.
@@ -57,15 +59,25 @@ async fn read(
 }
 
 async fn write(
+    node: NodeId,
     mut writer: LinkWriter,
     mut queue: mpsc::Receiver<ToReplica>,
+    shared: &Shared,
 ) -> io::Result<std::convert::Infallible> {
+    // A replica that is yet to be upgraded would end the link over a query that it cannot decode.
+    let put = |writer: &mut LinkWriter, message| match message {
+        ToReplica::Query { id, query, .. } if query.first_link() > writer.version => {
+            let reply = FromReplica::Reply { id, result: Err(QueryError::Unavailable) };
+            _ = shared.to_uplink.send(UplinkInput::Replica(node, reply));
+        }
+        message => writer.queue(&message),
+    };
     while let Some(message) = queue.recv().await {
-        writer.queue(&message);
+        put(&mut writer, message);
         while writer.queued_bytes() < WRITE_BYTES
             && let Ok(message) = queue.try_recv()
         {
-            writer.queue(&message);
+            put(&mut writer, message);
         }
         timeout(SILENCE_MAX, writer.flush()).await??;
     }

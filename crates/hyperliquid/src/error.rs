@@ -3,7 +3,7 @@
 use axum::response::{IntoResponse, Response};
 use axum::{Json, http::StatusCode};
 use kestrel_client::{ClientError, ReadError};
-use kestrel_types::{QueryError, decimal::DecimalError};
+use kestrel_types::{Millis, QueryError, decimal::DecimalError};
 use serde_json::json;
 
 const MESSAGE_CHARS_MAX: usize = 400;
@@ -21,6 +21,12 @@ pub enum ApiError {
     Hidden,
     #[error("Too many requests are waiting; this one had no effect.")]
     Busy,
+    #[error(
+        "Nothing of the kind has happened since {0}, and what was before that is no longer kept."
+    )]
+    NotKept(Millis),
+    #[error("A page of combined fills would take over {0} fills; ask for a shorter time.")]
+    TooMany(usize),
     #[error(transparent)]
     Venue(#[from] ClientError),
 }
@@ -54,7 +60,7 @@ impl ApiError {
     pub fn status(&self) -> StatusCode {
         match self {
             Self::Malformed(_) => StatusCode::UNPROCESSABLE_ENTITY,
-            Self::Invalid(_) => StatusCode::BAD_REQUEST,
+            Self::Invalid(_) | Self::NotKept(_) | Self::TooMany(_) => StatusCode::BAD_REQUEST,
             Self::Hidden => StatusCode::FORBIDDEN,
             Self::Busy => StatusCode::TOO_MANY_REQUESTS,
             Self::Venue(ClientError::InDoubt(_)) => StatusCode::GATEWAY_TIMEOUT,

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-/// `N` bytes: an address, an order's tag or half a signature. Leading zeros may be left out.
+const ADDRESS_BYTES: usize = 20;
+
+/// `N` bytes: an address, an order's tag or half a signature. Leading zeros may be left out,
+/// but not of an address: that is a typing error, and would name an empty account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Hex<const N: usize>(pub [u8; N]);
 
@@ -33,7 +36,8 @@ impl<const N: usize> Serialize for Hex<N> {
 impl<'de, const N: usize> Deserialize<'de> for Hex<N> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (text, mut bytes) = (String::deserialize(deserializer)?, [0; N]);
-        hex::decode_to_slice(format!("{:0>width$}", digits(&text), width = 2 * N), &mut bytes)
+        let width = if N == ADDRESS_BYTES { 0 } else { 2 * N };
+        hex::decode_to_slice(format!("{:0>width$}", digits(&text)), &mut bytes)
             .map_err(|error| D::Error::custom(format!("expected {N} bytes in hex: {error}")))?;
         Ok(Self(bytes))
     }

@@ -9,7 +9,7 @@ mod exchange;
 mod fuzzing;
 mod hex_text;
 mod info;
-mod ledger;
+mod past;
 mod shapes;
 mod signing;
 mod venue;
@@ -65,7 +65,7 @@ impl AccountData {
 
 struct Api {
     venue: Venue,
-    ledgers: ledger::Ledgers,
+    books: ws::Books,
     account_data: AccountData,
     reads: Semaphore,
     actions: Semaphore,
@@ -84,7 +84,7 @@ struct Caller {
 pub fn router(handle: Handle, account_data: AccountData) -> Router {
     let api = Api {
         venue: Venue::new(handle),
-        ledgers: ledger::Ledgers::default(),
+        books: ws::Books::default(),
         account_data,
         reads: Semaphore::new(READS_MAX),
         actions: Semaphore::new(ACTIONS_MAX),
@@ -103,8 +103,8 @@ async fn post_info(
     State(api): State<Arc<Api>>,
     headers: HeaderMap,
     body: Bytes,
-) -> Result<Json<Value>> {
-    Ok(Json(info::answer(&Caller::new(api, &headers), serde_json::from_slice(&body)?).await?))
+) -> Result<past::Partial<Value>> {
+    info::answer(&Caller::new(api, &headers), serde_json::from_slice(&body)?).await
 }
 
 async fn post_exchange(State(api): State<Arc<Api>>, body: Bytes) -> Result<Json<Value>> {

@@ -11,6 +11,8 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use std::{num::NonZero, sync::Arc};
 
 const SIGNERS_MAX: NonZero<usize> = NonZero::new(1 << 17).unwrap();
+/// Levels on each side of a book.
+const BOOK_DEPTH: u32 = 20;
 const PATIENCE: Duration = Duration::from_millis(1_500);
 const RETRY_GAP: Duration = Duration::from_millis(100);
 
@@ -36,13 +38,30 @@ impl Markets {
     }
 }
 
+/// An answer that any number of callers share for a block's time.
+#[derive(Default)]
+struct Recent<T>(tokio::sync::Mutex<Option<(Instant, T)>>);
+
+impl<T: Clone> Recent<T> {
+    async fn get(&self, read: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut kept = self.0.lock().await;
+        if let Some((_, it)) =
+            kept.as_ref().filter(|it| it.0.elapsed().as_millis() <= BLOCK_MS.into())
+        {
+            return Ok(it.clone());
+        }
+        let fresh = read.await?;
+        Ok(kept.insert((Instant::now(), fresh)).1.clone())
+    }
+}
+
 pub struct Venue {
     pub handle: Handle,
     /// The block of the newest reply, so that reads never go back, whichever replica answers.
     newest: Mutex<BlockId>,
     markets: RwLock<Markets>,
-    /// When [`Venue::markets_within`] last read them.
-    markets_read: tokio::sync::Mutex<Option<Instant>>,
+    recent_markets: Recent<Markets>,
+    recent_contexts: Recent<Arc<[MarketContext]>>,
     /// An address keeps its account and key id for ever. The engine checks revocation itself.
     signers: Mutex<LruCache<Hex<20>, KeyInfo>>,
 }
@@ -53,7 +72,8 @@ impl Venue {
             handle,
             newest: Mutex::default(),
             markets: RwLock::default(),
-            markets_read: None.into(),
+            recent_markets: Recent::default(),
+            recent_contexts: Recent::default(),
             signers: Mutex::new(LruCache::new(SIGNERS_MAX)),
         }
     }
@@ -90,14 +110,18 @@ impl Venue {
         self.handle.head().map_or_else(wall_clock, |head| head.time)
     }
 
-    /// The markets as they were at most `age` ago. Any number of callers cost one query per `age`.
-    pub async fn markets_within(&self, age: Duration) -> Result<Markets> {
-        let mut read = self.markets_read.lock().await;
-        if read.is_none_or(|at| at.elapsed() > age) {
-            self.markets().await?;
-            *read = Some(Instant::now());
-        }
-        Ok(self.markets.read().clone())
+    /// The markets as they were a moment ago.
+    pub async fn recent_markets(&self) -> Result<Markets> {
+        self.recent_markets.get(self.markets()).await
+    }
+
+    /// Their contexts likewise.
+    pub async fn recent_contexts(&self) -> Result<Arc<[MarketContext]>> {
+        self.recent_contexts.get(self.contexts()).await
+    }
+
+    pub async fn contexts(&self) -> Result<Arc<[MarketContext]>> {
+        Ok(ask!(self, Query::Contexts, Reply::Contexts(it) => it)?.1.into())
     }
 
     /// The markets as they are now.
@@ -142,27 +166,9 @@ impl Venue {
         }
     }
 
-    /// An account's live orders, oldest first.
-    pub async fn orders(&self, account: AccountId) -> Result<Vec<OrderInfo>> {
-        let mut orders: Vec<OrderInfo> = Vec::new();
-        loop {
-            let after = orders.last().map_or(OrderId(0), |order| order.order_id);
-            let query = Query::Orders { account, after, limit: PAGE_MAX };
-            let (_, page) = ask!(self, query, Reply::Orders(it) => it)?;
-            let last = page.len() < PAGE_MAX as usize;
-            orders.extend(page);
-            if last {
-                return Ok(orders);
-            }
-        }
-    }
-
-    pub async fn stream_end(&self, stream: Stream) -> Result<u64> {
-        Ok(ask!(self, Query::StreamEnd(stream), Reply::StreamEnd(it) => it)?.1)
-    }
-
-    pub async fn cursor_before(&self, stream: Stream, count: u64) -> Result<u64> {
-        Ok(ask!(self, Query::CursorBefore { stream, count }, Reply::StreamEnd(it) => it)?.1)
+    /// The best bids and asks, each level with its number of orders.
+    pub async fn depth(&self, market: MarketId) -> Result<(BlockHead, [Vec<(Level, u32)>; 2])> {
+        ask!(self, Query::Depth { market, depth: BOOK_DEPTH }, Reply::Depth(it) => it)
     }
 
     pub async fn history(

@@ -102,6 +102,7 @@ pub fn describe(event: &Event, markets: &Markets) -> String {
             )
         }
         Event::Receipt(ref receipt) => describe_receipt(receipt),
+        Event::Declined { order, .. } => format!("order {} was not placed", order.client_id),
         Event::Moved(ref moved) => describe_moved(moved),
         Event::Balance(ref balance) => format!(
             "the day begins with collateral of {} and {} position(s)",

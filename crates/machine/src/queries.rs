@@ -10,7 +10,10 @@ impl Machine {
     /// [`Machine::start_dry_run`] instead.
     pub fn query(&mut self, query: &Query) -> QueryResult {
         match query {
-            Query::History { .. } | Query::FirstAnswer(_) => Err(QueryError::Unavailable),
+            Query::History { .. }
+            | Query::FirstAnswer(_)
+            | Query::Activity { .. }
+            | Query::Stories { .. } => Err(QueryError::Unavailable),
             _ if !self.at_rest() => Err(QueryError::Busy),
             Query::DryRun { sender, call } => {
                 let mut run = self.start_dry_run(*sender, call.clone())?;
@@ -35,6 +38,23 @@ impl Machine {
         }
         let receipt = self.slow.finish_dry_run(run, &mut self.exchange).ok_or(QueryError::Busy)?;
         Ok((self.head, Reply::DryRun(receipt)))
+    }
+
+    /// The number of an account's first update, if it has had one.
+    pub fn first_update(&self, account: AccountId) -> Result<Option<UpdateSeq>, QueryError> {
+        let span = self.span_after(Stream::Account(account), 0)?;
+        Ok((span.last > span.after).then_some(UpdateSeq(span.after + 1)))
+    }
+
+    /// Those of the orders that are live, if they are asked for as they are now.
+    pub fn live_orders(&self, account: AccountId, orders: &Orders) -> Vec<OrderInfo> {
+        match orders {
+            Orders::Open(after) => {
+                self.exchange.orders(account, *after, OPEN_PAGE_MAX).unwrap_or_default()
+            }
+            Orders::Named(name) => self.exchange.order(account, name).into_iter().collect(),
+            Orders::AsOf(_) | Orders::Ended(_) => Vec::new(),
+        }
     }
 
     fn known(&self, account: AccountId) -> Result<AccountId, Reject> {
@@ -71,10 +91,16 @@ impl Machine {
                 Reply::Movement(self.movements.get(self.known(*sender)?, reference))
             }
             Query::Marks => Reply::Marks(self.exchange.marks()),
+            Query::Depth { market, depth } => Reply::Depth(self.exchange.depth(*market, *depth)?),
+            Query::Contexts => Reply::Contexts(self.exchange.contexts()),
             Query::Rules => Reply::Rules(self.rules()),
             Query::StreamEnd(stream) => self.cursor_before(*stream, 0)?,
             Query::CursorBefore { stream, count } => self.cursor_before(*stream, *count)?,
-            Query::DryRun { .. } | Query::History { .. } | Query::FirstAnswer(_) => {
+            Query::DryRun { .. }
+            | Query::History { .. }
+            | Query::FirstAnswer(_)
+            | Query::Activity { .. }
+            | Query::Stories { .. } => {
                 unreachable!("`query` deals with these")
             }
         })

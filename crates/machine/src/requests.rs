@@ -108,6 +108,16 @@ impl Machine {
             if let Err(reason) = result {
                 self.emit(account, Event::Rejected { client_id: client_id(op), reason });
             }
+            if let Op::Place { order, extras } = op
+                && let Some(&(_, Event::Rejected { reason, .. })) =
+                    self.outbox.open.raw.events.last()
+                && self.rules().echoes_rejected_orders()
+            {
+                self.emit(
+                    account,
+                    Event::Declined { order: *order, extras: extras.clone(), reason },
+                );
+            }
         }
         self.exchange.answer_moves(&mut self.outbox.open.raw);
         let answer = Answer { id: request.id, ordinal: self.ordinal };

@@ -102,6 +102,12 @@ impl Model {
                 };
                 self.now.exchange.tell(account, Event::Rejected { client_id, reason });
             }
+            if let (Op::Place { order, extras }, Some(&(_, Event::Rejected { reason, .. }))) =
+                (op, self.now.exchange.events.last())
+            {
+                let (order, extras) = (*order, extras.clone());
+                self.now.exchange.tell(account, Event::Declined { order, extras, reason });
+            }
         }
         self.now.exchange.answer_moves();
         let own = self.now.exchange.events.extract_if(.., |(who, _)| *who == account);

@@ -115,6 +115,7 @@ impl Archivist {
             let pause = Duration::from_secs(self.archive.scrub()? / SCRUB_BYTES_PER_S);
             self.scrub_at = Some(now + pause.max(self.scrub_every));
         }
+        self.archive.reindex()?;
         Ok(self.archive.isolate_damage()?)
     }
 

@@ -28,6 +28,19 @@ pub(crate) enum Wanted {
         end: u64,
     },
     FirstAnswer(NotRun),
+    /// `first` is the account's first update.
+    Activity {
+        account: AccountId,
+        first: Option<UpdateSeq>,
+        wanted: Activity,
+    },
+    /// `live` is what the state has of `orders`.
+    Stories {
+        account: AccountId,
+        first: Option<UpdateSeq>,
+        orders: Orders,
+        live: Vec<OrderInfo>,
+    },
 }
 
 pub(crate) struct Librarian {
@@ -42,13 +55,19 @@ impl Librarian {
         Self { archive, rush: None, waiting: VecDeque::new() }
     }
 
-    fn look_up(&self, wanted: Wanted) -> std::result::Result<Reply, QueryError> {
+    fn look_up(&self, wanted: Wanted, head: BlockId) -> std::result::Result<Reply, QueryError> {
         let archive = self.rush.as_ref().map_or(&self.archive, |(reader, _)| reader);
         match wanted {
             Wanted::History { stream, after, limit, end } => {
                 archive.history(stream, after, limit, end).map(Reply::History)
             }
             Wanted::FirstAnswer(request) => archive.first_answer(request).map(Reply::FirstAnswer),
+            Wanted::Activity { account, first, wanted } => {
+                archive.past(account, first, head).activity(wanted).map(Reply::Activity)
+            }
+            Wanted::Stories { account, first, orders, live } => {
+                archive.past(account, first, head).stories(&orders, &live).map(Reply::Stories)
+            }
         }
     }
 }
@@ -77,7 +96,8 @@ impl Logic for Librarian {
             let rush_ends = self.rush.as_ref().map(|(_, until)| *until);
             return Ok(self.waiting.front().map(|_| now + POLL).or(rush_ends));
         };
-        let reply = if now > deadline { Err(QueryError::Busy) } else { self.look_up(wanted) };
+        let reply =
+            if now > deadline { Err(QueryError::Busy) } else { self.look_up(wanted, head.id) };
         caller.reply(world, reply.map(|reply| (head, reply)));
         Ok(AGAIN)
     }

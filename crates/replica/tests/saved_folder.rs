@@ -88,3 +88,28 @@ fn a_folder_of_version_1_opens_whole() {
 fn every_operation_of_version_1_gives_the_same_records_and_updates_again() {
     check("1-every-operation", |disk| contents(disk.clone()) + &replay(disk));
 }
+
+#[test]
+fn an_archive_without_topics_is_unavailable_for_them_until_it_has_been_indexed() {
+    let disk = saved::copy_of("tests/saved/1");
+    let mut archive = Archive::open(disk.clone(), u64::MAX).unwrap();
+    let (reader, mut blocks) = (archive.reader(), Vec::new());
+    for run in [BlockId::FIRST, reader.newest_part(BlockId::FIRST..reader.next().unwrap())] {
+        blocks.extend(reader.blocks(run, u64::MAX).unwrap());
+    }
+    let mut fills = BTreeMap::<AccountId, usize>::new();
+    for update in blocks.iter().flat_map(|block| items(block).0) {
+        let own = update.events.iter().filter(|it| matches!(it, Event::Filled(_)));
+        *fills.entry(update.head.account).or_default() += own.count();
+    }
+    let (account, count) = fills.into_iter().max_by_key(|it| it.1).unwrap();
+    let (from, to, head) = (Millis::ZERO, Millis(u64::MAX), blocks.last().unwrap()[0].block);
+    let wanted = Activity { topic: Topic::Fills, from, to, newest: false, limit: PAGE_MAX };
+    let found = |reader: &kestrel_archive::ArchiveReader| {
+        reader.past(account, Some(UpdateSeq(1)), head).activity(wanted).map(|it| it.items.len())
+    };
+    assert_eq!(found(&reader), Err(QueryError::Unavailable));
+    archive.reindex().unwrap();
+    assert_eq!((found(&reader), count > 0), (Ok(count), true));
+    assert_eq!(found(&Archive::open(disk, u64::MAX).unwrap().reader()), Ok(count));
+}

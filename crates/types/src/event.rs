@@ -248,6 +248,8 @@ pub enum Event {
     Administered(Box<Admin>),
     /// Consequence, for the venue's account: money has entered or left the venue.
     Custody(Box<Custody>),
+    /// Consequence: the order that has just been rejected, so that its story can be told.
+    Declined { order: Order, extras: Option<Box<OrderExtras>>, reason: Reject },
 }
 
 impl Event {
@@ -265,6 +267,7 @@ impl Event {
                 | Self::Marked(_)
                 | Self::Administered(_)
                 | Self::Custody(_)
+                | Self::Declined { .. }
         )
     }
 }

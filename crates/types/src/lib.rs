@@ -4,6 +4,7 @@
 //! variants and fields is therefore part of the wire and storage formats.
 
 pub mod accounting;
+pub mod activity;
 pub mod agreement;
 pub mod call;
 pub mod client_wire;
@@ -35,6 +36,7 @@ pub mod time;
 pub mod units;
 
 pub use accounting::*;
+pub use activity::*;
 pub use call::*;
 pub use digest::*;
 pub use entry::*;

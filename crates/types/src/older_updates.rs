@@ -28,7 +28,11 @@ impl Update {
         self.drop_events(|event| {
             matches!(
                 event,
-                Event::Balance(_) | Event::Marked(_) | Event::Administered(_) | Event::Custody(_)
+                Event::Balance(_)
+                    | Event::Marked(_)
+                    | Event::Administered(_)
+                    | Event::Custody(_)
+                    | Event::Declined { .. }
             )
         });
         for event in &mut self.events {

@@ -1,7 +1,8 @@
 //! Questions about the state or its history. An answer is exactly as of one closed block.
 
 use crate::{
-    call::*, feed::*, keys::*, market::*, movement::*, op::*, request::*, rules::Rules, units::*,
+    activity::*, call::*, feed::*, keys::*, market::*, movement::*, op::*, request::*,
+    rules::Rules, units::*,
 };
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +53,24 @@ pub enum Query {
     CursorBefore { stream: Stream, count: u64 },
     /// How far each mark is trusted. Gives [`Reply::Marks`].
     Marks,
+    /// From the archive: a page of an account's events. The first page of a range that may lack
+    /// some is [`QueryError::TooOld`]. Gives [`Reply::Activity`].
+    Activity { account: AccountId, wanted: Activity },
+    /// From the state and the archive: what became of orders. Gives [`Reply::Stories`].
+    Stories { account: AccountId, orders: Orders },
+    /// As `Book`, with the number of orders at each level. Gives [`Reply::Depth`].
+    Depth { market: MarketId, depth: u32 },
+    /// Gives [`Reply::Contexts`].
+    Contexts,
+}
+
+impl Query {
+    /// The first version of the links on which a replica understands it.
+    pub fn first_link(&self) -> crate::LinkVersion {
+        use Query::*;
+        let is_new = matches!(self, Activity { .. } | Stories { .. } | Depth { .. } | Contexts);
+        crate::LinkVersion(if is_new { 3 } else { 1 })
+    }
 }
 
 /// The answer to a [`Query`].
@@ -80,6 +99,11 @@ pub enum Reply {
     Movement(Option<Moved>),
     Rules(Rules),
     Marks(crate::MarksInfo),
+    Activity(Happenings),
+    Stories(Stories),
+    /// The bids and the asks, best first.
+    Depth([Vec<(Level, u32)>; 2]),
+    Contexts(Vec<MarketContext>),
 }
 
 /// Why a query has no answer.
@@ -199,6 +223,23 @@ pub struct MarketInfo {
     pub open_interest: Lots,
     /// The last trade's number.
     pub last_trade: TradeSeq,
+}
+
+/// A market, with what stands behind its mark and its next funding.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MarketContext {
+    /// The market.
+    pub info: MarketInfo,
+    /// How far its mark is trusted.
+    pub trust: crate::Trust,
+    /// What the oracle keys say: the mark, unless a jump has yet to stand.
+    pub oracle: Ticks,
+    /// The mean of this interval's samples of the premium, if it has any.
+    pub premium: Option<Ppm>,
+    /// The rate that would be paid if the interval ended now.
+    pub next_rate: Ppm,
+    /// The bid and the ask by which the book has the depth that counts for funding, if both do.
+    pub impact: Option<(Ticks, Ticks)>,
 }
 
 /// The venue's totals.

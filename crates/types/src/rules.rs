@@ -81,6 +81,11 @@ impl Rules {
     const FIRST_WITH_REFERENCES: Self = Self(2);
     const FIRST_WITH_GUARDS: Self = Self(2);
 
+    /// A rejected order of a request is told in full, with [`crate::Event::Declined`].
+    pub fn echoes_rejected_orders(self) -> bool {
+        self >= Self(3)
+    }
+
     /// [`crate::Guards`] apply: marks are medians, jumps wait, takers have a band, and funding needs
     /// depth. Under version 1 the last price sent was the mark.
     pub fn guards_prices(self) -> bool {

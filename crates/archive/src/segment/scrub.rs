@@ -29,7 +29,8 @@ impl Segment {
             return Ok(());
         }
         let index = disk.open(&name(self.first, INDEX))?;
-        for &[start, end] in table.bucket_offsets.array_windows() {
+        for &[start, end] in table.bucket_offsets.array_windows().filter(|[start, end]| start < end)
+        {
             page::read_frame::<Bucket>(&*index, place(self.first, start), start, end)?;
         }
         read_table(disk, self.first).map(drop)

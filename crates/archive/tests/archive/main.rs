@@ -1,5 +1,6 @@
 //! The archive against a plain list of what was appended.
 
+mod accounts;
 mod holes;
 mod sample;
 

@@ -3,6 +3,7 @@
 mod apply;
 mod appraiser;
 mod changes;
+mod contexts;
 mod load;
 mod mirror;
 mod queries;

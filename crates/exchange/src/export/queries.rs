@@ -125,7 +125,7 @@ impl Exchange {
         MarksInfo { guards: self.guards, markets }
     }
 
-    /// An account's live orders with ids above `after`, oldest first; a page at most.
+    /// An account's live orders with ids above `after`, oldest first.
     pub fn orders(
         &self,
         id: AccountId,
@@ -141,7 +141,7 @@ impl Exchange {
             next.extend(self.books.next_in_group(slot).map(entry));
             Some(self.order_info(slot))
         });
-        Ok(merged.take(limit.min(PAGE_MAX) as usize).collect())
+        Ok(merged.take(limit as usize).collect())
     }
 
     /// One live order.

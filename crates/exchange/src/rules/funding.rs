@@ -60,9 +60,7 @@ impl Exchange {
         self.move_marks(|markets| {
             for &id in &paying {
                 let market = markets.market(id);
-                let rate =
-                    market.premium_sum.checked_div(PREMIUM_PER_RATE * market.premium_samples);
-                let rate = rate.filter(|_| market.status != MarketStatus::Settled).unwrap_or(0);
+                let rate = i64::from(market.next_rate().0);
                 market.funding_rate = Ppm(rate as i32);
                 market.funding_index += market.value(rate, market.mark).0;
                 (market.premium_sum, market.premium_samples) = (0, 0);

@@ -28,6 +28,13 @@ pub struct Market {
 }
 
 impl Market {
+    /// The funding rate that the samples so far give.
+    pub fn next_rate(&self) -> Ppm {
+        let rate =
+            self.premium_sum.checked_div(crate::limits::PREMIUM_PER_RATE * self.premium_samples);
+        Ppm(rate.filter(|_| self.status != MarketStatus::Settled).unwrap_or(0) as i32)
+    }
+
     pub fn new(spec: MarketSpec, mark: Ticks, time: Millis) -> Self {
         Self {
             spec,

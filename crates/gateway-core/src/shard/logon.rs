@@ -99,6 +99,8 @@ impl Connection {
             | Query::Venue
             | Query::Rules
             | Query::Marks
+            | Query::Depth { .. }
+            | Query::Contexts
             | Query::Program(_)
             | Query::Storage { .. }
             | Query::QueuePlace(_) => true,
@@ -108,6 +110,8 @@ impl Connection {
             | Query::Key { account: Some(account), .. }
             | Query::Orders { account, .. }
             | Query::Order { account, .. }
+            | Query::Activity { account, .. }
+            | Query::Stories { account, .. }
             | Query::Movement { sender: account, .. }
             | Query::DryRun { sender: account, .. }
             | Query::FirstAnswer(NotRun { account, .. }) => self.may_read(*account),

@@ -73,33 +73,33 @@ impl Inquiry {
     }
 }
 
-/// Whether two replicas say the same. Builds may end a page of history in different places, so
-/// two pages agree as far as the shorter goes.
-fn agree(one: &QueryResult, other: &QueryResult) -> bool {
-    match (one, other) {
-        (Ok((head, Reply::History(one))), Ok((other_head, Reply::History(other)))) => {
-            head == other_head
-                && one.is_empty() == other.is_empty()
-                && one.iter().zip(other).all(|(one, other)| one == other)
+/// What two replies both say, if they may differ and yet agree. Builds may end a page of history in different places,
+/// and archives reach back differently far.
+fn common(one: &QueryResult, other: &QueryResult) -> Option<QueryResult> {
+    let (Ok((head, reply)), Ok((other_head, other_reply))) = (one, other) else {
+        return None;
+    };
+    let shared = match (reply, other_reply) {
+        _ if head != other_head => None,
+        (Reply::History(one), Reply::History(other)) => {
+            let (short, long) = if one.len() < other.len() { (one, other) } else { (other, one) };
+            let agree = long.starts_with(short) && short.is_empty() == long.is_empty();
+            agree.then(|| Reply::History(short.clone()))
         }
-        _ => one == other,
-    }
+        (Reply::Activity(one), Reply::Activity(other)) => one.common(other).map(Reply::Activity),
+        (Reply::Stories(one), Reply::Stories(other)) => one.common(other).map(Reply::Stories),
+        _ => None,
+    };
+    shared.map(|reply| Ok((*head, reply)))
+}
+
+fn agree(one: &QueryResult, other: &QueryResult) -> bool {
+    one == other || common(one, other).is_some()
 }
 
 /// Whether one of two answers must be wrong, since they are for the same block.
 fn contradict(one: &QueryResult, other: &QueryResult) -> bool {
     matches!((one, other), (Ok((a, _)), Ok((b, _))) if a.id == b.id) && !agree(one, other)
-}
-
-/// Leaves of a page only what `other` has too, if that agrees with it.
-fn common(mut result: QueryResult, other: &QueryResult) -> QueryResult {
-    if agree(&result, other)
-        && let (Ok((_, Reply::History(page))), Ok((_, Reply::History(other)))) =
-            (&mut result, other)
-    {
-        page.truncate(other.len());
-    }
-    result
 }
 
 impl Uplink {
@@ -139,8 +139,10 @@ impl Uplink {
                 if agreement::agreed(&inquiry.answers, self.sole_voter(), agree).is_some() {
                     // Only the newest answer can have brought that about.
                     let (_, result) = inquiry.answers.pop().expect("it was just added");
-                    let result =
-                        inquiry.answers.iter().fold(result, |it, other| common(it, &other.1));
+                    let result = inquiry
+                        .answers
+                        .iter()
+                        .fold(result, |it, other| common(&it, &other.1).unwrap_or(it));
                     return self.conclude(&inquiry, result);
                 }
                 let (_, result) = inquiry.answers.last().expect("it was just added");

@@ -5,6 +5,9 @@ use crate::hex_text::{Hex, HexBytes};
 use kestrel_types::{decimal::*, *};
 use serde::{Deserialize, de::IgnoredAny};
 
+/// A triggered market order may trade a tenth beyond its trigger, as on Hyperliquid.
+const MARKET_SLIPPAGE_DIVISOR: u32 = 10;
+
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
 pub enum Action {
@@ -151,11 +154,24 @@ impl OrderWire {
                 (tif, Some(trigger))
             }
         };
+        let (side, mut limit) =
+            (if self.buys { Side::Buy } else { Side::Sell }, price(&self.price)?);
+        if let (
+            TimeInForce::ImmediateOrCancel,
+            Some(Trigger::Stop(level) | Trigger::TakeProfit(level)),
+        ) = (tif, trigger)
+        {
+            let slippage = level.0 / MARKET_SLIPPAGE_DIVISOR;
+            limit = match side {
+                Side::Buy => limit.max(Ticks(level.0.saturating_add(slippage))),
+                Side::Sell => limit.min(Ticks(level.0 - slippage)),
+            };
+        }
         let order = Order {
             client_id,
             market: self.market,
-            side: if self.buys { Side::Buy } else { Side::Sell },
-            price: price(&self.price)?,
+            side,
+            price: limit,
             lots: Lots(
                 spec.sizes().parse(&self.size).or_else(|_| invalid("Order has invalid size."))?,
             ),

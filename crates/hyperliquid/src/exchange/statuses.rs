@@ -77,11 +77,15 @@ fn outcome(
     let (key, mut body) = match (rests, lots, removed) {
         (true, ..) => ("resting", json!({"oid": id})),
         (_, 0, Some(RemoveReason::MarginShort)) => return invalid(rejection(Reject::MarginShort)),
+        (_, 0, Some(RemoveReason::StalePrice)) => return invalid(rejection(Reject::StalePrice)),
+        (_, 0, Some(RemoveReason::PriceBand)) => {
+            return invalid("Order price is too far from the mark price.");
+        }
         (_, 0, _) => {
             return invalid("Order could not immediately match against any resting orders.");
         }
         _ => {
-            let (size, price) = (spec.sizes().format(lots), shapes::unit_price(spec, value, lots));
+            let (size, price) = (shapes::size(spec, lots), shapes::unit_price(spec, value, lots));
             ("filled", json!({"totalSz": size, "avgPx": price, "oid": id}))
         }
     };

@@ -3,7 +3,7 @@
 use crate::error::Result;
 use crate::shapes::{self, money};
 use crate::venue::{Venue, ask};
-use kestrel_types::{decimal::Scale, *};
+use kestrel_types::*;
 use serde_json::{Value, json};
 
 #[derive(Clone, Copy, Default)]
@@ -32,6 +32,8 @@ pub async fn state(venue: &Venue, account: Option<AccountId>) -> Result<Value> {
         Some(account) => ask!(venue, Query::Account(account), Reply::Account(it) => it)?,
         None => (BlockHead { time: venue.time(), ..BlockHead::default() }, AccountInfo::default()),
     };
+    // Liquidation prices depend on terms, which can change.
+    venue.recent_markets().await?;
     let markets = venue.listings(account.positions.iter().map(|it| it.market)).await?;
     let mut cross =
         Summary { equity: account.equity, margin: account.initial_margin, ..Summary::default() };
@@ -48,7 +50,8 @@ pub async fn state(venue: &Venue, account: Option<AccountId>) -> Result<Value> {
             summary.margin += own_equity.unwrap_or_default();
         }
         if position.lots != NetLots::ZERO {
-            let position = position_json(&markets.get(position.market)?.spec, position, own_equity);
+            let position =
+                position_json(&markets.get(position.market)?.spec, &account, position, own_equity);
             positions.push(json!({"type": "oneWay", "position": position}));
         }
     }
@@ -62,7 +65,33 @@ pub async fn state(venue: &Venue, account: Option<AccountId>) -> Result<Value> {
     }))
 }
 
-fn position_json(spec: &MarketSpec, position: &PositionInfo, own_equity: Option<Atoms>) -> Value {
+/// The mark at which the position's pool meets its maintenance margin, if no other mark moves.
+fn liquidation_price(
+    spec: &MarketSpec,
+    account: &AccountInfo,
+    position: &PositionInfo,
+    own_equity: Option<Atoms>,
+) -> Option<String> {
+    const MILLION: i128 = 1_000_000;
+    let (net, rate) =
+        ((position.cost + position.unrealised).0, i128::from(spec.terms.maintenance.0));
+    // The engine rounds each position's maintenance margin up.
+    let own_margin = (net.abs() * rate + MILLION - 1) / MILLION;
+    let backing =
+        own_equity.map_or((account.equity - account.maintenance_margin).0 + own_margin, |it| it.0);
+    // There the position has a value v for which backing + v - net = |v| × rate.
+    let sign = i128::from(position.lots.0.signum());
+    let value = ((net - backing) * MILLION).checked_div(MILLION - sign * rate)?;
+    (value.signum() == sign)
+        .then(|| shapes::unit_price(spec, Atoms(value), position.lots.0.unsigned_abs()))
+}
+
+fn position_json(
+    spec: &MarketSpec,
+    account: &AccountInfo,
+    position: &PositionInfo,
+    own_equity: Option<Atoms>,
+) -> Value {
     let net = position.cost + position.unrealised;
     let margin =
         |value: Atoms| value.0.unsigned_abs().div_ceil(position.leverage.max(1).into()) as i128;
@@ -74,14 +103,15 @@ fn position_json(spec: &MarketSpec, position: &PositionInfo, own_equity: Option<
     };
     json!({
         "coin": spec.name,
-        "szi": spec.sizes().format(position.lots.0),
+        "szi": shapes::size(spec, position.lots.0),
         "entryPx": shapes::unit_price(spec, position.cost, position.lots.0.unsigned_abs()),
         "positionValue": money(Atoms(net.0.abs())),
         "unrealizedPnl": money(position.unrealised),
-        "returnOnEquity": Scale::RATE.format(position.unrealised.0 * 1_000_000 / margin(position.cost).max(1)),
+        "returnOnEquity": shapes::rate(position.unrealised.0 * 1_000_000 / margin(position.cost).max(1)),
         "leverage": leverage,
         "maxLeverage": spec.terms.leverage_max,
         "marginUsed": money(own_equity.unwrap_or(Atoms(margin(net)))),
-        "liquidationPx": null,
+        "liquidationPx": liquidation_price(spec, account, position, own_equity),
+        "kestrelUnpaidFunding": money(position.funding),
     })
 }

@@ -1,13 +1,17 @@
 //! `/info`: reads, each as of a closed block.
 
 mod account;
+mod history;
 mod market;
 
 use crate::error::{ApiError, Result, invalid};
 use crate::exchange::action::{CallWire, OrderName};
-use crate::ledger::Ledger;
+use crate::past::Partial;
 use crate::venue::ask;
 use crate::{Caller, Hex, shapes};
+use axum::response::{IntoResponse, Response};
+use axum::{Json, http::StatusCode};
+use history::Range;
 use kestrel_types::*;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -43,11 +47,9 @@ enum Info {
         oid: OrderName,
     },
     #[serde(alias = "userFillsByTime")]
-    UserFills {
-        user: Hex<20>,
-        start_time: Option<Millis>,
-        end_time: Option<Millis>,
-    },
+    UserFills(Range),
+    UserFunding(Range),
+    UserNonFundingLedgerUpdates(Range),
     KestrelAccount {
         user: Hex<20>,
     },
@@ -70,19 +72,40 @@ enum Info {
     Unsupported,
 }
 
-pub async fn answer(caller: &Caller, request: Value) -> Result<Value> {
+/// An answer that may lack its oldest part has a status of its own, which clients take for success.
+impl IntoResponse for Partial<Value> {
+    fn into_response(self) -> Response {
+        let since =
+            self.since.map(|time| (StatusCode::PARTIAL_CONTENT, [("kestrel-since", time.0)]));
+        match since {
+            Some((status, header)) => (status, header, Json(self.value)).into_response(),
+            None => Json(self.value).into_response(),
+        }
+    }
+}
+
+/// The venue has only what Hyperliquid calls the first dex, whose name is empty.
+pub fn check_dex(request: &Value) -> Result<()> {
+    match &request["dex"] {
+        dex if dex.is_null() || dex == "" => Ok(()),
+        dex => invalid(format!("Unknown dex {dex}.")),
+    }
+}
+
+pub async fn answer(caller: &Caller, request: Value) -> Result<Partial<Value>> {
     let _permit = caller.api.reads.try_acquire().map_err(|_| ApiError::Busy)?;
     let venue = &caller.api.venue;
     let (info, kind) = (Info::deserialize(&request)?, request["type"].to_string());
+    check_dex(&request)?;
     // Parsed JSON can be many times its text, so it does not wait with the read.
     drop(request);
-    Ok(match info {
-        Info::Meta => market::meta(&venue.markets().await?),
-        Info::MetaAndAssetCtxs => market::meta_and_contexts(&venue.markets().await?),
+    let whole = match info {
+        Info::Meta => market::meta(venue.markets().await?.0.iter()),
+        Info::MetaAndAssetCtxs => market::meta_and_contexts(&venue.contexts().await?),
         Info::AllMids => shapes::mids(&venue.markets().await?),
         Info::L2Book { n_sig_figs: Some(_), .. } => return invalid("nSigFigs is not supported."),
         Info::L2Book { coin, .. } => market::book(venue, &coin).await?,
-        Info::ExchangeStatus => market::exchange_status(venue),
+        Info::ExchangeStatus => market::exchange_status(venue).await,
         Info::SpotMeta => market::spot_meta(),
         Info::SpotMetaAndAssetCtxs => json!([market::spot_meta(), []]),
         Info::SpotClearinghouseState => json!({"balances": []}),
@@ -91,34 +114,13 @@ pub async fn answer(caller: &Caller, request: Value) -> Result<Value> {
         Info::ClearinghouseState { user } => {
             account::state(venue, caller.account(user).await?).await?
         }
-        Info::OpenOrders { user } => {
-            let mut open =
-                read(caller, user, |it| Vec::from_iter(it.open.values().copied())).await?;
-            open.sort_by_key(|it| std::cmp::Reverse(it.placed));
-            let states = shapes::order_states(venue, &open).await?;
-            states.into_iter().map(|mut state| state["order"].take()).collect()
-        }
-        Info::HistoricalOrders { user } => {
-            let all = |it: &Ledger| {
-                Vec::from_iter(it.open.values().chain(it.closed.iter().rev()).copied())
-            };
-            shapes::order_states(venue, &read(caller, user, all).await?).await?.into()
-        }
-        Info::OrderStatus { user, oid } => {
-            let order = read(caller, user, |it| it.find(&oid.into()).copied()).await?;
-            match shapes::order_states(venue, order.as_slice()).await?.pop() {
-                Some(order) => json!({"status": "order", "order": order}),
-                None => json!({"status": "unknownOid"}),
-            }
-        }
-        Info::UserFills { user, start_time, end_time } => {
-            let mut fills = read(caller, user, |it| Vec::from(it.fills.clone())).await?;
-            let times = start_time.unwrap_or_default()..=end_time.unwrap_or(Millis(u64::MAX));
-            fills.retain(|it| times.contains(&it.head.time));
-            if start_time.is_none() {
-                fills.reverse();
-            }
-            shapes::fills(venue, &fills).await?.into()
+        Info::OpenOrders { user } => history::open_orders(caller, user).await?,
+        Info::HistoricalOrders { user } => return history::all_orders(caller, user).await,
+        Info::OrderStatus { user, oid } => history::order_status(caller, user, oid.into()).await?,
+        Info::UserFills(range) => return history::fills(caller, range).await,
+        Info::UserFunding(range) => return history::transfers(caller, Topic::Funding, range).await,
+        Info::UserNonFundingLedgerUpdates(range) => {
+            return history::transfers(caller, Topic::Ledger, range).await;
         }
         Info::KestrelAccount { user } => json!({"account": caller.account(user).await?}),
         Info::KestrelBoundaries => market::boundaries(venue),
@@ -128,7 +130,7 @@ pub async fn answer(caller: &Caller, request: Value) -> Result<Value> {
             let query = Query::DryRun { sender, call: call.try_into()? };
             shapes::receipt(&ask!(venue, query, Reply::DryRun(it) => it)?.1)
         }
-        Info::KestrelReceipt { user, call } => receipt(caller, user, call).await?,
+        Info::KestrelReceipt { user, call } => history::receipt(caller, user, call).await?,
         Info::KestrelHistory { stream, after, limit } => {
             caller.check_may_read(stream)?;
             let items = venue.history(stream, after, limit.unwrap_or(PAGE_MAX)).await?;
@@ -137,33 +139,6 @@ pub async fn answer(caller: &Caller, request: Value) -> Result<Value> {
         Info::Unsupported => {
             return invalid(format!("Unsupported info request {kind}."));
         }
-    })
-}
-
-/// Reads from a user's ledger. An address without an account has an empty one, as on Hyperliquid.
-async fn read<T>(caller: &Caller, user: Hex<20>, take: impl FnOnce(&Ledger) -> T) -> Result<T> {
-    Ok(match caller.account(user).await? {
-        Some(account) => take(&*caller.api.ledgers.current(&caller.api.venue, account).await?),
-        None => take(&Ledger::default()),
-    })
-}
-
-async fn receipt(caller: &Caller, user: Hex<20>, call: CallId) -> Result<Value> {
-    // The queue is asked first, so that a call that settles in between is not missed by both.
-    let (_, place) = ask!(caller.api.venue, Query::QueuePlace(call), Reply::QueuePlace(it) => it)?;
-    if let Some(ahead) = place {
-        return Ok(json!({"call": call, "status": "queued", "ahead": ahead}));
-    }
-    let find = |ledger: &Ledger| ledger.receipts.iter().find(|it| it.0 == call).map(|it| it.1);
-    let mut found = None;
-    if let Some(UpdateHead { account, seq, .. }) = read(caller, user, find).await? {
-        let items = caller.api.venue.history(Stream::Account(account), seq.0 - 1, 1).await?;
-        if let Some((_, StreamItem::Update(update))) = items.first() {
-            found = update.events.iter().find_map(|event| match event {
-                Event::Receipt(receipt) if receipt.call == call => Some(shapes::receipt(receipt)),
-                _ => None,
-            });
-        }
-    }
-    Ok(found.unwrap_or_else(|| json!({"call": call, "status": "unknown"})))
+    };
+    Ok(whole.into())
 }

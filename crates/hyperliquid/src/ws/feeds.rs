@@ -1,18 +1,16 @@
 //! What each subscription sends.
 
 use super::Outbox;
+use super::user::{Kind, UserFeed};
 use crate::error::{ApiError, Result, invalid};
-use crate::ledger::{Changes, Ledger};
-use crate::venue::{Markets, Venue};
-use crate::{Caller, Hex, shapes};
-use kestrel_gateway::Subscription;
+use crate::{Caller, Hex, past::Past, shapes};
 use kestrel_types::*;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+use std::{convert::Infallible, time::Duration};
 
 /// Books and prices are sent this often even if nothing changed, because bots act on their arrival.
-const REPEAT: Duration = Duration::from_millis(500);
+pub const REPEAT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, PartialEq, Eq, Hash, Deserialize)]
 #[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
@@ -22,7 +20,9 @@ pub enum Feed {
     L2Book { coin: String, n_sig_figs: Option<u8> },
     Trades { coin: String },
     UserEvents { user: Hex<20> },
-    UserFills { user: Hex<20> },
+    UserFills { user: Hex<20>, aggregate_by_time: Option<bool> },
+    UserFundings { user: Hex<20> },
+    UserNonFundingLedgerUpdates { user: Hex<20> },
     OrderUpdates { user: Hex<20> },
     KestrelStream { stream: Stream, after: Option<u64> },
 }
@@ -38,6 +38,7 @@ impl Feed {
     ) -> Result<Infallible> {
         let _permit = caller.api.feeds.try_acquire().map_err(|_| ApiError::Busy)?;
         let venue = &caller.api.venue;
+        crate::info::check_dex(&subscription)?;
         let echo = json!({"method": "subscribe", "subscription": subscription});
         let confirm = async {
             *confirmed = true;
@@ -46,20 +47,26 @@ impl Feed {
         match self {
             Self::AllMids => {
                 confirm.await;
-                prices(venue, "allMids", outbox, |all| json!({"mids": shapes::mids(all)})).await
+                let mids =
+                    async || Ok(json!({"mids": shapes::mids(&venue.recent_markets().await?)}));
+                prices("allMids", outbox, mids).await
             }
             Self::ActiveAssetCtx { coin } => {
                 let id = venue.listing(&coin).await?.id;
                 confirm.await;
-                let context = |all: &Markets| json!({"coin": coin, "ctx": all.get(id).ok().map(shapes::context)});
-                prices(venue, "activeAssetCtx", outbox, context).await
+                let context = async || {
+                    let all = venue.recent_contexts().await?;
+                    let own = all.get(usize::from(id.0)).ok_or(ApiError::Busy)?;
+                    Ok(json!({"coin": coin, "ctx": shapes::context(own)}))
+                };
+                prices("activeAssetCtx", outbox, context).await
             }
             Self::L2Book { n_sig_figs: Some(_), .. } => invalid("nSigFigs is not supported."),
             Self::L2Book { coin, .. } => {
                 let market = venue.listing(&coin).await?;
                 let items = venue.handle.subscribe(Stream::Book(market.id), None).await?;
                 confirm.await;
-                book(venue, &market.spec, items, outbox).await
+                caller.api.books.follow(venue, &market, items, outbox).await
             }
             Self::Trades { coin } => {
                 let market = venue.listing(&coin).await?;
@@ -73,15 +80,19 @@ impl Feed {
                     }
                 }
             }
-            Self::UserEvents { user } | Self::UserFills { user } | Self::OrderUpdates { user } => {
-                let asked = venue.head().await?.id;
-                let Some(account) = caller.account(user).await? else {
-                    return invalid(format!("User {user} does not exist."));
-                };
-                let ledger = caller.api.ledgers.current(venue, account).await?.clone();
-                let items = venue.handle.subscribe(Stream::Account(account), ledger.cursor).await?;
-                confirm.await;
-                self.user(venue, asked, ledger, items, outbox).await
+            Self::UserEvents { user } => follow(caller, Kind::Events, user, outbox, confirm).await,
+            Self::OrderUpdates { user } => {
+                follow(caller, Kind::Orders, user, outbox, confirm).await
+            }
+            Self::UserFundings { user } => {
+                follow(caller, Kind::Funding, user, outbox, confirm).await
+            }
+            Self::UserNonFundingLedgerUpdates { user } => {
+                follow(caller, Kind::Ledger, user, outbox, confirm).await
+            }
+            Self::UserFills { user, aggregate_by_time } => {
+                let kind = Kind::Fills { combine: aggregate_by_time == Some(true) };
+                follow(caller, kind, user, outbox, confirm).await
             }
             Self::KestrelStream { stream, after } => {
                 caller.check_may_read(stream)?;
@@ -98,116 +109,33 @@ impl Feed {
             }
         }
     }
+}
 
-    async fn user(
-        &self,
-        venue: &Venue,
-        asked: BlockId,
-        mut ledger: Ledger,
-        mut items: Subscription,
-        outbox: &Outbox,
-    ) -> Result<Infallible> {
-        if let Self::UserFills { user } = self {
-            let fills = shapes::fills(venue, ledger.fills.make_contiguous()).await?;
-            outbox
-                .send("userFills", json!({"isSnapshot": true, "user": user, "fills": fills}))
-                .await;
-        } else {
-            // Clients order straight after subscribing, while the ledger is still being read.
-            self.send_changes(venue, ledger.changes_after(asked), outbox).await?;
-        }
-        loop {
-            ledger.forget_past();
-            let (head, StreamItem::Update(update)) = items.next().await? else { continue };
-            self.send_changes(venue, ledger.apply(head, &update), outbox).await?;
-            if matches!(self, Self::UserEvents { .. }) {
-                unasked_cancels(venue, &update, outbox).await?;
-            }
-        }
-    }
-
-    async fn send_changes(
-        &self,
-        venue: &Venue,
-        Changes { orders, fills }: Changes,
-        outbox: &Outbox,
-    ) -> Result<()> {
-        let (channel, data) = match self {
-            Self::OrderUpdates { .. } if !orders.is_empty() => {
-                ("orderUpdates", shapes::order_states(venue, &orders).await?.into())
-            }
-            Self::UserFills { user } if !fills.is_empty() => {
-                ("userFills", json!({"user": user, "fills": shapes::fills(venue, &fills).await?}))
-            }
-            Self::UserEvents { .. } if !fills.is_empty() => {
-                ("user", json!({"fills": shapes::fills(venue, &fills).await?}))
-            }
-            _ => return Ok(()),
-        };
-        outbox.send(channel, data).await;
-        Ok(())
-    }
+async fn follow(
+    caller: &Caller,
+    kind: Kind,
+    user: Hex<20>,
+    outbox: &Outbox,
+    confirm: impl Future<Output = ()>,
+) -> Result<Infallible> {
+    let venue = &caller.api.venue;
+    let asked = venue.head().await?;
+    let Some(account) = caller.account(user).await? else {
+        return invalid(format!("User {user} does not exist."));
+    };
+    UserFeed::new(kind, user, Past { venue, account }, outbox).run(asked, confirm).await
 }
 
 /// Each message stands alone, so an outage is no reason to close the socket.
-async fn prices(
-    venue: &Venue,
+async fn prices<F: Future<Output = Result<Value>>>(
     channel: &str,
     outbox: &Outbox,
-    shape: impl Fn(&Markets) -> Value,
+    message: impl Fn() -> F,
 ) -> Result<Infallible> {
     loop {
-        if let Ok(markets) = venue.markets_within(REPEAT / 5).await {
-            outbox.send(channel, shape(&markets)).await;
+        if let Ok(message) = message().await {
+            outbox.send(channel, message).await;
         }
         tokio::time::sleep(REPEAT).await;
-    }
-}
-
-async fn unasked_cancels(venue: &Venue, update: &Update, outbox: &Outbox) -> Result<()> {
-    let mut cancels = Vec::new();
-    for event in &update.events {
-        if let Event::Removed { client_id, market, reason, .. } = *event
-            && !matches!(reason, RemoveReason::Unfilled | RemoveReason::CancelAll)
-        {
-            let markets = venue.listings([market]).await?;
-            cancels.push(json!({"coin": markets.get(market)?.spec.name, "oid": client_id}));
-        }
-    }
-    if !cancels.is_empty() {
-        outbox.send("user", json!({"nonUserCancel": cancels})).await;
-    }
-    Ok(())
-}
-
-/// Keeps a book from its snapshot and deltas, and sends its best levels.
-async fn book(
-    venue: &Venue,
-    spec: &MarketSpec,
-    mut items: Subscription,
-    outbox: &Outbox,
-) -> Result<Infallible> {
-    let [mut bids, mut asks] = [BTreeMap::new(), BTreeMap::new()];
-    let mut time = None;
-    loop {
-        match tokio::time::timeout(REPEAT, items.next()).await {
-            Ok(item) => {
-                let (head, StreamItem::Book(delta)) = item? else { continue };
-                for (side, levels) in [(&mut bids, delta.bids), (&mut asks, delta.asks)] {
-                    for level in levels {
-                        match level.lots {
-                            Lots::ZERO => side.remove(&level.price),
-                            _ => side.insert(level.price, level),
-                        };
-                    }
-                }
-                time = Some(head.time);
-            }
-            Err(_) => time = time.and(venue.handle.head().map(|head| head.time)),
-        }
-        let Some(time) = time else { continue };
-        let best_bids = Vec::from_iter(bids.values().rev().take(shapes::BOOK_DEPTH).copied());
-        let best_asks = Vec::from_iter(asks.values().take(shapes::BOOK_DEPTH).copied());
-        outbox.send("l2Book", shapes::book(spec, time, [&best_bids, &best_asks])).await;
     }
 }

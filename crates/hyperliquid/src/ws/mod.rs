@@ -3,7 +3,11 @@
 //! Each subscription is a task that writes to one small queue. While the client does not read,
 //! they all wait, so a stalled client holds a fixed amount of memory until it is dropped.
 
+mod book;
 mod feeds;
+mod user;
+
+pub use book::Books;
 
 use crate::error::{ApiError, Result, invalid};
 use crate::{Caller, exchange, info};
@@ -160,7 +164,12 @@ async fn post(caller: &Caller, request: Post) -> Result<Value> {
     Ok(match request {
         Post::Info(request) => {
             let kind = request["type"].clone();
-            json!({"type": "info", "payload": {"type": kind, "data": info::answer(caller, request).await?}})
+            let answer = info::answer(caller, request).await?;
+            let mut payload = json!({"type": kind, "data": answer.value});
+            if answer.since.is_some() {
+                payload["kestrelSince"] = json!(answer.since);
+            }
+            json!({"type": "info", "payload": payload})
         }
         Post::Action(signed) => {
             let payload = exchange::answer(&caller.api, serde_json::from_value(signed)?).await?;

@@ -129,6 +129,21 @@ impl Queries {
                 Wanted::History { stream, after: span.after, limit, end: span.last }
             }
             Query::FirstAnswer(request) => Wanted::FirstAnswer(request),
+            Query::Activity { account, wanted } => {
+                Wanted::Activity { account, first: machine.first_update(account)?, wanted }
+            }
+            Query::Stories { orders: Orders::AsOf(ids), .. } if ids.len() > PAGE_MAX as usize => {
+                return Err(QueryError::Rejected(Reject::TooLarge));
+            }
+            Query::Stories { account, orders } => {
+                let first = machine.first_update(account)?;
+                Wanted::Stories {
+                    account,
+                    first,
+                    live: machine.live_orders(account, &orders),
+                    orders,
+                }
+            }
             query => return machine.query(&query).map(Some),
         };
         world.send(Lookup { caller, head: machine.head(), wanted });

@@ -1,0 +1,172 @@
+//! Finds what became of orders, by going back through only the pages that mention them.
+
+use super::Past;
+use crate::reader::{Found, answer};
+use crate::topics::{self, Part};
+use kestrel_types::*;
+use rustc_hash::FxHashMap;
+use std::io;
+
+/// The search for one order.
+struct Search {
+    id: ClientOrderId,
+    /// Events after this block, or after this place in the stream, are not of this order.
+    as_of: BlockId,
+    ended: Option<(UpdateSeq, u32)>,
+    /// A later order with the same id and another tag is not the one.
+    tag: Option<OrderTag>,
+    /// Its present, if it is live.
+    live: Option<OrderStory>,
+    /// The last event of each [`Part`], newest first.
+    found: Vec<(Part, BlockHead, Event)>,
+}
+
+impl Search {
+    fn new((id, as_of): (ClientOrderId, BlockId)) -> Self {
+        Self { id, as_of, ended: None, tag: None, live: None, found: Vec::new() }
+    }
+
+    fn has(&self, part: Part) -> bool {
+        self.found.iter().any(|it| it.0 == part)
+    }
+
+    fn is_done(&self) -> bool {
+        self.has(Part::Begun) || (self.live.is_some() && self.has(Part::Replaced))
+    }
+
+    fn wants(&self, part: Part) -> bool {
+        !self.is_done() && !self.has(part)
+    }
+
+    /// Takes an event with its id. They come newest first.
+    fn offer(&mut self, Happening { head, update, place, event }: &Happening) {
+        let part = Part::of(event);
+        let is_later = head.id > self.as_of || self.ended.is_some_and(|it| (*update, *place) > it);
+        if is_later || !self.wants(part) {
+            return;
+        }
+        self.found.push((part, *head, event.clone()));
+        let begun = OrderTerms::of(event);
+        if self.tag.is_some() && begun.is_some_and(|it| it.extras.tag != self.tag) {
+            self.found.clear();
+        }
+    }
+
+    fn story(&self) -> Option<OrderStory> {
+        let step = |story, (_, head, event): &(_, _, _)| OrderStory::after(story, *head, event);
+        self.found.iter().rev().fold(self.live, step)
+    }
+}
+
+impl Past<'_> {
+    /// Answers [`Query::Stories`]. `live` is what the state has of those orders.
+    pub fn stories(&self, orders: &Orders, live: &[OrderInfo]) -> Result<Stories, QueryError> {
+        let by_id = |ids: &[_]| self.tell(ids.iter().copied().map(Search::new).collect(), false);
+        let mut stories = answer(match orders {
+            Orders::Named(OrderRef::Id(id)) if live.is_empty() => by_id(&[(*id, self.head)]),
+            Orders::Named(OrderRef::Tag(tag)) if live.is_empty() => self.tagged(**tag),
+            Orders::Named(_) | Orders::Open(_) => self.live(live),
+            Orders::AsOf(ids) => by_id(ids),
+            Orders::Ended(limit) => self.ended(PAGE_MAX.min(*limit)),
+        })?;
+        stories.next = live.get(OPEN_PAGE_MAX as usize - 1).map(|last| last.order_id);
+        Ok(stories)
+    }
+
+    fn live(&self, orders: &[OrderInfo]) -> Found<Stories> {
+        let search = |it: &OrderInfo| Search {
+            live: Some(OrderStory::live(it)),
+            ..Search::new((it.order.client_id, self.head))
+        };
+        self.tell(orders.iter().map(search).collect(), false)
+    }
+
+    fn ended(&self, limit: u32) -> Found<Stories> {
+        let (from, to) = (Millis::ZERO, Millis(u64::MAX));
+        let page = self.page(Activity { topic: Topic::Endings, from, to, newest: true, limit })?;
+        let search = |it: &Happening| {
+            let search = Search::new((OrderStep::of(&it.event)?.id, it.head.id));
+            Some(Search { ended: Some((it.update, it.place)), ..search })
+        };
+        let last = &page[page.len().saturating_sub(limit as usize)..];
+        self.tell(last.iter().filter_map(search).collect(), page.len() < limit as usize)
+    }
+
+    fn tagged(&self, tag: OrderTag) -> Found<Stories> {
+        let name = topics::tag_name(self.account, tag);
+        let has_tag = |it: &&Happening| {
+            OrderTerms::of(&it.event).is_some_and(|it| it.extras.tag == Some(tag))
+        };
+        for segment in self.segments.iter().rev() {
+            let (disk, bucket) = (&*self.reader.disk, topics::order_bucket(self.account));
+            let offsets = segment.with_bucket(disk, bucket, |bucket| {
+                Vec::from_iter(bucket.timed().filter(|it| it.name == name).map(|it| it.offset))
+            })?;
+            for offset in offsets.into_iter().rev() {
+                let events = self.events(&segment.pages(disk)?, offset)?;
+                if let Some(step) =
+                    events.iter().rfind(has_tag).and_then(|it| OrderStep::of(&it.event))
+                {
+                    let search = Search::new((step.id, self.head));
+                    return self.tell(vec![Search { tag: Some(tag), ..search }], false);
+                }
+            }
+        }
+        self.conclude(vec![None], true)
+    }
+
+    /// `is_short` says that older orders would have been wanted too.
+    fn tell(&self, mut searches: Vec<Search>, is_short: bool) -> Found<Stories> {
+        self.search(&mut searches)?;
+        let is_short = is_short || !searches.iter().all(Search::is_done);
+        self.conclude(searches.iter().map(Search::story).collect(), is_short)
+    }
+
+    fn conclude(&self, orders: Vec<Option<OrderStory>>, is_short: bool) -> Found<Stories> {
+        Ok(match if is_short { self.lacking()? } else { None } {
+            Some(QueryError::Unavailable) => Err(QueryError::Unavailable),
+            Some(_) => Ok(Stories { orders, since: Some(self.whole_since()?), next: None }),
+            None => Ok(Stories { orders, since: None, next: None }),
+        })
+    }
+
+    fn search(&self, searches: &mut [Search]) -> io::Result<()> {
+        let mut by_id = FxHashMap::<ClientOrderId, Vec<usize>>::default();
+        let mut by_name = FxHashMap::<u32, Vec<(usize, Part)>>::default();
+        for (at, search) in searches.iter().enumerate() {
+            by_id.entry(search.id).or_default().push(at);
+            for part in Part::ALL {
+                let name = topics::order_name(self.account, search.id, part);
+                by_name.entry(name).or_default().push((at, part));
+            }
+        }
+        let (disk, bucket) = (&*self.reader.disk, topics::order_bucket(self.account));
+        let mut open = Vec::from_iter(0..searches.len());
+        for segment in self.segments.iter().rev() {
+            open.retain(|at| !searches[*at].is_done());
+            if !open.iter().any(|at| searches[*at].as_of >= segment.first) {
+                continue;
+            }
+            let leads = segment.with_bucket(disk, bucket, |bucket| {
+                Vec::from_iter(
+                    bucket.timed().filter_map(|it| Some((it.offset, by_name.get(&it.name)?))),
+                )
+            })?;
+            if leads.is_empty() {
+                continue;
+            }
+            let pages = segment.pages(disk)?;
+            for leads in leads.chunk_by(|one, other| one.0 == other.0).rev() {
+                let mut wishes = leads.iter().flat_map(|lead| lead.1);
+                if !wishes.any(|&(at, part)| searches[at].wants(part)) {
+                    continue;
+                }
+                for it in self.events(&pages, leads[0].0)?.iter().rev() {
+                    let seekers = OrderStep::of(&it.event).and_then(|step| by_id.get(&step.id));
+                    seekers.into_iter().flatten().for_each(|at| searches[*at].offer(it));
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,189 @@
+//! The index of topics and orders against a replay of everything that was appended.
+
+use crate::sample::filled;
+use kestrel_archive::Archive;
+use kestrel_disk::SimDisk;
+use kestrel_types::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// The second shares the first's buckets.
+const ACCOUNTS: [AccountId; 2] = [AccountId(1), AccountId(257)];
+const MARKET: MarketId = MarketId(0);
+const FIRST: Option<UpdateSeq> = Some(UpdateSeq(1));
+const IDS: u64 = 300;
+
+/// Blocks in which accounts use a few ids and tags again and again, and the time once steps back.
+#[derive(Default)]
+struct Run {
+    blocks: Vec<Vec<Chunk>>,
+    /// These are of the first account.
+    events: Vec<Happening>,
+    by_id: BTreeMap<ClientOrderId, OrderStory>,
+    ended: Vec<OrderStory>,
+}
+
+fn next_event(random: &mut ChaCha8Rng, id: ClientOrderId, open: Option<Lots>) -> Event {
+    let (client_id, market, order_id, side) = (id, MARKET, OrderId(random.random()), Side::Buy);
+    let (price, size) = (Ticks(random.random()), Lots(random.random_range(1..5)));
+    let Some(lots) = open else {
+        let tif = TimeInForce::GoodTillCancel;
+        let order = Order { client_id, market, side, price, lots: size, tif, reduce_only: false };
+        let tag = Some(OrderTag(u128::from(id.0) * 2 + random.random_range(0..2)));
+        let extras = Some(Box::new(OrderExtras { tag, trigger: Some(Trigger::Stop(price)) }));
+        return match random.random_range(0..8) {
+            0 => Event::Declined { order, extras, reason: Reject::MarginShort },
+            _ => Event::Placed { order, order_id, extras },
+        };
+    };
+    match random.random_range(0..8) {
+        0 => Event::Cancelled { client_id, market, lots },
+        1 => Event::Triggered { client_id, market, order_id },
+        2..5 => Event::Replaced { client_id, market, order_id, price, lots: size },
+        _ => Event::Filled(Box::new(Fill {
+            client_id: Some(id),
+            market,
+            trade: TradeSeq(random.random()),
+            side,
+            price,
+            lots: Lots(1),
+            lots_left: lots - Lots(1),
+            kind: FillKind::Maker,
+            fee: Atoms::ZERO,
+            realised: Atoms::ZERO,
+            position: NetLots(0),
+        })),
+    }
+}
+
+fn run(seed: u64, steps_back: bool) -> Run {
+    let (mut random, mut run) = (ChaCha8Rng::seed_from_u64(seed), Run::default());
+    let (mut others, mut numbers) = (BTreeMap::new(), [0; 2]);
+    for id in std::iter::successors(Some(BlockId::FIRST), |id| Some(id.next())).take(110) {
+        let back = if steps_back && id.number.0 > 60 { 2_050 } else { 0 };
+        let head = BlockHead { id, time: Millis(id.number.0 * 100 - back), count: 0 };
+        let mut updates = Vec::new();
+        for _ in 0..random.random_range(0..400) {
+            let (who, id) = (random.random_range(0..2), ClientOrderId(random.random_range(0..IDS)));
+            let stories = if who == 0 { &mut run.by_id } else { &mut others };
+            let before = stories.get(&id).copied().filter(|it: &OrderStory| it.fate.is_live());
+            let event = next_event(&mut random, id, before.map(|it| it.lots));
+            let story = OrderStory::after(before, head, &event).unwrap();
+            stories.insert(id, story);
+            numbers[who] += 1;
+            let seq = UpdateSeq(numbers[who]);
+            let update_head = UpdateHead { account: ACCOUNTS[who], seq, answer: None };
+            updates.push(Update { head: update_head, events: [event.clone()].into() });
+            if who == 0 {
+                run.events.push(Happening { head, update: seq, place: 0, event });
+                run.ended.extend(Some(story).filter(|it| !it.fate.is_live()));
+            }
+        }
+        let (updates, close) = (updates.iter().collect(), Some(head));
+        run.blocks.push(vec![Chunk { block: id, updates, close, ..Chunk::default() }]);
+    }
+    run
+}
+
+impl Run {
+    fn archive(&self, retention_bytes: u64) -> Archive {
+        let mut archive = filled(&Arc::new(SimDisk::new(0)), retention_bytes, &[]);
+        archive.set_segment_bytes(40_000);
+        self.blocks.iter().for_each(|block| archive.append(block).unwrap());
+        archive
+    }
+
+    fn head(&self) -> BlockId {
+        self.blocks.last().unwrap()[0].block
+    }
+
+    fn fills(&self, from: Millis) -> Vec<Happening> {
+        let mut fills = self.events.clone();
+        fills.retain(|it| matches!(it.event, Event::Filled(_)) && it.head.time >= from);
+        fills.sort_by_key(|it| it.head.time);
+        fills
+    }
+}
+
+fn fills(from: u64, newest: bool, limit: u32) -> Activity {
+    Activity { topic: Topic::Fills, from: Millis(from), to: Millis(u64::MAX), newest, limit }
+}
+
+#[test]
+fn paging_by_time_gives_every_fill_whether_or_not_the_last_time_is_repeated() {
+    let run = run(1, true);
+    let reader = run.archive(u64::MAX).reader();
+    let past = reader.past(ACCOUNTS[0], FIRST, run.head());
+    for (limit, skip) in [(1, 0), (1, 1), (100, 0), (100, 1)] {
+        let (mut seen, mut from) = (Vec::<Happening>::new(), 0);
+        loop {
+            let mut page = past.activity(fills(from, false, limit)).unwrap().items;
+            page.retain(|it| seen.last().is_none_or(|last| it.head.time > last.head.time));
+            let Some(last) = page.last() else { break };
+            from = last.head.time.0 + skip;
+            seen.extend(page);
+        }
+        assert!(seen == run.fills(Millis::ZERO), "{limit} {skip}");
+    }
+    let newest = past.activity(fills(0, true, 100)).unwrap();
+    assert!(newest.items.len() >= 100 && newest.since.is_none());
+    assert_eq!(newest.items, run.fills(newest.items[0].head.time));
+}
+
+#[test]
+fn each_story_is_what_a_replay_gives() {
+    let run = run(2, false);
+    let reader = run.archive(u64::MAX).reader();
+    let past = reader.past(ACCOUNTS[0], FIRST, run.head());
+    let named = |name| past.stories(&Orders::Named(name), &[]).unwrap();
+    for (id, story) in &run.by_id {
+        assert_eq!(named(OrderRef::Id(*id)).orders, [Some(*story)]);
+    }
+    let tagged = run.ended.iter().chain(run.by_id.values()).map(|it| (it.tag().unwrap(), *it));
+    for (tag, story) in BTreeMap::from_iter(tagged) {
+        assert_eq!(named(OrderRef::Tag(tag.into())).orders, [Some(story)]);
+    }
+    let unknown = named(OrderRef::Id(ClientOrderId(IDS)));
+    assert_eq!((unknown.orders, unknown.since), (vec![None], None));
+    let ended = past.stories(&Orders::Ended(1_000), &[]).unwrap().orders;
+    assert!(ended.into_iter().flatten().eq(run.ended[run.ended.len() - 1_000..].iter().copied()));
+}
+
+#[test]
+fn what_has_aged_out_is_never_passed_over_in_silence() {
+    let run = run(3, false);
+    let readers = [150_000, 250_000].map(|bytes| run.archive(bytes).reader());
+    let [short, long] = readers.each_ref().map(|it| it.past(ACCOUNTS[0], FIRST, run.head()));
+    assert_eq!(short.activity(fills(0, false, 10)), Err(QueryError::TooOld));
+    let [page, longer] = [&short, &long].map(|it| it.activity(fills(0, true, PAGE_MAX)).unwrap());
+    let since = page.since.unwrap();
+    assert_eq!(page.items, run.fills(since));
+    assert_eq!(short.activity(fills(since.0, false, PAGE_MAX)).unwrap().items, page.items);
+    assert!(longer.items.len() > page.items.len());
+    assert_eq!(longer.common(&page), Some(page));
+
+    let wanted = Orders::Ended(PAGE_MAX);
+    let [ended, more] = [&short, &long].map(|it| it.stories(&wanted, &[]).unwrap());
+    assert_eq!((ended.since, more.common(&ended).as_ref()), (Some(since), Some(&ended)));
+    assert!(ended.orders.iter().flatten().any(|it| it.terms.is_none()));
+    let mut wrong = ended.clone();
+    wrong.orders[0].as_mut().unwrap().lots.0 += 1;
+    assert_eq!(more.common(&wrong), None);
+
+    let quiet = readers[0].past(AccountId(2), None, run.head());
+    assert_eq!(quiet.activity(fills(0, false, 10)), Ok(Happenings::default()));
+}
+
+#[test]
+fn a_hole_makes_reads_across_it_wait() {
+    let mut run = run(4, false);
+    run.blocks.remove(50);
+    let reader = run.archive(u64::MAX).reader();
+    let past = reader.past(ACCOUNTS[0], FIRST, run.head());
+    assert_eq!(past.activity(fills(0, false, 10)), Err(QueryError::Unavailable));
+    assert_eq!(past.activity(fills(0, true, PAGE_MAX)), Err(QueryError::Unavailable));
+    let unknown = Orders::Named(OrderRef::Id(ClientOrderId(IDS)));
+    assert_eq!(past.stories(&unknown, &[]), Err(QueryError::Unavailable));
+    assert!(past.activity(fills(0, true, 10)).is_ok());
+}

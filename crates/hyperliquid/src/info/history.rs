@@ -1,0 +1,90 @@
+//! Reads of an account's orders and past. An address without an account has none, as on Hyperliquid.
+
+use crate::error::{ApiError, Result};
+use crate::past::{Partial, Past, page_of};
+use crate::venue::ask;
+use crate::{Caller, Hex, shapes};
+use kestrel_types::*;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+/// A user's events in a range of times.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Range {
+    user: Hex<20>,
+    start_time: Option<Millis>,
+    end_time: Option<Millis>,
+    aggregate_by_time: Option<bool>,
+}
+
+async fn past(caller: &Caller, user: Hex<20>) -> Result<Option<Past<'_>>> {
+    Ok(caller.account(user).await?.map(|account| Past { venue: &caller.api.venue, account }))
+}
+
+/// Newest first.
+pub async fn open_orders(caller: &Caller, user: Hex<20>) -> Result<Value> {
+    let Some(past) = past(caller, user).await? else { return Ok(json!([])) };
+    // A new gateway learns the markets meanwhile, and not afterwards.
+    let (mut open, _) = tokio::try_join!(past.open_orders(), past.venue.listings([MarketId(0)]))?;
+    open.reverse();
+    Ok(shapes::orders(past.venue, &open).await?.into())
+}
+
+/// The live ones, and then those that have ended. Each newest first.
+pub async fn all_orders(caller: &Caller, user: Hex<20>) -> Result<Partial<Value>> {
+    let Some(past) = past(caller, user).await? else { return Ok(json!([]).into()) };
+    let Partial { value: mut orders, since } = past.all_orders().await?;
+    orders.reverse();
+    Ok(Partial { value: shapes::order_states(past.venue, &orders).await?.into(), since })
+}
+
+pub async fn order_status(caller: &Caller, user: Hex<20>, name: OrderRef) -> Result<Value> {
+    let story = match past(caller, user).await? {
+        Some(past) => past.order(name).await?,
+        None => None,
+    };
+    Ok(match shapes::order_states(&caller.api.venue, story.as_slice()).await?.pop() {
+        Some(order) => json!({"status": "order", "order": order}),
+        None => json!({"status": "unknownOid"}),
+    })
+}
+
+/// Oldest first from a start, and otherwise newest first.
+pub async fn fills(caller: &Caller, range: Range) -> Result<Partial<Value>> {
+    let Some(past) = past(caller, range.user).await? else { return Ok(json!([]).into()) };
+    let wanted = page_of(Topic::Fills, range.start_time, range.end_time);
+    let Partial { value: mut fills, since } =
+        past.fills(wanted, range.aggregate_by_time == Some(true)).await?;
+    past.tag(&mut fills).await?;
+    if wanted.newest {
+        fills.reverse();
+    }
+    Ok(Partial { value: shapes::fills(past.venue, range.user, &fills).await?.into(), since })
+}
+
+/// Oldest first.
+pub async fn transfers(caller: &Caller, topic: Topic, range: Range) -> Result<Partial<Value>> {
+    let Some(past) = past(caller, range.user).await? else { return Ok(json!([]).into()) };
+    let Happenings { items, since } =
+        past.events(page_of(topic, range.start_time, range.end_time)).await?;
+    Ok(Partial { value: shapes::transfers(past.venue, past.account, &items).await?.into(), since })
+}
+
+pub async fn receipt(caller: &Caller, user: Hex<20>, call: CallId) -> Result<Value> {
+    // The queue is asked first, so that a call that settles in between is not missed by both.
+    let (_, place) = ask!(caller.api.venue, Query::QueuePlace(call), Reply::QueuePlace(it) => it)?;
+    if let Some(ahead) = place {
+        return Ok(json!({"call": call, "status": "queued", "ahead": ahead}));
+    }
+    let wanted = Activity { limit: 1, ..page_of(Topic::Receipt(call), None, None) };
+    let found = match past(caller, user).await? {
+        Some(past) => past.events(wanted).await?,
+        None => Happenings::default(),
+    };
+    match (found.items.first().map(|it| &it.event), found.since) {
+        (Some(Event::Receipt(receipt)), _) => Ok(shapes::receipt(receipt)),
+        (_, Some(since)) => Err(ApiError::NotKept(since)),
+        _ => Ok(json!({"call": call, "status": "unknown"})),
+    }
+}

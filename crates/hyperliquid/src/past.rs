@@ -1,0 +1,128 @@
+//! An account's orders and history. Each answer is whole, or says from when it is.
+
+use crate::error::{ApiError, Result};
+use crate::shapes::{self, Traded};
+use crate::venue::{Venue, ask};
+use kestrel_types::*;
+use std::collections::{HashMap, HashSet};
+
+/// The rows of a full page, as on Hyperliquid.
+pub const PAGE_ROWS: usize = 2_000;
+/// The most fills that are read to make one page of combined ones.
+const COMBINED_FILLS_MAX: usize = 200_000;
+
+/// An answer that may lack what happened before `since`.
+#[derive(Default)]
+pub struct Partial<T> {
+    pub value: T,
+    pub since: Option<Millis>,
+}
+
+impl<T> From<T> for Partial<T> {
+    fn from(value: T) -> Self {
+        Self { value, since: None }
+    }
+}
+
+/// A page of a range of times: its first if it has a start, and otherwise its last.
+pub fn page_of(topic: Topic, from: Option<Millis>, to: Option<Millis>) -> Activity {
+    let (newest, limit) = (from.is_none(), PAGE_ROWS as u32);
+    Activity {
+        topic,
+        from: from.unwrap_or_default(),
+        to: to.unwrap_or(Millis(u64::MAX)),
+        newest,
+        limit,
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Past<'a> {
+    pub venue: &'a Venue,
+    pub account: AccountId,
+}
+
+impl Past<'_> {
+    /// Oldest first.
+    pub async fn events(self, wanted: Activity) -> Result<Happenings> {
+        let query = Query::Activity { account: self.account, wanted };
+        Ok(ask!(self.venue, query, Reply::Activity(it) => it)?.1)
+    }
+
+    /// Oldest first. Clients take a short page for the last, so one of combined fills is full too.
+    pub async fn fills(self, mut wanted: Activity, combine: bool) -> Result<Partial<Vec<Traded>>> {
+        let (mut fills, mut read) = (Vec::new(), 0);
+        loop {
+            let Happenings { items, since } = self.events(wanted).await?;
+            let at = if wanted.newest { 0 } else { fills.len() };
+            fills.splice(at..at, shapes::traded(&items, combine));
+            if items.len() < wanted.limit as usize || fills.len() >= PAGE_ROWS {
+                return Ok(Partial { value: fills, since });
+            }
+            read += items.len();
+            if read >= COMBINED_FILLS_MAX {
+                return Err(ApiError::TooMany(COMBINED_FILLS_MAX));
+            }
+            wanted.limit = PAGE_MAX;
+            match wanted.newest {
+                true => wanted.to = Millis(items[0].head.time.0.saturating_sub(1)),
+                false => wanted.from = items[items.len() - 1].head.time + Millis(1),
+            }
+        }
+    }
+
+    /// Gives fills the tags of their orders.
+    pub async fn tag(self, fills: &mut [Traded]) -> Result<()> {
+        let name = |it: &Traded| Some((it.first.client_id?, it.head.id));
+        let names = Vec::from_iter(fills.iter().filter_map(name).collect::<HashSet<_>>());
+        let pages = names.chunks(PAGE_MAX as usize).map(|it| self.stories(Orders::AsOf(it.into())));
+        let pages = futures_util::future::try_join_all(pages).await?;
+        let stories = pages.into_iter().flat_map(|it| it.orders);
+        let stories: HashMap<_, _> = names.iter().copied().zip(stories).collect();
+        fills.iter_mut().for_each(|it| it.tag = name(it).and_then(|name| stories[&name]?.tag()));
+        Ok(())
+    }
+
+    /// Live orders, in the order in which they took their places in their queues.
+    pub async fn open_orders(self) -> Result<Vec<OrderStory>> {
+        let (mut orders, mut next) = (Vec::new(), Some(OrderId(0)));
+        while let Some(after) = next {
+            let page = self.stories(Orders::Open(after)).await?;
+            orders.extend(page.orders.into_iter().flatten());
+            next = page.next;
+        }
+        // One that was replaced between two pages is in both.
+        let mut seen = HashSet::new();
+        orders.reverse();
+        orders.retain(|it| seen.insert(it.id));
+        orders.reverse();
+        Ok(orders)
+    }
+
+    /// The last page of orders that have ended, oldest first, and then the live ones.
+    pub async fn all_orders(self) -> Result<Partial<Vec<OrderStory>>> {
+        // In this order, one that ends in between is in both lists and not in neither.
+        let mut open = self.open_orders().await?;
+        let Stories { orders, since, .. } = self.stories(Orders::Ended(PAGE_ROWS as u32)).await?;
+        let mut all = Vec::from_iter(orders.into_iter().flatten());
+        let last_ending: HashMap<_, _> = all.iter().map(|it| (it.id, it.changed)).collect();
+        let block = |changed: Option<(BlockId, Millis)>| changed.map(|it| it.0);
+        open.retain(|it| last_ending.get(&it.id).is_none_or(|at| block(*at) <= block(it.changed)));
+        all.append(&mut open);
+        Ok(Partial { value: all, since })
+    }
+
+    /// None only if the account has never had an order of that name.
+    pub async fn order(self, name: OrderRef) -> Result<Option<OrderStory>> {
+        let Stories { orders, since, .. } = self.stories(Orders::Named(name)).await?;
+        match (orders.into_iter().flatten().next(), since) {
+            (None, Some(since)) => Err(ApiError::NotKept(since)),
+            (story, _) => Ok(story),
+        }
+    }
+
+    async fn stories(self, orders: Orders) -> Result<Stories> {
+        let query = Query::Stories { account: self.account, orders };
+        Ok(ask!(self.venue, query, Reply::Stories(it) => it)?.1)
+    }
+}

@@ -1,0 +1,172 @@
+//! Kestrel's data in the JSON shapes that both `/info` and `/ws` give.
+
+mod money;
+mod orders;
+
+pub use money::{Traded, fills, traded, transfers};
+pub use orders::{order_states, orders};
+
+use crate::hex_text::{Hex, to_text};
+use crate::venue::Markets;
+use kestrel_types::{decimal::Scale, *};
+use serde_json::{Value, json};
+
+/// Hyperliquid names the transaction of each fill. Kestrel has blocks, but no such hashes.
+const NO_HASH: Hex<32> = Hex([0; 32]);
+
+/// Some clients tell the places of a number by its point, so even a whole one has it.
+fn decimal(scale: Scale, steps: impl Into<i128>) -> String {
+    let text = scale.format(steps);
+    if text.contains('.') { text } else { text + ".0" }
+}
+
+pub fn money(amount: Atoms) -> String {
+    decimal(Scale::MONEY, amount.0)
+}
+
+pub fn price(spec: &MarketSpec, ticks: Ticks) -> String {
+    decimal(spec.prices(), ticks.0)
+}
+
+pub fn size(spec: &MarketSpec, lots: impl Into<i128>) -> String {
+    decimal(spec.sizes(), lots)
+}
+
+pub fn rate(ppm: impl Into<i128>) -> String {
+    decimal(Scale::RATE, ppm)
+}
+
+pub fn side(side: Side) -> &'static str {
+    if side == Side::Buy { "B" } else { "A" }
+}
+
+pub fn cloid(tag: OrderTag) -> Hex<16> {
+    Hex(tag.0.to_be_bytes())
+}
+
+/// The price of one unit, for `lots` that are worth `value`. To six places, or twelve below 1.
+pub fn unit_price(spec: &MarketSpec, value: Atoms, lots: u64) -> String {
+    let (mut rest, lots, mut digits) = (value.0.abs(), i128::from(lots.max(1)), 0);
+    let mut divide = |places: u32| {
+        let scale = 10_i128.pow(places);
+        (digits, rest) = (
+            (digits + rest / lots) * scale + rest % lots * scale / lots,
+            rest % lots * scale % lots,
+        );
+        digits
+    };
+    match divide(spec.lot_decimals.into()) {
+        atoms @ 1_000_000.. => money(Atoms(atoms)),
+        _ => decimal(Scale::places(2 * Atoms::DECIMALS), divide(Atoms::DECIMALS)),
+    }
+}
+
+pub fn value(spec: &MarketSpec, lots: u64, price: Ticks) -> Atoms {
+    Atoms(i128::from(lots) * i128::from(price.0) * i128::from(spec.tick_value))
+}
+
+/// Halfway between the best prices, or the mark if a side is empty.
+pub fn mid(market: &MarketInfo) -> String {
+    let (bid, ask) = market.bid.zip(market.ask).unwrap_or((market.mark, market.mark));
+    unit_price(&market.spec, value(&market.spec, 1, bid) + value(&market.spec, 1, ask), 2)
+}
+
+pub fn mids(markets: &Markets) -> Value {
+    markets.0.iter().map(|market| (market.spec.name.clone(), mid(market))).collect()
+}
+
+/// A market's prices and funding. The venue keeps no daily figures, so those are null.
+pub fn context(it: &MarketContext) -> Value {
+    let (market, spec) = (&it.info, &it.info.spec);
+    json!({
+        "funding": rate(it.next_rate.0),
+        "openInterest": size(spec, market.open_interest.0),
+        "markPx": price(spec, market.mark),
+        "oraclePx": price(spec, it.oracle),
+        "midPx": market.bid.and(market.ask).map(|_| mid(market)),
+        "impactPxs": it.impact.map(|(bid, ask)| [price(spec, bid), price(spec, ask)]),
+        "premium": it.premium.map(|ppm| rate(ppm.0)),
+        "prevDayPx": null,
+        "dayNtlVlm": null,
+        "kestrelStatus": market.status,
+        "kestrelTrust": it.trust,
+        "kestrelMarkTime": market.mark_time,
+    })
+}
+
+pub fn book(spec: &MarketSpec, time: Millis, sides: &[Vec<(Level, u32)>; 2]) -> Value {
+    let level = |(it, orders): &(Level, u32)| json!({"px": price(spec, it.price), "sz": size(spec, it.lots.0), "n": orders});
+    let levels = sides.each_ref().map(|side| side.iter().map(level).collect::<Value>());
+    json!({"coin": spec.name, "time": time, "levels": levels})
+}
+
+pub fn trade(spec: &MarketSpec, time: Millis, trade: &Trade) -> Value {
+    json!({
+        "coin": spec.name,
+        "side": side(trade.taker_side),
+        "px": price(spec, trade.price),
+        "sz": size(spec, trade.lots.0),
+        "time": time,
+        "hash": NO_HASH,
+        "tid": trade_id(trade.market, trade.seq),
+        "users": [Hex([0; 20]), Hex([0; 20])],
+    })
+}
+
+/// Clients drop fills whose id they have seen, so it must differ between markets. Those in
+/// JavaScript keep only 53 bits, and the high numbers after a restore would round the market away.
+fn trade_id(market: MarketId, seq: TradeSeq) -> u64 {
+    (seq.0 << 12 | u64::from(market.0)) % (1 << 53)
+}
+
+pub fn receipt(receipt: &Receipt) -> Value {
+    let emitted = |(program, data): &(AccountId, _)| json!({"program": program, "data": to_text(AsRef::as_ref(data))});
+    let filled = |(account, fill): &(AccountId, Fill)| json!({"account": account, "fill": fill});
+    json!({
+        "call": receipt.call,
+        "program": receipt.program,
+        "status": if receipt.outcome.is_ok() { "committed" } else { "reverted" },
+        "output": receipt.outcome.as_ref().ok().map(|output| to_text(output)),
+        "reason": receipt.outcome.as_ref().err().map(Revert::to_string),
+        "readBoundary": receipt.read,
+        "settledBoundary": receipt.settled,
+        "gas": receipt.gas,
+        "lateGas": receipt.late_gas,
+        "fee": money(receipt.fee),
+        "fills": receipt.fills.iter().map(filled).collect::<Value>(),
+        "events": receipt.events.iter().map(emitted).collect::<Value>(),
+    })
+}
+
+/// An item of a native stream, in ticks, lots and atoms.
+pub fn stream_item(head: BlockHead, item: &StreamItem) -> Value {
+    let (stream, number) = item.place();
+    json!({"stream": stream, "number": number, "block": head, "item": item})
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mean_price_keeps_its_digits_and_every_number_its_point() {
+        let spec = |lot_decimals| MarketSpec {
+            name: "X".into(),
+            tick_value: 1,
+            lot_decimals,
+            terms: <_>::default(),
+        };
+        assert_eq!(unit_price(&spec(0), Atoms(37), 3), "0.000012333333");
+        assert_eq!(unit_price(&spec(5), Atoms(-1_950_001), 3), "65000.033333");
+        assert_eq!([price(&spec(5), Ticks(650_000)), money(Atoms::ZERO)], ["65000.0", "0.0"]);
+    }
+
+    #[test]
+    fn trade_ids_stay_apart_as_floats_after_a_restore() {
+        let floor = kestrel_types::HistoryId::at(Millis(1_800_000_000_000)).floor();
+        let trades = [(0, 1), (1, 1), (0, floor + 1), (1, floor + 1), (0, floor + 2)];
+        let ids = trades.map(|(market, seq)| trade_id(MarketId(market), TradeSeq(seq)));
+        let rounded = std::collections::BTreeSet::from(ids.map(|id| id as f64 as u64));
+        assert_eq!((rounded.len(), ids[1]), (trades.len(), 4_097));
+    }
+}

@@ -1,0 +1,151 @@
+//! Fills, funding payments and other movements of an account's money.
+
+use super::{NO_HASH, cloid, money, rate, side, size, trade_id, unit_price, value};
+use crate::{Hex, error::Result, venue::Venue};
+use kestrel_types::*;
+use serde_json::{Value, json};
+use std::collections::HashMap;
+
+/// One fill, or several of one order in one block.
+#[derive(Clone, Copy)]
+pub struct Traded {
+    pub head: BlockHead,
+    pub first: Fill,
+    pub tag: Option<OrderTag>,
+    lots: u64,
+    /// The sum of each fill's lots times its ticks.
+    lot_ticks: i128,
+    fee: Atoms,
+    realised: Atoms,
+}
+
+/// The fills among some events, in order. With `combine`, as `aggregateByTime` has them.
+pub fn traded(events: &[Happening], combine: bool) -> Vec<Traded> {
+    let (mut all, mut places) = (Vec::new(), HashMap::new());
+    for Happening { head, event, .. } in events {
+        let Event::Filled(fill) = event else { continue };
+        let group = (head.id, fill.market, fill.client_id, fill.side, fill.kind as u8);
+        let at = if combine { *places.entry(group).or_insert(all.len()) } else { all.len() };
+        if at == all.len() {
+            let (lots, lot_ticks, fee, realised) = Default::default();
+            all.push(Traded {
+                head: *head,
+                first: **fill,
+                tag: None,
+                lots,
+                lot_ticks,
+                fee,
+                realised,
+            });
+        }
+        let sum = &mut all[at];
+        sum.lots += fill.lots.0;
+        sum.lot_ticks += i128::from(fill.lots.0) * i128::from(fill.price.0);
+        (sum.fee, sum.realised) = (sum.fee + fill.fee, sum.realised + fill.realised);
+    }
+    all
+}
+
+pub async fn fills(venue: &Venue, user: Hex<20>, fills: &[Traded]) -> Result<Vec<Value>> {
+    let markets = venue.listings(fills.iter().map(|it| it.first.market)).await?;
+    fills.iter().map(|it| Ok(fill(&markets.get(it.first.market)?.spec, user, it))).collect()
+}
+
+fn fill(spec: &MarketSpec, user: Hex<20>, it: &Traded) -> Value {
+    let Traded { head, first, .. } = it;
+    let sign = if first.side == Side::Buy { 1 } else { -1 };
+    let before = i128::from(first.position.0) - sign * i128::from(first.lots.0);
+    let after = before + sign * i128::from(it.lots);
+    let direction = match (first.kind, first.side, before.signum(), after.signum()) {
+        (FillKind::Deleveraged, ..) => "Auto-Deleveraging",
+        (FillKind::Settled, ..) => "Settlement",
+        (_, _, 1, -1) => "Long > Short",
+        (_, _, -1, 1) => "Short > Long",
+        (_, Side::Buy, -1, _) => "Close Short",
+        (_, Side::Buy, ..) => "Open Long",
+        (_, Side::Sell, 1, _) => "Close Long",
+        (_, Side::Sell, ..) => "Open Short",
+    };
+    let mut json = json!({
+        "coin": spec.name,
+        "px": unit_price(spec, Atoms(it.lot_ticks * value(spec, 1, Ticks(1)).0), it.lots),
+        "sz": size(spec, it.lots),
+        "side": side(first.side),
+        "time": head.time,
+        "startPosition": size(spec, before),
+        "dir": direction,
+        "closedPnl": money(it.realised),
+        "hash": NO_HASH,
+        "oid": first.client_id,
+        "crossed": matches!(first.kind, FillKind::Taker | FillKind::Liquidated),
+        "fee": money(it.fee),
+        "tid": trade_id(first.market, first.trade),
+        "feeToken": "USDC",
+    });
+    if let Some(tag) = it.tag {
+        json["cloid"] = json!(cloid(tag));
+    }
+    if first.kind == FillKind::Liquidated {
+        json["liquidation"] = json!({"liquidatedUser": user, "markPx": null, "method": "market"});
+    }
+    json
+}
+
+/// Whole updates' transfers of one topic, as `userFunding` and `userNonFundingLedgerUpdates` list them.
+pub async fn transfers(
+    venue: &Venue,
+    account: AccountId,
+    events: &[Happening],
+) -> Result<Vec<Value>> {
+    let mut all = Vec::new();
+    for (place, it) in
+        events.chunk_by(|one, next| one.update == next.update).flat_map(|it| (0..).zip(it))
+    {
+        let Event::Transfer { amount, reason } = &it.event else { continue };
+        // Clients tell transfers apart by their `hash`, so it says where each is in its stream.
+        let words =
+            [account.0.into(), it.head.id.number.0, it.update.0, place].map(u64::to_be_bytes);
+        let hash = Hex::<32>(std::array::from_fn(|at| words[at / 8][at % 8]));
+        let delta = delta(venue, **amount, *reason).await?;
+        all.push(json!({"time": it.head.time, "hash": hash, "delta": delta}));
+    }
+    Ok(all)
+}
+
+async fn delta(venue: &Venue, amount: Atoms, reason: TransferReason) -> Result<Value> {
+    let spec =
+        async |id| Ok::<_, crate::ApiError>(venue.listings([id]).await?.get(id)?.spec.clone());
+    let usdc = money(amount);
+    let funding = async |market, paid: Option<(Ppm, NetLots)>| {
+        let spec = spec(market).await?;
+        Ok(json!({
+            "type": "funding",
+            "coin": spec.name,
+            "usdc": usdc,
+            "szi": paid.map(|(_, position)| size(&spec, position.0)),
+            "fundingRate": paid.map(|(ppm, _)| rate(ppm.0)),
+            "nSamples": null,
+        }))
+    };
+    Ok(match reason {
+        TransferReason::Deposit => json!({"type": "deposit", "usdc": usdc}),
+        TransferReason::Withdrawal => {
+            json!({"type": "withdraw", "usdc": money(-amount), "fee": "0.0"})
+        }
+        TransferReason::Funding(market) => return funding(market, None).await,
+        TransferReason::FundingPaid { market, rate, position } => {
+            return funding(market, Some((rate, position))).await;
+        }
+        TransferReason::LiquidationFee(market) => {
+            json!({"type": "kestrelLiquidationFee", "usdc": usdc, "coin": spec(market).await?.name})
+        }
+        TransferReason::LiquidationReward(_) => {
+            json!({"type": "kestrelLiquidationReward", "usdc": usdc})
+        }
+        TransferReason::Insurance => json!({"type": "kestrelInsurance", "usdc": usdc}),
+        TransferReason::Program(id) => {
+            json!({"type": "kestrelProgram", "usdc": usdc, "program": id})
+        }
+        TransferReason::Gas => json!({"type": "kestrelGas", "usdc": usdc}),
+    })
+}

@@ -1,0 +1,93 @@
+//! Orders and their statuses.
+
+use super::{cloid, price, side, size};
+use crate::{error::Result, venue::Venue};
+use kestrel_types::*;
+use serde_json::{Value, json};
+
+/// Each order alone.
+pub async fn orders(venue: &Venue, stories: &[OrderStory]) -> Result<Vec<Value>> {
+    // An order can be rejected for naming no market, and then its units mean nothing.
+    let markets = venue.listings(stories.iter().map(|it| it.market)).await?;
+    let shape = |it: &OrderStory| match markets.get(it.market) {
+        Ok(market) => order(&market.spec, it),
+        Err(_) => json!({"oid": it.id, "cloid": it.tag().map(cloid)}),
+    };
+    Ok(stories.iter().map(shape).collect())
+}
+
+/// Each order with its status.
+pub async fn order_states(venue: &Venue, stories: &[OrderStory]) -> Result<Vec<Value>> {
+    let state = |(order, it): (Value, &OrderStory)| {
+        let mut state = json!({"status": status(it), "statusTimestamp": it.changed.map(|it| it.1)});
+        state["order"] = order;
+        state
+    };
+    Ok(orders(venue, stories).await?.into_iter().zip(stories).map(state).collect())
+}
+
+/// What only dropped events could tell is null.
+fn order(spec: &MarketSpec, it: &OrderStory) -> Value {
+    let trigger = it.terms.map(|terms| {
+        let way = |rises_for: Side| if terms.side == rises_for { "above" } else { "below" };
+        terms.extras.trigger.map(|trigger| match trigger {
+            Trigger::Stop(level) => ("Stop", way(Side::Buy), price(spec, level)),
+            Trigger::TakeProfit(level) => ("Take Profit", way(Side::Sell), price(spec, level)),
+        })
+    });
+    let tif = it.terms.map(|terms| match terms.tif {
+        TimeInForce::GoodTillCancel => "Gtc",
+        TimeInForce::PostOnly => "Alo",
+        TimeInForce::ImmediateOrCancel => "Ioc",
+        TimeInForce::FillOrKill => "Fok",
+    });
+    let words = trigger.as_ref().map(|trigger| match trigger {
+        None => ("Limit".to_owned(), "0.0", "N/A".to_owned()),
+        Some((kind, way, level)) => {
+            let style = if matches!(tif, Some("Gtc" | "Alo")) { "Limit" } else { "Market" };
+            (format!("{kind} {style}"), level.as_str(), format!("Price {way} {level}"))
+        }
+    });
+    json!({
+        "coin": spec.name,
+        "side": it.terms.map(|terms| side(terms.side)),
+        "limitPx": it.terms.map(|terms| price(spec, terms.price)),
+        "sz": size(spec, it.lots.0),
+        "oid": it.id,
+        "timestamp": it.stated.map(|(time, _)| time),
+        "origSz": it.stated.map(|(_, lots)| size(spec, lots.0)),
+        "cloid": it.tag().map(cloid),
+        "reduceOnly": it.terms.map(|terms| terms.reduce_only),
+        "orderType": words.as_ref().map(|it| &it.0),
+        "tif": tif,
+        "isTrigger": trigger.as_ref().map(Option::is_some),
+        "triggerPx": words.as_ref().map(|it| it.1),
+        "triggerCondition": words.as_ref().map(|it| &it.2),
+        "isPositionTpsl": false,
+        "children": [],
+    })
+}
+
+/// In Hyperliquid's words.
+fn status(it: &OrderStory) -> &'static str {
+    let is_untouched = it.stated.is_some_and(|(_, lots)| lots == it.lots);
+    match it.fate {
+        OrderFate::Open => "open",
+        OrderFate::Triggered => "triggered",
+        OrderFate::Filled => "filled",
+        OrderFate::Removed(RemoveReason::Unfilled) if is_untouched => "iocCancelRejected",
+        OrderFate::Removed(RemoveReason::SelfTrade) => "selfTradeCanceled",
+        OrderFate::Removed(RemoveReason::MarginShort) => "marginCanceled",
+        OrderFate::Removed(RemoveReason::ReduceOnly) => "reduceOnlyCanceled",
+        OrderFate::Removed(RemoveReason::DeadMan) => "scheduledCancel",
+        OrderFate::Removed(RemoveReason::Liquidation) => "liquidatedCanceled",
+        OrderFate::Removed(RemoveReason::MarketSettled) => "delistedCanceled",
+        OrderFate::Cancelled | OrderFate::Removed(_) => "canceled",
+        OrderFate::Rejected(Reject::MarginShort) => "perpMarginRejected",
+        OrderFate::Rejected(Reject::WouldIncrease) => "reduceOnlyRejected",
+        OrderFate::Rejected(Reject::WouldCross) => "badAloPxRejected",
+        OrderFate::Rejected(Reject::CannotFill) => "iocCancelRejected",
+        OrderFate::Rejected(Reject::PositionLimit) => "perpMaxPositionRejected",
+        OrderFate::Rejected(_) => "rejected",
+    }
+}
