@@ -7,7 +7,7 @@ use crate::measure::Tally;
 use crate::programs::Programs;
 use kestrel_check::Summary;
 use kestrel_net::{LinkReader, LinkWriter};
-use kestrel_types::{BlockId, LinkMessage};
+use kestrel_types::{BlockId, LinkMessage, Rules};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tokio::sync::mpsc;
@@ -48,7 +48,7 @@ pub struct Progress {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Cue {
     /// The accounts exist, and the holders have their collateral.
-    Opened,
+    Opened { rules: Rules },
     /// Every holder has its position, and every maker its margin.
     Funded,
     /// The books are full. Time zero is this far away.

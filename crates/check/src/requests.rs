@@ -198,8 +198,12 @@ fn answers(result: &Event, op: &Op) -> bool {
             Op::Replace { order, price, lots },
             Event::Replaced { client_id, price: p, lots: l, .. },
         ) => names(order, *client_id) && p == price && l <= lots,
-        (Op::Cancel(order) | Op::Replace { order, .. }, Event::Gone(gone)) => order == gone,
-        (Op::Place { .. } | Op::Cancel(_) | Op::Replace { .. }, _) => false,
+        (Op::Modify(modify), Event::Replaced { client_id, price, lots, .. }) => {
+            names(&modify.name, *client_id)
+                && (*price, *lots) == (modify.order.price, modify.order.lots)
+        }
+        (_, Event::Gone(gone)) => op.target() == Some(gone),
+        (Op::Place { .. } | Op::Cancel(_) | Op::Replace { .. } | Op::Modify(_), _) => false,
         (Op::Call(_), result) => matches!(result, Event::Queued { .. }),
         (Op::AddKey(_), result) => matches!(result, Event::KeyAdded(_)),
         (Op::RevokeKey(key), result) => *result == Event::KeyRevoked(*key),

@@ -4,6 +4,7 @@ use crate::driver::{Answer, Command, Driver, Waiter};
 use crate::venue_clock::{VenueClock, wall_clock};
 use crate::{Blocks, ClientError, Identity, Notice, Session, Subscription, sign_control};
 use crate::{gateways::Gateways, link::Link};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use kestrel_net::{ClusterConfig, KeyFile};
 use kestrel_types::node_wire::{Control, ControlReply};
 use kestrel_types::{client_wire::*, *};
@@ -12,11 +13,14 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
+/// Replicas answer between blocks, so pages that are asked for one by one take a block each.
+const PAGES_AT_ONCE: usize = 16;
+
 type Result<T> = std::result::Result<T, ClientError>;
 
 /// A session id from the time in milliseconds, with random low bits against a clash.
 pub fn new_session_id() -> SessionId {
-    SessionId(wall_clock().0 << 20 | rand::random_range(0..1 << 20))
+    SessionId::at(wall_clock(), rand::random())
 }
 
 /// How a [`Client`] connects.
@@ -227,6 +231,10 @@ impl Client {
 
     /// Asks a question. The reply is exact for the block that comes with it.
     pub async fn query(&self, query: Query) -> Result<(BlockHead, Reply)> {
+        // An older gateway has no such rules, and would hang up on the question.
+        if query.needs_privacy() && self.protocol < 3 {
+            return Err(ClientError::Read(QueryError::RulesNotActive.into()));
+        }
         let message = ToGateway::Query { id: 0, at_least: BlockId::default(), query: query.into() };
         let sent = Instant::now();
         match self.ask(message).await? {
@@ -243,6 +251,19 @@ impl Client {
             Reply::Account(info) => Ok(info),
             _ => Err(ClientError::Unexpected),
         }
+    }
+
+    /// The accounts that can be liquidated now. Each [`PAGE_MAX`] accounts are judged in one block.
+    pub async fn liquidatable(&self) -> Result<Vec<AccountId>> {
+        let Reply::Venue(venue) = self.query(Query::Venue).await?.1 else {
+            return Err(ClientError::Unexpected);
+        };
+        let page = async |first| match self.query(Query::Liquidatable(AccountId(first))).await?.1 {
+            Reply::Accounts(accounts) => Ok(accounts),
+            _ => Err(ClientError::Unexpected),
+        };
+        let firsts = (0..venue.accounts).step_by(PAGE_MAX as usize);
+        stream::iter(firsts).map(page).buffered(PAGES_AT_ONCE).try_concat().await
     }
 
     /// An account's live orders, oldest first. Each page of [`PAGE_MAX`] is of one block.

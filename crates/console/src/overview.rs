@@ -92,10 +92,7 @@ pub fn gather(observer: &Observer, messages: Messages) -> Overview {
         state: state.map(|state| replica_state(state, status, common)),
     });
     let others = handle.config().gateways.iter().filter(|gateway| gateway.id != handle.id());
-    let others = others.map(|gateway| {
-        let scheme = if gateway.http.is_loopback() { "http" } else { "https" };
-        format!("{scheme}://{}/", gateway.http)
-    });
+    let others = others.map(|gateway| gateway.http_url() + "/");
     let receipts = handle.recent_receipts();
 
     let seen = observer.seen.lock();

@@ -50,6 +50,11 @@ impl Handle {
         self.shared.status.lock().head
     }
 
+    /// The rules in force, as far as this gateway has heard.
+    pub fn rules(&self) -> Rules {
+        self.shared.status.lock().rules
+    }
+
     /// Counters and latencies since the start, up to a quarter of a second old.
     pub fn stats(&self) -> Stats {
         self.shared.stats.lock().0.clone()
@@ -111,12 +116,31 @@ impl Handle {
         timeout(TIMEOUT, Subscription::start(pipe)).await.map_err(late)?
     }
 
+    /// Looks up one of an account's live Ed25519 keys. The future that comes with it ends when the
+    /// key is revoked, or when this gateway could miss that.
+    pub async fn watch_key(
+        &self,
+        account: AccountId,
+        key: [u8; 32],
+    ) -> Result<Option<(KeyInfo, impl Future<Output = ()> + Send + use<>)>> {
+        let (output, mut pipe) = Pipe::new();
+        _ = self.shard.send(LocalInput::Watch { account, key, output });
+        match pipe.next().await {
+            Ok(FromGateway::Welcome(Some(key))) => {
+                Ok(Some((key, async move { while pipe.next().await.is_ok() {} })))
+            }
+            Err(Goodbye::UnknownKey | Goodbye::Revoked) => Ok(None),
+            Err(why) => Err(ClientError::Ended(why.into())),
+            Ok(_) => Err(ClientError::Unexpected),
+        }
+    }
+
     fn open(&self, session: Option<(KeyInfo, SessionId)>, message: &ToGateway) -> Pipe {
-        let (output, writes) = mpsc::channel(WRITES_QUEUED);
+        let (output, pipe) = Pipe::new();
         let mut frames = Vec::new();
         frame::put(message, &mut frames);
         _ = self.shard.send(LocalInput::Open { session, frames, output });
-        Pipe { writes, bytes: Vec::new(), read: 0, marker: BlockHead::default() }
+        pipe
     }
 }
 
@@ -129,6 +153,11 @@ struct Pipe {
 }
 
 impl Pipe {
+    fn new() -> (mpsc::Sender<Vec<u8>>, Self) {
+        let (output, writes) = mpsc::channel(WRITES_QUEUED);
+        (output, Self { writes, bytes: Vec::new(), read: 0, marker: BlockHead::default() })
+    }
+
     async fn next(&mut self) -> std::result::Result<FromGateway, Goodbye> {
         loop {
             let Ok(Some(body)) = frame::first(&self.bytes[self.read..], usize::MAX) else {

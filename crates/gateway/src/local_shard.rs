@@ -2,7 +2,7 @@
 
 use crate::shared::Shared;
 use kestrel_gateway_core::{ConnId, Shard, ToShard, Urgency};
-use kestrel_types::{KeyInfo, SessionId};
+use kestrel_types::{AccountId, KeyInfo, SessionId};
 use slotmap::SecondaryMap;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::mpsc;
@@ -17,6 +17,12 @@ pub(crate) enum LocalInput {
     Open {
         session: Option<(KeyInfo, SessionId)>,
         frames: Vec<u8>,
+        output: mpsc::Sender<Vec<u8>>,
+    },
+    /// A connection that is welcomed if a key is live, and ends with it.
+    Watch {
+        account: AccountId,
+        key: [u8; 32],
         output: mpsc::Sender<Vec<u8>>,
     },
 }
@@ -59,6 +65,9 @@ impl LocalShard {
                 let conn = self.shard.connect_trusted(session);
                 self.outputs.insert(conn, output);
                 self.shard.receive(now, conn, &frames);
+            }
+            LocalInput::Watch { account, key, output } => {
+                self.outputs.insert(self.shard.connect_as(now, account, key), output);
             }
         }
     }

@@ -17,8 +17,12 @@ pub enum ApiError {
     /// Well formed, but it cannot be done. It had no effect.
     #[error("{0}")]
     Invalid(String),
-    #[error("This gateway does not show account data to this caller; see --public-accounts.")]
+    #[error(
+        "That account is private. Read it with its token in the base URL; see `kestrel token`."
+    )]
     Hidden,
+    #[error("The read token is unknown or revoked.")]
+    BadToken,
     #[error("Too many requests are waiting; this one had no effect.")]
     Busy,
     #[error(
@@ -62,13 +66,15 @@ impl ApiError {
             Self::Malformed(_) => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Invalid(_) | Self::NotKept(_) | Self::TooMany(_) => StatusCode::BAD_REQUEST,
             Self::Hidden => StatusCode::FORBIDDEN,
+            Self::BadToken => StatusCode::UNAUTHORIZED,
             Self::Busy => StatusCode::TOO_MANY_REQUESTS,
             Self::Venue(ClientError::InDoubt(_)) => StatusCode::GATEWAY_TIMEOUT,
             Self::Venue(ClientError::Read(ReadError::Query(
                 QueryError::Rejected(_)
                 | QueryError::TooOld
                 | QueryError::BeyondEnd
-                | QueryError::Abandoned,
+                | QueryError::Abandoned
+                | QueryError::RulesNotActive,
             ))) => StatusCode::BAD_REQUEST,
             Self::Venue(_) => StatusCode::SERVICE_UNAVAILABLE,
         }

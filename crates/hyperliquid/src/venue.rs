@@ -151,6 +151,15 @@ impl Venue {
         self.signers.lock().get(&address).copied()
     }
 
+    /// The account that an address has or had a key of.
+    pub async fn account_of(&self, address: Hex<20>) -> Result<Option<AccountId>> {
+        let key = match self.known_key(address) {
+            None => self.current_key(address).await?,
+            known => known,
+        };
+        Ok(key.map(|key| key.account))
+    }
+
     /// An address's key, live or revoked, if it has one now.
     pub async fn current_key(&self, address: Hex<20>) -> Result<Option<KeyInfo>> {
         let query = Query::Key { account: None, key: PublicKey::Address(address.0) };

@@ -35,6 +35,12 @@ enum Command {
     Program(program::ProgramCommand),
     /// Make, add, list and revoke keys
     Key(Connected<key::KeyCommand>),
+    /// Make, list and revoke tokens that read your account over HTTP
+    Token(Connected<privacy::TokenCommand>),
+    /// Show your margin and positions to another account or a program, or stop
+    Viewer(Connected<privacy::ViewerCommand>),
+    /// List the accounts that can be liquidated now
+    Liquidatable(Plain),
     /// Run the venue: accounts, deposits, markets, prices and limits
     Admin(Connected<admin::AdminCommand>),
     /// Show every replica's role, lag and state hash, and every node's build and rules
@@ -83,6 +89,9 @@ fn run(command: Command) -> Result<()> {
         Command::Stream(command) => block_on(stream::run(command)),
         Command::Program(command) => block_on(program::run(command)),
         Command::Key(args) => block_on(key::run(args.command, args.common)),
+        Command::Token(args) => block_on(privacy::token(args.command, args.common)),
+        Command::Viewer(args) => block_on(privacy::viewer(args.command, args.common)),
+        Command::Liquidatable(common) => block_on(privacy::liquidatable(common)),
         Command::Admin(args) => block_on(admin::run(args.command, args.common)),
         Command::Status(common) => block_on(status::run(common)),
         Command::Cluster(args) => block_on(cluster::run(args.command, args.common)),

@@ -44,12 +44,13 @@ pub(crate) fn permits(role: Option<Role>, op: &Op) -> bool {
         Op::Place { .. }
         | Op::Cancel(_)
         | Op::Replace { .. }
+        | Op::Modify(_)
         | Op::CancelAll { .. }
         | Op::SetDeadMan { .. }
         | Op::SetLeverage { .. }
         | Op::AdjustIsolated { .. } => trades,
         Op::Call(call) if call.grant.spend == Atoms::ZERO => trades,
-        Op::Call(_) | Op::Withdraw(_) => role == Some(Role::Owner),
+        Op::Call(_) | Op::Withdraw(_) | Op::SetViewer { .. } => role == Some(Role::Owner),
         Op::AddKey(_) | Op::RevokeKey(_) => manages_keys(role),
         Op::SetPrices(_) => role == Some(Role::Oracle),
         Op::Admin(_) => role == Some(Role::Operator),
@@ -131,7 +132,8 @@ impl Keys {
     }
 
     pub fn add(&mut self, account: AccountId, grant: KeyGrant) -> Result<KeyId, Reject> {
-        if matches!(grant.role, Role::Oracle | Role::Operator) != (account == AccountId::VENUE) {
+        let is_venue_role = matches!(grant.role, Role::Oracle | Role::Operator);
+        if grant.role != Role::Reader && is_venue_role != (account == AccountId::VENUE) {
             return Err(Reject::NotPermitted);
         }
         if self.address_holder(grant.key).is_some()

@@ -57,11 +57,11 @@ impl Machine {
         }
     }
 
-    fn known(&self, account: AccountId) -> Result<AccountId, Reject> {
+    pub(crate) fn known(&self, account: AccountId) -> Result<AccountId, Reject> {
         (account.0 < self.exchange.account_count()).then_some(account).ok_or(Reject::UnknownAccount)
     }
 
-    fn look_up(&self, query: &Query) -> Result<Reply, Reject> {
+    fn look_up(&mut self, query: &Query) -> Result<Reply, Reject> {
         let program = |id| self.slow.program(id).ok_or(Reject::UnknownProgram);
         Ok(match query {
             Query::Key { account, key } => Reply::Key(self.key_info(*account, *key)?),
@@ -90,6 +90,15 @@ impl Machine {
             Query::Movement { sender, reference } => {
                 Reply::Movement(self.movements.get(self.known(*sender)?, reference))
             }
+            Query::ShownAccount { account, viewer } => {
+                Reply::Account(self.shown_account(*account, *viewer)?)
+            }
+            Query::Viewers(account) => Reply::Accounts(self.slow.viewers(self.known(*account)?)),
+            Query::Liquidatable(first) => {
+                let page = (first.0..self.exchange.account_count()).take(PAGE_MAX as usize);
+                let found = page.map(AccountId).filter(|id| self.exchange.is_liquidatable(*id));
+                Reply::Accounts(found.collect())
+            }
             Query::Marks => Reply::Marks(self.exchange.marks()),
             Query::Depth { market, depth } => Reply::Depth(self.exchange.depth(*market, *depth)?),
             Query::Contexts => Reply::Contexts(self.exchange.contexts()),
@@ -104,6 +113,17 @@ impl Machine {
                 unreachable!("`query` deals with these")
             }
         })
+    }
+
+    fn shown_account(
+        &mut self,
+        account: AccountId,
+        viewer: Option<AccountId>,
+    ) -> Result<AccountInfo, Reject> {
+        let is_shown = viewer == Some(self.known(account)?)
+            || self.slow.is_open(account, viewer)
+            || self.exchange.is_liquidatable(account);
+        if is_shown { self.exchange.account(account) } else { Err(Reject::NotPermitted) }
     }
 
     /// Where a stream's numbering stands. After a restore that can be past its last item.

@@ -1,6 +1,10 @@
 //! Runs a fast block's requests. See `docs/requests.md`.
 
-use crate::{Machine, keys::permits, sessions::Admission};
+use crate::{
+    Machine,
+    keys::permits,
+    sessions::{Admission, Age},
+};
 use kestrel_exchange::HINT_DISTANCE;
 use kestrel_types::{codec::Packed, *};
 
@@ -81,7 +85,8 @@ impl Machine {
     ) {
         let account = request.account;
         let answer = self.streams.next(account);
-        let session = match self.sessions.admit(request, answer, &mut self.keys) {
+        let age = Age { rules: self.rules(), now: self.head.time };
+        let session = match self.sessions.admit(request, answer, &mut self.keys, age) {
             Admission::Run(session) => session,
             Admission::NotRun(mut not_run) => {
                 // A search for its answer is complete once it has reached the first update.
@@ -163,6 +168,11 @@ impl Machine {
                     }
                 }
             }
+            Op::SetViewer { viewer, sees } => {
+                let viewer = self.known(*viewer)?;
+                self.slow.set_viewer(account, viewer, *sees)?;
+                self.emit(account, Event::Done);
+            }
             Op::Move(movement) => self.run_movement(account, movement)?,
             Op::Admin(admin) if matches!(**admin, Admin::ListMarket { .. }) => {
                 self.exchange.apply(account, op, out);
@@ -185,9 +195,9 @@ impl Machine {
 }
 
 fn client_id(op: &Op) -> Option<ClientOrderId> {
-    match op {
-        Op::Place { order, .. } => Some(order.client_id),
-        Op::Cancel(OrderRef::Id(id)) | Op::Replace { order: OrderRef::Id(id), .. } => Some(*id),
+    match (op, op.target()) {
+        (Op::Place { order, .. }, _) => Some(order.client_id),
+        (_, Some(OrderRef::Id(id))) => Some(*id),
         _ => None,
     }
 }

@@ -13,8 +13,10 @@ use kestrel_types::{
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// The most sessions that one key remembers.
-const SESSIONS_MAX: usize = 128;
+/// How many sessions one key remembers whose time has come.
+const PAST_MAX: usize = 128;
+/// And how many in all, with those that lie ahead.
+const SESSIONS_MAX: usize = 1_024;
 
 type SessionRef = (KeyRef, SessionId);
 
@@ -46,6 +48,13 @@ struct Session {
 /// Where a session is kept.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Slot(u32);
+
+/// What decides which sessions are old.
+#[derive(Clone, Copy)]
+pub(crate) struct Age {
+    pub rules: Rules,
+    pub now: Millis,
+}
 
 /// What to do with a request.
 pub(crate) enum Admission {
@@ -86,7 +95,13 @@ impl Sessions {
     }
 
     /// Decides whether a request runs, and if so notes that update `answer` answers it.
-    pub fn admit(&mut self, request: &Request, answer: UpdateSeq, keys: &mut Keys) -> Admission {
+    pub fn admit(
+        &mut self,
+        request: &Request,
+        answer: UpdateSeq,
+        keys: &mut Keys,
+        age: Age,
+    ) -> Admission {
         let Request { account, id, .. } = *request;
         let name = ((account, id.key), id.session);
         let slot = match self.hinted(account) {
@@ -94,7 +109,8 @@ impl Sessions {
             _ => match (self.by_name.get(&name).copied(), keys.get(name.0)) {
                 (Some(slot), _) => self.hint(account, slot),
                 (None, Some(key)) if id.session > keys.floor(&key) => {
-                    self.open(name, key, answer, keys)
+                    self.make_room(name.0, key, keys, age);
+                    self.open(name, key, answer)
                 }
                 (None, Some(_)) => {
                     let (first, last) = (UpdateSeq(1), UpdateSeq(answer.0 - 1));
@@ -140,19 +156,44 @@ impl Sessions {
         slot
     }
 
-    #[cold]
-    fn open(&mut self, name: SessionRef, key: KeyRow, answer: UpdateSeq, keys: &mut Keys) -> Slot {
-        let known = self.by_name.range(Self::range(name.0));
-        if known.clone().count() >= SESSIONS_MAX {
-            let last_use = |(_, slot): &(_, &Slot)| self.slots[slot.0 as usize].row.last_answer;
-            let (&oldest, &slot) = known.min_by_key(last_use).expect("the key has sessions");
-            let session = self.slots[slot.0 as usize];
-            if !session.touched {
-                self.forgotten.push((oldest, session.row));
-            }
-            self.remove(oldest);
-            keys.put(name.0, KeyRow { floor: key.floor.max(oldest.1), ..key });
+    /// The session that a key forgets in order to open another, if it must.
+    ///
+    /// Forgetting one shuts out every lower id, so none goes before its time while there is room.
+    fn to_forget(&self, key: KeyRef, public: PublicKey, age: Age) -> Option<(SessionRef, Slot)> {
+        let up_to = |last| {
+            let known = self.by_name.range((key, SessionId(0))..=(key, last));
+            known.map(|(name, slot)| (*name, *slot))
+        };
+        let is_nonce = matches!(public, PublicKey::Address(_)) && age.rules.keeps_highest_nonces();
+        let mut all = up_to(SessionId(u64::MAX));
+        let mut past = match public {
+            _ if !age.rules.keeps_highest_nonces() => all.clone(),
+            PublicKey::Address(_) => up_to(SessionId(age.now.0)),
+            PublicKey::Ed25519(_) => up_to(SessionId::at(age.now, u64::MAX)),
+        };
+        if past.clone().nth(PAST_MAX - 1).is_none() {
+            all.clone().nth(SESSIONS_MAX - 1).and(all.next())
+        } else if is_nonce {
+            past.next()
+        } else {
+            // A native session can last for weeks, while many short ones come and go.
+            past.min_by_key(|(_, slot)| self.slots[slot.0 as usize].row.last_answer)
         }
+    }
+
+    #[cold]
+    fn make_room(&mut self, name: KeyRef, key: KeyRow, keys: &mut Keys, age: Age) {
+        let Some((old, slot)) = self.to_forget(name, key.grant.key, age) else { return };
+        let session = self.slots[slot.0 as usize];
+        if !session.touched {
+            self.forgotten.push((old, session.row));
+        }
+        self.remove(old);
+        keys.put(name, KeyRow { floor: key.floor.max(old.1), ..key });
+    }
+
+    #[cold]
+    fn open(&mut self, name: SessionRef, key: KeyRow, answer: UpdateSeq) -> Slot {
         let row = SessionRow { seq: 0, first_answer: answer, last_answer: answer };
         let slot = self.insert(Session { name: Some(name), row, role: key.role(), touched: true });
         self.by_name.insert(name, slot);

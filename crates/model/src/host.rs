@@ -80,10 +80,13 @@ impl<'a> Host<'a> {
         loop {
             match step {
                 Step::Host(asked) => {
-                    if self.is_late(run.program(), &asked) {
+                    let closed = asked.reveals().filter(|who| self.is_closed(&run, *who));
+                    if closed.is_some() || self.is_late(run.program(), &asked) {
                         run.mark_late();
                     }
-                    step = run.resume(self.answer(run.program(), asked));
+                    let reply = self.hidden_reply(&run, &asked);
+                    let reply = reply.unwrap_or_else(|| self.answer(run.program(), asked));
+                    step = run.resume(reply);
                 }
                 Step::Done(outcome) => {
                     self.meter = *run.meter();
@@ -101,6 +104,27 @@ impl<'a> Host<'a> {
         id
     }
 
+    fn is_closed(&self, run: &Run, who: AccountId) -> bool {
+        let deployer = self.boundary.programs.get(&run.program()).map(|it| it.deployer);
+        let viewers = deployer.into_iter().chain([run.program()]);
+        let exists = self.now.exchange.check_account(who).is_ok();
+        exists && who != run.sender() && !self.now.is_open(who, viewers)
+    }
+
+    /// The reply, if the host call is about an account that the program may not see.
+    fn hidden_reply(&self, run: &Run, asked: &HostCall) -> Option<Reply> {
+        let exchange = &self.now.exchange;
+        let (who, reply) = match *asked {
+            HostCall::Liquidate { account, market } if exchange.market_ids().contains(&market) => {
+                let results = vec![OpResult::Rejected(Reject::NotLiquidatable)];
+                (account, Reply::Traded(Traded { results, ..Traded::default() }))
+            }
+            HostCall::Appraise { account, .. } => (account, Reply::Appraisal(None)),
+            _ => (asked.reveals()?, Reply::Acted(Err(Reject::NotPermitted))),
+        };
+        (self.is_closed(run, who) && !exchange.is_liquidatable(who)).then_some(reply)
+    }
+
     fn is_late(&self, program: AccountId, asked: &HostCall) -> bool {
         match asked {
             HostCall::Get(key) => self.late.keys.contains(&(program, key.clone())),
@@ -111,7 +135,7 @@ impl<'a> Host<'a> {
     }
 
     fn answer(&mut self, id: AccountId, asked: HostCall) -> Reply {
-        let (then, Lanes { exchange, programs }) = (self.boundary, &mut *self.now);
+        let (then, Lanes { exchange, programs, .. }) = (self.boundary, &mut *self.now);
         let program = programs.get_mut(&id).expect("it is running");
         match asked {
             HostCall::Get(key) => Reply::Value(program.storage.get(&key).cloned()),
@@ -192,7 +216,7 @@ impl<'a> Host<'a> {
 
     /// Moves a program's cash to an account's margin, or back if negative.
     fn pay(&mut self, id: AccountId, who: AccountId, amount: i128) -> Result<(), Reject> {
-        let Lanes { exchange, programs } = &mut *self.now;
+        let Lanes { exchange, programs, .. } = &mut *self.now;
         let cash = &mut programs.get_mut(&id).expect("it is running").cash;
         need(amount <= *cash, Reject::CashShort)?;
         exchange.move_margin(who, amount, TransferReason::Program(id))?;

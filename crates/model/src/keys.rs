@@ -4,7 +4,8 @@ use crate::exchange::need;
 use kestrel_types::*;
 use std::collections::BTreeMap;
 
-const SESSIONS_MAX: usize = 128;
+const PAST_SESSIONS_MAX: usize = 128;
+const SESSIONS_MAX: usize = 1_024;
 const LIVE_KEYS_MAX: usize = 64;
 const KEYS_MAX: usize = 4_096;
 
@@ -36,7 +37,7 @@ impl Key {
         id: RequestId,
         oldest: UpdateSeq,
         next: UpdateSeq,
-        history: HistoryId,
+        (history, now): (HistoryId, Millis),
     ) -> Result<(), (UpdateSeq, UpdateSeq)> {
         let is_restored = history != HistoryId::ORIGINAL;
         let is_nonce = matches!(self.grant.key, PublicKey::Address(_));
@@ -49,19 +50,34 @@ impl Key {
             None if id.session <= self.floor || predates_restore => {
                 return Err((oldest, UpdateSeq(next.0 - 1)));
             }
-            None => next,
+            None => {
+                self.make_room(is_nonce, now);
+                next
+            }
         };
         self.sessions.push(Session { id: id.session, highest: id.seq, answers: (first, next) });
-        if self.sessions.len() > SESSIONS_MAX {
-            self.floor = self.floor.max(self.sessions.remove(0).id);
-        }
         Ok(())
+    }
+
+    fn make_room(&mut self, is_nonce: bool, now: Millis) {
+        let ids: Vec<SessionId> = self.sessions.iter().map(|session| session.id).collect();
+        let time = |id: &SessionId| if is_nonce { id.0 } else { id.0 >> 20 };
+        let past: Vec<_> = ids.iter().filter(|id| time(id) <= now.0).collect();
+        let forgotten = match past.len() >= PAST_SESSIONS_MAX {
+            true if is_nonce => past.into_iter().min(),
+            true => past.first().copied(),
+            false => ids.iter().min().filter(|_| ids.len() >= SESSIONS_MAX),
+        };
+        if let Some(forgotten) = forgotten {
+            self.sessions.retain(|session| session.id != *forgotten);
+            self.floor = self.floor.max(*forgotten);
+        }
     }
 
     pub fn allows(&self, op: &Op) -> bool {
         let roles: &[Role] = match op {
             Op::Call(call) if call.grant.spend != Atoms::ZERO => &[Role::Owner],
-            Op::Withdraw(_) => &[Role::Owner],
+            Op::Withdraw(_) | Op::SetViewer { .. } => &[Role::Owner],
             Op::AddKey(_) | Op::RevokeKey(_) => &[Role::Owner, Role::Operator],
             Op::SetPrices(_) => &[Role::Oracle],
             Op::Move(it) if matches!(it.funds, Funds::Withdraw(_)) => &[Role::Owner],
@@ -91,7 +107,8 @@ impl Keys {
 
     pub fn add(&mut self, who: AccountId, grant: KeyGrant) -> Result<KeyId, Reject> {
         let is_venue_role = matches!(grant.role, Role::Oracle | Role::Operator);
-        need(is_venue_role == (who == AccountId::VENUE), Reject::NotPermitted)?;
+        let fits = grant.role == Role::Reader || is_venue_role == (who == AccountId::VENUE);
+        need(fits, Reject::NotPermitted)?;
         let had = self.0[&who].iter().any(|key| key.grant.key == grant.key);
         need(!had && !self.is_taken_address(grant.key), Reject::AlreadyInUse)?;
         let has_room = self.live(who).len() < LIVE_KEYS_MAX && self.0[&who].len() < KEYS_MAX;

@@ -14,6 +14,7 @@ mod keys;
 mod movements;
 mod queries;
 mod slow_lane;
+mod viewers;
 
 use exchange::{Exchange, need};
 use kestrel_types::*;
@@ -59,7 +60,7 @@ impl Model {
         for grant in &genesis.keys {
             keys.grant(venue, *grant);
         }
-        let now = Lanes { exchange, programs: BTreeMap::new() };
+        let now = Lanes { exchange, programs: BTreeMap::new(), viewers: Default::default() };
         let last = BlockHead { time: genesis.time, ..BlockHead::default() };
         let (slow, updates) = (SlowLane::new(&now), BTreeMap::new());
         Self { now, slow, keys, moved: Vec::new(), updates, last, open: Block::default() }
@@ -88,16 +89,16 @@ impl Model {
         let oldest = self.updates.get(&account).map_or(next, |(first, _)| UpdateSeq(*first));
         let well_formed = request.ops.len() <= REQUEST_OPS_MAX && id.seq > 0;
         let Some(key) = self.keys.get(account, id.key).filter(|_| well_formed) else { return };
-        if let Err((first, last)) = key.admit(id, oldest, next, self.now.exchange.history) {
+        if let Err((first, last)) =
+            key.admit(id, oldest, next, (self.now.exchange.history, self.now.exchange.now))
+        {
             return self.open.not_run.push(NotRun { account, id, first, last });
         }
         for op in &request.ops {
             if let Err(reason) = self.operation(request, op, None) {
-                let client_id = match op {
-                    Op::Place { order, .. } => Some(order.client_id),
-                    Op::Cancel(OrderRef::Id(id)) | Op::Replace { order: OrderRef::Id(id), .. } => {
-                        Some(*id)
-                    }
+                let client_id = match (op, op.target()) {
+                    (Op::Place { order, .. }, _) => Some(order.client_id),
+                    (_, Some(OrderRef::Id(id))) => Some(*id),
                     _ => None,
                 };
                 self.now.exchange.tell(account, Event::Rejected { client_id, reason });
@@ -161,6 +162,7 @@ impl Model {
                 exchange.tell(who, Event::KeyRevoked(*key));
             }
             Op::SetPrices(prices) => exchange.set_prices(request.id.key, prices)?,
+            Op::SetViewer { viewer, sees } => self.now.set_viewer(who, *viewer, *sees)?,
             Op::Move(movement) => self.movement(request, movement)?,
             Op::Call(call) => self.slow.admit(&mut self.now, who, call)?,
             Op::Admin(admin) if let Admin::OpenAccount { owners, .. } = &**admin => {

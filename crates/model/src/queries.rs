@@ -18,6 +18,19 @@ impl Model {
                 let later = exchange.orders(account).into_iter().filter(|it| it.order_id > after);
                 Reply::Orders(later.take(limit as usize).collect())
             }
+            Query::ShownAccount { account, viewer } => {
+                let info = exchange.account_info(account)?;
+                let is_open = viewer == Some(account) || self.now.is_open(account, viewer);
+                (is_open || exchange.is_liquidatable(account)).then_some(Reply::Account(info))?
+            }
+            Query::Viewers(who) => Reply::Accounts(
+                exchange.check_account(who).ok().map(|()| self.now.viewers_of(who))?,
+            ),
+            Query::Liquidatable(first) => {
+                let page = exchange.account_ids().into_iter().filter(|who| *who >= first);
+                let page = page.take(PAGE_MAX as usize);
+                Reply::Accounts(page.filter(|who| exchange.is_liquidatable(*who)).collect())
+            }
             Query::Markets => Reply::Markets(self.markets()),
             Query::Marks => Reply::Marks(exchange.marks()),
             Query::Book { market, depth } => {
@@ -51,10 +64,13 @@ impl Model {
     /// Questions that together read the whole state.
     pub fn queries_of_everything(&self) -> Vec<Query> {
         let mut queries = vec![Query::Venue, Query::Markets, Query::Marks];
+        queries.push(Query::Liquidatable(AccountId(0)));
         for account in self.now.exchange.account_ids() {
             let orders = Query::Orders { account, after: OrderId(0), limit: PAGE_MAX };
             queries.extend([
                 Query::Account(account),
+                Query::ShownAccount { account, viewer: Some(AccountId(1)) },
+                Query::Viewers(account),
                 Query::Keys(account),
                 Query::Program(account),
                 orders,

@@ -17,6 +17,8 @@ const WEIGHT_PER_PRICE_STEP: u64 = 10_000_000_000;
 pub struct Lanes {
     pub exchange: Exchange,
     pub programs: BTreeMap<AccountId, Program>,
+    /// Each account, and one that it has opened itself to.
+    pub viewers: std::collections::BTreeSet<(AccountId, AccountId)>,
 }
 
 #[derive(Clone)]

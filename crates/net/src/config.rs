@@ -78,6 +78,13 @@ pub struct GatewayConfig {
     pub http: Address,
 }
 
+impl GatewayConfig {
+    /// The base URL of what it serves over HTTP.
+    pub fn http_url(&self) -> String {
+        format!("{}://{}", if self.http.is_loopback() { "http" } else { "https" }, self.http)
+    }
+}
+
 /// A `host:port`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]

@@ -31,6 +31,17 @@ impl KeyFile {
         Self::new(account, rand::random())
     }
 
+    /// The key as a read token: text that can stand in a URL, and is as secret as the key.
+    pub fn token(&self) -> String {
+        format!("{}-{}", self.account, hex::encode(self.secret))
+    }
+
+    /// The key that a read token spells, if it has the form of one.
+    pub fn from_token(token: &str) -> Option<Self> {
+        let (account, secret) = token.split_once('-')?;
+        Some(Self::new(account.parse().ok()?, hex::FromHex::from_hex(secret).ok()?))
+    }
+
     /// Reads a key file.
     pub fn load(path: &Path) -> Result<Self> {
         let read = || -> Result<Self> {

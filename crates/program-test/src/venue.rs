@@ -76,6 +76,14 @@ impl Venue {
         self.ledger.request(account, KeyId(0), op)
     }
 
+    /// Lets a program see an account even when another calls it. A program's own is public anyway.
+    #[track_caller]
+    pub fn add_viewer(&mut self, account: AccountId, viewer: AccountId) {
+        if self.query(&Query::Keys(account)) != Reply::Keys(Vec::new()) {
+            assert_eq!(self.send(account, Op::SetViewer { viewer, sees: true }), [Event::Done]);
+        }
+    }
+
     /// Places a good-till-cancel order, which must be accepted.
     #[track_caller]
     pub fn place(

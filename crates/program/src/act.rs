@@ -68,8 +68,8 @@ pub fn try_current_positions(account: AccountId) -> Result<(Account, Vec<Positio
     Ok((host::next(&mut reply), host::rest(reply)))
 }
 
-/// Any account as it is now. Aborts if there is no such account, and reverts if a stale, halted or
-/// jumping mark leaves its equity in doubt by more than a thousandth.
+/// An account as it is now. Aborts if there is no such account. Reverts if it is private, or if a
+/// stale, halted or jumping mark leaves its equity in doubt by more than a thousandth.
 pub fn current_account(account: AccountId) -> Account {
     let query = AccountQuery { account, positions: 0 };
     host::ask_for(Op::CurrentAccount, query.as_bytes()).unwrap_or_else(|| abort("unknown account"))
@@ -81,8 +81,8 @@ pub fn current_positions(account: AccountId) -> (Account, Vec<Position>) {
         .unwrap_or_else(|| abort("unknown account"))
 }
 
-/// Any account, if it exists, with the least and the most that it may be worth. No mark can get
-/// this refused. Pay out and lend on `worst`; issue shares and seize on `best`.
+/// An account, unless it is private or unknown, with the least and the most that it may be worth.
+/// This is never refused. Pay out and lend on `worst`; issue shares and seize on `best`.
 pub fn appraise(account: AccountId) -> Option<Appraisal> {
     host::ask_for(Op::Appraise, AccountQuery { account, positions: 0 }.as_bytes())
 }

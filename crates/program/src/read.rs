@@ -48,7 +48,7 @@ pub fn book(market: MarketId, depth: u16) -> Book {
     Book { market, bids, asks: host::rest(reply) }
 }
 
-/// Any account, if it exists. Reverts as [`crate::act::current_account`] does.
+/// An account, if it exists. Reverts as [`crate::act::current_account`] does.
 pub fn account(account: AccountId) -> Option<StaleAccount> {
     read_account(Op::Account as u32, account)
 }

@@ -19,6 +19,7 @@ mod snapshot;
 mod storage;
 mod touched;
 mod trace;
+mod viewers;
 
 pub use lane::{BlockWork, Changes, DryRun, SealedBlock, SlowLane, TABLES};
 pub use output::{BlockOutput, Digest, Payout};

@@ -96,6 +96,10 @@ impl Programs {
         self.programs.contains_key(&program)
     }
 
+    pub fn deployer(&self, program: AccountId) -> Option<AccountId> {
+        self.programs.get(&program).map(|row| row.deployer)
+    }
+
     pub fn code(&self, program: AccountId) -> Option<&CodeRow> {
         self.code.get(&self.programs.get(&program)?.code)
     }

@@ -119,7 +119,7 @@ impl<'a> Attempt<'a> {
         loop {
             match step {
                 Step::Host(call) => {
-                    let answer = self.host.answer(run.program(), call, run.work_left())?;
+                    let answer = self.host.answer_if_shown(&run, call)?;
                     step = answer.give_to(&mut run);
                 }
                 Step::Done(outcome) => {

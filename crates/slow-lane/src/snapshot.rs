@@ -1,7 +1,7 @@
 //! The boundary that a slow block reads. Planning and settling share it, so that they agree on
 //! every read that no call can change.
 
-use crate::{programs::Programs, queue::Queued, storage::*};
+use crate::{programs::Programs, queue::Queued, storage::*, viewers::Viewers};
 use kestrel_exchange::View;
 use kestrel_types::*;
 use kestrel_vm::{Code, Context, Entry, HostCall, MarketView, Meter, Reply, Run, Step, gas};
@@ -23,6 +23,8 @@ pub(crate) struct Snapshot {
     /// What its calls run under, whenever they were queued.
     pub rules: Rules,
     pub programs: Arc<RwLock<Programs>>,
+    /// As they are now, and not at the boundary.
+    pub viewers: Arc<RwLock<Viewers>>,
     pub storage: Storage,
     pub views: Arc<dyn ViewSource>,
 }

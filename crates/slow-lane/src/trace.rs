@@ -58,6 +58,11 @@ pub(crate) enum Stop {
     CashUnmoved(AccountId),
     /// It read this account as at the boundary.
     Untouched(AccountId),
+    /// It took this account to be open to it.
+    Open {
+        account: AccountId,
+        program: AccountId,
+    },
     // Actions, assumed to succeed.
     Take {
         program: AccountId,

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 /// since clients of that version accept no other.
 pub const CLIENT_PROTOCOL: u16 = 1;
 /// The newest version that a logon may ask for.
-pub const CLIENT_PROTOCOL_NEWEST: u16 = 2;
+pub const CLIENT_PROTOCOL_NEWEST: u16 = 3;
 /// The largest frame from a client that has not proved a key.
 pub const GUEST_FRAME_BYTES_MAX: usize = 4 << 10;
 /// The largest frame from a client that has. The rest of a request's room is for its identity.
@@ -175,7 +175,7 @@ pub enum Refusal {
     OpCount,
     #[error("a request may take at most {CLIENT_FRAME_BYTES_MAX} bytes")]
     TooLarge,
-    #[error("a request needs a key")]
+    #[error("a request needs a key that may do more than read")]
     NoKey,
     /// Only a client says this, of a request that it never sent.
     #[error("no gateway could take the request")]

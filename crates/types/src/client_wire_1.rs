@@ -3,8 +3,8 @@
 use crate::{client_wire::*, node_wire::ControlReply, *};
 
 impl FromGateway {
-    /// The same message, with nothing in it that is newer than version 1.
-    pub fn for_version_1(mut self) -> Self {
+    /// A message of version 2, with nothing in it that is newer than version 1.
+    pub(crate) fn for_version_1(mut self) -> Self {
         match &mut self {
             Self::Bye(why @ Goodbye::Stopping) => *why = Goodbye::FeedLost,
             Self::Status { id, status } => {
@@ -37,7 +37,6 @@ fn age_error(error: &mut QueryError) {
 }
 
 fn age_update(update: &mut Update) {
-    update.age_to_version_2();
     update.drop_events(|event| matches!(event, Event::Moved(_)));
     for event in &mut update.events {
         if let Event::Removed { reason, .. } = event {

@@ -1,5 +1,6 @@
 //! Who may act for an account.
 
+use crate::units::AccountId;
 use serde::{Deserialize, Serialize};
 
 /// The public half of a key.
@@ -25,6 +26,16 @@ pub enum Role {
     Oracle,
     /// Runs the venue. Only on the venue's account.
     Operator,
+    /// Only reads its account, or every account if that is the venue's. A read token is its secret.
+    Reader,
+}
+
+impl Role {
+    /// Whether a key of `holder` with this role may read everything of `account`. The venue's own
+    /// updates show everybody's deposits, which are no business of a price feed.
+    pub fn reads(self, holder: AccountId, account: AccountId) -> bool {
+        self != Self::Oracle && (holder == account || holder == AccountId::VENUE)
+    }
 }
 
 /// A key and its rights.

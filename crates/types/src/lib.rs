@@ -9,6 +9,7 @@ pub mod agreement;
 pub mod call;
 pub mod client_wire;
 mod client_wire_1;
+mod client_wire_2;
 pub mod codec;
 pub mod decimal;
 pub mod digest;

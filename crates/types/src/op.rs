@@ -17,6 +17,13 @@ pub enum TimeInForce {
     FillOrKill,
 }
 
+impl TimeInForce {
+    /// Whether the order never rests in the book.
+    pub fn is_immediate(self) -> bool {
+        matches!(self, Self::ImmediateOrCancel | Self::FillOrKill)
+    }
+}
+
 /// A limit order. A market order is an immediate one whose price is its bound.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Order {
@@ -108,6 +115,32 @@ pub enum Op {
     Admin(Box<Admin>),
     /// Moves money in or out, unless its reference has already done so.
     Move(Box<Movement>),
+    /// As `Replace`, but it states the whole order and never takes liquidity.
+    Modify(Box<Modify>),
+    /// Shows the account's margin and positions to `viewer` and the programs that `viewer` has
+    /// deployed, or stops.
+    SetViewer { viewer: AccountId, sees: bool },
+}
+
+/// A live order as its sender wants it to be. Only its price and open size may differ.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Modify {
+    /// Which order.
+    pub name: OrderRef,
+    /// What it becomes. It keeps its own client id and time in force.
+    pub order: Order,
+    /// Its trigger, and perhaps its tag.
+    pub extras: OrderExtras,
+}
+
+impl Modify {
+    /// Whether a new price and size are all that it asks of a live order.
+    pub fn fits(&self, live: &Order, extras: &OrderExtras) -> bool {
+        let kind = |it: &Order| (it.market, it.side, it.reduce_only, it.tif.is_immediate());
+        kind(&self.order) == kind(live)
+            && self.extras.trigger == extras.trigger
+            && self.extras.tag.is_none_or(|tag| Some(tag) == extras.tag)
+    }
 }
 
 impl Op {
@@ -119,6 +152,15 @@ impl Op {
     /// Cancels by client id.
     pub fn cancel(client_id: ClientOrderId) -> Self {
         Self::Cancel(OrderRef::Id(client_id))
+    }
+
+    /// The live order that it acts on, if it names one.
+    pub fn target(&self) -> Option<&OrderRef> {
+        match self {
+            Self::Cancel(name) | Self::Replace { order: name, .. } => Some(name),
+            Self::Modify(modify) => Some(&modify.name),
+            _ => None,
+        }
     }
 
     /// Whether this only takes risk away, and so passes throttles and goes first under overload.

@@ -62,14 +62,27 @@ pub enum Query {
     Depth { market: MarketId, depth: u32 },
     /// Gives [`Reply::Contexts`].
     Contexts,
+    /// An account, if it is public or shown to `viewer`. A gateway asks this for a client that
+    /// lacks the account's key. Gives [`Reply::Account`].
+    ShownAccount { account: AccountId, viewer: Option<AccountId> },
+    /// Whom an account is shown to. Gives [`Reply::Accounts`].
+    Viewers(AccountId),
+    /// Which of the [`PAGE_MAX`] accounts numbered from this one can be liquidated now. Gives
+    /// [`Reply::Accounts`].
+    Liquidatable(AccountId),
 }
 
 impl Query {
+    /// Whether it makes sense only once [accounts are private](Rules::hides_accounts).
+    pub fn needs_privacy(&self) -> bool {
+        matches!(self, Self::ShownAccount { .. } | Self::Viewers(_) | Self::Liquidatable(_))
+    }
+
     /// The first version of the links on which a replica understands it.
     pub fn first_link(&self) -> crate::LinkVersion {
         use Query::*;
         let is_new = matches!(self, Activity { .. } | Stories { .. } | Depth { .. } | Contexts);
-        crate::LinkVersion(if is_new { 3 } else { 1 })
+        crate::LinkVersion(if is_new || self.needs_privacy() { 3 } else { 1 })
     }
 }
 
@@ -104,6 +117,8 @@ pub enum Reply {
     /// The bids and the asks, best first.
     Depth([Vec<(Level, u32)>; 2]),
     Contexts(Vec<MarketContext>),
+    /// In rising order.
+    Accounts(Vec<AccountId>),
 }
 
 /// Why a query has no answer.
@@ -123,6 +138,8 @@ pub enum QueryError {
     Unavailable,
     #[error("the cursor is of an abandoned history: the venue was restored to a time before it")]
     Abandoned,
+    #[error("it needs newer rules than those in force; see `kestrel cluster activate`")]
+    RulesNotActive,
 }
 
 /// A reply, and the block that it is exact for.

@@ -12,7 +12,7 @@ pub const REQUEST_BYTES_MAX: usize = 512 << 10;
 /// A request's identity within its account.
 ///
 /// A request runs only if `seq` is above every `seq` that has run in its session. So it runs at
-/// most once, and never after a later one. A key remembers its most recently used sessions; a
+/// most once, and never after a later one. A key remembers only so many sessions; a
 /// new one needs an id above any that it has forgotten, so clients derive ids from the time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestId {
@@ -22,6 +22,16 @@ pub struct RequestId {
     pub session: SessionId,
     /// Rises within the session, from 1. Gaps are allowed.
     pub seq: u64,
+}
+
+impl SessionId {
+    const SALT_BITS: u32 = 20;
+
+    /// A native session's id: a time, and the low bits of `salt` against a clash.
+    pub fn at(time: Millis, salt: u64) -> Self {
+        let unit = 1 << Self::SALT_BITS;
+        Self(time.0.saturating_mul(unit) | (salt % unit))
+    }
 }
 
 /// A batch of operations, which run in order, each with its own result.

@@ -55,11 +55,14 @@ impl Rules {
             | Op::SetLeverage { .. }
             | Op::AdjustIsolated { .. }
             | Op::Withdraw(_)
-            | Op::AddKey(_)
             | Op::RevokeKey(_)
             | Op::Call(_)
             | Op::SetPrices(_) => Self::FIRST,
+            Op::AddKey(grant) if grant.role == crate::Role::Reader => Self::FIRST_WITH_PRIVACY,
+            Op::AddKey(_) => Self::FIRST,
             Op::Move(_) => Self::FIRST_WITH_REFERENCES,
+            Op::Modify(_) => Self::FIRST_WITH_MODIFY,
+            Op::SetViewer { .. } => Self::FIRST_WITH_PRIVACY,
             Op::Admin(admin) => match **admin {
                 Admin::WithdrawFees(_) => Self::FIRST_WITH_REFERENCES,
                 Admin::OpenAccount { .. }
@@ -80,6 +83,25 @@ impl Rules {
 impl Rules {
     const FIRST_WITH_REFERENCES: Self = Self(2);
     const FIRST_WITH_GUARDS: Self = Self(2);
+    const FIRST_WITH_PRIVACY: Self = Self(3);
+    const FIRST_WITH_MODIFY: Self = Self(3);
+
+    /// An account is private, and has viewers and read-only keys. Before, any program could read
+    /// any account, and so any key could.
+    pub fn hides_accounts(self) -> bool {
+        self >= Self::FIRST_WITH_PRIVACY
+    }
+
+    /// There is [`Op::Modify`].
+    pub fn has_modify(self) -> bool {
+        self >= Self::FIRST_WITH_MODIFY
+    }
+
+    /// A key keeps the sessions that lie ahead of the venue's time, and an address its highest.
+    /// Before, the least recently used went, so one from the future shut out all that followed.
+    pub fn keeps_highest_nonces(self) -> bool {
+        self >= Self(3)
+    }
 
     /// A rejected order of a request is told in full, with [`crate::Event::Declined`].
     pub fn echoes_rejected_orders(self) -> bool {

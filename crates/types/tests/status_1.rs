@@ -12,5 +12,5 @@ fn a_status_of_the_first_release_is_read_and_written_byte_for_byte() {
     assert_eq!(status.replicas.iter().flat_map(|(_, status)| status).count(), 5);
     let replica = status.replicas[0].1.as_mut().unwrap();
     replica.alarms.push(Alarm { name: "newer".into(), detail: "than version 1".into() });
-    assert_eq!(codec::encode(&FromGateway::Status { id, status }.for_version_1()), SAVED);
+    assert_eq!(codec::encode(&FromGateway::Status { id, status }.for_version(1)), SAVED);
 }

@@ -57,6 +57,31 @@ pub enum HostCall {
 }
 
 impl HostCall {
+    /// The account whose margin or positions its reply shows, however little. The driver checks
+    /// that the program may see it. Orders and takes need a grant, which only a sender can give.
+    pub fn reveals(&self) -> Option<AccountId> {
+        match *self {
+            Self::Account(account)
+            | Self::CurrentAccount(account)
+            | Self::CurrentTotals(account)
+            | Self::Appraise { account, .. }
+            | Self::RequireMargin { account, .. } => Some(account),
+            Self::Get(_)
+            | Self::GetAtBoundary(_)
+            | Self::Set { .. }
+            | Self::Add { .. }
+            | Self::Cash
+            | Self::Market { .. }
+            | Self::Code(_)
+            | Self::Orders { .. }
+            | Self::Take { .. }
+            | Self::Pay { .. }
+            | Self::Liquidate { .. }
+            | Self::Risk(_)
+            | Self::UnixTime => None,
+        }
+    }
+
     /// Whether this is one whose reply only settling can give.
     pub fn is_action(&self) -> bool {
         matches!(

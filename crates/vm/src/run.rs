@@ -131,6 +131,11 @@ impl Run {
         self.frames.last().expect("a program has started").context.program
     }
 
+    /// The account or program that called [`Run::program`].
+    pub fn sender(&self) -> AccountId {
+        self.frames.last().expect("a program has started").context.sender
+    }
+
     /// The gas so far.
     pub fn meter(&self) -> &Meter {
         &self.meter

@@ -63,7 +63,11 @@ fn open_positions(holder: AccountId, load: Load) -> Vec<Position> {
     // A position on an untrusted mark must not hide the others. Asking now makes gas late.
     let listed = read.map(|account| account.positions);
     let listed = listed.or_else(|| Some(act::appraise_with_positions(holder)?.1));
-    let mut positions = listed.unwrap_or_else(|| abort("unknown account"));
+    let mut positions = listed.unwrap_or_else(|| {
+        // It is private or unknown, and the venue's own refusal tells the caller most.
+        act::liquidate(holder, 0);
+        abort("unknown account")
+    });
     positions.retain(|position| position.lots != 0);
     require(!positions.is_empty(), "the holder has no position");
     positions.sort_unstable_by_key(|position| position.cost.unsigned_abs());

@@ -21,7 +21,8 @@ impl Lead<'_> {
             bail!("parts {:?} did not join within {JOIN_PATIENCE:?}", self.crew.missing_parts());
         }
         self.open_venue()?;
-        self.crew.cue(&Cue::Opened);
+        let Reply::Rules(rules) = self.ask(Query::Rules)?.1 else { bail!("expected the rules") };
+        self.crew.cue(&Cue::Opened { rules });
         let scenario = &self.workload.scenario;
         let (makers, holders, orders) =
             (scenario.makers, scenario.holders, scenario.resting_orders);

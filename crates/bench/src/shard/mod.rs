@@ -16,10 +16,9 @@ use crate::roster::Roster;
 use crate::workload::{Holder, Maker, Workload};
 use anyhow::{Context, Result, bail};
 use crossbeam_channel::{Receiver, TryRecvError};
-use kestrel_types::{Op, client_wire::Updates};
+use kestrel_types::{Op, Rules, client_wire::Updates};
 use meter::Offer;
 use schedule::Schedule;
-use smallvec::smallvec;
 use std::time::{Duration, Instant};
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -42,8 +41,8 @@ struct Shard<'a> {
 
 impl Shard<'_> {
     fn live(mut self, holder_wave: usize) -> Result<()> {
-        self.await_cue()?;
-        self.open_holders(holder_wave)?;
+        let Cue::Opened { rules } = self.await_cue()? else { bail!("expected the opening") };
+        self.open_holders(holder_wave, rules)?;
         self.connect()?;
         self.barrier()?;
         let makers = self.preload()?;
@@ -63,7 +62,7 @@ impl Shard<'_> {
     }
 
     /// Connects holders a wave at a time, each for as long as its one order takes.
-    fn open_holders(&mut self, wave: usize) -> Result<()> {
+    fn open_holders(&mut self, wave: usize, rules: Rules) -> Result<()> {
         let holders: Vec<_> = self.share.among(self.workload.scenario.holders).collect();
         for wave in holders.chunks(wave.max(1)) {
             for (place, &holder) in wave.iter().enumerate() {
@@ -71,8 +70,12 @@ impl Shard<'_> {
                 self.desk.seat(identity, Updates::FromNow, self.spread(place));
             }
             self.wait_until("connecting holders", |shard| shard.desk.is_idle())?;
-            let order =
-                |&holder| smallvec![Op::place(Holder::new(self.workload, holder).opening_order())];
+            // The bots are the deployer's programs.
+            let open = Op::SetViewer { viewer: self.roster.deployer(), sees: true };
+            let order = |&holder| {
+                let order = Op::place(Holder::new(self.workload, holder).opening_order());
+                [order].into_iter().chain(rules.hides_accounts().then(|| open.clone())).collect()
+            };
             self.desk.books.errands.queue.extend(wave.iter().map(order).enumerate());
             self.wait_until("opening holders' positions", |shard| shard.desk.is_idle())?;
             self.desk.clear();

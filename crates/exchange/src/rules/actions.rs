@@ -54,13 +54,8 @@ impl Exchange {
             let stake = this.find_stake(target, market).filter(|&id| this.position(id).lots != 0);
             let stake = stake.ok_or(Reject::NotLiquidatable)?;
             let (pool, size) = (this.pool_of(stake), this.position(stake).size());
-            // Initial margin covers maintenance, so most targets need no look at their stakes.
-            check(!this.has_free(pool, Atoms::ZERO), Reject::NotLiquidatable)?;
-            let standing = this.standing_to_liquidate(pool);
-            check(standing.is_below_maintenance(), Reject::NotLiquidatable)?;
-            check(this.is_priced(pool), Reject::StalePrice)?;
-            check(this.market_row(market).liquidates(), Reject::MarketNotOpen)?;
-            check(this.is_trusted(market), Reject::StalePrice)?;
+            this.check_below_maintenance(pool)?;
+            this.check_closable(market)?;
 
             let (matched, reward) = if this.rules.counts_losses_from_marks() {
                 this.close_into_book(stake, this.standing(pool), ORDER_STEPS, out)
@@ -76,6 +71,31 @@ impl Exchange {
             this.clear_leftovers(out);
             Ok(Liquidated { lots: size - matched.left, reward })
         })
+    }
+
+    /// Whether [`Self::liquidate`] would take on any position of an account that exists.
+    pub fn is_liquidatable(&mut self, account: AccountId) -> bool {
+        let isolated: Vec<Pool> = self.isolated_pools(account).collect();
+        std::iter::once(Pool::Cross(account)).chain(isolated).any(|pool| {
+            self.check_below_maintenance(pool).is_ok()
+                && self.stakes_in(pool).into_iter().any(|stake| {
+                    self.position(stake).lots != 0
+                        && self.check_closable(self.slot(stake).market).is_ok()
+                })
+        })
+    }
+
+    fn check_below_maintenance(&mut self, pool: Pool) -> Result<(), Reject> {
+        // Initial margin covers maintenance, so most targets need no look at their stakes.
+        check(!self.has_free(pool, Atoms::ZERO), Reject::NotLiquidatable)?;
+        let standing = self.standing_to_liquidate(pool);
+        check(standing.is_below_maintenance(), Reject::NotLiquidatable)?;
+        check(self.is_priced(pool), Reject::StalePrice)
+    }
+
+    fn check_closable(&self, market: MarketId) -> Result<(), Reject> {
+        check(self.market_row(market).liquidates(), Reject::MarketNotOpen)?;
+        check(self.is_trusted(market), Reject::StalePrice)
     }
 
     /// Opens the next account, with nothing in it.

@@ -14,6 +14,7 @@ mod leftovers;
 mod liquidation;
 mod loss_limit;
 mod matching;
+mod modify;
 mod names;
 mod orders;
 mod prices;
@@ -57,6 +58,10 @@ impl Exchange {
                 self.count_op(account)?;
                 self.replace(account, order, *price, *lots, out)
             }
+            Op::Modify(modify) => {
+                self.count_op(account)?;
+                self.modify(account, modify, out)
+            }
             Op::CancelAll { market } => self.cancel_all(account, *market, out),
             Op::SetDeadMan { at } => self.set_dead_man(account, *at, out),
             Op::SetLeverage { market, leverage, mode } => {
@@ -75,7 +80,7 @@ impl Exchange {
                 self.quote_prices(KeyId(0), prices, out).map(|()| self.answer_moves(out))
             }
             Op::Admin(admin) => self.administer(account, admin, out),
-            Op::AddKey(_) | Op::RevokeKey(_) | Op::Call(_) | Op::Move(_) => {
+            Op::AddKey(_) | Op::RevokeKey(_) | Op::Call(_) | Op::Move(_) | Op::SetViewer { .. } => {
                 Err(Reject::NotPermitted)
             }
         }
@@ -85,10 +90,8 @@ impl Exchange {
     fn reject(&self, account: AccountId, op: &Op, reason: Reject, out: &mut Output) {
         let client_id = match op {
             Op::Place { order, .. } => Some(order.client_id),
-            Op::Replace { order, .. } => {
-                self.find_order(account, order).map(|slot| self.books.get(slot).client_id)
-            }
-            _ => None,
+            _ => (op.target().and_then(|name| self.find_order(account, name)))
+                .map(|slot| self.books.get(slot).client_id),
         };
         out.events.push((account, Event::Rejected { client_id, reason }));
     }

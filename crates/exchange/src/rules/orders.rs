@@ -18,10 +18,6 @@ pub(super) struct Incoming<'a> {
     pub replaces: Option<Slot>,
 }
 
-fn is_immediate(order: &Order) -> bool {
-    matches!(order.tif, TimeInForce::ImmediateOrCancel | TimeInForce::FillOrKill)
-}
-
 impl Exchange {
     #[inline]
     pub(super) fn place(
@@ -44,7 +40,7 @@ impl Exchange {
         let taken = self.books.find(account, order.client_id).is_some()
             || extras.tag.is_some_and(|tag| self.tags.contains_key(&(account, tag)));
         check(!taken, Reject::DuplicateClientId)?;
-        if !is_immediate(order) || extras.trigger.is_some() {
+        if !order.tif.is_immediate() || extras.trigger.is_some() {
             let open = self.accounts[account.0 as usize].open_orders;
             check(open < self.venue.limits.open_orders_max, Reject::OpenOrderLimit)?;
             check(self.books.order_count() < ORDERS_MAX, Reject::TableFull)?;
@@ -60,7 +56,7 @@ impl Exchange {
     fn check_value(&self, account: AccountId, order: &Order) -> Result<(), Reject> {
         let market = self.market_row(order.market);
         let value = market.value(order.lots.0 as i64, order.price.max(market.mark));
-        if !self.guards.is_dust(value) || is_immediate(order) {
+        if !self.guards.is_dust(value) || order.tif.is_immediate() {
             return Ok(());
         }
         let held = self.find_stake(account, order.market).map(|id| self.position(id).size());
@@ -122,7 +118,7 @@ impl Exchange {
             self.check_entry(incoming, crosses)?;
             // Matching removes what is beyond the band.
             let is_wild = self.within_band(order) != order.price && self.rules.clears_the_book();
-            trades = crosses || is_immediate(order) || is_wild;
+            trades = crosses || order.tif.is_immediate() || is_wild;
         }
         if trades {
             return self.accept_and_match(incoming, result, out);
@@ -224,9 +220,9 @@ impl Exchange {
             check(order.tif != TimeInForce::FillOrKill, Reject::CannotFill)?;
             // Left to rest beyond the band, it would only trade there a moment later.
             let crosses = || this.books.crossed(order.market, order.side, order.price).is_some();
-            let is_banded = limit != order.price && (!is_immediate(order) || crosses());
+            let is_banded = limit != order.price && (!order.tif.is_immediate() || crosses());
             let stop = matched.stop.or(is_banded.then_some(RemoveReason::PriceBand));
-            match stop.or(is_immediate(order).then_some(RemoveReason::Unfilled)) {
+            match stop.or(order.tif.is_immediate().then_some(RemoveReason::Unfilled)) {
                 Some(why) => {
                     out.removed(incoming.account, &Order { lots: matched.left, ..*order }, why)
                 }

@@ -138,9 +138,9 @@ impl Connection {
     fn write(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
         let start = self.output.len();
         write(&mut self.output);
-        if self.protocol == 1 {
+        if self.protocol < CLIENT_PROTOCOL_NEWEST {
             let frames = self.output.split_off(start);
-            super::version_1::rewrite(&frames, &mut self.output);
+            super::older::rewrite(self.protocol, &frames, &mut self.output);
         }
     }
 

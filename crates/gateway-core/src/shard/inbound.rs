@@ -2,7 +2,7 @@
 
 use super::{ConnId, Shard, connection::Phase, requests::Incoming};
 use crate::{Leadership, ToUplink};
-use kestrel_types::{client_wire::*, codec::*, *};
+use kestrel_types::{client_wire::*, codec::*};
 
 impl Shard {
     /// Handles the whole frames at the start of `bytes`.
@@ -56,15 +56,10 @@ impl Shard {
                 return self.request(conn, Incoming { seq, resend, ops: &ops, body });
             }
             ToGateway::Query { id, at_least, query } => {
-                let at_least = at_least.max(self.connections.all[conn].seen);
-                let why = if !self.connections.all[conn].may_ask(&query) {
-                    ReadError::NotPermitted
-                } else if self.ask(conn, id, |token| ToUplink::Query { token, at_least, query }) {
-                    return Ok(());
-                } else {
-                    QueryError::Busy.into()
-                };
-                self.connections.send(conn, &FromGateway::Reply { id, result: Box::new(Err(why)) });
+                if let Err(why) = self.client_query(conn, id, at_least, query) {
+                    let result = Box::new(Err(why));
+                    self.connections.send(conn, &FromGateway::Reply { id, result });
+                }
             }
             ToGateway::Subscribe { stream, after } => self.subscribe(conn, stream, after),
             ToGateway::Unsubscribe(stream) => self.unsubscribe(conn, stream),

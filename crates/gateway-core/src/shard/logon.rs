@@ -1,4 +1,4 @@
-//! Who a connection is, and what it may read.
+//! Who a connection is.
 
 use super::{ConnId, Shard, connection::*, reads::Purpose, streams::Position};
 use crate::Leadership;
@@ -7,6 +7,8 @@ use kestrel_types::{client_wire::*, *};
 use std::time::Duration;
 
 const LOGON_TIMEOUT: Duration = Duration::from_secs(15);
+/// Clients of older protocols could not decode the welcome of a read-only key.
+const FIRST_WITH_READERS: u16 = 3;
 
 impl Shard {
     pub(super) fn log_on(
@@ -28,12 +30,27 @@ impl Shard {
         VerifyingKey::from_bytes(&key)
             .and_then(|key| key.verify_strict(&text, &Signature::from_components(r, s)))
             .map_err(|_| Goodbye::BadSignature)?;
+        self.look_up_key(conn, credentials);
+        Ok(())
+    }
+
+    /// Takes a connection from within the process, for a key whose secret the caller has seen. It is
+    /// welcomed if the key is live, and ends when the key is revoked.
+    pub fn connect_as(&mut self, now: Duration, account: AccountId, key: [u8; 32]) -> ConnId {
+        let conn = self.open_connection(Phase::Guest);
+        self.greeted.push_back((now, conn));
+        let (session, signature, updates) = (SessionId(0), [[0; 32]; 2], Updates::AnswersOnly);
+        self.look_up_key(conn, Credentials { account, key, session, signature, updates });
+        conn
+    }
+
+    fn look_up_key(&mut self, conn: ConnId, credentials: Credentials) {
+        let Credentials { account, key, .. } = credentials;
         let proving = Proving { credentials, revoked: Vec::new() };
         self.connections.all[conn].phase = Phase::Proving(Box::new(proving));
         // The look-up covers the open block, and the feed everything after: no revocation is missed.
         self.join(conn, Stream::Account(account), Position::Aside);
         self.read(conn, Purpose::Key { account, key });
-        Ok(())
     }
 
     pub(super) fn key_found(&mut self, conn: ConnId, result: QueryResult) -> Result<(), Goodbye> {
@@ -43,8 +60,12 @@ impl Shard {
         if proving.revoked.contains(&key.id) {
             return Err(Goodbye::Revoked);
         }
+        if key.role == Role::Reader && connection.protocol < FIRST_WITH_READERS {
+            return Err(Goodbye::Version(CLIENT_PROTOCOL_NEWEST));
+        }
         let Credentials { account, session, updates, .. } = proving.credentials;
         let cursor = match updates {
+            _ if !key.role.reads(account, account) => None,
             Updates::AnswersOnly => None,
             Updates::FromNow => Some(key.last_update),
             Updates::After(seq) if seq <= key.last_update => Some(seq),
@@ -68,57 +89,6 @@ impl Shard {
             if let Some(Phase::Greeted(_) | Phase::Proving(_)) = phase {
                 self.shut(conn, Goodbye::LogonTimeout);
             }
-        }
-    }
-}
-
-impl Connection {
-    pub(super) fn is_known(&self) -> bool {
-        self.trusted || self.caller().is_some()
-    }
-
-    pub(super) fn is_operator(&self) -> bool {
-        self.trusted || self.caller().is_some_and(|caller| caller.role == Role::Operator)
-    }
-
-    fn may_read(&self, account: AccountId) -> bool {
-        self.is_operator() || self.caller().is_some_and(|caller| caller.account == account)
-    }
-
-    pub(super) fn may_follow(&self, stream: Stream) -> bool {
-        match stream {
-            Stream::Account(account) => self.may_read(account),
-            Stream::Trades(_) | Stream::Book(_) => true,
-        }
-    }
-
-    pub(super) fn may_ask(&self, query: &Query) -> bool {
-        match query {
-            Query::Markets
-            | Query::Book { .. }
-            | Query::Venue
-            | Query::Rules
-            | Query::Marks
-            | Query::Depth { .. }
-            | Query::Contexts
-            | Query::Program(_)
-            | Query::Storage { .. }
-            | Query::QueuePlace(_) => true,
-            // Any program can read these, so any holder of a key could anyway.
-            Query::Account(_) => self.is_known(),
-            Query::Keys(account)
-            | Query::Key { account: Some(account), .. }
-            | Query::Orders { account, .. }
-            | Query::Order { account, .. }
-            | Query::Activity { account, .. }
-            | Query::Stories { account, .. }
-            | Query::Movement { sender: account, .. }
-            | Query::DryRun { sender: account, .. }
-            | Query::FirstAnswer(NotRun { account, .. }) => self.may_read(*account),
-            Query::Key { account: None, .. } => self.is_operator(),
-            Query::StreamEnd(stream)
-            | Query::CursorBefore { stream, .. }
-            | Query::History { stream, .. } => self.may_follow(*stream),
         }
     }
 }

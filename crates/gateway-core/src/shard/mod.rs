@@ -8,12 +8,13 @@ mod in_flight;
 mod inbound;
 mod leaving;
 mod logon;
+mod older;
 mod publish;
 mod reads;
 mod recent;
 mod requests;
+mod rights;
 mod streams;
-mod version_1;
 mod watchdog;
 
 pub use connection::{ConnId, Urgency};

@@ -71,6 +71,20 @@ impl Reads {
 }
 
 impl Shard {
+    pub(super) fn client_query(
+        &mut self,
+        conn: ConnId,
+        id: u64,
+        at_least: BlockId,
+        mut query: Box<Query>,
+    ) -> Result<(), ReadError> {
+        let connection = &self.connections.all[conn];
+        let at_least = at_least.max(connection.seen);
+        *query = connection.vet(*query, self.route.rules)?;
+        let asked = self.ask(conn, id, |token| ToUplink::Query { token, at_least, query });
+        if asked { Ok(()) } else { Err(QueryError::Busy.into()) }
+    }
+
     /// Passes on a client's question, unless too many are under way.
     pub(super) fn ask(
         &mut self,
@@ -157,7 +171,10 @@ impl Shard {
 
     pub(super) fn replied(&mut self, token: u64, result: QueryResult) {
         let Some((conn, purpose)) = self.reads.own.remove(&token) else {
-            let result = Box::new(result.map_err(ReadError::Query));
+            let result = Box::new(result.map_err(|error| match error {
+                QueryError::Rejected(Reject::NotPermitted) => ReadError::NotPermitted,
+                error => error.into(),
+            }));
             return self.tell(token, |id| FromGateway::Reply { id, result });
         };
         match purpose {

@@ -38,7 +38,7 @@ impl Shard {
             self.in_flight.bytes() > self.settings.in_flight_bytes_max || self.reads.is_full();
         let own_ops = connection.ops_in_flight + ops.len() as u64;
         let is_too_new = Rules::needed_for(ops) > self.route.rules;
-        let admitted = match connection.caller() {
+        let admitted = match connection.caller().filter(|caller| caller.role != Role::Reader) {
             // No gateway takes such a request, so even its resend cannot have run.
             _ if !(1..=REQUEST_OPS_MAX).contains(&ops.len()) => Err(Refusal::OpCount),
             None => Err(Refusal::NoKey),

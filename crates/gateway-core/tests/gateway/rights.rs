@@ -125,7 +125,7 @@ fn each_breach_of_the_protocol_is_named() {
     let request =
         |seq| ToGateway::Request { seq, resend: false, expires: None, ops: [order()].into() };
     for (bytes, expected) in [
-        (frames(&[logon(3)]), "the gateway speaks protocol version 2"),
+        (frames(&[logon(4)]), "the gateway speaks protocol version 3"),
         (frames(&[ToGateway::Ping]), "starts with one logon"),
         (frames(&[logon(1), logon(1)]), "starts with one logon"),
         (frames(&[logon(1), request(0)]), "must rise"),

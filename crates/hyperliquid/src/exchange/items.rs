@@ -44,12 +44,12 @@ impl Batch {
                 return invalid("always_place is not supported.");
             }
             Action::Modify { modify, .. } => {
-                ("default", vec![replace(venue, account, &modify).await])
+                markets = venue.listings([modify.order.market]).await?;
+                ("default", modifies_of(venue, account, &markets, &[modify]).await?)
             }
             Action::BatchModify { modifies, .. } => {
                 markets = venue.listings(modifies.iter().map(|it| it.order.market)).await?;
-                let replaces = counted(&modifies)?.iter().map(|it| replace(venue, account, it));
-                ("order", futures_util::future::join_all(replaces).await)
+                ("order", modifies_of(venue, account, &markets, counted(&modifies)?).await?)
             }
             Action::ScheduleCancel { time } => ("default", vec![Ok(Op::SetDeadMan { at: time })]),
             Action::UpdateLeverage { asset, is_cross, leverage } => {
@@ -90,26 +90,36 @@ fn place(markets: &Markets, wire: &OrderWire, id: ClientOrderId) -> Result<Op> {
     Ok(Op::Place { order, extras: (extras != OrderExtras::default()).then(|| extras.into()) })
 }
 
-/// A modify states the whole order, and a native replace changes only its price and size. So the
-/// live order is read first, to be sure that nothing else was meant to change.
-async fn replace(venue: &Venue, account: AccountId, wire: &ModifyWire) -> Result<Op> {
-    let query = Query::Order { account, order: wire.oid.into() };
-    let (_, live) = ask!(venue, query, Reply::Orders(it) => it)?;
-    let Some(&OrderInfo { order: old, extras: old_extras, .. }) = live.first() else {
-        return invalid(super::statuses::MODIFY_MISSING);
-    };
-    let markets = venue.listings([old.market]).await?;
-    let (new, extras) = wire.order.to_order(&markets.get(old.market)?.spec, old.client_id)?;
-    // Hyperliquid too keeps a modified order post-only when the modify says Gtc.
-    let stays_post_only =
-        (old.tif, new.tif) == (TimeInForce::PostOnly, TimeInForce::GoodTillCancel);
-    let same_kind = (new.market, new.side, new.reduce_only)
-        == (old.market, old.side, old.reduce_only)
-        && (new.tif == old.tif || stays_post_only)
-        && extras.trigger == old_extras.trigger
-        && extras.tag.is_none_or(|tag| Some(tag) == old_extras.tag);
-    if !same_kind {
-        return invalid("A modify can change only price and size; cancel and place for the rest.");
+async fn modifies_of(
+    venue: &Venue,
+    account: AccountId,
+    markets: &Markets,
+    wires: &[ModifyWire],
+) -> Result<Vec<Result<Op>>> {
+    let modifies = wires.iter().map(|ModifyWire { oid, order }| {
+        let spec = &markets.get(order.market)?.spec;
+        let (order, extras) = order.to_order(spec, ClientOrderId::default())?;
+        Ok(Modify { name: (*oid).into(), order, extras })
+    });
+    // A gateway that has only just started has not heard of the rules yet.
+    let has_modify = venue.handle.rules().has_modify()
+        || ask!(venue, Query::Rules, Reply::Rules(it) => it)?.1.has_modify();
+    if has_modify {
+        return Ok(modifies.map(|modify| Ok(Op::Modify(Box::new(modify?)))).collect());
     }
-    Ok(Op::Replace { order: OrderRef::Id(old.client_id), price: new.price, lots: new.lots })
+    let replace = async |modify: Result<_>| replace_2(venue, account, modify?).await;
+    Ok(futures_util::future::join_all(modifies.map(replace)).await)
+}
+
+/// Stands for a modify until rules 3 are active, by reading the live order first.
+async fn replace_2(venue: &Venue, account: AccountId, modify: Modify) -> Result<Op> {
+    let query = Query::Order { account, order: modify.name.clone() };
+    let Order { price, lots, .. } = modify.order;
+    match ask!(venue, query, Reply::Orders(it) => it)?.1.first() {
+        Some(live) if modify.fits(&live.order, &live.extras) => {
+            Ok(Op::Replace { order: OrderRef::Id(live.order.client_id), price, lots })
+        }
+        Some(_) => invalid(super::statuses::MODIFY_UNFIT),
+        None => invalid(super::statuses::MODIFY_MISSING),
+    }
 }

@@ -96,7 +96,9 @@ async fn run(venue: &Venue, mut signed: Signed) -> Result<Value> {
         Err(ClientError::Refused(Refusal::Superseded)) => {
             return invalid("Invalid nonce: too low.");
         }
-        Err(ClientError::Refused(why @ Refusal::TooLarge)) => return invalid(why.to_string()),
+        Err(ClientError::Refused(why @ (Refusal::TooLarge | Refusal::NoKey))) => {
+            return invalid(why.to_string());
+        }
         other => other?,
     };
     if !ids.appear_in(&ack.update) {

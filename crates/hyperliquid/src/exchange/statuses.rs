@@ -7,6 +7,8 @@ use kestrel_types::*;
 use serde_json::{Value, json};
 
 pub const MODIFY_MISSING: &str = "Cannot modify canceled or filled order";
+pub const MODIFY_UNFIT: &str =
+    "A modify can change only price and size; cancel and place for the rest.";
 const CANCEL_MISSING: &str = "Order was never placed, already canceled, or filled.";
 
 pub fn response(batch: &Batch, answer: &Update) -> Result<Value> {
@@ -41,6 +43,9 @@ fn status(batch: &Batch, item: &Item, events: &[Event]) -> Result<Value> {
             outcome(batch, market, client_id, None, &events[1..])
         }
         Event::Queued { call, ahead } => Ok(json!({"call": call, "ahead": ahead})),
+        Event::Rejected { reason: Reject::SettingOutOfRange, .. } if item.op.target().is_some() => {
+            invalid(MODIFY_UNFIT)
+        }
         Event::Rejected { reason, .. } => invalid(rejection(reason)),
         Event::Gone(_) => invalid(match (&item.fault, &item.op) {
             (Some(fault), _) => fault,

@@ -2,7 +2,7 @@
 
 use crate::error::Result;
 use crate::shapes::{self, money};
-use crate::venue::{Venue, ask};
+use crate::venue::Venue;
 use kestrel_types::*;
 use serde_json::{Value, json};
 
@@ -27,11 +27,10 @@ impl Summary {
     }
 }
 
-pub async fn state(venue: &Venue, account: Option<AccountId>) -> Result<Value> {
-    let (head, account) = match account {
-        Some(account) => ask!(venue, Query::Account(account), Reply::Account(it) => it)?,
-        None => (BlockHead { time: venue.time(), ..BlockHead::default() }, AccountInfo::default()),
-    };
+pub async fn state(venue: &Venue, found: Option<(BlockHead, AccountInfo)>) -> Result<Value> {
+    let empty =
+        || (BlockHead { time: venue.time(), ..BlockHead::default() }, AccountInfo::default());
+    let (head, account) = found.unwrap_or_else(empty);
     // Liquidation prices depend on terms, which can change.
     venue.recent_markets().await?;
     let markets = venue.listings(account.positions.iter().map(|it| it.market)).await?;

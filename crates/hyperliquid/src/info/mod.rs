@@ -53,6 +53,10 @@ enum Info {
     KestrelAccount {
         user: Hex<20>,
     },
+    KestrelLiquidatable {
+        #[serde(default)]
+        from: AccountId,
+    },
     KestrelBoundaries,
     KestrelMarks,
     KestrelDryRun {
@@ -112,7 +116,7 @@ pub async fn answer(caller: &Caller, request: Value) -> Result<Partial<Value>> {
         Info::PerpDexs => json!([null]),
         Info::UserAbstraction => json!("disabled"),
         Info::ClearinghouseState { user } => {
-            account::state(venue, caller.account(user).await?).await?
+            account::state(venue, caller.shown_account(user).await?).await?
         }
         Info::OpenOrders { user } => history::open_orders(caller, user).await?,
         Info::HistoricalOrders { user } => return history::all_orders(caller, user).await,
@@ -123,6 +127,9 @@ pub async fn answer(caller: &Caller, request: Value) -> Result<Partial<Value>> {
             return history::transfers(caller, Topic::Ledger, range).await;
         }
         Info::KestrelAccount { user } => json!({"account": caller.account(user).await?}),
+        Info::KestrelLiquidatable { from } => {
+            json!(ask!(venue, Query::Liquidatable(from), Reply::Accounts(it) => it)?.1)
+        }
         Info::KestrelBoundaries => market::boundaries(venue),
         Info::KestrelMarks => market::marks(venue).await?,
         Info::KestrelDryRun { user, call } => {

@@ -76,7 +76,7 @@ pub async fn serve(caller: Caller, socket: WebSocket) {
     let (mut sink, mut source) = socket.split();
     let (outbox, mut queue) = mpsc::channel(QUEUED_MESSAGES_MAX);
     let mut socket = Socket {
-        caller,
+        caller: caller.clone(),
         outbox: Outbox(outbox),
         tasks: JoinSet::new(),
         feeds: HashMap::new(),
@@ -88,7 +88,6 @@ pub async fn serve(caller: Caller, socket: WebSocket) {
                 return;
             }
         }
-        _ = timeout(STALL_TIMEOUT, sink.close()).await;
     };
     let read = async {
         while let Ok(Some(Ok(message))) = timeout(SILENCE_TIMEOUT, source.next()).await {
@@ -99,7 +98,9 @@ pub async fn serve(caller: Caller, socket: WebSocket) {
             }
         }
     };
-    tokio::select!(() = write => {}, () = read => {});
+    tokio::select!(biased; () = caller.lapsed() => {}, () = write => {}, () = read => {});
+    drop(socket);
+    _ = timeout(STALL_TIMEOUT, sink.close()).await;
 }
 
 impl Socket {

@@ -20,7 +20,7 @@ pub enum KeyCommand {
         /// A public key in hex, or a 0x address for the Hyperliquid API
         #[arg(value_parser = parse_public_key)]
         public: PublicKey,
-        /// owner or trader; on the venue's account, operator or oracle
+        /// owner or trader; on the venue's account, operator or oracle; on any, reader
         #[arg(long, default_value = "trader", value_parser = parse_word::<Role>)]
         role: Role,
     },

@@ -8,6 +8,7 @@ pub mod init;
 pub mod key;
 mod marks;
 mod new_key;
+pub mod privacy;
 pub mod program;
 mod reference;
 pub mod show;

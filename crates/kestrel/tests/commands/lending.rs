@@ -9,6 +9,7 @@ fn a_supplier_bears_only_its_own_share_of_a_dead_line_and_gets_back_what_is_repa
         r#"admin open-account --new-key ann.key --deposit 1000 => account 13 opened
         program deploy --example lender {"base_rate_ppm":0,"slope_ppm":0,"credit":{"accounts":[13]},"credit_limit":500000000} => deployed as program 14
         program call 14 --example lender --spend 1000 {"supply":{"amount":1000000000}} => committed
+        viewer add 14 --key ann.key => done
         program call 14 --example lender {"borrow":{"amount":400000000}} --key ann.key => "debt":400000000
         withdraw 1390 --key ann.key => withdrawal
         program call 14 --example lender --spend 600 {"supply":{"amount":600000000}} as2 => committed

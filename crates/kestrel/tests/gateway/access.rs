@@ -43,12 +43,50 @@ async fn a_key_reads_only_its_own_account_and_only_until_it_is_revoked() -> Resu
 }
 
 #[tokio::test]
+async fn positions_are_shown_only_to_keys_the_operator_and_viewers() -> Result<()> {
+    let venue = Venue::start(&[]).await?;
+    let (key, rival_key) = (venue.open_account().await?, venue.open_account().await?);
+    let (account, denied) = (key.account, Some(ClientError::Read(ReadError::NotPermitted)));
+    let owner = venue.client(Some(&key), Some(1)).await?;
+    let rival = venue.client(Some(&rival_key), Some(2)).await?;
+    let oracle = KeyFile::load(&venue.cluster.config().oracle_key())?;
+    let (guest, oracle) =
+        (venue.client(None, None).await?, venue.client(Some(&oracle), None).await?);
+    let posing = Query::ShownAccount { account, viewer: Some(account) };
+    for outsider in [&rival, &guest, &oracle] {
+        assert_eq!(outsider.account(account).await.err(), denied);
+        assert_eq!(outsider.query(posing.clone()).await.err(), denied);
+        assert_eq!(outsider.query(Query::Viewers(account)).await.err(), denied);
+        assert_eq!(outsider.liquidatable().await?, []);
+    }
+    let custody = Stream::Account(AccountId::VENUE);
+    assert_eq!(oracle.subscribe(custody, Some(0)).await.err(), denied);
+    let own = owner.account(account).await?;
+    assert_eq!(venue.operator.account(account).await?, own);
+
+    owner.run(Op::SetViewer { viewer: rival_key.account, sees: true }).await?;
+    assert_eq!(rival.account(account).await?, own);
+    assert_eq!(rival.orders(account).await.err(), denied);
+    assert_eq!(guest.account(account).await.err(), denied);
+    owner.run(Op::SetViewer { viewer: rival_key.account, sees: false }).await?;
+    assert_eq!(rival.account(account).await.err(), denied);
+
+    let secret = KeyFile::generate(account);
+    owner.run(Op::AddKey(KeyGrant { key: secret.public(), role: Role::Reader }.into())).await?;
+    let reader = venue.client(Some(&secret), None).await?;
+    assert_eq!(reader.account(account).await?, own);
+    let cancel = reader.run(Op::CancelAll { market: None }).await;
+    assert_eq!(cancel, Err(ClientError::Refused(Refusal::NoKey)));
+    Ok(())
+}
+
+#[tokio::test]
 async fn bad_frames_get_a_named_goodbye_and_stop_no_node() -> Result<()> {
     let mut venue = Venue::start(&[]).await?;
     let cases: [(&[u8], &str); 3] = [
         (b"GET / HTTP/1.1\r\n\r\n", "over the limit"),
         (&[2, 0, 0, 0, 200, 200], "malformed message"),
-        (&[3, 0, 0, 0, 0, 9, 0], "protocol version 2"),
+        (&[3, 0, 0, 0, 0, 9, 0], "protocol version 3"),
     ];
     for (bytes, expected) in cases {
         let (mut socket, mut said) = (venue.dial(1).await?, Vec::new());

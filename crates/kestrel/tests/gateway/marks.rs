@@ -21,8 +21,9 @@ async fn a_program_cannot_price_on_a_jumping_or_halted_mark_but_learns_its_range
     key.account = holder;
     let maker = venue.client(Some(&venue.open_account().await?), None).await?;
     maker.run(order(1, Side::Sell, 1_000)).await?;
-    venue.client(Some(&key), None).await?.run(order(1, Side::Buy, 1_000)).await?;
     let program = maker.call(probe::deploy(&[])).await?.program.unwrap();
+    let ops = vec![order(1, Side::Buy, 1_000), Op::SetViewer { viewer: program, sees: true }];
+    venue.client(Some(&key), None).await?.request(ops).await?;
     let run = async |step| maker.call(probe::call(program, &[step], Grant::default())).await;
     let range_and_refusals = async || {
         for read in [probe::account, probe::current_account, probe::current_totals] {

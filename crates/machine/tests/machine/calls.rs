@@ -27,7 +27,10 @@ fn position(seen: &Seen) -> i64 {
 #[test]
 fn reads_show_the_boundary_and_earlier_calls_while_actions_see_the_present() {
     let (mut venue, program) = with_probe();
-    venue.send(BOB, [limit(1, Side::Sell, MARK, 100)]);
+    venue.send(
+        BOB,
+        [limit(1, Side::Sell, MARK, 100), Op::SetViewer { viewer: program, sees: true }],
+    );
     let look = [market(MARKET, 5), account(BOB), current_account(BOB)];
     venue.queue_script(ALICE, program, &look);
     venue.queue_script(ALICE, program, &[orders(program, &[immediate(Side::Buy, MARK, 5)])]);
@@ -255,7 +258,10 @@ fn a_dry_run_foretells_the_receipt_and_changes_nothing() {
 #[test]
 fn reads_of_a_busy_account_forget_what_reverted() {
     let (mut venue, program) = with_probe();
-    venue.send(BOB, [limit(1, Side::Sell, MARK, 10_000)]);
+    venue.send(
+        BOB,
+        [limit(1, Side::Sell, MARK, 10_000), Op::SetViewer { viewer: program, sees: true }],
+    );
     let buy = |times| orders(program, &vec![immediate(Side::Buy, MARK, 1); times]);
     for script in [
         &[buy(100), account(BOB)][..],

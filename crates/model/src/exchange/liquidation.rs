@@ -136,6 +136,19 @@ impl Exchange {
         who: AccountId,
         market: MarketId,
     ) -> Result<(), Reject> {
+        self.check_liquidatable(who, market)?;
+        let fee = self.close_into_book(who, market, self.steps_allowed());
+        self.transfer(program, Pool::Cross, fee, TransferReason::LiquidationReward(who));
+        self.note(program, Effect::Credit { market: None, amount: fee });
+        self.clear_leftovers();
+        Ok(())
+    }
+
+    pub fn is_liquidatable(&self, who: AccountId) -> bool {
+        self.market_ids().into_iter().any(|market| self.check_liquidatable(who, market).is_ok())
+    }
+
+    fn check_liquidatable(&self, who: AccountId, market: MarketId) -> Result<(), Reject> {
         self.check_account(who)?;
         self.check_market(market)?;
         let pool = self.account(who).wallet.pool_of(market);
@@ -143,10 +156,6 @@ impl Exchange {
         need(holds && self.is_below_maintenance(who, pool), Reject::NotLiquidatable)?;
         need(self.liquidates(market), Reject::MarketNotOpen)?;
         need(self.is_trusted(market), Reject::StalePrice)?;
-        let fee = self.close_into_book(who, market, self.steps_allowed());
-        self.transfer(program, Pool::Cross, fee, TransferReason::LiquidationReward(who));
-        self.note(program, Effect::Credit { market: None, amount: fee });
-        self.clear_leftovers();
         Ok(())
     }
 }

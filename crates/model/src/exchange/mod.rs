@@ -181,6 +181,7 @@ impl Exchange {
             op,
             Op::Place { .. }
                 | Op::Replace { .. }
+                | Op::Modify(_)
                 | Op::SetLeverage { .. }
                 | Op::AdjustIsolated { .. }
                 | Op::Withdraw(_)
@@ -191,8 +192,7 @@ impl Exchange {
         if let Err(reason) = need(!throttled, Reject::RateLimit).and_then(|()| self.run(who, op)) {
             let client_id = match op {
                 Op::Place { order, .. } => Some(order.client_id),
-                Op::Replace { order, .. } => self.find(who, order).map(|live| live.order.client_id),
-                _ => None,
+                _ => op.target().and_then(|name| Some(self.find(who, name)?.order.client_id)),
             };
             self.tell(who, Event::Rejected { client_id, reason });
         }
@@ -212,6 +212,7 @@ impl Exchange {
         match op {
             Op::Place { order, extras } => return self.place(who, *order, extras.clone()),
             Op::Replace { order, price, lots } => return self.replace(who, order, *price, *lots),
+            Op::Modify(modify) => return self.modify(who, modify),
             Op::Cancel(order) => {
                 self.cancel(who, order);
                 return Ok(());
@@ -241,7 +242,7 @@ impl Exchange {
                 self.adjust_isolated(who, *market, amount.0)?
             }
             Op::SetPrices(_) => unreachable!("prices come with their key"),
-            Op::AddKey(_) | Op::RevokeKey(_) | Op::Call(_) | Op::Move(_) => {
+            Op::SetViewer { .. } | Op::AddKey(_) | Op::RevokeKey(_) | Op::Call(_) | Op::Move(_) => {
                 unreachable!("not the exchange's")
             }
         }

@@ -103,6 +103,16 @@ impl Exchange {
         self.enter(Some(old), new, result)
     }
 
+    pub(super) fn modify(&mut self, who: AccountId, modify: &Modify) -> Result<(), Reject> {
+        let Modify { name, order: new, extras } = modify;
+        if let Some(old) = self.find(who, name) {
+            need(modify.fits(&old.order, &old.extras), Reject::SettingOutOfRange)?;
+            let crosses = self.best_within(new.market, new.side, new.price).is_some();
+            need(extras.trigger.is_some() || !crosses, Reject::WouldCross)?;
+        }
+        self.replace(who, name, new.price, new.lots)
+    }
+
     pub(super) fn cancel(&mut self, who: AccountId, name: &OrderRef) {
         let Some(live) = self.find(who, name) else {
             return self.tell(who, Event::Gone(name.clone()));

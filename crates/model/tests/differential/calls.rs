@@ -15,6 +15,11 @@ impl World {
         let deploy = Op::Call(probe::deploy(&[probe::set(b"a", b"first")]).into());
         self.log.send(AccountId(1), KeyId(0), vec![deploy; 2]);
         (0..20).for_each(|_| self.close(100, u32::MAX));
+        for trader in (2..=self.traders).step_by(2).map(AccountId) {
+            let open =
+                Op::SetViewer { viewer: self.pick(&[AccountId(1), self.programs[0]]), sees: true };
+            self.log.send(trader, KeyId(0), vec![open]);
+        }
         for account in self.programs.clone() {
             let amount = Atoms(self.amount().0.saturating_mul(10));
             self.log.admin(Admin::Deposit { account, amount });
@@ -96,7 +101,8 @@ impl World {
             8..11 => probe::store_digest(key),
             11..13 => probe::cash(),
             13..15 => probe::market(self.market().0, self.pick(&[0, 2, 32])),
-            15..20 => probe::account(self.account()),
+            15..19 => probe::account(self.account()).handled(),
+            19 => probe::account(self.account()),
             20 => probe::skip_if_odd(self.range(1..3)),
             21 => probe::spin(self.range(0..4_000)),
             22 => probe::context(),

@@ -111,6 +111,10 @@ impl Comparison {
 
     fn step(&mut self, step: &Step) -> Result<(), String> {
         match *step {
+            // A leader keeps it out of the log.
+            Step::Request(ref request) if Rules::needed_for(&request.ops) > self.plain.rules() => {
+                Ok(())
+            }
             Step::Request(ref request) => {
                 if let Some(Op::Call(call)) = request.ops.first() {
                     self.last_call = Some((request.account, (**call).clone()));

@@ -321,7 +321,7 @@ impl World {
 
     fn op(&mut self, trader: AccountId) -> Op {
         let order = self.order();
-        let Order { client_id, market, price, lots, .. } = self.amendment(trader);
+        let amended @ Order { client_id, market, price, lots, .. } = self.amendment(trader);
         let name = match self.chance(10) {
             true => OrderRef::Tag(OrderTag(self.range(0..4) << 100).into()),
             false => OrderRef::Id(client_id),
@@ -329,7 +329,11 @@ impl World {
         match self.range(0..100) {
             0..60 => Op::Place { order, extras: self.extras(order.price) },
             60..68 => Op::Cancel(name),
-            68..84 => Op::Replace { order: name, price, lots },
+            68..78 => Op::Replace { order: name, price, lots },
+            78..84 => self.modify(trader, name, amended),
+            98.. if self.mix.calls > 0 => {
+                Op::SetViewer { viewer: self.account(), sees: self.chance(60) }
+            }
             84..86 if self.range(0..self.mix.size) == 0 => {
                 Op::CancelAll { market: self.chance(60).then_some(market) }
             }
@@ -353,13 +357,31 @@ impl World {
         }
     }
 
+    /// Mostly one that fits the live order, if there is one.
+    fn modify(&mut self, account: AccountId, name: OrderRef, order: Order) -> Op {
+        let live = match self.log.model.query(&Query::Orders {
+            account,
+            after: OrderId(0),
+            limit: PAGE_MAX,
+        }) {
+            Some(Reply::Orders(live)) => {
+                live.into_iter().find(|it| it.order.client_id == order.client_id)
+            }
+            _ => None,
+        };
+        let extras = self.extras(order.price).map(|it| *it).or(live.map(|it| it.extras));
+        let order = if self.chance(90) { order } else { self.order() };
+        Op::Modify(Modify { name, order, extras: extras.unwrap_or_default() }.into())
+    }
+
     fn public_key(&mut self) -> PublicKey {
         let number = self.range(2..6);
         self.pick(&[key(number), PublicKey::Address([number; 20])])
     }
 
     fn privileged_op(&mut self) -> Op {
-        let role = self.pick(&[Role::Owner, Role::Trader, Role::Trader, Role::Oracle]);
+        let role =
+            self.pick(&[Role::Owner, Role::Trader, Role::Trader, Role::Oracle, Role::Reader]);
         match self.range(0..8) {
             0..4 => Op::AddKey(KeyGrant { key: self.public_key(), role }.into()),
             4..6 => Op::RevokeKey(KeyId(self.range(0..3))),

@@ -35,7 +35,9 @@ impl World {
             Release::First => include_bytes!("first-lender.wasm"),
             Release::Newest => lender::WASM,
         };
-        self.venue.deploy(self.maker, wasm, &terms)
+        let pool = self.venue.deploy(self.maker, wasm, &terms);
+        credit.iter().for_each(|borrower| self.venue.add_viewer(*borrower, pool));
+        pool
     }
 }
 

@@ -64,10 +64,7 @@ fn the_first_bot_earns_the_fee_and_the_next_reverts() {
     let call = liquidator::call(bot, liquidate, Load { spin: 100_000, abort: false });
     let [first, second] = [(); 2].map(|()| world.venue.queue(world.maker, call.clone()));
     assert_eq!(output::<liquidator::Outcome>(&world.venue.settle(first)).profit, 487);
-    assert_eq!(
-        world.venue.settle(second).outcome,
-        Err(Revert::Aborted("the holder has no position".into()))
-    );
+    assert_eq!(world.venue.settle(second).outcome, Err(Revert::Refused(Reject::NotLiquidatable)));
     assert_eq!(world.venue.account(bot).collateral, Atoms(487));
 
     let collect = liquidator::Command::Collect { amount: 487 };

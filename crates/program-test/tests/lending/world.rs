@@ -30,8 +30,8 @@ impl World {
     }
 
     /// Opens a pool of 1,000,000 that lends at 10%, plus 20% of the share that is lent out.
-    pub fn open_pool(&mut self, collateral: Option<Collateral>, credit: &[AccountId]) {
-        let credit = Credit::Accounts(credit.iter().map(|account| account.0).collect());
+    pub fn open_pool(&mut self, collateral: Option<Collateral>, lines: &[AccountId]) {
+        let credit = Credit::Accounts(lines.iter().map(|account| account.0).collect());
         let terms = Terms {
             base_rate_ppm: 100_000,
             slope_ppm: 200_000,
@@ -40,6 +40,7 @@ impl World {
             credit_limit: 600_000,
         };
         self.pool = self.venue.deploy(self.supplier, lender::WASM, &terms);
+        lines.iter().for_each(|borrower| self.venue.add_viewer(*borrower, self.pool));
         self.run(self.supplier, Command::Supply { amount: 1_000_000 });
     }
 

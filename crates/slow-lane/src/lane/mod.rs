@@ -65,6 +65,7 @@ impl SlowLane {
             time: Millis(0),
             rules: Rules::FIRST,
             programs: Arc::default(),
+            viewers: Arc::default(),
             storage: Storage::default(),
             views,
         };
@@ -268,6 +269,26 @@ impl SlowLane {
         self.snapshot.programs.read().info(program)
     }
 
+    /// Opens an account to a viewer, or closes it again.
+    pub fn set_viewer(
+        &mut self,
+        account: AccountId,
+        viewer: AccountId,
+        sees: bool,
+    ) -> Result<(), Reject> {
+        self.snapshot.viewers.write().set(account, viewer, sees)
+    }
+
+    /// Whom an account has opened itself to.
+    pub fn viewers(&self, account: AccountId) -> Vec<AccountId> {
+        self.snapshot.viewers.read().of(account).to_vec()
+    }
+
+    /// Whether an account is a program's, or has opened itself to `viewer`.
+    pub fn is_open(&self, account: AccountId, viewer: Option<AccountId>) -> bool {
+        self.snapshot.is_open(account, viewer)
+    }
+
     /// One value of a program's storage.
     pub fn storage(&self, program: AccountId, key: &[u8]) -> Option<Bytes> {
         self.snapshot.storage.get(&StorageKey::new(program, key))
@@ -315,6 +336,7 @@ impl SlowLane {
     /// The size of its state in memory.
     pub fn state_bytes(&self) -> u64 {
         self.queue.bytes()
+            + self.snapshot.viewers.read().bytes() as u64
             + (self.snapshot.programs.read().bytes() + self.snapshot.storage.bytes()) as u64
     }
 }

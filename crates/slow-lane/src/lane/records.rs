@@ -1,7 +1,9 @@
 //! The slow lane's state as records: listing them, and loading them.
 
 use super::SlowLane;
-use crate::{Plan, block::Block, programs::*, queue::QueueRow, storage::StorageRow};
+use crate::{
+    Plan, block::Block, programs::*, queue::QueueRow, storage::StorageRow, viewers::ViewersRow,
+};
 use kestrel_types::{
     record::ChangeSink,
     table::{Edits, Row},
@@ -33,6 +35,7 @@ pub struct Changes {
     /// Listing storage's changes applies them, so it is left to the thread that hashes.
     storage: Box<dyn FnOnce() -> Edits<StorageRow> + Send>,
     queue: Edits<QueueRow>,
+    viewers: Edits<ViewersRow>,
     /// These take milliseconds to free.
     _spent: Option<(Plan, Block)>,
 }
@@ -44,6 +47,7 @@ impl Changes {
         self.programs.net(sink);
         (self.storage)().net(sink);
         self.queue.net(sink);
+        self.viewers.net(sink);
     }
 }
 
@@ -57,6 +61,7 @@ impl SlowLane {
             programs: self.snapshot.programs.write().take_edits(),
             storage: Box::new(move || storage.take_edits()),
             queue: self.queue.take_edits(),
+            viewers: self.snapshot.viewers.write().take_edits(),
             _spent: Some((self.plan.clone(), block)),
         }
     }
@@ -69,6 +74,7 @@ impl SlowLane {
             programs: self.snapshot.programs.read().all(),
             storage: Box::new(|| storage),
             queue: self.queue.all(),
+            viewers: self.snapshot.viewers.read().all(),
             _spent: None,
         }
     }
@@ -87,6 +93,10 @@ impl SlowLane {
                 (_, Some(row)) => self.queue.push_unnoted(row.0),
                 (id, None) => drop(self.queue.pop_unnoted().filter(|call| call.id == id)?),
             },
+            ViewersRow::TABLE => {
+                let (account, row) = ViewersRow::decode(key, value)?;
+                self.snapshot.viewers.write().load(account, row.unwrap_or_default());
+            }
             CodeRow::TABLE => {
                 let (id, row) = CodeRow::decode(key, value)?;
                 self.snapshot.programs.write().put_code(id, row?);

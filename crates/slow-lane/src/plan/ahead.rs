@@ -105,6 +105,10 @@ impl Ahead<'_> {
     /// The answer to go on with, or `None` to park.
     fn assume(&mut self, run: &Run, call: &HostCall) -> Option<Response> {
         let (program, meter, snapshot) = (run.program(), run.meter(), self.basis.snapshot);
+        let stranger = call.reveals().filter(|account| snapshot.is_stranger(run, *account));
+        if stranger.is_some_and(|account| !snapshot.is_open(account, Some(program))) {
+            return None;
+        }
         let (stop, response) = match *call {
             HostCall::GetAtBoundary(_)
             | HostCall::Market { .. }
@@ -142,6 +146,7 @@ impl Ahead<'_> {
             }
             _ => return None,
         };
+        self.planned.trace.stops.extend(stranger.map(|account| Stop::Open { account, program }));
         self.planned.trace.stops.push(stop);
         Some(response)
     }

@@ -1,11 +1,11 @@
-//! Output for clients of protocol version 1. Batches are framed once for all followers, so the
-//! few who speak the old version get theirs rewritten.
+//! Output for clients of older protocols. Batches are framed once for all followers, so the
+//! few who speak an old version get theirs rewritten.
 
 use super::publish::{ITEM_TAG, TRADES_TAG};
 use kestrel_types::{client_wire::*, codec, frame};
 
-/// Appends whole frames to `out`, as version 1 has them.
-pub(super) fn rewrite(mut frames: &[u8], out: &mut Vec<u8>) {
+/// Appends whole frames to `out`, as `version` has them.
+pub(super) fn rewrite(version: u16, mut frames: &[u8], out: &mut Vec<u8>) {
     const OWN: &str = "the gateway's own frames are well formed";
     while let Some(body) = take_frame(&mut frames, usize::MAX).expect(OWN) {
         match body {
@@ -13,7 +13,10 @@ pub(super) fn rewrite(mut frames: &[u8], out: &mut Vec<u8>) {
             [TRADES_TAG, ..] | [ITEM_TAG, 1 | 2, ..] => {
                 frame::put_with(out, |out| out.extend_from_slice(body));
             }
-            _ => frame::put(&codec::decode::<FromGateway>(body).expect(OWN).for_version_1(), out),
+            _ => frame::put(
+                &codec::decode::<FromGateway>(body).expect(OWN).for_version(version),
+                out,
+            ),
         }
     }
 }

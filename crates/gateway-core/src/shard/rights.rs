@@ -1,0 +1,76 @@
+//! What a connection may read. `docs/privacy.md` has the same in words.
+
+use super::connection::Connection;
+use kestrel_types::{client_wire::*, *};
+
+impl Connection {
+    pub(super) fn is_known(&self) -> bool {
+        self.trusted || self.caller().is_some()
+    }
+
+    pub(super) fn is_operator(&self) -> bool {
+        self.trusted || self.caller().is_some_and(|caller| caller.role == Role::Operator)
+    }
+
+    fn may_read(&self, account: AccountId) -> bool {
+        self.trusted || self.caller().is_some_and(|it| it.role.reads(it.account, account))
+    }
+
+    pub(super) fn may_follow(&self, stream: Stream) -> bool {
+        match stream {
+            Stream::Account(account) => self.may_read(account),
+            Stream::Trades(_) | Stream::Book(_) => true,
+        }
+    }
+
+    /// What to ask the replicas for a client's query.
+    pub(super) fn vet(&self, query: Query, rules: Rules) -> Result<Query, ReadError> {
+        match query {
+            _ if query.needs_privacy() && !rules.hides_accounts() => {
+                Err(QueryError::RulesNotActive.into())
+            }
+            _ if self.may_ask(&query) => Ok(query),
+            // Only the state knows whom the account is shown to.
+            Query::Account(account) if rules.hides_accounts() => {
+                let viewer = self.caller().map(|it| it.account).filter(|it| self.may_read(*it));
+                Ok(Query::ShownAccount { account, viewer })
+            }
+            // Until then any program can read it, so any holder of a key could anyway.
+            Query::Account(_) if self.is_known() => Ok(query),
+            _ => Err(ReadError::NotPermitted),
+        }
+    }
+
+    fn may_ask(&self, query: &Query) -> bool {
+        match query {
+            Query::Markets
+            | Query::Book { .. }
+            | Query::Venue
+            | Query::Rules
+            | Query::Marks
+            | Query::Depth { .. }
+            | Query::Contexts
+            | Query::Program(_)
+            | Query::Storage { .. }
+            | Query::QueuePlace(_)
+            | Query::Liquidatable(_)
+            | Query::ShownAccount { viewer: None, .. } => true,
+            Query::Account(account)
+            | Query::ShownAccount { viewer: Some(account), .. }
+            | Query::Viewers(account)
+            | Query::Keys(account)
+            | Query::Key { account: Some(account), .. }
+            | Query::Orders { account, .. }
+            | Query::Order { account, .. }
+            | Query::Activity { account, .. }
+            | Query::Stories { account, .. }
+            | Query::Movement { sender: account, .. }
+            | Query::DryRun { sender: account, .. }
+            | Query::FirstAnswer(NotRun { account, .. }) => self.may_read(*account),
+            Query::Key { account: None, .. } => self.is_operator(),
+            Query::StreamEnd(stream)
+            | Query::CursorBefore { stream, .. }
+            | Query::History { stream, .. } => self.may_follow(*stream),
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Commands for who may read an account.
+
+use super::*;
+use crate::output::{facts, table};
+use kestrel_net::KeyFile;
+use serde_json::json;
+
+#[derive(clap::Subcommand)]
+pub enum TokenCommand {
+    /// Make a token, and print it this once. One made with the operator's key reads every account
+    New,
+    /// List the ids of the tokens that still count
+    List,
+    /// End a token for good, and close the sockets that were opened with it
+    Revoke {
+        /// Its id
+        id: KeyId,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum ViewerCommand {
+    /// Show your margin and positions to a program, or to an account and the programs it deploys
+    Add {
+        /// Its account
+        viewer: AccountId,
+    },
+    /// List who is shown them
+    List,
+    /// Stop showing them
+    Remove {
+        /// Its account
+        viewer: AccountId,
+    },
+}
+
+pub async fn token(command: TokenCommand, Plain { output, connect }: Plain) -> Result<()> {
+    let sender = Sender::trader(&connect).await?;
+    match command {
+        TokenCommand::New => new_token(&sender, &connect, output).await,
+        TokenCommand::List => print_numbers(output, "token", &token_ids(&sender).await?),
+        TokenCommand::Revoke { id } => {
+            // A slip of the finger must not revoke the key that trades.
+            anyhow::ensure!(token_ids(&sender).await?.contains(&id), "no live token has id {id}");
+            sender.again(Op::RevokeKey(id), None).await?.report(&Markets(Vec::new()), output)
+        }
+    }
+}
+
+async fn new_token(sender: &Sender, connect: &ConnectArgs, output: Output) -> Result<()> {
+    let secret = KeyFile::generate(sender.key.account);
+    let add = Op::AddKey(KeyGrant { key: secret.public(), role: Role::Reader }.into());
+    // A token that was left in doubt does no harm, since nobody ever learns it.
+    let answered = sender.again(add, None).await?;
+    let Some(&Event::KeyAdded(id)) = answered.ack.update.events.first() else {
+        return answered.report(&Markets(Vec::new()), output);
+    };
+    let (token, gateways) = (secret.token(), connect.config()?.gateways);
+    let urls = Vec::from_iter(gateways.iter().map(|it| format!("{}/t/{token}", it.http_url())));
+    output.print(&json!({"id": id, "token": token, "urls": urls}), || {
+        let urls = urls.iter().map(|url| facts([("base URL", url.clone())]));
+        let head = facts([("id", id.to_string()), ("token", token.clone())]);
+        Vec::from_iter([head].into_iter().chain(urls)).join("\n")
+    })
+}
+
+async fn token_ids(sender: &Sender) -> Result<Vec<KeyId>> {
+    let keys = ask!(sender.client, Query::Keys(sender.key.account), Reply::Keys(it) => it);
+    Ok(keys.into_iter().filter(|(_, it)| it.role == Role::Reader).map(|(id, _)| id).collect())
+}
+
+pub async fn viewer(command: ViewerCommand, Plain { output, connect }: Plain) -> Result<()> {
+    let sender = Sender::trader(&connect).await?;
+    let op = match command {
+        ViewerCommand::Add { viewer } => Op::SetViewer { viewer, sees: true },
+        ViewerCommand::Remove { viewer } => Op::SetViewer { viewer, sees: false },
+        ViewerCommand::List => {
+            let query = Query::Viewers(sender.key.account);
+            let viewers = ask!(sender.client, query, Reply::Accounts(it) => it);
+            return print_numbers(output, "viewer", &viewers);
+        }
+    };
+    sender.again(op, None).await?.report(&Markets(Vec::new()), output)
+}
+
+pub async fn liquidatable(Plain { output, connect }: Plain) -> Result<()> {
+    print_numbers(output, "account", &connect.connect_guest().await?.liquidatable().await?)
+}
+
+fn print_numbers<T>(output: Output, title: &str, numbers: &[T]) -> Result<()>
+where
+    T: ToString + serde::Serialize,
+{
+    output.print(&numbers, || table([title], numbers.iter().map(|it| [it.to_string()])))
+}

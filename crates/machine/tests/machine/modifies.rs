@@ -1,0 +1,46 @@
+//! `Op::Modify`: `docs/requests.md`.
+
+use crate::venue::*;
+use kestrel_types::*;
+
+const ID: ClientOrderId = ClientOrderId(1);
+const LOTS: u64 = 200;
+
+fn modify(op: Op, extras: OrderExtras) -> Op {
+    let Op::Place { order, .. } = op else { unreachable!() };
+    Op::Modify(Modify { name: OrderRef::Id(ID), order, extras }.into())
+}
+
+fn bid(price: u32) -> Op {
+    limit(ID.0, Side::Buy, price, LOTS)
+}
+
+#[test]
+fn a_modify_moves_an_order_up_to_the_other_side_and_never_trades() {
+    let mut venue = Venue::new(2);
+    venue.send(BOB, [limit(1, Side::Sell, MARK, LOTS)]);
+    venue.send(ALICE, [bid(MARK - 10)]);
+    let crossing = venue.send(ALICE, [modify(bid(MARK), OrderExtras::default())]);
+    assert_eq!(crossing, [Event::Rejected { client_id: Some(ID), reason: Reject::WouldCross }]);
+    let moved = venue.send(ALICE, [modify(bid(MARK - 1), OrderExtras::default())]);
+    assert!(matches!(moved[..], [Event::Replaced { price, .. }] if price.0 == MARK - 1));
+    assert_eq!(venue.feed.trades, []);
+    let gone = venue.send(ALICE, [Op::cancel(ID), modify(bid(MARK), OrderExtras::default())]);
+    assert_eq!(gone[1], Event::Gone(OrderRef::Id(ID)));
+}
+
+#[test]
+fn a_modify_of_anything_but_price_and_size_changes_nothing() {
+    let mut venue = Venue::new(1);
+    venue.send(ALICE, [bid(MARK - 10)]);
+    let (plain, before) = (OrderExtras::default(), venue.account(ALICE));
+    for unfit in [
+        modify(limit(ID.0, Side::Sell, MARK + 5, LOTS), plain),
+        modify(immediate(Side::Buy, MARK - 5, LOTS), plain),
+        modify(bid(MARK - 5), OrderExtras { tag: Some(OrderTag(9)), ..plain }),
+        modify(bid(MARK - 5), OrderExtras { trigger: Some(Trigger::Stop(Ticks(MARK))), ..plain }),
+    ] {
+        assert_eq!(rejection(&venue.send(ALICE, [unfit])), Some(Reject::SettingOutOfRange));
+    }
+    assert_eq!(venue.account(ALICE), before);
+}

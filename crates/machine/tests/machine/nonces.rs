@@ -1,0 +1,86 @@
+//! Which sessions a key forgets: `docs/requests.md`.
+
+use crate::venue::*;
+use kestrel_types::*;
+use rand::{Rng, SeedableRng};
+use std::collections::BTreeSet;
+
+const HOUR: u64 = 3_600_000;
+const SIGNER: KeyId = KeyId(1);
+
+fn with_signer(rules: Rules) -> Venue {
+    let mut venue = Venue::under(rules, 1);
+    let grant = KeyGrant { key: PublicKey::Address([7; 20]), role: Role::Trader };
+    assert_eq!(venue.send(ALICE, [Op::AddKey(grant.into())]), [Event::KeyAdded(SIGNER)]);
+    venue
+}
+
+fn runs(venue: &mut Venue, key: KeyId, session: u64, seq: u64) -> bool {
+    let id = RequestId { key, session: SessionId(session), seq };
+    let ops = [Op::cancel(ClientOrderId(1))].into();
+    venue.run(&Request { account: ALICE, id, expires: None, ops }).is_some()
+}
+
+/// Sends `ahead` nonces of an hour from now, and tells how many of 2,000 ordinary ones then run.
+fn ordinary_nonces_after(rules: Rules, ahead: u64) -> usize {
+    let mut venue = with_signer(rules);
+    let future = (0..ahead).map(|n| START.0 + HOUR + n);
+    assert!(future.clone().all(|nonce| runs(&mut venue, SIGNER, nonce, 1)));
+    let ordinary = START.0 - 2_000..START.0;
+    let ran = ordinary.clone().filter(|nonce| runs(&mut venue, SIGNER, *nonce, 1)).count();
+    venue.seal_all();
+    assert!(!future.chain(ordinary).any(|nonce| runs(&mut venue, SIGNER, nonce, 1)));
+    ran
+}
+
+#[test]
+fn nonces_from_the_future_lock_no_signer_out() {
+    for ahead in [1, 128, 129, 1_000, 1_023] {
+        assert_eq!(ordinary_nonces_after(Rules::NEWEST, ahead), 2_000, "{ahead} ahead");
+    }
+    assert_eq!(ordinary_nonces_after(Rules(2), 1), 128, "stored logs replay as they ran");
+}
+
+#[test]
+fn a_signer_whose_clock_is_fast_is_never_refused() {
+    let mut venue = with_signer(Rules::NEWEST);
+    let nonces = START.0 + HOUR..START.0 + HOUR + 3_000;
+    assert!(nonces.clone().all(|nonce| runs(&mut venue, SIGNER, nonce, 1)));
+    assert!(!nonces.into_iter().any(|nonce| runs(&mut venue, SIGNER, nonce, 1)));
+}
+
+#[test]
+fn an_address_forgets_its_lowest_nonce_and_not_its_oldest() {
+    let mut venue = with_signer(Rules::NEWEST);
+    assert!([5_000].into_iter().chain(1..=200).all(|nonce| runs(&mut venue, SIGNER, nonce, 1)));
+    assert!(runs(&mut venue, SIGNER, 4_000, 1));
+}
+
+#[test]
+fn the_highest_native_session_does_not_end_its_key() {
+    let mut venue = Venue::new(1);
+    let sessions = [u64::MAX].into_iter().chain((0..300).map(|n| SessionId::at(START, n).0));
+    sessions.for_each(|session| assert!(runs(&mut venue, KeyId(0), session, 1), "{session}"));
+}
+
+#[test]
+fn no_nonce_runs_twice_across_an_activation() {
+    for seed in 0..8 {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let (mut venue, mut ran) = (with_signer(Rules(2)), BTreeSet::new());
+        for round in 0..6 {
+            for _ in 0..400 {
+                let now = venue.machine.head().time.0;
+                let nonce = random.random_range(now - 600..now + 1_500);
+                let is_new = !runs(&mut venue, SIGNER, nonce, 1) || ran.insert(nonce);
+                assert!(is_new, "seed {seed}: {nonce} ran twice");
+            }
+            venue.seal_all();
+            if round == 2 {
+                venue.apply(Entry::Activate(Rules::NEWEST));
+            }
+        }
+        assert!(ran.len() > 800, "seed {seed}: only {} ran", ran.len());
+        assert!(!ran.iter().any(|nonce| runs(&mut venue, SIGNER, *nonce, 1)), "seed {seed}");
+    }
+}

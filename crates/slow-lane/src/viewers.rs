@@ -1,0 +1,136 @@
+//! Who may see an account's margin and positions. See `docs/privacy.md`.
+//!
+//! Viewers change in fast blocks and count at once. So what a planner finds here is only a guess,
+//! which settling confirms.
+
+use crate::{host::Host, snapshot::Snapshot, trace::Response};
+use kestrel_types::{
+    table::{Edits, Row},
+    *,
+};
+use kestrel_vm::{HostCall, OpResult, Reply, Run};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// The most viewers of one account.
+const VIEWERS_MAX: usize = 64;
+
+/// An account's viewers, in rising order. An account with none has no row.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ViewersRow(SmallVec<[AccountId; 4]>);
+
+impl Row for ViewersRow {
+    const TABLE: u8 = 0x88;
+    type Key = AccountId;
+}
+
+impl ViewersRow {
+    fn stored(&self) -> Option<Self> {
+        (!self.0.is_empty()).then(|| self.clone())
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Viewers {
+    /// By account, as far as any has had a viewer.
+    rows: Vec<ViewersRow>,
+    edits: Edits<ViewersRow>,
+}
+
+impl Viewers {
+    pub fn of(&self, account: AccountId) -> &[AccountId] {
+        self.rows.get(account.0 as usize).map_or(&[], |row| &row.0)
+    }
+
+    pub fn set(&mut self, account: AccountId, viewer: AccountId, sees: bool) -> Result<(), Reject> {
+        let old = ViewersRow(self.of(account).into());
+        let mut new = old.clone();
+        match (old.0.binary_search(&viewer), sees) {
+            (Err(_), true) if old.0.len() >= VIEWERS_MAX => return Err(Reject::TableFull),
+            (Err(at), true) => new.0.insert(at, viewer),
+            (Ok(at), false) => _ = new.0.remove(at),
+            (Ok(_), true) | (Err(_), false) => return Ok(()),
+        }
+        self.edits.note(account, old.stored(), new.stored());
+        self.load(account, new);
+        Ok(())
+    }
+
+    /// Sets a row without noting the change.
+    pub fn load(&mut self, account: AccountId, row: ViewersRow) {
+        let at = account.0 as usize;
+        self.rows.resize_with(self.rows.len().max(at + 1), ViewersRow::default);
+        self.rows[at] = row;
+    }
+
+    pub fn take_edits(&mut self) -> Edits<ViewersRow> {
+        std::mem::take(&mut self.edits)
+    }
+
+    pub fn all(&self) -> Edits<ViewersRow> {
+        (0..).zip(&self.rows).filter_map(|(id, row)| Some((AccountId(id), row.stored()?))).collect()
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.rows[..])
+    }
+}
+
+impl Snapshot {
+    /// Whether a running program needs more than the call itself to see an account.
+    pub fn is_stranger(&self, run: &Run, account: AccountId) -> bool {
+        self.rules.hides_accounts() && account != run.program() && account != run.sender()
+    }
+
+    /// Whether an account is a program's, or has opened itself to `viewer` or to its deployer.
+    pub fn is_open(&self, account: AccountId, viewer: Option<AccountId>) -> bool {
+        let deployer = viewer.and_then(|viewer| self.programs.read().deployer(viewer));
+        let is_viewer = |it: &AccountId| self.viewers.read().of(account).contains(it);
+        [deployer, viewer].iter().flatten().any(is_viewer) || self.programs.read().exists(account)
+    }
+}
+
+impl Host<'_> {
+    /// Answers a host call as far as its program may see, or gives `None` as [`Host::answer`] does.
+    pub fn answer_if_shown(&mut self, run: &Run, call: HostCall) -> Option<Response> {
+        let (program, work_left) = (run.program(), run.work_left());
+        if let HostCall::Liquidate { account, .. } = call {
+            let mut response = self.answer(program, call, work_left)?;
+            self.hide_why_not(run, account, &mut response.reply);
+            return Some(response);
+        }
+        let Some(account) = call.reveals().filter(|account| self.is_closed(run, *account)) else {
+            return self.answer(program, call, work_left);
+        };
+        let reply = match call {
+            _ if self.exchange.is_liquidatable(account) => {
+                self.answer(program, call, work_left)?.reply
+            }
+            // Programs count on it never to be refused.
+            HostCall::Appraise { .. } => Reply::Appraisal(None),
+            _ => Reply::Acted(Err(Reject::NotPermitted)),
+        };
+        // Only the real books could tell, so it is late either way, and gas gives nothing away.
+        Some(Response { reply, late: true })
+    }
+
+    /// That a liquidation waits only for a mark or a market would show a private position.
+    fn hide_why_not(&mut self, run: &Run, account: AccountId, reply: &mut Reply) {
+        if let Reply::Traded(traded) = reply
+            && let [OpResult::Rejected(why @ (Reject::StalePrice | Reject::MarketNotOpen))] =
+                &mut traded.results[..]
+            && self.is_closed(run, account)
+            && !self.exchange.is_liquidatable(account)
+        {
+            *why = Reject::NotLiquidatable;
+        }
+    }
+
+    /// Beyond [`Snapshot::is_open`], it knows this block's new programs, and who does not exist.
+    fn is_closed(&self, run: &Run, account: AccountId) -> bool {
+        let first_new = self.block.deployed.first().map(|it| it.program.0);
+        self.snapshot.is_stranger(run, account)
+            && account.0 < first_new.unwrap_or(self.exchange.account_count())
+            && !self.snapshot.is_open(account, Some(run.program()))
+    }
+}

@@ -1,0 +1,26 @@
+//! What a client of protocol version 2 is sent in place of what it could not decode.
+
+use crate::{client_wire::*, *};
+
+impl FromGateway {
+    /// The same message, with nothing in it that is newer than `version`.
+    pub fn for_version(self, version: u16) -> Self {
+        match version {
+            1 => self.for_version_2().for_version_1(),
+            2 => self.for_version_2(),
+            _ => self,
+        }
+    }
+
+    fn for_version_2(mut self) -> Self {
+        self.each_update(Update::age_to_version_2);
+        // A list without its read-only keys would hide who can see the account.
+        if let Self::Reply { result, .. } = &mut self
+            && let Ok((_, Reply::Keys(keys))) = &**result
+            && keys.iter().any(|(_, grant)| grant.role == Role::Reader)
+        {
+            **result = Err(ReadError::NotPermitted);
+        }
+        self
+    }
+}

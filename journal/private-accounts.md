@@ -1,0 +1,51 @@
+# Private accounts
+
+## The problem
+
+Any key could read any account's positions, because any program could, and so hiding them at the gateway
+was pointless. Meanwhile HTTP reads carry no signature, so a remote bot saw either nothing or everybody.
+
+All options below were reasoned, not built, except where a test is named.
+
+## What a program sees
+
+| Option | Why not, or why |
+|---|---|
+| Every program that an account has ever called | Lenders would work unchanged. But one call to a stranger's program would expose an account for good |
+| The sender of the whole call, at any depth | A vault could hand its depositor to a program that the depositor never chose |
+| The direct caller, and a list of viewers | Chosen |
+
+A viewer stands for its programs too. `crash-day.toml` has 400,000 holders and 100 bots, which would be 40 million
+entries, and is 400,000 this way. It gives nothing away that the viewer could not publish by itself.
+
+Viewers could count from the next boundary, like other reads. Closing an account would then take up to two seconds.
+They count at once instead, and a plan's guess is confirmed at settling, as its other guesses are.
+
+## Leaks beside the plain read
+
+- `RequireMargin` gives free margin to the atom, by bisection.
+- A read was late only if the block had touched the account, and the receipt shows late gas. A closed read is now always late.
+- `Liquidate` answered `MarketNotOpen` or `StalePrice` only for a position that exists and is below maintenance.
+
+## A wrong guess
+
+We first refused `Appraise` like the others. Twelve of the lender's tests then failed, and showed that a
+borrower could lock a deployed pool's suppliers in for its 30 days of credit by staying private. That pool already
+copes with an appraisal of none, so that is the reply now.
+
+## Finding targets
+
+The engine's watch knows only who is below the backstop, and a bot wants those below maintenance. A second watch would
+cost every fill something, whether or not a bot asks. A query scans 5,000 accounts instead, most of them by their
+margin bound alone, and pages are fixed so that a client can ask for them side by side.
+
+## Tokens
+
+| Option | Why not, or why |
+|---|---|
+| A list in each gateway's files | Gateways would keep something that matters, and customers would need the operator |
+| A signed claim with an expiry | It cannot be revoked |
+| A table of hashes in the state | A second kind of key, with its own limits, listing and revoking |
+| The secret of an Ed25519 key that may only read | Chosen. The public half is the hash, and the native logon already misses no revocation |
+
+It travels in the path, since the Python SDK drops a URL's password on its WebSocket.

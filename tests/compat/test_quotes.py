@@ -1,0 +1,41 @@
+"""A maker's modifies and nonces."""
+
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from conftest import Venue
+from test_guards import now, signed
+
+GTC = {"limit": {"tif": "Gtc"}}
+
+
+def status(response: Any) -> Any:
+    return response["response"]["data"]["statuses"][0]
+
+
+def test_a_modify_is_one_operation_and_takes_no_liquidity(venue: Venue) -> None:
+    maker, other = venue.exchange(0), venue.exchange(1)
+    ask = status(other.order("ETH", False, 0.1, 2505, GTC))["resting"]["oid"]
+    oid = status(maker.order("ETH", True, 0.1, 2490, GTC))["resting"]["oid"]
+    assert "Post only" in status(maker.modify_order(oid, "ETH", True, 0.1, 2505, GTC))["error"]
+    assert "only price" in status(maker.modify_order(oid, "ETH", False, 0.1, 2510, GTC))["error"]
+    assert status(maker.modify_order(oid, "ETH", True, 0.2, 2504, GTC)) == {"resting": {"oid": oid}}
+    assert venue.info(type="userFills", user=maker.wallet.address) == []
+    assert status(maker.cancel("ETH", oid)) == status(other.cancel("ETH", ask)) == "success"
+    assert "canceled" in status(maker.modify_order(oid, "ETH", True, 0.2, 2504, GTC))["error"]
+    # The engine found that out. A gateway that looked first would lose a block, and send no modify.
+    last = venue.info(type="kestrelHistory", stream={"account": 1}, after=0)[-1]
+    assert f"'gone': {{'id': {oid}}}" in str(last)
+
+
+def test_no_nonce_from_the_future_locks_a_signer_out(venue: Venue) -> None:
+    key, start = venue.wallets[2]["private_key"], now()
+
+    def runs(nonce: int) -> bool:
+        response = venue.post("/exchange", signed(key, {"type": "noop"}, nonce))
+        return bool(response.json()["status"] == "ok")
+
+    with ThreadPoolExecutor(32) as pool:
+        assert all(pool.map(runs, range(start + 3_600_000, start + 3_600_140)))
+        assert all(pool.map(runs, range(start - 200, start)))
+    assert runs(now())
