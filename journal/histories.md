@@ -33,7 +33,10 @@ earlier state, as far back as the newest shard.
 | **Jump to a floor that follows from the time** | Needs no memory of the abandoned history, which is just what a restore lacks |
 
 The floor rises by 4,096 a millisecond, so an abandoned stream would need 4 million items a second to catch it.
-The price is one legal gap in each stream, at which the released command line stops with an error, and numbers of 8 bytes on the wire where they had 2 to 4.
+The price is one legal gap in each stream, and numbers of 8 bytes on the wire where they had 2 to 4.
+
+The first release's client stops with an error at that gap, even after its order has filled, and a retry doubled a
+position. So a restored venue now turns protocol 1 away at the logon.
 
 Two readers did arithmetic on cursors. The command line and the HTTP ledgers found the last items by subtracting,
 which would land in the gap, and read on until the cursor reached the stream's end, which it never would if that
@@ -54,13 +57,25 @@ the history's own time is a floor for them. Native session ids have no agreed un
 | The operator types one id on every voter | Breaks the released procedure, and a reused command line reuses the id |
 | The first leader logs it | A voter that had the entry, but not its commit, would still pass for freshly restored, and could carry the first restore's log into a second |
 | Wait for every voter | Simple, but a restore is when machines are missing |
-| **A majority agrees before consensus starts** | A running replica's history is then constant, and the filter is one comparison for each link |
+| A majority elects a voter to name it, before consensus starts | Built first, and released in `d5e6dfa`. See below |
+| **The id is a function of the founders' tickets** | No election and no timer. The operator says who the founders are, and by default says nothing |
 
-That agreement need not be safe by itself. If two histories began, only one could have a majority.
+I wrote of the election that it need not be safe by itself, since of two histories only one could have a majority.
+That was wrong, because the later id stopped the earlier one whether it had a majority or not. Pausing two voters as
+each joined made four replicas abandon an acknowledged deposit for a history that one had joined.
 
-A freshly restored voter that meets a running history of the same backup is either late or part of a second
-restore. Time cannot tell, since the released procedure restores and starts one voter after another. Whether that
-voter has been in the history before can, so each history remembers who has joined it.
+A typed id was weighed again. The same line from the shell's history, run for a second restore, would found the same
+history twice, with the same floors and different logs. Nothing that a restore can count on remembers the first.
+A ticket is fresh because the folder is. It also tells a late founder from a second restore, which a list of who
+had joined could not. The price is a flag when voters are missing, where a majority used to be enough.
+
+## Which of two histories stands
+
+Ids are times, so a first restore with clocks 8 hours ahead outranked a second. A note of the last id, beside the
+cluster file, would fix that only while the hosts are the same. Seen from inside, "the old folders of a majority were
+put back" and "the new history has a lower id" are the same, so no rule on ids can be right for both. The rule now
+uses what is certain. A descendant is later. Otherwise only the history that has a majority can run, so the other
+gives way, which can never cost a running venue anything. The id decides only whether the folder is marked for good.
 
 I first let an empty replica with `--create` take the original history if no peer answered. A test that restarted
 all five at once showed the mistake: a wiped replica with the flag left on asked too early, and then stopped as

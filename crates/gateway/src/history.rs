@@ -1,32 +1,46 @@
 //! A gateway's process serves one history.
 //!
 //! It caches what cannot change within one: blocks, fills, listings, and the account of each address.
-//! A restore can change all of that, so on meeting a later history the process starts afresh in place.
-//! No cache can then be overlooked, now or when one is added.
+//! A restore can change all of that, so on meeting its history's successor the process starts afresh
+//! in place. No cache can then be overlooked, now or when one is added.
 
-use kestrel_types::HistoryId;
+use kestrel_net::Linker;
+use kestrel_types::{HistoryId, Lineage, NodeId, Sightings};
+use parking_lot::Mutex;
 use std::os::unix::process::CommandExt;
-use std::{env, io, process, sync::OnceLock};
+use std::{env, io, process};
 
-/// Tells the process which history made it start afresh, so that it never goes back.
-const HISTORY_VARIABLE: &str = "KESTREL_GATEWAY_HISTORY";
+/// Tells the process which histories it has left, so that it never goes back.
+const LEFT_VARIABLE: &str = "KESTREL_GATEWAY_LEFT";
 
-static SERVED: OnceLock<HistoryId> = OnceLock::new();
+/// The history that the process serves, and those of the replicas.
+static KNOWN: Mutex<(Option<Lineage>, Sightings)> = Mutex::new((None, Sightings::new()));
 
-/// Checks a replica's history. If it is later than this process's, this does not return.
-pub(crate) fn admit(history: HistoryId) -> io::Result<()> {
-    let inherited = || env::var(HISTORY_VARIABLE).ok()?.parse().ok().map(HistoryId);
-    let served = *SERVED.get_or_init(|| history.max(inherited().unwrap_or_default()));
-    if history < served {
-        return Err(io::Error::other(format!("it is of {history}, which {served} has abandoned")));
+/// Checks a replica's history. If this process's has a successor now, this does not return.
+pub(crate) fn admit(replica: NodeId, lineage: &Lineage, linker: &Linker) -> io::Result<()> {
+    let (history, left) = (lineage.history(), env::var(LEFT_VARIABLE).unwrap_or_default());
+    if left.split(' ').any(|id| id.parse() == Ok(history.0)) {
+        return Err(io::Error::other(format!("it is of {history}, which was abandoned")));
     }
-    if history > served {
-        tracing::warn!(history = history.0, "the venue was restored, so the gateway starts afresh");
-        let mut line = env::args_os();
-        let mut again = process::Command::new(line.next().unwrap_or_default());
-        let error = again.args(line).env(HISTORY_VARIABLE, history.0.to_string()).exec();
-        tracing::error!(%error, "cannot start afresh; start the gateway again");
-        process::exit(1);
+    let (served, seen) = &mut *KNOWN.lock();
+    let served = served.get_or_insert_with(|| lineage.clone());
+    seen.note(replica, lineage.clone());
+    if let Some(next) = seen.successor(served, &linker.credentials().config().likely_voters()) {
+        // What the successor comes from is abandoned too, though this process may not have met it.
+        let earlier = lineage.ancestors().filter(|_| next == history).chain([served.history()]);
+        start_afresh(next, earlier.fold(left, |left, it| format!("{left} {}", it.0)));
     }
-    Ok(())
+    match served.history() {
+        served if served == history => Ok(()),
+        served => Err(io::Error::other(format!("it is of {history}, not of {served}"))),
+    }
+}
+
+fn start_afresh(next: HistoryId, left: String) -> ! {
+    tracing::warn!(history = next.0, "the venue was restored, so the gateway starts afresh");
+    let mut line = env::args_os();
+    let mut again = process::Command::new(line.next().unwrap_or_default());
+    let error = again.args(line).env(LEFT_VARIABLE, left).exec();
+    tracing::error!(%error, "cannot start afresh; start the gateway again");
+    process::exit(1);
 }

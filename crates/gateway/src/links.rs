@@ -50,7 +50,7 @@ async fn read(
     loop {
         let message = expand(timeout(SILENCE_MAX, reader.receive()).await??, reader.version)?;
         if let FromReplica::History(lineage) = &message {
-            crate::history::admit(lineage.history())?;
+            crate::history::admit(node, lineage, linker)?;
         }
         if let Some(message) = shared.members.screen(node, message, linker) {
             _ = shared.to_uplink.send(UplinkInput::Replica(node, message));

@@ -224,6 +224,16 @@ impl ClusterConfig {
         self.replicas.iter().filter(|it| has_lost_one && !it.voter).map(|it| it.id).collect()
     }
 
+    /// The founders that the file still lists, and their successors.
+    pub fn likely_voters(&self) -> std::collections::BTreeSet<NodeId> {
+        self.replicas
+            .iter()
+            .filter(|it| it.voter)
+            .map(|it| it.id)
+            .chain(self.successors())
+            .collect()
+    }
+
     /// One gateway.
     pub fn gateway(&self, id: u32) -> Result<&GatewayConfig> {
         let found = self.gateways.iter().find(|gateway| gateway.id == id);

@@ -1,6 +1,6 @@
 //! Says whose a folder is and what it holds, and makes sure that only one process uses it.
 
-use crate::history::Standing;
+use crate::{history::Standing, inventory};
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_disk::{Disk, RealDisk};
 use kestrel_net::ClusterConfig;
@@ -57,12 +57,15 @@ struct Stored {
     /// A wrong digit in a history's id would make every other replica stand down.
     #[serde(skip_serializing_if = "Option::is_none")]
     checksum: Option<String>,
+    /// A backup's, unless version 2 made it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    seal: Option<String>,
 }
 
 impl Stored {
     fn new(owner: Owner, kind: Option<Kind>) -> Self {
         let checksum = kind.as_ref().map(|kind| checksum(&codec::encode(kind)));
-        Self { version: if kind.is_some() { 2 } else { 1 }, owner, kind, checksum }
+        Self { version: if kind.is_some() { 2 } else { 1 }, owner, kind, checksum, seal: None }
     }
 }
 
@@ -78,6 +81,11 @@ pub(crate) fn lock(folder: &Path) -> Result<File> {
         other => other.context("cannot lock it")?,
     }
     Ok(handle)
+}
+
+/// Whether a replica runs on a folder.
+pub(crate) fn is_in_use(folder: &Path) -> bool {
+    File::open(folder).is_ok_and(|it| matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock)))
 }
 
 pub(crate) fn identity(folder: &Path) -> Result<(Owner, Option<Kind>)> {
@@ -108,8 +116,18 @@ pub(crate) fn finished(folder: &Path) -> Result<(Owner, Option<Kind>)> {
     Ok((owner, kind))
 }
 
+/// Whether a backup's seal fits it, and its identity file has nothing that was not written.
+pub(crate) fn is_seal_intact(folder: &Path) -> Result<bool> {
+    let bytes = std::fs::read(folder.join(IDENTITY_FILE))?;
+    let stored: Stored = serde_json::from_slice(&bytes)?;
+    let due = inventory::seal(folder, &stored.owner)?;
+    Ok(serde_json::to_vec(&stored)? == bytes && stored.seal.is_none_or(|seal| seal == due))
+}
+
 pub(crate) fn mark(folder: &Path, owner: &Owner, kind: Option<Kind>) -> Result<()> {
-    let stored = serde_json::to_vec(&Stored::new(owner.clone(), kind))?;
+    let is_backup = matches!(kind, Some(Kind::Backup { .. }));
+    let seal = is_backup.then(|| inventory::seal(folder, owner)).transpose()?;
+    let stored = serde_json::to_vec(&Stored { seal, ..Stored::new(owner.clone(), kind) })?;
     Ok(RealDisk::new(folder)?.replace(IDENTITY_FILE, &stored)?)
 }
 

@@ -3,6 +3,7 @@
 mod dump;
 mod folder;
 mod history;
+mod inventory;
 mod links;
 mod listener;
 mod offline;

@@ -1,21 +1,19 @@
 //! The commands that work on data folders: `verify`, `backup` and `restore`.
 
 use crate::folder::{self, IDENTITY_FILE, Kind, Owner};
-use crate::history::{Origin, Standing};
+use crate::history::Standing;
+use crate::inventory::{self, PARTS, checksums};
 use crate::replica::load_threads;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use kestrel_disk::{Disk, RealDisk};
 use kestrel_log::Membership;
 use kestrel_net::ClusterConfig;
-use kestrel_replica::{Copied, Copying, RULES_FILE, Verified};
+use kestrel_replica::{Copied, Copying, RULES_FILE, Verified, history::Origin};
 use kestrel_types::{Boundary, NodeId, StateHash};
-use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-
-/// The folders within a data folder or a backup.
-const PARTS: [&str; 3] = ["archive", "checkpoint", "log"];
+use std::time::{Duration, Instant};
 
 /// Replay a stopped replica's data folder, or a backup, and print its boundary hashes
 #[derive(Debug, clap::Args)]
@@ -36,6 +34,9 @@ pub struct BackupArgs {
     /// A new or empty folder for the backup
     #[arg(long)]
     to: PathBuf,
+    /// For how many seconds to wait for a running replica that is catching up
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    wait: u64,
     /// Take what a damaged or rejoining folder has. The backup records what it lacks
     #[arg(long)]
     partial: bool,
@@ -68,7 +69,7 @@ pub struct RestoreArgs {
 pub fn run_verify(args: VerifyArgs) -> Result<()> {
     let verify = || {
         let _lock = folder::lock(&args.data)?;
-        let mut lacks = recorded_lacks(&args.data, folder::finished(&args.data)?.1)?;
+        let mut lacks = inventory::lacks(&args.data, folder::finished(&args.data)?.1)?;
         let mut printed = Ok(());
         let verified = replay(&args.data, |boundary, StateHash(hash)| {
             let line = match args.json {
@@ -96,7 +97,17 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
         let job = Job { from: &args.data, to: &args.to, owner, until: None, partial: args.partial };
         job.run(kind, |_, lacks| Ok(Kind::Backup { files: checksums(&args.to)?, lacks }))
     };
-    let made = back_up().with_context(|| format!("cannot back up {}", args.data.display()))?;
+    let (start, patience) = (Instant::now(), Duration::from_secs(args.wait));
+    let mut made = back_up();
+    // A follower that has skipped ahead has a gap until it has saved what it took from its peers.
+    while made.as_ref().is_err_and(anyhow::Error::is::<NotWhole>)
+        && start.elapsed() < patience
+        && folder::is_in_use(&args.data)
+    {
+        std::thread::sleep(Duration::from_millis(500));
+        made = back_up();
+    }
+    let made = made.with_context(|| format!("cannot back up {}", args.data.display()))?;
     report("backed up", &made);
     Ok(())
 }
@@ -122,7 +133,8 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
     report("restored", &made);
     let voters = made.1.end.membership.voters.iter().map(NodeId::to_string).collect::<Vec<_>>();
     eprintln!(
-        "a new history begins once a majority of replicas {} are restored alike and started",
+        "a new history begins once replicas {} are restored alike and started; if some cannot be, \
+         start the others with --without and their ids",
         voters.join(", ")
     );
     Ok(())
@@ -173,28 +185,9 @@ fn replay(folder: &Path, sealed: impl FnMut(Boundary, StateHash)) -> Result<Veri
     Ok(verified)
 }
 
-fn checksums(folder: &Path) -> Result<BTreeMap<String, String>> {
-    let (disk, mut files) = (RealDisk::read_only(folder), BTreeMap::new());
-    for part in PARTS {
-        for name in disk.list(part)?.into_iter().map(|name| format!("{part}/{name}")) {
-            let checksum = folder::checksum(&std::fs::read(folder.join(&name))?);
-            files.insert(name, checksum);
-        }
-    }
-    Ok(files)
-}
-
-/// What a backup lacked when it was made, and what it has lost since.
-fn recorded_lacks(folder: &Path, kind: Option<Kind>) -> Result<Vec<String>> {
-    let Some(Kind::Backup { files, mut lacks }) = kind else { return Ok(Vec::new()) };
-    let found = checksums(folder)?;
-    let mut lost = files.iter().filter(|(name, checksum)| found.get(*name) != Some(checksum));
-    if let Some((name, _)) = lost.next() {
-        let fate = if found.contains_key(name) { "damaged" } else { "missing" };
-        lacks.push(format!("{name} is {fate}, and {} other files are not as made", lost.count()));
-    }
-    Ok(lacks)
-}
+#[derive(Debug, thiserror::Error)]
+#[error("it is not whole: {0}. Use another, or take what it has with --partial")]
+struct NotWhole(String);
 
 /// A backup or a restore.
 struct Job<'a> {
@@ -245,7 +238,7 @@ impl Job<'_> {
     }
 
     fn copy(&self, source: Option<Kind>) -> Result<(Copied, Verified)> {
-        let mut lacks = recorded_lacks(self.from, source)?;
+        let mut lacks = inventory::lacks(self.from, source)?;
         self.accept(&lacks)?;
         let copying = Copying {
             from: Arc::new(RealDisk::read_only(self.from)),
@@ -270,11 +263,7 @@ impl Job<'_> {
     }
 
     fn accept(&self, lacks: &[String]) -> Result<()> {
-        ensure!(
-            self.partial || lacks.is_empty(),
-            "it is not whole: {}. Use another, or take what it has with --partial",
-            lacks.join("; ")
-        );
+        ensure!(self.partial || lacks.is_empty(), NotWhole(lacks.join("; ")));
         Ok(())
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     folder,
-    history::{self, History},
+    history::{self, History, Wishes},
     links::{Compression, Links},
     listener::listen,
     peers::Peers,
@@ -42,6 +42,10 @@ pub struct ReplicaArgs {
     /// acknowledged orders can be lost
     #[arg(long, conflicts_with = "create")]
     trust_disk: bool,
+    /// After a restore: begin the new history without these voters, which must then start empty.
+    /// Give every restored voter the same ids. Has no effect on any other folder
+    #[arg(long, value_name = "IDS", value_delimiter = ',')]
+    without: Vec<NodeId>,
     /// How much of the fill and receipt archive to keep, in MiB [default: half the room on the
     /// folder's volume, from 1 to 64 GiB]
     #[arg(long, overrides_with = "archive_mib")]
@@ -136,23 +140,29 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let linker = Linker::new(&cluster, NodeName::Replica(args.id))?;
     let in_folder = || format!("cannot use the data folder {}", args.data.display());
     let owner = folder::Owner::new(&cluster, args.id);
-    let (_claim, standing) = folder::claim(&args.data, &owner).with_context(in_folder)?;
+    let (_lock, standing) = folder::claim(&args.data, &owner).with_context(in_folder)?;
     args.make_room(&cluster).with_context(in_folder)?;
 
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.on_thread_start(|| Priority::Relay.take());
     let runtime =
         runtime.worker_threads(cores().min(3)).thread_name("sockets").enable_all().build()?;
-    let start = (args.start(), Rules(args.rules));
-    let settle = history::settle((&args.data, &owner, standing), (&cluster, &linker), start);
-    let begun = runtime.block_on(settle).with_context(in_folder)?;
+    let wishes = Wishes {
+        start: args.start(),
+        rules: Rules(args.rules),
+        without: &args.without,
+        clock_error_ms: args.clock_error_ms.unwrap_or(0),
+    };
+    let settle = history::settle((&args.data, &owner, standing), (&cluster, &linker), wishes);
+    let claim = runtime.block_on(settle).with_context(in_folder)?;
     let stages = args.open(&cluster).with_context(in_folder)?;
     let listener = runtime.block_on(tokio::net::TcpListener::bind(address.listen()?));
     let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
 
     let (senders, receivers): (Vec<_>, Vec<_>) = stages.iter().map(|_| unbounded()).unzip();
     let (ended, end) = unbounded();
-    let history = Arc::new(History::new((args.data.clone(), owner), begun, ended.clone()));
+    let history =
+        Arc::new(History::new((args.data.clone(), owner), (claim, linker.clone()), ended.clone()));
     let wiring = Arc::new(Wiring {
         ended,
         stages: stages.iter().map(Stage::id).zip(senders).collect(),

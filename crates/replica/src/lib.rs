@@ -28,6 +28,7 @@ mod config;
 mod decoder;
 mod executor;
 mod helpers;
+pub mod history;
 mod librarian;
 mod monitor;
 mod new_build;
@@ -42,7 +43,7 @@ mod wrong;
 
 pub use config::Config;
 pub use kestrel_consensus::Now;
-pub use new_build::{RULES_FILE, admit_build, check_rules_unchanged};
+pub use new_build::{RULES_FILE, admit_build, check_rules_unchanged, is_rules_file_sound};
 pub use offline::{Copied, Copying, Verified, begin_history, verify};
 pub use peer::PeerMessage;
 pub use room::make_room;

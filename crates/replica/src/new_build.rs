@@ -14,7 +14,7 @@ use kestrel_log::Log;
 use kestrel_types::Rules;
 use std::sync::Arc;
 
-pub use fingerprints::RULES_FILE;
+pub use fingerprints::{RULES_FILE, is_rules_file_sound};
 
 /// Fails if this build lacks a folder's rules, or gives them another meaning than the builds that
 /// ran on it. It changes nothing.

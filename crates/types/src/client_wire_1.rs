@@ -15,24 +15,10 @@ impl FromGateway {
                     *reply = ControlReply::Status1(Box::new(std::mem::take(&mut **new).into()));
                 }
             }
-            Self::Ended { why: ReadError::Query(error), .. }
-            | Self::Bye(Goodbye::CannotResume(error)) => age_error(error),
-            Self::Reply { result, .. } => {
-                if let Err(ReadError::Query(error)) = &mut **result {
-                    age_error(error);
-                }
-            }
             _ => {}
         }
         self.each_update(age_update);
         self
-    }
-}
-
-/// The cure is the same: the client has lost its place, and must read its state afresh.
-fn age_error(error: &mut QueryError) {
-    if *error == QueryError::Abandoned {
-        *error = QueryError::TooOld;
     }
 }
 

@@ -4,14 +4,16 @@
 //! 4,096 items in a millisecond, so that floor is above every number of an abandoned history, and a
 //! bare number tells which history it belongs to.
 
-use crate::{feed::BlockId, units::Millis};
+use crate::{NodeId, feed::BlockId, units::Millis};
 use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
 
 const NUMBERS_PER_MS: u64 = 1 << 12;
 /// The start of 2020. Counting from there keeps numbers below JavaScript's 2^53 until 2089.
 const EPOCH_MS: u64 = 1_577_836_800_000;
 
-/// Names a history by the millisecond in which it began, so a later one has a higher id.
+/// Names a history by the millisecond in which it began. That is above its ancestors' ids, but two
+/// restores of one backup are only in the order of their clocks.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -83,12 +85,64 @@ impl Lineage {
         self.0.last().map_or(HistoryId::ORIGINAL, |fork| fork.history)
     }
 
+    /// The histories that it comes from, oldest first.
+    pub fn ancestors(&self) -> impl Iterator<Item = HistoryId> {
+        let restored = self.0.iter().map(|fork| fork.history);
+        [HistoryId::ORIGINAL].into_iter().chain(restored).take(self.0.len())
+    }
+
+    fn comes_from(&self, other: &Self) -> bool {
+        self.ancestors().any(|it| it == other.history())
+    }
+
     /// Whether a block of some history is part of this one.
     pub fn keeps(&self, history: HistoryId, block: BlockId) -> bool {
         let is_ancestor =
             history == HistoryId::ORIGINAL || self.0.iter().any(|fork| fork.history == history);
         let left_at = self.0.iter().find(|fork| fork.history > history);
         is_ancestor && left_at.is_none_or(|fork| block <= fork.after)
+    }
+}
+
+/// The history that each replica was last seen in.
+#[derive(Clone, Debug, Default)]
+pub struct Sightings(BTreeMap<NodeId, Lineage>);
+
+impl Sightings {
+    /// None yet.
+    pub const fn new() -> Self {
+        Self(BTreeMap::new())
+    }
+
+    /// Whether no replica has been seen in any.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Adds one, in place of that replica's last.
+    pub fn note(&mut self, replica: NodeId, lineage: Lineage) {
+        self.0.insert(replica, lineage);
+    }
+
+    /// The history that has taken the place of `own`, if one has. No clock has a say in this.
+    ///
+    /// One that was restored from `own` is later, and a majority of voters left `own` to begin it.
+    /// Of two that do not come from each other, only the one with a majority of voters can run.
+    pub fn successor(&self, own: &Lineage, voters: &BTreeSet<NodeId>) -> Option<HistoryId> {
+        let has_majority = |other: &Lineage| {
+            voters.iter().filter(|id| self.0.get(id) == Some(other)).count() > voters.len() / 2
+        };
+        let succeeds = |other: &&Lineage| {
+            other.comes_from(own)
+                || (*other != own && !own.comes_from(other) && has_majority(other))
+        };
+        self.0.values().filter(succeeds).map(Lineage::history).max()
+    }
+}
+
+impl FromIterator<(NodeId, Lineage)> for Sightings {
+    fn from_iter<I: IntoIterator<Item = (NodeId, Lineage)>>(seen: I) -> Self {
+        Self(seen.into_iter().collect())
     }
 }
 
@@ -103,6 +157,26 @@ mod tests {
         assert!(follows(4, 5) && follows(4, floor + 1) && follows(floor + 1, floor + 2));
         assert!(!follows(4, 6) && !follows(4, 4_097) && !follows(4, floor + 2) && !follows(0, 0));
         assert!(!follows(floor + 1, floor + 1));
+    }
+
+    #[test]
+    fn a_history_gives_way_to_its_descendants_and_otherwise_only_to_a_majority() {
+        let lineage = |ids: &[u64]| {
+            let fork = |id: &u64| Fork { history: HistoryId(*id), after: BlockId::default() };
+            Lineage(ids.iter().map(fork).collect())
+        };
+        let successor = |own: &[u64], seen: &[&[u64]]| {
+            let seen: Sightings =
+                (1..).map(NodeId).zip(seen.iter().map(|it| lineage(it))).collect();
+            seen.successor(&lineage(own), &(1..=5).map(NodeId).collect()).map(|it| it.0)
+        };
+        assert_eq!(successor(&[], &[&[], &[], &[], &[7]]), Some(7));
+        assert_eq!(successor(&[7], &[&[7, 9]]), Some(9));
+        assert_eq!(successor(&[7, 9], &[&[7], &[7], &[7], &[]]), None);
+        assert_eq!(successor(&[7], &[&[7], &[7], &[7], &[8], &[8]]), None);
+        assert_eq!(successor(&[8], &[&[7], &[7], &[7], &[8]]), Some(7));
+        // The sixth is an observer.
+        assert_eq!(successor(&[7], &[&[7], &[9], &[9], &[8], &[8], &[8]]), None);
     }
 
     #[test]

@@ -20,14 +20,22 @@ impl Shard {
         }
     }
 
+    /// A cursor below this that is past its stream's end was given out before a restore.
+    pub(super) fn floor(&self) -> u64 {
+        self.lineage.as_ref().map_or(0, |lineage| lineage.history().floor())
+    }
+
     /// Judges a logon's last block once the lineage is known, which is before anything is served.
     pub(super) fn check_history(&mut self, conn: ConnId) -> Result<(), Goodbye> {
         let connection = &self.connections.all[conn];
-        // Version 1 cannot say which history its block is of.
-        let can_say = connection.protocol > 1 && !connection.trusted;
-        let Some(lineage) = self.lineage.as_ref().filter(|_| can_say) else { return Ok(()) };
+        let Some(lineage) = self.lineage.as_ref().filter(|_| !connection.trusted) else {
+            return Ok(());
+        };
         let (theirs, ours) = (connection.history, lineage.history());
-        if theirs > ours {
+        // Version 1 cannot say which history it knows, and takes the jump in numbers for a failure.
+        if connection.protocol == 1 && ours != HistoryId::ORIGINAL {
+            return Err(Goodbye::Version(CLIENT_PROTOCOL_NEWEST));
+        } else if theirs > ours {
             return Err(Goodbye::Behind);
         } else if !lineage.keeps(theirs, connection.seen) {
             return Err(Goodbye::Abandoned(ours));

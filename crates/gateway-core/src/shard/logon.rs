@@ -54,6 +54,7 @@ impl Shard {
     }
 
     pub(super) fn key_found(&mut self, conn: ConnId, result: QueryResult) -> Result<(), Goodbye> {
+        let floor = self.floor();
         let connection = &mut self.connections.all[conn];
         let Phase::Proving(proving) = &connection.phase else { return Ok(()) };
         let Ok((head, Reply::Key(key))) = result else { return Err(Goodbye::UnknownKey) };
@@ -69,6 +70,10 @@ impl Shard {
             Updates::AnswersOnly => None,
             Updates::FromNow => Some(key.last_update),
             Updates::After(seq) if seq <= key.last_update => Some(seq),
+            Updates::After(seq) if seq.0 == floor => Some(seq),
+            Updates::After(seq) if seq.0 < floor => {
+                return Err(Goodbye::CannotResume(QueryError::Abandoned));
+            }
             Updates::After(_) => return Err(Goodbye::CannotResume(QueryError::BeyondEnd)),
         };
         connection.phase = Phase::Keyed(Caller { account, key: key.id, role: key.role, session });

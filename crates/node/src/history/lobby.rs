@@ -2,18 +2,20 @@
 //!
 //! It asks its peers for their claims, answers theirs, and tells gateways what it waits for.
 
-use super::{Begun, Claim, Standing, exchange, restored::Restored};
+use super::{Standing, exchange};
 use crate::folder::{self, Kind, Owner};
-use crate::wiring::{elapsed, now};
-use anyhow::{Context, Result, bail};
+use crate::wiring::now;
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use kestrel_consensus::Start;
 use kestrel_disk::{Disk, RealDisk};
 use kestrel_log::Witness;
 use kestrel_net::{
     ClusterConfig, LinkReader, LinkWriter, Linker, NodeName, ReplicaConfig, build_name,
 };
-use kestrel_types::{NodeId, Rules, node_wire::*};
+use kestrel_replica::history::*;
+use kestrel_types::{Millis, NodeId, Rules, node_wire::*};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, io, path::Path, sync::Arc, time::Duration};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
@@ -22,116 +24,121 @@ use tokio::time::{interval, sleep, timeout};
 /// How long a round of questions waits for a silent peer.
 const ROUND_MAX: Duration = Duration::from_secs(1);
 const ROUND_GAP: Duration = Duration::from_millis(50);
-const BLANK_WAITS_FOR: &str =
-    "a member of a cluster to answer, as its disk is empty (a new cluster needs --create)";
+const TICKETS_FILE: &str = "tickets.json";
+
+/// What the operator has said that bears on a replica's history.
+pub(crate) struct Wishes<'a> {
+    pub start: Start,
+    pub rules: Rules,
+    /// The voters that a restore leaves out.
+    pub without: &'a [NodeId],
+    pub clock_error_ms: i64,
+}
+
+/// A restored folder's own ticket, and then all the founders', for any of them that is late.
+#[derive(Serialize, Deserialize)]
+struct Tickets {
+    version: u32,
+    own: Ticket,
+    founders: Vec<Ticket>,
+}
+
+impl Tickets {
+    fn read(disk: &dyn Disk) -> Result<Option<Self>> {
+        let parse = |bytes: Vec<u8>| {
+            let tickets: Self = serde_json::from_slice(&bytes)?;
+            ensure!(tickets.version == 1, "unknown version {}", tickets.version);
+            Ok(tickets)
+        };
+        disk.read(TICKETS_FILE)?.map(parse).transpose().context("cannot read tickets.json")
+    }
+
+    fn save(disk: &dyn Disk, own: Ticket, founders: Vec<Ticket>) -> Result<()> {
+        Ok(disk.replace(TICKETS_FILE, &serde_json::to_vec(&Self { version: 1, own, founders })?)?)
+    }
+
+    /// The folder's own, which is drawn at its first start.
+    fn own(disk: &dyn Disk, clock_error_ms: i64) -> Result<Ticket> {
+        if let Some(tickets) = Self::read(disk)? {
+            return Ok(tickets.own);
+        }
+        let time = Millis(now().wall.0.saturating_add_signed(clock_error_ms));
+        let own = Ticket { number: rand::random(), time };
+        Self::save(disk, own, Vec::new()).map(|()| own)
+    }
+}
 
 struct Lobby {
     id: NodeId,
     rules: Rules,
     linker: Linker,
-    claim: Mutex<Claim>,
+    claim: Claim,
     waiting_for: Mutex<String>,
 }
 
-/// The history of the replica that owns a folder. If the folder does not say, this waits until its
-/// peers do, and saves it.
+/// What the replica that owns a folder claims of its history. If the folder does not say, this waits
+/// until its peers do, and saves it.
 pub(crate) async fn settle(
     (data, owner, standing): (&Path, &Owner, Option<Standing>),
     (cluster, linker): (&ClusterConfig, &Linker),
-    (start, rules): (Start, Rules),
-) -> Result<Begun> {
+    Wishes { start, rules, without, clock_error_ms }: Wishes<'_>,
+) -> Result<Claim> {
     let (disk, id) = (Arc::new(RealDisk::new(data)?), owner.replica);
-    let origin = match standing {
-        Some(Standing::Begun(begun)) => return Ok(begun),
-        Some(Standing::Restored(origin)) => Some(origin),
-        None if !disk.list("log")?.is_empty() => return Ok(Begun::default()),
-        None if disk.list("checkpoint")?.is_empty() => None,
+    let restored = match standing {
+        Some(Standing::Begun(begun)) => {
+            // Only a founder that is still waiting needs them, and it can start empty instead.
+            let tickets = Tickets::read(&*disk).ok().flatten().map(|it| it.founders);
+            return Ok(Claim::Founded(begun, tickets.unwrap_or_default()));
+        }
+        Some(Standing::Restored(origin)) => Some((origin, Tickets::own(&*disk, clock_error_ms)?)),
+        None if disk.list("log")?.is_empty() && disk.list("checkpoint")?.is_empty() => None,
         // Trusted, it would go on from an old boundary and use the numbers after it again.
-        None if start == Start::TrustDisk => bail!(
+        None if disk.list("log")?.is_empty() && start == Start::TrustDisk => bail!(
             "it has a checkpoint but no log, like a backup of the first release; make a data folder \
              of it with `kestrel restore`"
         ),
-        None => return Ok(Begun::default()),
+        None => return Ok(Claim::Begun(Begun::default())),
     };
-    let restored = origin.clone().map(|origin| Restored::new(id, origin));
-    let claim = restored.as_ref().map_or(Claim::Blank, |it| it.claim(now().wall));
+    let founder = restored.clone().map(|(origin, ticket)| Founder::new(origin, without, ticket));
+    let claim =
+        founder.transpose().map_err(|why| anyhow!(why))?.map_or(Claim::Blank, Claim::Founder);
     let (linker, waiting_for) = (linker.clone(), Mutex::new("its peers to answer".into()));
-    let lobby = Arc::new(Lobby { id, rules, linker, claim: claim.into(), waiting_for });
+    let lobby = Arc::new(Lobby { id, rules, linker, claim, waiting_for });
     let address = &cluster.replica(id)?.address;
     let listener = TcpListener::bind(address.listen()?).await;
     let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
-    let mut begun = tokio::select! {
-        begun = lobby.wait(restored, start == Start::Create) => begun,
+    let (begun, tickets) = tokio::select! {
+        found = lobby.wait(start == Start::Create) => found,
         () = lobby.linker.follow_files() => unreachable!("it follows them for ever"),
         never = lobby.listen(listener) => match never {},
     };
-    if let Some(origin) = origin {
+    if let Some((origin, own)) = restored {
+        Tickets::save(&*disk, own, tickets.clone())?;
         let log = (disk as Arc<dyn Disk>, Witness::for_folder(data)?);
-        let end = (origin.index, origin.term);
-        kestrel_replica::begin_history(log, (id, rand::random()), end, begun.id)?;
+        kestrel_replica::begin_history(log, (id, rand::random()), origin.end(), begun.id)?;
     }
-    if begun.origin.is_some() {
-        begun.joined.insert(id);
+    if begun != Begun::default() {
         folder::mark(data, owner, Some(Kind::Data(Standing::Begun(begun.clone()))))?;
         tracing::info!(history = begun.id.0, "joined a restored history");
     }
-    Ok(begun)
-}
-
-/// The newest history of any peer. While a majority is restored, a newer one is about to begin.
-///
-/// Given `founders`, it is the original history once they all turn out to be empty too. Silence will
-/// not do, since `--create` may have been left on a replica of a restored venue.
-fn for_blank(
-    claims: BTreeMap<NodeId, Claim>,
-    founders: Option<&[NodeId]>,
-) -> Result<Begun, String> {
-    let absent = founders.into_iter().flatten().filter(|id| !claims.contains_key(id));
-    let absent: Vec<_> = absent.map(NodeId::to_string).collect();
-    let (mut newest, mut restored) = (None::<Begun>, Vec::new());
-    for claim in claims.into_values() {
-        match claim {
-            Claim::Begun(it) if newest.as_ref().is_none_or(|old| it.id > old.id) => {
-                newest = Some(it)
-            }
-            Claim::Restored { origin, .. } => restored.push(origin),
-            _ => {}
-        }
-    }
-    let is_majority = restored.iter().any(|origin| restored.len() > origin.voters.len() / 2);
-    if is_majority || (newest.is_none() && !restored.is_empty()) {
-        return Err("restored voters to begin their history, as its disk is empty".into());
-    }
-    match (newest, founders) {
-        (Some(newest), _) => Ok(newest),
-        (None, None) => Err(BLANK_WAITS_FOR.into()),
-        (None, Some(_)) if absent.is_empty() => Ok(Begun::default()),
-        (None, Some(_)) => {
-            Err(format!("an answer from replicas {}, to found the cluster", absent.join(", ")))
-        }
-    }
+    Ok(Claim::Founded(begun, tickets))
 }
 
 impl Lobby {
-    async fn wait(self: &Arc<Self>, mut restored: Option<Restored>, create: bool) -> Begun {
+    async fn wait(self: &Arc<Self>, create: bool) -> (Begun, Vec<Ticket>) {
         loop {
             let config = self.linker.credentials().config().clone();
-            let (successors, mut peers) = (config.successors(), config.replicas);
+            let (voters, mut peers) = (config.likely_voters(), config.replicas);
             peers.retain(|peer| peer.id != self.id);
-            let others = peers.iter().filter(|it| it.voter || successors.contains(&it.id));
-            let others: Vec<_> = others.map(|it| it.id).collect();
             let mut claims = self.ask(peers).await;
-            let outcome = match &mut restored {
-                None => for_blank(claims, create.then_some(&others)),
-                Some(restored) => {
-                    claims.insert(self.id, restored.claim(now().wall));
-                    let outcome = restored.hear(&claims, elapsed(), rand::random());
-                    *self.claim.lock() = restored.claim(now().wall);
-                    outcome
-                }
+            let outcome = if let Claim::Founder(founder) = &self.claim {
+                claims.insert(self.id, self.claim.clone());
+                founder.hear(&claims)
+            } else {
+                for_blank(&claims, (self.id, &voters), create).map(|it| (it, Vec::new()))
             };
             match outcome {
-                Ok(begun) => return begun,
+                Ok(found) => return found,
                 Err(waiting_for) if *self.waiting_for.lock() != waiting_for => {
                     tracing::info!(waiting_for, "it has no history yet");
                     *self.waiting_for.lock() = waiting_for;
@@ -155,8 +162,7 @@ impl Lobby {
     }
 
     async fn exchange(&self, mut reader: LinkReader, mut writer: LinkWriter) -> io::Result<Claim> {
-        let own = self.claim.lock().clone();
-        exchange(&own, &mut reader, &mut writer).await
+        exchange(&self.claim, &mut reader, &mut writer).await
     }
 
     /// Dropping it ends every link, so that callers come back to the replica itself.

@@ -1,71 +1,19 @@
-//! Keeps histories apart. A replica's history is settled before its stages open and never changes
-//! while it runs, and it links only to peers of the same one. So consensus never sees two.
-//!
-//! Each link between replicas starts with both ends' [`Claim`]s. A later history was begun on
-//! purpose, by a majority of restored voters, so a replica that hears of one stops for good.
+//! Keeps histories apart: the links and the files around [`kestrel_replica::history`].
 
 mod lobby;
-mod restored;
 
-pub(crate) use lobby::settle;
+pub(crate) use lobby::{Wishes, settle};
 
 use crate::folder::{self, Kind, Owner};
 use anyhow::anyhow;
-use kestrel_net::{LinkReader, LinkWriter};
-use kestrel_replica::Verified;
+use kestrel_net::{LinkReader, LinkWriter, Linker};
+use kestrel_replica::history::{Begun, Claim, Origin};
 use kestrel_types::*;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
 use std::{io, path::PathBuf, time::Duration};
 
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Where a restore ended. Folders with the same origin hold the same log, whichever backup it is from.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Origin {
-    lineage: Lineage,
-    index: u64,
-    term: u64,
-    block: BlockId,
-    boundary: (Boundary, StateHash),
-    voters: BTreeSet<NodeId>,
-    history_min: HistoryId,
-}
-
-impl Origin {
-    pub fn of(Verified { lineage, end, last, next_history_min, .. }: &Verified) -> Self {
-        let is_sealed = last.0.0 > 0 && last.0.block() == end.cursor.block;
-        let lane = if is_sealed { Lane::Slow } else { Lane::Fast };
-        Self {
-            lineage: lineage.clone(),
-            index: end.index,
-            term: end.term,
-            block: BlockId { number: end.cursor.block, lane },
-            boundary: *last,
-            voters: end.membership.voters.clone(),
-            history_min: *next_history_min,
-        }
-    }
-}
-
-impl std::fmt::Display for Origin {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let (boundary, history) = (self.boundary.0, self.lineage.history());
-        write!(f, "boundary {boundary} and entry {} (term {}) of {history}", self.index, self.term)
-    }
-}
-
-/// A history that has begun.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Begun {
-    id: HistoryId,
-    /// The original history has none.
-    origin: Option<Origin>,
-    /// The replicas that are known to have joined it. One of them that shows up freshly restored
-    /// belongs to a second restore of the same backup.
-    joined: BTreeSet<NodeId>,
-}
 
 /// What a data folder says of its history.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,22 +23,6 @@ pub(crate) enum Standing {
     Restored(Origin),
     Begun(Begun),
 }
-
-/// What a replica tells another of its history.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Claim {
-    /// Its folder is empty, and it looks for a history to join.
-    Blank,
-    /// It waits for the voter that it `backs` to begin a history. `time` is its clock's.
-    Restored {
-        origin: Origin,
-        backs: NodeId,
-        time: Millis,
-    },
-    Begun(Begun),
-}
-
-impl LinkMessage for Claim {}
 
 async fn exchange(
     own: &Claim,
@@ -115,9 +47,11 @@ pub(crate) fn abandoned(history: HistoryId, by: HistoryId) -> anyhow::Error {
 pub(crate) struct History {
     folder: PathBuf,
     owner: Owner,
-    /// None once it is abandoned.
-    begun: Mutex<Option<Begun>>,
+    linker: Linker,
+    claim: Claim,
     lineage: Lineage,
+    /// None once it is abandoned.
+    seen: Mutex<Option<Sightings>>,
     stop: crossbeam_channel::Sender<anyhow::Result<()>>,
 }
 
@@ -125,14 +59,12 @@ impl History {
     /// `stop` is told why the replica must stop.
     pub fn new(
         (folder, owner): (PathBuf, Owner),
-        begun: Begun,
+        (claim, linker): (Claim, Linker),
         stop: crossbeam_channel::Sender<anyhow::Result<()>>,
     ) -> Self {
-        let lineage = begun.origin.as_ref().map_or_else(Lineage::default, |origin| {
-            let fork = Fork { history: begun.id, after: origin.block };
-            Lineage([&origin.lineage.0[..], &[fork]].concat())
-        });
-        Self { folder, owner, begun: Mutex::new(Some(begun)), lineage, stop }
+        let lineage = claim.begun().expect("the lobby has settled it").lineage();
+        let seen = Mutex::new(Some(Sightings::new()));
+        Self { folder, owner, linker, claim, lineage, seen, stop }
     }
 
     pub fn lineage(&self) -> &Lineage {
@@ -146,35 +78,37 @@ impl History {
         reader: &mut LinkReader,
         writer: &mut LinkWriter,
     ) -> io::Result<()> {
-        let own = self.begun.lock().clone().ok_or(io::ErrorKind::ConnectionAborted)?;
-        let Claim::Begun(other) = exchange(&Claim::Begun(own), reader, writer).await? else {
-            return Err(io::Error::other("it has joined no history yet"));
-        };
-        let (own, theirs) = (self.lineage.history(), other.id);
-        if theirs < own {
-            tracing::warn!(%peer, %theirs, "refused a replica of an abandoned history");
-        } else if let Err(error) = self.note(other) {
+        self.seen.lock().as_ref().ok_or(io::ErrorKind::ConnectionAborted)?;
+        let claim = exchange(&self.claim, reader, writer).await?;
+        let other =
+            claim.begun().ok_or_else(|| io::Error::other("it has joined no history yet"))?;
+        if let Err(error) = self.note(peer, other) {
             _ = self.stop.send(Err(error));
-        } else {
+        }
+        let (own, theirs) = (self.lineage.history(), other.id);
+        if own == theirs {
             return Ok(());
         }
+        tracing::warn!(%peer, %theirs, "refused a replica of another history");
         Err(io::Error::other(format!("it is of {theirs}, not of {own}")))
     }
 
-    /// Saves what a peer of this history or a later one has shown. An error stops the replica.
-    fn note(&self, other: Begun) -> anyhow::Result<()> {
-        let (mut guard, history) = (self.begun.lock(), self.lineage.history());
-        let mark = |kind| folder::mark(&self.folder, &self.owner, Some(kind));
-        if other.id > history {
-            if guard.take().is_some() {
-                mark(Kind::Abandoned { history, by: other.id })?;
-            }
-            return Err(abandoned(history, other.id));
+    /// An error stops the replica.
+    fn note(&self, peer: NodeId, other: &Begun) -> anyhow::Result<()> {
+        let (mut guard, history) = (self.seen.lock(), self.lineage.history());
+        let Some(seen) = guard.as_mut() else { return Ok(()) };
+        seen.note(peer, other.lineage());
+        let voters = self.linker.credentials().config().likely_voters();
+        let Some(by) = seen.successor(&self.lineage, &voters) else { return Ok(()) };
+        *guard = None;
+        // An id that is lower may be that of older folders which somebody has put back.
+        if by < history {
+            anyhow::bail!(
+                "its data is of {history}, but a majority of voters are in {by}, which another \
+                 restore began. If that is the one to keep, start this replica with an empty folder"
+            );
         }
-        if let Some(own) = guard.as_mut().filter(|own| !own.joined.is_superset(&other.joined)) {
-            own.joined.extend(other.joined);
-            mark(Kind::Data(Standing::Begun(own.clone())))?;
-        }
-        Ok(())
+        folder::mark(&self.folder, &self.owner, Some(Kind::Abandoned { history, by }))?;
+        Err(abandoned(history, by))
     }
 }

@@ -26,6 +26,11 @@ struct File {
     checksum: u64,
 }
 
+/// Whether a folder's file passes its checksum, if it has the file.
+pub fn is_rules_file_sound(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(Fingerprints::read_unless_damaged(disk)?.is_some())
+}
+
 fn text(fingerprint: u128) -> String {
     format!("{fingerprint:032x}")
 }
@@ -38,16 +43,16 @@ impl Fingerprints {
 
     /// Empty for a new folder, one of the first release, or a file that is damaged.
     pub fn read(disk: &dyn Disk) -> io::Result<Self> {
-        let Some(bytes) = disk.read(RULES_FILE)? else { return Ok(Self::default()) };
+        Ok(Self::read_unless_damaged(disk)?.unwrap_or_else(|| {
+            tracing::warn!("ignoring {RULES_FILE}, which is damaged");
+            Self::default()
+        }))
+    }
+
+    fn read_unless_damaged(disk: &dyn Disk) -> io::Result<Option<Self>> {
+        let Some(bytes) = disk.read(RULES_FILE)? else { return Ok(Some(Self::default())) };
         let file = serde_json::from_slice::<File>(&bytes).ok();
-        let file = file.filter(|file| file.checksum == file.last_run.checksum());
-        Ok(file.map_or_else(
-            || {
-                tracing::warn!("ignoring {RULES_FILE}, which is damaged");
-                Self::default()
-            },
-            |file| file.last_run,
-        ))
+        Ok(file.filter(|file| file.checksum == file.last_run.checksum()).map(|it| it.last_run))
     }
 
     pub fn write(self, disk: &dyn Disk) -> io::Result<()> {

@@ -43,7 +43,9 @@ impl Copying {
     /// Makes the copy. If `until` is outside what the folder covers, the copy is of no use.
     pub fn run(&self) -> Result<Copied> {
         self.check_not_diverged()?;
-        if let Some(rules) = self.from.read(RULES_FILE)? {
+        if crate::is_rules_file_sound(&*self.from)?
+            && let Some(rules) = self.from.read(RULES_FILE)?
+        {
             self.to.replace(RULES_FILE, &rules)?;
         }
         let unwitnessed = Witness::on(Arc::new(SimDisk::new(0)));

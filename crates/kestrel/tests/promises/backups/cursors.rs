@@ -2,9 +2,9 @@
 
 use super::*;
 use futures_util::{SinkExt, StreamExt};
-use kestrel_client::{Goodbye, ReadError, SessionError};
+use kestrel_client::{Goodbye, Identity, ReadError, Session, SessionError};
 use kestrel_hyperliquid::Wallet;
-use kestrel_types::client_wire::{FromGateway, ToGateway};
+use kestrel_types::client_wire::{FromGateway, ToGateway, Updates};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
@@ -43,8 +43,8 @@ impl Site {
         }
     }
 
-    /// What a client of protocol 1 gets for a bare number, up to its first item or its stream's end.
-    async fn stream_over_protocol_1(&self, after: u64) -> Vec<FromGateway> {
+    /// All that a client of protocol 1 gets for a logon and a subscription, after the greeting.
+    async fn told_over_protocol_1(&self) -> Vec<FromGateway> {
         let address = self.venue.cluster.config().gateways[0].address.to_string();
         let (mut socket, mut bytes) =
             (tokio::net::TcpStream::connect(address).await.unwrap(), vec![]);
@@ -52,18 +52,32 @@ impl Site {
             &ToGateway::Logon { version: 1, seen: BlockId::default(), credentials: None },
             &mut bytes,
         );
-        frame::put(&ToGateway::Subscribe { stream: TRADES, after: Some(after) }, &mut bytes);
+        frame::put(&ToGateway::Subscribe { stream: TRADES, after: Some(0) }, &mut bytes);
         socket.write_all(&bytes).await.unwrap();
         let mut got = Vec::new();
-        while !matches!(got.last(), Some(FromGateway::Item(_) | FromGateway::Ended { .. })) {
-            bytes.resize(
-                timeout(PATIENCE, socket.read_u32_le()).await.unwrap().unwrap() as usize,
-                0,
-            );
+        while let Ok(length) = timeout(PATIENCE, socket.read_u32_le()).await.unwrap() {
+            bytes.resize(length as usize, 0);
             socket.read_exact(&mut bytes).await.unwrap();
             got.push(codec::decode(&bytes).unwrap());
         }
-        got
+        got.split_off(1)
+    }
+
+    /// Why a logon with a cursor ends.
+    async fn log_on_after(&self, key: &KeyFile, cursor: UpdateSeq) -> SessionError {
+        let identity = Identity { account: key.account, key: key.signing_key() };
+        let mut session = Session::<()>::new(identity, SessionId(1), Updates::After(cursor));
+        let address = self.venue.cluster.config().gateways[0].address.to_string();
+        let (mut socket, mut bytes) =
+            (tokio::net::TcpStream::connect(address).await.unwrap(), [0; 999]);
+        loop {
+            let count = timeout(PATIENCE, socket.read(&mut bytes)).await.unwrap().unwrap();
+            assert!(count > 0, "it was dropped without a reason");
+            if let Err(why) = session.receive(&bytes[..count], drop) {
+                return why;
+            }
+            session.wrote(socket.write(session.output()).await.unwrap());
+        }
     }
 
     /// Adds a wallet to the buyer's account or the seller's.
@@ -89,7 +103,14 @@ impl Site {
 async fn an_abandoned_cursor_is_refused_by_name_and_an_earlier_one_goes_on() {
     let mut site = Site::open().await;
     site.trade(&[9]).await;
+    let idle = KeyFile::generate(AccountId(3));
+    let open = Admin::OpenAccount { owners: vec![idle.public()], deposit: RICH };
+    site.venue.operator.run(vec![admin(open)]).await;
     site.back_up_running(1, "backup").await;
+    site.user(&idle)
+        .await
+        .run(vec![place(1, Side::Buy, MARK, 1), Op::Cancel(OrderRef::Id(ClientOrderId(1)))])
+        .await;
     site.trade(&[1, 1]).await;
     let (guest, buyer) = (site.guest().await, site.user(&site.keys[1]).await);
     let mut lost = guest.subscribe(TRADES, Some(2)).await.unwrap();
@@ -121,6 +142,12 @@ async fn an_abandoned_cursor_is_refused_by_name_and_an_earlier_one_goes_on() {
     let mut updates = operator.client.subscribe(fills, Some(lost_update)).await.unwrap();
     assert_eq!(timeout(PATIENCE, updates.next()).await.unwrap(), Err(ABANDONED));
 
+    // The buyer has had updates since the restore, and this account has had none.
+    assert_eq!(
+        site.log_on_after(&idle, UpdateSeq(2)).await,
+        Goodbye::CannotResume(QueryError::Abandoned).into()
+    );
+
     for cursor in [2, 3] {
         assert_eq!(site.trades_after(cursor).await, Err(ABANDONED));
         assert_says(
@@ -131,9 +158,6 @@ async fn an_abandoned_cursor_is_refused_by_name_and_an_earlier_one_goes_on() {
         assert_eq!(status, 400);
         assert_says(body, BY_NAME);
         assert_says(site.stream_over_socket(cursor).await, BY_NAME);
-        let why = QueryError::TooOld.into();
-        let told = site.stream_over_protocol_1(cursor).await;
-        assert_eq!(told.last(), Some(&FromGateway::Ended { stream: TRADES, why }));
     }
 
     let trades = site.trades_after(1).await.unwrap();
@@ -145,9 +169,9 @@ async fn an_abandoned_cursor_is_refused_by_name_and_an_earlier_one_goes_on() {
     assert_eq!(site.command("trades BTC").await.unwrap().lines().count(), 4);
     assert_says(site.history_over_http(1).await.1, &format!(r#""number":{first}"#));
     assert_eq!(site.stream_over_socket(1).await["data"]["number"], first);
-    let told = site.stream_over_protocol_1(1).await;
-    assert!(told.contains(&FromGateway::Subscribed { stream: TRADES, after: first - 1 }));
-    assert!(!told.iter().any(|message| matches!(message, FromGateway::History(_))));
+    // It would report an order that filled as failed, at the jump in its stream.
+    let told = site.told_over_protocol_1().await;
+    assert!(matches!(told[..], [FromGateway::Bye(Goodbye::Version(2..))]), "{told:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -48,8 +48,11 @@ impl Site {
 
     async fn with_observers(observers: u64) -> Self {
         let options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel"));
-        let mut venue =
-            Venue::open_with(&[], kestrel_local::Options { observers, ..options }).await;
+        Self::with(kestrel_local::Options { observers, ..options }).await
+    }
+
+    async fn with(options: kestrel_local::Options) -> Self {
+        let mut venue = Venue::open_with(&[], options).await;
         venue.stop_recording().await;
         let keys = [1, 2].map(|id| KeyFile::generate(AccountId(id)));
         let open =
@@ -146,8 +149,12 @@ impl Site {
     }
 
     fn start(&mut self, ids: &[u64]) {
+        self.start_with(ids, &[]);
+    }
+
+    fn start_with(&mut self, ids: &[u64], flags: &[&str]) {
         for id in ids {
-            self.venue.cluster.restart(NodeName::Replica(NodeId(*id))).unwrap();
+            self.venue.cluster.start_with(NodeName::Replica(NodeId(*id)), flags).unwrap();
         }
     }
 
@@ -169,9 +176,16 @@ impl Site {
 
     /// Restores and starts replicas one after another. The gateways stay up.
     async fn restore(&mut self, ids: &[u64], name: &str, flags: &[&str]) {
+        self.restore_without(ids, (name, flags), None).await;
+    }
+
+    async fn restore_without(&mut self, ids: &[u64], from: (&str, &[&str]), without: Option<&str>) {
         for id in ids {
-            self.restore_to(*id, &self.data(*id), name, flags).await.unwrap();
-            self.start(&[*id]);
+            self.restore_to(*id, &self.data(*id), from.0, from.1).await.unwrap();
+            self.start_with(
+                &[*id],
+                &Vec::from_iter(without.into_iter().flat_map(|it| ["--without", it])),
+            );
         }
     }
 

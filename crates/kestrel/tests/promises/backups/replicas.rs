@@ -37,6 +37,8 @@ async fn a_majority_of_old_voters_with_a_longer_log_and_a_higher_term_is_refused
     }
     site.shelve(&ALL, "old");
     site.restore(&[1, 2, 3], "backup", &[]).await;
+    site.assert_waits(1, "start each with --without 4,5").await;
+    site.start_with(&[1, 2, 3], &["--without", "4,5"]);
     site.serving(&[1, 2, 3]).await;
     site.trade(&[2]).await;
 
@@ -72,11 +74,11 @@ async fn the_first_restore_of_a_backup_does_not_swallow_the_second() {
     site.trade(&[8]).await;
 
     site.shelve(&[1, 2], "first");
-    site.restore(&[1, 2], "backup", &[]).await;
+    site.restore_without(&[1, 2], ("backup", &[]), Some("4,5")).await;
     site.assert_waits(1, "from another restore").await;
     site.trade(&[8]).await;
     site.shelve(&[3], "first");
-    site.restore(&[3], "backup", &[]).await;
+    site.restore_without(&[3], ("backup", &[]), Some("4,5")).await;
     site.assert_abandoned(&[4, 5]).await;
     site.serving(&[1, 2, 3]).await;
     site.trade(&[2]).await;
@@ -99,6 +101,7 @@ async fn voters_that_are_restored_to_different_places_are_caught() {
 
     site.shelve(&[3], "mistaken");
     site.restore(&[3], "tuesday", &[]).await;
+    site.start_with(&[1, 2, 3], &["--without", "4,5"]);
     site.serving(&[1, 2, 3]).await;
     assert_eq!(site.sizes_after(0).await, [1, 2]);
     for id in [4, 5] {
@@ -129,4 +132,52 @@ async fn an_observer_that_stayed_up_stops_and_rejoins_with_an_empty_folder() {
     site.next_boundary(6).await;
     assert_eq!(site.sizes_after(0).await, [1, 2]);
     assert_eq!(site.venue.trades_at(NodeId(6)).await, site.venue.trades_at(NodeId(1)).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_begins_one_history_though_its_first_voters_are_paused_as_they_join() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    site.shelve(&ALL, "old");
+    site.restore(&ALL, "backup", &[]).await;
+    let mut paused = Vec::new();
+    while paused.len() < 2 {
+        let has_joined = |id: &&u64| site.venue.log_of(NodeId(**id)).contains("joined a restored");
+        let next = async || ALL.iter().filter(|id| !paused.contains(*id)).find(has_joined).copied();
+        let id = until("a voter to join", next).await;
+        site.venue.cluster.pause(NodeName::Replica(NodeId(id))).unwrap();
+        paused.push(id);
+    }
+    for (id, lots) in paused.into_iter().zip([2, 3]) {
+        site.venue.cluster.resume(NodeName::Replica(NodeId(id))).unwrap();
+        site.serving(&[id]).await;
+        site.trade(&[lots]).await;
+    }
+    site.serving(&ALL).await;
+    site.venue.cluster.check_alive().unwrap();
+    assert_eq!(site.sizes_after(0).await, [2, 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_restore_stands_though_the_clocks_were_ahead_at_the_first() {
+    let options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel"));
+    let mut site = Site::with(options.allowing_faults()).await;
+    site.trade(&[1]).await;
+    site.back_up_running(1, "backup").await;
+    site.shelve(&ALL, "old");
+    for id in ALL {
+        site.restore_to(id, &site.data(id), "backup", &[]).await.unwrap();
+    }
+    site.start_with(&ALL, &["--clock-error-ms", "28800000"]);
+    site.serving(&ALL).await;
+
+    site.shelve(&[1, 2, 3], "first");
+    site.restore_without(&[1, 2, 3], ("backup", &[]), Some("4,5")).await;
+    for _ in [4, 5] {
+        let last_words = until("it to stop", async || site.venue.cluster.check_alive().err()).await;
+        assert_says(last_words, "which another restore began");
+    }
+    site.serving(&[1, 2, 3]).await;
+    site.trade(&[2]).await;
+    assert_eq!(site.sizes_after(0).await, [1, 2]);
 }

@@ -157,7 +157,10 @@ async fn a_damaged_half_copied_or_rejoining_folder_never_passes_for_whole() {
     fs::rename(site.path("harmed-0"), site.data(5)).unwrap();
     site.start(&[5]);
     site.venue.status_when(NodeId(5), "a status", |_| true).await;
-    assert_says(site.back_up(&site.data(5), "refused", &[]).await.unwrap_err(), "still rejoining");
+    assert_says(
+        site.back_up(&site.data(5), "refused", &["--wait=1"]).await.unwrap_err(),
+        "still rejoining",
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -186,6 +189,56 @@ async fn neither_a_backup_nor_an_interrupted_restore_is_a_data_folder() {
     assert_says(site.back_up(&data, "other", &[]).await.unwrap_err(), "has not finished");
     site.restore_to(1, &data, "backup", &[]).await.unwrap();
     assert_says(site.restore_to(1, &data, "backup", &[]).await.unwrap_err(), "is not empty");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_change_to_any_file_of_a_backup_passes() {
+    let mut site = Site::open().await;
+    site.trade(&[1]).await;
+    site.venue.checkpoints_pass(NodeId(1), 1).await;
+    site.back_up_running(1, "backup").await;
+    site.kill(&ALL);
+    let (backup, copy) = (site.path("backup"), site.path("copy"));
+    let refuses = async |name: &Path, bytes: Option<Vec<u8>>| {
+        _ = fs::remove_dir_all(&copy);
+        copy_folder(&backup, &copy);
+        let path = copy.join(name);
+        bytes.map_or_else(|| fs::remove_file(&path), |bytes| fs::write(&path, bytes)).unwrap();
+        assert!(verify(&copy).await.is_err(), "{name:?}");
+        assert!(site.restore_to(1, &site.path("to"), "copy", &[]).await.is_err(), "{name:?}");
+    };
+    refuses(Path::new("checkpoint/stray"), Some(vec![1])).await;
+    let firsts = ["archive", "checkpoint", "log"].map(|part| files(&backup.join(part)).remove(0));
+    for path in firsts.into_iter().chain(["rules.json", "identity.json"].map(|it| backup.join(it)))
+    {
+        let (name, bytes) = (path.strip_prefix(&backup).unwrap(), fs::read(&path).unwrap());
+        refuses(name, None).await;
+        // The second is in the cluster's id, and the third in the seal's name.
+        for at in [0, 30, bytes.len() - 23, bytes.len() - 3] {
+            let mut bytes = bytes.clone();
+            bytes[at] ^= 1;
+            refuses(name, Some(bytes)).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_has_just_skipped_ahead_is_backed_up() {
+    let mut options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel"));
+    options.replica_args.extend(["--checkpoint-every=1", "--retain-entries=10"].map(Into::into));
+    let mut site = Site::with(options).await;
+    let [leader, follower, ..] = site.venue.replicas().await[..] else { panic!() };
+    site.kill(&[follower.0]);
+    site.trade(&[1]).await;
+    site.venue.checkpoints_pass(leader, 4).await;
+    let head = site.venue.status_when(leader, "a status", |_| true).await.pulse.executed;
+    site.start(&[follower.0]);
+    site.venue.status_when(follower, "it to skip ahead", |it| it.pulse.executed >= head).await;
+    site.back_up(&site.data(follower.0), "backup", &[]).await.unwrap();
+    site.shelve(&ALL, "old");
+    site.restore(&ALL, "backup", &[]).await;
+    site.serving(&ALL).await;
+    assert_eq!(site.sizes_after(0).await, [1]);
 }
 
 /// `saved-1` is what `kestrel backup` of the first release made of `kestrel up`, after trades of 100
