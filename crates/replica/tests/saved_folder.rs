@@ -1,7 +1,7 @@
 //! Every build must open, whole, a data folder of each released format.
 //!
 //! A folder in `tests/saved` is one replica's. `1` is from a few seconds of `kestrel up --traffic`,
-//! merged and cut with tiny sizes so that it has every kind of file. `1-every-operation` is from
+//! merged and cut with tiny sizes so that it has every kind of file. `N-every-operation` is from
 //! `save.sh`. Never change a released one to make this pass: give the format a new version, and save
 //! a new folder beside it.
 
@@ -112,4 +112,9 @@ fn an_archive_without_topics_is_unavailable_for_them_until_it_has_been_indexed()
     archive.reindex().unwrap();
     assert_eq!((found(&reader), count > 0), (Ok(count), true));
     assert_eq!(found(&Archive::open(disk, u64::MAX).unwrap().reader()), Ok(count));
+}
+
+#[test]
+fn every_operation_of_version_2_gives_the_same_records_and_updates_again() {
+    check("2-every-operation", |disk| contents(disk.clone()) + &replay(disk));
 }

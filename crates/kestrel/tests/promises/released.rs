@@ -1,4 +1,4 @@
-//! A cluster that the first release ran and was killed on. `saved-cluster/kill.sh` made it.
+//! Clusters that each release ran and was killed on. `saved-cluster/kill.sh` made them.
 
 use crate::traffic::kestrel;
 use crate::user::{PATIENCE, until};
@@ -9,7 +9,7 @@ use kestrel_net::{KeyFile, NodeName};
 use kestrel_types::{client_wire::Refusal, *};
 use std::{path::Path, process::Command};
 
-const SAVED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved-cluster/1");
+const SAVED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved-cluster");
 const LENDER: AccountId = AccountId(13);
 
 fn copy(from: &str, to: &Path) {
@@ -17,13 +17,13 @@ fn copy(from: &str, to: &Path) {
     assert!(Command::new("cp").args(["-rT", &from]).arg(to).status().unwrap().success());
 }
 
-fn saved_hashes(id: u64) -> String {
-    std::fs::read_to_string(format!("{SAVED}/hashes-{id}.txt")).unwrap()
+fn saved_hashes(release: u32, id: u64) -> String {
+    std::fs::read_to_string(format!("{SAVED}/{release}/hashes-{id}.txt")).unwrap()
 }
 
 /// Founds a cluster on free ports with the saved keys, stops it, and gives it the saved data.
-async fn stopped_cluster(dir: &Path) -> LocalCluster {
-    copy("keys", &dir.join("keys"));
+async fn stopped_cluster(release: u32, dir: &Path) -> LocalCluster {
+    copy(&format!("{release}/keys"), &dir.join("keys"));
     let options = Options { dir: Some(dir.into()), ..Options::new(env!("CARGO_BIN_EXE_kestrel")) };
     let mut cluster = LocalCluster::start(options).unwrap();
     cluster.leader().await.unwrap();
@@ -33,7 +33,7 @@ async fn stopped_cluster(dir: &Path) -> LocalCluster {
         Witness::for_folder(&data).unwrap().forget().unwrap();
         let identity = std::fs::read(data.join("identity.json")).unwrap();
         std::fs::remove_dir_all(&data).unwrap();
-        copy(&format!("replica-{id}"), &data);
+        copy(&format!("{release}/replica-{id}"), &data);
         std::fs::write(data.join("identity.json"), identity).unwrap();
     }
     cluster
@@ -48,11 +48,23 @@ async fn cash(client: &Client) -> Atoms {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_killed_cluster_of_the_first_release_opens_whole_and_activates_the_newest_rules() {
+    opens_whole_and_activates(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_killed_cluster_of_the_second_release_opens_whole_and_activates_the_newest_rules() {
+    opens_whole_and_activates(2).await;
+}
+
+async fn opens_whole_and_activates(release: u32) {
     let dir = tempfile::tempdir().unwrap();
-    let mut cluster = stopped_cluster(dir.path()).await;
+    let mut cluster = stopped_cluster(release, dir.path()).await;
     for id in 1..=5 {
         let data = cluster.data_dir(NodeId(id));
-        assert_eq!(kestrel(&["verify", data.to_str().unwrap()]).await.unwrap(), saved_hashes(id));
+        assert_eq!(
+            kestrel(&["verify", data.to_str().unwrap()]).await.unwrap(),
+            saved_hashes(release, id)
+        );
         cluster.restart(NodeName::Replica(NodeId(id))).unwrap();
     }
     (1..=2).for_each(|id| cluster.restart(NodeName::Gateway(id)).unwrap());
@@ -62,21 +74,22 @@ async fn a_killed_cluster_of_the_first_release_opens_whole_and_activates_the_new
         kestrel(&line.split(' ').chain(cluster).collect::<Vec<_>>()).await.unwrap()
     };
     run("cluster wait --at-most 120").await;
-    // Replica 4 has the oldest checkpoint, and so the longest list.
+    let saved: String = (1..=5).map(|id| saved_hashes(release, id)).collect();
+    let last = saved.lines().map(|line| line.split(' ').nth(1).unwrap().parse().unwrap()).max();
     for (boundary, hash) in cluster.statuses().await.iter().flat_map(|it| &it.hashes) {
         let line = format!("boundary {boundary} {:032x}", hash.0);
-        assert!(boundary.0 > 10 || saved_hashes(4).contains(&line), "{line}");
+        assert!(Some(boundary.0) > last || saved.contains(&line), "{line}");
     }
 
     let key = KeyFile::load(&cluster.config().account_key(AccountId(5))).unwrap();
     let client = Client::connect(cluster.config(), Some(&key)).await.unwrap();
     let supplied = |calls: i128| Atoms(calls * 100_000_000);
     until("the queued calls", async || (cash(&client).await == supplied(3)).then_some(())).await;
-    assert!(run("status").await.contains("rules 2 are waiting for `kestrel cluster activate`"));
+    assert!(run("status").await.contains("rules 3 are waiting for `kestrel cluster activate`"));
     let funds = Funds::Withdraw(Atoms(1));
     let withdrawal = Op::Move(Movement { reference: "a".parse().unwrap(), funds }.into());
-    let refused = ClientError::Refused(Refusal::RulesNotActive);
-    assert_eq!(client.run(withdrawal.clone()).await.unwrap_err(), refused);
+    let refused = (release == 1).then_some(ClientError::Refused(Refusal::RulesNotActive));
+    assert_eq!(client.run(withdrawal.clone()).await.err(), refused);
 
     run("cluster activate").await;
     client.run(withdrawal).await.unwrap();

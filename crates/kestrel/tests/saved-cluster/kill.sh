@@ -3,7 +3,7 @@
 # that pays funding, deployed programs, and three calls that still wait. FOLDER/hashes-N.txt then
 # gets what that build's `verify` makes of replica N.
 #
-# Folder `1` here is from the first release: those lists, each replica's archive, checkpoint and
+# Folders `1` and `2` here are from the two releases: those lists, each replica's archive, checkpoint and
 # log, and the keys of the operator, the oracle and account 5, which protect nothing.
 #
 # usage: kill.sh PATH_TO_KESTREL FOLDER

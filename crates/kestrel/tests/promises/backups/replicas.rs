@@ -139,14 +139,19 @@ async fn a_restore_begins_one_history_though_its_first_voters_are_paused_as_they
     let mut site = Site::open().await;
     site.back_up_running(1, "backup").await;
     site.shelve(&ALL, "old");
-    site.restore(&ALL, "backup", &[]).await;
-    let mut paused = Vec::new();
+    for id in ALL {
+        site.restore_to(id, &site.data(id), "backup", &[]).await.unwrap();
+    }
+    site.start(&ALL);
+    let (mut paused, deadline) = (Vec::new(), std::time::Instant::now() + PATIENCE);
+    // Without sleeping, so that each is paused before it can tell the others.
     while paused.len() < 2 {
+        assert!(std::time::Instant::now() < deadline, "only {paused:?} joined");
         let has_joined = |id: &&u64| site.venue.log_of(NodeId(**id)).contains("joined a restored");
-        let next = async || ALL.iter().filter(|id| !paused.contains(*id)).find(has_joined).copied();
-        let id = until("a voter to join", next).await;
-        site.venue.cluster.pause(NodeName::Replica(NodeId(id))).unwrap();
-        paused.push(id);
+        if let Some(&id) = ALL.iter().filter(|id| !paused.contains(*id)).find(has_joined) {
+            site.venue.cluster.pause(NodeName::Replica(NodeId(id))).unwrap();
+            paused.push(id);
+        }
     }
     for (id, lots) in paused.into_iter().zip([2, 3]) {
         site.venue.cluster.resume(NodeName::Replica(NodeId(id))).unwrap();

@@ -231,10 +231,15 @@ async fn a_follower_that_has_just_skipped_ahead_is_backed_up() {
     site.kill(&[follower.0]);
     site.trade(&[1]).await;
     site.venue.checkpoints_pass(leader, 4).await;
-    let head = site.venue.status_when(leader, "a status", |_| true).await.pulse.executed;
     site.start(&[follower.0]);
-    site.venue.status_when(follower, "it to skip ahead", |it| it.pulse.executed >= head).await;
-    site.back_up(&site.data(follower.0), "backup", &[]).await.unwrap();
+    // These overlap, so that some meet the moment between its skip and its next checkpoint.
+    let data = site.data(follower.0);
+    let backups = (0..30).map(async |number| {
+        tokio::time::sleep(std::time::Duration::from_millis(number * 50)).await;
+        site.back_up(&data, &format!("early-{number}"), &[]).await.unwrap();
+    });
+    futures_util::future::join_all(backups).await;
+    site.back_up_running(follower.0, "backup").await;
     site.shelve(&ALL, "old");
     site.restore(&ALL, "backup", &[]).await;
     site.serving(&ALL).await;
@@ -267,4 +272,27 @@ async fn a_backup_of_the_first_release_restores_whole() {
     site.serving(&ALL).await;
     assert_eq!(site.trades_after(0).await.unwrap(), [(1, 100), (2, 200)]);
     assert!(site.next_boundary(1).await > Boundary(8));
+}
+
+/// `saved-2` is what the second release made of `kestrel up`, after a trade of 0.04 BTC. Never change it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_the_second_release_restores_whole() {
+    let mut site = Site::open().await;
+    let saved = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/promises/backups/saved-2");
+    assert_says(verify(&saved).await.unwrap(), "boundary 22 2c8a3e592e51dcbe251eab4469a0ef95");
+    copy_folder(&saved, &site.path("backup"));
+    // The saved cluster's keys are gone, so this one adopts the backup.
+    let cluster = |folder: &Path| {
+        let identity = fs::read_to_string(folder.join("identity.json")).unwrap();
+        (
+            serde_json::from_str::<serde_json::Value>(&identity).unwrap()["cluster"].to_string(),
+            identity,
+        )
+    };
+    let ((theirs, identity), (own, _)) = (cluster(&saved), cluster(&site.data(1)));
+    fs::write(site.path("backup/identity.json"), identity.replace(&theirs, &own)).unwrap();
+    site.shelve(&ALL, "old");
+    site.restore(&ALL, "backup", &[]).await;
+    site.serving(&ALL).await;
+    assert_eq!(site.trades_after(0).await.unwrap(), [(1, 4_000)]);
 }
