@@ -2,14 +2,14 @@
 
 use crate::roster::Roster;
 use crate::scenario::CallKind;
-use crate::workload::{DrawnCall, START_PRICE, lot_value};
+use crate::workload::{DrawnCall, START_PRICE, Workload, lot_value};
 use kestrel_examples::{Load, compute, copy_of, lender, liquidator, vault};
 use kestrel_types::{AccountId, Admin, Atoms, Call, REQUEST_OPS_MAX};
 use serde::{Deserialize, Serialize};
 
 /// What each lender starts with: a billion lots' value.
 const FUNDS: Atoms = Atoms(10_i128.pow(18));
-/// What each vault starts with. A scenario's `redeem` sends one order, so all of a run's together
+/// What each vault starts with, unless the scenario says. A scenario's `redeem` sends one order, so all of a run's together
 /// must stay below the millionth of a vault at which it closes a part of every position.
 const VAULT_FUNDS: Atoms = Atoms(10_i128.pow(22));
 
@@ -74,6 +74,10 @@ impl Programs {
         vault::call(program(VAULT), command, load)
     }
 
+    pub fn vaults(&self) -> impl Iterator<Item = AccountId> {
+        self.of_kind(VAULT)
+    }
+
     fn of_kind(&self, kind: usize) -> impl Iterator<Item = AccountId> {
         self.accounts.iter().copied().skip(kind).step_by(KINDS)
     }
@@ -86,11 +90,14 @@ pub struct Deployment {
     wanted: usize,
     deployer: AccountId,
     lenders_supplied: usize,
+    vault_value: Option<Atoms>,
 }
 
 impl Deployment {
-    pub fn new(programs: Programs, instances: u32, deployer: AccountId) -> Self {
-        Self { programs, wanted: instances as usize * KINDS, deployer, lenders_supplied: 0 }
+    pub fn new(programs: Programs, workload: &Workload, deployer: AccountId) -> Self {
+        let (wanted, vault_value) =
+            (workload.scenario.programs as usize * KINDS, workload.vault_value());
+        Self { programs, wanted, deployer, lenders_supplied: 0, vault_value }
     }
 
     /// Takes the programs that the last round's receipts named, and gives the next round's calls.
@@ -112,15 +119,20 @@ impl Deployment {
 
     /// The deposits that fund the vaults.
     pub fn margins(&self) -> impl Iterator<Item = Admin> {
-        self.programs.of_kind(VAULT).map(|account| Admin::Deposit { account, amount: VAULT_FUNDS })
+        let amount = self.vault_value.unwrap_or(VAULT_FUNDS);
+        self.programs.vaults().map(move |account| Admin::Deposit { account, amount })
     }
 
     fn deploy(&self, kind: usize) -> Call {
         let call = match kind {
-            VAULT => vault::deploy(&vault::Terms {
-                anyone_may_trade: true,
-                ..vault::loose_terms(self.deployer)
-            }),
+            VAULT => {
+                let mut terms =
+                    vault::Terms { anyone_may_trade: true, ..vault::loose_terms(self.deployer) };
+                if self.vault_value.is_some() {
+                    terms.limits.leverage_ppm = vault::Limits::default().leverage_ppm;
+                }
+                vault::deploy(&terms)
+            }
             LENDER => {
                 lender::deploy(&lender::open_terms(Atoms(lot_value(START_PRICE).0 * 1_000_000)))
             }

@@ -11,6 +11,7 @@ mod setup;
 mod timed;
 mod upgrade;
 mod usage;
+mod vaults;
 mod venue;
 
 use crate::desk::Witness;
@@ -145,11 +146,12 @@ fn measure(args: &BenchArgs, workload: &Workload) -> Result<Report> {
     lead.say(format!("{replicas} replicas, {gateways} gateways, {threads} load threads here"));
     let programs = lead.set_up(programs)?;
     lead.guest = args.beside.as_ref().map(|it| Guest::start(it, &lead.config)).transpose()?;
-    let observed = lead.run_timed(programs, !args.no_replica_faults)?;
+    let mut observed = lead.run_timed(programs.clone(), !args.no_replica_faults)?;
     lead.await_guest()?;
     // The measurements stand even if the venue cannot be read afterwards.
-    if let Err(error) = lead.close() {
-        lead.problems.push(format!("the closing checks did not finish: {error:#}"));
+    match lead.close().and_then(|()| lead.vault_position_left(&programs)) {
+        Ok(left) => observed.vault_position_left = left,
+        Err(error) => lead.problems.push(format!("the closing checks did not finish: {error:#}")),
     }
 
     let Lead { mut crew, venue, replicas, problems, .. } = lead;

@@ -1,7 +1,6 @@
 //! Before time zero: lists the markets, opens and funds the accounts, and deploys the programs.
 
 use super::Lead;
-use super::venue::DEPLOYER;
 use crate::link::Cue;
 use crate::programs::{Deployment, Programs};
 use crate::roster::{AMPLE, flaky_floor, flaky_swing};
@@ -28,7 +27,7 @@ impl Lead<'_> {
         self.say(format!(
             "connecting {makers} makers and {holders} holders, and deploying programs"
         ));
-        let mut deployment = Deployment::new(programs, scenario.programs, self.roster.deployer());
+        let mut deployment = Deployment::new(programs, self.workload, self.roster.deployer());
         let mut under_way = self.deploy_round(&mut deployment, 0)?;
         self.await_crew()?;
 
@@ -47,6 +46,7 @@ impl Lead<'_> {
         self.venue.administer(deployment.margins());
         self.finish_chores("funding programs")?;
         self.await_crew()?;
+        self.open_vault_positions(&deployment.programs)?;
         self.await_level(LEVEL_PATIENCE)?;
         Ok(deployment.programs)
     }
@@ -85,19 +85,20 @@ impl Lead<'_> {
 
     /// Waits for the receipts of the `under_way` calls, sends the next round, and gives its size.
     fn deploy_round(&mut self, deployment: &mut Deployment, under_way: usize) -> Result<usize> {
-        let settled = |lead: &mut Self| lead.venue.receipts.len() >= under_way;
-        ensure!(
-            self.wait_up_to(LEVEL_PATIENCE, settled)?,
-            "the programs' deployments did not settle"
-        );
+        let calls = deployment.next_round(self.await_receipts(under_way)?);
+        let count = calls.len();
+        self.send_as_deployer(calls.into_iter().map(|call| Op::Call(Box::new(call))).collect());
+        Ok(count)
+    }
+
+    /// Gives the programs that the deployer's next `count` receipts name. All must commit.
+    pub(super) fn await_receipts(&mut self, count: usize) -> Result<Vec<AccountId>> {
+        let settled = |lead: &mut Self| lead.venue.receipts.len() >= count;
+        ensure!(self.wait_up_to(LEVEL_PATIENCE, settled)?, "the programs' setup did not settle");
         let named = self.venue.receipts.drain(..).map(|receipt| match receipt.outcome {
             Ok(_) => receipt.program.ok_or_else(|| anyhow!("a receipt names no program")),
             Err(why) => bail!("a program could not be set up: {why}"),
         });
-        let calls = deployment.next_round(named.collect::<Result<_>>()?);
-        let count = calls.len();
-        let ops = calls.into_iter().map(|call| Op::Call(Box::new(call))).collect();
-        self.venue.desk.books.errands.queue.extend((count > 0).then_some((DEPLOYER, ops)));
-        Ok(count)
+        named.collect()
     }
 }

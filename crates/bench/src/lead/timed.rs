@@ -76,6 +76,7 @@ impl Lead<'_> {
         let liquidation_waits = std::mem::take(&mut self.venue.liquidation_waits);
         let processes = usage.report(length);
         Ok(Observed {
+            vault_position_left: None,
             state_bytes,
             replicas,
             elections,

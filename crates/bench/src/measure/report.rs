@@ -22,6 +22,7 @@ pub struct Observed {
     pub machine_cores: f64,
     pub levels: Vec<Levels>,
     pub liquidation_waits: Waits,
+    pub vault_position_left: Option<f64>,
 }
 
 #[derive(Debug, Serialize)]
@@ -42,6 +43,7 @@ pub struct Report {
     pub bystander_wait_ms: Quantiles,
     pub liquidation_ms: Quantiles,
     pub holders_liquidated: u64,
+    pub vault_position_left: Option<f64>,
     pub elections: u64,
     pub faults: Vec<FaultReport>,
     pub reasons: BTreeMap<String, u64>,
@@ -181,6 +183,7 @@ impl Report {
             bystander_wait_ms: (&tally.bystander_waits).into(),
             liquidation_ms: (&observed.liquidation_waits).into(),
             holders_liquidated: tally.holders_liquidated,
+            vault_position_left: observed.vault_position_left,
             elections,
             faults,
             reasons: tally.reasons.clone(),

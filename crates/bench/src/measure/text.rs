@@ -91,6 +91,16 @@ impl fmt::Display for Report {
             row(name, waits)?;
         }
         row("slow block", &self.slow_block())?;
+        if let Some(left) = self.vault_position_left {
+            let verdict = if left > 0.5 { "" } else { ", so the run does not count" };
+            row(
+                "vaults",
+                &format!(
+                    "at least {:.0}% of each starting position is left{verdict}",
+                    left * 100.0
+                ),
+            )?;
+        }
         row("cluster", &self.cluster())?;
         row("cores used", &self.cores())?;
         self.recoveries.iter().try_for_each(|recovery| row("recovery", recovery))?;

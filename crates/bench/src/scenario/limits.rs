@@ -28,6 +28,13 @@ pub fn check(scenario: &Scenario) -> Result<()> {
     let resting_max = (u64::from(scenario.makers) * 500_000).min(1_000_000_000);
     within("resting_orders", scenario.resting_orders, 0..=resting_max)?;
     within("programs", scenario.programs, 0..=10_000)?;
+    let vault_markets = scenario.vault_markets.unwrap_or(scenario.markets);
+    within("vault_markets", vault_markets, 1..=scenario.markets)?;
+    if let Some(value) = scenario.vault_value {
+        ensure!(scenario.programs > 0, "`vault_value` needs `programs` above 0");
+        // From a lot in each market.
+        within("vault_value", value, u64::from(vault_markets) * 1_000..=10_000_000_000)?;
+    }
     within("the number of phases", scenario.phases.len(), 1..=1_000)?;
     within("the number of faults", scenario.faults.len(), 0..=1_000)?;
     for (number, phase) in (1..).zip(&scenario.phases) {

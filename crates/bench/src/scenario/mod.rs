@@ -29,6 +29,8 @@ pub struct Scenario {
     pub holder_leverage: Draw<f64>,
     pub resting_orders: u64,
     pub programs: u32,
+    pub vault_value: Option<u64>,
+    pub vault_markets: Option<u16>,
     #[serde(rename = "phase", deserialize_with = "inherit")]
     pub phases: Vec<Phase>,
     #[serde(rename = "fault")]
@@ -46,6 +48,8 @@ impl Default for Scenario {
             holder_leverage: Draw::one(5.0),
             resting_orders: 1_000_000,
             programs: 100,
+            vault_value: None,
+            vault_markets: None,
             phases: vec![Phase::default()],
             faults: Vec::new(),
         }

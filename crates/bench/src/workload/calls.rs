@@ -70,6 +70,9 @@ impl Iterator for Calls<'_> {
         };
         let (holder, market) = match (kind, &mut self.targets) {
             (CallKind::Liquidate, Some(targets)) => targets.next(workload, at),
+            (CallKind::Rebalance | CallKind::Deposit | CallKind::Redeem, _) => {
+                (0, workload.draw_vault_market(number, rng))
+            }
             _ => (0, workload.draw_market(number, rng)),
         };
         Some(DrawnCall {

@@ -12,6 +12,7 @@ mod prices;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod vaults;
 
 pub use calls::*;
 pub use holders::{HOLDER_LOTS, Holder};
@@ -69,6 +70,11 @@ impl Skewed {
     }
 }
 
+/// The market that has this rank among all but the hot one.
+fn other_market(hot: u16, rank: u16) -> MarketId {
+    MarketId(rank + u16::from(rank >= hot))
+}
+
 fn weight(rank: u32, skew: f64) -> f64 {
     f64::from(rank + 1).powf(-skew)
 }
@@ -78,6 +84,8 @@ fn weight(rank: u32, skew: f64) -> f64 {
 struct Tables {
     /// None if there is only the hot market.
     other_markets: Option<Skewed>,
+    /// Over the vaults' markets. None if they trade in all.
+    vault_markets: Option<Skewed>,
     /// None if there are no programs.
     programs: Option<Skewed>,
     /// Requests per second from the busiest maker.
@@ -97,6 +105,7 @@ impl Workload {
     pub fn new(scenario: Scenario) -> Self {
         let tables = scenario.phases.iter().map(|phase| Tables {
             other_markets: Skewed::new(u32::from(scenario.markets) - 1, phase.market_skew),
+            vault_markets: vaults::market_table(&scenario, phase),
             programs: Skewed::new(scenario.programs, phase.program_skew),
             top_rate: phase.requests_per_s()
                 / (0..scenario.makers).map(|rank| weight(rank, phase.maker_skew)).sum::<f64>(),
@@ -115,7 +124,7 @@ impl Workload {
         match &self.tables[phase].other_markets {
             Some(others) if !rng.random_bool(settings.hot_share) => {
                 let rank = others.sample(rng) as u16;
-                MarketId(rank + u16::from(rank >= settings.hot_market))
+                other_market(settings.hot_market, rank)
             }
             _ => MarketId(settings.hot_market),
         }
