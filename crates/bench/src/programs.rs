@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 /// What each lender starts with: a billion lots' value.
 const FUNDS: Atoms = Atoms(10_i128.pow(18));
-/// What each vault starts with, unless the scenario says. A scenario's `redeem` sends one order, so all of a run's together
-/// must stay below the millionth of a vault at which it closes a part of every position.
+/// What each vault starts with, unless the scenario says: so much that all of a run's redemptions
+/// come to no lot of any position.
 const VAULT_FUNDS: Atoms = Atoms(10_i128.pow(22));
 
 const VAULT: usize = 0;
@@ -91,13 +91,16 @@ pub struct Deployment {
     deployer: AccountId,
     lenders_supplied: usize,
     vault_value: Option<Atoms>,
+    vault_code: &'static [u8],
 }
 
 impl Deployment {
     pub fn new(programs: Programs, workload: &Workload, deployer: AccountId) -> Self {
         let (wanted, vault_value) =
             (workload.scenario.programs as usize * KINDS, workload.vault_value());
-        Self { programs, wanted, deployer, lenders_supplied: 0, vault_value }
+        // A cluster that is to be upgraded starts under rules that today's vault cannot run on.
+        let vault_code = if workload.scenario.upgrades() { vault::WASM_0_2 } else { vault::WASM };
+        Self { programs, wanted, deployer, lenders_supplied: 0, vault_value, vault_code }
     }
 
     /// Takes the programs that the last round's receipts named, and gives the next round's calls.
@@ -131,7 +134,7 @@ impl Deployment {
                 if self.vault_value.is_some() {
                     terms.limits.leverage_ppm = vault::Limits::default().leverage_ppm;
                 }
-                vault::deploy(&terms)
+                vault::deploy_code(self.vault_code, &terms)
             }
             LENDER => {
                 lender::deploy(&lender::open_terms(Atoms(lot_value(START_PRICE).0 * 1_000_000)))

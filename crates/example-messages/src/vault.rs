@@ -84,7 +84,7 @@ messages! {
         /// Tells what some shares are worth at the marks now.
         Appraise { shares: i128 },
         /// Redeems a holder's pledged shares worth `amount` into the sender's margin, or as many as
-        /// the books take for about `cost_ppm` of their value, which may be none. Queued redemptions
+        /// the books take for at most `cost_ppm` of their value, which may be none. Queued redemptions
         /// first get a turn each.
         Foreclose { holder: u32, amount: i128, cost_ppm: u32 },
         /// Takes back the sender's shares from 2,000 places of the queue, after the first `skip`.
@@ -94,13 +94,12 @@ messages! {
         },
         /// Sends the oldest queued redemption to the back, if the queue has stood still for a minute.
         Pass,
-        /// `Redeem`, with the sender taking over the shares' part of the positions, at about the mark.
+        /// `Redeem`, with the sender taking over the shares' part of the positions, at the marks.
         /// It needs a grant to trade, and neither the books nor the queue.
         RedeemInKind { shares: i128, min_amount: i128 },
         /// Tells the terms, and how an account stands. It prices nothing, so it always answers.
         Report { account: u32 },
-        /// Anyone: closes positions at the mark or better, while the vault is short of margin or their
-        /// funding would pass the loss budget.
+        /// Anyone: closes positions at the mark or better, while the vault is short of margin.
         Cut,
     }
 
@@ -110,7 +109,7 @@ messages! {
         pub band_ppm: u32,
         pub anyone_may_trade: bool,
         pub limits: Limits,
-        /// How much of `limits.loss_ppm` is used, or held back for resting orders.
+        /// How much of `limits.loss_ppm` is used.
         pub loss_used_ppm: u64,
         pub total_shares: i128,
         /// How many redemptions are queued.

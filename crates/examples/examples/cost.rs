@@ -3,10 +3,12 @@
 //! `cargo run --release -p kestrel-examples --example cost`
 
 use bytes::Bytes;
+use kestrel_abi::{Figures, Totals};
 use kestrel_examples::{Load, compute, lender, vault};
 use kestrel_types::*;
 use kestrel_vm::{
-    Code, Context, Entry, HostCall, MarketView, Meter, OpResult, Reply, Run, Step, Traded,
+    Code, Context, Entry, HostCall, MarketView, Meter, Reply, RiskAction, RiskReply, Run, Step,
+    Traded,
 };
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -90,12 +92,10 @@ impl Stub {
                 bids: vec![],
                 asks: vec![],
             })),
-            HostCall::CurrentTotals(_) => Reply::Totals(Some((account(), 0))),
-            HostCall::CurrentAccount(_) => Reply::Account(Some(account())),
-            HostCall::Orders { ops, .. } => Reply::Traded(Traded {
-                results: vec![OpResult::Done; ops.len()],
-                ..Default::default()
-            }),
+            HostCall::Risk(RiskAction::Measure { sure }) => RiskReply::measured(&figures(), sure),
+            HostCall::Risk(RiskAction::Trade(_)) => {
+                RiskReply::traded(Traded::default(), &Totals::default())
+            }
             _ => Reply::Acted(Ok(())),
         }
     }
@@ -126,9 +126,9 @@ impl Stub {
     }
 }
 
-/// As large as the benchmark's vaults.
-fn account() -> AccountInfo {
-    AccountInfo { equity: Atoms(10_i128.pow(13) * LOT), ..Default::default() }
+fn figures() -> Figures {
+    let equity = 200_000 * LOT;
+    Figures { equity, worst: equity, sure: 1, ..Default::default() }
 }
 
 fn main() {
@@ -162,7 +162,5 @@ fn main() {
         seed: 1,
     };
     let rebalance = vault::call(PROGRAM, vault::Command::Rebalance(plan), none);
-    // A vault learns its size from its first trade.
-    stub.run(Entry::Call, &rebalance);
     stub.time("rebalance", &rebalance);
 }

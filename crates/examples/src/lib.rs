@@ -74,6 +74,8 @@ pub mod vault {
 
     /// The program.
     pub const WASM: &[u8] = include_bytes!("../wasm/vault.wasm");
+    /// The one of release 0.2.0, with its faults, for testing upgrades: [`WASM`] needs rules 3.
+    pub const WASM_0_2: &[u8] = include_bytes!("../wasm/vault-0.2.wasm");
 
     /// Terms with a band of 5% and the default limits, under which only the manager trades.
     pub fn terms(manager: AccountId) -> Terms {
@@ -97,8 +99,13 @@ pub mod vault {
 
     /// Deploys a vault. Fund it with a `Deposit` command, or a deposit to its account.
     pub fn deploy(terms: &Terms) -> Call {
+        deploy_code(WASM, terms)
+    }
+
+    /// The same, with the code of any release.
+    pub fn deploy_code(wasm: &'static [u8], terms: &Terms) -> Call {
         // The constructor notes each market that the manager may trade in.
-        let (call, markets) = (deployment(WASM, terms), Gas(TRADING_GAS));
+        let (call, markets) = (deployment(wasm, terms), Gas(TRADING_GAS));
         let late_gas_limit = call.late_gas_limit + markets;
         Call { gas_limit: call.gas_limit + markets, late_gas_limit, ..call }
     }

@@ -6,12 +6,12 @@
 #![no_std]
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kestrel_program::fund::{Batch, Exit, Fund, Limits, Supply, holders, through};
+use kestrel_program::fund::{Batch, Exit, Fund, Limits, State, holders, through};
 use kestrel_program::order::{self, Side};
 use kestrel_program::storage::Cell;
 use kestrel_program::{Atoms, Context, MarketId, read, require};
 
-const SUPPLY: Cell<Supply> = Cell::new(b't');
+const STATE: Cell<State> = Cell::new(b't');
 
 /// A call's input. On the command line, a variant is its number as a `u8`, then its fields.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -25,7 +25,7 @@ pub enum Command {
     /// The way out when the books are empty: the sender, which must grant trading, takes over the
     /// shares' part of the positions. Returns the money paid.
     RedeemInKind { shares: i128, min_amount: Atoms },
-    /// Anyone: closes positions at the mark, if margin is short or funding too dear. Returns the lots.
+    /// Anyone: closes positions at the mark, if margin is short. Returns the lots.
     Cut,
 }
 
@@ -44,33 +44,38 @@ fn call(context: &Context, command: Command) -> i128 {
         Command::RedeemInKind { shares, min_amount } => {
             redeem(context, fund, shares, Exit::InKind { min_amount })
         }
-        Command::Cut => fund.cut().into(),
+        Command::Cut => with_state(|state| fund.cut(state)).into(),
     }
 }
 
-fn deposit(context: &Context, fund: Fund, amount: Atoms) -> i128 {
-    let mut supply = SUPPLY.get().unwrap_or_default();
+fn with_state<T>(change: impl FnOnce(&mut State) -> T) -> T {
+    let mut state = STATE.get().unwrap_or_default();
+    let result = change(&mut state);
+    STATE.set(&state);
+    result
+}
+
+fn deposit(context: &Context, mut fund: Fund, amount: Atoms) -> i128 {
     // It prices the shares on the vault's real account, where a read would be a second old.
-    let shares = fund.issue(&mut supply, amount);
+    let shares = with_state(|state| fund.issue(state, amount));
     holders::credit(context.sender, shares);
-    SUPPLY.set(&supply);
     shares
 }
 
 fn redeem(context: &Context, mut fund: Fund, shares: i128, exit: Exit) -> Atoms {
-    let mut supply = SUPPLY.get().unwrap_or_default();
-    fund.debit(supply, shares);
-    // If the positions cannot be closed, this aborts and the shares are given back.
-    let paid = fund.redeem(&mut supply, (context.sender, shares), exit, None);
-    SUPPLY.set(&supply);
-    paid.amount
+    with_state(|state| {
+        fund.debit(state, shares);
+        // If the positions cannot be closed, this aborts and the shares are given back.
+        fund.redeem(state, context.sender, shares, exit).amount
+    })
 }
 
-fn trade(context: &Context, fund: Fund, market: MarketId, lots: i64) -> i128 {
+fn trade(context: &Context, mut fund: Fund, market: MarketId, lots: i64) -> i128 {
     require(context.sender == fund.manager(), "only the manager may trade");
     let side = if lots > 0 { Side::Buy } else { Side::Sell };
     let price = through(read::market(market).mark, side, 10_000);
     let orders = &[order::immediate(1, market, side, lots.unsigned_abs(), price)];
-    let (fills, _) = fund.trade(&fund.plan(Batch { market, orders, ..Batch::default() }));
-    fills.iter().map(|fill| i128::from(fill.lots)).sum()
+    let plan = fund.plan(Batch { orders, ..Batch::default() });
+    let (traded, _) = with_state(|state| fund.trade(state, &plan));
+    traded.net.into()
 }

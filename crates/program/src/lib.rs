@@ -37,6 +37,7 @@ pub mod host;
 pub mod math;
 pub mod order;
 pub mod read;
+pub mod risk;
 pub mod shares;
 pub mod storage;
 

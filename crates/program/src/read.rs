@@ -62,6 +62,12 @@ fn read_account(op: u32, account: AccountId) -> Option<StaleAccount> {
     with_positions(op, account).map(|(then, positions)| StaleAccount { then, positions })
 }
 
+/// Milliseconds since the Unix epoch, by the voters' clocks. For a duration use `context.time`, which
+/// no wrong clock moves.
+pub fn unix_time() -> u64 {
+    host::ask_for(Op::UnixTime, &[]).unwrap_or_default()
+}
+
 /// This program's cash, after all earlier calls. Unlike the other reads, it is never stale.
 pub fn cash() -> Atoms {
     host::ask_for(Op::Cash, &[]).unwrap_or_default()

@@ -47,7 +47,7 @@ pub enum Revert {
     #[error("the program aborted: {0}")]
     Aborted(String),
     /// The program faulted.
-    #[error("the program trapped: {0}")]
+    #[error("the program trapped: {0}{advice}", advice = advice(.0))]
     Trapped(String),
     /// It passed its gas limit.
     #[error("out of gas")]
@@ -86,4 +86,14 @@ pub struct Receipt {
     pub fills: Vec<(AccountId, Fill)>,
     /// What its programs emitted. Empty after a revert.
     pub events: Vec<(AccountId, bytes::Bytes)>,
+}
+
+/// A trap's own words are part of the rules, so earlier ones cannot say this themselves.
+fn advice(trap: &str) -> &'static str {
+    match trap.starts_with("unknown host call") {
+        true => {
+            "; a program built for newer rules needs the operator to run `kestrel cluster activate`"
+        }
+        false => "",
+    }
 }

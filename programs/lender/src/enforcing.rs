@@ -11,6 +11,8 @@ use kestrel_program::{AccountId, Atoms, abort, act, emit, require};
 
 /// What the vault's rounding may take off a sale.
 const SALE_ROUNDING: Atoms = 2;
+/// A third of the 0.2% of a vault that its specks may be worth.
+const SPECKS_PPM: u32 = 700;
 
 impl Lender<'_> {
     pub fn enforce(&self, borrower: AccountId) -> Outcome {
@@ -90,8 +92,8 @@ impl Lender<'_> {
         }
         let spare = (pledge.value - debt.owed).max(0);
         let spare_ppm = mul_div(spare, MILLION, pledge.value, Round::Down) as u32;
-        // The vault closes whole lots, which may cost a little more than it was told.
-        let cost_ppm = spare_ppm.max(SALE_COST_PPM) / 10 * 9;
+        // The vault may also keep a little back for specks that it cannot close.
+        let cost_ppm = spare_ppm.max(SALE_COST_PPM) - SPECKS_PPM;
         let amount = mul_div(wanted, MILLION, MILLION - i128::from(SALE_COST_PPM), Round::Up);
         let sold =
             self.ask_vault(vault::Command::Foreclose { holder: debt.account, amount, cost_ppm });

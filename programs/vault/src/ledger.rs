@@ -1,12 +1,11 @@
 //! Deposits and redemptions, and whose turn it is. The supply is the sum of all balances, pledges
 //! and queued redemptions.
 
-use crate::queue::Queue;
-use crate::trading::traded;
+use crate::queue::{Queue, Request};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kestrel_example_messages::vault::{Outcome, Served};
-use kestrel_program::fund::{Exit, Fund, Plan, Redeemed, Supply, holders};
-use kestrel_program::{Account, Atoms, Context, emit, require, storage::Cell};
+use kestrel_program::fund::{Exit, Fund, Plan, Redeemed, State, holders};
+use kestrel_program::{Atoms, Context, emit, require, storage::Cell};
 
 const LEDGER: Cell<Ledger> = Cell::new(b's');
 
@@ -20,13 +19,13 @@ const REQUESTS_MAX: i128 = 10_000;
 /// All that every depositor writes, in one value, because reading and writing it is late gas.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Ledger {
-    pub supply: Supply,
+    pub fund: State,
     pub queue: Queue,
 }
 
 pub fn appraise(fund: &Fund, shares: i128) -> Outcome {
     require(shares >= 0, "the number of shares is negative");
-    Outcome { shares, amount: fund.price(Ledger::get().supply).value(shares), lots: 0 }
+    Outcome { shares, amount: fund.price(&Ledger::get().fund).value(shares), lots: 0 }
 }
 
 pub fn outcome(Redeemed { shares, amount, lots, .. }: Redeemed) -> Outcome {
@@ -38,16 +37,16 @@ impl Ledger {
         LEDGER.get().unwrap_or_default()
     }
 
-    /// Runs something that issues, redeems or queues shares.
-    pub fn change(change: impl FnOnce(&mut Self) -> Outcome) -> Outcome {
+    /// Runs something that trades, or issues, redeems or queues shares.
+    pub fn change<T>(change: impl FnOnce(&mut Self) -> T) -> T {
         let mut ledger = Self::get();
         let outcome = change(&mut ledger);
         LEDGER.set(&ledger);
         outcome
     }
 
-    pub fn issue(&mut self, fund: &Fund, amount: Atoms) -> Outcome {
-        Outcome { shares: fund.issue(&mut self.supply, amount), amount, lots: 0 }
+    pub fn issue(&mut self, fund: &mut Fund, amount: Atoms) -> Outcome {
+        Outcome { shares: fund.issue(&mut self.fund, amount), amount, lots: 0 }
     }
 
     pub fn redeem(
@@ -57,16 +56,21 @@ impl Ledger {
         shares: i128,
         exit: Exit,
     ) -> Outcome {
-        fund.debit(self.supply, shares);
+        fund.debit(&self.fund, shares);
         // A leaver in kind takes nothing from the books that the queue waits for.
         if !matches!(exit, Exit::InKind { .. }) {
             self.serve_round(context, fund);
             require(self.queue.waiting() == 0, "others are waiting: join the queue");
         }
-        outcome(fund.redeem(&mut self.supply, (context.sender, shares), exit, None))
+        outcome(fund.redeem(&mut self.fund, context.sender, shares, exit))
     }
 
-    pub fn deposit_and_queue(&mut self, context: &Context, fund: &Fund, amount: Atoms) -> Outcome {
+    pub fn deposit_and_queue(
+        &mut self,
+        context: &Context,
+        fund: &mut Fund,
+        amount: Atoms,
+    ) -> Outcome {
         require(fund.lock_up_ms() == 0, "a new deposit is in its lock-up");
         let bought = self.issue(fund, amount);
         self.queue.push((context.sender, bought.shares), context.time);
@@ -74,9 +78,9 @@ impl Ledger {
     }
 
     pub fn enqueue(&mut self, context: &Context, fund: &Fund, shares: i128) -> Outcome {
-        fund.debit(self.supply, shares);
+        fund.debit(&self.fund, shares);
         // Otherwise one holder could put any number of turns ahead of the next.
-        let is_large = shares >= self.supply.shares() / REQUESTS_MAX;
+        let is_large = shares >= self.fund.shares() / REQUESTS_MAX;
         require(
             is_large || holders::balance(context.sender) == 0,
             "queue all your shares, or more",
@@ -114,33 +118,34 @@ impl Ledger {
             require(otherwise_deposit != 0, "no redemption is queued");
             return self.deposit_and_queue(context, fund, otherwise_deposit);
         }
-        let (fills, account) = take.map(|take| fund.trade(take)).unwrap_or_default();
-        let paid = self.turn(context, fund, account, false);
-        Outcome { lots: paid.lots + traded(&fills), ..paid }
+        let request = self.queue.pop(context.time);
+        let taken = take.map_or(0, |take| fund.trade(&mut self.fund, take).0.lots);
+        let paid = request.map_or_else(Outcome::default, |it| self.turn(context, fund, it, false));
+        Outcome { lots: paid.lots + taken, ..paid }
     }
 
-    /// Gives those who wait a turn each, ahead of the sender. Says whether that reached them all.
+    /// Gives those who wait a turn each, ahead of the sender. Says whether that reached them all, or
+    /// else left the books with nothing for the rest.
     pub fn serve_round(&mut self, context: &Context, fund: &mut Fund) -> bool {
-        let waiting = self.queue.waiting();
+        let (waiting, mut is_dry) = (self.queue.waiting(), false);
         for _ in 0..waiting.min(TURNS_MAX) {
-            self.turn(context, fund, None, true);
+            if let Some(request) = self.queue.pop(context.time) {
+                is_dry = self.turn(context, fund, request, true).shares == 0;
+            }
         }
-        waiting <= TURNS_MAX
+        waiting <= TURNS_MAX || is_dry
     }
 
     fn turn(
         &mut self,
         context: &Context,
         fund: &mut Fund,
-        account: Option<Account>,
+        (holder, shares): Request,
         sender_waits: bool,
     ) -> Outcome {
-        let Some((holder, shares)) = self.queue.pop(context.time) else {
-            return Outcome::default();
-        };
         let exit =
             Exit::Part { shared: sender_waits || self.queue.waiting() > 0, cost_ppm: u32::MAX };
-        let paid = fund.redeem(&mut self.supply, (holder, shares), exit, account);
+        let paid = fund.redeem(&mut self.fund, holder, shares, exit);
         if paid.shares > 0 {
             emit(&Served { holder });
         }

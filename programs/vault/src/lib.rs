@@ -17,8 +17,8 @@ mod trading;
 use borsh::{BorshSerialize, io};
 use kestrel_example_messages::vault::{Command, Outcome, Report, Terms};
 use kestrel_example_messages::{Input, Load};
-use kestrel_program::fund::{Exit, Fund, holders};
-use kestrel_program::{AccountId, Context, act, math::MILLION, require, storage::Constant};
+use kestrel_program::fund::{Batch, Exit, Fund, holders};
+use kestrel_program::{AccountId, Context, act, math::MILLION, read, require, storage::Constant};
 use ledger::Ledger;
 use trading::Manager;
 
@@ -76,7 +76,7 @@ fn run(context: &Context, command: Command, load: Load) -> Output {
         }
         Command::Balance { account } => ledger::appraise(fund, holders::balance(account)),
         Command::Appraise { shares } => ledger::appraise(fund, shares),
-        Command::Report { account } => return Output::Report(report(fund, account)),
+        Command::Report { account } => return Output::Report(report(context, fund, account)),
 
         Command::Queue { shares } => Ledger::change(|ledger| ledger.enqueue(context, fund, shares)),
         Command::Unqueue { skip } => Ledger::change(|ledger| ledger.unqueue(context, skip)),
@@ -87,14 +87,16 @@ fn run(context: &Context, command: Command, load: Load) -> Output {
         Command::Serve { take, otherwise_deposit } => {
             let order = take.map(|take| Manager::check(context, fund).take(&take));
             let orders = order.as_slice();
-            let plan = order.map(|order| fund.plan(trading::batch(order.market, orders)));
+            let plan = order.map(|_| fund.plan(Batch { orders, ..Batch::default() }));
             Ledger::change(|ledger| ledger.serve(context, fund, plan.as_ref(), otherwise_deposit))
         }
 
         Command::Rebalance(plan) => Manager::check(context, fund).rebalance(&plan, load),
         Command::Trade(orders) => Manager::check(context, fund).trade(&orders),
         Command::Cancel { market } => Manager::check(context, fund).cancel(market),
-        Command::Cut => Outcome { lots: fund.cut(), ..Outcome::default() },
+        Command::Cut => {
+            Outcome { lots: Ledger::change(|it| fund.cut(&mut it.fund)), ..Outcome::default() }
+        }
         Command::Restock { amount } => {
             Manager::check(context, fund);
             act::pay(context.program, amount);
@@ -113,18 +115,21 @@ fn run(context: &Context, command: Command, load: Load) -> Output {
     })
 }
 
-fn report(fund: &Fund, account: AccountId) -> Report {
+fn report(context: &Context, fund: &Fund, account: AccountId) -> Report {
     let ((band_ppm, anyone_may_trade), ledger) = (TRADING.get(), Ledger::get());
     Report {
         manager: fund.manager(),
         band_ppm,
         anyone_may_trade,
         limits: fund.limits(),
-        loss_used_ppm: fund.loss_used_ppm(),
-        total_shares: ledger.supply.shares(),
+        loss_used_ppm: fund.loss_used_ppm(&ledger.fund),
+        total_shares: ledger.fund.shares(),
         waiting: ledger.queue.waiting(),
         shares: holders::balance(account),
         queued_shares: ledger.queue.shares_of(account),
-        locked_until: holders::locked_until(account),
+        locked_until: match holders::locked_until(account) {
+            0 => 0,
+            until => (until + read::unix_time()).saturating_sub(context.time),
+        },
     }
 }

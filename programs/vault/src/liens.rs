@@ -3,7 +3,7 @@
 use crate::ledger::{Ledger, outcome};
 use kestrel_example_messages::vault::Outcome;
 use kestrel_program::fund::{Exit, Fund, holders};
-use kestrel_program::{AccountId, Atoms, Context, require, storage::Map};
+use kestrel_program::{AccountId, Atoms, Context, math::Round, require, storage::Map};
 
 /// By holder and lender.
 const LIENS: Map<(AccountId, AccountId), i128> = Map::new(b'l');
@@ -13,7 +13,7 @@ pub fn lien(holder: AccountId, lender: AccountId) -> i128 {
 }
 
 pub fn pledge(context: &Context, fund: &Fund, lender: AccountId, shares: i128) -> Outcome {
-    fund.debit(Ledger::get().supply, shares);
+    fund.debit(&Ledger::get().fund, shares);
     LIENS.update(&(context.sender, lender), |pledged| *pledged += shares);
     Outcome { shares, ..Outcome::default() }
 }
@@ -40,9 +40,9 @@ pub fn foreclose(
         if pledged == 0 || !ledger.serve_round(context, fund) {
             return Outcome::default();
         }
-        let shares = fund.shares_worth(ledger.supply, amount).min(pledged);
+        let shares = fund.price(&ledger.fund).shares_worth(amount, Round::Up).min(pledged);
         let exit = Exit::Part { shared: ledger.queue.waiting() > 0, cost_ppm };
-        let paid = fund.redeem(&mut ledger.supply, (lender, shares), exit, None);
+        let paid = fund.redeem(&mut ledger.fund, lender, shares, exit);
         LIENS.set(&(holder, lender), &(pledged - paid.shares));
         outcome(paid)
     })

@@ -1,84 +1,76 @@
 //! What the manager can do: send and cancel the vault's orders, within a band around the mark.
 
-use crate::TRADING;
+use crate::{TRADING, ledger::Ledger};
 use alloc::vec::Vec;
 use kestrel_example_messages::Load;
 use kestrel_example_messages::vault::{self, Outcome, Rebalance, Take};
 use kestrel_program::fund::{Batch, Fund, through};
 use kestrel_program::order::{self, Side};
 use kestrel_program::read::{self, Book};
-use kestrel_program::{Atoms, Context, Fill, Lots, MarketId, Order, Ticks};
+use kestrel_program::risk::{Prints, Totals};
+use kestrel_program::{Atoms, Context, Lots, MarketId, Order, Ticks};
 use kestrel_program::{require, storage::Map};
 
 /// The prices and signed sizes of the fills of each market's last rebalance.
-const LAST_FILLS: Map<MarketId, Vec<(Ticks, i64)>> = Map::new(b'f');
-const LAST_FILLS_MAX: usize = 1_000;
+const LAST_FILLS: Map<MarketId, Prints> = Map::new(b'f');
 
 /// Client ids from here up are the vault's own: this bit, the market, and a number within it.
 const OWN_IDS: u64 = 1 << 63;
 const TAKE_THROUGH_PPM: u32 = 10_000;
 
 /// Proof that the sender may trade.
-pub struct Manager<'a> {
-    fund: &'a Fund<'a>,
+pub struct Manager<'a, 'call> {
+    fund: &'a mut Fund<'call>,
     band_ppm: u32,
 }
 
-impl<'a> Manager<'a> {
-    pub fn check(context: &Context, fund: &'a Fund) -> Self {
+impl<'a, 'call> Manager<'a, 'call> {
+    pub fn check(context: &Context, fund: &'a mut Fund<'call>) -> Self {
         let (band_ppm, anyone_may_trade) = TRADING.get();
         require(anyone_may_trade || context.sender == fund.manager(), "only the manager may trade");
         Self { fund, band_ppm }
     }
 
-    pub fn rebalance(&self, plan: &Rebalance, load: Load) -> Outcome {
+    pub fn rebalance(self, plan: &Rebalance, load: Load) -> Outcome {
         require(plan.depth_ticks > 0, "the depth must be at least one tick");
         let book = read::book(plan.market, 1);
         load.compute(book.market.mark.into());
         let orders = self.quotes(plan, &book);
         let amount = book.market.lot_value() * Atoms::from(plan.reserve_lots);
 
-        let fills =
-            self.run(Batch { replace: true, set_aside: amount, ..batch(plan.market, &orders) });
-        let kept = fills.iter().take(LAST_FILLS_MAX).map(|fill| (fill.price, fill.lots));
-        LAST_FILLS.set(&plan.market, &kept.collect());
-        Outcome { shares: 0, amount, lots: traded(&fills) }
+        let (traded, fills) =
+            self.run(Batch { cancel: Some(plan.market), set_aside: amount, orders: &orders });
+        LAST_FILLS.set(&plan.market, &fills);
+        Outcome { shares: 0, amount, lots: traded.lots }
     }
 
-    pub fn trade(&self, orders: &[vault::Order]) -> Outcome {
-        let runs = orders.chunk_by(|one, next| one.market == next.market);
-        Outcome {
-            lots: runs.map(|orders| self.trade_in_one_market(orders)).sum(),
-            ..Outcome::default()
+    pub fn trade(self, orders: &[vault::Order]) -> Outcome {
+        let mut checked = Vec::with_capacity(orders.len());
+        for run in orders.chunk_by(|one, next| one.market == next.market) {
+            let mark = read::market(run[0].market).mark;
+            checked.extend(run.iter().map(|order| self.checked(order, mark)));
         }
+        let (traded, _) = self.run(Batch { orders: &checked, ..Batch::default() });
+        Outcome { lots: traded.lots, ..Outcome::default() }
     }
 
-    fn trade_in_one_market(&self, orders: &[vault::Order]) -> Lots {
-        let market = orders[0].market;
-        let mark = read::market(market).mark;
-        let [lowest, highest] =
-            [Side::Sell, Side::Buy].map(|side| through(mark, side, self.band_ppm));
-        let checked = orders.iter().map(
-            |&vault::Order { client_id, sell, lots, price, immediate, .. }| {
-                require(client_id < OWN_IDS, "a client id must be below 2^63");
-                require(
-                    if sell { price >= lowest } else { price <= highest },
-                    "a price is outside the band",
-                );
-                let build = if immediate { order::immediate } else { order::limit };
-                build(client_id, market, side(sell), lots, price)
-            },
-        );
-        traded(&self.run(batch(market, &checked.collect::<Vec<_>>())))
+    fn checked(&self, order: &vault::Order, mark: Ticks) -> Order {
+        let vault::Order { client_id, market, sell, lots, price, immediate } = *order;
+        let edge = through(mark, side(sell), self.band_ppm);
+        require(client_id < OWN_IDS, "a client id must be below 2^63");
+        require(if sell { price >= edge } else { price <= edge }, "a price is outside the band");
+        let build = if immediate { order::immediate } else { order::limit };
+        build(client_id, market, side(sell), lots, price)
     }
 
-    pub fn cancel(&self, market: MarketId) -> Outcome {
-        self.run(Batch { replace: true, ..batch(market, &[]) });
+    pub fn cancel(self, market: MarketId) -> Outcome {
+        self.run(Batch { cancel: Some(market), ..Batch::default() });
         Outcome::default()
     }
 
-    fn run(&self, batch: Batch) -> Vec<Fill> {
-        self.fund.trade(&self.fund.plan(batch)).0
+    fn run(self, batch: Batch) -> (Totals, Prints) {
+        let plan = self.fund.plan(batch);
+        Ledger::change(|ledger| self.fund.trade(&mut ledger.fund, &plan))
     }
 
     pub fn take(&self, take: &Take) -> Order {
@@ -142,12 +134,4 @@ impl Random {
 
 fn side(sell: bool) -> Side {
     if sell { Side::Sell } else { Side::Buy }
-}
-
-pub fn batch(market: MarketId, orders: &[Order]) -> Batch<'_> {
-    Batch { market, orders, ..Batch::default() }
-}
-
-pub fn traded(fills: &[Fill]) -> Lots {
-    fills.iter().map(|fill| fill.lots.unsigned_abs()).sum()
 }

@@ -176,8 +176,7 @@ fn start_cluster(
         let unused = dir.read_dir().map_or(true, |mut entries| entries.next().is_none());
         ensure!(unused, "--keep needs a new or empty folder, and {} is neither", dir.display());
     }
-    let upgrades = workload.scenario.faults.iter().any(|fault| fault.action.is_operation());
-    let held_back = if upgrades { &old.replica_args[..] } else { &[] };
+    let held_back = if workload.scenario.upgrades() { &old.replica_args[..] } else { &[] };
     let options = Options {
         dir: args.keep.clone(),
         gateways: args.gateway_count(&workload.scenario),

@@ -57,6 +57,11 @@ impl Default for Scenario {
 }
 
 impl Scenario {
+    /// Whether its cluster changes build or rules.
+    pub fn upgrades(&self) -> bool {
+        self.faults.iter().any(|fault| fault.action.is_operation())
+    }
+
     /// Reads and checks a scenario file.
     pub fn load(path: &Path) -> Result<Self> {
         let read = || {

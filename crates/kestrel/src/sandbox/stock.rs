@@ -2,7 +2,7 @@
 
 use super::{Sandbox, traffic};
 use crate::commands::ask;
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use kestrel_client::{Client, ClientError, ReadError};
 use kestrel_examples::{Load, vault};
 use kestrel_hyperliquid::{Hex, Wallet};
@@ -58,8 +58,7 @@ pub async fn stock(sandbox: &Sandbox) -> Result<()> {
         receipts.push(sandbox.trader(manager).await?.queue_call(deploy).await?.1);
     }
     for receipt in receipts {
-        let outcome = receipt.await?.outcome;
-        ensure!(outcome.is_ok(), "cannot deploy the vault: {outcome:?}");
+        receipt.await?.outcome.context("cannot deploy the vault")?;
     }
     // The receipts came to other clients, so this one's reads may not show them yet.
     caught_up(&operator).await?;

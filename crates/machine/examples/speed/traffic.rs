@@ -112,7 +112,7 @@ impl Traffic {
         self.settle(machine);
         for number in 0..PROGRAMS as usize {
             let (amount, load) = (1 << 50, Load::default());
-            // As in the benchmark, a vault is so large that these calls take its short paths.
+            // As in the benchmark, a vault is so large that its redemptions never come to a lot.
             let deposit = vault::Command::Deposit { amount: 1 << 62, min_shares: 0 };
             let (vault, pool) = (self.deployed[number], self.deployed[PROGRAMS as usize + number]);
             self.push(owner, Op::Call(vault::call(vault, deposit, load).into()));

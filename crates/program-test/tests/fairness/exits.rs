@@ -67,9 +67,9 @@ fn dust_that_no_book_takes_keeps_nobody_in() {
 }
 
 /// A small holder sends calls that redeem nothing, while the books are deep. `redeems` plants one
-/// that does redeem, which may cancel the vault's orders.
+/// that does redeem, from the second release's vault, which then cancels its orders.
 fn a_holder_meddles(redeems: bool, random: &mut Random) -> Verdict {
-    let mut world = World::new(Release::Newest);
+    let mut world = World::new(if redeems { Release::Second } else { Release::Newest });
     let meddler = world.venue.open_account(Atoms(RICH));
     let shares = world.deposit(meddler, random.random_range(10..1_000) * UNIT).unwrap();
     world.invest(0, random.random_range(50..195));

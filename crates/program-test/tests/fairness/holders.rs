@@ -206,31 +206,26 @@ fn a_mark_in_doubt_is_no_way_round_the_loss_budget() {
 }
 
 /// The accomplice holds the other side, and keeps a quiet market's book away from the mark.
-fn the_accomplice_sets_the_funding(tries_to_leave: bool, random: &mut Random) -> Verdict {
-    let mut world = World::new(Release::Newest);
-    let newcomer = world.venue.open_account(Atoms(RICH));
-    let shares = world.deposit(newcomer, STAKE).unwrap();
+fn the_accomplice_sets_the_funding(release: Release, random: &mut Random) -> Verdict {
+    let mut world = World::new(release);
     world.invest(0, random.random_range(200..290));
-    world.quote(world.maker, 0, 20_000, PAR * 104 / 100);
+    let price = PAR + PAR * random.random_range(2..=40) / 1_000;
     for _ in 0..23 {
+        world.cancel_all(world.maker);
+        world.quote(world.maker, 0, 1_000_000, price);
         // Funding is sampled only while the mark is fresh, which it is not during the wait.
         world.venue.next_boundary();
         world.wait(Millis(3_600_000));
-        if tries_to_leave && world.redeem(newcomer, shares / 100).is_some() {
-            break;
-        }
     }
-    // It may lose one hour's funding more than the budget before anything can show it.
-    let lost = RICH - world.worth(newcomer) - world.balance(newcomer).amount;
-    ensure!(lost * 100 <= STAKE * 2 * LOSS_BUDGET_PERCENT, "locked in, a holder lost {lost}");
-    Ok(lost * 100 >= STAKE)
+    let lost = STAKE - world.balance(world.holder).amount;
+    ensure!(lost * 100 <= STAKE * LOSS_BUDGET_PERCENT, "sitting still, a holder lost {lost}");
+    Ok(world.exposures()[0] == 0)
 }
 
 #[test]
-fn funding_drains_no_more_than_the_budget_from_a_holder_who_cannot_leave() {
-    holds(4, 100, |random| the_accomplice_sets_the_funding(true, random));
-    // The first vault had no lock-up, so a holder who sits still stands in for one who is locked.
-    breaks(1, "lost", |random| the_accomplice_sets_the_funding(false, random));
+fn funding_drains_no_more_than_the_budget_from_a_holder_who_does_nothing() {
+    holds(8, 100, |random| the_accomplice_sets_the_funding(Release::Newest, random));
+    breaks(2, "lost", |random| the_accomplice_sets_the_funding(Release::Second, random));
 }
 
 /// The vault is about to be paid funding, or its mark is about to catch up, and a visitor knows.

@@ -33,7 +33,7 @@ impl World {
         };
         let wasm = match self.release {
             Release::First => include_bytes!("first-lender.wasm"),
-            Release::Newest => lender::WASM,
+            Release::Second | Release::Newest => lender::WASM,
         };
         let pool = self.venue.deploy(self.maker, wasm, &terms);
         credit.iter().for_each(|borrower| self.venue.add_viewer(*borrower, pool));

@@ -20,6 +20,7 @@ pub const TWO_DAYS: Millis = Millis(48 * 3_600_000);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Release {
     First,
+    Second,
     Newest,
 }
 
@@ -49,6 +50,7 @@ impl World {
                 let wasm = include_bytes!("../vault/first-release.wasm");
                 venue.deploy(manager, wasm, &(manager.0, band_ppm, anyone_may_trade))
             }
+            Release::Second => venue.deploy(manager, vault::WASM_0_2, &vault::terms(manager)),
             Release::Newest => venue.deploy(manager, vault::WASM, &vault::terms(manager)),
         };
         let marks = [PAR; MARKETS as usize];

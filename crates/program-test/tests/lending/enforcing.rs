@@ -1,8 +1,8 @@
 //! Secured loans that go bad. Alice's pledge is worth 100,000, less 200 for each tick below 1,000.
 
 use crate::world::*;
-use kestrel_examples::Load;
 use kestrel_examples::lender::{self, Command, Outcome};
+use kestrel_examples::{Load, vault};
 use kestrel_program_test::*;
 
 fn borrowed(amount: i128) -> World {
@@ -200,4 +200,27 @@ fn a_supplier_may_leave_during_a_halt_by_giving_up_the_loans_in_doubt() {
     assert_eq!(world.abort_message(leaver, Command::Withdraw { shares }), UNPRICED);
     let paid = world.run(leaver, Command::WithdrawAtLeast { shares, min_amount: 970_000 });
     assert_about(paid.amount, 975_000);
+}
+
+#[test]
+fn a_covered_loan_is_enforced_at_any_bid_that_repays_it() {
+    // The pledge is worth 60,000, of which selling 200 lots at 746 costs 10,800.
+    for (mark, bid, queued) in [(800, 790, 0), (800, 770, 0), (800, 746, 0), (770, 760, 12)] {
+        let mut world = borrowed(49_000);
+        for _ in 0..queued {
+            let holder = world.venue.open_account(RICH);
+            world.ask_vault(holder, vault::Command::DepositAndQueue { amount: 1_000 });
+        }
+        world.move_mark(mark);
+        world.bid(200, bid);
+        let mut debt = 49_000;
+        for _ in 0..6 {
+            let receipt =
+                world.try_run(world.supplier, Command::Enforce { borrower: world.alice.0 });
+            debt = kestrel_examples::output(&receipt).map_or(debt, |it: Outcome| it.debt);
+        }
+        assert_about(world.value(world.supplier), 1_000_000);
+        // What is left is back within its ratio.
+        assert!(debt < 49_000 / 8, "a bid of {bid} left {debt}");
+    }
 }

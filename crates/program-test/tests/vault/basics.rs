@@ -221,3 +221,15 @@ fn a_vault_of_the_first_release_takes_todays_inputs() {
     assert_eq!(world.serve().amount, 25_000);
     assert_eq!(world.redeem(world.alice, shares / 4).amount, 25_000);
 }
+
+#[test]
+fn a_vault_of_the_second_release_takes_todays_inputs() {
+    let mut world = World::with(vault::WASM_0_2, vault::loose_terms);
+    let shares = world.deposit(world.alice, 10_000_000);
+    world.take(0, 100);
+    world.quote(0, 50, 1_000);
+    assert_eq!(world.redeem(world.alice, shares / 2).amount, 5_000_000);
+    assert_eq!((world.report(world.alice).shares, world.lots(world.vault, 0)), (shares / 2, 50));
+    world.run(world.manager, rebalance(1));
+    assert_eq!(world.venue.orders(world.vault).len(), 180);
+}

@@ -84,8 +84,10 @@ fn others_coming_and_going_neither_lower_a_holders_value_nor_raise_its_leverage(
             let now = standing(&mut world);
             assert!(now.0 >= value - 1, "{context}: {value} fell to {}", now.0);
             value = value.max(now.0);
+            // Leavers' fractions of a lot stay open: under one that they carry, and one not yet due.
+            let two_lots = 2.0 / world.equity() as f64;
             for (least, now) in leverage.iter_mut().zip(now.1) {
-                assert!(now <= *least * 1.000_002, "{context}: {least} rose to {now}");
+                assert!(now <= *least + two_lots, "{context}: {least} rose to {now}");
                 *least = least.min(now);
             }
         }

@@ -172,10 +172,10 @@ fn a_speck_that_nobody_bids_for_locks_nobody_in() {
     world.take(1, 3);
     assert_eq!(world.redeem(world.alice, shares / 2).amount, 50_000_000 - 500);
 
-    // Nor does an offer that is in the way of every price that a leaver in kind would bid.
+    // Nor does an offer below the mark stand in the way of a leaver in kind.
     world.quote(1, -1, 980);
     world.run(world.alice, Command::RedeemInKind { shares: shares / 2, min_amount: 0 });
-    assert_eq!((world.lots(world.vault, 1), world.lots(world.alice, 1)), (0, 4));
+    assert_eq!((world.lots(world.vault, 1), world.lots(world.alice, 1)), (0, 3));
 }
 
 #[test]
@@ -216,4 +216,38 @@ fn a_sole_holder_may_leave_the_positions_open_within_the_leverage_cap() {
     world.take(0, 150);
     assert_eq!(world.redeem(world.alice, shares / 2).amount, 50_000);
     world.refused(world.alice, redeem(shares / 100), TOO_THIN);
+}
+
+#[test]
+fn a_leaver_in_kind_gets_its_own_lots_at_the_mark_whatever_is_in_the_book() {
+    for (lots, price) in [(-1_000, 990), (-1_000, 900), (1_000, 1_010), (1_000, 1_000)] {
+        let (mut world, _, bobs) = two_holders(200);
+        world.quote(0, lots, price);
+        let paid = world.run(world.bob, Command::RedeemInKind { shares: bobs, min_amount: 0 });
+        assert_eq!((paid.amount, world.lots(world.bob, 0)), (10_000, 20));
+        assert_eq!((world.lots(world.vault, 0), world.lots(world.maker, 0)), (180, -200));
+    }
+}
+
+#[test]
+fn small_leavers_close_each_position_a_lot_at_a_time_and_no_faster_than_their_share() {
+    let mut world = World::new();
+    let shares = world.deposit(world.alice, 200_000_000);
+    world.take(0, 20_000);
+    world.take(1, -900);
+    world.quote(0, 1_000, 1_000);
+    world.quote(1, -1_000, 1_000);
+    world.run(world.manager, trade(0, 100, 990, false));
+    for step in 1..=200 {
+        world.redeem(world.alice, shares / 50_000);
+        for (market, start) in [(0, 20_000), (1, 900)] {
+            let (closed, share) =
+                (start - world.lots(world.vault, market).abs(), start * step / 50_000);
+            assert!(
+                (share - 1..=share).contains(&closed),
+                "{closed} lots for {share}, step {step}"
+            );
+        }
+    }
+    assert_eq!(world.venue.orders(world.vault).len(), 1, "they leave the manager's quotes alone");
 }

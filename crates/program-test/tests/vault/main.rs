@@ -2,6 +2,7 @@
 
 mod basics;
 mod clocks;
+mod dust;
 mod fairness;
 mod gas;
 mod leaving;

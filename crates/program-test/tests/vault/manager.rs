@@ -118,7 +118,7 @@ fn a_deposit_does_not_shrink_a_loss_that_was_made_before_it() {
     for _ in 0..2 {
         world.run(world.manager, Command::Cancel { market: 0 });
     }
-    assert_eq!(world.report(world.alice).loss_used_ppm, 4_040);
+    assert_eq!(world.report(world.alice).loss_used_ppm, 4_000);
 }
 
 #[test]
@@ -184,11 +184,11 @@ fn the_manager_cannot_make_a_redemption_too_much_work() {
     };
     world.run(world.manager, many(0..2_000));
     world.refused(world.manager, many(2_000..2_001), "the fund has too many resting orders");
-    world.redeem(world.alice, shares / 2);
-    assert_eq!(world.venue.orders(world.vault), []);
-
     world.refused(world.manager, trade(1, 1, 990, false), "the fund is in too many markets");
-    world.run(world.manager, Command::Cancel { market: 0 });
+
+    // They would take what stays past its leverage cap.
+    world.redeem(world.alice, shares / 200 * 199);
+    assert_eq!(world.venue.orders(world.vault), []);
     world.take(1, 1);
 }
 
@@ -208,17 +208,61 @@ fn terms_that_would_lock_holders_in_are_refused() {
 }
 
 #[test]
-fn anyone_can_close_a_position_whose_funding_would_pass_the_budget() {
+fn the_manager_cannot_open_a_position_whose_next_funding_would_pass_the_budget() {
     let mut world = funded();
-    world.take(0, 200_000);
-    world.refused(world.bob, Command::Cut, "funding is within the budget, and margin is not short");
+    world.refused(world.bob, Command::Cut, "the fund is not short of margin");
     world.quote(0, 1_000_000_000, 1_040);
-    world.venue.next_boundary();
-    world.wait(Millis(3_600_000));
-    world.venue.next_boundary();
-    assert!(world.equity() < DEPOSIT);
+    (0..100).for_each(|_| world.venue.next_boundary());
+    world.clear_quotes();
+    world.quote(0, -295_000, 1_000);
+    world.refused(
+        world.manager,
+        trade(0, 295_000, 1_000, true),
+        "funding would pass the loss budget",
+    );
 
-    world.refused(world.manager, trade(1, 1, 990, false), "funding would pass the loss budget");
-    assert_eq!(world.run(world.bob, Command::Cut).lots, 200_000);
-    assert!(world.equity() > DEPOSIT, "it sold to the bid that made it pay");
+    // Nor can a resting order, for an accomplice to fill.
+    world.clear_quotes();
+    world.run(world.manager, trade(0, 295_000, 1_000, false));
+    world.quote(0, -295_000, 1_000);
+    assert_eq!(world.lots(world.vault, 0), 0);
+}
+
+#[test]
+fn funding_takes_no_more_than_the_budget_although_nobody_watches() {
+    for (side, interval_ms) in [(1, 1_000), (1, 5_000), (-1, 2_000)] {
+        let mut world = funded();
+        let limits = Limits { funding_interval: Millis(interval_ms), ..Limits::default() };
+        world.venue.admin(Admin::SetLimits(limits));
+        world.take(0, side * 295_000);
+        world.quote(0, side * 1_000_000_000, (1_000 + side * 40) as u32);
+        (0..interval_ms / 100).for_each(|_| world.venue.next_boundary());
+        assert_lost_at_most(&mut world, 1);
+        assert_eq!(world.lots(world.vault, 0), 0, "it is closed into the book that made it pay");
+    }
+}
+
+#[test]
+fn a_resting_order_loses_what_it_lost_at_its_fill_whatever_the_mark_does_next() {
+    let mut world = funded();
+    for round in 0..6 {
+        let side = if round % 2 == 0 { 1 } else { -1 };
+        world.try_run(world.manager, trade(0, side * 16_000, 1_000, false));
+        world.venue.set_mark(world.market, Ticks((1_000 - side * 40) as u32));
+        world.quote(0, -side * 16_000, 1_000);
+        world.clear_quotes();
+        world.venue.set_mark(world.market, Ticks(1_000));
+        (0..2).for_each(|_| _ = world.run(world.manager, Command::Cancel { market: 0 }));
+    }
+    // Each fill loses 0.64%, so there is room for one.
+    assert_eq!((world.venue.trades().len(), world.report(world.alice).loss_used_ppm), (1, 6_360));
+}
+
+#[test]
+fn no_move_of_the_mark_lets_a_resting_order_pass_the_budget() {
+    let mut world = funded();
+    world.run(world.manager, trade(0, 18_000, 1_000, false));
+    world.venue.set_mark(world.market, Ticks(800));
+    world.quote(0, -18_000, 1_000);
+    assert_eq!((world.worth(world.alice), world.venue.orders(world.vault)), (DEPOSIT, vec![]));
 }

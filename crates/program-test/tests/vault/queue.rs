@@ -73,12 +73,13 @@ fn the_manager_adds_no_risk_while_the_queue_is_short_of_buyers() {
 
 #[test]
 fn crumbs_cannot_fill_or_block_the_queue() {
-    let (mut world, ..) = two_holders(200);
+    let (mut world, _, bobs) = two_holders(200);
     world.refused(world.alice, Command::Queue { shares: 1 }, "queue all your shares, or more");
 
-    // Closing the one lot that this needs would cost more than it is worth.
+    // After a leaver who closed nothing, the one lot that this needs would cost more than it is worth.
     let shares = world.deposit(world.manager, 3);
     world.wait(DAY);
+    world.redeem(world.bob, bobs / 10_000 * 9);
     world.run(world.manager, Command::Queue { shares });
     world.quote(0, 10, 992);
     assert_eq!(world.serve().shares, 0);

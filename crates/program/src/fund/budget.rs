@@ -1,48 +1,44 @@
-//! What the manager has lost lately, and has at stake in resting orders.
+//! What the manager has lost lately. The exchange keeps the running total, and holds it to what is
+//! left of the budget between calls.
 //!
 //! Losses are kept as parts of the fund's value when they were made, so that money which comes or
-//! goes changes no holder's bound.
+//! goes changes no holder's bound. So every call that changes that value first counts them.
 
-use super::Fund;
+use super::{Fund, State};
+use crate::Atoms;
 use crate::math::{Round, mul_div};
-use crate::{Account, Atoms, storage::Cell};
+use crate::risk::{self, Figures};
 use borsh::{BorshDeserialize, BorshSerialize};
-
-const BUDGET: Cell<Budget> = Cell::new(244);
 
 /// The fund's whole value, in the parts that losses are counted in.
 const WHOLE: u64 = 1_000_000_000_000;
 const PARTS_PER_PPM: u64 = WHOLE / 1_000_000;
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Budget {
     period: u64,
-    /// By trades that may add risk, and by resting orders.
+    /// By trades that add risk, by resting orders and by funding.
     pub opening: Losses,
     /// By trades that only shrink positions. Apart, so that a manager can always get out.
     pub closing: Losses,
-    /// The sums over all markets of what their quotes hold back, and of their resting orders.
-    pub reserved: u64,
-    pub orders: u32,
-    /// How many markets have a record of quotes, as each does where the fund has anything
-    /// and that could pass the limit.
-    pub markets: u16,
-    /// Until this time, the manager may only shrink positions.
-    pub paused_until: u64,
-    /// The fund's equity after the manager's last trade.
-    pub equity: Atoms,
+    /// How much of the exchange's running total has been counted, or was paid by leavers.
+    pub counted: Atoms,
 }
 
 /// Any stretch of one period lies within two numbered ones, so both count.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Losses {
     earlier: u64,
     current: u64,
 }
 
 impl Losses {
-    pub fn add(&mut self, parts: u64) {
-        self.current = self.current.saturating_add(parts);
+    /// Counts a loss that left this value. A gain is no loss, and nothing loses more than the whole.
+    pub fn add(&mut self, loss: Atoms, value_left: Atoms) {
+        if loss > 0 {
+            let parts = mul_div(loss, WHOLE.into(), loss + value_left.max(0), Round::Up);
+            self.current = self.current.saturating_add(parts as u64);
+        }
     }
 
     pub fn total(&self) -> u64 {
@@ -58,55 +54,36 @@ impl Losses {
     }
 }
 
-impl Budget {
-    pub fn equity_at_boundary() -> Atoms {
-        BUDGET.get_at_boundary().map_or(0, |budget| budget.equity)
-    }
-
-    pub fn save(&self) {
-        BUDGET.set(self);
-    }
-}
-
 impl Fund<'_> {
-    /// How much of the loss budget is used or held back for resting orders, in parts per million of
-    /// the fund's value.
-    pub fn loss_used_ppm(&self) -> u64 {
-        let Budget { opening, closing, reserved, .. } = self.budget();
-        let used = opening.total().saturating_add(closing.total()).saturating_add(reserved);
-        used.div_ceil(PARTS_PER_PPM)
+    /// How much of the loss budget is used, in parts per million of the fund's value.
+    pub fn loss_used_ppm(&self, state: &State) -> u64 {
+        let mut budget = state.budget;
+        self.count_losses(&mut budget, &risk::measure_anyway());
+        budget.opening.total().saturating_add(budget.closing.total()).div_ceil(PARTS_PER_PPM)
     }
 
-    pub(super) fn budget(&self) -> Budget {
-        let mut budget = BUDGET.get().unwrap_or_default();
-        // The venue's time can step back, which must not bring a new period.
-        let period = self.context.time / self.limits.period_ms;
-        if period > budget.period {
-            budget.opening.age(period - budget.period, self.allowance());
-            budget.closing.age(period - budget.period, self.allowance());
-            budget.period = period;
+    /// Counts what resting orders and funding have lost since the last call.
+    pub(super) fn count_losses(&self, budget: &mut Budget, now: &Figures) {
+        if self.period > budget.period {
+            budget.opening.age(self.period - budget.period, self.allowance);
+            budget.closing.age(self.period - budget.period, self.allowance);
+            budget.period = self.period;
         }
-        budget
+        budget.opening.add(now.lost - budget.counted, now.equity + now.cash);
+        budget.counted = now.lost;
     }
 
-    /// Counts what it cost to close positions that the manager should not have left open.
-    pub(super) fn charge_forced(&self, before: &Account, after: &Account) {
-        let mut budget = self.budget();
-        budget.opening.add(parts(before.equity - after.equity, before.equity));
-        budget.save();
-    }
-
-    /// Each half of the budget.
-    pub(super) fn allowance(&self) -> u64 {
-        u64::from(self.limits.loss_ppm) * (PARTS_PER_PPM / 2)
+    /// Tells the exchange how much more a fund of this value may lose by resting orders and funding,
+    /// and gives that.
+    pub(super) fn limit_losses(&self, budget: &Budget, value: Atoms) -> Atoms {
+        let left = self.allowance.saturating_sub(budget.opening.total());
+        let room = mul_div(value.max(0), left.into(), WHOLE.into(), Round::Down);
+        risk::limit_loss(budget.counted + room);
+        room
     }
 }
 
-/// A loss as parts of a value. A gain is no loss, and nothing loses more than the whole.
-pub fn parts(loss: Atoms, value: Atoms) -> u64 {
-    match loss {
-        ..=0 => 0,
-        _ if loss >= value => WHOLE,
-        _ => mul_div(loss, WHOLE.into(), value, Round::Up) as u64,
-    }
+/// Each half of a budget, in parts.
+pub fn allowance(loss_ppm: u32) -> u64 {
+    u64::from(loss_ppm) * (PARTS_PER_PPM / 2)
 }

@@ -1,231 +1,207 @@
 //! Closes a leaver's part of every position, and charges the leaver what that cost.
 //!
-//! Lots are rounded up, so the leverage of those who stay does not rise. The cost is the fall in the
-//! fund's real equity, so their value does not fall.
+//! The cost is the fall in the fund's real equity, so the value of those who stay does not fall.
 
-use super::cutting::excess_ppm;
-use super::leg::Leg;
 use super::limits::EXIT_BAND_MAX_PPM;
-use super::{Exit, Fund, Redeemed, Supply, holders};
+use super::supply::{FINE_LOT_RATIO, part_of};
+use super::{Exit, Fund, Redeemed, State, holders};
 use crate::math::{MILLION, Round, mul_div, ppm};
+use crate::risk::{self, Carries, Figures, Unwind, Unwound, WHOLE, manner};
 use crate::shares::SharePrice;
-use crate::{Atoms, Lots, act, require};
-use alloc::vec::Vec;
+use crate::storage::Cell;
+use crate::{Atoms, Lots, order, require};
+
+const CARRIES: Cell<Carries> = Cell::new(244);
 
 /// How long the manager may add no risk after the books were too thin for a redemption.
 const PAUSE_MS: u64 = 10_000;
-/// A mark this old is stale on a venue with default limits.
-const STALE_MS: u64 = 5_000;
 /// A position that cannot be closed is left alone if those who stay have this many times its value.
-const DUST_RATIO: Atoms = 500;
-
-const TOO_THIN: &str = "the books cannot take this part of the positions";
-
-/// One redemption's view of the fund.
-struct Closing {
-    supply: Supply,
-    price: SharePrice,
-    /// The positions to close, and their value.
-    legs: Vec<Leg>,
-    notional: Atoms,
-    /// The value of those that are left alone.
-    dust: Atoms,
-    /// How far through the mark its orders go.
-    band_ppm: u32,
-}
+const SPECK_RATIO: Atoms = 500;
+/// More than any fund holds.
+const UNLIMITED: Atoms = 1 << 90;
 
 impl Fund<'_> {
     /// Closes the part of `shares`, or of as many as `exit` allows, and says what to pay for them.
     #[inline(never)]
     pub(super) fn close(
         &mut self,
-        mut supply: Supply,
+        state: &mut State,
+        now: Figures,
         shares: i128,
         exit: Exit,
-        cash: Atoms,
     ) -> Redeemed {
-        let program = self.context.program;
-        let (mut account, stakes) = act::current_positions(program);
-        let legs = self.legs(&stakes);
-        let is_part = matches!(exit, Exit::Part { .. });
-        let cancelled = excess_ppm(&account, cash) > 0;
-        if cancelled {
-            self.cancel_all(&stakes);
-            account = act::current_account(program);
-        }
+        let now = without_orders_if_short(now);
+        let price = SharePrice::of_ledger(now.equity + now.cash, state.shares);
         // An account that is short of margin can pay nobody until more than their part is closed.
         // That is as if shares had been redeemed without closing, so the leaver bears it too.
-        let excess = excess_ppm(&account, cash);
-        supply.unclosed += mul_div(supply.shares, excess, MILLION - excess, Round::Up);
-        let price = SharePrice::of_ledger(account.equity + cash, supply.shares);
-        let mut closing = self.closing(supply, price, legs, shares, exit);
+        let excess = excess_ppm(&now);
+        let arrears = state.unclosed + mul_div(state.shares, excess, MILLION - excess, Round::Up);
+        let whole = state.shares + arrears;
+        let mut ask = self.ask(&now, price, shares, exit);
+        ask.part = part_of(shares + arrears, whole).max(1);
+        ask.arrears = part_of(arrears, whole);
+        if excess > 0 && now.notional > 0 {
+            if ask.part > 2 * part_of(shares, state.shares) {
+                require(
+                    matches!(exit, Exit::Part { .. }),
+                    "the fund is short of margin: have it cut first",
+                );
+                return Redeemed::default();
+            }
+            // So that closing more than their part costs these shares no more.
+            ask.band_ppm >>= u8::from(shares < state.shares);
+        }
 
-        // A caller's own narrow band must not be a free way to disturb the manager.
-        let at_any_cost = closing.band_ppm >= self.limits.exit_band_ppm;
-        if excess > 0 && !closing.legs.is_empty() && !closing.bear_excess(shares) {
-            require(is_part, "the fund is short of margin: have it cut first");
-            return Redeemed::default();
-        }
-        if self.may_stay_open(&closing, shares, exit, account.equity) {
-            closing.legs.clear();
-        }
-        let size = match exit {
-            Exit::Part { shared, .. } => closing.size(shares, shared),
-            _ => shares,
+        let done = self.unwind(&ask);
+        state.budget.counted += done.lost;
+        let closed = if done.part == ask.part {
+            shares
+        } else if let Exit::Part { cost_ppm, .. } = exit {
+            let is_narrowed = done.band_ppm < ask.band_ppm.min(self.limits.exit_band_ppm).into();
+            if done.part == 0 && is_narrowed {
+                return Redeemed { too_small: cost_ppm >= MILLION as u32, ..Redeemed::default() };
+            }
+            // A caller's own narrow band must not be a free way to disturb the manager.
+            if !is_narrowed {
+                self.pause(state, &now);
+            }
+            (mul_div(done.part.into(), whole, WHOLE.into(), Round::Up) - arrears).clamp(0, shares)
+        } else {
+            self.check_may_stay_open(state, &now, (shares, price.value(shares)), exit);
+            shares
         };
-        if is_part && size == shares && closing.may_cost_more_than(shares, self.limits.fee_ppm) {
-            return Redeemed { too_small: true, ..Redeemed::default() };
+        let amount = payment(price, state.shares, closed, &done);
+        if closed > 0 {
+            state.unclosed = 0;
+            self.cancel_if_overreaching(&now, (amount - now.cash).max(0));
         }
-        if !cancelled && (size > 0 || at_any_cost) {
-            self.cancel_all(&stakes);
-        }
-        let (closed, lots) = self.close_legs(&closing, size, exit);
-        if closed < shares && at_any_cost {
-            self.pause();
-        }
-        let amount = closing.payment(closed, act::current_account(program).equity + cash);
-        Redeemed { shares: closed, amount, lots, too_small: false }
+        Redeemed { shares: closed, amount, lots: done.lots, cost: done.cost, too_small: false }
     }
 
-    /// Sets aside the specks that cannot be closed, which would otherwise lock everyone in, and
-    /// chooses the band.
-    fn closing(
-        &self,
-        supply: Supply,
-        price: SharePrice,
-        mut legs: Vec<Leg>,
-        shares: i128,
-        exit: Exit,
-    ) -> Closing {
-        let (exit_band, fee) = (self.limits.exit_band_ppm, self.limits.fee_ppm);
-        let (dust_max, mut dust) = (price.value(supply.shares - shares) / DUST_RATIO, 0);
-        legs.retain(|leg| {
-            let shut =
-                leg.market.status != 0 || leg.market.mark_time + STALE_MS < self.context.time;
-            let thin = || leg.depth(exit_band) < leg.lots_for(supply, shares);
-            let is_dust = dust + leg.value(leg.held) <= dust_max
-                && (shut || !matches!(exit, Exit::InKind { .. }) && thin());
-            dust += if is_dust { leg.value(leg.held) } else { 0 };
-            !is_dust
-        });
-
-        let notional: Atoms = legs.iter().map(|leg| leg.value(leg.held)).sum();
-        let band_for = |cost_ppm: i128| {
-            mul_div(cost_ppm, price.assets(), notional.max(1), Round::Down) - i128::from(fee)
-        };
-        let value = price.value(shares);
-        let band = match exit {
-            Exit::Part { cost_ppm, .. } => band_for(cost_ppm.into()).clamp(0, exit_band.into()),
+    /// How a leaver's part is to be closed.
+    fn ask(&self, now: &Figures, price: SharePrice, shares: i128, exit: Exit) -> Unwind {
+        let (value, exit_band) = (price.value(shares), self.limits.exit_band_ppm);
+        let (band_ppm, cost_max) = match exit {
+            Exit::Part { cost_ppm: cost_ppm @ ..1_000_000, .. } => {
+                (EXIT_BAND_MAX_PPM, ppm(value, cost_ppm, Round::Down))
+            }
             // A token minimum, such as 1, is no consent to sell at any price.
-            Exit::Whole { min_amount } | Exit::InKind { min_amount }
-                if (value / 2 + 1..value).contains(&min_amount) =>
-            {
-                let cost_ppm = mul_div(value - min_amount, MILLION, value, Round::Down);
-                band_for(cost_ppm).clamp(exit_band.into(), EXIT_BAND_MAX_PPM.into())
+            Exit::Whole { min_amount } if (value / 2 + 1..value).contains(&min_amount) => {
+                let own = mul_div(now.notional, value, price.assets(), Round::Up);
+                let is_wider = value - min_amount > ppm(own, exit_band, Round::Up);
+                if is_wider { (EXIT_BAND_MAX_PPM, value - min_amount) } else { (exit_band, value) }
             }
-            _ => exit_band.into(),
+            _ => (exit_band, value),
         };
-        Closing { supply, price, legs, notional, dust, band_ppm: band as u32 }
-    }
-
-    /// A sole holder harms nobody by keeping the positions, if the books will not take its part and
-    /// the leverage stays within its cap.
-    fn may_stay_open(&self, closing: &Closing, shares: i128, exit: Exit, equity: Atoms) -> bool {
-        let Closing { supply, price, notional, dust, band_ppm, .. } = *closing;
-        let is_thin = |leg: &Leg| leg.depth(band_ppm) < leg.lots_for(supply, shares);
-        let cap = || ppm(equity - price.value(shares), self.limits.leverage_ppm, Round::Down);
-        matches!(exit, Exit::Whole { .. })
-            && closing.legs.iter().any(is_thin)
-            && holders::balance(self.context.sender) + shares == supply.shares
-            && notional + dust <= cap()
-    }
-
-    /// Gives the shares whose part was closed, and the lots. For a part, the first leg is the
-    /// thinnest: if it has less by now, the others close no more than their part of what it took.
-    fn close_legs(&mut self, closing: &Closing, mut shares: i128, exit: Exit) -> (i128, Lots) {
-        let mut total = 0;
-        for (place, leg) in closing.legs.iter().enumerate() {
-            if shares == 0 {
-                break;
-            }
-            let asked = leg.lots_for(closing.supply, shares);
-            let lots = match exit {
-                Exit::InKind { .. } => self.hand_over(leg, asked, closing.band_ppm),
-                _ => self.sell_off(leg, asked, closing.band_ppm),
-            };
-            if lots < asked {
-                require(place == 0 && matches!(exit, Exit::Part { .. }), TOO_THIN);
-                shares = leg.shares_for(closing.supply, lots);
-                require(lots == 0 || closing.is_fair_part(shares), TOO_THIN);
-            }
-            total += lots;
+        let stays = (price.assets() - value).max(0);
+        // Without margin to spare, not even a fraction of a lot can stay open.
+        let has_margin = value <= now.cash + now.withdrawable;
+        Unwind {
+            cost_max,
+            lot_value_max: if has_margin { stays / Atoms::from(FINE_LOT_RATIO) } else { 0 },
+            specks_max: stays / SPECK_RATIO,
+            band_ppm,
+            steps_max: self.steps_left,
+            manner: match exit {
+                Exit::Whole { .. } => manner::ALL,
+                Exit::InKind { .. } => manner::IN_KIND,
+                Exit::Part { shared: false, .. } => manner::MOST,
+                Exit::Part { shared: true, .. } => manner::HALF,
+            },
+            ..Unwind::default()
         }
-        (shares, total)
+    }
+
+    fn unwind(&mut self, ask: &Unwind) -> Unwound {
+        let before = CARRIES.get().unwrap_or_default();
+        let (done, carries) = risk::unwind(ask, &before);
+        if carries != before {
+            CARRIES.set(&carries);
+        }
+        self.steps_left -= done.steps as u32;
+        done
+    }
+
+    /// A sole holder harms nobody by keeping the positions, if the leverage stays within its cap.
+    fn check_may_stay_open(
+        &self,
+        state: &State,
+        now: &Figures,
+        (shares, value): (i128, Atoms),
+        exit: Exit,
+    ) {
+        let is_whole = matches!(exit, Exit::Whole { .. });
+        require(is_whole, "the sender cannot take its part of a position");
+        let is_alone = holders::balance(self.context.sender) + shares == state.shares;
+        let may_stay = is_alone && self.is_within_cap(now.notional, now.equity - value);
+        require(may_stay, "the books cannot take this part of the positions");
     }
 
     /// Keeps the manager from competing for the books with those who wait to leave.
-    fn pause(&self) {
-        let mut budget = self.budget();
-        budget.paused_until = self.context.time + PAUSE_MS;
-        budget.save();
+    fn pause(&self, state: &mut State, now: &Figures) {
+        state.paused_until = self.context.time + PAUSE_MS;
+        if now.orders > 0 {
+            risk::trade(&[order::cancel_all()]);
+        }
+    }
+
+    /// The resting orders go if they would be too large for the fund once `leaving` has left its margin.
+    fn cancel_if_overreaching(&self, before: &Figures, leaving: Atoms) {
+        if before.orders > 0 {
+            let now = risk::measure_anyway();
+            if leaving > now.withdrawable || !self.is_within_cap(now.exposure, now.equity - leaving)
+            {
+                risk::trade(&[order::cancel_all()]);
+            }
+        }
+    }
+
+    /// Closes as much of every position as the fund is short of margin for, since it can then pay no
+    /// small leaver. That is only at the mark or better, so anyone may ask. Gives the lots closed, and
+    /// aborts if that is none.
+    #[inline(never)]
+    pub fn cut(&mut self, state: &mut State) -> Lots {
+        let excess = excess_ppm(&without_orders_if_short(risk::measure()));
+        require(excess > 0, "the fund is not short of margin");
+        // Each position is closed as far as its own book allows.
+        let (cost_max, specks_max, steps_max) = (UNLIMITED, UNLIMITED, self.steps_left);
+        let part = part_of(excess, MILLION);
+        let done =
+            self.unwind(&Unwind { cost_max, specks_max, part, steps_max, ..Unwind::default() });
+        require(done.lots > 0, "nobody would trade at the mark");
+        self.measured = None;
+        let now = self.look(state);
+        self.limit_losses(&state.budget, now.worst + now.cash);
+        done.lots
     }
 }
 
-impl Closing {
-    /// How many of the shares the boundary's books would take. It puts the thinnest leg first.
-    fn size(&mut self, wanted: i128, shared: bool) -> i128 {
-        let Self { supply, band_ppm, .. } = *self;
-        let room = |leg: &Leg| leg.shares_for(supply, leg.depth(band_ppm));
-        let Some(thinnest) = (0..self.legs.len()).min_by_key(|&place| room(&self.legs[place]))
-        else {
-            return wanted;
-        };
-        self.legs.swap(0, thinnest);
-        let leg = &self.legs[0];
-        if room(leg) >= wanted {
-            return wanted;
-        }
-        let part = leg.shares_for(supply, leg.depth(band_ppm) >> u8::from(shared));
-        if self.is_fair_part(part) { part } else { 0 }
+/// Resting orders tie up margin too, and cancelling them costs nothing.
+fn without_orders_if_short(now: Figures) -> Figures {
+    if now.orders == 0 || excess_ppm(&now) == 0 {
+        return now;
     }
+    risk::trade(&[order::cancel_all()]);
+    risk::measure()
+}
 
-    /// Narrows the band so that closing more than their part costs these shares no more. Says whether
-    /// they are enough to bear it.
-    fn bear_excess(&mut self, shares: i128) -> bool {
-        let bearable = self.is_fair_part(shares);
-        if bearable && shares < self.supply.shares {
-            self.band_ppm /= 2;
-        }
-        bearable
+/// The part of every position to close before any money can leave, which is below the whole. Equity
+/// must cover the initial margin, and the profit that is not yet realised.
+fn excess_ppm(now: &Figures) -> i128 {
+    let tied = now.initial_margin.max(now.equity - now.collateral);
+    let assets = (now.equity + now.cash).max(0);
+    if tied <= assets {
+        return 0;
     }
+    // A hundredth more leaves room for fees and rounding.
+    MILLION - mul_div(assets, MILLION / 100 * 99, tied, Round::Down).max(1)
+}
 
-    /// Anyone can ask for a part, so it must not be so small that its holder pays mostly for others' lots.
-    fn is_fair_part(&self, shares: i128) -> bool {
-        let exact = mul_div(self.notional, shares, self.supply.shares, Round::Up);
-        shares > 0 && self.value_closed(shares) <= 2 * exact
-    }
-
-    fn may_cost_more_than(&self, shares: i128, fee_ppm: u32) -> bool {
-        let worst = ppm(self.value_closed(shares), self.band_ppm + 2 * fee_ppm, Round::Up);
-        worst + self.for_dust(shares) > self.price.value(shares)
-    }
-
-    fn value_closed(&self, shares: i128) -> Atoms {
-        self.legs.iter().map(|leg| leg.value(leg.lots_for(self.supply, shares))).sum()
-    }
-
-    /// A leaver leaves behind its part of what the dust might yet lose: a third of its value.
-    fn for_dust(&self, shares: i128) -> Atoms {
-        mul_div(self.dust, shares, 3 * self.supply.shares, Round::Up)
-    }
-
-    /// A loss against the mark is the leaver's alone. A gain is shared, since rounding up closes
-    /// lots that were not all the leaver's.
-    fn payment(&self, shares: i128, assets_now: Atoms) -> Atoms {
-        let assets = self.price.assets();
-        let value = SharePrice::of_ledger(assets.max(assets_now), self.supply.shares).value(shares);
-        let amount = value - (assets - assets_now).max(0) - self.for_dust(shares);
-        require(amount >= 0, "closing would cost more than the shares are worth");
-        amount
-    }
+/// A loss against the mark is the leaver's alone. A gain is shared, since not all the lots closed
+/// were the leaver's. It also leaves behind what its part of specks might yet lose: a third.
+fn payment(before: SharePrice, all_shares: i128, shares: i128, done: &Unwound) -> Atoms {
+    let price = SharePrice::of_ledger(before.assets() - done.cost.min(0), all_shares);
+    let amount = price.value(shares) - done.cost.max(0);
+    require(amount >= 0, "closing would cost more than the shares are worth");
+    (amount - (done.left_open + 2) / 3).max(0)
 }

@@ -1,6 +1,6 @@
 //! Who owns a fund's shares, and until when they are locked.
 
-use super::{Fund, Supply};
+use super::{Fund, State};
 use crate::math::{Round, mul_div, ppm};
 use crate::storage::Map;
 use crate::{AccountId, Atoms, require};
@@ -25,7 +25,7 @@ pub fn balance(holder: AccountId) -> i128 {
     BALANCES.get(&holder).unwrap_or(0)
 }
 
-/// When an account's lock-up ends, or ended, in milliseconds since the Unix epoch. 0 if it had none.
+/// When an account's lock-up ends, or ended, on the clock of `context.time`. 0 if it had none.
 pub fn locked_until(holder: AccountId) -> u64 {
     LOCKS.get(&holder).map_or(0, |lock| lock.until)
 }
@@ -37,7 +37,7 @@ pub fn credit(holder: AccountId, shares: i128) {
 
 impl Fund<'_> {
     /// Takes shares from the sender. Aborts unless it has them, and they are past their lock-up.
-    pub fn debit(&self, supply: Supply, shares: i128) {
+    pub fn debit(&self, state: &State, shares: i128) {
         require(shares > 0, "the number of shares must be positive");
         BALANCES.update(&self.context.sender, |balance| {
             require(*balance >= shares, "not enough shares");
@@ -49,7 +49,7 @@ impl Fund<'_> {
             // A visitor at a loss has taken nothing, and nobody should have to sit and watch one grow.
             let floor = lock.amount - ppm(lock.amount, self.limits.loss_ppm, Round::Up) - ROUNDING;
             require(
-                self.price(supply).value(lock.shares) < floor,
+                self.price(state).value(lock.shares) < floor,
                 "the shares are in their lock-up",
             );
         }
@@ -57,11 +57,11 @@ impl Fund<'_> {
 
     /// Locks all of the sender's shares after a deposit. Were only the new ones locked, it could
     /// leave with the old ones in their place. A lock-up protects the other holders, so without any
-    /// there is none. `supply` is from before the deposit.
+    /// there is none. `all_shares` is from before the deposit.
     #[inline(never)]
-    pub(super) fn lock(&self, supply: Supply, amount: Atoms, shares: i128) {
+    pub(super) fn lock(&self, all_shares: i128, amount: Atoms, shares: i128) {
         let sender = self.context.sender;
-        if balance(sender) < supply.shares {
+        if balance(sender) < all_shares {
             let until = self.context.time + self.limits.lock_up_ms;
             // A visitor must not mark its gain with a small deposit, and then leave on a dip.
             let live = LOCKS.get(&sender).filter(|lock| lock.until > self.context.time);

@@ -13,7 +13,7 @@ pub const EXIT_BAND_MAX_PPM: u32 = 250_000;
 #[cfg_attr(feature = "serde", serde(default, deny_unknown_fields))]
 pub struct Limits {
     /// The most of its value that the manager's trades may lose against the mark in any one period,
-    /// fees included. Half is for trades that only shrink positions, and half for all others.
+    /// with fees and funding. Half is for trades that only shrink positions, and half for all others.
     pub loss_ppm: u32,
     /// That period.
     pub period_ms: u64,
@@ -25,7 +25,7 @@ pub struct Limits {
     pub markets_held_max: u16,
     /// How many orders may rest, so that one call can cancel them all.
     pub orders_max: u32,
-    /// The fee that a fill is taken to cost when the fund cannot see it: one of a resting order.
+    /// The fee that vaults of the second release assume for a resting order. Later ones see the real fee.
     pub fee_ppm: u32,
     /// How long after a deposit its owner's shares can be neither redeemed nor pledged. It ends
     /// early if they lose `loss_ppm` of their value, for whatever reason.

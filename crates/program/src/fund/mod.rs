@@ -5,7 +5,7 @@
 //! - [`Fund::trade`] holds a manager to the [`Limits`].
 //! - [`holders`] records who owns the shares, and until when they are locked.
 //!
-//! The program decides who may trade, and stores the [`Supply`]. Storage tags from 240 up are this
+//! The program decides who may trade, and stores the [`State`]. Storage tags from 240 up are this
 //! module's. `docs/vault.md` states what a depositor may rely on.
 //!
 //! A function's instructions cost gas on entry, even those that it skips. So rare paths are kept out
@@ -13,20 +13,18 @@
 
 mod budget;
 mod closing;
-mod cutting;
 mod desk;
 pub mod holders;
-mod leg;
 mod limits;
-mod quotes;
 mod supply;
 
 pub use desk::{Batch, Plan};
 pub use limits::Limits;
-pub use supply::{Exit, Redeemed, Supply};
+pub use supply::{Exit, Redeemed, State};
 
+use crate::risk::{self, Figures};
 use crate::storage::Constant;
-use crate::{AccountId, Context, Lots, MarketId, Ticks, order::Side, read, require};
+use crate::{AccountId, Context, MarketId, Ticks, order::Side, read, require};
 use alloc::{vec, vec::Vec};
 
 /// The manager, and the limits less their list of markets, which most calls do not need.
@@ -37,19 +35,27 @@ const MARKETS: Constant<Vec<u8>> = Constant::new(241);
 /// The venue's most.
 const MARKETS_MAX: MarketId = 4_096;
 
+/// The resting orders that one call's redemptions may meet, which leaves late gas for the rest.
+const STEPS_MAX: u32 = 8_000;
+
 /// The fund, during one call.
 pub struct Fund<'a> {
     context: &'a Context,
     manager: AccountId,
     limits: Limits,
-    /// The lots that this call has closed, which the boundary's books still show.
-    closed: Vec<(MarketId, Lots)>,
+    /// The budget's period that the call is in, and each half of that budget.
+    period: u64,
+    allowance: u64,
+    /// The account after the manager's trade, for a redemption that comes straight after.
+    measured: Option<Figures>,
+    steps_left: u32,
 }
 
 impl<'a> Fund<'a> {
     /// Fixes the fund's terms for good. Call it from the constructor.
     pub fn found(manager: AccountId, mut limits: Limits) {
         limits.check();
+        risk::limit_loss(0);
         let mut bits = vec![];
         let allow = |market: MarketId| {
             require(market < MARKETS_MAX, "a market's number must be below 4,096");
@@ -70,7 +76,9 @@ impl<'a> Fund<'a> {
     /// Reads the terms, which never makes gas late.
     pub fn open(context: &'a Context) -> Self {
         let (manager, limits) = CHARTER.get();
-        Self { context, manager, limits, closed: Vec::new() }
+        let (period, allowance) =
+            (context.time / limits.period_ms, budget::allowance(limits.loss_ppm));
+        Self { context, manager, limits, period, allowance, measured: None, steps_left: STEPS_MAX }
     }
 
     /// Who was named as the manager.

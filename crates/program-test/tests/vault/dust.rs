@@ -1,0 +1,66 @@
+//! No number of small or unfit orders in a book keeps a holder in.
+
+use crate::world::*;
+use kestrel_examples::vault::{Command, Outcome};
+use kestrel_program_test::*;
+
+const STAKE: i128 = 100_000_000;
+
+/// Alice has half of a vault that is long in two deep markets. So many one-lot bids of `owner`'s
+/// lie on top of the second. Gives her shares.
+fn behind_dust(
+    count: u32,
+    owner: impl FnOnce(&mut World) -> AccountId,
+) -> (World, i128, AccountId) {
+    let mut world = World::new();
+    let shares = world.deposit(world.alice, STAKE);
+    world.deposit(world.bob, STAKE);
+    (0..2).for_each(|market| world.take(market, 100_000));
+    world.wait(DAY);
+    (0..2).for_each(|market| world.quote(market, 1_000_000, 998));
+    let owner = owner(&mut world);
+    for _ in 0..count {
+        world.venue.place(owner, MarketId(1), Side::Buy, 1, 999);
+    }
+    (world, shares, owner)
+}
+
+/// Queues all of Alice's shares, and gives what so many turns pay.
+fn paid_in_turns(world: &mut World, shares: i128, turns: u32) -> i128 {
+    world.run(world.alice, Command::Queue { shares });
+    let receipts = (0..turns).map(|_| world.try_run(world.maker, SERVE));
+    receipts.filter_map(|it| kestrel_examples::output(&it)).map(|it: Outcome| it.amount).sum()
+}
+
+#[test]
+fn a_redemption_goes_through_more_orders_than_one_order_may_meet() {
+    let (mut world, shares, _) = behind_dust(1_200, |world| world.manager);
+    assert_eq!(world.redeem(world.alice, shares).amount, STAKE - 200_000 + 1_200);
+}
+
+#[test]
+fn leaving_in_kind_meets_no_order_at_all() {
+    let (mut world, shares, _) = behind_dust(20_000, |world| world.manager);
+    (0..1_200).for_each(|_| _ = world.venue.place(world.manager, MarketId(0), Side::Buy, 1, 1_001));
+    assert_eq!(
+        world.run(world.alice, Command::RedeemInKind { shares, min_amount: 0 }).amount,
+        STAKE
+    );
+}
+
+#[test]
+fn each_turn_of_the_queue_uses_up_dust_that_no_call_could_get_through() {
+    let (mut world, shares, _) = behind_dust(20_000, |world| world.manager);
+    assert!(paid_in_turns(&mut world, shares, 7) >= STAKE - 200_000);
+    assert!(world.worth(world.bob) >= STAKE);
+}
+
+#[test]
+fn a_turn_that_meets_only_orders_without_margin_clears_them_for_the_next() {
+    let (mut world, shares, owner) =
+        behind_dust(20_000, |it| it.venue.open_account(Atoms(1_000_000)));
+    let terms = MarketTerms { maker_fee: Ppm(0), taker_fee: Ppm(0), ..MarketTerms::default() };
+    world.set_terms(MarketTerms { leverage_max: 2, ..terms });
+    assert!(paid_in_turns(&mut world, shares, 7) >= STAKE - 200_000);
+    assert!(world.lots(owner, 1) <= 2_000, "it had margin for no more");
+}
