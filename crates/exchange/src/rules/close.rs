@@ -11,12 +11,12 @@ use kestrel_types::*;
 impl Exchange {
     /// Sets the time, does the block's bounded work, and ends with [`Self::publish_books`].
     pub fn close_block(&mut self, time: Millis, out: &mut Output) {
-        self.advance_program_time(Millis(BLOCK_MS));
         if time < self.venue.time && self.rules.time_steps_back() {
             self.step_back(time);
         }
         let before = self.venue.time;
         self.venue.time = time.max(before);
+        self.advance_program_time(Millis(BLOCK_MS));
         self.let_jumps_stand(self.venue.time - before);
         self.note_all_trust();
         self.answer_moves(out);

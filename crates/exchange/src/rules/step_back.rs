@@ -34,10 +34,12 @@ impl Exchange {
         self.venue.program_time()
     }
 
-    /// Each close does this. A test bench may too, in place of a day's closes.
+    /// Each close does this. A test bench may too, in place of a day's closes. The count starts from
+    /// the first close at which there is an account, whose time a client has seen and can replay.
     pub fn advance_program_time(&mut self, by: Millis) {
-        if self.rules.programs_count_blocks() {
-            self.venue.for_programs.time = Some(self.program_time() + by);
+        if self.rules.programs_count_blocks() && self.account_count() > 1 {
+            let counted = self.venue.for_programs.time.map(|time| time + by);
+            self.venue.for_programs.time = counted.or(Some(self.program_time()));
         }
     }
 }

@@ -63,13 +63,15 @@ fn the_time_that_programs_see_runs_on_whatever_the_clocks_say() {
 #[test]
 fn under_the_second_rules_it_waits_for_the_venues_and_goes_on_from_there_under_the_third() {
     let mut exchange = kestrel_exchange::Exchange::new(Millis(9 * HOUR));
+    exchange.open_account().unwrap();
     let mut close_under = |rules, time| {
         exchange.set_rules(Rules(rules));
         exchange.close_block(Millis(time), &mut Default::default());
         exchange.program_time().0
     };
     assert_eq!([close_under(2, HOUR), close_under(2, 10 * HOUR)], [9 * HOUR, 10 * HOUR]);
-    assert_eq!([close_under(2, HOUR), close_under(3, HOUR)], [10 * HOUR, 10 * HOUR + BLOCK_MS]);
+    assert_eq!([close_under(2, HOUR), close_under(3, HOUR)], [10 * HOUR; 2]);
+    assert_eq!(close_under(3, HOUR), 10 * HOUR + BLOCK_MS);
 }
 
 #[test]

@@ -19,12 +19,14 @@ fn firing(live: &Live) -> Option<(bool, i64)> {
 impl Exchange {
     /// Ends a fast block, except for its book deltas.
     pub fn close(&mut self, time: Millis) {
-        self.program_time = Some(self.program_time() + Millis(BLOCK_MS));
         if time < self.now {
             self.step_back(time);
         }
         let (before, time) = (self.now, time.max(self.now));
         self.now = time;
+        if self.accounts.len() > 1 {
+            self.program_time = Some(self.program_time.map_or(time, |it| it + Millis(BLOCK_MS)));
+        }
         self.let_jumps_stand(time - before);
         self.answer_moves();
         self.fire_dead_man_switches();

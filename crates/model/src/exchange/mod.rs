@@ -30,7 +30,7 @@ const MILLION: i128 = 1_000_000;
 pub struct Exchange {
     pub history: HistoryId,
     pub now: Millis,
-    /// Programs' time, from the first close on.
+    /// Programs' time, from the first close at which there is an account.
     program_time: Option<Millis>,
     funding_is_prepaid: bool,
     round: ledger::Round,
