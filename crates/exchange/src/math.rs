@@ -42,6 +42,9 @@ pub fn pro_rata(amount: Atoms, part: Atoms, whole: Atoms) -> Atoms {
     if part == Atoms::ZERO {
         return Atoms::ZERO;
     }
+    if part == whole {
+        return amount;
+    }
     Atoms(match amount.0.checked_mul(part.0) {
         Some(product) => -(-product).div_euclid(whole.0),
         None => {

@@ -7,12 +7,14 @@ mod crash;
 mod flow;
 mod rebalance;
 mod rivals;
+mod stalls;
 mod venue;
 
 use clap::Parser;
 use cpu_time::ThreadTime;
 use flow::{Flow, Item};
 use kestrel_exchange::Exchange;
+use kestrel_types::Rules;
 use kestrel_types::record::{ChangeSink, Records};
 use std::time::{Duration, Instant};
 use venue::Venue;
@@ -56,6 +58,12 @@ struct Args {
     /// Time the closes of a crash instead, with bids and without.
     #[arg(long)]
     crash: bool,
+    /// Time orders beside doubted marks, a flood of exits and a wide bankruptcy instead.
+    #[arg(long)]
+    stalls: bool,
+    /// The rules for `--crash` and `--stalls`.
+    #[arg(long, default_value_t = Rules::NEWEST.0)]
+    rules: u32,
     /// Time programs' rebalances between the blocks instead.
     #[arg(long)]
     rebalance: bool,
@@ -70,7 +78,10 @@ struct Args {
 fn main() {
     let args = Args::parse();
     if args.crash {
-        return [true, false].into_iter().for_each(|bids| crash::crash(args.markets, bids));
+        let crash = |bids| crash::crash(args.markets, bids, Rules(args.rules));
+        return [true, false].into_iter().for_each(crash);
+    } else if args.stalls {
+        return stalls::stalls(Rules(args.rules));
     }
     let mut flow = Flow::new(args.markets, args.makers, args.depth);
     let mut venue = Venue::new(args.markets, args.makers + 2);

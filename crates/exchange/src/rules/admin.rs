@@ -64,6 +64,7 @@ impl Exchange {
             Admin::SetGuards(guards) => {
                 check_guards(&guards)?;
                 self.guards = guards;
+                self.note_all_trust();
             }
         }
         out.events.push((operator, result));

@@ -7,12 +7,12 @@
 
 use crate::math::{self, MILLION, Split};
 use crate::state::{Pool, StakeId};
-use crate::{Exchange, Output};
+use crate::{Exchange, HINT_DISTANCE, Output};
 use kestrel_types::*;
 use std::collections::BTreeMap;
 
-/// What one long lot has just gained in each market, in millionths of an atom.
-type Moves = BTreeMap<MarketId, i128>;
+/// What one long lot has just gained, by market, in millionths of an atom.
+type Moves = [i128];
 
 impl Exchange {
     /// Levies from the gains of the latest moves what the fund lacks to pay for their losses. Call
@@ -22,10 +22,11 @@ impl Exchange {
         if self.unanswered.is_empty() {
             return;
         }
-        let mut moves = std::mem::take(&mut self.unanswered);
-        moves.iter_mut().for_each(|(&id, was)| *was = self.market_row(id).long_worth() - *was);
-        moves.retain(|_, gain| *gain != 0);
-        if !moves.is_empty() {
+        let mut moves = vec![0; self.markets.len()];
+        for (id, was) in std::mem::take(&mut self.unanswered) {
+            moves[usize::from(id.0)] = self.market_row(id).long_worth() - was;
+        }
+        if moves.iter().any(|&gain| gain != 0) {
             // A mark that comes back takes the gain away again, so its levy must be back first.
             self.return_levies(out);
             self.levy(&moves, out);
@@ -75,22 +76,25 @@ impl Exchange {
         markets: impl Iterator<Item = MarketId>,
         moves: &Moves,
     ) -> BTreeMap<MarketId, Vec<(StakeId, Atoms)>> {
-        let gains = markets.flat_map(|it| self.holders(it)).map(|it| (it, self.gain(it, moves)));
-        let mut gains: Vec<_> = gains.filter(|(_, gain)| *gain > Atoms::ZERO).collect();
-        gains.sort_by_cached_key(|&(stake, _)| {
-            let (account, market) = self.stakes.key(stake);
-            (account, self.stakes.is_isolated(stake), market)
-        });
+        let mut gains = Vec::new();
+        for holders in markets.flat_map(|it| self.holders(it).chunks(HINT_DISTANCE)) {
+            self.stakes.prefetch_all(holders.iter().copied());
+            for &stake in holders.iter().filter(|&&it| self.gain(it, moves) > Atoms::ZERO) {
+                let (account, market) = self.stakes.key(stake);
+                gains.push(((account, self.stakes.is_isolated(stake), market), stake));
+            }
+        }
+        gains.sort_unstable_by_key(|it| it.0);
         let mut bearable = BTreeMap::<_, Vec<_>>::new();
-        for gains in gains.chunk_by(|a, b| self.pool_of(a.0) == self.pool_of(b.0)) {
+        for gains in gains.chunk_by(|a, b| self.pool_of(a.1) == self.pool_of(b.1)) {
             // A gain that backs a hedge is not spare. Taking it would fail that pool too.
-            let pool = self.pool_of(gains[0].0);
+            let pool = self.pool_of(gains[0].1);
             let spare = self.standing(pool).above_maintenance() - self.doubt(pool).loss;
-            let whole: Atoms = gains.iter().map(|it| it.1).sum();
+            let whole: Atoms = gains.iter().map(|it| self.gain(it.1, moves)).sum();
             let mut spare = Split { amount: spare.clamp(Atoms::ZERO, whole), whole };
-            for &(stake, gain) in gains {
-                let market = self.stakes.key(stake).1;
-                bearable.entry(market).or_default().push((stake, spare.share(gain)));
+            for &((.., market), stake) in gains {
+                let share = spare.share(self.gain(stake, moves));
+                bearable.entry(market).or_default().push((stake, share));
             }
         }
         bearable
@@ -109,25 +113,23 @@ impl Exchange {
             (deficit - paid.sum()).max(Atoms::ZERO)
         };
         let spare = self.venue.insurance - deficits.iter().map(owed).sum();
-        if spare <= Atoms::ZERO && !deficits.is_empty() {
-            return;
-        }
-        let whole: Atoms = self.levies.values().copied().sum();
-        let mut spare = Split { amount: spare.clamp(Atoms::ZERO, whole), whole };
-        for (key @ (account, market), paid) in self.levies.clone() {
-            let stake = self.stake_id(account, market);
-            self.charge(stake, -spare.share(paid), out);
-            if deficits.is_empty() {
-                self.set_levy(key, None);
+        if spare > Atoms::ZERO {
+            let whole: Atoms = self.levies.values().copied().sum();
+            let mut spare = Split { amount: spare.min(whole), whole };
+            for ((account, market), paid) in self.levies.clone() {
+                let stake = self.stake_id(account, market);
+                self.charge(stake, -spare.share(paid), out);
             }
+        }
+        if deficits.is_empty() {
+            self.forget_levies();
         }
     }
 
     fn charge(&mut self, stake: StakeId, amount: Atoms, out: &mut Output) {
         if amount != Atoms::ZERO {
             let key = self.stakes.key(stake);
-            let paid = self.levies.get(&key).copied().unwrap_or_default() + amount;
-            self.set_levy(key, (paid > Atoms::ZERO).then_some(paid));
+            self.add_levy(key, amount);
             let is_held = self.position(stake).lots != 0;
             self.insure(
                 if is_held { self.pool_of(stake) } else { Pool::Cross(key.0) },
@@ -146,7 +148,7 @@ impl Exchange {
 
     /// What the moves gave a position.
     fn gain(&self, stake: StakeId, moves: &Moves) -> Atoms {
-        let per_lot = moves.get(&self.stakes.key(stake).1).copied().unwrap_or(0);
+        let per_lot = moves[usize::from(self.stakes.key(stake).1.0)];
         Atoms(math::floor(per_lot * i128::from(self.position(stake).lots), MILLION))
     }
 }

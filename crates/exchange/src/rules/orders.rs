@@ -149,7 +149,7 @@ impl Exchange {
         check(self.can_price(id) || after <= before, Reject::StalePrice)?;
         // No order needs more margin than its value, and that takes no division.
         let pool = self.pool_of(id);
-        let at_most = market.value(order.lots.0 as i64, market.mark) + self.doubt(pool).loss;
+        let at_most = market.value(order.lots.0 as i64, market.mark) + self.loss_in_doubt(pool);
         if self.plainly_has_free(pool, at_most) {
             return Ok(());
         }

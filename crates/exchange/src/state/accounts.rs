@@ -30,7 +30,12 @@ pub struct Account {
     pub row: AccountRow,
     pub isolated_stakes: u32,
     pub is_metered: bool,
+    /// The version of the doubted marks for which the cross pool's loss in doubt is known.
+    pub doubt_version: u64,
+    pub loss_in_doubt: Atoms,
 }
+
+const _: () = assert!(size_of::<Account>() == 128);
 
 /// Where a stake is stored. It differs between replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -253,6 +258,9 @@ impl Exchange {
             (false, true) => _ = self.chosen.insert((market_id, account)),
             (true, false) => _ = self.chosen.remove(&(market_id, account)),
             _ => {}
+        }
+        if !self.is_trusted(market_id) {
+            self.accounts[account.0 as usize].doubt_version = 0;
         }
         self.watch.suspect(account);
         self.rerank(id);

@@ -173,7 +173,9 @@ pub struct Exchange {
     pub(crate) dead_men: BTreeSet<(Millis, AccountId)>,
     drift: headroom::Drift,
     /// The markets whose mark is not trusted, in order. While it is empty, no check looks further.
-    doubted: Vec<MarketId>,
+    doubted: Vec<(MarketId, trust::Doubted)>,
+    /// Rises whenever that list changes. It is never zero.
+    doubt_version: u64,
     pub(crate) watch: watch::Watch,
     /// By market.
     rankings: Vec<ranking::Ranking>,
@@ -217,6 +219,7 @@ impl Exchange {
             dead_men: BTreeSet::new(),
             drift: headroom::Drift::default(),
             doubted: Vec::new(),
+            doubt_version: 1,
             watch: watch::Watch::default(),
             rankings: Vec::new(),
             hints: hints::Hints::default(),
@@ -239,6 +242,7 @@ impl Exchange {
     pub fn set_rules(&mut self, rules: Rules) {
         if std::mem::replace(&mut self.rules, rules) != rules {
             self.rankings.iter_mut().for_each(ranking::Ranking::forget_order);
+            self.doubt_version += 1;
         }
     }
 

@@ -30,4 +30,19 @@ impl Exchange {
     pub(crate) fn set_levy(&mut self, key: StakeKey, new: Option<Atoms>) {
         self.journal.levies.push(set(&mut self.levies, key, new));
     }
+
+    pub(crate) fn add_levy(&mut self, key: StakeKey, amount: Atoms) {
+        let paid = self.levies.entry(key).or_default();
+        let [old, new] = [*paid, *paid + amount].map(|it| (it > Atoms::ZERO).then_some(it));
+        *paid += amount;
+        if new.is_none() {
+            self.levies.remove(&key);
+        }
+        self.journal.levies.push((key, old, new));
+    }
+
+    pub(crate) fn forget_levies(&mut self) {
+        let levies = std::mem::take(&mut self.levies).into_iter();
+        self.journal.levies.extend(levies.map(|(key, paid)| (key, Some(paid), None)));
+    }
 }

@@ -70,8 +70,8 @@ impl Exchange {
     }
 
     /// Every stake with a position in a market, and some without, in no fixed order.
-    pub(crate) fn holders(&self, market: MarketId) -> impl Iterator<Item = StakeId> {
-        self.rankings[usize::from(market.0)].holders.iter().copied()
+    pub(crate) fn holders(&self, market: MarketId) -> &[StakeId] {
+        &self.rankings[usize::from(market.0)].holders
     }
 
     /// The first-ranked position that was opened by this side.

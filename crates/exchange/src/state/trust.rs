@@ -39,6 +39,9 @@ impl Doubt {
     }
 }
 
+/// All of a doubted market that a position's doubt depends on: trust, mark and plausible prices.
+pub type Doubted = (Trust, Ticks, [Ticks; 2]);
+
 /// The rule as of one moment, for the live exchange and for the boundary's view alike.
 #[derive(Clone, Copy)]
 pub struct TrustRule {
@@ -126,18 +129,23 @@ impl Exchange {
         self.doubted.is_empty() || self.trust(self.market_row(market)) == Trust::Fresh
     }
 
-    /// Call it after changing anything that one market's trust depends on.
-    pub(crate) fn note_trust(&mut self, market: MarketId) {
-        match (self.doubted.binary_search(&market), self.trust(self.market_row(market))) {
-            (Ok(at), Trust::Fresh) => _ = self.doubted.remove(at),
-            (Err(_), Trust::Fresh) | (Ok(_), _) => {}
-            (Err(at), _) => self.doubted.insert(at, market),
+    /// Call it after changing anything that one market's trust or plausible prices depend on.
+    pub(crate) fn note_trust(&mut self, id: MarketId) {
+        let (rule, market) = (self.trust_rule(), self.market_row(id));
+        let trust = rule.trust(market);
+        let new = (trust != Trust::Fresh).then(|| (trust, market.mark, rule.plausible(market)));
+        match (self.doubted.binary_search_by_key(&id, |it| it.0), new) {
+            (Err(_), None) => return,
+            (Ok(at), Some(new)) if self.doubted[at].1 == new => return,
+            (Ok(at), Some(new)) => self.doubted[at].1 = new,
+            (Ok(at), None) => _ = self.doubted.remove(at),
+            (Err(at), Some(new)) => self.doubted.insert(at, (id, new)),
         }
+        self.doubt_version += 1;
     }
 
-    /// Call it after changing the time or the limits.
+    /// Call it after changing the time, the limits or the guards.
     pub(crate) fn note_all_trust(&mut self) {
-        self.doubted.clear();
         self.market_ids().for_each(|market| self.note_trust(market));
     }
 
@@ -182,7 +190,8 @@ impl Exchange {
             stakes if stakes.len() <= self.doubted.len() => (&[][..], stakes),
             _ => (&self.doubted[..], &[][..]),
         };
-        let found = markets.iter().filter_map(move |&it| Some((it, self.find_stake(account, it)?)));
+        let found =
+            markets.iter().filter_map(move |&(it, _)| Some((it, self.find_stake(account, it)?)));
         (found.chain(stakes.iter().copied()).chain(alone))
             .filter(move |&(market, id)| {
                 !self.is_trusted(market) && self.pool_of(id) == pool && self.position(id).lots != 0
@@ -194,6 +203,24 @@ impl Exchange {
     #[inline]
     pub(crate) fn doubt(&self, pool: Pool) -> Doubt {
         if self.doubted.is_empty() { Doubt::default() } else { self.doubt_besides(pool, None) }
+    }
+
+    /// A pool's loss in doubt. It walks the positions only if they or their doubt have changed.
+    #[inline]
+    pub(crate) fn loss_in_doubt(&mut self, pool: Pool) -> Atoms {
+        if self.doubted.is_empty() { Atoms::ZERO } else { self.recall_loss_in_doubt(pool) }
+    }
+
+    #[inline(never)]
+    fn recall_loss_in_doubt(&mut self, pool: Pool) -> Atoms {
+        let Pool::Cross(AccountId(account)) = pool else { return self.doubt(pool).loss };
+        let at = account as usize;
+        if self.accounts[at].doubt_version != self.doubt_version {
+            self.accounts[at].loss_in_doubt = self.doubt(pool).loss;
+            self.accounts[at].doubt_version = self.doubt_version;
+        }
+        debug_assert_eq!(self.accounts[at].loss_in_doubt, self.doubt(pool).loss);
+        self.accounts[at].loss_in_doubt
     }
 
     #[cold]
@@ -232,7 +259,8 @@ impl Exchange {
     /// Whether a pool's free margin is at least `amount`, even at its worst.
     #[inline]
     pub(crate) fn surely_has_free(&mut self, pool: Pool, amount: Atoms) -> bool {
-        self.has_free(pool, amount + self.doubt(pool).loss)
+        let doubt = self.loss_in_doubt(pool);
+        self.has_free(pool, amount + doubt)
     }
 
     /// The same, with the reason if it is not.
