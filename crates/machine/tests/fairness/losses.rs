@@ -20,18 +20,18 @@ fn anyone_deleveraged(scene: &Scene) -> bool {
     scene.accounts.iter().any(|&account| scene.world.had_fill(account, FillKind::Deleveraged))
 }
 
-/// A sound trader gives up, at most, its profit in markets where an unsound one lost.
+/// A sound trader gives up, at most, what the move gave it in markets where it cost an unsound one.
 fn only_the_gains_that_caused_a_loss_bear_it(rules: Rules, random: &mut Random) -> Verdict {
-    let story = Story::draw(random);
+    let story = Story::draw(random).with_any_entries(random);
     let mut scene = aftermath(&story, rules);
     let (sound, unsound): (Vec<_>, Vec<_>) =
         (0..story.traders.len()).partition(|&trader| story.is_sound(trader));
-    let caused = |market: &usize| unsound.iter().any(|&it| story.profit(it, *market) < 0);
+    let caused = |market: &usize| unsound.iter().any(|&it| story.gain(it, *market) < 0);
     let mut anyone_paid = false;
     for trader in sound {
         let (account, due) = (scene.accounts[trader], story.due(trader));
         let markets = (0..story.prices.len()).filter(caused);
-        let gains: i128 = markets.map(|market| story.profit(trader, market).max(0)).sum();
+        let gains: i128 = markets.map(|market| story.gain(trader, market).max(0)).sum();
         let paid = due - scene.world.worth(account);
         ensure!(
             paid <= gains + ROUNDING,
@@ -45,9 +45,11 @@ fn only_the_gains_that_caused_a_loss_bear_it(rules: Rules, random: &mut Random) 
 }
 
 #[test]
-fn deleveraging_leaves_no_sound_account_worse_off_than_without_that_profit() {
+fn no_sound_account_gives_up_more_than_the_move_that_caused_a_loss_gave_it() {
     holds(300, 20, |random| only_the_gains_that_caused_a_loss_bear_it(Rules::NEWEST, random));
-    breaks(100, "paid", |random| only_the_gains_that_caused_a_loss_bear_it(Rules::FIRST, random));
+    for rules in [Rules::FIRST, Rules(2)] {
+        breaks(100, "paid", |random| only_the_gains_that_caused_a_loss_bear_it(rules, random));
+    }
 }
 
 /// With a fund that can pay for everything, the sound lose nothing, and nobody is left owing.
@@ -93,10 +95,8 @@ fn the_venue_owes_nothing_that_the_gains_could_bear() {
 /// The books are empty, as whoever is liquidated first must get their best prices.
 fn numbers_do_not_matter(rules: Rules, random: &mut Random) -> Verdict {
     let mut story = Story { depth: 0, ..Story::draw(random) };
-    // Positions with one entry price share a deleveraging, in whole lots.
     let ties = random.random();
     story.deals.iter_mut().filter(|_| ties).for_each(|deal| deal.price = PAR);
-    let rounding = if ties { 3 * UNIT } else { ROUNDING };
     let mut shuffled = |count: usize| {
         let mut numbers: Vec<_> = (0..count).collect();
         numbers.shuffle(random);
@@ -118,7 +118,7 @@ fn numbers_do_not_matter(rules: Rules, random: &mut Random) -> Verdict {
     for (old, &new) in traders.iter().enumerate() {
         let worth = [one.world.worth(one.accounts[old]), two.world.worth(two.accounts[new])];
         ensure!(
-            (worth[0] - worth[1]).abs() <= rounding,
+            (worth[0] - worth[1]).abs() <= ROUNDING,
             "trader {old} ends with {worth:?} as traders become {traders:?} and markets {markets:?}: \
              {story:?}"
         );

@@ -5,6 +5,7 @@
 //! run where it must fail, which for most is under the first rules.
 
 mod dust;
+mod group;
 mod leftovers;
 mod losses;
 mod prices;

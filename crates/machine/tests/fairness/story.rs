@@ -75,6 +75,19 @@ impl Story {
         }
     }
 
+    /// Moves about half of the entry prices by up to 30%, and makes it up to whoever loses by that.
+    pub fn with_any_entries(mut self, random: &mut Random) -> Self {
+        for deal in &mut self.deals {
+            let ticks = random.random_range(-3_000..=3_000) * i32::from(random.random::<bool>());
+            deal.price = deal.price.strict_add_signed(ticks);
+            let loser = &mut self.traders[if ticks > 0 { deal.long } else { deal.short }];
+            let lost = i128::from(deal.lots) * i128::from(ticks.abs()) * TICK_VALUE;
+            loser.deposit += lost;
+            loser.isolated.iter_mut().filter(|it| it.0 == deal.market).for_each(|it| it.1 += lost);
+        }
+        self
+    }
+
     /// A market that is listed after the story's own, and that no trader holds.
     pub fn spare_market(&self) -> usize {
         self.prices.len()
@@ -115,8 +128,15 @@ impl Story {
         world.run_ms(AFTERMATH_MS);
     }
 
-    /// What the move gives a trader in one market.
-    pub fn profit(&self, trader: usize, market: usize) -> i128 {
+    /// What the move gives a trader in one market. Everybody is solvent before it.
+    pub fn gain(&self, trader: usize, market: usize) -> i128 {
+        let deals = self.deals.iter().filter(|deal| deal.market == market);
+        let lots: i64 = deals.map(|deal| deal.lots_of(trader)).sum();
+        i128::from(lots) * (i128::from(self.prices[market]) - i128::from(PAR)) * TICK_VALUE
+    }
+
+    /// A trader's profit in one market after the move, from its entry.
+    fn profit(&self, trader: usize, market: usize) -> i128 {
         let deals = self.deals.iter().filter(|deal| deal.market == market);
         let gain = |deal: &Deal| i128::from(self.prices[market]) - i128::from(deal.price);
         deals.map(|deal| i128::from(deal.lots_of(trader)) * gain(deal) * TICK_VALUE).sum()

@@ -1,5 +1,6 @@
 //! A venue as its users see it, with oracles that send their prices in every block.
 
+use kestrel_examples::probe;
 use kestrel_machine::Machine;
 use kestrel_types::*;
 
@@ -156,6 +157,26 @@ impl World {
         self.send(account, Op::Withdraw(Atoms(amount).into()))
     }
 
+    /// Deploys a program that liquidates whomever it is told to, and keeps the fee.
+    pub fn deploy_bot(&mut self, owner: AccountId) -> AccountId {
+        let bot = AccountId(self.venue().accounts);
+        self.call(owner, probe::deploy(&[]));
+        bot
+    }
+
+    pub fn call_bot(&mut self, [sender, bot]: [AccountId; 2], target: AccountId, market: usize) {
+        let script = [probe::liquidate(target, MarketId(market as u16))];
+        self.call(sender, probe::call(bot, &script, Grant::default()));
+    }
+
+    /// Makes a call, and waits until it has settled.
+    fn call(&mut self, sender: AccountId, call: Call) {
+        assert!(self.send(sender, Op::Call(call.into())));
+        while self.venue().queued_calls > 0 {
+            self.run_ms(BLOCK_MS);
+        }
+    }
+
     /// Has every oracle say this from now on.
     pub fn feed(&mut self, market: usize, price: Option<u32>) {
         self.feeds.iter_mut().for_each(|feed| feed[market] = price);
@@ -204,7 +225,7 @@ impl World {
         let block = self.machine.head().id.next().number;
         self.apply(&Entry::Close { block, time: self.time });
         if let Some(boundary) = block.boundary() {
-            self.apply(&Entry::Seal { boundary, calls: 0 });
+            self.apply(&Entry::Seal { boundary, calls: u32::MAX });
             self.machine.check_conservation().expect("money is conserved");
         }
     }
@@ -233,10 +254,14 @@ impl World {
         markets[market].mark.0
     }
 
+    fn venue(&mut self) -> VenueInfo {
+        let Reply::Venue(venue) = self.query(Query::Venue) else { unreachable!() };
+        venue
+    }
+
     /// The insurance fund, or the venue's debt if negative.
     pub fn fund(&mut self) -> i128 {
-        let Reply::Venue(venue) = self.query(Query::Venue) else { unreachable!() };
-        venue.insurance.0
+        self.venue().insurance.0
     }
 
     /// All that an account owns at the marks, isolated positions included.
