@@ -52,6 +52,8 @@ pub const CLOSE_REVIEW_WORK: u64 = 500;
 pub const LOSS_LIMIT_MAX: Atoms = Atoms(1 << 120);
 /// The steps that an unwinding keeps for each position that it has yet to reach.
 pub const UNWIND_STEPS_KEPT: u64 = 64;
+/// The reduce-only orders on one side of a stake.
+pub const REDUCING_MAX: usize = 256;
 /// Reduce-only orders that go at once with their positions in one block. The rest are doomed, and
 /// a close removes as many of those.
 pub const BLOCK_EXITS: u32 = 2_500;

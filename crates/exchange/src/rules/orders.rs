@@ -1,7 +1,7 @@
 //! Placing, replacing and cancelling one order.
 
 use super::matching::Taker;
-use crate::limits::{EXPOSURE_MAX, check, check_size};
+use crate::limits::{EXPOSURE_MAX, REDUCING_MAX, check, check_size};
 use crate::math::MILLION;
 use crate::state::{StakeId, counted_lots};
 use crate::{Exchange, Output};
@@ -43,12 +43,24 @@ impl Exchange {
         if !order.tif.is_immediate() || extras.trigger.is_some() {
             let open = self.accounts[account.0 as usize].open_orders;
             check(open < self.venue.limits.open_orders_max, Reject::OpenOrderLimit)?;
+            check(
+                !order.reduce_only || self.has_room_to_reduce(account, order),
+                Reject::OpenOrderLimit,
+            )?;
             check(self.books.order_count() < ORDERS_MAX, Reject::TableFull)?;
         }
         let stake = self.stake_id(account, order.market);
         let placed =
             |order_id| Event::Placed { order: *order, order_id, extras: sent_extras.clone() };
         self.enter(&Incoming { account, stake, order, extras, replaces: None }, placed, out)
+    }
+
+    /// Reduce-only orders need no margin, so without a bound one lot could back a book full of them.
+    #[inline(never)]
+    fn has_room_to_reduce(&self, account: AccountId, order: &Order) -> bool {
+        let is_full = |id| self.reducing(id, order.side).nth(REDUCING_MAX - 1).is_some();
+        !(self.find_stake(account, order.market).is_some_and(is_full)
+            && self.rules.clears_the_book())
     }
 
     /// Dust in a book would use up the steps of whoever has to trade through it.

@@ -82,10 +82,14 @@ impl Exchange {
         })
     }
 
-    /// A stake's oldest reduce-only order on a side, resting or waiting.
-    pub(crate) fn first_reducing(&self, stake: StakeId, side: Side) -> Option<Slot> {
+    /// A stake's reduce-only orders on a side, resting or waiting, oldest first.
+    pub(crate) fn reducing(&self, stake: StakeId, side: Side) -> impl Iterator<Item = Slot> {
         let key = |id| (stake.0, side as u8, OrderId(id));
-        self.reducing.range(key(0)..=key(u64::MAX)).next().map(|(_, &slot)| slot)
+        self.reducing.range(key(0)..=key(u64::MAX)).map(|(_, &slot)| slot)
+    }
+
+    pub(crate) fn first_reducing(&self, stake: StakeId, side: Side) -> Option<Slot> {
+        self.reducing(stake, side).next()
     }
 
     /// Why an order is doomed, if it is.

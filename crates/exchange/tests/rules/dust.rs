@@ -46,6 +46,18 @@ fn a_small_position_can_be_opened_at_once_and_closed_in_any_way() {
 }
 
 #[test]
+fn one_lot_backs_too_few_reduce_only_orders_to_stop_a_taker() {
+    let [second, newest] = since_2(|rules| {
+        let mut desk = desk(rules, &[RICH; 3]);
+        desk.script("2 sell 500@100000\n 1 buy 1@100000 ioc");
+        desk.bulk((0..1_200).map(|id| (1, format!("sell 100@99999 reduce #{id}"))));
+        desk.script("3 buy 500@100000 ioc");
+        desk.account(3).positions[0].lots.0
+    });
+    assert_eq!([second, newest], [1, 500]);
+}
+
+#[test]
 fn the_smallest_orders_hold_up_no_liquidation() {
     let [second, newest] = since_2(|rules| {
         let mut desk = desk(rules, &[50_000_000_000, RICH, RICH]);

@@ -54,6 +54,13 @@ impl Exchange {
         let mut names = [OrderRef::Id(order.client_id)].into_iter().chain(tag);
         need(names.all(|name| self.find(who, &name).is_none()), Reject::DuplicateClientId)?;
         let has_room = self.account(who).orders.len() < self.limits.open_orders_max as usize;
+        let is_alike = |it: &&Live| {
+            (it.order.reduce_only, it.order.market, it.order.side)
+                == (true, order.market, order.side)
+        };
+        let has_room = has_room
+            && (!order.reduce_only
+                || self.account(who).orders.values().filter(is_alike).count() < 256);
         need(
             has_room || (is_immediate(&order) && extras.trigger.is_none()),
             Reject::OpenOrderLimit,

@@ -251,19 +251,26 @@ fn gains_do_not_wait_for_a_wind_down_that_orders_hold_up() {
 }
 
 #[test]
-fn a_position_ends_with_more_reduce_only_orders_than_a_block_removes() {
-    let mut log = venue(3);
-    log.ops(1, [Op::place(order(0, Side::Sell, 1_000, 1))]);
-    log.ops(2, [Op::place(order(0, Side::Buy, 1_000, 1)), Op::place(order(1, Side::Buy, 900, 1))]);
-    let exit = |id| Op::place(Order { reduce_only: true, ..order(id, Side::Sell, 1_001, 1) });
-    log.ops(2, (2..6_002).map(exit));
-    log.ops(1, [Op::place(order(1, Side::Buy, 1_001, 1))]);
-    // The next position meets none of those that are left, and the bid stays.
-    log.ops(3, [Op::place(order(0, Side::Sell, 1_000, 1))]);
-    log.ops(2, [Op::place(order(0, Side::Buy, 1_000, 1))]);
-    log.ops(1, [Op::place(order(2, Side::Buy, 1_001, 1))]);
+fn positions_end_with_more_reduce_only_orders_than_a_block_removes() {
+    let mut log = venue(25);
+    let exit = |id| Op::place(Order { reduce_only: true, ..order(id, Side::Sell, 1_002, 1) });
+    log.ops(1, [Op::place(order(0, Side::Sell, 1_000, 24))]);
+    for holder in 2..=25 {
+        log.ops(holder, [Op::place(order(0, Side::Buy, 1_000, 1))]);
+        log.ops(
+            holder,
+            [Op::place(order(0, Side::Buy, 900, 1)), Op::place(order(1, Side::Sell, 1_001, 1))],
+        );
+        log.ops(holder, (2..260).map(exit));
+    }
+    log.ops(1, [Op::place(order(1, Side::Buy, 1_001, 24))]);
+    // The next position meets none of those that are left, and the bids stay.
+    log.ops(1, [Op::place(order(2, Side::Sell, 1_000, 1))]);
+    log.ops(25, [Op::place(order(1, Side::Buy, 1_000, 1))]);
+    log.ops(1, (3..8).map(|id| Op::place(order(id, Side::Buy, 1_002, 1))));
     let seen = log.agree();
-    assert_eq!((seen["Removed:ReduceOnly"], seen["Maker"]), (5_999, 3));
+    let counts = ["OpenOrderLimit", "Removed:ReduceOnly", "Maker"].map(|name| seen[name]);
+    assert_eq!(counts, [24 * 2, 24 * 256, 49]);
 }
 
 #[test]
