@@ -4,7 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from conftest import Venue
-from test_guards import now, signed
+from test_guards import signed
+from trading import now
 
 GTC = {"limit": {"tif": "Gtc"}}
 

@@ -54,6 +54,7 @@ def test_a_run_with_funding_adds_up_exactly(venue: Venue) -> None:
             short.order("ETH", False, 0.7771, 2500, IOC)
             await_funding(info, user)
         long.order("ETH", False, 2.0001, 2500, IOC)
+        await_funding(info, user)
         venue.command("withdraw", "1234.567891", "--key", venue.key(1))
         venue.command("admin", "deposit", str(venue.wallets[2]["account"]), "0.000007")
         venue.command("admin", "price", "ETH", "2491.17")
@@ -69,6 +70,13 @@ def test_a_run_with_funding_adds_up_exactly(venue: Venue) -> None:
         payments = [it["delta"] for it in info.user_funding_history(user, 0)]
         assert len(payments) >= 3 and payments[0]["szi"] == "1.3337"
         assert all(Decimal(it["usdc"]) < 0 < Decimal(it["fundingRate"]) for it in payments)
+        (held,) = info.user_state(user)["assetPositions"]
+        totals = {name: -Decimal(it) for name, it in held["position"]["cumFunding"].items()}
+        last_fill = info.user_fills(user)[0]["time"]
+        later = [it["delta"] for it in info.user_funding_history(user, last_fill)]
+        unchanged = [it for it in later if it["szi"] == held["position"]["szi"]]
+        assert totals["allTime"] == totals["sinceOpen"] == total(payments, "usdc")
+        assert totals["sinceChange"] == total(unchanged, "usdc") < 0
         streamed = [it["usdc"] for message in heard for it in message["data"]["fundings"]]
         assert streamed == [it["usdc"] for it in payments]
     finally:

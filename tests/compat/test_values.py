@@ -6,6 +6,7 @@ from contextlib import closing
 from decimal import Decimal
 from typing import Any
 
+import ccxt
 import pytest
 import websocket
 from conftest import Venue, eventually, running
@@ -58,6 +59,20 @@ def test_a_stop_market_order_trades_below_its_trigger(venue: Venue) -> None:
     venue.command("admin", "price", "BTC", "64000")
     found = trader.info.query_order_by_oid(trader.wallet.address, oid)["order"]
     assert (found["status"], found["order"]["limitPx"]) == ("filled", "57600.0")
+
+
+def test_an_isolated_order_takes_its_margin_from_the_account(venue: Venue) -> None:
+    maker, client, eth = venue.exchange(0), connect(venue, 2), "ETH/USDC:USDC"
+    client.set_margin_mode("isolated", eth, {"leverage": 10})
+    rest(maker, "ETH", False, 4, [2500])
+    assert client.create_order(eth, "market", "buy", 4, 2500)["filled"] == 4
+    (held,) = client.fetch_positions()
+    assert (held["marginMode"], held["collateral"]) == ("isolated", 1_000)
+    with pytest.raises(ccxt.InsufficientFunds):
+        client.create_order(eth, "limit", "buy", 4_000, 2400)
+    rest(maker, "ETH", True, 4, [2500])
+    client.create_order(eth, "market", "sell", 4, 2500)
+    assert client.fetch_balance()["USDC"]["free"] == 1_000_000 - 8
 
 
 @pytest.mark.parametrize("wallet, buys", [(3, True), (4, False)])

@@ -101,6 +101,7 @@ impl Machine {
             }
             Query::Marks => Reply::Marks(self.exchange.marks()),
             Query::Depth { market, depth } => Reply::Depth(self.exchange.depth(*market, *depth)?),
+            Query::Funded(account) => Reply::Funded(self.exchange.funding_of(*account)?),
             Query::Contexts => Reply::Contexts(self.exchange.contexts()),
             Query::Rules => Reply::Rules(self.rules()),
             Query::StreamEnd(stream) => self.cursor_before(*stream, 0)?,

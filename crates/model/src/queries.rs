@@ -31,6 +31,7 @@ impl Model {
                 let page = page.take(PAGE_MAX as usize);
                 Reply::Accounts(page.filter(|who| exchange.is_liquidatable(*who)).collect())
             }
+            Query::Funded(who) => Reply::Funded(exchange.funding_of(who)?),
             Query::Markets => Reply::Markets(self.markets()),
             Query::Marks => Reply::Marks(exchange.marks()),
             Query::Book { market, depth } => {
@@ -71,6 +72,7 @@ impl Model {
                 Query::Account(account),
                 Query::ShownAccount { account, viewer: Some(AccountId(1)) },
                 Query::Viewers(account),
+                Query::Funded(account),
                 Query::Keys(account),
                 Query::Program(account),
                 orders,

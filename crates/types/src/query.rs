@@ -70,6 +70,8 @@ pub enum Query {
     /// Which of the [`PAGE_MAX`] accounts numbered from this one can be liquidated now. Gives
     /// [`Reply::Accounts`].
     Liquidatable(AccountId),
+    /// The funding of each of an account's positions. Gives [`Reply::Funded`].
+    Funded(AccountId),
 }
 
 impl Query {
@@ -81,7 +83,8 @@ impl Query {
     /// The first version of the links on which a replica understands it.
     pub fn first_link(&self) -> crate::LinkVersion {
         use Query::*;
-        let is_new = matches!(self, Activity { .. } | Stories { .. } | Depth { .. } | Contexts);
+        let is_new =
+            matches!(self, Activity { .. } | Stories { .. } | Depth { .. } | Contexts | Funded(_));
         crate::LinkVersion(if is_new || self.needs_privacy() { 3 } else { 1 })
     }
 }
@@ -119,6 +122,8 @@ pub enum Reply {
     Contexts(Vec<MarketContext>),
     /// In rising order.
     Accounts(Vec<AccountId>),
+    /// In market order.
+    Funded(Vec<(MarketId, Funded)>),
 }
 
 /// Why a query has no answer.
@@ -204,6 +209,18 @@ pub struct PositionInfo {
     pub leverage: u16,
     /// Collateral set aside, if the position is isolated.
     pub isolated: Option<Atoms>,
+}
+
+/// The funding that an account has earned in a market under rules that keep a ledger, or paid if
+/// negative.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Funded {
+    /// With any position.
+    pub all_time: Atoms,
+    /// Since its position was opened, or flipped.
+    pub since_open: Atoms,
+    /// Since its last fill.
+    pub since_change: Atoms,
 }
 
 /// A live order.

@@ -103,6 +103,12 @@ impl Rules {
         self >= Self(3)
     }
 
+    /// An isolated position takes the initial margin that it lacks from the cross pool as it grows.
+    /// Before, only [`Op::AdjustIsolated`] funded it.
+    pub fn backs_isolated_positions(self) -> bool {
+        self >= Self(3)
+    }
+
     /// A rejected order of a request is told in full, with [`crate::Event::Declined`].
     pub fn echoes_rejected_orders(self) -> bool {
         self >= Self(3)

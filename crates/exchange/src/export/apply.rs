@@ -1,6 +1,6 @@
 //! Advancing the state by records, through the same primitives as execution.
 
-use super::records::{Key, read_market, read_order, read_venue};
+use super::records::{Key, read_market, read_order, read_position, read_venue};
 use crate::Exchange;
 use crate::limits::{MARKETS_MAX, check_guards, check_size, check_spec};
 use crate::state::{Market, StakeId, Venue};
@@ -110,7 +110,7 @@ impl Exchange {
             }
             Key::Position((account, market)) => {
                 let id = self.checked_stake(account, market)?;
-                self.set_position(id, value.map(decode).transpose().ok()?.unwrap_or_default());
+                self.set_position(id, value.map_or(Some(<_>::default()), read_position)?);
             }
             Key::Doom((account, market)) => {
                 self.checked_stake(account, market)?;
@@ -119,6 +119,10 @@ impl Exchange {
             Key::ExitDoom(key) => {
                 self.checked_stake(key.0, key.1)?;
                 self.set_exit_doom(key, value.map(decode).transpose().ok()?);
+            }
+            Key::Funded(key) => {
+                self.checked_stake(key.0, key.1)?;
+                self.set_funded(key, value.map(decode).transpose().ok()?);
             }
             Key::Levy(key) => {
                 self.checked_stake(key.0, key.1)?;

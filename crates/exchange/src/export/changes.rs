@@ -85,6 +85,7 @@ impl Changes {
         );
         writer.put_notes(Key::Doom, dooms);
         writer.put_notes(Key::ExitDoom, exit_dooms);
+        writer.put_notes(Key::Funded, &self.journal().funded);
         writer.put_notes(Key::Levy, levies);
         by_key(
             &self.journal().meters,

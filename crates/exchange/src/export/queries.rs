@@ -107,6 +107,17 @@ impl Exchange {
         Ok(info)
     }
 
+    /// The funding of each of an account's positions, paid or not, in market order.
+    pub fn funding_of(&self, id: AccountId) -> Result<Vec<(MarketId, Funded)>, Reject> {
+        self.check_account(id)?;
+        let held = self.stake_ids(id).filter(|&stake| self.position(stake).lots != 0);
+        let total = |stake| {
+            let market = self.slot(stake).market;
+            (market, self.funded_with(stake, self.position(stake).funding(self.market_row(market))))
+        };
+        Ok(held.map(total).collect())
+    }
+
     /// Whether a program may price on this description of an account as it is now.
     pub fn can_value(&self, account: &AccountInfo) -> bool {
         let pool = Pool::Cross(account.id);

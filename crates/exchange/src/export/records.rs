@@ -7,9 +7,10 @@
 //! | `0x10` | `p` | [`ForPrograms`], unless it is the default |
 //! | `0x11` | market | [`Market`]; [`Feed`] unless it is empty |
 //! | `0x12` | account | [`AccountRow`] |
-//! | `0x13` | account, market | [`Position`], unless it is the default |
+//! | `0x13` | account, market | [`Position`], unless it is the default; its [`Counting`] likewise |
 //! | `0x14` | account, market | [`Doom`] |
 //! | `0x14` | `e`, account, market | [`ExitDoom`] |
+//! | `0x14` | `f`, account, market | [`Funded`] |
 //! | `0x14` | `l`, account, market | A levy that may yet be returned |
 //! | `0x14` | `0xff`, account | [`Meter`] |
 //! | `0x15` | order id; then account and client id as varints | [`OrderValue`]; extras if flagged |
@@ -19,8 +20,8 @@
 
 use crate::Exchange;
 use crate::state::{
-    AccountRow, Doom, ExitDoom, Feed, ForPrograms, Market, Meter, Position, Round, SteppedBack,
-    Venue,
+    AccountRow, Counting, Doom, ExitDoom, Feed, ForPrograms, Market, Meter, Position, Round,
+    SteppedBack, Venue,
 };
 use kestrel_book::{Flags, Resting};
 use kestrel_types::codec::{decode, decode_prefix, encode_into};
@@ -42,6 +43,7 @@ const POSITION: u8 = 0x13;
 const DOOM: u8 = 0x14;
 /// No account's number starts with these bytes.
 const EXITS: u8 = b'e';
+const FUNDED: u8 = b'f';
 const LEVY: u8 = b'l';
 const ORDER: u8 = 0x15;
 
@@ -58,6 +60,7 @@ pub enum Key {
     Position((AccountId, MarketId)),
     Doom((AccountId, MarketId)),
     ExitDoom((AccountId, MarketId)),
+    Funded((AccountId, MarketId)),
     Levy((AccountId, MarketId)),
     Order(OrderId, AccountId, ClientOrderId),
 }
@@ -81,6 +84,7 @@ impl Key {
             Self::Position(stake) => encode_into(&(POSITION, pair(stake)), out),
             Self::Doom(stake) => encode_into(&(DOOM, pair(stake)), out),
             Self::ExitDoom(stake) => encode_into(&(DOOM, EXITS, pair(stake)), out),
+            Self::Funded(stake) => encode_into(&(DOOM, FUNDED, pair(stake)), out),
             Self::Levy(stake) => encode_into(&(DOOM, LEVY, pair(stake)), out),
             Self::Order(id, account, client_id) => {
                 out.push(ORDER);
@@ -104,6 +108,7 @@ impl Key {
             POSITION => pair(rest).map(Self::Position),
             DOOM => match rest {
                 [EXITS, stake @ ..] => pair(stake).map(Self::ExitDoom),
+                [FUNDED, stake @ ..] => pair(stake).map(Self::Funded),
                 [LEVY, stake @ ..] => pair(stake).map(Self::Levy),
                 [METER, id @ ..] => account(id).map(Self::Meter),
                 _ => pair(rest).map(Self::Doom),
@@ -133,7 +138,7 @@ impl Plain for Guards {}
 impl Plain for AccountRow {}
 impl Plain for ForPrograms {}
 impl Plain for Meter {}
-impl Plain for Position {}
+impl Plain for Funded {}
 impl Plain for Doom {}
 impl Plain for ExitDoom {}
 impl Plain for Atoms {}
@@ -161,6 +166,19 @@ pub fn read_venue(value: &[u8]) -> Option<Venue> {
         if rest.is_empty() { (SteppedBack::default(), rest) } else { decode_prefix(rest).ok()? };
     let round = if rest.is_empty() { Round::default() } else { decode(rest).ok()? };
     Some(Venue { stepped_back, round, ..venue })
+}
+
+impl Value for Position {
+    fn write(&self, out: &mut Vec<u8>) {
+        encode_into(self, out);
+        stored(&self.counting).into_iter().for_each(|counting| encode_into(counting, out));
+    }
+}
+
+pub fn read_position(value: &[u8]) -> Option<Position> {
+    let (position, rest) = decode_prefix(value).ok()?;
+    let counting = if rest.is_empty() { Counting::default() } else { decode(rest).ok()? };
+    Some(Position { counting, ..position })
 }
 
 impl Value for Market {
@@ -225,6 +243,7 @@ impl Exchange {
         }
         self.dooms.iter().for_each(|(&stake, doom)| put(Key::Doom(stake), doom));
         self.exit_dooms.iter().for_each(|(&stake, doom)| put(Key::ExitDoom(stake), doom));
+        self.funded.iter().for_each(|(&stake, funded)| put(Key::Funded(stake), funded));
         self.levies.iter().for_each(|(&stake, paid)| put(Key::Levy(stake), paid));
         self.meters.iter().for_each(|(&id, meter)| put(Key::Meter(id), meter));
         let mut orders: Vec<_> =

@@ -73,6 +73,7 @@ impl Exchange {
             if amount != Atoms::ZERO {
                 self.meter_funding(account, amount);
                 self.set_position(stake, Position { funding_index, ..position });
+                self.count_funding(stake, amount);
                 self.add_collateral(self.pool_of(stake), amount);
                 self.venue.funding -= amount;
                 self.tell_funding(account, id, position.lots, amount, out);

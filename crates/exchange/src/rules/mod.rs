@@ -9,6 +9,7 @@ mod close;
 mod earlier;
 mod funding;
 mod funds;
+mod isolated;
 mod ledger;
 mod leftovers;
 mod liquidation;

@@ -171,6 +171,9 @@ impl Exchange {
         let adds_risk = self.rules.counts_losses_from_marks()
             && order.lots > self.position(id).closable(order.side);
         self.check_free(pool, needed).or_else(|reason| {
+            if after > before && self.stakes.is_isolated(id) {
+                return check(self.can_back(id, needed - self.standing(pool).free()), reason);
+            }
             check(after <= before && !(adds_risk && reason == Reject::StalePrice), reason)
         })
     }

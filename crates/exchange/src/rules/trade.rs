@@ -55,8 +55,11 @@ impl Exchange {
         if rests && is_near && self.has_free(pool, margin + loss + fee) {
             return true;
         }
+        if !shrinks {
+            return self.can_back_deal(party, deal, loss + fee);
+        }
         let (market, held) = (self.market_row(deal.market), self.position(party.stake).size());
-        shrinks && loss + fee <= self.standing(pool).cushion(market, held, deal.lots)
+        loss + fee <= self.standing(pool).cushion(market, held, deal.lots)
     }
 
     /// Settles a deal, and returns its value.
@@ -81,7 +84,12 @@ impl Exchange {
     fn fill(&mut self, deal: &Deal, party: &Party, fee: Atoms, out: &mut Output) {
         let Deal { market, price, lots, .. } = *deal;
         let Party { stake, side, kind, client_id, lots_left, .. } = *party;
+        let funding = self.position(stake).funding(self.market_row(market));
+        if funding != Atoms::ZERO {
+            self.count_funding(stake, funding);
+        }
         let (account, mut position) = (self.stakes.key(stake).0, *self.position(stake));
+        let needs_backing = position.isolated && lots > position.closable(side);
         if (Lots(1)..=lots).contains(&position.closable(side)) && self.rules.clears_leftovers() {
             self.ended.push((stake, side));
         }
@@ -95,6 +103,9 @@ impl Exchange {
         self.venue.fees += fee;
         if self.action.is_some() {
             self.journal.effects.push((account, Effect::Fill { market, side, price, lots, fee }));
+        }
+        if needs_backing {
+            self.back(stake);
         }
         if proceeds.funding != Atoms::ZERO {
             let before = position.lots - math::sign(side) * lots.0 as i64;

@@ -79,6 +79,7 @@ pub struct Journal {
     pub extras: Vec<(OrderId, OrderExtras)>,
     pub positions: Arena<StakeChange>,
     pub accounts: Arena<(AccountId, Option<AccountRow>, AccountRow)>,
+    pub funded: Vec<NoteChange<Funded>>,
     pub meters: Vec<(AccountId, Option<Meter>, Meter)>,
     pub dooms: Vec<NoteChange<Doom>>,
     pub exit_dooms: Vec<NoteChange<ExitDoom>>,
@@ -98,6 +99,7 @@ impl Journal {
             positions: Arena::new(ENTRIES_RESERVED),
             accounts: Arena::new(ENTRIES_RESERVED),
             dooms: Vec::new(),
+            funded: Vec::new(),
             meters: Vec::new(),
             exit_dooms: Vec::new(),
             levies: Vec::new(),
@@ -114,6 +116,7 @@ impl Journal {
         self.positions.clear();
         self.accounts.clear();
         self.dooms.clear();
+        self.funded.clear();
         self.meters.clear();
         self.exit_dooms.clear();
         self.levies.clear();
@@ -152,6 +155,7 @@ pub struct Savepoint {
     orders: usize,
     positions: usize,
     accounts: usize,
+    funded: usize,
     meters: usize,
     trades: usize,
     effects: usize,
@@ -166,6 +170,7 @@ impl Exchange {
             orders: orders.len(),
             positions: positions.len(),
             accounts: accounts.len(),
+            funded: self.journal.funded.len(),
             meters: self.journal.meters.len(),
             trades: trades.len(),
             effects: effects.len(),
@@ -181,6 +186,7 @@ impl Exchange {
         while let Some(change) = self.journal.positions.pop_above(to.positions) {
             self.put_position(change.id, change.old);
         }
+        self.undo_funded(to.funded);
         while self.journal.meters.len() > to.meters
             && let Some((account, old, _)) = self.journal.meters.pop()
         {

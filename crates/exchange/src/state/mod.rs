@@ -3,6 +3,7 @@
 mod accounts;
 mod bookmarks;
 mod feed;
+mod funded;
 mod headroom;
 mod hints;
 mod journal;
@@ -18,6 +19,7 @@ mod watch;
 
 pub use accounts::{AccountRow, Pool, StakeId, StakeList};
 pub use feed::{Feed, Quote};
+pub use funded::Counting;
 pub use journal::{Effect, Journal, OrderChange, OrderStep, Savepoint, Spares, StakeChange};
 pub use market::Market;
 pub use meters::Meter;
@@ -147,6 +149,7 @@ pub struct Exchange {
     pub(crate) stakes: Stakes,
     pub(crate) books: Books,
     pub(crate) extras: BTreeMap<Slot, OrderExtras>,
+    pub(crate) funded: BTreeMap<(AccountId, MarketId), Funded>,
     pub(crate) meters: BTreeMap<AccountId, Meter>,
     pub(crate) dooms: BTreeMap<StakeKey, Doom>,
     pub(crate) exit_dooms: BTreeMap<StakeKey, ExitDoom>,
@@ -203,6 +206,7 @@ impl Exchange {
             books: Books::default(),
             extras: BTreeMap::new(),
             dooms: BTreeMap::new(),
+            funded: BTreeMap::new(),
             meters: BTreeMap::new(),
             exit_dooms: BTreeMap::new(),
             levies: BTreeMap::new(),
@@ -260,7 +264,11 @@ impl Exchange {
     pub fn state_bytes(&self) -> u64 {
         /// A rough size for an entry of one of the rarely used trees.
         const TREE_ENTRY: usize = 64;
-        let trees = self.extras.len() + self.tags.len() + self.waiting.len() + self.dooms.len();
+        let trees = self.extras.len()
+            + self.tags.len()
+            + self.waiting.len()
+            + self.dooms.len()
+            + self.funded.len();
         let bytes = self.books.bytes()
             + self.accounts.bytes()
             + self.stakes.bytes()

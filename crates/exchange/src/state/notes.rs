@@ -10,7 +10,11 @@ pub type NoteChange<T> = (StakeKey, Option<T>, Option<T>);
 /// The last order id that is doomed among a stake's reduce-only bids, and among such asks.
 pub type ExitDoom = [OrderId; 2];
 
-fn set<T: Copy>(table: &mut BTreeMap<StakeKey, T>, key: StakeKey, new: Option<T>) -> NoteChange<T> {
+pub(super) fn set<T: Copy>(
+    table: &mut BTreeMap<StakeKey, T>,
+    key: StakeKey,
+    new: Option<T>,
+) -> NoteChange<T> {
     let old = match new {
         Some(value) => table.insert(key, value),
         None => table.remove(&key),

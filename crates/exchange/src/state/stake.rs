@@ -1,7 +1,7 @@
 //! An account's stake in one market, and the arithmetic of margin and fills. Pure functions, shared
 //! by the live exchange and the boundary view.
 
-use super::Market;
+use super::{Counting, Market};
 use crate::limits::LIQUIDATION_BAND;
 use crate::math::{self, MILLION};
 use kestrel_types::*;
@@ -19,6 +19,9 @@ pub struct Position {
     pub funding_index: i128,
     /// Zero unless isolated.
     pub collateral: Atoms,
+    /// Stored after the rest, unless it is the default.
+    #[serde(skip)]
+    pub counting: Counting,
 }
 
 impl Position {
@@ -56,6 +59,9 @@ impl Position {
         let funding = self.funding(market);
         let sign = math::sign(side);
         let closed = self.closable(side).min(lots).0 as i64;
+        let goes_on =
+            if closed == self.lots.abs() { Counting::Neither } else { Counting::SinceOpen };
+        self.counting = self.counting.min(goes_on);
         let mut realised = Atoms::ZERO;
         if closed > 0 {
             let released = math::portion(self.cost, closed, self.lots.abs());

@@ -103,12 +103,28 @@ fn fees_and_profit_round_against_the_trader() {
 fn an_isolated_position_loses_only_its_own_collateral() {
     let mut desk = Desk::new(FREE, &[100], &[1_000, RICH]);
     assert_eq!(desk.apply(1, set_leverage(10, MarginMode::Isolated)), "1 Done");
-    desk.script("2 sell 10@100\n 1 buy 10@100 => 1 MarginShort");
-    desk.apply(1, Op::AdjustIsolated { market: MarketId(0), amount: Atoms(100).into() });
-    desk.script("1 buy 10@100");
+    desk.script("2 sell 10@100\n 1 buy 101@100 => 1 MarginShort\n 1 buy 10@100");
     assert_eq!(desk.apply(1, set_leverage(10, MarginMode::Cross)), "1 MarginMode");
     desk.script("mark 0 50 => 0 Done, 2 Insurance -400\n close => 2 Deleveraged 10@50, 1 Liquidated 10@50, 1 Insurance 400");
     assert_eq!(desk.account(1).collateral, Atoms(900));
+}
+
+#[test]
+fn an_isolated_position_takes_the_margin_of_its_fills_and_not_of_its_orders() {
+    let [old, new] = since_2(|rules| {
+        let mut desk = Desk::new(FREE, &[100], &[1_000, RICH]).under(rules);
+        desk.apply(1, set_leverage(10, MarginMode::Isolated));
+        (desk.apply(1, op("buy 50@101")), desk)
+    });
+    assert_eq!([old.0, new.0], ["1 MarginShort", "1 placed 1"]);
+    let mut desk = new.1;
+    let money = |desk: &Desk| (desk.account(1).collateral, desk.account(1).positions[0].isolated);
+    assert_eq!(money(&desk), (Atoms(1_000), Some(Atoms(0))));
+    desk.script("2 sell 10@101");
+    assert_eq!(money(&desk), (Atoms(890), Some(Atoms(110))));
+    desk.apply(1, Op::Withdraw(Atoms(880).into()));
+    desk.script("2 sell 1@101 ioc => 2 placed 3, 1 removed 40 MarginShort, 2 removed 1 Unfilled");
+    assert_eq!(money(&desk), (Atoms(10), Some(Atoms(110))));
 }
 
 #[test]

@@ -62,6 +62,7 @@ impl Connection {
             | Query::Key { account: Some(account), .. }
             | Query::Orders { account, .. }
             | Query::Order { account, .. }
+            | Query::Funded(account)
             | Query::Activity { account, .. }
             | Query::Stories { account, .. }
             | Query::Movement { sender: account, .. }

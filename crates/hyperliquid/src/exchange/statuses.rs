@@ -108,7 +108,7 @@ fn rejection(reason: Reject) -> String {
             "Post only order would have immediately matched, bbo was crossed.".into()
         }
         Reject::PriceOutOfRange => "Order has invalid price.".into(),
-        Reject::SizeOutOfRange => "Order has invalid size.".into(),
+        Reject::SizeOutOfRange => "Order has invalid size. Order must have minimum value of $10, by default, if it can rest.".into(),
         Reject::Expired => "Action already expired.".into(),
         other => format!("Rejected: {other}."),
     }

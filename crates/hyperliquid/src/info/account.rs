@@ -1,10 +1,14 @@
 //! An account's money and positions, as `clearinghouseState`.
 
-use crate::error::Result;
+use crate::error::{ApiError, Result};
 use crate::shapes::{self, money};
-use crate::venue::Venue;
+use crate::{Caller, Hex, venue::ask};
 use kestrel_types::*;
 use serde_json::{Value, json};
+use std::collections::BTreeMap;
+
+/// An account and its funding are two reads, between which a position can open.
+const READS_MAX: usize = 4;
 
 #[derive(Clone, Copy, Default)]
 struct Summary {
@@ -27,12 +31,41 @@ impl Summary {
     }
 }
 
-pub async fn state(venue: &Venue, found: Option<(BlockHead, AccountInfo)>) -> Result<Value> {
-    let empty =
-        || (BlockHead { time: venue.time(), ..BlockHead::default() }, AccountInfo::default());
-    let (head, account) = found.unwrap_or_else(empty);
-    // Liquidation prices depend on terms, which can change.
-    venue.recent_markets().await?;
+/// None unless the caller may read all of the account.
+async fn funding(caller: &Caller, user: Hex<20>) -> Result<Option<BTreeMap<MarketId, Funded>>> {
+    let account = match caller.account(user).await {
+        Ok(Some(account)) => account,
+        Ok(None) | Err(ApiError::Hidden) => return Ok(None),
+        Err(error) => return Err(error),
+    };
+    let (_, funded) = ask!(caller.api.venue, Query::Funded(account), Reply::Funded(it) => it)?;
+    Ok(Some(funded.into_iter().collect()))
+}
+
+async fn read(
+    caller: &Caller,
+    user: Hex<20>,
+) -> Result<(Millis, AccountInfo, BTreeMap<MarketId, Funded>)> {
+    let venue = &caller.api.venue;
+    for _ in 0..READS_MAX {
+        // Liquidation prices depend on terms, which can change.
+        let (found, funded, _) = tokio::try_join!(
+            caller.shown_account(user),
+            funding(caller, user),
+            venue.recent_markets()
+        )?;
+        let (time, account) =
+            found.map_or_else(|| (venue.time(), <_>::default()), |it| (it.0.time, it.1));
+        let mut held = account.positions.iter().filter(|it| it.lots != NetLots::ZERO);
+        if funded.as_ref().is_none_or(|funded| held.all(|it| funded.contains_key(&it.market))) {
+            return Ok((time, account, funded.unwrap_or_default()));
+        }
+    }
+    Err(ApiError::Busy)
+}
+
+pub async fn state(caller: &Caller, user: Hex<20>) -> Result<Value> {
+    let (venue, (time, account, funded)) = (&caller.api.venue, read(caller, user).await?);
     let markets = venue.listings(account.positions.iter().map(|it| it.market)).await?;
     let mut cross =
         Summary { equity: account.equity, margin: account.initial_margin, ..Summary::default() };
@@ -49,8 +82,16 @@ pub async fn state(venue: &Venue, found: Option<(BlockHead, AccountInfo)>) -> Re
             summary.margin += own_equity.unwrap_or_default();
         }
         if position.lots != NetLots::ZERO {
-            let position =
+            let paid = funded.get(&position.market).map(|it| {
+                json!({
+                    "allTime": money(-it.all_time),
+                    "sinceOpen": money(-it.since_open),
+                    "sinceChange": money(-it.since_change),
+                })
+            });
+            let mut position =
                 position_json(&markets.get(position.market)?.spec, &account, position, own_equity);
+            position["cumFunding"] = json!(paid);
             positions.push(json!({"type": "oneWay", "position": position}));
         }
     }
@@ -60,7 +101,7 @@ pub async fn state(venue: &Venue, found: Option<(BlockHead, AccountInfo)>) -> Re
         "crossMaintenanceMarginUsed": money(account.maintenance_margin),
         "withdrawable": money(account.withdrawable),
         "assetPositions": positions,
-        "time": head.time,
+        "time": time,
     }))
 }
 

@@ -115,9 +115,7 @@ pub async fn answer(caller: &Caller, request: Value) -> Result<Partial<Value>> {
         Info::SpotClearinghouseState => json!({"balances": []}),
         Info::PerpDexs => json!([null]),
         Info::UserAbstraction => json!("disabled"),
-        Info::ClearinghouseState { user } => {
-            account::state(venue, caller.shown_account(user).await?).await?
-        }
+        Info::ClearinghouseState { user } => account::state(caller, user).await?,
         Info::OpenOrders { user } => history::open_orders(caller, user).await?,
         Info::HistoricalOrders { user } => return history::all_orders(caller, user).await,
         Info::OrderStatus { user, oid } => history::order_status(caller, user, oid.into()).await?,

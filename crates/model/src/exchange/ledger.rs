@@ -98,6 +98,7 @@ impl Exchange {
             let amount = floor(stake.lots * (stake.funding_index - index), MILLION);
             if amount != 0 {
                 stake.funding_index = index;
+                stake.funded = stake.funded.map(|total| total + amount);
                 self.account_mut(who).wallet.stakes.insert(id, stake);
                 self.meter_funding(who, amount);
                 self.funding_pool -= amount;
@@ -114,6 +115,18 @@ impl Exchange {
         let Wallet { collateral, stakes } = &self.account(who).wallet;
         let isolated: i128 = stakes.values().filter_map(|stake| stake.isolated).sum();
         Balance { collateral: Atoms(collateral + isolated), positions }
+    }
+
+    /// The funding of each of an account's positions.
+    pub fn funding_of(&self, who: AccountId) -> Option<Vec<(MarketId, Funded)>> {
+        self.check_account(who).ok()?;
+        let held = self.account(who).wallet.stakes.iter().filter(|(_, stake)| stake.lots != 0);
+        let funded = held.map(|(&id, stake)| {
+            let unpaid = stake.funding(self.market(id));
+            let [all_time, since_open, since_change] = stake.funded.map(|it| Atoms(it + unpaid));
+            (id, Funded { all_time, since_open, since_change })
+        });
+        Some(funded.collect())
     }
 
     pub(super) fn funding_reason(&self, market: MarketId, lots: i128) -> TransferReason {

@@ -20,6 +20,8 @@ pub struct Stake {
     pub open: [i128; 2],
     pub leverage: Option<u16>,
     pub isolated: Option<i128>,
+    /// The funding paid out in all, since the position was opened, and since its last fill.
+    pub funded: [i128; 3],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -144,6 +146,8 @@ impl Wallet {
         let funding = stake.funding(market);
         stake.funding_index = market.funding_index;
         let closed = if stake.lots * lots < 0 { lots.abs().min(stake.lots.abs()) } else { 0 };
+        let [all, since_open, _] = stake.funded.map(|total| total + funding);
+        stake.funded = [all, if closed == stake.lots.abs() { 0 } else { since_open }, 0];
         let released = if closed > 0 { ceil(stake.cost * closed, stake.lots.abs()) } else { 0 };
         let realised = market.value(closed * stake.lots.signum(), price) - released;
         stake.cost += market.value((lots.abs() - closed) * lots.signum(), price) - released;

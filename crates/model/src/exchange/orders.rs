@@ -221,7 +221,8 @@ impl Exchange {
             let position_max = self.market(market).spec.terms.position_max.0.into();
             need(exposure <= position_max, Reject::PositionLimit)?;
             need(self.is_trusted(market), Reject::StalePrice)?;
-            return margin;
+            let is_backed = before.isolated.is_some() && self.can_spare(new.owner, -free);
+            return if is_backed { Ok(()) } else { margin };
         }
         let adds_risk = new.counted_lots() > before.closable(side);
         need(!adds_risk || margin != Err(Reject::StalePrice), Reject::StalePrice)

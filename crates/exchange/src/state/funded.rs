@@ -1,0 +1,53 @@
+//! The funding that each stake has had.
+//!
+//! Only a payment touches the totals. A fill just notes in the position which of them it has ended.
+
+use super::notes::set;
+use super::{Exchange, Position, StakeId};
+use kestrel_types::*;
+use serde::{Deserialize, Serialize};
+
+/// Which of a stake's totals, besides that of all time, are of its present position.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Counting {
+    #[default]
+    Neither,
+    SinceOpen,
+    Both,
+}
+
+impl Exchange {
+    /// A stake's totals with one more payment.
+    pub(crate) fn funded_with(&self, stake: StakeId, amount: Atoms) -> Funded {
+        let old = self.funded.get(&self.stakes.key(stake)).copied().unwrap_or_default();
+        let kept =
+            |total, from| if self.position(stake).counting >= from { total } else { Atoms::ZERO };
+        Funded {
+            all_time: old.all_time + amount,
+            since_open: kept(old.since_open, Counting::SinceOpen) + amount,
+            since_change: kept(old.since_change, Counting::Both) + amount,
+        }
+    }
+
+    /// Counts a payment to a stake's present position.
+    #[cold]
+    pub(crate) fn count_funding(&mut self, stake: StakeId, amount: Atoms) {
+        if self.rules.keeps_ledger() {
+            self.set_funded(self.stakes.key(stake), Some(self.funded_with(stake, amount)));
+            self.set_position(
+                stake,
+                Position { counting: Counting::Both, ..*self.position(stake) },
+            );
+        }
+    }
+
+    pub(crate) fn set_funded(&mut self, key: (AccountId, MarketId), new: Option<Funded>) {
+        self.journal.funded.push(set(&mut self.funded, key, new));
+    }
+
+    pub(super) fn undo_funded(&mut self, len: usize) {
+        for (key, old, _) in self.journal.funded.drain(len..).rev() {
+            set(&mut self.funded, key, old);
+        }
+    }
+}
