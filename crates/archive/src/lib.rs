@@ -9,6 +9,7 @@
 //! it, and no read passes over one that could hold its answer.
 
 mod account;
+mod hold;
 mod index;
 mod page;
 mod reader;
@@ -62,6 +63,8 @@ pub struct Archive {
     /// The one written longest ago is first.
     open: Vec<Open>,
     retention_bytes: u64,
+    /// If set, retention drops no other blocks.
+    droppable: Option<Blocks>,
     segment_bytes_max: u64,
     scrubbed: Option<BlockId>,
     reindexing: Option<segment::Reindexing>,
@@ -82,6 +85,7 @@ impl Archive {
             catalogue: Arc::new(RwLock::new(catalogue)),
             open: Vec::new(),
             retention_bytes,
+            droppable: None,
             segment_bytes_max: SEGMENT_BYTES_MAX,
             scrubbed: None,
             reindexing: None,

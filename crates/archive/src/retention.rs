@@ -3,7 +3,7 @@
 //! The file `start` names the first block that was not dropped on purpose. Without it, a first
 //! segment that went missing would look like one that had aged out.
 
-use crate::{Archive, page, segment, segment::Segment};
+use crate::{Archive, Blocks, page, segment, segment::Segment};
 use kestrel_disk::Disk;
 use kestrel_types::BlockId;
 use std::io;
@@ -45,6 +45,7 @@ impl Archive {
         while reader.bytes() > self.retention_bytes
             && let Some(oldest) = reader.first().and_then(|first| reader.holder(first))
             && Some(oldest.first.next()) != reader.next()
+            && self.may_drop(&oldest)
         {
             let within = self.retention_bytes.saturating_sub(reader.bytes() - oldest.bytes());
             start = start.max(self.drop_all_but(&oldest, within)?);
@@ -78,10 +79,16 @@ impl Archive {
 }
 
 /// Drops the oldest segment of an archive that is not open, since opening it may need space.
-/// Returns false if there is none.
-pub fn drop_oldest_unopened(disk: &dyn Disk) -> io::Result<bool> {
+/// Returns false if there is none, or if it has blocks other than the `droppable` ones.
+pub fn drop_oldest_unopened(disk: &dyn Disk, droppable: Option<&Blocks>) -> io::Result<bool> {
     let firsts = segment::list(disk, segment::PAGES)?;
     let Some(oldest) = firsts.first() else { return Ok(false) };
+    let is_within = |set: &Blocks| {
+        set.get(oldest).zip(firsts.get(1)).is_some_and(|(run, next)| *next <= run.end)
+    };
+    if !droppable.is_none_or(is_within) {
+        return Ok(false);
+    }
     // Needs no space, and leaves the next start to be taken from the oldest segment.
     disk.remove(START)?;
     segment::remove(disk, *oldest).map(|()| true)

@@ -25,6 +25,8 @@ pub struct Route {
     pub lag_ms: u32,
     /// Whether results that the leader has are waiting for a second replica.
     pub awaits_second: bool,
+    /// Whether too few voters have room for history that their records lack.
+    pub records_are_full: bool,
     /// The rules in force, as far as any replica that it hears knows.
     pub rules: Rules,
 }

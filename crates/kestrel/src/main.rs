@@ -30,6 +30,11 @@ enum Command {
     Show(show::ShowCommand),
     #[command(flatten)]
     Stream(stream::StreamCommand),
+    /// Show an account's day, from its opening to its closing equity
+    Statement(records::statement::StatementArgs),
+    /// Read the permanent records: old fills, all deposits and withdrawals, and who traded with whom
+    #[command(subcommand)]
+    Records(records::RecordsCommand),
     /// Write, deploy and call programs
     #[command(subcommand)]
     Program(program::ProgramCommand),
@@ -87,6 +92,8 @@ fn run(command: Command) -> Result<()> {
         Command::Trade(command) => block_on(trade::run(command)),
         Command::Show(command) => block_on(show::run(command)),
         Command::Stream(command) => block_on(stream::run(command)),
+        Command::Statement(args) => block_on(records::statement::run(args)),
+        Command::Records(command) => block_on(records::run(command)),
         Command::Program(command) => block_on(program::run(command)),
         Command::Key(args) => block_on(key::run(args.command, args.common)),
         Command::Token(args) => block_on(privacy::token(args.command, args.common)),

@@ -15,6 +15,10 @@ pub struct Output {
 }
 
 impl Output {
+    pub fn is_json(self) -> bool {
+        self.json
+    }
+
     /// Prints `data` on one line, or else its text.
     pub fn print(self, data: &impl Serialize, text: impl FnOnce() -> String) -> Result<()> {
         let line = if self.json { serde_json::to_string(data)? } else { text() };
@@ -116,11 +120,13 @@ pub fn describe(event: &Event, markets: &Markets) -> String {
             or_dash(moved.reference.as_ref())
         ),
         Event::Marked(ref marks) => format!("{} market(s) marked", marks.len()),
-        Event::Administered(_) => "recorded as the operator's action".into(),
+        Event::Administered(ref admin) => {
+            format!("the operator's action: {}", serde_json::to_string(admin).unwrap_or_default())
+        }
     }
 }
 
-fn describe_reason(reason: TransferReason, markets: &Markets) -> String {
+pub fn describe_reason(reason: TransferReason, markets: &Markets) -> String {
     match reason {
         TransferReason::Funding(market) | TransferReason::FundingPaid { market, .. } => {
             format!("funding in {}", markets.name(market))

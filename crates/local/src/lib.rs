@@ -143,6 +143,11 @@ impl LocalCluster {
         self.config.dir.join(NodeName::Replica(id).to_string())
     }
 
+    /// The folder of a replica's permanent records, unless it was given another place.
+    pub fn records_dir(&self, id: NodeId) -> PathBuf {
+        self.data_dir(id).with_added_extension("records")
+    }
+
     /// Where a node's output goes.
     pub fn log_path(&self, node: NodeName) -> PathBuf {
         self.config.dir.join("logs").join(format!("{node}.log"))
@@ -198,9 +203,10 @@ impl LocalCluster {
         self.options.binary = binary.into();
     }
 
-    /// Crashes a replica and erases its data.
+    /// Crashes a replica and erases its data and its records, as the loss of its disk does.
     pub fn wipe(&mut self, id: NodeId) -> Result<()> {
         self.kill(NodeName::Replica(id));
+        _ = std::fs::remove_dir_all(self.records_dir(id));
         Ok(std::fs::remove_dir_all(self.data_dir(id))?)
     }
 

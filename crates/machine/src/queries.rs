@@ -13,7 +13,8 @@ impl Machine {
             Query::History { .. }
             | Query::FirstAnswer(_)
             | Query::Activity { .. }
-            | Query::Stories { .. } => Err(QueryError::Unavailable),
+            | Query::Stories { .. }
+            | Query::Records(_) => Err(QueryError::Unavailable),
             _ if !self.at_rest() => Err(QueryError::Busy),
             Query::DryRun { sender, call } => {
                 let mut run = self.start_dry_run(*sender, call.clone())?;
@@ -110,7 +111,8 @@ impl Machine {
             | Query::History { .. }
             | Query::FirstAnswer(_)
             | Query::Activity { .. }
-            | Query::Stories { .. } => {
+            | Query::Stories { .. }
+            | Query::Records(_) => {
                 unreachable!("`query` deals with these")
             }
         })

@@ -9,6 +9,7 @@ mod listener;
 mod offline;
 mod outbox;
 mod peers;
+mod records;
 mod replica;
 mod rights;
 mod threads;

@@ -6,6 +6,7 @@ use crate::{
     links::{Compression, Links},
     listener::listen,
     peers::Peers,
+    records::{self, Keeper},
     threads,
     wiring::*,
 };
@@ -16,6 +17,7 @@ use kestrel_disk::{Disk, RealDisk};
 use kestrel_log::{Log, Witness};
 use kestrel_net::{ClusterConfig, Linker, NodeName, build_name, stop_request};
 use kestrel_priority::Priority;
+use kestrel_records::Location;
 use kestrel_replica::{Config, Input, Stage};
 use kestrel_types::{Genesis, Millis, NodeId, Rules};
 use std::{path::PathBuf, sync::Arc};
@@ -51,6 +53,10 @@ pub struct ReplicaArgs {
     #[arg(long, overrides_with = "archive_mib")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=1 << 30))]
     archive_mib: Option<u64>,
+    /// Where to keep the permanent records: a folder of its own, or s3://BUCKET/PREFIX, which
+    /// all replicas may share [default: the data folder's path with `.records` added]
+    #[arg(long, value_name = "PLACE", overrides_with = "records")]
+    records: Option<Location>,
     /// Threads that run calls ahead of settling [default: three in four cores, from 2 to 8]
     #[arg(long, value_parser = clap::value_parser!(u8).range(0..=64))]
     planners: Option<u8>,
@@ -77,7 +83,7 @@ pub struct ReplicaArgs {
 }
 
 impl ReplicaArgs {
-    fn config(&self, cluster: &ClusterConfig) -> Config {
+    fn config(&self, cluster: &ClusterConfig, records: &Arc<Keeper>) -> Config {
         let voters = cluster.replicas.iter().filter(|it| it.voter).map(|it| it.id).collect();
         let genesis = Genesis { keys: cluster.genesis_keys(), time: Millis::ZERO };
         let mut consensus =
@@ -94,6 +100,7 @@ impl ReplicaArgs {
             checkpoint_boundaries: self.checkpoint_every,
             build: build_name().into(),
             archive_bytes: self.archive_mib.map(|mib| mib << 20),
+            records: Some(records.clone()),
             ballast_bytes: BALLAST_BYTES,
             allow_faults: self.allow_faults,
             clock_error_ms: self.clock_error_ms.unwrap_or(0),
@@ -110,18 +117,18 @@ impl ReplicaArgs {
         }
     }
 
-    fn make_room(&self, cluster: &ClusterConfig) -> Result<()> {
+    fn make_room(&self, cluster: &ClusterConfig, records: &Arc<Keeper>) -> Result<()> {
         let disk: Arc<dyn Disk> = Arc::new(RealDisk::new(&self.data)?);
-        Ok(kestrel_replica::make_room(&disk, &self.config(cluster))?)
+        Ok(kestrel_replica::make_room(&disk, &self.config(cluster, records))?)
     }
 
-    fn open(&self, cluster: &ClusterConfig) -> Result<Vec<Stage>> {
+    fn open(&self, cluster: &ClusterConfig, records: &Arc<Keeper>) -> Result<Vec<Stage>> {
         let disk: Arc<dyn Disk> = Arc::new(RealDisk::new(&self.data)?);
         // Nothing else runs yet, and the cluster may be waiting.
         kestrel_replica::admit_build(disk.clone(), build_name(), cores().min(8))?;
         let options = kestrel_log::Options::new(self.id, rand::random());
         let log = Log::open(disk.clone(), Witness::for_folder(&self.data)?, options)?;
-        Ok(kestrel_replica::open(self.config(cluster), disk, log, now())?)
+        Ok(kestrel_replica::open(self.config(cluster, records), disk, log, now())?)
     }
 }
 
@@ -141,7 +148,9 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let in_folder = || format!("cannot use the data folder {}", args.data.display());
     let owner = folder::Owner::new(&cluster, args.id);
     let (_lock, standing) = folder::claim(&args.data, &owner).with_context(in_folder)?;
-    args.make_room(&cluster).with_context(in_folder)?;
+    let place = args.records.clone().map_or_else(|| records::beside(&args.data), Ok)?;
+    let records = Keeper::new(place, &owner)?;
+    args.make_room(&cluster, &records).with_context(in_folder)?;
 
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.on_thread_start(|| Priority::Relay.take());
@@ -155,7 +164,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     };
     let settle = history::settle((&args.data, &owner, standing), (&cluster, &linker), wishes);
     let claim = runtime.block_on(settle).with_context(in_folder)?;
-    let stages = args.open(&cluster).with_context(in_folder)?;
+    let stages = args.open(&cluster, &records).with_context(in_folder)?;
     let listener = runtime.block_on(tokio::net::TcpListener::bind(address.listen()?));
     let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
 
@@ -169,7 +178,9 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
         peers: Peers::new(linker.clone(), history, runtime.handle().clone()),
         links: Links::new(args.compress_feeds),
         holds_forwards: false.into(),
+        records: records.clone(),
     });
+    records.start(&wiring)?;
     let follower = wiring.clone();
     runtime.spawn(async move { follower.peers.follow_files().await });
     runtime.spawn(listen(listener, linker, wiring.clone()));

@@ -1,12 +1,12 @@
 //! The real world as stages see it: clocks, each other's queues, and sockets.
 
-use crate::{links::Links, peers::Peers};
+use crate::{links::Links, peers::Peers, records::Keeper};
 use crossbeam_channel::Sender;
 use kestrel_replica::{Input, LinkId, Now, PeerMessage, StageId, World};
 use kestrel_types::{Millis, NodeId, node_wire::FromReplica};
 use std::collections::BTreeMap;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
 /// Sockets are not read for a stage that has this many inputs waiting.
@@ -30,6 +30,7 @@ pub(crate) struct Wiring {
     pub peers: Peers,
     pub links: Links,
     pub holds_forwards: AtomicBool,
+    pub records: Arc<Keeper>,
 }
 
 impl Wiring {
@@ -89,7 +90,7 @@ impl World for &Wiring {
     }
 
     fn alarms(&self) -> Vec<kestrel_types::node_wire::Alarm> {
-        self.peers.linker.credentials().alarms()
+        [self.peers.linker.credentials().alarms(), self.records.alarms()].concat()
     }
 
     fn isolate(&mut self, time: Duration) {

@@ -32,6 +32,7 @@ pub(crate) enum ToArchivist {
     Prefetch(Boundary),
     /// Asks for [`ToCheckpointer::Archived`] once the blocks up to this boundary are durable.
     Sync(Boundary),
+    ForRecords(NodeId, bytes::Bytes),
     Answer(Ticket, Vec<Vec<Chunk>>),
 }
 
@@ -211,6 +212,9 @@ impl Logic for Archivist {
                 self.skipped_before = self.skipped_before.max(last_block(boundary).next());
             }
             ToArchivist::Prefetch(boundary) => self.prefetch_before = last_block(boundary).next(),
+            ToArchivist::ForRecords(from, message) => {
+                self.room.records.iter().for_each(|records| records.hear(from, &message));
+            }
             ToArchivist::Sync(boundary) => self.sync = Some(boundary),
             ToArchivist::Answer(ticket, _) if !self.asker.accepts(ticket) => {}
             ToArchivist::Answer(_, blocks) if blocks.is_empty() => {
@@ -235,6 +239,9 @@ impl Logic for Archivist {
         let now = world.elapsed();
         self.scrub(now)?;
         let holes = self.report(now);
+        if let Some(records) = &self.room.records {
+            crate::recording::offer(records, self.id, self.archive.reader(), &self.board);
+        }
         self.give_up(&holes, now)?;
         self.sync(&holes, world)?;
         self.fetch(&holes, world);

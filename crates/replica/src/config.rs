@@ -26,6 +26,8 @@ pub struct Config {
     pub catch_up_boundaries: u64,
     /// The archive's retention. By default it is half the room on the volume, from 1 to 64 GiB.
     pub archive_bytes: Option<u64>,
+    /// Its permanent records. Without any, the archive drops whatever is beyond its retention.
+    pub records: Option<std::sync::Arc<dyn crate::Recording>>,
     /// The most that one of its segments should have.
     pub archive_segment_bytes: u64,
     /// The shortest pause between checking two of them for rot.
@@ -58,6 +60,7 @@ impl Config {
             merge_bytes_per_s: 48 << 20,
             catch_up_boundaries: 2,
             archive_bytes: None,
+            records: None,
             archive_segment_bytes: kestrel_archive::SEGMENT_BYTES_MAX,
             scrub_every: Duration::from_secs(2),
             ballast_bytes: 0,

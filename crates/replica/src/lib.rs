@@ -37,6 +37,7 @@ mod orderer;
 mod peer;
 mod planner;
 mod publisher;
+mod recording;
 mod room;
 mod stage;
 mod wrong;
@@ -46,6 +47,7 @@ pub use kestrel_consensus::Now;
 pub use new_build::{RULES_FILE, admit_build, check_rules_unchanged, is_rules_file_sound};
 pub use offline::{Copied, Copying, Verified, begin_history, verify};
 pub use peer::PeerMessage;
+pub use recording::{Members, Recording};
 pub use room::make_room;
 pub use stage::{Input, Kind, LinkId, Stage, StageId, Wake, World};
 
@@ -107,7 +109,7 @@ pub fn open(
         helpers::Keeper(board.clone()).into(),
         helpers::DryRunner.into(),
         publisher::Publisher::new(&config, &board).into(),
-        librarian::Librarian::new(archive.reader()).into(),
+        librarian::Librarian::new(archive.reader(), config.records.clone()).into(),
         archivist::Archivist::new(&config, &board, archive, room)?.into(),
         checkpointer.into(),
         monitor::Monitor::new(&config, &board, disk, now).into(),

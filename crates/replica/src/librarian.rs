@@ -1,9 +1,9 @@
 //! Answers queries from the archive, each once the archive has the block that it is exact for.
 
-use crate::{Result, stage::*};
+use crate::{Recording, Result, stage::*};
 use kestrel_archive::ArchiveReader;
 use kestrel_types::{node_wire::QUERY_TIMEOUT_MS, *};
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 const WAITING_MAX: usize = 50_000;
 /// Under overload every lookup waits this long, so its reply must still be in time after it.
@@ -41,18 +41,20 @@ pub(crate) enum Wanted {
         orders: Orders,
         live: Vec<OrderInfo>,
     },
+    Records(Box<RecordsQuery>),
 }
 
 pub(crate) struct Librarian {
     archive: ArchiveReader,
+    records: Option<Arc<dyn Recording>>,
     /// A reader that keeps pages, and until when.
     rush: Option<(ArchiveReader, Duration)>,
     waiting: VecDeque<(Duration, Lookup)>,
 }
 
 impl Librarian {
-    pub fn new(archive: ArchiveReader) -> Self {
-        Self { archive, rush: None, waiting: VecDeque::new() }
+    pub fn new(archive: ArchiveReader, records: Option<Arc<dyn Recording>>) -> Self {
+        Self { archive, records, rush: None, waiting: VecDeque::new() }
     }
 
     fn look_up(&self, wanted: Wanted, head: BlockId) -> std::result::Result<Reply, QueryError> {
@@ -68,6 +70,7 @@ impl Librarian {
             Wanted::Stories { account, first, orders, live } => {
                 archive.past(account, first, head).stories(&orders, &live).map(Reply::Stories)
             }
+            Wanted::Records(_) => Err(QueryError::Unavailable),
         }
     }
 }
@@ -96,6 +99,13 @@ impl Logic for Librarian {
             let rush_ends = self.rush.as_ref().map(|(_, until)| *until);
             return Ok(self.waiting.front().map(|_| now + POLL).or(rush_ends));
         };
+        // A store may be slow, so the records are read on threads of their own.
+        if let (Wanted::Records(query), Some(records), true) =
+            (&wanted, &self.records, now <= deadline)
+        {
+            records.read(caller.link, caller.id, head, (**query).clone());
+            return Ok(AGAIN);
+        }
         let reply =
             if now > deadline { Err(QueryError::Busy) } else { self.look_up(wanted, head.id) };
         caller.reply(world, reply.map(|reply| (head, reply)));
@@ -110,7 +120,6 @@ mod tests {
     use kestrel_archive::Archive;
     use kestrel_disk::SimDisk;
     use kestrel_types::node_wire::FromReplica;
-    use std::sync::Arc;
 
     /// A lookup's id is when it was asked, and each that is served takes 10 ms.
     #[derive(Default)]
@@ -139,7 +148,8 @@ mod tests {
         let head = BlockHead { id: BlockId::FIRST, ..BlockHead::default() };
         let mut archive = Archive::open(Arc::new(SimDisk::new(0)), 1 << 20).unwrap();
         archive.append(&[Chunk { block: head.id, close: Some(head), ..Chunk::default() }]).unwrap();
-        let (mut librarian, mut gateway) = (Librarian::new(archive.reader()), Gateway::default());
+        let (mut librarian, mut gateway) =
+            (Librarian::new(archive.reader(), None), Gateway::default());
         while gateway.now_ms < 5 * QUERY_TIMEOUT_MS {
             for _ in 0..3 {
                 let caller = Caller { link: LinkId(0), id: gateway.now_ms };

@@ -29,6 +29,10 @@ impl LinkMessage for PeerMessage {
                 let nothing = Ask::Blocks(BlockId::FIRST..BlockId::FIRST);
                 codec::encode_into(&Body::Ask(ticket, nothing), out);
             }
+            // Version 2 keeps no records. It ignores this answer to nothing.
+            Body::Records(_) if version.0 < 3 => {
+                codec::encode_into(&Body::Blocks(Ticket(0), Vec::new()), out);
+            }
             _ => codec::encode_into(self, out),
         }
     }
@@ -37,7 +41,12 @@ impl LinkMessage for PeerMessage {
 impl PeerMessage {
     /// Whether it is large and in no hurry, so that it should not share a link with the log.
     pub fn is_bulk(&self) -> bool {
-        matches!(self.0, Body::State(..) | Body::Blocks(..) | Body::Entries(..))
+        matches!(self.0, Body::State(..) | Body::Blocks(..) | Body::Entries(..) | Body::Records(_))
+    }
+
+    /// A message for a peer's [`crate::Recording`].
+    pub fn for_records(message: Vec<u8>) -> Self {
+        Self(Body::Records(message.into()))
     }
 }
 
@@ -50,6 +59,8 @@ pub(crate) enum Body {
     State(Ticket, Reply),
     Blocks(Ticket, Vec<Vec<Chunk>>),
     Entries(Ticket, Vec<LogEntry>),
+    /// Since link version 3.
+    Records(bytes::Bytes),
 }
 
 /// What a replica regularly tells the others about itself.

@@ -7,12 +7,15 @@
 //! 1. What is kept only so that peers catch up faster: old log, old runs, the spare segment.
 //! 2. The archive beyond its retention.
 //! 3. The archive's oldest blocks within it, with an alarm, since the replica would stop otherwise.
+//!
+//! Blocks that the permanent records lack never give way. New orders do, well before the disk is full.
 
 use crate::monitor::DIVERGED_FILE;
-use crate::{Config, Result, board::Board};
+use crate::{Config, Recording, Result, board::Board};
 use kestrel_archive::{self as archive, Archive};
 use kestrel_checkpoint::{self as checkpoint, Store};
 use kestrel_disk::Disk;
+use kestrel_types::node_wire::RECORDS_FULL;
 use std::{io, sync::Arc, time::Duration};
 
 /// The range of the archive's default size. A rebuild fetches all of it, and a search for an old
@@ -43,6 +46,7 @@ pub(crate) struct Room {
     disk: Arc<dyn Disk>,
     board: Board,
     retention_bytes: Option<u64>,
+    pub records: Option<Arc<dyn Recording>>,
     /// The size of a ballast that has yet to be written.
     ballast_due: Option<u64>,
     /// When the log and the checkpoint were last measured, and their sizes.
@@ -61,6 +65,7 @@ impl Room {
             disk,
             board: board.clone(),
             retention_bytes: config.archive_bytes,
+            records: config.records.clone(),
             measured: None,
             growth_bytes: 0,
             low_since: None,
@@ -90,6 +95,7 @@ impl Room {
         let allowed = room.saturating_sub(if in_grace { reserve / 4 } else { reserve });
         let retention = retention(self.retention_bytes, room.saturating_add(log + checkpoint));
         let limit = retention.min(allowed.max(KEPT_BYTES_MIN));
+        self.hold_for_records(archive, retention, allowed);
         archive.set_retention(limit)?;
 
         let (kept, was_cut) = (archive.reader().bytes(), self.was_cut);
@@ -108,6 +114,23 @@ impl Room {
             self.disk.replace(BALLAST, &vec![0xff; ballast as usize])?;
         }
         Ok(())
+    }
+
+    /// What is held may take half of the room, which leaves as much for cancels and for the records
+    /// themselves. While their store is away it keeps to the retention too.
+    fn hold_for_records(&self, archive: &mut Archive, retention: u64, room: u64) {
+        let Some(records) = &self.records else { return };
+        archive.set_droppable(records.safe());
+        let held = archive.held_back_bytes();
+        let is_full = held > room / 2 || held > retention && records.is_away();
+        let detail = is_full.then(|| {
+            format!(
+                "it has no room for more than the {} MiB of history that its records lack; mend \
+                 their store or add space. Unless a majority has room, new risk is refused",
+                held >> 20
+            )
+        });
+        self.board.alarm(RECORDS_FULL, detail);
     }
 
     fn measure(&mut self, now: Duration) -> [u64; 2] {
@@ -176,7 +199,8 @@ pub(crate) fn open_archive(disk: &Arc<dyn Disk>, config: &Config) -> Result<Arch
 
 fn cut_archive(disk: &dyn Disk, config: &Config) -> Result<bool> {
     let bytes = disk.folder_bytes(archive::FOLDER)?;
-    if bytes <= KEPT_BYTES_MIN || !archive::drop_oldest_unopened(disk)? {
+    let droppable = config.records.as_ref().map(|records| records.stored_now());
+    if bytes <= KEPT_BYTES_MIN || !archive::drop_oldest_unopened(disk, droppable.as_ref())? {
         return Ok(false);
     }
     if bytes <= retention(config.archive_bytes, bytes) {

@@ -211,6 +211,7 @@ impl Input {
             Body::Clock(probe) => ToOrderer::Clock(from, probe).into(),
             Body::Note(note) => ToMonitor::Note(from, note).into(),
             Body::Ask(ticket, ask) => Asked { from, ticket, ask }.into(),
+            Body::Records(message) => ToArchivist::ForRecords(from, message).into(),
             Body::State(ticket, reply) => ToCheckpointer::Answer(ticket, reply).into(),
             Body::Entries(ticket, entries) => ToCheckpointer::Entries(ticket, entries).into(),
             Body::Blocks(ticket, blocks) => ToArchivist::Answer(ticket, blocks).into(),

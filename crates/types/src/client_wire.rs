@@ -182,6 +182,8 @@ pub enum Refusal {
     Unreachable,
     #[error("it needs newer rules than those in force; see `kestrel cluster activate`")]
     RulesNotActive,
+    #[error("the venue cannot store its records, and takes only what reduces risk")]
+    RecordsFull,
 }
 
 /// Why a request's fate is unknown.

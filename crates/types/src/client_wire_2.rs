@@ -14,6 +14,9 @@ impl FromGateway {
 
     fn for_version_2(mut self) -> Self {
         self.each_update(Update::age_to_version_2);
+        if let Self::Refused { why: why @ Refusal::RecordsFull, .. } = &mut self {
+            *why = Refusal::Overloaded;
+        }
         // A list without its read-only keys would hide who can see the account.
         if let Self::Reply { result, .. } = &mut self
             && let Ok((_, Reply::Keys(keys))) = &**result

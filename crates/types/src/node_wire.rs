@@ -240,6 +240,10 @@ pub struct Vitals {
     pub has_bad_debt: bool,
 }
 
+/// The alarm of a replica that has no room for more history which its records lack. Gateways refuse
+/// new risk unless a majority is without it.
+pub const RECORDS_FULL: &str = "records_full";
+
 /// Trouble that lasts until its cause is gone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Alarm {

@@ -163,6 +163,15 @@ impl Op {
         }
     }
 
+    /// Whether this can open or enlarge a position.
+    pub fn adds_risk(&self) -> bool {
+        match self {
+            Self::Place { order, .. } => !order.reduce_only,
+            Self::Replace { .. } | Self::Modify(_) | Self::Call(_) => true,
+            _ => false,
+        }
+    }
+
     /// Whether this only takes risk away, and so passes throttles and goes first under overload.
     pub fn is_cancel(&self) -> bool {
         matches!(self, Self::Cancel(_) | Self::CancelAll { .. } | Self::SetDeadMan { .. })

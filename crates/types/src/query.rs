@@ -72,6 +72,8 @@ pub enum Query {
     Liquidatable(AccountId),
     /// The funding of each of an account's positions. Gives [`Reply::Funded`].
     Funded(AccountId),
+    /// From the permanent records: a page of them. Gives [`Reply::Records`].
+    Records(Box<crate::RecordsQuery>),
 }
 
 impl Query {
@@ -83,8 +85,10 @@ impl Query {
     /// The first version of the links on which a replica understands it.
     pub fn first_link(&self) -> crate::LinkVersion {
         use Query::*;
-        let is_new =
-            matches!(self, Activity { .. } | Stories { .. } | Depth { .. } | Contexts | Funded(_));
+        let is_new = matches!(
+            self,
+            Activity { .. } | Stories { .. } | Depth { .. } | Contexts | Funded(_) | Records(_)
+        );
         crate::LinkVersion(if is_new || self.needs_privacy() { 3 } else { 1 })
     }
 }
@@ -124,6 +128,7 @@ pub enum Reply {
     Accounts(Vec<AccountId>),
     /// In market order.
     Funded(Vec<(MarketId, Funded)>),
+    Records(crate::RecordsPage),
 }
 
 /// Why a query has no answer.

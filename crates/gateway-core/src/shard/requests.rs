@@ -50,6 +50,9 @@ impl Shard {
             Some(_) if resend && is_full => return Err(Goodbye::Overloaded),
             Some(caller) if resend => Ok(caller),
             _ if self.route.leadership == Leadership::NoMajority => Err(Refusal::NoMajority),
+            _ if self.route.records_are_full && ops.iter().any(Op::adds_risk) => {
+                Err(Refusal::RecordsFull)
+            }
             _ if is_full || !self.has_room(urgent, own_ops) => Err(Refusal::Overloaded),
             Some(caller) => Ok(caller),
         };

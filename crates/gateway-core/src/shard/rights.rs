@@ -68,6 +68,10 @@ impl Connection {
             | Query::Movement { sender: account, .. }
             | Query::DryRun { sender: account, .. }
             | Query::FirstAnswer(NotRun { account, .. }) => self.may_read(*account),
+            Query::Records(query) => match query.subject {
+                Subject::Account(account) => self.may_read(account),
+                Subject::Market(_) => true,
+            },
             Query::Key { account: None, .. } => self.is_operator(),
             Query::StreamEnd(stream)
             | Query::CursorBefore { stream, .. }

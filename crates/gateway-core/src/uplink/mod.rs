@@ -225,10 +225,22 @@ impl Uplink {
         // A replica that is silent or still rebuilding would say the first rules.
         let informed = self.links.values().filter(|link| link.pulse.leads || link.pulse.serves);
         route.rules = informed.map(|link| link.pulse.rules).max().unwrap_or(route.rules);
+        route.records_are_full = self.records_are_full(now);
         if route != self.route {
             self.route = route;
             self.effects.push_back(UplinkEffect::Broadcast(ToShard::Route(route)));
         }
+    }
+
+    /// A voter that fills its disk stops, so a majority must have room.
+    fn records_are_full(&self, now: Duration) -> bool {
+        let alive = self.links.values().filter(|link| link.is_alive(now));
+        let statuses = alive.filter_map(|link| link.status.as_ref());
+        let voters = statuses.filter(|status| status.voters.contains(&status.id));
+        let is_full =
+            |status: &&ReplicaStatus| status.alarms.iter().any(|it| it.name == RECORDS_FULL);
+        let with_room = voters.clone().filter(|status| !is_full(status)).count();
+        voters.filter(is_full).any(|status| with_room <= status.voters.len() / 2)
     }
 
     fn send(&mut self, node: NodeId, message: ToReplica) {

@@ -10,6 +10,7 @@ mod marks;
 mod new_key;
 pub mod privacy;
 pub mod program;
+pub mod records;
 mod reference;
 pub mod show;
 mod spread;

@@ -19,8 +19,8 @@ struct Sandbox {
 
 impl Sandbox {
     /// Starts or resumes a cluster, and stocks it with whatever it still lacks.
-    async fn open(dir: Option<PathBuf>) -> Result<Self> {
-        let options = Options { dir, ..Options::new(std::env::current_exe()?) };
+    async fn open(dir: Option<PathBuf>, replica_args: Vec<String>) -> Result<Self> {
+        let options = Options { dir, replica_args, ..Options::new(std::env::current_exe()?) };
         let mut sandbox = Self { cluster: LocalCluster::start(options)? };
         sandbox.cluster.leader().await?;
         stock::stock(&sandbox).await?;

@@ -3,6 +3,7 @@
 use super::{Sandbox, stock, traffic, until_interrupted};
 use anyhow::{Context, Result};
 use kestrel_net::{ClusterConfig, DEFAULT_DIR, NodeName};
+use kestrel_records::Location;
 use serde_json::json;
 use std::os::unix::fs::DirBuilderExt;
 use std::{fs::File, io::Write, path::PathBuf, time::Duration};
@@ -19,6 +20,14 @@ pub struct UpArgs {
     /// every second
     #[arg(long, conflicts_with = "traffic")]
     no_oracle: bool,
+    /// Keep the permanent records in s3://BUCKET/PREFIX [default: a folder for each replica]
+    #[arg(long, value_name = "BUCKET", value_parser = parse_bucket)]
+    records: Option<Location>,
+}
+
+fn parse_bucket(text: &str) -> Result<Location> {
+    let bucket = Some(text.parse()?).filter(|it| matches!(it, Location::S3 { .. }));
+    bucket.context("one folder is one disk, so replicas can share only s3://BUCKET/PREFIX")
 }
 
 pub async fn run(args: UpArgs) -> Result<()> {
@@ -42,7 +51,8 @@ pub async fn run(args: UpArgs) -> Result<()> {
 
 async fn serve(args: &UpArgs, endpoints: &std::path::Path) -> Result<()> {
     eprintln!("Starting five replicas and two gateways in {} ...", args.dir.display());
-    let mut sandbox = Sandbox::open(Some(args.dir.clone())).await?;
+    let records = args.records.iter().map(|bucket| format!("--records={bucket}"));
+    let mut sandbox = Sandbox::open(Some(args.dir.clone()), records.collect()).await?;
     let oracle = match args.no_oracle {
         true => None,
         false => Some(traffic::oracle(&sandbox, args.traffic).await?),

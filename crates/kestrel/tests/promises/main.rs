@@ -14,6 +14,7 @@ mod feeds;
 mod forgetting;
 mod operations;
 mod orders;
+mod records;
 mod released;
 mod rights;
 mod successors;

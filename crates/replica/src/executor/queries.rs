@@ -128,6 +128,7 @@ impl Queries {
                 let span = machine.span_after(stream, after)?;
                 Wanted::History { stream, after: span.after, limit, end: span.last }
             }
+            Query::Records(query) => Wanted::Records(query),
             Query::FirstAnswer(request) => Wanted::FirstAnswer(request),
             Query::Activity { account, wanted } => {
                 Wanted::Activity { account, first: machine.first_update(account)?, wanted }

@@ -155,3 +155,49 @@ fn the_archive_takes_half_the_room_unless_told_its_size() {
     assert_eq!([0, 50, 4_000].map(|room| gib(None, room)), [1, 25, 64]);
     assert_eq!(gib(Some(200 << 30), 50), 200);
 }
+
+/// Records that have stored the blocks before some block.
+struct Stored(parking_lot::Mutex<BlockId>);
+
+impl Recording for Stored {
+    fn safe(&self) -> archive::Blocks {
+        [BlockId::default()..*self.0.lock()].into()
+    }
+    fn stored_now(&self) -> archive::Blocks {
+        self.safe()
+    }
+    fn is_away(&self) -> bool {
+        false
+    }
+    fn offer(&self, _: archive::ArchiveReader, _: archive::Blocks, _: crate::Members) {}
+    fn read(&self, _: crate::LinkId, _: u64, _: BlockHead, _: RecordsQuery) {}
+    fn hear(&self, _: NodeId, _: &[u8]) {}
+}
+
+#[test]
+fn history_that_the_records_lack_outlasts_a_full_disk_and_new_risk_is_refused_long_before() {
+    let stored = Arc::new(Stored(BlockId::FIRST.into()));
+    let mut tenant = Tenant::start(&SimDisk::new(0), Some(1));
+    tenant.room.records = Some(stored.clone());
+    tenant.leave_free(40 * MIB);
+    while !tenant.alarms().contains(&RECORDS_FULL) {
+        tenant.add_block();
+    }
+    assert!((15..25).contains(&(tenant.disk.free_bytes().unwrap() / MIB)));
+
+    tenant.disk.remove(BALLAST).unwrap();
+    tenant.leave_free(0);
+    (0..30).for_each(|_| tenant.fit());
+    let (held, disk) = (tenant.archive.reader().held(), tenant.disk.clone() as Arc<dyn Disk>);
+    let files = disk.list(archive::FOLDER).unwrap();
+    make_room(&disk, &Config { records: Some(stored.clone()), ..config(Some(1)) }).unwrap();
+    assert_eq!(
+        (held.first().unwrap().start, disk.list(archive::FOLDER).unwrap()),
+        (BlockId::FIRST, files)
+    );
+
+    *stored.0.lock() = held.last().unwrap().end;
+    (0..30).for_each(|_| tenant.fit());
+    assert_eq!(tenant.alarms(), ["disk_low"]);
+    assert!(tenant.archive.reader().bytes() <= MIB);
+}

@@ -1,0 +1,204 @@
+//! Commands that read the permanent records.
+
+mod explain;
+mod holdings;
+pub mod statement;
+
+use super::{Plain, account_or_own, parse_word};
+use crate::markets::Markets;
+use crate::output::describe;
+use anyhow::{Context, Result, ensure};
+use chrono::{DateTime, NaiveDate, NaiveTime, SecondsFormat};
+use kestrel_client::{Client, ClientError, ReadError};
+use kestrel_types::*;
+use std::time::Duration;
+
+const POLL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Subcommand)]
+pub enum RecordsCommand {
+    /// Show an account's records, however old
+    Show {
+        /// The account [default: the key's]
+        account: Option<AccountId>,
+        /// Only these kinds, such as fill,funding [default: all]
+        #[arg(long, value_delimiter = ',', value_parser = parse_word::<RecordKind>)]
+        kind: Vec<RecordKind>,
+        #[command(flatten)]
+        range: Range,
+    },
+    /// Show every deposit and withdrawal of the venue, with its account and reference
+    Custody(Range),
+    /// Show both parties to a trade, what caused it and the mark at the time
+    Explain(explain::ExplainArgs),
+}
+
+#[derive(clap::Args)]
+pub struct Range {
+    /// Only this day in UTC, as 2027-01-31
+    #[arg(long, value_parser = parse_day, conflicts_with = "follow")]
+    day: Option<Millis>,
+    /// Start after the record with this cursor
+    #[arg(long, value_name = "CURSOR")]
+    after: Option<Cursor>,
+    /// Go on printing as more arrives
+    #[arg(long, short)]
+    follow: bool,
+    #[command(flatten)]
+    common: Plain,
+}
+
+/// A record's place, as `BLOCK.UPDATE.ITEM`, with an `s` after a slow block's number.
+#[derive(Clone, Copy)]
+struct Cursor(RecordPlace);
+
+impl std::fmt::Display for Cursor {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let RecordPlace { block, update, item } = self.0;
+        write!(
+            f,
+            "{}{}.{update}.{item}",
+            block.number,
+            if block.lane == Lane::Slow { "s" } else { "" }
+        )
+    }
+}
+
+impl std::str::FromStr for Cursor {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let [block, update, item] = text.trim().split('.').collect::<Vec<_>>()[..] else {
+            anyhow::bail!("a cursor is the first word of a record's line, such as 4711.23.0");
+        };
+        let (number, lane) =
+            block.strip_suffix('s').map_or((block, Lane::Fast), |it| (it, Lane::Slow));
+        let block = BlockId { number: number.parse()?, lane };
+        Ok(Self(RecordPlace { block, update: update.parse()?, item: item.parse()? }))
+    }
+}
+
+fn parse_day(text: &str) -> Result<Millis> {
+    let day: NaiveDate = text.trim().parse().context("a day is written as 2027-01-31")?;
+    let start = day.and_time(NaiveTime::MIN).and_utc().timestamp_millis();
+    Ok(Millis(start.try_into().context("no record is that old")?))
+}
+
+fn time_text(time: Millis) -> String {
+    let known = time.0.try_into().ok().and_then(DateTime::from_timestamp_millis);
+    known.map_or_else(|| time.to_string(), |it| it.to_rfc3339_opts(SecondsFormat::Millis, true))
+}
+
+async fn page(client: &Client, query: &RecordsQuery) -> Result<RecordsPage, ClientError> {
+    match client.query(Query::Records(query.clone().into())).await?.1 {
+        Reply::Records(page) => Ok(page),
+        _ => Err(ClientError::Unexpected),
+    }
+}
+
+/// A subject's last few records of some kinds, before a place and a time, newest first.
+async fn latest(
+    client: &Client,
+    (subject, kinds): (Subject, &[RecordKind]),
+    (before, to): (RecordPlace, Millis),
+    limit: u32,
+) -> Result<Vec<Recorded>> {
+    let all = RecordsQuery::new(subject, RecordKinds::of(kinds));
+    let query = RecordsQuery { to, newest_first: true, past: Some(before), limit, ..all };
+    Ok(page(client, &query).await?.records)
+}
+
+/// A market's last few marks in blocks up to this one and this time, newest first.
+async fn latest_marks(
+    client: &Client,
+    market: MarketId,
+    (block, to): (BlockId, Millis),
+    limit: u32,
+) -> Result<Vec<(BlockId, Marked)>> {
+    let marks = (Subject::Market(market), &[RecordKind::Mark, RecordKind::FundingRate][..]);
+    let records = latest(client, marks, (RecordPlace::before(block.next()), to), limit).await?;
+    let mark = |record: Recorded| match record.event {
+        Event::Marked(marks) => Some((record.place.block, marks.into_iter().next()?)),
+        _ => None,
+    };
+    Ok(records.into_iter().filter_map(mark).collect())
+}
+
+fn say_if_short(whole_since: Option<Millis>) {
+    if let Some(since) = whole_since {
+        eprintln!("Some blocks before {} were never recorded.", time_text(since));
+    }
+}
+
+pub async fn run(command: RecordsCommand) -> Result<()> {
+    match command {
+        RecordsCommand::Show { account, kind, range } => {
+            let client = range.common.connect.connect().await?;
+            let kinds = if kind.is_empty() { RecordKinds::ALL } else { RecordKinds::of(&kind) };
+            print(&client, account_or_own(account, &client)?, kinds, range).await
+        }
+        RecordsCommand::Custody(range) => {
+            let client = range.common.connect.connect_operator().await?;
+            print(&client, AccountId::VENUE, RecordKinds::of(&[RecordKind::Custody]), range).await
+        }
+        RecordsCommand::Explain(args) => explain::run(args).await,
+    }
+}
+
+async fn print(
+    client: &Client,
+    account: AccountId,
+    kinds: RecordKinds,
+    range: Range,
+) -> Result<()> {
+    #[derive(serde::Serialize)]
+    struct Json<'a> {
+        cursor: String,
+        time: Millis,
+        event: &'a Event,
+    }
+    let mut query = RecordsQuery::new(Subject::Account(account), kinds);
+    if let Some(Cursor(place)) = range.after {
+        // Block numbers are used again after a restore, so a cursor must name a record of this history.
+        let beyond = RecordPlace { item: place.item.saturating_add(1), ..place };
+        let at_cursor =
+            RecordsQuery { newest_first: true, past: Some(beyond), limit: 1, ..query.clone() };
+        let found = page(client, &at_cursor).await?.records.first().map(|it| it.place);
+        ensure!(
+            found == Some(place),
+            "no record has that cursor: it is mistyped, or a restore has taken it back"
+        );
+        query.past = Some(place);
+    }
+    if let Some(day) = range.day {
+        (query.from, query.to) = (day, day + Millis(DAY_MS - 1));
+    }
+    let (markets, mut is_first) = (Markets::load(client).await?, true);
+    loop {
+        let page = match page(client, &query).await {
+            Err(ClientError::Read(ReadError::Query(
+                QueryError::Busy | QueryError::Unavailable,
+            ))) if range.follow => {
+                tokio::time::sleep(POLL).await;
+                continue;
+            }
+            other => other?,
+        };
+        say_if_short(page.whole_since.filter(|_| std::mem::take(&mut is_first)));
+        for Recorded { place, time, event } in &page.records {
+            let cursor = Cursor(*place);
+            range
+                .common
+                .output
+                .print(&Json { cursor: cursor.to_string(), time: *time, event }, || {
+                    format!("{cursor}  {}  {}", time_text(*time), describe(event, &markets))
+                })?;
+            query.past = Some(*place);
+        }
+        match page.next {
+            Some(_) => {}
+            None if range.follow => tokio::time::sleep(POLL).await,
+            None => return Ok(()),
+        }
+    }
+}

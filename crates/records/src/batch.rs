@@ -1,0 +1,92 @@
+//! Turns one part's blocks into a file, sorted by subject so that each one's records lie together.
+
+use crate::schema::{self, COLUMNS, Row};
+use crate::table::{TableWriter, Times};
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use kestrel_types::*;
+use rustc_hash::FxHashMap;
+
+/// Gives each record of an update.
+pub fn each_record(head: BlockHead, update: Update, mut each: impl FnMut(Subject, Recorded)) {
+    let mut place = RecordPlace { block: head.id, update: update.head.seq, item: 0 };
+    let mut give = |subject, event| {
+        each(subject, Recorded { place, time: head.time, event });
+        place.item += 1;
+    };
+    for event in update.events {
+        match event {
+            Event::Marked(marks) => marks
+                .into_iter()
+                .for_each(|it| give(Subject::Market(it.market), Event::Marked([it].into()))),
+            _ if RecordKind::of(&event).is_some() => {
+                give(Subject::Account(update.head.account), event)
+            }
+            _ => {}
+        }
+    }
+}
+
+struct Entry {
+    subject: Subject,
+    /// Where its record and its request start in [`Batch::encoded`].
+    at: usize,
+    counterparty: Option<AccountId>,
+}
+
+/// A part at peak load has a million records, so they wait here in their compact encoding.
+#[derive(Default)]
+pub struct Batch {
+    entries: Vec<Entry>,
+    encoded: Vec<u8>,
+    /// The fills of this block whose other side is yet to come.
+    unmatched: FxHashMap<(MarketId, TradeSeq), (usize, AccountId)>,
+    times: Option<Times>,
+}
+
+impl Batch {
+    /// Takes the next block.
+    pub fn add(&mut self, block: &[Chunk]) -> Result<()> {
+        let head = block.last().and_then(|chunk| chunk.close).context("a block has no close")?;
+        let [earliest, latest] = self.times.unwrap_or([head.time; 2]);
+        self.times = Some([earliest.min(head.time), latest.max(head.time)]);
+        for update in block.iter().flat_map(|chunk| chunk.updates.iter_whole()) {
+            let update = update?;
+            let UpdateHead { account, answer, .. } = update.head;
+            each_record(head, update, |subject, record| {
+                let counterparty = self.pair(account, &record.event);
+                self.entries.push(Entry { subject, at: self.encoded.len(), counterparty });
+                codec::encode_into(&(record, answer.map(|it| it.id)), &mut self.encoded);
+            });
+        }
+        self.unmatched.clear();
+        Ok(())
+    }
+
+    /// Introduces the next entry to the other side of its trade, if that has come.
+    fn pair(&mut self, account: AccountId, event: &Event) -> Option<AccountId> {
+        let Event::Filled(fill) = event else { return None };
+        let own = (self.entries.len(), account);
+        let (at, other) = self.unmatched.insert((fill.market, fill.trade), own)?;
+        self.entries[at].counterparty = Some(account);
+        Some(other)
+    }
+
+    pub fn into_file(mut self, history: HistoryId) -> Result<Bytes> {
+        self.entries.sort_unstable_by_key(|entry| (entry.subject, entry.at));
+        let (accounts, markets) = self.entries.split_at(
+            self.entries.partition_point(|entry| matches!(entry.subject, Subject::Account(_))),
+        );
+        let mut table = TableWriter::new(COLUMNS)?;
+        // Markets have row groups of their own, since accounts' rows name markets too.
+        for entries in [accounts, markets] {
+            for &Entry { subject, at, counterparty } in entries {
+                let ((record, request), _) = codec::decode_prefix(&self.encoded[at..])?;
+                let row = Row { subject, record, request, counterparty };
+                table.add_row(|to| schema::write(&row, history, to))?;
+            }
+            table.end_group()?;
+        }
+        table.finish(self.times.context("a part has no block")?)
+    }
+}

@@ -1,0 +1,177 @@
+//! Which files a store has of one history and its ancestors. The files' names are the only truth.
+
+use crate::part::{Part, Span, Volume};
+use crate::table::{TableFile, Times};
+use crate::{Store, store::is_loss};
+use anyhow::{Context, Result};
+use kestrel_archive::Blocks;
+use kestrel_types::{BlockId, HistoryId, Lineage, RecordsQuery};
+use object_store::GetRange;
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// About a week of parts. Past it, what is remembered of their times starts afresh.
+const TIMES_KEPT: usize = 1 << 16;
+
+/// Takes memory for each run of files and each restore, and not for each file.
+#[derive(Clone, Default)]
+pub struct Catalog {
+    /// The blocks that have their file.
+    pub covered: Blocks,
+    /// The parts that are not one whole span, by their first block.
+    odd: BTreeMap<BlockId, Part>,
+    pub indexed: BTreeSet<Volume>,
+}
+
+impl Catalog {
+    pub fn add(&mut self, part: Part, lineage: &Lineage) {
+        let Some(kept) = part.kept(lineage).filter(|kept| !self.covered.overlaps(kept)) else {
+            return;
+        };
+        if kept != Span::of(part.first).blocks() || part.is_partial {
+            self.odd.insert(part.first, part);
+        }
+        self.covered.insert(kept);
+    }
+
+    pub fn remove(&mut self, part: Part, lineage: &Lineage) {
+        self.odd.remove(&part.first);
+        part.kept(lineage).into_iter().for_each(|kept| self.covered.remove(kept));
+    }
+
+    /// The parts of one span, in order.
+    pub fn parts(&self, span: Span, lineage: &Lineage) -> Vec<Part> {
+        let odd: Vec<Part> = self.odd.range(span.blocks()).map(|(_, part)| *part).collect();
+        if odd.is_empty() && self.covered.contains(&span.start()) {
+            return vec![Part::first_of(span.blocks(), lineage)];
+        }
+        odd
+    }
+
+    /// The part that has a block.
+    pub fn holder(&self, block: BlockId, lineage: &Lineage) -> Option<Part> {
+        let has_it = |part: &Part| part.kept(lineage).is_some_and(|kept| kept.contains(&block));
+        self.parts(Span::of(block), lineage).into_iter().find(has_it)
+    }
+
+    pub fn last_partial(&self) -> Option<Part> {
+        self.odd.values().rfind(|part| part.is_partial).copied()
+    }
+}
+
+/// Names the file with a history's restores, which tells readers which blocks were abandoned.
+pub fn marker_name(history: HistoryId) -> String {
+    format!("history-{}/lineage.json", history.0)
+}
+
+/// A store, as one history sees it. Readers and the recorder share it.
+pub struct Records {
+    pub(crate) store: Store,
+    pub(crate) lineage: Lineage,
+    /// None until the store has been listed.
+    pub(crate) catalog: RwLock<Option<Catalog>>,
+    /// The files that a reader found damaged or gone, for the recorder to replace.
+    pub(crate) lost: Mutex<BTreeSet<String>>,
+    times: Mutex<FxHashMap<String, Times>>,
+}
+
+impl Records {
+    /// Reaches nothing yet.
+    pub fn new(store: Store, lineage: Lineage) -> Self {
+        let (catalog, lost, times) = Default::default();
+        Self { store, lineage, catalog, lost, times }
+    }
+
+    /// The records of the last history that any replica has brought to this store, listed.
+    pub fn of_latest_history(store: Store) -> Result<Self> {
+        let mut latest = None;
+        store.list(|name| {
+            let id = name.strip_prefix("history-").and_then(|it| it.strip_suffix("/lineage.json"));
+            latest = latest.max(id.and_then(|id| id.parse().ok()).map(HistoryId));
+        })?;
+        let latest =
+            latest.with_context(|| format!("{} has no records of this venue", store.location()))?;
+        let (json, _) = store.read(&marker_name(latest), GetRange::Offset(0))?;
+        let this = Self::new(store, serde_json::from_slice(&json)?);
+        this.list().map(|()| this)
+    }
+
+    /// Finds out which files the store has.
+    pub fn list(&self) -> Result<()> {
+        let mut catalog = Catalog::default();
+        self.store.list(|name| {
+            Part::parse(name).into_iter().for_each(|part| catalog.add(part, &self.lineage));
+            let number =
+                name.strip_suffix(".index").and_then(|it| it.rsplit('/').next()?.parse().ok());
+            let is_ours = |volume: &Volume| volume.index_name(&self.lineage) == name;
+            catalog.indexed.extend(number.map(|it: u32| Volume(it.into())).filter(is_ours));
+        })?;
+        *self.catalog.write() = Some(catalog);
+        Ok(())
+    }
+
+    /// The blocks that are known to be in the store.
+    pub fn covered(&self) -> Blocks {
+        self.catalog.read().as_ref().map(|it| it.covered.clone()).unwrap_or_default()
+    }
+
+    /// Where the store is.
+    pub fn location(&self) -> &crate::Location {
+        self.store.location()
+    }
+
+    pub(crate) fn holder(&self, block: BlockId) -> Option<Part> {
+        self.catalog.read().as_ref()?.holder(block, &self.lineage)
+    }
+
+    pub(crate) fn change(&self, change: impl FnOnce(&mut Catalog, &Lineage)) {
+        if let Some(catalog) = &mut *self.catalog.write() {
+            change(catalog, &self.lineage);
+        }
+    }
+
+    /// Reads from a file, and notes its times, or its loss.
+    pub(crate) fn read<T>(
+        &self,
+        name: &str,
+        read: impl FnOnce(&TableFile) -> Result<T>,
+    ) -> Result<T> {
+        let result = TableFile::open(&self.store, name.into()).and_then(|file| {
+            let (times, mut known) = (file.times()?, self.times.lock());
+            if known.len() == TIMES_KEPT {
+                known.clear();
+            }
+            known.insert(name.into(), times);
+            drop(known);
+            read(&file)
+        });
+        if result.as_ref().is_err_and(is_loss) {
+            self.lost.lock().insert(name.into());
+        }
+        result.map_err(|error| error.context(format!("cannot read {name}")))
+    }
+
+    /// Reads from a file, unless its times rule out that it has anything for a query.
+    pub(crate) fn search<T>(
+        &self,
+        name: &str,
+        query: &RecordsQuery,
+        read: impl FnOnce(&TableFile) -> Result<Vec<T>>,
+    ) -> Result<Vec<T>> {
+        let may_match = |[earliest, latest]: Times| earliest <= query.to && latest >= query.from;
+        if !self.known_times(name).is_none_or(may_match) {
+            return Ok(Vec::new());
+        }
+        self.read(name, |file| if may_match(file.times()?) { read(file) } else { Ok(Vec::new()) })
+    }
+
+    /// A file's times, if it has been read lately.
+    fn known_times(&self, name: &str) -> Option<Times> {
+        self.times.lock().get(name).copied()
+    }
+
+    pub(crate) fn times(&self, name: &str) -> Result<Times> {
+        self.known_times(name).map_or_else(|| self.read(name, |file| file.times()), Ok)
+    }
+}

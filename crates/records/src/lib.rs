@@ -1,0 +1,35 @@
+//! The permanent records: what the archive's blocks say of money, kept for good as Parquet files.
+//!
+//! Blocks are cut on a fixed grid into *parts*. A part is one file, whose name follows from its
+//! history and its blocks, and which is created only if it is absent. So whoever writes it, and
+//! however often, each record is there once, and there is no cursor for a crash to lose.
+//!
+//! Every replica sees to it that its own [`Store`] has every part, from its archive or else from a
+//! peer, and its archive drops nothing that the store lacks. A block is thus on as many disks as
+//! the log put it on.
+//!
+//! - `part` names the files, `store` keeps them, and `catalog` knows which there are.
+//! - `table` is Parquet, `schema` the records' columns, and `batch` makes a file of blocks.
+//! - `recorder` writes, `copies` trades files with peers, and `scrub` finds rot.
+//! - `reader` finds one subject's records, with the help of `index`, and `audit` whole blocks.
+
+mod audit;
+mod batch;
+mod catalog;
+mod copies;
+mod index;
+mod location;
+mod part;
+mod reader;
+mod recorder;
+mod schema;
+mod scrub;
+mod store;
+mod table;
+
+pub use catalog::Records;
+pub use copies::Message;
+pub use location::Location;
+pub use recorder::{Recorder, Source};
+pub use schema::Row;
+pub use store::Store;

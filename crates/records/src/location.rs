@@ -1,0 +1,108 @@
+//! Where a store is, and the client that reaches it.
+
+use anyhow::{Context, Result, bail, ensure};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential};
+use object_store::{ClientOptions, RetryConfig, StaticCredentialProvider};
+use std::{path::PathBuf, sync::Arc, time::Duration};
+use url::{Host, Url};
+
+/// A part at peak load is tens of megabytes.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A folder, or `s3://BUCKET/PREFIX`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant's text covers its fields")]
+pub enum Location {
+    /// A folder, which counts as one disk.
+    Folder(PathBuf),
+    /// A bucket of an S3-compatible store, and where in it.
+    S3 { bucket: String, prefix: String },
+}
+
+impl std::str::FromStr for Location {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match text.trim().split_once("://") {
+            None if text.trim().is_empty() => bail!("name a folder, or s3://BUCKET/PREFIX"),
+            None => Ok(Self::Folder(text.into())),
+            Some((scheme, rest)) if scheme.eq_ignore_ascii_case("s3") => {
+                let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+                ensure!(!bucket.is_empty(), "`{text}` names no bucket");
+                Ok(Self::S3 { bucket: bucket.into(), prefix: prefix.trim_matches('/').into() })
+            }
+            Some(_) => bail!("`{text}` is neither a folder nor s3://BUCKET/PREFIX"),
+        }
+    }
+}
+
+impl std::fmt::Display for Location {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Folder(path) => path.display().fmt(f),
+            Self::S3 { bucket, prefix } => write!(f, "s3://{bucket}/{prefix}"),
+        }
+    }
+}
+
+/// A client for the endpoint and the keys that `variable` names.
+///
+/// Given no keys, the library would ask a cloud's metadata address for some, and given no endpoint
+/// it would pick one. So both are required, and nothing else of the environment is read.
+pub fn s3_client(bucket: &str, variable: &dyn Fn(&str) -> Option<String>) -> Result<AmazonS3> {
+    let optional = |name| variable(name).map(|it| it.trim().to_owned()).filter(|it| !it.is_empty());
+    let required = |name| optional(name).with_context(|| format!("an S3 store needs {name}"));
+    let endpoint = required("AWS_ENDPOINT_URL")?;
+    let credential = AwsCredential {
+        key_id: required("AWS_ACCESS_KEY_ID")?,
+        secret_key: required("AWS_SECRET_ACCESS_KEY")?,
+        token: optional("AWS_SESSION_TOKEN"),
+    };
+    let url = Url::parse(&endpoint).context("AWS_ENDPOINT_URL is not a URL")?;
+    let is_loopback = match url.host() {
+        Some(Host::Domain(name)) => name == "localhost",
+        Some(Host::Ipv4(ip)) => ip.is_loopback(),
+        Some(Host::Ipv6(ip)) => ip.is_loopback(),
+        None => false,
+    };
+    let is_private = url.scheme() == "https" || url.scheme() == "http" && is_loopback;
+    ensure!(is_private, "AWS_ENDPOINT_URL must be https, unless it is on loopback");
+    let options = ClientOptions::new().with_allow_http(is_loopback).with_timeout(REQUEST_TIMEOUT);
+    Ok(AmazonS3Builder::new()
+        .with_bucket_name(bucket)
+        .with_endpoint(url.as_str())
+        .with_region(optional("AWS_REGION").unwrap_or_else(|| "us-east-1".into()))
+        .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
+        .with_client_options(options)
+        // The recorder tries again for ever, and raises the alarm meanwhile.
+        .with_retry(RetryConfig { max_retries: 1, ..RetryConfig::default() })
+        .build()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// No client is ever used here, so nothing is sent anywhere.
+    fn refusal(variables: &[(&str, &str)]) -> Option<String> {
+        let variable = |name: &str| variables.iter().find(|it| it.0 == name).map(|it| it.1.into());
+        s3_client("records", &variable).err().map(|error| error.to_string())
+    }
+
+    #[test]
+    fn no_client_is_made_without_an_endpoint_and_both_keys() {
+        let all = [
+            ("AWS_ENDPOINT_URL", "http://127.0.0.1:1"),
+            ("AWS_ACCESS_KEY_ID", "id"),
+            ("AWS_SECRET_ACCESS_KEY", "secret"),
+        ];
+        assert_eq!(refusal(&all), None);
+        for at in 0..all.len() {
+            let mut blank = all;
+            blank[at].1 = " ";
+            assert_eq!(refusal(&blank), Some(format!("an S3 store needs {}", all[at].0)));
+        }
+        let plain = [("AWS_ENDPOINT_URL", "http://store.invalid"), all[1], all[2]];
+        assert!(refusal(&plain).is_some_and(|why| why.contains("must be https")));
+    }
+}

@@ -1,0 +1,256 @@
+//! Fills one replica's store: from its archive where it can, and else from its peers.
+
+use crate::batch::Batch;
+use crate::catalog::{Records, marker_name};
+use crate::copies::{Copies, Message};
+use crate::part::{Part, Span, before};
+use crate::scrub::Upkeep;
+use anyhow::{Context, Result};
+use kestrel_archive::{ArchiveReader, Blocks};
+use kestrel_types::{BlockId, NodeId};
+use std::{ops::Range, sync::Arc, time::Duration};
+
+/// Replicas take turns this far apart. On one machine that spreads their work, and with one
+/// bucket the first spares the others theirs.
+const TURN: Duration = Duration::from_secs(1);
+const TURNS: u64 = 5;
+const TELL_EVERY: Duration = Duration::from_secs(1);
+/// For this long nobody must have a part, or its missing blocks, before it is written without them.
+const LOSS_PATIENCE: Duration = Duration::from_secs(10);
+const READ_BYTES: u64 = 1 << 20;
+
+/// What a replica can give its recorder.
+#[derive(Clone)]
+pub struct Source {
+    /// Its archive.
+    pub archive: ArchiveReader,
+    /// The blocks there that a second replica has confirmed. No other is recorded.
+    pub confirmed: Blocks,
+    /// The other members.
+    pub peers: Vec<NodeId>,
+    /// Those of them that vote.
+    pub voters: Vec<NodeId>,
+}
+
+/// One replica's recorder. It owns no thread or clock, and blocks on its store.
+pub struct Recorder {
+    records: Arc<Records>,
+    id: NodeId,
+    seed: u64,
+    copies: Copies,
+    upkeep: Upkeep,
+    /// When its turn comes to write the parts that are ready.
+    turn_at: Option<Duration>,
+    /// The part that nobody can make whole, and since when.
+    hopeless: Option<(Part, Duration)>,
+    tell_at: Duration,
+    has_tidied: bool,
+}
+
+impl Recorder {
+    /// Reaches nothing yet.
+    pub fn new(records: Arc<Records>, id: NodeId, seed: u64) -> Self {
+        let (copies, upkeep, turn_at, hopeless, tell_at, has_tidied) = Default::default();
+        Self { records, id, seed, copies, upkeep, turn_at, hopeless, tell_at, has_tidied }
+    }
+
+    /// Takes a peer's message, other than a [`Message::Ask`], which [`Records::answer`] answers.
+    pub fn hear(&mut self, from: NodeId, message: Message, now: Duration) -> Result<()> {
+        match message {
+            Message::Has(blocks) => self.copies.hear(from, blocks, now),
+            Message::Ask { .. } => {}
+            Message::Piece { name, offset, size, bytes } => {
+                let copied = self.copies.add(from, (&name, offset, size, &bytes), now);
+                let copied =
+                    copied.inspect_err(|error| tracing::error!(%from, name, %error, "a bad copy"));
+                if let Ok(Some((part, file))) = copied
+                    && part
+                        .kept(&self.records.lineage)
+                        .is_some_and(|it| !self.records.covered().overlaps(&it))
+                {
+                    self.store(part, file)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// What it has to say to peers.
+    pub fn take_messages(&mut self) -> Vec<(NodeId, Message)> {
+        std::mem::take(&mut self.copies.outbox)
+    }
+
+    /// Does a step of each kind of work, and says whether there is more to do at once. An error
+    /// means that the store is away, and the next call tries again.
+    pub fn work(&mut self, source: &Source, now: Duration) -> Result<bool> {
+        if now >= self.tell_at {
+            self.check_store()?;
+            self.tell_at = now + TELL_EVERY;
+            let has = Message::Has(self.records.covered());
+            self.copies.outbox.extend(source.peers.iter().map(|peer| (*peer, has.clone())));
+        }
+        self.upkeep.drop_lost(&self.records)?;
+        let has_written = self.write_next(source, now)?;
+        let has_found = self.copy_next(source, now)?;
+        if has_written || has_found {
+            return Ok(true);
+        }
+        self.write_hopeless(source, now)?;
+        self.upkeep.scrub(&self.records, self.seed, now)?;
+        self.upkeep.index(&self.records)
+    }
+
+    /// Lists the store at first, and again if it is another than it was, as an empty mount point is.
+    fn check_store(&self) -> Result<()> {
+        let Records { store, lineage, catalog, .. } = &*self.records;
+        let marker = marker_name(lineage.history());
+        if !store.has(&marker)? {
+            *catalog.write() = None;
+            store.create(&marker, serde_json::to_vec(lineage)?.into())?;
+        }
+        if catalog.read().is_none() {
+            self.records.list()?;
+        }
+        Ok(())
+    }
+
+    /// The blocks that the archive may drop: those in the store, and those that can never be.
+    pub fn safe(&self, archive: &ArchiveReader) -> Blocks {
+        let mut safe = self.records.covered();
+        // The span that an archive begins within was cut before any hold, or is a peer's to give.
+        let start = archive.start();
+        let stub = self.part_around(start, &safe).filter(|part| part.first < start);
+        safe.extend(stub.map(|part| BlockId::FIRST..part.end));
+        safe
+    }
+
+    /// The blocks that peers have recorded, and that this replica has neither stored nor archived.
+    pub fn lacking(&self, source: &Source, now: Duration) -> Blocks {
+        let has = &self.records.covered() | &source.confirmed;
+        let own_end = has.last().map_or(BlockId::FIRST, |run| run.end);
+        let mut lacking = self.copies.offered(now);
+        has.iter().for_each(|run| lacking.remove(run.clone()));
+        &lacking & &[BlockId::default()..own_end].into()
+    }
+
+    /// The part that a block which is not `covered` belongs in.
+    fn part_around(&self, block: BlockId, covered: &Blocks) -> Option<Part> {
+        let mut parts = self.parts_missing(Span::of(block).blocks(), covered);
+        parts.find(|part| part.blocks().contains(&block))
+    }
+
+    /// The parts that are not stored and have any of these blocks, in order.
+    fn parts_missing(
+        &self,
+        blocks: Range<BlockId>,
+        covered: &Blocks,
+    ) -> impl Iterator<Item = Part> {
+        let spans = Span::of(blocks.start).start()..Span::of(before(blocks.end)).blocks().end;
+        let gaps: Vec<_> = covered.gaps(&spans).collect();
+        let lineage = &self.records.lineage;
+        gaps.into_iter().flat_map(move |gap| {
+            let from =
+                move |first| (first < gap.end).then(|| Part::first_of(first..gap.end, lineage));
+            std::iter::successors(from(gap.start), move |part| from(part.end))
+        })
+    }
+
+    /// Writes the oldest part whose blocks are all here. Says whether there was one.
+    fn write_next(&mut self, source: &Source, now: Duration) -> Result<bool> {
+        let covered = self.records.covered();
+        let ready = source.confirmed.iter().find_map(|run| {
+            let is_whole = |part: &Part| run.start <= part.first && part.end <= run.end;
+            self.parts_missing(run.clone(), &covered).find(is_whole)
+        });
+        let Some(part) = ready else {
+            self.turn_at = None;
+            return Ok(false);
+        };
+        let turn = TURN * (self.id.0.saturating_sub(1) % TURNS) as u32;
+        if now < *self.turn_at.get_or_insert(now + turn) {
+            return Ok(false);
+        }
+        Ok(self.find(part)? || self.write(part, source)?)
+    }
+
+    /// Looks whether another replica, or this one before a crash, has stored a part.
+    fn find(&mut self, part: Part) -> Result<bool> {
+        let is_there = self.records.store.has(&part.name())?;
+        if is_there {
+            self.records.change(|catalog, lineage| catalog.add(part, lineage));
+        }
+        Ok(is_there)
+    }
+
+    /// Returns false if the archive has lost some of the blocks meanwhile, which it will repair.
+    fn write(&mut self, part: Part, source: &Source) -> Result<bool> {
+        let mut batch = Batch::default();
+        for run in source.confirmed.overlapping(part.blocks()) {
+            let (mut next, end) = (run.start.max(part.first), run.end.min(part.end));
+            while next < end {
+                let blocks = source.archive.blocks(next, READ_BYTES).unwrap_or_default();
+                if blocks.is_empty() {
+                    return Ok(false);
+                }
+                for block in blocks.iter().take_while(|block| block[0].block < end) {
+                    batch
+                        .add(block)
+                        .with_context(|| format!("cannot record block {}", next.number))?;
+                    next = next.next();
+                }
+            }
+        }
+        self.store(part, batch.into_file(part.history)?).map(|()| true)
+    }
+
+    fn store(&mut self, part: Part, file: bytes::Bytes) -> Result<()> {
+        let (store, name) = (&self.records.store, part.name());
+        if !std::mem::replace(&mut self.has_tidied, true) {
+            store.remove_drafts_beside(&name);
+        }
+        store.create(&name, file)?;
+        self.records.change(|catalog, lineage| catalog.add(part, lineage));
+        Ok(())
+    }
+
+    /// Asks a peer for the newest part that is lacking. Says whether the store had it after all.
+    fn copy_next(&mut self, source: &Source, now: Duration) -> Result<bool> {
+        let newest = self.lacking(source, now).last().map(|run| before(run.end));
+        let Some(block) = newest.filter(|_| self.copies.is_idle(now)) else { return Ok(false) };
+        if let Some(part) = self.part_around(block, &self.records.covered())
+            && self.find(part)?
+        {
+            return Ok(true);
+        }
+        self.copies.start(block, now);
+        Ok(false)
+    }
+
+    /// Keeps what is left of a part whose other blocks no voter has, in its archive or its store.
+    fn write_hopeless(&mut self, source: &Source, now: Duration) -> Result<()> {
+        let (covered, offered) = (self.records.covered(), self.copies.offered(now));
+        let (lost, start) = (source.archive.lost(), source.archive.start());
+        let known = &lost | &source.confirmed;
+        let is_hopeless = |part: &Part| {
+            part.first >= start
+                && lost.overlaps(&part.blocks())
+                && known.gaps(&part.blocks()).next().is_none()
+                && !offered.overlaps(&part.blocks())
+        };
+        let edges = source.confirmed.iter().flat_map(|run| [run.start, before(run.end)]);
+        let part = edges.filter_map(|block| self.part_around(block, &covered)).find(is_hopeless);
+        let all_heard =
+            source.voters.iter().all(|voter| self.copies.of_peer(*voter, now).is_some());
+        let since = |part| self.hopeless.filter(|it| it.0 == part).unwrap_or((part, now));
+        self.hopeless = part.filter(|_| all_heard).map(since);
+        if let Some((part, _)) = self.hopeless.take_if(|(_, since)| now >= *since + LOSS_PATIENCE) {
+            let part = Part { is_partial: true, ..part };
+            tracing::error!(
+                name = part.name(),
+                "recording a part without blocks that no voter has"
+            );
+            self.write(part, source)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,101 @@
+//! Looks after what is stored: finds rot before other copies have it too, and indexes full volumes.
+
+use crate::index::Indexing;
+use crate::part::{Part, Span, Volume, before};
+use crate::{Records, store::is_loss};
+use anyhow::Result;
+use kestrel_types::BlockId;
+use std::time::Duration;
+
+/// About a day's records at peak load in a day, and a quiet month in a day.
+const SCRUB_BYTES_PER_S: u64 = 4 << 20;
+const SCRUB_PAUSE_MIN: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub struct Upkeep {
+    /// The next part to check has this block, or is the first after it.
+    scrub_from: Option<BlockId>,
+    scrub_at: Duration,
+    indexing: Option<Indexing>,
+}
+
+impl Upkeep {
+    /// Checks a part if one is due. A bucket looks after its own bytes.
+    pub fn scrub(&mut self, records: &Records, seed: u64, now: Duration) -> Result<()> {
+        let covered = records.covered();
+        let (Some(first), Some(last)) = (covered.first(), covered.last()) else { return Ok(()) };
+        if now < self.scrub_at || !records.store.is_folder() {
+            return Ok(());
+        }
+        // A replica that often restarts must not check only the oldest.
+        let from = self.scrub_from.unwrap_or(Span(seed % (Span::of(last.end).0 + 1)).start());
+        let next = covered
+            .iter()
+            .find(|run| run.end > from)
+            .map_or(first.start, |run| run.start.max(from));
+        let Some(part) = records.holder(next) else { return Ok(()) };
+        self.scrub_from = part.kept(&records.lineage).map(|kept| kept.end);
+        let bytes = unless_lost(records.read(&part.name(), |file| file.verify()))?.unwrap_or(0);
+        let pause = Duration::from_millis(bytes * 1_000 / SCRUB_BYTES_PER_S);
+        self.scrub_at = now + pause.max(SCRUB_PAUSE_MIN);
+        Ok(())
+    }
+
+    /// Forgets the files that were found damaged or gone, so that they are made or fetched again.
+    pub fn drop_lost(&mut self, records: &Records) -> Result<()> {
+        let lost = std::mem::take(&mut *records.lost.lock());
+        for name in lost {
+            // It may have been replaced since a reader found it.
+            if unless_lost(records.read(&name, |file| file.verify()))?.is_some() {
+                continue;
+            }
+            tracing::error!(name, "a file of the records is damaged or gone, and will be replaced");
+            records.store.set_aside(&name)?;
+            records.change(|catalog, lineage| match Part::parse(&name) {
+                Some(part) => catalog.remove(part, lineage),
+                None => catalog.indexed.retain(|volume| volume.index_name(lineage) != name),
+            });
+            records.lost.lock().remove(&name);
+        }
+        Ok(())
+    }
+
+    /// Takes one step towards the next index. Says whether there was one to take.
+    pub fn index(&mut self, records: &Records) -> Result<bool> {
+        let Some(mut indexing) =
+            self.indexing.take().or_else(|| unindexed(records).map(Indexing::new))
+        else {
+            return Ok(false);
+        };
+        let (volume, name) = (indexing.volume, indexing.volume.index_name(&records.lineage));
+        let is_done = indexing.next == volume.blocks().end;
+        if is_done {
+            records.store.create(&name, indexing.into_file()?)?;
+        } else if records.store.is_folder() || !records.store.has(&name)? {
+            let Some(part) = records.holder(indexing.next) else { return Ok(true) };
+            let added = unless_lost(records.read(&part.name(), |file| indexing.add(part, file)))?;
+            indexing.next = part.kept(&records.lineage).map_or(part.end, |kept| kept.end);
+            self.indexing = added.map(|()| indexing);
+            return Ok(true);
+        }
+        records.change(|catalog, _| _ = catalog.indexed.insert(volume));
+        Ok(true)
+    }
+}
+
+/// The newest volume that has all its parts and no index.
+fn unindexed(records: &Records) -> Option<Volume> {
+    let guard = records.catalog.read();
+    let catalog = guard.as_ref()?;
+    catalog.covered.iter().rev().find_map(|run| {
+        let volumes = Span::of(run.start).volume().through(Span::of(before(run.end)).volume());
+        volumes.rev().find(|volume| {
+            let is_full = run.start <= volume.blocks().start && volume.blocks().end <= run.end;
+            is_full && !catalog.indexed.contains(volume)
+        })
+    })
+}
+
+fn unless_lost<T>(result: Result<T>) -> Result<Option<T>> {
+    result.map(Some).or_else(|error| if is_loss(&error) { Ok(None) } else { Err(error) })
+}

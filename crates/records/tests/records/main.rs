@@ -1,0 +1,197 @@
+//! Recorders and readers on real folders, with simulated archives and time.
+
+mod venue;
+
+use kestrel_archive::Blocks;
+use kestrel_types::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::time::Duration;
+use tempfile::tempdir;
+use venue::*;
+
+const SECOND_PART: &str = "venue/history-0/000000/000000000101-000000000200.parquet";
+
+fn fast(number: u64) -> BlockId {
+    BlockId { number: BlockNumber(number), lane: Lane::Fast }
+}
+
+fn original() -> Lineage {
+    Lineage::default()
+}
+
+fn all_of(account: u32) -> RecordsQuery {
+    RecordsQuery::new(Subject::Account(AccountId(account)), RecordKinds::ALL)
+}
+
+fn random_query(random: &mut ChaCha8Rng, blocks: u64) -> RecordsQuery {
+    let subject = match random.random_range(0..ACCOUNTS + 2).checked_sub(2) {
+        Some(account) => Subject::Account(AccountId(account)),
+        None => Subject::Market(MarketId(random.random_range(0..2))),
+    };
+    let some =
+        RecordKinds::of(&[RecordKind::Funding, RecordKind::Receipt, RecordKind::FundingRate]);
+    let kinds =
+        [RecordKinds::ALL, RecordKinds::of(&[RecordKind::Fill]), some][random.random_range(0..3)];
+    let [from, to] = [0..blocks / 2, blocks / 2..blocks + 50]
+        .map(|range| Millis(1_800_000_000_000 + 100 * random.random_range(range)));
+    let (newest_first, limit) = (random.random(), random.random_range(1..80));
+    RecordsQuery { from, to, newest_first, limit, ..RecordsQuery::new(subject, kinds) }
+}
+
+#[test]
+fn every_event_is_stored_once_with_its_counterparty_whoever_writes_and_whatever_crashes() {
+    for seed in 0..4 {
+        let (venue, folder) = (Venue::new(seed).run_to(600, 1), tempdir().unwrap());
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut replicas = [1, 2, 3].map(|id| Replica::new(id, folder.path(), &original()));
+        let draft = folder.path().join(format!("{SECOND_PART}#1"));
+        std::fs::create_dir_all(draft.parent().unwrap()).unwrap();
+        std::fs::write(&draft, "half a file").unwrap();
+        for (step, blocks) in (0..).zip(venue.blocks.chunks(7)) {
+            for replica in &mut replicas {
+                replica.append(blocks);
+                if random.random_ratio(1, 9) {
+                    replica.crash();
+                }
+                replica.recorder.work(&replica.source(&[]), Duration::from_secs(step)).unwrap();
+            }
+        }
+        run(&mut replicas.each_mut(), 100..105);
+        assert_eq!(files(folder.path()).len(), 6 + 1, "six parts and the lineage");
+        assert!(replicas.iter().all(|replica| replica.stored_rows() == venue.rows));
+    }
+}
+
+#[test]
+fn pages_are_the_same_however_far_the_store_and_its_index_have_got() {
+    const BLOCKS: u64 = 26_050;
+    let (venue, folder) = (Venue::new(1).run_to(BLOCKS, 60), tempdir().unwrap());
+    let mut replica = Replica::new(1, folder.path(), &original()).archiving(&venue.blocks);
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    for steps in [0, 100, 160, 1_000] {
+        replica.records.list().unwrap();
+        (0..steps)
+            .for_each(|_| _ = replica.recorder.work(&replica.source(&[]), Duration::ZERO).unwrap());
+        for query in (0..12).map(|_| random_query(&mut random, BLOCKS)) {
+            assert_eq!(
+                replica.read(query.clone(), venue.head()),
+                (venue.answer(&query), None),
+                "{query:?}"
+            );
+        }
+    }
+    let index = folder.path().join("venue/history-0/000000.index");
+    let intact = std::fs::read(&index).unwrap();
+    std::fs::write(&index, &intact[1..]).unwrap();
+    assert_eq!(replica.read(all_of(1), venue.head()).0, venue.answer(&all_of(1)));
+    run(&mut [&mut replica], 0..1);
+    assert_eq!(std::fs::read(&index).unwrap(), intact, "a damaged index is made again");
+
+    for row in venue.rows.iter().step_by(97) {
+        if let Event::Filled(fill) = &row.record.event {
+            let found = |market| replica.records.block_of_trade(market, fill.trade).unwrap();
+            assert_eq!([fill.market, MarketId(0)].map(found), [Some(row.record.place.block), None]);
+        }
+    }
+
+    let earlier = venue.restored_to(fast(12_345));
+    assert_eq!(replica.read(all_of(2), earlier.head()).0, earlier.answer(&all_of(2)));
+}
+
+#[test]
+fn a_restore_overwrites_nothing_and_shows_only_what_it_kept() {
+    // The first goes back into a stored part, and the second into one that was never written.
+    for after in [fast(150), fast(333)] {
+        let (old, folder) = (Venue::new(2).run_to(350, 1), tempdir().unwrap());
+        run(&mut [&mut Replica::new(1, folder.path(), &original()).archiving(&old.blocks)], 0..1);
+        let before = files(folder.path());
+
+        let new = old.restored_to(after).run_to(500, 1);
+        let lineage = Lineage(vec![Fork { history: HistoryId(7), after }]);
+        let mut replica = Replica::new(1, folder.path(), &lineage).archiving(&new.blocks);
+        run(&mut [&mut replica], 0..1);
+        let now = files(folder.path());
+        assert!(before.iter().all(|(name, bytes)| now[name] == *bytes));
+        replica.crash();
+        replica.records.list().unwrap();
+        assert_eq!(replica.stored_rows(), new.rows);
+        assert_eq!(replica.read(all_of(3), new.head()), (new.answer(&all_of(3)), None));
+    }
+}
+
+#[test]
+fn a_lost_disk_and_any_flipped_byte_are_made_good_from_a_peer() {
+    let (venue, folders) = (Venue::new(3).run_to(500, 1), [(); 2].map(|()| tempdir().unwrap()));
+    let mut whole = Replica::new(1, folders[0].path(), &original()).archiving(&venue.blocks);
+    let recent = venue.blocks.iter().filter(|it| it.block > fast(350));
+    let mut blank = Replica::new(2, folders[1].path(), &original()).archiving(recent);
+    run(&mut [&mut blank], 0..2);
+    let since = blank.read(all_of(1), venue.head()).1;
+    assert_eq!(since, Some(Millis(1_800_000_040_100)), "it says what it lacks");
+    run(&mut [&mut whole, &mut blank], 2..6);
+    assert_eq!(files(folders[1].path()), files(folders[0].path()));
+
+    let path = folders[1].path().join(SECOND_PART);
+    let intact = std::fs::read(&path).unwrap();
+    let places = (0..intact.len()).step_by(intact.len() / 40).chain(intact.len() - 9..intact.len());
+    for (round, at) in (1..).zip(places) {
+        let mut bytes = intact.clone();
+        bytes[at] ^= 0x10;
+        std::fs::write(&path, bytes).unwrap();
+        let page = blank.records.page(&all_of(1), venue.head(), &blank.archive.reader());
+        assert!(page.ok().is_none_or(|it| it.records == venue.answer(&all_of(1))), "byte {at}");
+        run(&mut [&mut whole, &mut blank], 6 * round..6 * round + 6);
+        assert_eq!(std::fs::read(&path).unwrap(), intact, "byte {at}");
+    }
+}
+
+#[test]
+fn the_archive_drops_nothing_while_the_store_is_away_or_empty() {
+    let (venue, folder) = (Venue::new(4).run_to(400, 1), tempdir().unwrap());
+    let place = folder.path().join("records");
+    std::fs::write(&place, "not a folder").unwrap();
+    let mut replica = Replica::new(1, &place, &original());
+    replica.archive.set_segment_bytes(1 << 10);
+    let mut replica = replica.archiving(&venue.blocks);
+    let kept_from = |replica: &mut Replica| {
+        replica.archive.set_droppable(replica.safe());
+        replica.archive.set_retention(0).unwrap();
+        replica.archive.reader().start()
+    };
+    assert!(replica.recorder.work(&replica.source(&[]), Duration::ZERO).is_err());
+    assert_eq!(kept_from(&mut replica), BlockId::FIRST);
+
+    std::fs::remove_file(&place).unwrap();
+    run(&mut [&mut replica], 0..1);
+    // As when a volume is unmounted: what was stored is no longer safe, until it is stored again.
+    std::fs::remove_dir_all(&place).unwrap();
+    replica.recorder.work(&replica.source(&[]), Duration::from_secs(2)).unwrap();
+    assert!((fast(90)..=fast(101)).contains(&kept_from(&mut replica)));
+    run(&mut [&mut replica], 2..3);
+    assert!(kept_from(&mut replica) > fast(390));
+    assert_eq!(replica.stored_rows(), venue.rows);
+}
+
+#[test]
+fn blocks_that_no_voter_has_cost_no_others_and_every_page_says_so() {
+    let (venue, folders) = (Venue::new(5).run_to(400, 1), [(); 2].map(|()| tempdir().unwrap()));
+    let lost: Blocks = [fast(141)..fast(145)].into();
+    let [mut one, mut other] = [0, 1].map(|at| {
+        let held = venue.blocks.iter().filter(|it| !lost.contains(&it.block));
+        let mut replica =
+            Replica::new(at + 1, folders[at as usize].path(), &original()).archiving(held);
+        replica.archive.set_lost(lost.clone());
+        replica
+    });
+    for now in (0..60).map(Duration::from_secs) {
+        one.recorder.work(&one.source(&[other.id]), now).unwrap();
+    }
+    assert!(!one.safe().contains(&fast(101)), "a voter that is away may have the part");
+
+    run(&mut [&mut one, &mut other], 60..75);
+    assert_eq!(one.safe(), [BlockId::FIRST..fast(401)].into());
+    let mut left = venue.answer(&all_of(1));
+    left.retain(|record| !lost.contains(&record.place.block));
+    assert_eq!(one.read(all_of(1), venue.head()), (left, Some(Millis(1_800_000_020_100))));
+}

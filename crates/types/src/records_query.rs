@@ -1,0 +1,152 @@
+//! Questions to the permanent records. `docs/records.md` says what those hold.
+
+use crate::{event::*, feed::BlockId, units::*};
+use serde::{Deserialize, Serialize};
+
+/// What a record is of. The order is part of the wire and storage formats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "`RecordKind::of` defines each")]
+pub enum RecordKind {
+    Fill,
+    Funding,
+    Deposit,
+    Withdrawal,
+    Insurance,
+    LiquidationFee,
+    LiquidationReward,
+    Program,
+    Gas,
+    Receipt,
+    Reference,
+    Balance,
+    Key,
+    Action,
+    Custody,
+    Mark,
+    FundingRate,
+}
+
+impl RecordKind {
+    /// What an event is kept as, if it is kept. Each market of a `Marked` is a record of its own.
+    pub fn of(event: &Event) -> Option<Self> {
+        Some(match event {
+            Event::Filled(_) => Self::Fill,
+            Event::Transfer { reason, .. } => match reason {
+                TransferReason::Funding(_) | TransferReason::FundingPaid { .. } => Self::Funding,
+                TransferReason::Deposit => Self::Deposit,
+                TransferReason::Withdrawal => Self::Withdrawal,
+                TransferReason::Insurance => Self::Insurance,
+                TransferReason::LiquidationFee(_) => Self::LiquidationFee,
+                TransferReason::LiquidationReward(_) => Self::LiquidationReward,
+                TransferReason::Program(_) => Self::Program,
+                TransferReason::Gas => Self::Gas,
+            },
+            Event::Receipt(_) => Self::Receipt,
+            Event::Moved(moved) if !moved.repeat => Self::Reference,
+            Event::Balance(_) => Self::Balance,
+            Event::KeyAdded(_) | Event::KeyRevoked(_) => Self::Key,
+            Event::Administered(_) => Self::Action,
+            Event::Custody(_) => Self::Custody,
+            Event::Marked(marks) if marks.first()?.funding_rate.is_some() => Self::FundingRate,
+            Event::Marked(_) => Self::Mark,
+            _ => return None,
+        })
+    }
+}
+
+/// A set of kinds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordKinds(u64);
+
+impl RecordKinds {
+    /// Every kind.
+    pub const ALL: Self = Self(u64::MAX);
+
+    /// These kinds.
+    pub fn of(kinds: &[RecordKind]) -> Self {
+        Self(kinds.iter().fold(0, |all, kind| all | 1 << *kind as u32))
+    }
+
+    /// Whether it has this one.
+    pub fn contains(self, kind: RecordKind) -> bool {
+        self.0 & 1 << kind as u32 != 0
+    }
+}
+
+/// Whose a record is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Subject {
+    /// An account's, and as private as its stream.
+    Account(AccountId),
+    /// A market's marks and funding rates, which are public.
+    Market(MarketId),
+}
+
+/// Where a record stands among its subject's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RecordPlace {
+    /// Its block.
+    pub block: BlockId,
+    /// The update that told it.
+    pub update: UpdateSeq,
+    /// Its place there, from 0, among the events that are kept.
+    pub item: u32,
+}
+
+impl RecordPlace {
+    /// The place before everything in a block.
+    pub fn before(block: BlockId) -> Self {
+        Self { block, ..Self::default() }
+    }
+}
+
+/// An event that is kept for good.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recorded {
+    /// Where.
+    pub place: RecordPlace,
+    /// The time of its block.
+    pub time: Millis,
+    /// What happened.
+    pub event: Event,
+}
+
+/// Asks for a page of one subject's records.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordsQuery {
+    /// Whose.
+    pub subject: Subject,
+    /// Which.
+    pub kinds: RecordKinds,
+    /// The earliest time.
+    pub from: Millis,
+    /// The latest time, which is included.
+    pub to: Millis,
+    /// Whether the page goes back through the blocks.
+    pub newest_first: bool,
+    /// Leaves out what comes up to this place, in the page's order.
+    pub past: Option<RecordPlace>,
+    /// The most records, up to [`crate::PAGE_MAX`].
+    pub limit: u32,
+}
+
+impl RecordsQuery {
+    /// Asks for the first full page of all time, oldest first.
+    pub fn new(subject: Subject, kinds: RecordKinds) -> Self {
+        let (from, to, limit) = (Millis::ZERO, Millis(u64::MAX), crate::PAGE_MAX);
+        Self { subject, kinds, from, to, newest_first: false, past: None, limit }
+    }
+}
+
+/// The answer to a [`RecordsQuery`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordsPage {
+    /// In the order asked for.
+    pub records: Vec<Recorded>,
+    /// Set if the page is full, by count or by size. Ask again with this as `past`.
+    pub next: Option<RecordPlace>,
+    /// Set if some of the time asked for was never recorded, as when the venue is older than its
+    /// records. They are whole from this time on.
+    pub whole_since: Option<Millis>,
+}
