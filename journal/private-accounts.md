@@ -25,6 +25,8 @@ They count at once instead, and a plan's guess is confirmed at settling, as its 
 
 - `RequireMargin` gives free margin to the atom, by bisection.
 - A read was late only if the block had touched the account, and the receipt shows late gas. A closed read is now always late.
+- Judging a closed account takes a look at each of its positions, and charging for those would count them. It is charged for every listed market.
+- The oracle's key belongs to the venue's account, whose updates show every deposit. It now gets only its own answers.
 - `Liquidate` answered `MarketNotOpen` or `StalePrice` only for a position that exists and is below maintenance.
 
 ## A wrong guess

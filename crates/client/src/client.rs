@@ -231,8 +231,8 @@ impl Client {
 
     /// Asks a question. The reply is exact for the block that comes with it.
     pub async fn query(&self, query: Query) -> Result<(BlockHead, Reply)> {
-        // An older gateway has no such rules, and would hang up on the question.
-        if query.needs_privacy() && self.protocol < 3 {
+        // An older gateway would hang up on the question, and its venue runs older rules.
+        if query.first_link() > LinkVersion(2) && self.protocol < 3 {
             return Err(ClientError::Read(QueryError::RulesNotActive.into()));
         }
         let message = ToGateway::Query { id: 0, at_least: BlockId::default(), query: query.into() };

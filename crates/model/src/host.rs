@@ -80,8 +80,9 @@ impl<'a> Host<'a> {
         loop {
             match step {
                 Step::Host(asked) => {
-                    let closed = asked.reveals().filter(|who| self.is_closed(&run, *who));
-                    if closed.is_some() || self.is_late(run.program(), &asked) {
+                    if asked.reveals().is_some_and(|who| self.is_closed(&run, who)) {
+                        run.charge_for_closed_account(self.now.exchange.market_ids().len());
+                    } else if self.is_late(run.program(), &asked) {
                         run.mark_late();
                     }
                     let reply = self.hidden_reply(&run, &asked);

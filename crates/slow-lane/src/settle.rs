@@ -119,7 +119,7 @@ impl<'a> Attempt<'a> {
         loop {
             match step {
                 Step::Host(call) => {
-                    let answer = self.host.answer_if_shown(&run, call)?;
+                    let answer = self.host.answer_if_shown(&mut run, call)?;
                     step = answer.give_to(&mut run);
                 }
                 Step::Done(outcome) => {

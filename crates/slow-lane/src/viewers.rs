@@ -92,7 +92,7 @@ impl Snapshot {
 
 impl Host<'_> {
     /// Answers a host call as far as its program may see, or gives `None` as [`Host::answer`] does.
-    pub fn answer_if_shown(&mut self, run: &Run, call: HostCall) -> Option<Response> {
+    pub fn answer_if_shown(&mut self, run: &mut Run, call: HostCall) -> Option<Response> {
         let (program, work_left) = (run.program(), run.work_left());
         if let HostCall::Liquidate { account, .. } = call {
             let mut response = self.answer(program, call, work_left)?;
@@ -102,16 +102,13 @@ impl Host<'_> {
         let Some(account) = call.reveals().filter(|account| self.is_closed(run, *account)) else {
             return self.answer(program, call, work_left);
         };
-        let reply = match call {
-            _ if self.exchange.is_liquidatable(account) => {
-                self.answer(program, call, work_left)?.reply
-            }
+        run.charge_for_closed_account(self.exchange.market_count());
+        match call {
+            _ if self.exchange.is_liquidatable(account) => self.answer(program, call, work_left),
             // Programs count on it never to be refused.
-            HostCall::Appraise { .. } => Reply::Appraisal(None),
-            _ => Reply::Acted(Err(Reject::NotPermitted)),
-        };
-        // Only the real books could tell, so it is late either way, and gas gives nothing away.
-        Some(Response { reply, late: true })
+            HostCall::Appraise { .. } => Some(Reply::Appraisal(None).into()),
+            _ => Some(Reply::Acted(Err(Reject::NotPermitted)).into()),
+        }
     }
 
     /// That a liquidation waits only for a mark or a market would show a private position.

@@ -76,7 +76,7 @@ struct Frame {
 /// What to do with the driver's reply.
 #[derive(Debug)]
 enum Waiting {
-    Answer { handles_refusal: bool, positions: bool, spends: Atoms },
+    Answer { handles_refusal: bool, positions: bool, spends: Atoms, extra: Gas },
     Enter { context: Context, input: Vec<u8> },
 }
 
@@ -113,12 +113,12 @@ impl Run {
                 self.enter(&code, Entry::Call, context, input)
             }
             (Waiting::Enter { .. }, _) => Err(Revert::Refused(Reject::UnknownProgram)),
-            (Waiting::Answer { handles_refusal, positions, spends }, reply) => {
+            (Waiting::Answer { handles_refusal, positions, spends, extra }, reply) => {
                 if reply == Reply::Acted(Ok(())) {
                     self.top().context.grant.spend -= spends;
                 }
                 self.meter
-                    .charge(gas::reply(&reply))
+                    .charge(gas::reply(&reply) + extra)
                     .and_then(|()| reply::encode(reply, handles_refusal, positions))
                     .and_then(|answer| self.answer(answer))
             }
@@ -145,6 +145,15 @@ impl Run {
     /// that a late call wrote. Actions make gas late by themselves.
     pub fn mark_late(&mut self) {
         self.meter.mark_late();
+    }
+
+    /// Has the last host call pay, in late gas, for finding out whether a closed account can be
+    /// liquidated. It pays as if that held every market, so that gas says nothing about it.
+    pub fn charge_for_closed_account(&mut self, markets: usize) {
+        self.meter.mark_late();
+        if let Some(Waiting::Answer { extra, .. }) = &mut self.waiting {
+            *extra = Gas(gas::POSITION * markets as u64);
+        }
     }
 
     /// The most [`Traded::work`] that the remaining gas pays for. With more, the call runs out of
@@ -293,7 +302,8 @@ impl Run {
         self.meter.charge(gas::request(&call))?;
         match request::permit(&call, &self.top().context) {
             Ok(spends) => {
-                self.waiting = Some(Waiting::Answer { handles_refusal, positions, spends });
+                let extra = Gas::ZERO;
+                self.waiting = Some(Waiting::Answer { handles_refusal, positions, spends, extra });
                 Ok(Next::Stop(Step::Host(call)))
             }
             Err(reason) => reply::refuse(reason, handles_refusal).map(Next::Continue),

@@ -125,6 +125,11 @@ impl Exchange {
         self.venue.last_order
     }
 
+    /// How many markets are listed.
+    pub fn market_count(&self) -> usize {
+        self.markets.len()
+    }
+
     pub(crate) fn market_ids(&self) -> impl Iterator<Item = MarketId> + use<> {
         (0..self.markets.len() as u16).map(MarketId)
     }

@@ -68,6 +68,8 @@ async fn a_call_reads_its_boundary_and_not_what_matched_since() {
     maker.run(vec![place(1, Side::Sell, MARK, 100_000)]).await;
     taker.run(vec![place(1, Side::Buy, MARK, 1)]).await;
 
+    maker.run(vec![Op::SetViewer { viewer: program, sees: true }]).await;
+
     // One lot trades in block after block, for as long as the call waits.
     let script = [
         probe::market(MARKET, 1),
@@ -165,6 +167,7 @@ async fn calls_settle_whole_and_in_order_when_the_leader_dies_while_settling() {
     let program = venue.deploy_probe().await;
     let [sender, maker] = [0, 1].map(|at| venue.traders[at].clone());
     maker.run((1..=900).map(|id| place(id, Side::Sell, MARK + id as u32 % 5, 3)).collect()).await;
+    maker.run(vec![Op::SetViewer { viewer: program, sees: true }]).await;
     let calls = (0..120).map(|number| {
         let mut script =
             [vec![probe::get(b"fills"), probe::account(maker.account)], rebalance(program)]

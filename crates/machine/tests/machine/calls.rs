@@ -153,6 +153,7 @@ fn a_trial_gains_only_on_calls_that_slipped_and_once_it_has_outrun_the_new_ones(
 #[test]
 fn gas_is_late_after_reading_what_a_late_call_wrote_even_if_that_was_undone() {
     let (mut venue, program) = with_probe();
+    venue.send(ALICE, [Op::SetViewer { viewer: program, sees: true }]);
     let act = || take(program, Atoms(1));
     for script in [
         &[set(b"early", b"1")][..],

@@ -122,6 +122,12 @@ fn the_gas_of_a_refused_look_says_nothing_of_the_account() {
     let told = |it: &Receipt| (it.gas, it.late_gas, it.outcome.clone());
     let receipts: Vec<_> = venue.settle()[1..].iter().map(told).collect();
     assert_eq!(receipts[..5], receipts[5..]);
+
+    let terms = MarketTerms::default();
+    let spec = MarketSpec { name: "ETH".into(), tick_value: 100, lot_decimals: 0, terms };
+    venue.send(AccountId::VENUE, [admin(Admin::ListMarket { spec, mark: Ticks(MARK) })]);
+    venue.queue_script(ALICE, program, &[probe::account(BOB).handled(), probe::spin(100)]);
+    assert_eq!(venue.settle()[0].late_gas, receipts[0].1 + Gas(50), "it pays for each market");
 }
 
 #[test]
