@@ -3,6 +3,8 @@
 **Problem.** Gas must be equal on every replica, and a gas must buy about the same time whatever it
 is spent on. Otherwise the late cap of 10 million does not mean 10 ms of the matching thread.
 
+This is about rules 1 and 2. [Rules 3](gas-bounds-time.md) chose otherwise.
+
 **Whose meter.** Either rewrite each module to count its own gas, or use `wasmi`'s fuel with our own
 price table. Rewriting survives an upgrade of the interpreter, but adds a second compiler pass that
 must be right on hostile input. We use fuel, pin `wasmi`, `wasmi_core` and `wasmparser` exactly, and

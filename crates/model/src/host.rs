@@ -85,8 +85,7 @@ impl<'a> Host<'a> {
                     } else if self.is_late(run.program(), &asked) {
                         run.mark_late();
                     }
-                    let reply = self.hidden_reply(&run, &asked);
-                    let reply = reply.unwrap_or_else(|| self.answer(run.program(), asked));
+                    let reply = self.walk_and_answer(&run, asked);
                     step = run.resume(reply);
                 }
                 Step::Done(outcome) => {
@@ -135,6 +134,20 @@ impl<'a> Host<'a> {
         }
     }
 
+    fn walk_and_answer(&mut self, run: &Run, asked: HostCall) -> Reply {
+        let count = |who: Option<_>| who.map_or(0, |who| self.now.exchange.stake_count(who));
+        let stakes = match asked {
+            HostCall::Liquidate { account, .. } => gas::private_stakes(count(Some(account))),
+            _ => count(asked.walks(run.program())),
+        };
+        match self.hidden_reply(run, &asked) {
+            Some(reply) if asked.reveals().is_some() => reply,
+            hidden => {
+                hidden.unwrap_or_else(|| self.answer(run.program(), asked)).after_walking(stakes)
+            }
+        }
+    }
+
     fn answer(&mut self, id: AccountId, asked: HostCall) -> Reply {
         let (then, Lanes { exchange, programs, .. }) = (self.boundary, &mut *self.now);
         let program = programs.get_mut(&id).expect("it is running");
@@ -158,7 +171,7 @@ impl<'a> Host<'a> {
             HostCall::Account(who) => {
                 match then.exchange.account_info_after(who, &exchange.effects) {
                     Some(info) if !then.exchange.is_sure(&info) => {
-                        Reply::Acted(Err(Reject::StalePrice))
+                        Reply::Acted(Err(Reject::StalePrice)).after_walking(info.positions.len())
                     }
                     info => Reply::Account(info),
                 }
@@ -262,6 +275,11 @@ impl<'a> Host<'a> {
     fn orders(&mut self, who: AccountId, ops: &[Op], strict: bool) -> Traded {
         let mut traded = Traded::default();
         for op in ops {
+            traded.work += gas::searching(
+                op,
+                || self.now.exchange.stake_count(who),
+                kestrel_types::Rules::NEWEST,
+            );
             let result = self.trade(who, &mut traded, |exchange| {
                 let first = exchange.events.len();
                 exchange.execute(who, op);

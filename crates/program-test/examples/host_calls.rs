@@ -96,6 +96,7 @@ fn main() {
         venue.place(sender, market, Side::Buy, 1, 500);
     }
     let program = venue.deploy(sender, probe::WASM, &Vec::<Step>::new());
+    makers.iter().for_each(|maker| venue.add_viewer(*maker, program));
     venue.admin(Admin::Deposit { account: program, amount: RICH });
 
     let undo = || vec![probe::abort("undo")];

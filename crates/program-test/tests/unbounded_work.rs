@@ -54,3 +54,36 @@ fn a_bad_program_opens_no_account_and_its_receipt_says_why() {
     assert_eq!((receipt.program, receipt.outcome), (None, Err(Revert::Aborted("no".into()))));
     assert_eq!(venue.open_account(RICH), AccountId(alice.0 + 1));
 }
+
+/// The gas of a step about its sender, which has a stop in each of so many markets.
+fn gas_with_stops(markets: u64, step: fn(AccountId) -> probe::Step) -> u64 {
+    let mut venue = Venue::new();
+    let (sender, level) = (venue.open_account(RICH), Ticks(2_000));
+    let program = venue.deploy(sender, probe::WASM, &Vec::<probe::Step>::new());
+    for id in 0..markets {
+        let order = Order {
+            client_id: ClientOrderId(id),
+            market: venue.list_market(Ticks(1_000)),
+            side: Side::Buy,
+            price: level,
+            lots: Lots(1),
+            tif: TimeInForce::GoodTillCancel,
+            reduce_only: false,
+        };
+        let extras = OrderExtras { trigger: Some(Trigger::Stop(level)), tag: None };
+        venue.send(sender, Op::Place { order, extras: Some(extras.into()) });
+    }
+    let grant = Grant { spend: Atoms(0), trade: true };
+    venue.call(sender, program, &vec![step(sender)], grant).late_gas.0
+}
+
+#[test]
+fn a_look_at_an_account_pays_for_the_markets_that_its_reply_does_not_show() {
+    let liquidate = |account| probe::liquidate(account, MarketId(0)).handled();
+    for step in [probe::current_account, probe::current_totals, liquidate] {
+        assert_eq!(gas_with_stops(128, step) - gas_with_stops(0, step), 128 * 50);
+    }
+    assert_eq!(gas_with_stops(63, liquidate), gas_with_stops(1, liquidate), "gas shows too much");
+    let cancel_all = |account| probe::orders(account, &[Op::CancelAll { market: None }]);
+    assert_eq!(gas_with_stops(129, cancel_all) - gas_with_stops(1, cancel_all), (128 + 2) * 700);
+}

@@ -3,7 +3,7 @@
 use crate::{host::Host, storage::StorageKey};
 use kestrel_exchange::HINT_DISTANCE;
 use kestrel_types::*;
-use kestrel_vm::{OpResult, Traded};
+use kestrel_vm::{OpResult, Traded, gas};
 
 /// What the exchange counts for an operation itself, which the host call's fixed gas has paid for.
 pub const OWN_WORK: u64 = 1;
@@ -22,8 +22,10 @@ impl Host<'_> {
             if let Some(ahead) = ops.get(at + HINT_DISTANCE) {
                 self.exchange.expect(account, ahead);
             }
-            let first = self.block.output.raw.events.len();
-            let bound = OWN_WORK + work_left - traded.work;
+            let stakes = || self.exchange.stake_count(account);
+            traded.work += gas::searching(op, stakes, self.snapshot.rules);
+            let Some(left) = work_left.checked_sub(traded.work) else { return too_much(work_left) };
+            let (first, bound) = (self.block.output.raw.events.len(), OWN_WORK + left);
             let Ok(work) = self.exchange.act(account, op, bound, &mut self.block.output.raw) else {
                 return too_much(work_left);
             };

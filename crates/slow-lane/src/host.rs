@@ -44,6 +44,7 @@ impl<'a> Host<'a> {
         call: HostCall,
         work_left: u64,
     ) -> Option<Response> {
+        let stakes = call.walks(program).map_or(0, |account| self.exchange.stake_count(account));
         let reply = match call {
             HostCall::Get(key) => return Some(self.get(&StorageKey::new(program, &key))),
             HostCall::Cash => {
@@ -88,7 +89,7 @@ impl<'a> Host<'a> {
                 Reply::Acted(self.add(&StorageKey::new(program, &key), &amounts))
             }
         };
-        Some(reply.into())
+        Some(reply.after_walking(stakes).into())
     }
 
     /// Makes a planned host call for real, and tells whether the plan assumed the right answer.

@@ -57,7 +57,9 @@ impl Snapshot {
         let mut account = (id.0 < view.account_count()).then(|| describe(&view));
         let is_sure = !self.rules.doubts_marks()
             || account.as_mut().is_none_or(|it| view.allow_for_doubt(it, self.rules));
-        Some(if is_sure { Reply::Account(account) } else { Reply::Acted(Err(Reject::StalePrice)) })
+        let stakes = account.as_ref().map_or(0, |it| it.positions.len());
+        let unpriced = || Reply::Acted(Err(Reject::StalePrice)).after_walking(stakes);
+        Some(if is_sure { Reply::Account(account) } else { unpriced() })
     }
 
     fn code(&self, program: AccountId) -> Option<Code> {

@@ -66,6 +66,7 @@ impl Touched {
         for run in own[mirrors.len() * EFFECTS_PER_MIRROR..].chunks(EFFECTS_PER_MIRROR) {
             run.iter().for_each(|at| view.lay(&mut mirror, &effects[*at].1));
             if run.len() == EFFECTS_PER_MIRROR {
+                mirror.tidy();
                 mirrors.push(mirror.clone());
             }
         }

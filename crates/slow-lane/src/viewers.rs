@@ -8,7 +8,7 @@ use kestrel_types::{
     table::{Edits, Row},
     *,
 };
-use kestrel_vm::{HostCall, OpResult, Reply, Run};
+use kestrel_vm::{HostCall, OpResult, Reply, Run, gas};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -95,9 +95,10 @@ impl Host<'_> {
     pub fn answer_if_shown(&mut self, run: &mut Run, call: HostCall) -> Option<Response> {
         let (program, work_left) = (run.program(), run.work_left());
         if let HostCall::Liquidate { account, .. } = call {
-            let mut response = self.answer(program, call, work_left)?;
-            self.hide_why_not(run, account, &mut response.reply);
-            return Some(response);
+            let stakes = gas::private_stakes(self.exchange.stake_count(account));
+            let mut reply = self.answer(program, call, work_left)?.reply;
+            self.hide_why_not(run, account, &mut reply);
+            return Some(reply.after_walking(stakes).into());
         }
         let Some(account) = call.reveals().filter(|account| self.is_closed(run, *account)) else {
             return self.answer(program, call, work_left);

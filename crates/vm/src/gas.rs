@@ -3,7 +3,7 @@
 //! Prices are part of the rules, so changing one needs a gate on [`crate::Code::rules`].
 
 use crate::{HostCall, Reply, RiskAction};
-use kestrel_types::Gas;
+use kestrel_types::{Gas, Op, Rules};
 use wasmi::CustomFuelCosts;
 
 /// The most gas that one call may use.
@@ -41,6 +41,8 @@ pub const ACTION: u64 = 1_000;
 pub const ORDER: u64 = 400;
 /// Each resting order that an action meets or a cancel-all removes, with its undoing.
 pub const WORK: u64 = 700;
+/// The stakes that a cancel-all searches for one unit of [`WORK`].
+const STAKES_PER_WORK: usize = 64;
 
 /// Deploying, before the constructor runs.
 pub fn deploy(code_bytes: usize) -> Gas {
@@ -68,16 +70,34 @@ pub(crate) fn request(call: &HostCall) -> Gas {
 }
 
 /// The part that depends on the answer, beyond copying it.
-pub(crate) fn reply(reply: &Reply) -> Gas {
-    Gas(match reply {
+pub(crate) fn reply(reply: &Reply, rules: Rules) -> Gas {
+    let rest = match reply {
         Reply::Market(Some(market)) => LEVEL * (market.bids.len() + market.asks.len()) as u64,
-        Reply::Account(Some(account)) => POSITION * account.positions.len() as u64,
-        Reply::Totals(Some((_, positions))) => POSITION * *positions as u64,
-        Reply::Appraisal(Some(appraisal)) => POSITION * appraisal.positions as u64,
-        Reply::Risk(it) => POSITION * it.positions as u64 + WORK * it.work,
+        Reply::Risk(it) => WORK * it.work,
         Reply::Traded(traded) => traded.work.saturating_mul(WORK),
+        Reply::Walked(inner, unseen) => {
+            let unseen = if rules.gas_bounds_time() { *unseen as u64 } else { 0 };
+            self::reply(inner, rules).0.saturating_add(POSITION * unseen)
+        }
         _ => 0,
-    })
+    };
+    Gas(rest.saturating_add(POSITION * reply.positions() as u64))
+}
+
+/// How many of an account's stakes a liquidator pays for. They are rounded down, so that gas
+/// tells nothing of a private account in fewer markets than this.
+pub fn private_stakes(stakes: usize) -> usize {
+    stakes - stakes % 64
+}
+
+/// The work of an operation beyond the orders that it meets, for an account with so many stakes.
+pub fn searching(op: &Op, stakes: impl FnOnce() -> usize, rules: Rules) -> u64 {
+    match op {
+        Op::CancelAll { market: None } if rules.gas_bounds_time() => {
+            (stakes() / STAKES_PER_WORK) as u64
+        }
+        _ => 0,
+    }
 }
 
 pub(crate) fn copy(bytes: usize) -> Gas {

@@ -82,6 +82,18 @@ impl HostCall {
         }
     }
 
+    /// The real account, if any, whose totals this action takes from all of its stakes. Its driver counts them
+    /// beforehand, for [`Reply::after_walking`].
+    pub fn walks(&self, program: AccountId) -> Option<AccountId> {
+        match *self {
+            Self::CurrentAccount(account)
+            | Self::CurrentTotals(account)
+            | Self::Appraise { account, .. } => Some(account),
+            Self::Risk(RiskAction::Measure { .. } | RiskAction::Unwind { .. }) => Some(program),
+            _ => None,
+        }
+    }
+
     /// Whether this is one whose reply only settling can give.
     pub fn is_action(&self) -> bool {
         matches!(
@@ -127,6 +139,28 @@ pub enum Reply {
     Risk(RiskReply),
     /// A time.
     Time(Millis),
+    /// Another reply, and how many stakes were looked at for it beyond those that it shows.
+    Walked(Box<Reply>, usize),
+}
+
+impl Reply {
+    /// Charges for so many stakes, even if this is a refusal or some of them hold only a stop.
+    pub fn after_walking(self, stakes: usize) -> Self {
+        match stakes.saturating_sub(self.positions()) {
+            0 => self,
+            unseen => Self::Walked(Box::new(self), unseen),
+        }
+    }
+
+    pub(crate) fn positions(&self) -> usize {
+        match self {
+            Self::Account(Some(account)) => account.positions.len(),
+            Self::Totals(Some((_, positions))) => *positions,
+            Self::Appraisal(Some(appraisal)) => appraisal.positions,
+            Self::Risk(reply) => reply.positions,
+            _ => 0,
+        }
+    }
 }
 
 /// An account, and the range of its equity.

@@ -41,6 +41,7 @@ pub fn encode(reply: Reply, handles_refusal: bool, positions: bool) -> Result<An
         },
         Reply::Risk(reply) => Answer::Bytes(reply.bytes.into()),
         Reply::Time(time) => Answer::Bytes(Bytes::copy_from_slice(time.0.as_bytes())),
+        Reply::Walked(reply, _) => encode(*reply, handles_refusal, positions)?,
         Reply::Code(_) => panic!("the driver gave code that nobody asked for"),
     })
 }

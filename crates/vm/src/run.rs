@@ -118,7 +118,7 @@ impl Run {
                     self.top().context.grant.spend -= spends;
                 }
                 self.meter
-                    .charge(gas::reply(&reply) + extra)
+                    .charge(gas::reply(&reply, self.rules) + extra)
                     .and_then(|()| reply::encode(reply, handles_refusal, positions))
                     .and_then(|answer| self.answer(answer))
             }

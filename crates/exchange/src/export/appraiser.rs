@@ -4,7 +4,7 @@
 //! part in the totals changes only with an [`Effect`] in its market.
 
 use super::queries::account_totals;
-use crate::state::{Effect, Exchange, Pool, Savepoint, Stake, Standing};
+use crate::state::{Effect, Exchange, Pool, Savepoint, Stake, StakeId, Standing};
 use kestrel_abi::Figures;
 use kestrel_types::*;
 use std::collections::BTreeMap;
@@ -38,10 +38,28 @@ struct Appraisal {
     /// What each stake that holds anything adds to the cross pool.
     parts: BTreeMap<MarketId, Part>,
     sum: Part,
+    count: usize,
     /// The markets whose parts may be wrong.
     stale: Vec<MarketId>,
     /// Whether the largest position has shrunk since it was looked for.
     lost_largest: bool,
+    /// Keeping the parts takes longer than adding them up, so it waits for a second question.
+    has_parts: bool,
+}
+
+impl Appraisal {
+    fn of(exchange: &Exchange, account: AccountId, has_parts: bool) -> Self {
+        exchange.stakes.prefetch_all(exchange.stake_ids(account));
+        let (mut sum, mut count) = (Part::default(), 0);
+        let parts = exchange.stake_ids(account).filter_map(|id| {
+            let part = part(exchange, id)?;
+            sum.swap(Part::default(), part);
+            sum.size = sum.size.max(part.size);
+            count += 1;
+            has_parts.then(|| (exchange.stakes.key(id).1, part))
+        });
+        Self { parts: parts.collect(), sum, count, has_parts, ..Self::default() }
+    }
 }
 
 /// Remembers accounts' totals through one slow block.
@@ -66,19 +84,20 @@ impl Appraiser {
         if self.accounts.len() == ACCOUNTS_MAX {
             self.accounts.clear();
         }
-        let Appraisal { parts, sum, stale, lost_largest } =
-            self.accounts.entry(id).or_insert_with(|| {
-                exchange.stakes.prefetch_all(exchange.stake_ids(id));
-                let stale =
-                    exchange.stake_ids(id).map(|stake| exchange.slot(stake).market).collect();
-                Appraisal { stale, ..Appraisal::default() }
-            });
+        let Appraisal { parts, sum, stale, lost_largest, count, .. } = (self.accounts.entry(id))
+            .and_modify(|known| {
+                if !known.has_parts {
+                    *known = Appraisal::of(exchange, id, true);
+                }
+            })
+            .or_insert_with(|| Appraisal::of(exchange, id, false));
         for market in stale.drain(..) {
-            let new = part(exchange, id, market);
+            let new = exchange.find_stake(id, market).and_then(|stake| part(exchange, stake));
             let old = match new {
                 Some(new) => parts.insert(market, new),
                 None => parts.remove(&market),
             };
+            *count = parts.len();
             let (old, new) = (old.unwrap_or_default(), new.unwrap_or_default());
             sum.swap(old, new);
             *lost_largest |= old.size == sum.size && new.size < old.size;
@@ -89,7 +108,7 @@ impl Appraiser {
         let doubt = exchange.doubt(Pool::Cross(id));
         doubt.withhold(&mut info);
         let (worst, best) = (info.equity - doubt.loss, info.equity + doubt.gain);
-        Some((info, parts.len(), Worth { worst, best, notional: sum.standing.notional }))
+        Some((info, *count, Worth { worst, best, notional: sum.standing.notional }))
     }
 
     /// A program's own figures, but for its cash.
@@ -146,9 +165,10 @@ impl Appraiser {
     }
 }
 
-fn part(exchange: &Exchange, account: AccountId, market: MarketId) -> Option<Part> {
-    let stake = exchange.slot(exchange.find_stake(account, market)?).stake;
-    let (market, position) = (exchange.market_row(market), &stake.position);
+fn part(exchange: &Exchange, id: StakeId) -> Option<Part> {
+    let slot = exchange.slot(id);
+    let (stake, market) = (slot.stake, exchange.market_row(slot.market));
+    let position = &stake.position;
     (stake != Stake::default()).then(|| Part {
         standing: stake.cross_standing(market),
         exposure: market.value(stake.exposure(), market.mark),

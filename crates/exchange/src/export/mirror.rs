@@ -17,6 +17,11 @@ pub struct Mirror {
 }
 
 impl Mirror {
+    /// Drops the stakes that effects have emptied, which would only take time to copy.
+    pub fn tidy(&mut self) {
+        self.stakes.retain(|(_, stake)| *stake != Stake::default());
+    }
+
     fn stake(&mut self, market: MarketId) -> &mut Stake {
         let at = self.stakes.binary_search_by_key(&market, |entry| entry.0).unwrap_or_else(|at| {
             self.stakes.insert(at, (market, Stake::default()));

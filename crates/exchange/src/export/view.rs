@@ -8,7 +8,6 @@ use super::queries::market_info;
 use super::{Changes, Mirror};
 use crate::Exchange;
 use crate::state::*;
-use kestrel_book::prefetch;
 use kestrel_types::*;
 use std::sync::Arc;
 
@@ -36,7 +35,7 @@ impl Exchange {
 
     /// A view of the present boundary, in time that grows with accounts and their stakes.
     pub fn view(&self) -> View {
-        View {
+        let mut view = View {
             tables: self.small_tables(),
             markets: self.markets(),
             quotes: self.market_ids().map(|id| self.quote(id)).collect(),
@@ -44,7 +43,9 @@ impl Exchange {
             open_orders: self.accounts.iter().map(|account| account.open_orders).collect(),
             stakes_of: self.stakes_of.clone(),
             stakes: self.stakes.clone(),
-        }
+        };
+        (0..self.stakes.len() as u32).for_each(|id| view.refile(StakeId(id)));
+        view
     }
 }
 
@@ -112,7 +113,7 @@ impl View {
     pub fn mirror(&self, account: AccountId) -> Mirror {
         let at = account.0 as usize;
         let Some(&row) = self.rows.get(at) else { return Mirror::default() };
-        let list = self.stakes_of[at].0.iter();
+        let list = self.stakes_of[at].entries().iter();
         self.stakes.prefetch_all(list.clone().map(|&(_, id)| id));
         let stakes = list.map(|&(market, id)| (market, self.stakes.get(id).stake)).collect();
         Mirror { row, open_orders: self.open_orders[at].into(), stakes }
@@ -139,6 +140,16 @@ impl View {
         self.describe(account, &mirror)
     }
 
+    /// A view knows no single order, so it holds only the stakes that a program would see.
+    fn refile(&mut self, id: StakeId) {
+        let is_held = self.stakes.reach(id).sides != [0; 2]
+            || *self.stakes.position(id) != Position::default();
+        if is_held != self.stakes.is_held(id) {
+            let account = self.stakes.key(id).0;
+            self.stakes_of[account.0 as usize].refile(&mut self.stakes, id, is_held);
+        }
+    }
+
     fn advance_accounts(&mut self, journal: &Journal) {
         for &(account, _, row) in journal.accounts.iter() {
             match self.rows.get_mut(account.0 as usize) {
@@ -151,18 +162,15 @@ impl View {
         let owners = journal.stakes.iter().map(|&(_, account, _)| account.0 as usize + 1);
         let lists = owners.fold(self.rows.len().max(self.stakes_of.len()), usize::max);
         self.stakes_of.resize_with(lists, StakeList::default);
-        for (at, &(id, account, market)) in journal.stakes.iter().enumerate() {
-            if let Some(&(_, later, _)) = journal.stakes.get(at + LOOK_AHEAD) {
-                self.stakes_of[later.0 as usize].0.first().into_iter().for_each(prefetch);
-            }
+        for &(id, account, market) in journal.stakes.iter() {
             // A view that was built after the stake got its room has it already.
             if id.index() == self.stakes.len() {
                 self.stakes.add(account, market);
-                self.stakes_of[account.0 as usize].add(market, id);
             }
         }
         for change in journal.positions.iter() {
             self.stakes.set_position(change.id, change.new);
+            self.refile(change.id);
         }
         for (at, change) in journal.orders.iter().enumerate() {
             if let Some(later) = journal.orders.get(at + LOOK_AHEAD) {
@@ -170,6 +178,7 @@ impl View {
             }
             let ((lots, orders), order) = (change.open_delta(), &change.order);
             self.stakes.add_open(StakeId(order.group), order.side, lots);
+            self.refile(StakeId(order.group));
             let count = &mut self.open_orders[order.account.0 as usize];
             *count = count.strict_add_signed(orders);
         }

@@ -108,8 +108,13 @@ impl Exchange {
         }
         let deficits = self.deficits();
         let owed = |&(pool, deficit): &(Pool, Atoms)| {
-            let stakes = self.stakes_in(pool).into_iter();
-            let paid = stakes.filter_map(|it| self.levies.get(&self.stakes.key(it)).copied());
+            // A levy outlasts its position, and is then the cross pool's.
+            let account = self.owner(pool);
+            let pool_in = |market| {
+                self.find_stake(account, market).map_or(Pool::Cross(account), |it| self.pool_of(it))
+            };
+            let levies = self.levies.range((account, MarketId(0))..=(account, MarketId(u16::MAX)));
+            let paid = levies.filter(|(key, _)| pool_in(key.1) == pool).map(|(_, paid)| *paid);
             (deficit - paid.sum()).max(Atoms::ZERO)
         };
         let spare = self.venue.insurance - deficits.iter().map(owed).sum();

@@ -5,6 +5,7 @@ use crate::state::{AccountRow, Doom, StakeId};
 use crate::{Exchange, Output};
 use kestrel_book::Books;
 use kestrel_types::*;
+use smallvec::SmallVec;
 
 /// How many orders ahead of a sweep their cache misses start.
 const SCOUT_LEAD: usize = 6;
@@ -27,12 +28,13 @@ impl Exchange {
     }
 
     fn sweep_account(&mut self, account: AccountId, reason: RemoveReason, out: &mut Output) {
-        for at in 0..self.stakes_of[account.0 as usize].0.len() {
-            if self.accounts[account.0 as usize].open_orders == 0 {
-                break;
-            }
-            self.sweep_stake(self.stakes_of[account.0 as usize].0[at].1, reason, out);
+        if self.accounts[account.0 as usize].open_orders == 0 {
+            return;
         }
+        // Sweeping changes the account's list.
+        let has_orders = |&stake: &StakeId| self.stakes.orders(stake).first().is_some();
+        let stakes: SmallVec<[_; 16]> = self.stake_ids(account).filter(has_orders).collect();
+        stakes.into_iter().for_each(|stake| self.sweep_stake(stake, reason, out));
     }
 
     /// Removes a stake's orders while the block has removals left, and dooms the rest.

@@ -4,7 +4,7 @@
 
 use super::headroom::Headroom;
 use super::stakes::StakeSlot;
-use super::{Exchange, Market, Position, Stake, StakeChange, Standing};
+use super::{Exchange, Market, Position, Stake, StakeChange, StakeList, Standing};
 use crate::limits::check;
 use kestrel_book::Hash;
 use kestrel_types::*;
@@ -45,16 +45,6 @@ impl StakeId {
     #[inline]
     pub fn index(self) -> usize {
         self.0 as usize
-    }
-}
-
-/// An account's stakes, in market order.
-#[derive(Clone, Default)]
-pub struct StakeList(pub Vec<(MarketId, StakeId)>);
-
-impl StakeList {
-    pub fn add(&mut self, market: MarketId, id: StakeId) {
-        self.0.insert(self.0.partition_point(|&(other, _)| other < market), (market, id));
     }
 }
 
@@ -107,15 +97,30 @@ impl Exchange {
     fn add_stake(&mut self, account: AccountId, market: MarketId) -> StakeId {
         let id = self.stakes.add(account, market);
         self.stake_index.insert(self.stake_hash(account, market), id.0);
-        // The list outlives an account whose opening is undone, as its empty stakes do.
-        self.stakes_of[account.0 as usize].add(market, id);
         self.journal.stakes.push((id, account, market));
         id
     }
 
-    /// An account's stakes, in market order.
+    /// Call it after a change to a stake's orders or position.
+    #[inline(always)]
+    pub(super) fn refile(&mut self, id: StakeId) {
+        let is_held =
+            self.stakes.orders(id).first().is_some() || *self.position(id) != Position::default();
+        if is_held != self.stakes.is_held(id) {
+            let account = self.stakes.key(id).0;
+            self.stakes_of[account.0 as usize].refile(&mut self.stakes, id, is_held);
+        }
+    }
+
+    /// The markets in which an account has an order, a position or a setting. A look at all of the
+    /// account takes time in proportion.
+    pub fn stake_count(&self, account: AccountId) -> usize {
+        self.stakes_of.get(account.0 as usize).map_or(0, StakeList::held)
+    }
+
+    /// An account's stakes that hold anything, and a few others, in market order.
     pub(crate) fn stake_ids(&self, account: AccountId) -> impl Iterator<Item = StakeId> + Clone {
-        self.stakes_of[account.0 as usize].0.iter().map(|&(_, id)| id)
+        self.stakes_of[account.0 as usize].entries().iter().map(|&(_, id)| id)
     }
 
     pub(super) fn cross_stakes(
@@ -191,6 +196,7 @@ impl Exchange {
     pub(crate) fn add_account(&mut self) -> AccountId {
         let id = AccountId(self.account_count());
         self.accounts.push(Account::default());
+        // The list outlives an account whose opening is undone, as its empty stakes do.
         if self.stakes_of.len() < self.accounts.len() {
             self.stakes_of.push(StakeList::default());
             self.watch.cover(self.accounts.len());
@@ -247,6 +253,7 @@ impl Exchange {
         headroom.free_at_least += is.0 - was.0;
         headroom.exposed_at_most += is.1 - was.1;
         self.stakes.set_position(id, new);
+        self.refile(id);
 
         let old = before.position;
         let long = |position: Position| position.closable(Side::Sell);

@@ -66,7 +66,7 @@ impl Exchange {
     #[inline(never)]
     fn prefetch_stake_list(&self, account: AccountId) {
         const PER_LINE: usize = 8;
-        let list = self.stakes_of.get(account.0 as usize).map_or(&[][..], |list| &list.0);
+        let list = self.stakes_of.get(account.0 as usize).map_or(&[][..], |list| list.entries());
         let lines = (0..list.len().min(8 * PER_LINE) + PER_LINE).step_by(PER_LINE);
         lines.for_each(|at| prefetch_line(list.as_ptr().wrapping_add(at).cast()));
     }

@@ -13,11 +13,12 @@ mod notes;
 mod orders;
 mod ranking;
 mod stake;
+mod stake_list;
 mod stakes;
 mod trust;
 mod watch;
 
-pub use accounts::{AccountRow, Pool, StakeId, StakeList};
+pub use accounts::{AccountRow, Pool, StakeId};
 pub use feed::{Feed, Quote};
 pub use funded::Counting;
 pub use journal::{Effect, Journal, OrderChange, OrderStep, Savepoint, Spares, StakeChange};
@@ -26,6 +27,7 @@ pub use meters::Meter;
 pub use notes::{ExitDoom, NoteChange, StakeKey};
 pub use orders::{Doom, counted_lots};
 pub use stake::{Position, Reach, Stake, Standing};
+pub use stake_list::StakeList;
 pub use stakes::Stakes;
 pub use trust::TrustRule;
 

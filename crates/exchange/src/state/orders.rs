@@ -162,6 +162,7 @@ impl Exchange {
         let stake = StakeId(order.group);
         self.count_in(&order);
         let slot = self.books.insert(order, self.stakes.orders_mut(stake), place);
+        self.refile(stake);
         self.add_bookmark(&order, slot);
         self.file_if_reducing(&order, slot);
         if order.flags.has_extras() {
@@ -195,6 +196,7 @@ impl Exchange {
                 self.add_bookmark(&draft.order, draft.slot());
                 self.file_if_reducing(&draft.order, draft.slot());
                 draft.join_group(self.stakes.orders_mut(stake));
+                self.refile(stake);
             }
         }
     }
@@ -212,7 +214,9 @@ impl Exchange {
         if order.flags.has_extras() {
             self.unfile_extras(slot);
         }
-        self.books.remove(slot, self.stakes.orders_mut(stake))
+        let place = self.books.remove(slot, self.stakes.orders_mut(stake));
+        self.refile(stake);
+        place
     }
 
     #[inline]

@@ -25,8 +25,11 @@ const MARKET_MASK: i64 = MARKETS_MAX as i64 - 1;
 const ISOLATED: i64 = MARKETS_MAX as i64;
 /// Whether it is among its market's holders, for ranking.
 const HOLDER: i64 = 2 * ISOLATED;
+/// Whether its account's list counts it as held, and whether it is in that list at all.
+const HELD: i64 = 2 * HOLDER;
+const LISTED: i64 = 2 * HELD;
 
-const _: () = assert!(MARKETS_MAX.is_power_of_two() && HOLDER < SIZE_UNIT);
+const _: () = assert!(MARKETS_MAX.is_power_of_two() && LISTED < SIZE_UNIT);
 
 #[derive(Clone, Copy)]
 #[repr(align(32))]
@@ -134,8 +137,27 @@ impl Stakes {
     /// Sets whether it is among its market's holders, and returns whether it was.
     #[inline]
     pub fn set_holder(&mut self, id: StakeId, holder: bool) -> bool {
+        self.set_flag(id, HOLDER, holder)
+    }
+
+    #[inline(always)]
+    pub fn is_held(&self, id: StakeId) -> bool {
+        self.rows[id.index()].words[1] & HELD != 0
+    }
+
+    pub(super) fn set_held(&mut self, id: StakeId, held: bool) {
+        self.set_flag(id, HELD, held);
+    }
+
+    /// Returns whether it was.
+    pub(super) fn set_listed(&mut self, id: StakeId, listed: bool) -> bool {
+        self.set_flag(id, LISTED, listed)
+    }
+
+    #[inline]
+    fn set_flag(&mut self, id: StakeId, flag: i64, on: bool) -> bool {
         let word = &mut self.rows[id.index()].words[1];
-        std::mem::replace(word, *word & !HOLDER | if holder { HOLDER } else { 0 }) & HOLDER != 0
+        std::mem::replace(word, *word & !flag | if on { flag } else { 0 }) & flag != 0
     }
 
     /// Starts to load what an order needs of a stake. Any number is allowed.

@@ -185,7 +185,7 @@ impl Exchange {
             Pool::Cross(account) => (account, None),
             Pool::Isolated(id) => (self.stakes.key(id).0, Some((self.stakes.key(id).1, id))),
         };
-        let (markets, stakes) = match &self.stakes_of[account.0 as usize].0[..] {
+        let (markets, stakes) = match self.stakes_of[account.0 as usize].entries() {
             _ if alone.is_some() => (&[][..], &[][..]),
             stakes if stakes.len() <= self.doubted.len() => (&[][..], stakes),
             _ => (&self.doubted[..], &[][..]),

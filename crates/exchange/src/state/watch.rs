@@ -114,7 +114,7 @@ impl Exchange {
         let next = || self.watch.first_suspect(range.clone()).inspect(|it| range.start = it.0 + 1);
         let group: SmallVec<[_; GROUP]> = std::iter::from_fn(next).take(GROUP).collect();
         group.iter().for_each(|account| self.prefetch_account(*account));
-        let lists = group.iter().map(|account| &self.stakes_of[account.0 as usize].0);
+        let lists = group.iter().map(|account| self.stakes_of[account.0 as usize].entries());
         let short = lists.filter(|list| list.len() <= STAKES_MAX);
         short.clone().flat_map(|list| list.first()).for_each(prefetch);
         self.stakes.prefetch_all(short.flatten().map(|&(_, id)| id));
@@ -179,7 +179,7 @@ impl Exchange {
             let standing = self.standing(pool);
             let buffer = standing.equity - standing.backstop;
             // Each position's backstop is rounded up, and so can move one atom more than its share.
-            let rounding = Atoms(self.stakes_of[account.0 as usize].0.len() as i128);
+            let rounding = Atoms(self.stake_count(account) as i128);
             let moving = standing.notional + standing.backstop;
             let within = |gap: Atoms| Drift::within((gap - rounding).max(Atoms::ZERO), moving);
             if buffer >= Atoms::ZERO { Ok(within(buffer)) } else { Err(within(-buffer - Atoms(1))) }

@@ -36,6 +36,14 @@ impl Exchange {
         self.account_info_after(who, &[])
     }
 
+    /// The markets in which an account has an order, a position or a setting.
+    pub fn stake_count(&self, who: AccountId) -> usize {
+        let Some(info) = self.account_info(who) else { return 0 };
+        let orders = self.account(who).orders.values().map(|live| live.order.market);
+        let markets = info.positions.iter().map(|position| position.market).chain(orders);
+        markets.collect::<std::collections::BTreeSet<_>>().len()
+    }
+
     /// An account of this state, with the effects of actions in a later state laid over it.
     pub fn account_info_after(
         &self,

@@ -89,7 +89,10 @@ pub fn hard_to_run() -> Vec<(String, Vec<u8>, Gas)> {
 }
 
 /// The pieces, length, loops and rounds of recipes. Some beat earlier prices.
-const SEARCHED: [(&str, usize, usize, u32); 16] = [
+const SEARCHED: [(&str, usize, usize, u32); 19] = [
+    ("split-store", 20, 1, 1_000),
+    ("split-store", 5_000, 1, 1),
+    ("widen", 4, 1, 1_000),
     ("hop", 20, 1, 1_000),
     ("hop", 5_000, 1, 1),
     ("chase", 10, 1, 1_000),

@@ -24,7 +24,9 @@ pub const STEP: Price = price(4, 1);
 const LOAD: Price = price(8, 8);
 /// If the address comes from a local, the step that put it there has covered part of the wait.
 const LOAD_BY_LOCAL: Price = price(4, 7);
-const STORE: Price = price(4, 2);
+const STORE_BYTE: Price = price(4, 2);
+/// A wider one is slow if it crosses into another page.
+const STORE: Price = price(6, 5);
 const DIVIDE: Price = price(8, 6);
 const SELECT: Price = price(8, 3);
 const JUMP: Price = price(4, 2);
@@ -91,6 +93,7 @@ impl Pricer {
             | I32WrapI64 | I64ExtendI32S | I64ExtendI32U | I32Extend8S | I32Extend16S
             | I64Extend8S | I64Extend16S | I64Extend32S => self.compute(1, STEP),
             Select | TypedSelect { .. } => self.compute(3, SELECT),
+            I32Store8 { .. } | I64Store8 { .. } => self.take(2, STORE_BYTE),
             Nop => FREE,
             Block { .. } | End => self.settle(FREE),
             Loop { .. } | Return | Unreachable => self.settle(STEP),

@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 /// random local, and each word with `|` one of its choices.
 ///
 /// Memory holds a random cycle of addresses, which `$p` follows. `$x` changes in every round.
-pub const PIECES: [(&str, &str); 43] = [
+pub const PIECES: [(&str, &str); 46] = [
     ("unary", "i32.clz|i32.ctz|i32.popcnt|i32.extend8_s|i32.extend16_s|i32.eqz"),
     ("wide", "i64.extend_i32_s i64.clz|i64.ctz|i64.popcnt|i64.extend8_s i32.wrap_i64"),
     ("constant", "i32.const # i32.add|i32.xor|i32.mul|i32.rotl|i32.or|i32.shr_u|i32.lt_u|i32.ge_s"),
@@ -37,6 +37,12 @@ pub const PIECES: [(&str, &str); 43] = [
         "i32.const 1664525 i32.mul local.get $x i32.add i32.const 2097148 i32.and local.tee $t local.get $t i32.load8_u|i32.load16_s i32.add",
     ),
     ("store", "i32.const 2097148 local.get @ i32.store|i32.store8|i32.store16"),
+    ("split-store", "i32.const 4094 local.get @ i32.store"),
+    ("split-load", "i32.const 4094 i32.load i32.add"),
+    (
+        "widen",
+        "i32.const 4094 local.get $t i32.store8 local.get $t i32.load offset=4094 i32.const 0 i32.and local.set $t",
+    ),
     ("straddle", "i32.const 4094 i32.const 4094 i32.load i32.store"),
     ("skip", "block local.get $x i32.const # i32.and br_if 0 local.get @ local.set @ end"),
     (
