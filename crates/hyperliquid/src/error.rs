@@ -25,9 +25,7 @@ pub enum ApiError {
     BadToken,
     #[error("Too many requests are waiting; this one had no effect.")]
     Busy,
-    #[error(
-        "Nothing of the kind has happened since {0}, and what was before that is no longer kept."
-    )]
+    #[error("The answer may lie before {0}, and the venue has kept such things only since then.")]
     NotKept(Millis),
     #[error("A page of combined fills would take over {0} fills; ask for a shorter time.")]
     TooMany(usize),

@@ -1,6 +1,6 @@
 //! Reads of an account's orders and past. An address without an account has none, as on Hyperliquid.
 
-use crate::error::{ApiError, Result};
+use crate::error::Result;
 use crate::past::{Partial, Past, page_of};
 use crate::venue::ask;
 use crate::{Caller, Hex, shapes};
@@ -77,14 +77,9 @@ pub async fn receipt(caller: &Caller, user: Hex<20>, call: CallId) -> Result<Val
     if let Some(ahead) = place {
         return Ok(json!({"call": call, "status": "queued", "ahead": ahead}));
     }
-    let wanted = Activity { limit: 1, ..page_of(Topic::Receipt(call), None, None) };
     let found = match past(caller, user).await? {
-        Some(past) => past.events(wanted).await?,
-        None => Happenings::default(),
+        Some(past) => past.receipt(call).await?,
+        None => None,
     };
-    match (found.items.first().map(|it| &it.event), found.since) {
-        (Some(Event::Receipt(receipt)), _) => Ok(shapes::receipt(receipt)),
-        (_, Some(since)) => Err(ApiError::NotKept(since)),
-        _ => Ok(json!({"call": call, "status": "unknown"})),
-    }
+    Ok(found.map_or_else(|| json!({"call": call, "status": "unknown"}), |it| shapes::receipt(&it)))
 }

@@ -23,6 +23,9 @@ pub struct UpArgs {
     /// Keep the permanent records in s3://BUCKET/PREFIX [default: a folder for each replica]
     #[arg(long, value_name = "BUCKET", value_parser = parse_bucket)]
     records: Option<Location>,
+    /// How much of the archive each replica keeps, in MiB [default: 1024]
+    #[arg(long)]
+    archive_mib: Option<u64>,
 }
 
 fn parse_bucket(text: &str) -> Result<Location> {
@@ -52,7 +55,9 @@ pub async fn run(args: UpArgs) -> Result<()> {
 async fn serve(args: &UpArgs, endpoints: &std::path::Path) -> Result<()> {
     eprintln!("Starting five replicas and two gateways in {} ...", args.dir.display());
     let records = args.records.iter().map(|bucket| format!("--records={bucket}"));
-    let mut sandbox = Sandbox::open(Some(args.dir.clone()), records.collect()).await?;
+    let archive = args.archive_mib.map(|mib| format!("--archive-mib={mib}"));
+    let mut sandbox =
+        Sandbox::open(Some(args.dir.clone()), records.chain(archive).collect()).await?;
     let oracle = match args.no_oracle {
         true => None,
         false => Some(traffic::oracle(&sandbox, args.traffic).await?),

@@ -1,5 +1,7 @@
 //! An account's orders and history. Each answer is whole, or says from when it is.
 
+mod records;
+
 use crate::error::{ApiError, Result};
 use crate::shapes::{self, Traded};
 use crate::venue::{Venue, ask};
@@ -45,6 +47,28 @@ pub struct Past<'a> {
 impl Past<'_> {
     /// Oldest first.
     pub async fn events(self, wanted: Activity) -> Result<Happenings> {
+        match self.archived(wanted).await {
+            Err(error) if error.is_too_old() => self.recorded(wanted).await,
+            Ok(page) if page.since.is_some() => {
+                let recorded = self.recorded(wanted).await?;
+                Ok(if recorded.since < page.since { recorded } else { page })
+            }
+            whole => whole,
+        }
+    }
+
+    /// None only if the account has never had it.
+    pub async fn receipt(self, call: CallId) -> Result<Option<Receipt>> {
+        let wanted = Activity { limit: 1, ..page_of(Topic::Receipt(call), None, None) };
+        let Happenings { mut items, since } = self.archived(wanted).await?;
+        match (items.pop().map(|it| it.event), since) {
+            (Some(Event::Receipt(receipt)), _) => Ok(Some(*receipt)),
+            (_, Some(since)) => self.receipt_before(call, since).await,
+            _ => Ok(None),
+        }
+    }
+
+    async fn archived(self, wanted: Activity) -> Result<Happenings> {
         let query = Query::Activity { account: self.account, wanted };
         Ok(ask!(self.venue, query, Reply::Activity(it) => it)?.1)
     }
@@ -114,11 +138,14 @@ impl Past<'_> {
 
     /// None only if the account has never had an order of that name.
     pub async fn order(self, name: OrderRef) -> Result<Option<OrderStory>> {
-        let Stories { orders, since, .. } = self.stories(Orders::Named(name)).await?;
-        match (orders.into_iter().flatten().next(), since) {
-            (None, Some(since)) => Err(ApiError::NotKept(since)),
-            (story, _) => Ok(story),
-        }
+        let Stories { orders, since, .. } = self.stories(Orders::Named(name.clone())).await?;
+        let story = orders.into_iter().flatten().next();
+        let (None, Some(since)) = (story, since) else { return Ok(story) };
+        let filled = match name {
+            OrderRef::Id(id) => self.filled_before(id, since).await?,
+            OrderRef::Tag(_) => None,
+        };
+        filled.map(Some).ok_or(ApiError::NotKept(since))
     }
 
     async fn stories(self, orders: Orders) -> Result<Stories> {
