@@ -21,6 +21,8 @@ pub struct Script {
     pub greeting: Vec<String>,
     /// Whether a stream's path is blocked, in both directions.
     pub is_blocked: bool,
+    /// Whether streams end at once, and if so whether with a closing frame.
+    pub hangs_up: Option<bool>,
     /// When each connection came, and what it asked.
     pub visits: Vec<(Instant, String)>,
 }
@@ -105,7 +107,13 @@ async fn stream(socket: impl AsyncRead + AsyncWrite + Unpin, script: Shared) -> 
     anyhow::ensure!(socket.next().await.transpose()? == Some(Message::text("tickers")));
     let mut unsent = script.lock().unwrap().greeting.clone();
     loop {
-        let Script { messages, is_blocked, .. } = script.lock().unwrap().clone();
+        let Script { messages, is_blocked, hangs_up, .. } = script.lock().unwrap().clone();
+        if let Some(is_polite) = hangs_up {
+            if is_polite {
+                socket.close(None).await?;
+            }
+            return Ok(());
+        }
         unsent.extend(messages);
         let pause = tokio::time::sleep(Duration::from_millis(50));
         if is_blocked {

@@ -163,6 +163,24 @@ fn a_source_that_asks_for_fewer_requests_gets_them() {
 }
 
 #[test]
+fn a_stream_is_followed_again_after_its_server_hangs_up() {
+    let (dir, mock) = (tempfile::tempdir().unwrap(), Mock::start(None));
+    let up = Up::start(dir.path());
+    mock.say(&["BTC 65100"]);
+    let feeder = Feeder::start(&up, &mock, "ws://MOCK --lines --market BTC --market ETH");
+    // One market without a price is enough to make it unhealthy.
+    feeder.shows("health", 503, r#""price":"65100""#);
+    for (is_polite, price) in [(false, 65_200), (true, 65_300)] {
+        mock.script().hangs_up = Some(is_polite);
+        feeder.shows("health", 503, "the source failed");
+        mock.say(&[&format!("BTC {price}"), "ETH 3002"]);
+        mock.script().hangs_up = None;
+        feeder.shows("health", 200, &format!(r#""price":"{price}""#));
+        assert_eq!(mark(&up), price);
+    }
+}
+
+#[test]
 fn a_stream_without_quotes_is_opened_again_and_its_snapshot_is_not_sent_twice() {
     let (dir, mock) = (tempfile::tempdir().unwrap(), Mock::start(None));
     let up = Up::start(dir.path());
