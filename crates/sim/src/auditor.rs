@@ -198,7 +198,7 @@ impl Auditor {
         // Reading every disk is slow, so fast blocks are sampled.
         if id.lane == Lane::Slow || env.chance(0.1) {
             env.count("blocks looked for on the disks");
-            if !is_durable(id, hosts) {
+            if !is_durable(id, hosts, env.roster.smallest_majority()) {
                 env.violation(format!("replica {node} published {id:?}, which too few disks have"));
             }
         }
@@ -216,15 +216,18 @@ impl Auditor {
 }
 
 /// Whether one closing entry of a block is with a majority of the voters that it was logged under.
-/// A disk that was harmed may have had it.
-fn is_durable(block: BlockId, hosts: &BTreeMap<NodeId, Host>) -> bool {
+/// A disk that was harmed may have had it. Once a log has trimmed that entry its voters are unknown,
+/// and `least` disks must have the block.
+fn is_durable(block: BlockId, hosts: &BTreeMap<NodeId, Host>, least: usize) -> bool {
     let closings: BTreeMap<_, _> =
         hosts.iter().filter_map(|(id, host)| Some((*id, host.closing(block)?))).collect();
+    let holders = hosts.iter().filter(|it| it.1.harm != Harm::None || closings.contains_key(it.0));
+    let has_enough = holders.count() >= least;
     closings.values().any(|(entry, is_trimmed)| {
         let holds = |id: &&NodeId| {
             hosts[*id].harm != Harm::None || closings.get(*id).is_some_and(|it| it.0 == *entry)
         };
-        *is_trimmed
+        *is_trimmed && has_enough
             || entry.membership.voters.iter().filter(holds).count() >= entry.membership.majority()
     })
 }
