@@ -102,7 +102,8 @@ impl Leading {
         let store = engine.store();
         let lacks = store.bytes_after(engine.matched(id));
         let lacks = lacks.saturating_sub(store.bytes_after(engine.committed().index));
-        let near = engine.matched(id) >= self.settled_index.max(store.base().index)
+        let near = engine.matched(id)
+            >= self.settled_index.max(store.base().index).max(engine.covered)
             && lacks <= engine.limits.piece_bytes * READ_PIECES;
         self.followers.get(&id)?.health.lag.filter(|_| near && self.is_reachable(id, now))
     }
@@ -150,9 +151,8 @@ impl Leading {
         let members = change.clone().apply(engine.members(), index)?;
         let is_level = |id| self.lag(engine, id, now).is_some_and(|lag| lag <= self.timing.level);
         let is_up = |id| id == engine.id() || self.is_reachable(id, now);
-        let health =
-            |id| if id == engine.id() { engine.health } else { self.followers[&id].health };
-        let is_whole = |id| is_up(id) && health(id).lag.is_some();
+        let lag =
+            |id| if id == engine.id() { engine.health.lag } else { self.lag(engine, id, now) };
         let are_most = |test: &dyn Fn(NodeId) -> bool| {
             members.voters.iter().filter(|id| test(**id)).count() >= members.majority()
         };
@@ -161,7 +161,9 @@ impl Leading {
             Change::Remove(id) if id == engine.id() => return Err(ChangeError::Leads(id)),
             _ if !are_most(&is_up) => return Err(ChangeError::NoMajority),
             // The member that goes may have the last copy of what they lack.
-            Change::Remove(_) if !are_most(&is_whole) => return Err(ChangeError::NotWhole),
+            Change::Remove(_) if !are_most(&|id| lag(id).is_some()) => {
+                return Err(ChangeError::NotWhole);
+            }
             _ => {}
         }
         if let Change::Promote(id) = change {
@@ -193,7 +195,10 @@ impl Leading {
             self.heartbeat_at = clock.now + self.timing.heartbeat;
             let own = engine.health.checkpoint;
             let covered = self.majority_reach(engine, own, |follower| follower.health.checkpoint);
-            engine.covered = engine.covered.max(covered);
+            // A voter that is going must not be one of the copies that trimming counts on.
+            if engine.pending_members().is_none() {
+                engine.covered = engine.covered.max(covered);
+            }
             engine.heartbeat();
             self.make_way_if_unfit(engine, clock.now);
         }

@@ -5,7 +5,7 @@ mod cluster;
 use cluster::{Cluster, Node};
 use kestrel_consensus::{Change, ChangeError, Start};
 use kestrel_disk::SimDisk;
-use kestrel_log::{HardState, Incarnations, Log, Options, Witness, Write};
+use kestrel_log::{Doubt, HardState, Incarnations, Log, Options, Witness, Write};
 use kestrel_types::{NodeId, node_wire::ReplicaRole};
 use std::{sync::Arc, time::Duration};
 
@@ -193,6 +193,46 @@ fn a_member_is_removed_only_if_most_who_stay_are_whole() {
     commit(&mut cluster, remove);
 }
 
+#[test]
+fn a_voter_that_is_being_removed_is_no_copy_of_what_the_others_would_skip() {
+    let mut cluster = Cluster::new(16);
+    let [leader, b, going, d, e] = cluster.roles();
+    propose(&mut cluster, Change::Remove(NodeId(going))).unwrap();
+    cluster.isolate(&[d, e]);
+    for id in [leader, b, going] {
+        let index = cluster.process(id).executed.index;
+        cluster.process(id).consensus.set_checkpoint(index);
+    }
+    cluster.run(200);
+    assert_eq!(cluster.process(leader).consensus.log_start().0, 0);
+}
+
+#[test]
+fn a_wiped_voter_backs_one_that_has_forgotten_that_a_promotion_was_committed() {
+    let mut cluster = Cluster::new(17);
+    let [a, b, c, d, e] = cluster.roles();
+    for id in [c, d, e] {
+        commit(&mut cluster, Change::Remove(NodeId(id)));
+        cluster.kill(id);
+        cluster.run(100);
+    }
+    cluster.start(6, Start::Resume);
+    commit(&mut cluster, add_observer(6));
+    cluster.run(1_000);
+    cluster.isolate(&[6]);
+    commit(&mut cluster, Change::Promote(NodeId(6)));
+    cluster.node(a).sync_ms = 1_000;
+    cluster.node(b).disk = SimDisk::new(0);
+    cluster.start(b, Start::Resume);
+    cluster.run(10);
+    cluster.kill(a);
+    cluster.node(a).sync_ms = 2;
+    cluster.start(a, Start::Resume);
+    cluster.heal();
+    cluster.run(3_000);
+    cluster.assert_level([a, b, 6]);
+}
+
 /// Rewrites a stopped replica's log and witness as if it had never had an incarnation. That is how
 /// the first release left them, and how the second kept them.
 fn drop_incarnations(cluster: &mut Cluster, id: u64) {
@@ -202,7 +242,8 @@ fn drop_incarnations(cluster: &mut Cluster, id: u64) {
     (*disk, *memory) = (SimDisk::new(0), SimDisk::new(0));
     let (witness, options) = (Witness::on(Arc::new(memory.clone())), Options::new(NodeId(id), id));
     let (mut log, _) = Log::open(Arc::new(disk.clone()), witness, options).unwrap();
-    let state = HardState { incarnations: Incarnations::default(), ..old.state };
+    let state =
+        HardState { incarnations: Incarnations::default(), doubt: Doubt::None, ..old.state };
     log.write(&[Write { entries, state, ..Write::default() }]).unwrap();
 }
 
@@ -234,18 +275,22 @@ fn a_leader_is_told_of_a_later_start_of_its_own_that_only_an_observer_heard() {
     cluster.start(6, Start::Resume);
     commit(&mut cluster, add_observer(6));
     cluster.run(500);
+    let [a, others @ ..] = cluster.roles();
+    // The observer answers a heartbeat late, and so the next start asks it too.
+    cluster.node(6).frozen = true;
+    cluster.run(50);
     (1..=5).for_each(|id| cluster.kill(id));
-    let first = (cluster.node(1).disk.copy(), cluster.node(1).memory.copy());
-    cluster.node(1).memory = SimDisk::new(0);
-    cluster.start(1, Start::Resume);
+    let first = (cluster.node(a).disk.copy(), cluster.node(a).memory.copy());
+    (cluster.node(a).memory, cluster.node(6).frozen) = (SimDisk::new(0), false);
+    cluster.start(a, Start::Resume);
     cluster.run(1_000);
-    cluster.kill(1);
+    cluster.kill(a);
 
-    (cluster.node(1).disk, cluster.node(1).memory) = first;
-    (2..=5).for_each(|id| cluster.node(id).lag = None);
+    (cluster.node(a).disk, cluster.node(a).memory) = first;
+    others.into_iter().for_each(|id| cluster.node(id).lag = None);
     cluster.isolate(&[6]);
     (1..=5).for_each(|id| cluster.start(id, Start::Resume));
-    cluster.run_until(|cluster| cluster.leader() == Some(1));
+    cluster.run_until(|cluster| cluster.leader() == Some(a));
     cluster.heal();
     cluster.run(3_000);
     cluster.assert_level(1..=6);

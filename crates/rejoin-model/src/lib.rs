@@ -1,4 +1,4 @@
-//! Elections, commits, changes of members and rejoining, as a model for `stateright` to exhaust.
+//! Founding, elections, commits, changes of members, rejoining and trimming, as a model for `stateright` to exhaust.
 //!
 //! It shares no code with `kestrel-consensus`, and has the same rules under the same names.
 //!
@@ -7,23 +7,28 @@
 //! Any step may be put off for ever, which stands for every loss, pause and partition. A request
 //! that outlives its sender's disk is left to the simulator.
 
+mod calm;
+mod data;
 mod faults;
 mod log;
 mod raft;
 mod rejoin;
+mod restore;
 mod state;
 
 pub use faults::Fault;
+pub use restore::{Folders, Restore, RestoreRule, RestoreStep};
 pub use state::State;
 
 use log::Set;
 use state::Role;
 use stateright::{Checker, Model, Property};
+use std::hash::Hash;
 
 /// The most replicas.
 const NODES_MAX: usize = 5;
 
-/// A cluster, and how much may happen to it. At first replica 0 leads term 1.
+/// A cluster, and how much may happen to it. Unless it is founded in the run, replica 0 leads term 1.
 #[derive(Clone, Copy, Debug, Default, clap::Parser)]
 pub struct Bounds {
     /// Founding voters
@@ -56,7 +61,16 @@ pub struct Bounds {
     /// Whether one replica may run from a copy of its folder, and then from the first again
     #[arg(long)]
     pub moves: bool,
-    /// The most disks that have forgotten something and not yet rejoined
+    /// Damage to the log behind a checkpoint, or to the checkpoint
+    #[arg(long, default_value_t)]
+    pub flips: u8,
+    /// Whether replicas checkpoint, archive and trim
+    #[arg(long)]
+    pub data: bool,
+    /// Whether all disks start empty, with --create left on for good
+    #[arg(long)]
+    pub founds: bool,
+    /// The most disks that have lost something and are not whole again
     #[arg(long)]
     pub forgetful: u8,
     /// A rule to leave out
@@ -73,12 +87,30 @@ pub enum Rule {
     BarrierCommits,
     /// A replica that hears of a later incarnation of itself is lost, and peers refuse it.
     RefuseEarlier,
+    /// Whatever an earlier incarnation says is answered with the later one.
+    CorrectEarlier,
+    /// A lost replica backs candidates while anyone has a change of members pending.
+    LostVoteWhileChanging,
     /// Votes and acknowledgements stop counting once their sender has a later incarnation.
     DiscountEarlier,
     /// A pending change needs a majority of the old voters.
     OldMajority,
     /// It also needs a majority of the new.
     NewMajority,
+    /// An empty disk that is told to found a cluster first calls the roll.
+    FoundersCallRoll,
+    /// The log is trimmed only behind a majority's checkpoints.
+    MajorityBeforeTrim,
+    /// A checkpoint counts for that only with the blocks since its log's start.
+    BlocksBeforeTrim,
+    /// Trimming gets no further while a change of members is pending.
+    NoTrimWhileChanging,
+    /// A removal needs most of those who stay to be whole, and a promotion the newcomer.
+    WholeBeforeChange,
+    /// They must also have the log as far as it may be trimmed.
+    StayersHaveTheLog,
+    /// A replica that can get no state executes a peer's log.
+    BorrowLog,
 }
 
 /// One step. Replicas are numbered from 0.
@@ -101,24 +133,51 @@ pub enum Step {
     Commit(u8),
     /// A replica in doubt gets a peer's report.
     Ask { asker: u8, peer: u8 },
+    /// A replica executes and checkpoints what a leader has committed.
+    Checkpoint { leader: u8, id: u8 },
+    /// A replica trims its log, as far as a leader allows.
+    Trim { leader: u8, id: u8 },
+    /// A replica takes a peer's checkpoint or blocks.
+    Fetch { id: u8, peer: u8 },
     /// A replica stops and starts again.
     Suffer(u8, Fault),
 }
 
 /// What a search found.
 #[derive(Debug)]
-pub struct Verdict {
+pub struct Verdict<Step> {
     /// The distinct states that it reached.
     pub states: usize,
     /// The broken promise, and the steps that lead to it. Without one, the search was exhaustive.
     pub violation: Option<(&'static str, Vec<Step>)>,
-    /// Whether some run committed under a new leader after every forgetful disk had rejoined.
-    pub recovers: bool,
+    /// Whether each thing that should happen in some run did, so that the bounds prove something.
+    pub is_eventful: bool,
+}
+
+fn search<M>(model: M, promises: &[&'static str]) -> Verdict<M::Action>
+where
+    M: Model<State: Hash + Send + Sync + Clone + PartialEq, Action: Clone + PartialEq>
+        + Send
+        + Sync
+        + 'static,
+{
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut hopes =
+        model.properties().into_iter().map(|it| it.name).filter(|it| !promises.contains(it));
+    let finish = stateright::HasDiscoveries::AnyFailures;
+    let checker = model.checker().threads(threads).finish_when(finish).spawn_bfs().join();
+    let broken = |name: &&'static str| Some((*name, checker.discovery(name)?.into_actions()));
+    Verdict {
+        states: checker.unique_state_count(),
+        violation: promises.iter().find_map(broken),
+        is_eventful: hopes.all(|name| checker.discovery(name).is_some()),
+    }
 }
 
 const KEEPS_COMMITS: &str = "every later leader has each committed entry";
 const ONE_LEADER: &str = "a term has one leader";
-const RECOVERS: &str = "the cluster recovers";
+const ALWAYS_RECOVERS: &str = "once the faults end, every member becomes level and whole";
+const OUTLASTS: &str = "some run outlasts every fault";
 
 impl Bounds {
     fn nodes(&self) -> std::ops::Range<u8> {
@@ -133,18 +192,31 @@ impl Bounds {
         self.without != Some(rule)
     }
 
+    /// The state after a step, unless that cannot be taken or changes nothing.
+    fn take(&self, old: &State, step: Step) -> Option<State> {
+        let mut state = *old;
+        match step {
+            Step::Stand(id) => self.stand(&mut state, id),
+            Step::Canvass { candidate, voter } => self.canvass(&mut state, candidate, voter),
+            Step::Win(id) => self.win(&mut state, id),
+            Step::Order(id) => self.order(&mut state, id),
+            Step::Change { leader, member } => self.change(&mut state, leader, member),
+            Step::Feed { leader, follower } => self.feed(&mut state, leader, follower),
+            Step::Commit(id) => self.commit(&mut state, id),
+            Step::Ask { asker, peer } => self.ask(&mut state, asker, peer),
+            Step::Checkpoint { leader, id } => self.checkpoint(&mut state, leader, id),
+            Step::Trim { leader, id } => self.trim(&mut state, leader, id),
+            Step::Fetch { id, peer } => self.fetch(&mut state, id, peer),
+            Step::Suffer(id, fault) => self.suffer(&mut state, id, fault),
+        }?;
+        state.end_doubts();
+        Some(state).filter(|state| state != old)
+    }
+
     /// Visits every reachable state, shortest runs first, or stops at a violation.
-    pub fn check(self) -> Verdict {
+    pub fn check(self) -> Verdict<Step> {
         assert!(self.nodes().len() <= NODES_MAX, "at most {NODES_MAX} replicas");
-        let threads = std::thread::available_parallelism().map_or(1, usize::from);
-        let finish = stateright::HasDiscoveries::AnyFailures;
-        let checker = self.checker().threads(threads).finish_when(finish).spawn_bfs().join();
-        let broken = |name| Some((name, checker.discovery(name)?.into_actions()));
-        Verdict {
-            states: checker.unique_state_count(),
-            violation: broken(KEEPS_COMMITS).or_else(|| broken(ONE_LEADER)),
-            recovers: checker.discovery(RECOVERS).is_some(),
-        }
+        search(self, &[KEEPS_COMMITS, ONE_LEADER, ALWAYS_RECOVERS])
     }
 }
 
@@ -176,32 +248,27 @@ impl Model for Bounds {
                     }
                 }
             }
+            for peer in self.nodes().filter(|_| self.data) {
+                steps.push(Step::Fetch { id, peer });
+                if matches!(node.role, Role::Leader { .. }) {
+                    steps.push(Step::Checkpoint { leader: id, id: peer });
+                    steps.push(Step::Trim { leader: id, id: peer });
+                }
+            }
             steps.extend(Fault::all(node).map(|fault| Step::Suffer(id, fault)));
         }
     }
 
     fn next_state(&self, old: &State, step: Step) -> Option<State> {
-        let mut state = *old;
-        match step {
-            Step::Stand(id) => self.stand(&mut state, id),
-            Step::Canvass { candidate, voter } => self.canvass(&mut state, candidate, voter),
-            Step::Win(id) => self.win(&mut state, id),
-            Step::Order(id) => self.order(&mut state, id),
-            Step::Change { leader, member } => self.change(&mut state, leader, member),
-            Step::Feed { leader, follower } => self.feed(&mut state, leader, follower),
-            Step::Commit(id) => self.commit(&mut state, id),
-            Step::Ask { asker, peer } => self.ask(&mut state, asker, peer),
-            Step::Suffer(id, fault) => self.suffer(&mut state, id, fault),
-        }?;
-        state.end_doubts();
-        Some(state).filter(|state| state != old && state.is_within_promise(self))
+        self.take(old, step).filter(|state| state.is_within_promise(self))
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(KEEPS_COMMITS, |_, state: &State| state.keeps_commits()),
             Property::always(ONE_LEADER, |_, state: &State| !state.elected_twice),
-            Property::sometimes(RECOVERS, |bounds, state: &State| state.has_recovered(bounds)),
+            Property::always(ALWAYS_RECOVERS, |bounds, state| bounds.recovers_from(*state)),
+            Property::sometimes(OUTLASTS, |bounds, state: &State| state.has_recovered(bounds)),
         ]
     }
 }

@@ -1,4 +1,4 @@
-//! Logs and sets of replicas, small enough to copy.
+//! Logs, and sets of replicas or of entries, small enough to copy.
 
 /// The longest log.
 const ENTRIES_MAX: usize = 7;
@@ -19,6 +19,14 @@ impl Set {
         Self(self.0 & !(1 << id))
     }
 
+    pub fn put(self, id: u8, is_in: bool) -> Self {
+        if is_in { self.with(id) } else { self.without(id) }
+    }
+
+    pub fn minus(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
     pub fn union(self, other: Self) -> Self {
         Self(self.0 | other.0)
     }
@@ -33,6 +41,11 @@ impl Set {
 
     pub fn is_majority_of(self, voters: Self) -> bool {
         Self(self.0 & voters.0).len() > voters.len() / 2
+    }
+
+    /// The entries after `after`, up to `through`.
+    pub fn span(after: u8, through: u8) -> Self {
+        (after + 1..=through).collect()
     }
 
     pub fn complement(self) -> Self {

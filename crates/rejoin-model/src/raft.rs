@@ -1,6 +1,6 @@
 //! Elections, replication and changes of members. Each step gives `None` if it cannot be taken.
 
-use crate::{Bounds, NODES_MAX, log::*, state::*};
+use crate::{Bounds, NODES_MAX, Rule, log::*, state::*};
 
 impl Bounds {
     pub(crate) fn stand(&self, state: &mut State, id: u8) -> Option<()> {
@@ -53,7 +53,7 @@ impl Bounds {
 
     pub(crate) fn change(&self, state: &mut State, id: u8, member: u8) -> Option<()> {
         let node = *state.node(id);
-        let Role::Leader { commit, .. } = node.role else { return None };
+        let Role::Leader { commit, matched } = node.role else { return None };
         // The first leader's first entry is taken as committed before the run begins.
         let has_committed = commit > 0 || node.term == 1;
         let (Membership { voters, .. }, None) = node.members(self) else { return None };
@@ -65,6 +65,19 @@ impl Bounds {
             false => (voters.with(member), &mut state.budget.promotions),
         };
         spend(left)?;
+        if self.data {
+            let trimmed = state.nodes.iter().map(|it| it.data.start).max()?;
+            let is_near = |peer| {
+                peer == id
+                    || matched[usize::from(peer)] >= trimmed
+                    || !self.has(Rule::StayersHaveTheLog)
+            };
+            let whole: Set =
+                self.nodes().filter(|it| state.node(*it).is_whole() && is_near(*it)).collect();
+            let is_safe =
+                if voters.has(member) { whole.has(member) } else { whole.is_majority_of(voters) };
+            (is_safe || !self.has(Rule::WholeBeforeChange)).then_some(())?;
+        }
         spend(&mut state.budget.entries)?;
         let node = state.node_mut(id);
         node.log.push(Entry { term: node.term, voters });
@@ -84,7 +97,11 @@ impl Bounds {
         follower.enter(leader.term);
         follower.role = Role::Follower;
         let shared = follower.log.shared_with(&leader.log);
-        let sent = leader.log.len.min(shared + 1);
+        let sent = leader.log.len.min(shared + 1).max(leader.data.start);
+        if shared < leader.data.start {
+            follower.data.start = leader.data.start;
+        }
+        follower.has_begun |= leader.has_begun;
         let known = follower.members(self).0.index.max(leader.members(self).0.index.min(sent));
         if sent > shared {
             follower.log = leader.log.prefix(sent);
@@ -109,6 +126,7 @@ impl Bounds {
         let index = (commit + 1..=node.log.len).rfind(|at| node.is_quorum(holders(*at), self))?;
         let (log, term) = (node.log.prefix(index), node.term);
         (log.last().term == term).then_some(())?;
+        node.has_begun = self.founds;
         node.is_pending = node.members(self).1.is_some_and(|pending| pending.index > index);
         node.role = match node.is_voter(id, self) {
             true => Role::Leader { matched, commit: index },

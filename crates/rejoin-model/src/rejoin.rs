@@ -6,6 +6,9 @@ use crate::{Bounds, Rule, log::*, state::*};
 pub(crate) struct Doubt {
     /// Those known to have lost data, among this replica and those who have answered this call.
     lost: Set,
+    /// Those among them whose empty disks would found a cluster. They are lost once it has begun.
+    founding: Set,
+    has_begun: bool,
     answered: Set,
     highest_term: u8,
     highest: EntryId,
@@ -30,6 +33,10 @@ impl Doubt {
         self.lost.has(id)
     }
 
+    fn counts_as_lost(&self) -> Set {
+        if self.has_begun { self.lost } else { self.lost.minus(self.founding) }
+    }
+
     pub fn follows(&self) -> bool {
         self.cover.is_some()
     }
@@ -39,7 +46,7 @@ impl Doubt {
     }
 
     pub fn may_back(&self, id: u8, last: EntryId) -> bool {
-        self.is_over(last) && (!self.is_lost(id) || self.needs_the_lost)
+        self.is_over(last) && (!self.counts_as_lost().has(id) || self.needs_the_lost)
     }
 
     fn memberships(&self) -> impl Iterator<Item = Set> + use<> {
@@ -52,7 +59,9 @@ impl Doubt {
     }
 
     fn learn(&mut self, from: &Node, bounds: &Bounds) {
+        self.has_begun |= from.has_begun;
         let (committed, pending) = from.members(bounds);
+        self.needs_the_lost |= pending.is_some() && bounds.has(Rule::LostVoteWhileChanging);
         if committed.index > self.committed.index {
             (self.committed, self.pending) = (committed, Default::default());
         }
@@ -78,21 +87,22 @@ impl Doubt {
     /// Gives the term to abstain through, if this answer completes the first bound.
     fn call_roll(&mut self, id: u8, from: u8, peer: &Node, bounds: &Bounds) -> Option<u8> {
         self.learn(peer, bounds);
+        // Others only tell who the members are. An observer may hold an entry that no voter kept.
+        self.roll().has(from).then_some(())?;
         self.answered = self.answered.with(from);
-        self.lost = match peer.doubt.is_some_and(|doubt| doubt.is_lost(from)) {
-            true => self.lost.with(from),
-            false => self.lost.without(from),
-        };
+        self.lost = self.lost.put(from, peer.doubt.is_some_and(|it| it.is_lost(from)));
+        self.founding = self.founding.put(from, bounds.founds && peer.term == 0);
         self.highest_term = self.highest_term.max(peer.term);
         self.highest = self.highest.max(peer.log.last());
-        let lost = self.lost;
+        let lost = self.counts_as_lost();
         if !self.answered.with(id).covers(self.roll())
             || self.memberships().any(|voters| lost.is_majority_of(voters))
         {
             return None;
         }
-        self.needs_the_lost = self.memberships().any(|it| !lost.complement().is_majority_of(it));
-        self.lost = lost.has(id).then_some(id).into_iter().collect();
+        self.needs_the_lost |= self.memberships().any(|it| !lost.complement().is_majority_of(it));
+        let own = |set: Set| Set::default().put(id, set.has(id));
+        (self.lost, self.founding) = (own(self.lost), own(self.founding));
         self.answered = Set::default();
         let (term, last) =
             (std::mem::take(&mut self.highest_term), std::mem::take(&mut self.highest));
@@ -120,7 +130,12 @@ impl Bounds {
                 Role::Candidate { .. } | Role::Follower => {}
             }
         }
-        theirs[sender] == state.node(to).incarnations[sender] || !self.has(Rule::RefuseEarlier)
+        let is_earlier =
+            theirs[sender] < state.node(to).incarnations[sender] && self.has(Rule::RefuseEarlier);
+        if is_earlier && self.has(Rule::CorrectEarlier) {
+            self.hears(state, to, from);
+        }
+        !is_earlier
     }
 
     /// Starts a replica in doubt, as a new incarnation.
@@ -132,7 +147,19 @@ impl Bounds {
         (node.role, node.doubt) = (Role::Follower, Some(Doubt::new(id, node, is_lost, self)));
     }
 
+    /// Starts a replica on an empty disk. If the cluster is founded in the run, `--create` stays on.
+    pub(crate) fn start_empty(&self, state: &mut State, id: u8) {
+        self.doubt(state, id, true);
+        let node = state.node_mut(id);
+        match &mut node.doubt {
+            Some(_) if !self.has(Rule::FoundersCallRoll) => (node.doubt, node.term) = (None, 1),
+            Some(doubt) => doubt.founding = doubt.founding.put(id, self.founds),
+            None => {}
+        }
+    }
+
     pub(crate) fn ask(&self, state: &mut State, id: u8, to: u8) -> Option<()> {
+        state.node(id).doubt?;
         self.hears(state, id, to);
         if !self.hears(state, to, id) {
             return Some(());
@@ -142,7 +169,9 @@ impl Bounds {
         let doubt = node.doubt.as_mut()?;
         let by_barrier = doubt.watch_barrier(&peer, self);
         if let Some(term) = by_barrier.or(doubt.call_roll(id, to, &peer, self)) {
-            node.enter(term);
+            // A founder's first entry is of term 1, and makes its disk merely unproven.
+            doubt.lost = doubt.counts_as_lost();
+            node.enter(term.max(1));
             node.voted = true;
         }
         Some(())

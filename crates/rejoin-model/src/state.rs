@@ -1,6 +1,6 @@
 //! The whole cluster, and what an outside observer remembers in order to judge it.
 
-use crate::{Bounds, NODES_MAX, Rule, log::*, rejoin::Doubt};
+use crate::{Bounds, NODES_MAX, Rule, data::Data, log::*, rejoin::Doubt};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) enum Role {
@@ -23,7 +23,10 @@ pub(crate) struct Node {
     /// Whether the last change in its log is not known to be committed. Nothing else about a
     /// follower's commit index matters here.
     pub is_pending: bool,
+    /// Whether it knows of any commit. Only founders care.
+    pub has_begun: bool,
     pub role: Role,
+    pub data: Data,
     pub doubt: Option<Doubt>,
     /// The latest that it knows of each replica.
     pub incarnations: [u8; NODES_MAX],
@@ -67,7 +70,7 @@ pub struct State {
     pub(crate) incarnations: [u8; NODES_MAX],
     /// What may still happen.
     pub(crate) budget: Budget,
-    /// Those that have forgotten something and not yet rejoined.
+    /// Those that have lost something, and are not whole again.
     pub(crate) forgetful: Set,
     /// The longest log that was ever committed, and the term in which it was.
     pub(crate) committed: (Log, u8),
@@ -86,6 +89,7 @@ pub(crate) struct Budget {
     pub rollbacks: u8,
     pub reboots: u8,
     pub moves: u8,
+    pub flips: u8,
 }
 
 /// Takes one from a budget, if it has any.
@@ -96,21 +100,36 @@ pub(crate) fn spend(left: &mut u8) -> Option<()> {
 
 impl State {
     pub(crate) fn new(bounds: &Bounds) -> Self {
-        let Bounds { entries, promotions, removals, wipes, rollbacks, reboots, .. } = *bounds;
+        let Bounds { entries, promotions, removals, wipes, rollbacks, reboots, flips, .. } =
+            *bounds;
         let moves = bounds.moves.into();
         let mut nodes = [Node { term: 1, voted: true, ..Node::default() }; NODES_MAX];
         nodes[0].role = Role::Leader { matched: [0; NODES_MAX], commit: 0 };
-        Self {
+        let mut state = Self {
             nodes,
             left_behind: None,
             incarnations: [0; NODES_MAX],
-            budget: Budget { entries, promotions, removals, wipes, rollbacks, reboots, moves },
+            budget: Budget {
+                entries,
+                promotions,
+                removals,
+                wipes,
+                rollbacks,
+                reboots,
+                moves,
+                flips,
+            },
             forgetful: Set::default(),
             committed: (Log::default(), 1),
             elected: Set::default().with(1),
             elected_twice: false,
             committed_twice: false,
+        };
+        if bounds.founds {
+            state.nodes = Default::default();
+            bounds.nodes().for_each(|id| bounds.start_empty(&mut state, id));
         }
+        state
     }
 
     pub(crate) fn node(&self, id: u8) -> &Node {
@@ -123,16 +142,22 @@ impl State {
 
     pub(crate) fn end_doubts(&mut self) {
         for (id, node) in (0..).zip(&mut self.nodes) {
-            if node.doubt.take_if(|doubt| doubt.is_over(node.log.last())).is_some() {
+            node.doubt.take_if(|doubt| doubt.is_over(node.log.last()));
+            if node.is_whole() {
                 self.forgetful = self.forgetful.without(id);
             }
         }
     }
 
-    /// Nothing is promised once a majority of any membership has forgotten.
+    /// Nothing is promised once a majority of any membership has forgotten. After the first commit,
+    /// nothing tells a late founder from a wiped one.
     pub(crate) fn is_within_promise(&self, bounds: &Bounds) -> bool {
+        let is_lost = |id: &u8| self.node(*id).doubt.is_some_and(|doubt| doubt.is_lost(*id));
+        let late =
+            bounds.nodes().filter(is_lost).filter(|_| bounds.founds && self.committed.0.len > 0);
+        let lost = self.forgetful.union(late.collect());
         let mut all = self.nodes.iter().flat_map(|node| node.log.memberships(bounds.founders()));
-        !all.any(|members| self.forgetful.is_majority_of(members.voters))
+        !all.any(|members| lost.is_majority_of(members.voters))
     }
 
     pub(crate) fn keeps_commits(&self) -> bool {
@@ -144,8 +169,8 @@ impl State {
     }
 
     pub(crate) fn has_recovered(&self, bounds: &Bounds) -> bool {
-        let Budget { wipes, rollbacks, moves, .. } = self.budget;
-        wipes + rollbacks + moves == 0
+        let Budget { wipes, rollbacks, moves, flips, .. } = self.budget;
+        wipes + rollbacks + moves + flips == 0
             && self.forgetful.len() == 0
             && self.committed.1 == bounds.terms
     }

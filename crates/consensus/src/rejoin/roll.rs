@@ -29,7 +29,8 @@ pub(crate) struct Roll {
     pub call: u64,
     answers: BTreeMap<NodeId, Disk>,
     highest: Cover,
-    /// Whether the last call found too few whole disks to elect a leader without the lost ones.
+    /// Whether an election may fail without the lost disks: the others have been too few, or a
+    /// candidate may still count by the members before a change.
     pub needs_the_lost: bool,
 }
 
@@ -70,6 +71,7 @@ impl Roll {
 
     fn learn(&mut self, report: &Report) {
         self.begun |= report.commit > 1;
+        self.needs_the_lost |= report.pending.is_some();
         if report.members.index > self.committed.index {
             (self.committed, self.pending) = (report.members.clone(), Vec::new());
         }
@@ -99,9 +101,8 @@ impl Roll {
         if self.committed.voters.is_empty() || !self.absent().is_empty() || self.is_hopeless() {
             return None;
         }
-        let is_short = |it: &Membership| it.voters.len() - self.lost_of(it) < it.majority();
-        let needs_the_lost = self.memberships().any(is_short);
-        self.needs_the_lost = needs_the_lost;
+        let members = &self.committed;
+        self.needs_the_lost |= members.voters.len() - self.lost_of(members) < members.majority();
         self.answers.clear();
         self.call += 1;
         Some(std::mem::take(&mut self.highest))
