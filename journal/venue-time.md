@@ -48,7 +48,7 @@ Each stored time needed its own answer; `docs/time.md` has the table. Two were n
 
 - **Programs.** The example lender charges interest since its last stored time. With the time simply set back it
   would charge the same 8 h again, and deployed programs cannot be mended. So programs' time waits at the
-  furthest point. The price is that a venue that was years ahead gives programs no passing time for years.
+  furthest point. That stopped every lock-up for as long as the clock had been wrong; [programs' own clock](#programs-clock) replaced it.
 - **Funding** cannot wait like that, since marks and books drift apart without it. The jump paid once, so one
   payment is skipped. That can pay one too few, and never one too many.
 
@@ -59,3 +59,22 @@ The folders from the run above opened on the new build with `time_ahead` raised.
 rules 2 the venue had stepped back, with the fast replica still fast and the gateway three days slow. The
 command line then set prices, ordered with an expiry and withdrew under a clock 8 h slow, and armed a switch of
 30 s under one 8 h fast that was due in 30 s.
+
+## Programs' clock
+
+Waiting at the furthest point was half wrong twice. Five clocks 8 h fast for 3 s stopped programs' time for 8 h,
+and the jump itself ended lock-ups and began a new loss budget. A log cannot tell such a jump from an outage.
+Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Keep the offset after a step back, and run on | It cures the stop, and not the jump ahead. |
+| Count a step between closes only if it is under 2 s | A clock that runs ten times too fast passes. |
+| Count the smaller of the step and 100 ms | Jitter alone then loses time at every other block. |
+| Catch up with Unix time slowly after an outage | Whatever is caught up shortens some lock-up. |
+| Log the leader's monotonic clock too | A new entry format, and nobody has that clock across a restart of all. |
+| Count blocks | Built. Closes are on a monotonic grid, and missed points are skipped, so it never runs fast. |
+
+The price is that outages do not count, and a date needs its own host call. Our first build counted from genesis.
+Checkers that replay clients' records do not know that time, and a quarter of the simulator's seeds failed at once.
+So it starts at the first close with an account.

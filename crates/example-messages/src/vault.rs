@@ -129,7 +129,8 @@ messages! {
         pub lots: u64,
     }
 
-    /// New quotes for one market, spread at random behind its mark price.
+    /// New quotes for one market, spread at random behind its mark price. It is for load tests: a
+    /// market where one lot is worth less than a resting order must be refuses it.
     pub struct Rebalance {
         pub market: u16,
         /// How many orders. A tenth are each a [`Take`], and go first. The others rest with 1 to 10 lots.

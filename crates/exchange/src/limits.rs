@@ -57,6 +57,8 @@ pub const REDUCING_MAX: usize = 256;
 /// Reduce-only orders that go at once with their positions in one block. The rest are doomed, and
 /// a close removes as many of those.
 pub const BLOCK_EXITS: u32 = 2_500;
+/// The same, in one action of a program.
+pub const ACTION_EXITS: u32 = 32;
 
 pub fn check(holds: bool, otherwise: Reject) -> Result<(), Reject> {
     if holds { Ok(()) } else { Err(otherwise) }

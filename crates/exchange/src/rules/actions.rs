@@ -166,7 +166,7 @@ impl Exchange {
         run: impl FnOnce(&mut Self, &mut Output) -> T,
     ) -> Result<(T, u64), OutOfWork> {
         self.all_or_nothing(out, |this, out| {
-            this.action = Some(Action { work: 0, work_max, steps: None });
+            this.action = Some(Action { work: 0, work_max, steps: None, exits: 0 });
             let result = this.spend_work().then(|| run(this, out));
             let work = this.action.take().map_or(0, |action| action.work);
             result.filter(|_| work <= work_max).map(|result| (result, work)).ok_or(OutOfWork)

@@ -31,15 +31,17 @@ impl Exchange {
     }
 
     fn remove_exits(&mut self, stake: StakeId, side: Side, out: &mut Output) {
-        while let Some(slot) = self.first_reducing(stake, side)
-            && self.spend_work()
-        {
-            if self.action.is_none() {
-                if self.block.exits == BLOCK_EXITS {
-                    return self.doom_exits(stake, side, self.venue.last_order);
-                }
-                self.block.exits += 1;
+        while let Some(slot) = self.first_reducing(stake, side) {
+            // Were an action to pay for them all, a maker with enough could revert whoever met it.
+            let (removed, most) = match &mut self.action {
+                Some(action) => (&mut action.exits, ACTION_EXITS),
+                None => (&mut self.block.exits, BLOCK_EXITS),
+            };
+            if *removed == most {
+                return self.doom_exits(stake, side, self.venue.last_order);
             }
+            *removed += 1;
+            self.spend_work();
             self.evict(slot, RemoveReason::ReduceOnly, out);
         }
     }

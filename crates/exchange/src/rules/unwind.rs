@@ -190,11 +190,14 @@ impl Exchange {
     ) -> Result<Unwound, i128> {
         self.all_or_nothing(out, |this, out| {
             let (first, count) = (out.events.len(), job.legs.len());
-            let last_step = job.steps + u64::from(job.ask.steps_max / 2);
+            // Half are for the second attempt, if there may be one.
+            let halved = u8::from(job.ask.manner != manner::ALL);
+            let last_step = job.steps + u64::from(job.ask.steps_max >> halved);
             for at in 0..count {
                 // One crowded book must not starve the others.
                 let kept = UNWIND_STEPS_KEPT.min(u64::from(job.ask.steps_max / 4) / count as u64);
-                let steps = (last_step - job.steps).saturating_sub(kept * (count - 1 - at) as u64);
+                let (left, later) = (last_step - job.steps, (count - 1 - at) as u64);
+                let steps = left.saturating_sub(kept * later).min(left >> u8::from(later > 0));
                 this.close_leg(job, at, part, steps, out);
             }
             let reached = job.reached(part);

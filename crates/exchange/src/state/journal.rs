@@ -157,6 +157,7 @@ pub struct Savepoint {
     accounts: usize,
     funded: usize,
     meters: usize,
+    exit_dooms: usize,
     trades: usize,
     effects: usize,
 }
@@ -172,6 +173,7 @@ impl Exchange {
             accounts: accounts.len(),
             funded: self.journal.funded.len(),
             meters: self.journal.meters.len(),
+            exit_dooms: self.journal.exit_dooms.len(),
             trades: trades.len(),
             effects: effects.len(),
         }
@@ -191,6 +193,9 @@ impl Exchange {
             && let Some((account, old, _)) = self.journal.meters.pop()
         {
             self.put_meter(account, old);
+        }
+        for (key, old, _) in self.journal.exit_dooms.drain(to.exit_dooms..).rev() {
+            super::notes::set(&mut self.exit_dooms, key, old);
         }
         // Last, because it may drop the owner of the others.
         while let Some((account, old, _)) = self.journal.accounts.pop_above(to.accounts) {

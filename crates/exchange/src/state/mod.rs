@@ -138,6 +138,8 @@ pub struct Action {
     pub work_max: u64,
     /// The resting orders that its orders may still meet, in place of each one's usual bound.
     pub steps: Option<u64>,
+    /// The exits of ended positions that it has removed.
+    pub exits: u32,
 }
 
 /// The fast lane's whole state.

@@ -3,6 +3,7 @@
 use super::*;
 
 const EXITS_MAX: usize = 2_500;
+const ACTION_EXITS_MAX: usize = 32;
 
 impl Exchange {
     pub(super) fn clear_exits(&mut self) {
@@ -12,10 +13,9 @@ impl Exchange {
                 order.reduce_only && order.market == market && order.side == side
             });
             for live in orders {
-                if self.in_action {
-                    self.removals += 1;
-                } else if self.exits < EXITS_MAX {
+                if self.exits < if self.in_action { ACTION_EXITS_MAX } else { EXITS_MAX } {
                     self.exits += 1;
+                    self.removals += u64::from(self.in_action);
                 } else {
                     let doomed = Live { is_left_over: true, ..live };
                     self.account_mut(who).orders.insert(live.order.client_id, doomed);

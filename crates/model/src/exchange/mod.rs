@@ -204,7 +204,7 @@ impl Exchange {
         (self.in_action, self.steps, self.removals) = (true, 0, 0);
         let result = action(self);
         let work = self.steps + self.removals;
-        (self.in_action, self.steps, self.removals) = (false, 0, 0);
+        (self.in_action, self.steps, self.removals, self.exits) = (false, 0, 0, 0);
         (result, work)
     }
 

@@ -125,7 +125,7 @@ impl Exchange {
 
     /// Goes back to an earlier state, except that the work stays done.
     fn go_back(&mut self, saved: Self) {
-        *self = Self { steps: self.steps, removals: self.removals, ..saved };
+        *self = Self { steps: self.steps, removals: self.removals, exits: self.exits, ..saved };
     }
 
     fn attempt(&mut self, job: &mut Job, part: i128) -> Option<Unwound> {
@@ -133,8 +133,11 @@ impl Exchange {
         let (count, steps_max) = (job.legs.len() as u64, u64::from(job.ask.steps_max));
         job.tried.clear();
         for (later, leg) in (0..count).rev().zip(job.legs.clone()) {
-            let taken = job.steps - steps_before + later * (steps_max / 4 / count).min(64);
-            let tried = self.close_leg(job, leg, part, (steps_max / 2).saturating_sub(taken));
+            let all = if job.ask.manner == manner::ALL { steps_max } else { steps_max / 2 };
+            let left = all - (job.steps - steps_before);
+            let kept = later * (steps_max / 4 / count).min(64);
+            let steps = if later == 0 { left } else { left.saturating_sub(kept).min(left / 2) };
+            let tried = self.close_leg(job, leg, part, steps);
             job.tried.push(tried);
         }
         let (reached, left_open) = job.judge(part);

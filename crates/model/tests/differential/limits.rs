@@ -274,6 +274,23 @@ fn positions_end_with_more_reduce_only_orders_than_a_block_removes() {
 }
 
 #[test]
+fn a_program_ends_a_position_with_more_exits_than_its_action_removes_and_first_reverts() {
+    let mut log = venue(2);
+    log.ops(1, [Op::Call(probe::deploy(&[]).into()), Op::place(order(0, Side::Sell, 1_000, 1))]);
+    (0..20).for_each(|_| _ = log.close(100, 1));
+    let exit = |id| Op::place(Order { reduce_only: true, ..order(id, Side::Sell, 1_002, 1) });
+    log.ops(2, [Op::place(order(0, Side::Buy, 1_000, 1))]);
+    log.ops(2, (1..=100).map(exit));
+    let take = probe::orders(AccountId(1), &[Op::place(order(1, Side::Buy, 1_002, 1))]);
+    let grant = Grant { trade: true, ..Grant::default() };
+    let call = |script: &[_]| Op::Call(probe::call(AccountId(3), script, grant).into());
+    log.ops(1, [call(&[take.clone(), probe::abort("no")]), call(&[take])]);
+    (0..20).for_each(|_| _ = log.close(100, 2));
+    let seen = log.agree();
+    assert_eq!(["Aborted", "CallTraded", "Removed:ReduceOnly"].map(|it| seen[it]), [1, 1, 99]);
+}
+
+#[test]
 fn more_small_withdrawals_than_an_account_has_room_for() {
     let mut log = venue(1);
     let amounts = [1; 1_002].into_iter().chain([9_998_999, 9_999_000, 25_000_000, 1, 1, -1]);

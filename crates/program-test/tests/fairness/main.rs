@@ -5,6 +5,7 @@
 
 mod exits;
 mod holders;
+mod plot;
 mod property;
 mod suppliers;
 mod world;

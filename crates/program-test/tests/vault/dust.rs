@@ -64,3 +64,25 @@ fn a_turn_that_meets_only_orders_without_margin_clears_them_for_the_next() {
     assert!(paid_in_turns(&mut world, shares, 7) >= STAKE - 200_000);
     assert!(world.lots(owner, 1) <= 2_000, "it had margin for no more");
 }
+
+#[test]
+fn makers_whose_positions_end_bring_none_of_their_many_exit_orders_into_the_way() {
+    let (mut world, shares, _) = behind_dust(0, |it| it.manager);
+    let owners = [(); 80].map(|()| world.venue.open_account(RICH));
+    for owner in owners {
+        world.venue.place(owner, MarketId(1), Side::Sell, 1, 998);
+    }
+    for (owner, number) in
+        owners.into_iter().flat_map(|it| (0..250).map(move |number| (it, number)))
+    {
+        let (client_id, price) =
+            (ClientOrderId(number), Ticks(if number == 0 { 999 } else { 950 }));
+        let (market, lots, tif) = (MarketId(1), Lots(1), TimeInForce::GoodTillCancel);
+        let exit =
+            Order { client_id, market, side: Side::Buy, price, lots, tif, reduce_only: true };
+        assert!(matches!(world.venue.send(owner, Op::place(exit))[0], Event::Placed { .. }));
+    }
+    assert_eq!(world.redeem(world.alice, shares).amount, STAKE - 200_000 + 80);
+    world.venue.next_boundary();
+    assert!(owners.iter().all(|owner| world.venue.orders(*owner).is_empty()));
+}

@@ -7,9 +7,6 @@
 //!
 //! The program decides who may trade, and stores the [`State`]. Storage tags from 240 up are this
 //! module's. `docs/vault.md` states what a depositor may rely on.
-//!
-//! A function's instructions cost gas on entry, even those that it skips. So rare paths are kept out
-//! of line.
 
 mod budget;
 mod closing;
