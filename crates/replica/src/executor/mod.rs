@@ -4,6 +4,7 @@
 //! The machine has one owner at a time. When executing cannot bring it up to date, or taking a
 //! peer's recorded changes would be quicker, the executor hands it back to the checkpointer.
 
+mod dry_runs;
 mod intake;
 mod queries;
 mod trial;

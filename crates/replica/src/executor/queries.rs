@@ -1,12 +1,12 @@
 //! Parks queries until the machine rests at the end of a block, then answers them for a bounded time.
 
+use super::dry_runs::DryRuns;
 use crate::{helpers::ComputeDryRun, librarian::*, stage::*};
 use kestrel_machine::{DryRun, Machine};
 use kestrel_types::*;
 use std::{collections::VecDeque, time::Duration};
 
 const PARKED_MAX: usize = 65_536;
-const DRY_RUNS_MAX: usize = 8;
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How long queries may hold up the first piece of the next block. Its close is much further off.
 const BUDGET: Duration = Duration::from_millis(10);
@@ -31,7 +31,7 @@ pub(super) struct Queries {
     /// Those whose block has been reached.
     ready: VecDeque<Parked>,
     early: VecDeque<Parked>,
-    dry_runs: usize,
+    dry_runs: DryRuns,
     budget_ends: Duration,
 }
 
@@ -59,7 +59,7 @@ impl Queries {
         head: BlockId,
         now: Duration,
     ) {
-        self.dry_runs -= 1;
+        self.dry_runs.computed(run.sender());
         let question = Question::Computed(run);
         self.queue(Parked { caller, at_least, question, deadline: now + PATIENCE }, head);
     }
@@ -99,13 +99,27 @@ impl Queries {
             answered += 1;
             let result = match question {
                 Question::Query(query) => self.answer_one(caller, *query, machine, world),
-                Question::Computed(run) => machine.finish_dry_run(*run).map(Some),
+                Question::Computed(run) => self.finish(*run, machine, world.elapsed()).map(Some),
             };
             if let Some(result) = result.transpose() {
                 caller.reply(world, result);
             }
         }
         answered > 0
+    }
+
+    fn finish(&mut self, run: DryRun, machine: &mut Machine, now: Duration) -> QueryResult {
+        let sender = run.sender();
+        if !self.dry_runs.may_finish(sender, now) {
+            return Err(QueryError::Busy);
+        }
+        let result = machine.finish_dry_run(run);
+        let gas = match &result {
+            Ok((_, Reply::DryRun(receipt))) => receipt.gas.min(DryRun::FINISHING_MAX),
+            _ => DryRun::FINISHING_MAX,
+        };
+        self.dry_runs.charge(sender, gas, now);
+        result
     }
 
     /// Gives `None` if another stage will answer.
@@ -117,11 +131,12 @@ impl Queries {
         world: &mut dyn World,
     ) -> Result<Option<(BlockHead, Reply)>, QueryError> {
         let wanted = match query {
-            Query::DryRun { .. } if self.dry_runs >= DRY_RUNS_MAX => return Err(QueryError::Busy),
             Query::DryRun { sender, call } => {
                 let run = Box::new(machine.start_dry_run(sender, call)?);
+                if !self.dry_runs.begin(sender, world.elapsed()) {
+                    return Err(QueryError::Busy);
+                }
                 world.send(ComputeDryRun(caller, run, finish_at));
-                self.dry_runs += 1;
                 return Ok(None);
             }
             Query::History { stream, after, limit } => {

@@ -16,6 +16,15 @@ pub struct DryRun {
 }
 
 impl DryRun {
+    /// The most gas that finishing one may take. It is more than the late limit, so that a call that
+    /// passes that gets its revert.
+    pub const FINISHING_MAX: Gas = Gas(2 * gas::LATE_MAX.0);
+
+    /// Whose it is.
+    pub fn sender(&self) -> AccountId {
+        self.queued.sender
+    }
+
     /// Runs the call up to its first action, on any thread.
     pub fn compute(&mut self) {
         // The rest of the call may need the view, and the matching thread will not wait for it.
@@ -41,8 +50,7 @@ impl SlowLane {
         let before = block.mark(exchange);
         let wait = run.snapshot.boundary == self.snapshot.boundary;
         let host = Host::new(&run.snapshot, exchange, &mut block, wait);
-        // More than the late limit, so that a call that passes that gets its revert.
-        let allowance = Allowance::Trial(gas::LATE_MAX + gas::LATE_MAX);
+        let allowance = Allowance::Trial(DryRun::FINISHING_MAX);
         let mut attempt = Attempt::new(host, &run.queued, allowance);
         attempt.settle(&mut run.trace);
         let receipt = block.output.payouts().first().map(|payout| codec::decode(&payout.receipt));

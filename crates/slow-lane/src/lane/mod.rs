@@ -128,10 +128,7 @@ impl SlowLane {
 
     /// Warns the planner that an account moves its money out. This changes no result.
     pub fn note_withdrawal(&self, account: AccountId) {
-        // Matching does not wait for a planner.
-        if let Some(mut lessons) = self.plan.lessons().try_write() {
-            lessons.doubt(account);
-        }
+        self.plan.teach(|lessons| lessons.doubt(account));
     }
 
     /// The work of running the next slow block ahead.
@@ -163,7 +160,8 @@ impl SlowLane {
         let block = self.block.get_or_insert_with(|| Block::new(exchange, self.plan.calls().len()));
         let index = block.calls.len();
         self.plan.prefetch_after(index, exchange);
-        let (trace, planning) = &mut *self.plan.claim(index);
+        let (mut planned, mut unplanned) = (self.plan.claim(index), Default::default());
+        let (trace, planning) = planned.as_deref_mut().unwrap_or(&mut unplanned);
         // Confirming a finished call is too quick to be worth two readings of the clock.
         let finished = matches!(trace.standing, Some(Standing::Ended(_)));
         let started = (!finished).then(self.stopwatch);
@@ -200,7 +198,7 @@ impl SlowLane {
     pub fn seal(&mut self, exchange: &mut Exchange, count: usize) -> SealedBlock {
         self.settle_at_least(exchange, count);
         self.plan.close();
-        self.plan.lessons().write().sealed(count, self.plan.calls().len());
+        self.plan.teach(|lessons| lessons.sealed(count, self.plan.calls().len()));
         self.backlog.exists = count < self.plan.calls().len();
         let mut block = self.block.take().unwrap_or_else(|| Block::new(exchange, 0));
         block.truncate(exchange, count);

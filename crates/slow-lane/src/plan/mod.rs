@@ -39,7 +39,7 @@ struct Shared {
     claimed: AtomicUsize,
     /// Whether any thread has come to plan.
     attended: AtomicBool,
-    /// Made by the first thread that needs it, which as a rule is not the matching thread.
+    /// Made by the first thread that plans.
     work: OnceLock<Work>,
     lessons: Arc<RwLock<Lessons>>,
     stopwatch: Stopwatch,
@@ -95,14 +95,26 @@ impl Plan {
     /// Learns that a call's plan was wrong at this stop.
     pub(crate) fn missed(&self, index: usize, stop: &Stop) {
         if let Target::Program(program) = self.calls()[index].call.target {
-            self.0.lessons.write().missed(program, stop);
+            self.teach(|lessons| lessons.missed(program, stop));
         }
     }
 
+    /// Drops the lesson if a planner is at them. It has a low priority, and may have lost its core.
+    pub(crate) fn teach(&self, lesson: impl FnOnce(&mut Lessons)) {
+        if let Some(mut lessons) = self.0.lessons.try_write() {
+            lesson(&mut lessons);
+        }
+    }
+
+    /// A call's cell, unless getting it would mean waiting for a planner.
+    fn cell(&self, index: usize) -> Option<MutexGuard<'_, Cell>> {
+        self.0.work.get()?.cells.get(index)?.try_lock()
+    }
+
     /// Whatever has been planned of a call, without waiting for more.
-    pub(crate) fn claim(&self, index: usize) -> MutexGuard<'_, Cell> {
+    pub(crate) fn claim(&self, index: usize) -> Option<MutexGuard<'_, Cell>> {
         self.0.claimed.fetch_max(index + 1, Relaxed);
-        self.work().cells[index].lock()
+        self.cell(index)
     }
 
     /// Joins the threads that are planning, if there are any, while a call is not yet planned. A
@@ -112,7 +124,7 @@ impl Plan {
         const STEPS_MAX: usize = 2;
         if self.0.attended.load(Relaxed) && self.0.claimed.load(Relaxed) <= index {
             for _ in 0..STEPS_MAX {
-                let planned = self.work().cells[index].lock().0.standing.is_some();
+                let planned = self.cell(index).is_none_or(|cell| cell.0.standing.is_some());
                 if planned || !self.step() {
                     break;
                 }
@@ -125,7 +137,7 @@ impl Plan {
     /// Each stage reads what the one before it loaded, some calls earlier.
     pub(crate) fn prefetch_after(&self, index: usize, exchange: &Exchange) {
         const STAGE: usize = 4;
-        let cell = |ahead: usize| self.work().cells.get(index + ahead * STAGE);
+        let cell = |ahead: usize| self.0.work.get()?.cells.get(index + ahead * STAGE);
         cell(3).into_iter().for_each(prefetch);
         if let Some(cell) = cell(2).and_then(Mutex::try_lock) {
             prefetch(&*self.calls()[index + 2 * STAGE]);
@@ -182,4 +194,40 @@ impl Plan {
 pub(crate) fn alone(snapshot: &Snapshot, queued: &Queued) -> Trace {
     let (forecast, lessons) = (&RwLock::new(Forecast::new(<_>::default())), &RwLock::default());
     ahead::run(Basis { snapshot, forecast, lessons }, queued, 0).trace
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Allowance, SlowLane, ViewSource};
+    use kestrel_exchange::{Output, View};
+    use kestrel_types::*;
+
+    struct NoViews;
+
+    impl ViewSource for NoViews {
+        fn view(&self, _: Boundary, _: bool) -> Option<parking_lot::RwLockReadGuard<'_, View>> {
+            None
+        }
+    }
+
+    /// Each lock is held by this thread, so waiting for one would never end.
+    #[test]
+    fn a_trial_and_its_seal_wait_for_no_planner_that_has_lost_its_core() {
+        let (mut exchange, mut out) = (Exchange::new(Millis(0)), Output::default());
+        let sender = exchange.open_account().unwrap();
+        exchange.credit(sender, Atoms(1 << 40), TransferReason::Gas, &mut out).unwrap();
+        let mut lane = SlowLane::new(Arc::new(NoViews));
+        let (target, gas_limit) = (Target::Deploy(Default::default()), Gas(100_000));
+        let (input, late_gas_limit, grant) = Default::default();
+        let call = Call { target, input, gas_limit, late_gas_limit, grant };
+        lane.admit(sender, call, &mut exchange, &mut out).unwrap();
+        lane.open(Boundary(1), Millis(0));
+
+        let plan = lane.plan().clone();
+        let (work, lessons) = (plan.work(), plan.lessons());
+        let _held = (work.schedule.lock(), work.cells[0].lock(), lessons.write());
+        assert!(lane.settle_next(&mut exchange, Allowance::Trial(gas_limit)));
+        assert_eq!(lane.seal(&mut exchange, 1).output.payouts().len(), 1);
+    }
 }

@@ -1,0 +1,88 @@
+//! Rations dry runs, which pay no fee but end on the matching thread.
+//!
+//! It counts their gas and not their time, so that the two replicas that answer one mostly agree.
+
+use kestrel_types::{AccountId, Gas};
+use std::{collections::BTreeMap, time::Duration};
+
+/// Dry runs that are being computed, in all and for one sender.
+const COMPUTING_MAX: usize = 8;
+const SENDERS_COMPUTING_MAX: usize = 4;
+/// The nanoseconds that one gas must be worked off for: a fiftieth of the thread for each sender,
+/// and a tenth for all.
+const SENDERS_PACE: u64 = 50;
+const VENUES_PACE: u64 = 10;
+/// How far ahead of that pace they may get.
+const BURST: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct DryRuns {
+    computing: Vec<AccountId>,
+    /// When the gas used so far will have been worked off.
+    senders: BTreeMap<AccountId, Duration>,
+    venue: Duration,
+}
+
+impl DryRuns {
+    /// Starts one, if its sender may.
+    pub fn begin(&mut self, sender: AccountId, now: Duration) -> bool {
+        let own = self.computing.iter().filter(|it| **it == sender).count();
+        let may = self.computing.len() < COMPUTING_MAX
+            && own < SENDERS_COMPUTING_MAX
+            && self.may_finish(sender, now);
+        self.computing.extend(may.then_some(sender));
+        may
+    }
+
+    pub fn computed(&mut self, sender: AccountId) {
+        let place = self.computing.iter().position(|it| *it == sender);
+        self.computing.swap_remove(place.expect("it was begun"));
+    }
+
+    pub fn may_finish(&self, sender: AccountId, now: Duration) -> bool {
+        self.senders.get(&sender).map_or(self.venue, |own| self.venue.max(*own)) <= now + BURST
+    }
+
+    pub fn charge(&mut self, sender: AccountId, gas: Gas, now: Duration) {
+        self.senders.retain(|_, until| *until > now);
+        *self.senders.entry(sender).or_insert(now) += Duration::from_nanos(gas.0 * SENDERS_PACE);
+        self.venue = self.venue.max(now) + Duration::from_nanos(gas.0 * VENUES_PACE);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each sender tries a dry run of its gas every millisecond for 100 s. Gives what each got.
+    fn flood(senders: &[u64]) -> Vec<u64> {
+        let (mut runs, mut got) = (DryRuns::default(), vec![0; senders.len()]);
+        for now in (0..100_000).map(Duration::from_millis) {
+            for (id, gas) in (0..).zip(senders) {
+                if runs.begin(AccountId(id), now) {
+                    runs.computed(AccountId(id));
+                    runs.charge(AccountId(id), Gas(*gas), now);
+                    got[id as usize] += gas;
+                }
+            }
+        }
+        got
+    }
+
+    #[test]
+    fn a_flood_gets_its_share_of_the_thread_and_turns_no_light_user_away() {
+        let got = flood(&[10_000_000, 10_000]);
+        assert!((2_000_000_000..2_050_000_000).contains(&got[0]), "{got:?}");
+        assert_eq!(got[1], 100_000 * 10_000);
+        let all: u64 = flood(&[10_000_000; 20]).iter().sum();
+        assert!((10_000_000_000..10_200_000_000).contains(&all), "{all}");
+    }
+
+    #[test]
+    fn one_sender_cannot_take_every_place() {
+        let mut runs = DryRuns::default();
+        let begun = (0..100).filter(|_| runs.begin(AccountId(1), Duration::ZERO)).count();
+        assert_eq!(begun, SENDERS_COMPUTING_MAX);
+        assert!(runs.begin(AccountId(2), Duration::ZERO));
+    }
+}
