@@ -169,6 +169,15 @@ impl Books {
         self.levels.ladder(market, side).iter().map(move |price| Level { price, lots: lots(price) })
     }
 
+    /// One side's orders in matching order, for a reader that will stop early.
+    pub fn orders(&self, market: MarketId, side: Side) -> impl Iterator<Item = Resting> {
+        self.levels.ladder(market, side).iter().flat_map(move |price| {
+            let first = self.queue(Key::new(market, side, price)).chain.first();
+            let next = |&slot: &Slot| self.nodes[slot].links[QUEUE].next.some();
+            std::iter::successors(first, next).map(|slot| self.get(slot))
+        })
+    }
+
     /// Gives each level whose size differs from that at the last call: by market, bids before
     /// asks, best first.
     pub fn drain_changes(&mut self, each: impl FnMut(MarketId, Side, Level)) {

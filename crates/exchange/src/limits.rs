@@ -26,10 +26,15 @@ pub const FUNDING_INTERVAL_MIN: Millis = Millis(1_000);
 pub const PREMIUM_MAX: Ppm = Ppm(40_000);
 /// A funding payment is this fraction of the mean premium.
 pub const PREMIUM_PER_RATE: i64 = 8;
-/// The most levels of a side in which a funding sample looks for depth.
+/// The most orders of a side in which a funding sample looks for depth, and before rules 3 levels.
+pub const FUNDING_ORDERS: usize = 1_000;
 pub const FUNDING_LEVELS: usize = 128;
 /// How far through the mark a pool that is short of margin may close a position.
 pub const LIQUIDATION_BAND: Ppm = Ppm(50_000);
+/// How far through the mark a fill gives too little away for doubt to stop it.
+pub const NEAR_THE_MARK: Ppm = Ppm(10_000);
+/// How long levies can come back while deficits remain. A jump and a backlog take less.
+pub const LEVIES_OPEN: Millis = Millis(5_000);
 
 /// Resting orders that one incoming order may meet.
 pub const ORDER_STEPS: u32 = 1_000;

@@ -83,6 +83,7 @@ impl Exchange {
                 self.venue = Venue { for_programs: self.venue.for_programs, ..read_venue(value?)? };
             }
             Key::ForPrograms => self.venue.for_programs = decode(value?).ok()?,
+            Key::Levying => self.levying = value.map(decode).transpose().ok()?.unwrap_or_default(),
             Key::Meter(id) => {
                 self.check_account(id).ok()?;
                 self.set_meter(id, decode(value?).ok()?);

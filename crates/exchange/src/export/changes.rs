@@ -40,6 +40,7 @@ impl Exchange {
         Arc::new(SmallTables {
             venue: Some(self.venue),
             guards: self.guards,
+            levying: self.levying,
             markets: self.markets.clone(),
         })
     }
@@ -64,6 +65,7 @@ impl Changes {
         let [was, is] =
             [&self.before, &self.after].map(|it| it.venue.unwrap_or_default().for_programs);
         writer.put(Key::ForPrograms, stored(&was), stored(&is));
+        writer.put(Key::Levying, stored(&self.before.levying), stored(&self.after.levying));
         for (at, market) in self.after.markets.iter().enumerate() {
             writer.put(Key::Market(MarketId(at as u16)), self.before.markets.get(at), Some(market));
         }

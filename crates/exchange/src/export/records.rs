@@ -5,6 +5,7 @@
 //! | `0x10` | | version, [`Venue`]; [`SteppedBack`] and then [`Round`], up to the last that is not the default |
 //! | `0x10` | `g` | [`Guards`], unless they are the default |
 //! | `0x10` | `p` | [`ForPrograms`], unless it is the default |
+//! | `0x10` | `u` | [`Levying`], unless it is the default |
 //! | `0x11` | market | [`Market`]; [`Feed`] unless it is empty |
 //! | `0x12` | account | [`AccountRow`] |
 //! | `0x13` | account, market | [`Position`], unless it is the default; its [`Counting`] likewise |
@@ -20,8 +21,8 @@
 
 use crate::Exchange;
 use crate::state::{
-    AccountRow, Counting, Doom, ExitDoom, Feed, ForPrograms, Market, Meter, Position, Round,
-    SteppedBack, Venue,
+    AccountRow, Counting, Doom, ExitDoom, Feed, ForPrograms, Levying, Market, Meter, Position,
+    Round, SteppedBack, Venue,
 };
 use kestrel_book::{Flags, Resting};
 use kestrel_types::codec::{decode, decode_prefix, encode_into};
@@ -35,6 +36,7 @@ const VERSION: u8 = 1;
 const VENUE: u8 = 0x10;
 const GUARDS: u8 = b'g';
 const FOR_PROGRAMS: u8 = b'p';
+const LEVYING: u8 = b'u';
 /// No account's number starts with it, so meters come after the dooms and before the orders.
 const METER: u8 = 0xff;
 const MARKET: u8 = 0x11;
@@ -54,6 +56,7 @@ pub enum Key {
     Venue,
     Guards,
     ForPrograms,
+    Levying,
     Market(MarketId),
     Account(AccountId),
     Meter(AccountId),
@@ -78,6 +81,7 @@ impl Key {
             Self::Venue => out.push(VENUE),
             Self::Guards => out.extend([VENUE, GUARDS]),
             Self::ForPrograms => out.extend([VENUE, FOR_PROGRAMS]),
+            Self::Levying => out.extend([VENUE, LEVYING]),
             Self::Market(market) => encode_into(&(MARKET, market.0.to_be_bytes()), out),
             Self::Account(account) => encode_into(&(ACCOUNT, account.0.to_be_bytes()), out),
             Self::Meter(account) => encode_into(&(DOOM, METER, account.0.to_be_bytes()), out),
@@ -103,6 +107,7 @@ impl Key {
             VENUE if rest.is_empty() => Some(Self::Venue),
             VENUE if rest == [GUARDS] => Some(Self::Guards),
             VENUE if rest == [FOR_PROGRAMS] => Some(Self::ForPrograms),
+            VENUE if rest == [LEVYING] => Some(Self::Levying),
             MARKET => market(rest).map(Self::Market),
             ACCOUNT => account(rest).map(Self::Account),
             POSITION => pair(rest).map(Self::Position),
@@ -142,6 +147,7 @@ impl Plain for Funded {}
 impl Plain for Doom {}
 impl Plain for ExitDoom {}
 impl Plain for Atoms {}
+impl Plain for Levying {}
 
 impl<T: Plain> Value for T {
     fn write(&self, out: &mut Vec<u8>) {
@@ -234,6 +240,7 @@ impl Exchange {
         put(Key::Venue, &self.venue);
         stored(&self.guards).into_iter().for_each(|guards| put(Key::Guards, guards));
         stored(&self.venue.for_programs).into_iter().for_each(|it| put(Key::ForPrograms, it));
+        stored(&self.levying).into_iter().for_each(|it| put(Key::Levying, it));
         self.market_ids().for_each(|id| put(Key::Market(id), self.market_row(id)));
         accounts().for_each(|id| put(Key::Account(id), self.account_row(id)));
         for slot in accounts().flat_map(|id| self.stake_ids(id)).map(|id| self.slot(id)) {

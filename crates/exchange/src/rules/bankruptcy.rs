@@ -5,14 +5,30 @@
 //! can trade on the new marks. Every lot on the other side has then gained exactly that move, so
 //! entry prices, counterparties and the order of liquidation have no say in who pays.
 
+use crate::limits::LEVIES_OPEN;
 use crate::math::{self, MILLION, Split};
-use crate::state::{Pool, StakeId};
+use crate::state::{Pool, StakeId, StakeKey};
 use crate::{Exchange, HINT_DISTANCE, Output};
 use kestrel_types::*;
 use std::collections::BTreeMap;
 
 /// What one long lot has just gained, by market, in millionths of an atom.
 type Moves = [i128];
+
+/// Pools, and what each cannot pay.
+type Owing = [(Pool, Atoms)];
+
+/// The positions in one market that a move has paid.
+#[derive(Default)]
+struct Winners {
+    /// What each can give up, in account order.
+    bearable: Vec<(StakeKey, Atoms)>,
+    /// What is left of their sum, and what they are to pay.
+    left: Atoms,
+    due: Atoms,
+    /// The rest of their gains, which backs what the same move cost them elsewhere.
+    hedged: Vec<(Pool, Atoms)>,
+}
 
 impl Exchange {
     /// Levies from the gains of the latest moves what the fund lacks to pay for their losses. Call
@@ -28,41 +44,57 @@ impl Exchange {
         }
         if moves.iter().any(|&gain| gain != 0) {
             // A mark that comes back takes the gain away again, so its levy must be back first.
-            self.return_levies(out);
+            self.return_levies(&moves, out);
             self.levy(&moves, out);
         }
     }
 
     fn levy(&mut self, moves: &Moves, out: &mut Output) {
-        let mut deficits = self.deficits();
-        // A hedge whose other leg waits to jump is not bankrupt.
-        deficits.iter_mut().for_each(|(pool, deficit)| *deficit -= self.waiting_gain(*pool));
-        deficits.retain(|(_, deficit)| *deficit > Atoms::ZERO);
-        let lacking = deficits.iter().map(|it| it.1).sum::<Atoms>() - self.venue.insurance;
-        if lacking <= Atoms::ZERO {
+        let failing = self.failing_pools();
+        let deficits: Atoms = failing.iter().map(|it| it.1).sum();
+        let mut claims = self.claims(&failing, moves);
+        let (caused, fund) = (claims.values().copied().sum(), self.venue.insurance);
+        if self.levies.is_empty() {
+            // Income repays older debt, but what a lingering deficit may need again is not income.
+            let (older, was) = (deficits - caused, self.levying.uncovered);
+            self.levying.uncovered = was.clamp(older - fund, older + older - fund).max(Atoms::ZERO);
+        }
+        let mut lack = (deficits - fund - self.levying.uncovered).min(caused);
+        if lack <= Atoms::ZERO {
             return;
         }
-        let claims = self.claims(&deficits, moves);
-        let whole: Atoms = claims.values().copied().sum();
-        // Older debt is not these gains' doing.
-        let mut lack = Split { amount: lacking.min(whole), whole };
-        let mut payers = self.bearable_gains(claims.keys().copied(), moves);
-        for (market, claim) in claims {
-            let payers = payers.remove(&market).unwrap_or_default();
-            let whole: Atoms = payers.iter().map(|it| it.1).sum();
-            let mut due = Split { amount: lack.share(claim).min(whole), whole };
-            payers.into_iter().for_each(|(stake, gain)| self.charge(stake, due.share(gain), out));
+        if self.levies.is_empty() {
+            self.levying.since = self.venue.time;
         }
+        let (mut markets, mut spares) = (BTreeMap::new(), BTreeMap::new());
+        while lack > Atoms::ZERO && !claims.is_empty() {
+            let whole = claims.values().copied().sum();
+            let (mut split, mut hedged) = (Split { amount: lack.min(whole), whole }, Vec::new());
+            for (id, claim) in claims {
+                let it = markets.entry(id).or_insert_with(|| self.winners(id, moves, &mut spares));
+                let due = split.share(claim).min(it.left);
+                (it.left, it.due, lack) = (it.left - due, it.due + due, lack - due);
+                if it.left == Atoms::ZERO {
+                    hedged.append(&mut it.hedged);
+                }
+            }
+            claims = self.claims(&hedged, moves);
+        }
+        for Winners { bearable, left, due, .. } in markets.into_values() {
+            let mut due = Split { amount: due, whole: due + left };
+            bearable.into_iter().for_each(|(key, most)| self.charge(key, due.share(most), out));
+        }
+        self.levying.uncovered = self.levying.uncovered.max(deficits - self.venue.insurance);
     }
 
-    /// Puts each deficit down to the markets in which its pool has just lost.
-    fn claims(&self, deficits: &[(Pool, Atoms)], moves: &Moves) -> BTreeMap<MarketId, Atoms> {
+    /// Puts what each pool cannot pay down to the markets in which it has just lost.
+    fn claims(&self, owing: &Owing, moves: &Moves) -> BTreeMap<MarketId, Atoms> {
         let mut claims = BTreeMap::new();
-        for &(pool, deficit) in deficits {
+        for &(pool, amount) in owing.iter().filter(|it| it.1 > Atoms::ZERO) {
             let losses = self.stakes_in(pool).into_iter().map(|it| (it, -self.gain(it, moves)));
             let losses: Vec<_> = losses.filter(|(_, loss)| *loss > Atoms::ZERO).collect();
             let whole: Atoms = losses.iter().map(|it| it.1).sum();
-            let mut caused = Split { amount: deficit.min(whole), whole };
+            let mut caused = Split { amount: amount.min(whole), whole };
             for (stake, loss) in losses {
                 *claims.entry(self.stakes.key(stake).1).or_default() += caused.share(loss);
             }
@@ -70,77 +102,79 @@ impl Exchange {
         claims
     }
 
-    /// The most that each gain in these markets can give up, by market and then by account.
-    fn bearable_gains(
+    /// `spares` remembers, by account, how much a cross pool can spare of how much gain.
+    fn winners(
         &self,
-        markets: impl Iterator<Item = MarketId>,
+        market: MarketId,
         moves: &Moves,
-    ) -> BTreeMap<MarketId, Vec<(StakeId, Atoms)>> {
-        let mut gains = Vec::new();
-        for holders in markets.flat_map(|it| self.holders(it).chunks(HINT_DISTANCE)) {
+        spares: &mut BTreeMap<AccountId, [Atoms; 2]>,
+    ) -> Winners {
+        let (mut stakes, mut winners) = (Vec::new(), Winners::default());
+        for holders in self.holders(market).chunks(HINT_DISTANCE) {
             self.stakes.prefetch_all(holders.iter().copied());
-            for &stake in holders.iter().filter(|&&it| self.gain(it, moves) > Atoms::ZERO) {
-                let (account, market) = self.stakes.key(stake);
-                gains.push(((account, self.stakes.is_isolated(stake), market), stake));
-            }
+            stakes.extend(holders.iter().filter(|&&it| self.gain(it, moves) > Atoms::ZERO));
         }
-        gains.sort_unstable_by_key(|it| it.0);
-        let mut bearable = BTreeMap::<_, Vec<_>>::new();
-        for gains in gains.chunk_by(|a, b| self.pool_of(a.1) == self.pool_of(b.1)) {
-            // A gain that backs a hedge is not spare. Taking it would fail that pool too.
-            let pool = self.pool_of(gains[0].1);
-            let spare = self.standing(pool).above_maintenance() - self.doubt(pool).loss;
-            let whole: Atoms = gains.iter().map(|it| self.gain(it.1, moves)).sum();
-            let mut spare = Split { amount: spare.clamp(Atoms::ZERO, whole), whole };
-            for &((.., market), stake) in gains {
-                let share = spare.share(self.gain(stake, moves));
-                bearable.entry(market).or_default().push((stake, share));
-            }
+        stakes.sort_by_cached_key(|&stake| self.stakes.key(stake).0);
+        for stake in stakes {
+            let (pool, gain) = (self.pool_of(stake), self.gain(stake, moves));
+            let [spare, gains] = match pool {
+                Pool::Cross(id) => *spares.entry(id).or_insert_with(|| self.spare(pool, moves)),
+                Pool::Isolated(_) => self.spare(pool, moves),
+            };
+            let hedged = math::pro_rata(gain, gains - spare, gains);
+            winners.bearable.push((self.stakes.key(stake), gain - hedged));
+            winners.left += gain - hedged;
+            winners.hedged.extend((hedged > Atoms::ZERO).then_some((pool, hedged)));
         }
-        bearable
+        winners
     }
 
-    /// Gives levies back, as far as the fund turns out not to need them: the book may have paid more
-    /// than the mark, or a price may have returned. They are final once no pool has a deficit.
-    pub(super) fn return_levies(&mut self, out: &mut Output) {
+    /// How much of its gains a pool can give up without failing, and those gains.
+    fn spare(&self, pool: Pool, moves: &Moves) -> [Atoms; 2] {
+        let gains =
+            self.stakes_in(pool).into_iter().map(|it| self.gain(it, moves).max(Atoms::ZERO));
+        let spare = self.standing(pool).above_maintenance() - self.waiting_loss(pool);
+        let gains: Atoms = gains.sum();
+        [spare.clamp(Atoms::ZERO, gains), gains]
+    }
+
+    /// Gives back what the fund turns out not to need of the levies: the book may have paid more than
+    /// the mark, or a price may have returned. Until they are final only those who would fail without
+    /// it get theirs. Else each wobble of the mark would move it from new holders to old.
+    pub(super) fn return_levies(&mut self, moves: &Moves, out: &mut Output) {
         if self.levies.is_empty() {
             return;
         }
-        let deficits = self.deficits();
-        let owed = |&(pool, deficit): &(Pool, Atoms)| {
-            // A levy outlasts its position, and is then the cross pool's.
-            let account = self.owner(pool);
-            let pool_in = |market| {
-                self.find_stake(account, market).map_or(Pool::Cross(account), |it| self.pool_of(it))
-            };
-            let levies = self.levies.range((account, MarketId(0))..=(account, MarketId(u16::MAX)));
-            let paid = levies.filter(|(key, _)| pool_in(key.1) == pool).map(|(_, paid)| *paid);
-            (deficit - paid.sum()).max(Atoms::ZERO)
-        };
-        let spare = self.venue.insurance - deficits.iter().map(owed).sum();
+        let failing = self.failing_pools();
+        let older = failing.iter().map(|it| it.1).sum::<Atoms>()
+            - self.claims(&failing, moves).into_values().sum();
+        // A deficit can linger behind a halt for days, and must not mix these with later ones.
+        let is_old = self.venue.time.0.abs_diff(self.levying.since.0) >= LEVIES_OPEN.0;
+        let is_final = older.0 * 1_000 <= self.levies.values().map(|it| it.0).sum()
+            || is_old && self.levies.keys().all(|key| self.is_trusted(key.1));
+        let spare = self.venue.insurance + self.levying.uncovered - older;
         if spare > Atoms::ZERO {
-            let whole: Atoms = self.levies.values().copied().sum();
+            let stakes = failing.iter().flat_map(|it| self.stakes_in(it.0));
+            let held =
+                stakes.filter(|&it| self.position(it).lots != 0).map(|it| self.stakes.key(it));
+            let needy = held.filter_map(|key| Some((key, *self.levies.get(&key)?)));
+            let payers = if is_final { self.levies.clone() } else { needy.collect() };
+            let whole: Atoms = payers.values().copied().sum();
             let mut spare = Split { amount: spare.min(whole), whole };
-            for ((account, market), paid) in self.levies.clone() {
-                let stake = self.stake_id(account, market);
-                self.charge(stake, -spare.share(paid), out);
+            for (key, paid) in payers {
+                self.charge(key, -spare.share(paid), out);
             }
         }
-        if deficits.is_empty() {
+        if is_final {
             self.forget_levies();
         }
     }
 
-    fn charge(&mut self, stake: StakeId, amount: Atoms, out: &mut Output) {
+    fn charge(&mut self, key: StakeKey, amount: Atoms, out: &mut Output) {
         if amount != Atoms::ZERO {
-            let key = self.stakes.key(stake);
             self.add_levy(key, amount);
-            let is_held = self.position(stake).lots != 0;
-            self.insure(
-                if is_held { self.pool_of(stake) } else { Pool::Cross(key.0) },
-                -amount,
-                out,
-            );
+            let held = self.find_stake(key.0, key.1).filter(|&it| self.position(it).lots != 0);
+            self.insure(held.map_or(Pool::Cross(key.0), |it| self.pool_of(it)), -amount, out);
         }
     }
 
@@ -153,7 +187,7 @@ impl Exchange {
 
     /// What the moves gave a position.
     fn gain(&self, stake: StakeId, moves: &Moves) -> Atoms {
-        let per_lot = moves[usize::from(self.stakes.key(stake).1.0)];
+        let per_lot = moves.get(usize::from(self.stakes.key(stake).1.0)).unwrap_or(&0);
         Atoms(math::floor(per_lot * i128::from(self.position(stake).lots), MILLION))
     }
 }

@@ -41,8 +41,9 @@ impl Exchange {
                 it.liquidate_pool_2(pool, work, &mut losses, out)
             });
             self.resolve_bankruptcies(losses, out);
-        } else if self.liquidate_failing(|it, pool, work| it.liquidate_pool(pool, work, out)) {
-            self.return_levies(out);
+        } else {
+            self.liquidate_failing(|it, pool, work| it.liquidate_pool(pool, work, out));
+            self.return_levies(&[], out);
         }
         self.release_settled(items_left, out);
         self.fire_triggers(out);

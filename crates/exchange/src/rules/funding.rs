@@ -3,6 +3,7 @@
 use crate::Exchange;
 use crate::limits::*;
 use crate::math::{self, MILLION};
+use crate::state::counted_lots;
 use kestrel_types::*;
 
 impl Exchange {
@@ -34,12 +35,20 @@ impl Exchange {
             return touch;
         }
         let mut wanted = self.guards.funding_depth;
-        let mut levels = self.books.walk(id, side).take(FUNDING_LEVELS);
-        let last = levels.find(|level| {
+        let is_last = |level: &Level| {
             // At the mark, so that a wild price does not make one lot look deep.
             wanted -= Atoms(i128::from(level.lots.0) * i128::from(market.lot_value(market.mark)));
             wanted <= Atoms::ZERO || through(level.price) == 0
-        });
+        };
+        let last = if self.rules.clears_the_book() {
+            // A reduce-only order needs no margin, and can be far larger than what it can trade.
+            let orders = self.books.orders(id, side).take(FUNDING_ORDERS);
+            let mut backed =
+                orders.map(|it| Level { price: it.price, lots: Lots(counted_lots(&it) as u64) });
+            backed.find(is_last)
+        } else {
+            self.books.walk(id, side).take(FUNDING_LEVELS).find(is_last)
+        };
         last.map_or(0, |level| through(level.price))
     }
 

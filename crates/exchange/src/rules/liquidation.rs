@@ -12,12 +12,11 @@ use crate::{Exchange, Output};
 use kestrel_types::*;
 
 impl Exchange {
-    /// Goes once round the suspects from the cursor, or as far as the close's work allows. Tells
-    /// whether any work is left.
+    /// Goes once round the suspects from the cursor, or as far as the close's work allows.
     pub(super) fn liquidate_failing(
         &mut self,
         mut liquidate: impl FnMut(&mut Self, Pool, &mut u64),
-    ) -> bool {
+    ) {
         self.ring_alarms();
         let count = self.account_count();
         if self.venue.liquidation_cursor.0 >= count {
@@ -45,7 +44,6 @@ impl Exchange {
         }
         // Any sooner, the order of the round would decide whether it pays for its owner's cross pool.
         self.return_vacated();
-        work < CLOSE_LIQUIDATION_WORK
     }
 
     pub(super) fn liquidate_pool(&mut self, pool: Pool, work: &mut u64, out: &mut Output) {

@@ -1,8 +1,8 @@
 //! One trade between two accounts: whether a party can afford it, and what it does to both.
 
-use crate::limits::LIQUIDATION_BAND;
+use crate::limits::NEAR_THE_MARK;
 use crate::math;
-use crate::state::{Effect, Reach, StakeId};
+use crate::state::{Effect, Reach, StakeId, Standing};
 use crate::{Exchange, Output};
 use kestrel_types::*;
 
@@ -46,11 +46,10 @@ impl Exchange {
         if !self.rules.counts_losses_from_marks() {
             return shrinks && self.may_shrink_2(party, deal, fee);
         }
-        // Doubt was weighed when a resting order came in. A price that is soon corrected must not
-        // take it from the book, unless it gives money away.
+        // A price that is soon corrected must neither take a resting order from the book nor keep
+        // anyone from closing. So doubt only stops a fill that gives money away.
         let market = self.market_row(deal.market);
-        let is_near =
-            loss <= math::share(market.value(bought.abs(), market.mark), LIQUIDATION_BAND);
+        let is_near = loss <= math::share(market.value(bought.abs(), market.mark), NEAR_THE_MARK);
         let rests = party.kind == FillKind::Maker && party.client_id.is_some();
         if rests && is_near && self.has_free(pool, margin + loss + fee) {
             return true;
@@ -58,8 +57,10 @@ impl Exchange {
         if !shrinks {
             return self.can_back_deal(party, deal, loss + fee);
         }
+        let doubt = if is_near { Atoms::ZERO } else { self.loss_in_doubt(pool) };
         let (market, held) = (self.market_row(deal.market), self.position(party.stake).size());
-        loss + fee <= self.standing(pool).cushion(market, held, deal.lots)
+        let standing = self.standing(pool) - Standing::of_collateral(doubt);
+        loss + fee <= standing.cushion(market, held, deal.lots)
     }
 
     /// Settles a deal, and returns its value.

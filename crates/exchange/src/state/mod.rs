@@ -24,7 +24,7 @@ pub use funded::Counting;
 pub use journal::{Effect, Journal, OrderChange, OrderStep, Savepoint, Spares, StakeChange};
 pub use market::Market;
 pub use meters::Meter;
-pub use notes::{ExitDoom, NoteChange, StakeKey};
+pub use notes::{ExitDoom, Levying, NoteChange, StakeKey};
 pub use orders::{Doom, counted_lots};
 pub use stake::{Position, Reach, Stake, Standing};
 pub use stake_list::StakeList;
@@ -114,6 +114,7 @@ pub struct SteppedBack {
 pub struct SmallTables {
     pub venue: Option<Venue>,
     pub guards: Guards,
+    pub levying: Levying,
     pub markets: Vec<Market>,
 }
 
@@ -159,6 +160,7 @@ pub struct Exchange {
     pub(crate) exit_dooms: BTreeMap<StakeKey, ExitDoom>,
     /// What gains have paid into the fund, and may yet get back.
     pub(crate) levies: BTreeMap<StakeKey, Atoms>,
+    pub(crate) levying: Levying,
 
     stake_index: Index,
     pub(crate) stakes_of: Vec<StakeList>,
@@ -214,6 +216,7 @@ impl Exchange {
             meters: BTreeMap::new(),
             exit_dooms: BTreeMap::new(),
             levies: BTreeMap::new(),
+            levying: Levying::default(),
             stake_index: Index::default(),
             stakes_of: Vec::new(),
             tags: BTreeMap::new(),

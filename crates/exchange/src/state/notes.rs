@@ -2,6 +2,7 @@
 
 use super::{Doom, Exchange};
 use kestrel_types::*;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 pub type StakeKey = (AccountId, MarketId);
@@ -9,6 +10,15 @@ pub type StakeKey = (AccountId, MarketId);
 pub type NoteChange<T> = (StakeKey, Option<T>, Option<T>);
 /// The last order id that is doomed among a stake's reduce-only bids, and among such asks.
 pub type ExitDoom = [OrderId; 2];
+
+/// What the levies have in common. The default has no record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Levying {
+    /// When the first of them was made.
+    pub since: Millis,
+    /// What the fund lacks for earlier moves. No levy is made or kept for that.
+    pub uncovered: Atoms,
+}
 
 pub(super) fn set<T: Copy>(
     table: &mut BTreeMap<StakeKey, T>,

@@ -247,13 +247,15 @@ impl Exchange {
         })
     }
 
-    /// What the jumps that wait would give those of a pool's positions that they favour.
-    pub(crate) fn waiting_gain(&self, pool: Pool) -> Atoms {
-        let gain = |(id, market): (StakeId, &Market)| {
-            let value = |price| market.value(self.position(id).lots, price);
-            Some((value(market.feed.jump()?) - value(market.mark)).max(Atoms::ZERO))
+    /// How much nearer to its maintenance margin a pool would be if the jumps against it stood.
+    pub(crate) fn waiting_loss(&self, pool: Pool) -> Atoms {
+        let loss = |(id, market): (StakeId, &Market)| {
+            let (lots, rate) = (self.position(id).lots, market.terms().maintenance);
+            let above =
+                |at| market.value(lots, at) - math::share(market.value(lots.abs(), at), rate);
+            Some((above(market.mark) - above(market.feed.jump()?)).max(Atoms::ZERO))
         };
-        self.doubted_positions(pool).filter_map(gain).sum()
+        self.doubted_positions(pool).filter_map(loss).sum()
     }
 
     /// Whether a pool's free margin is at least `amount`, even at its worst.

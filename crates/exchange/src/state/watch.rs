@@ -137,14 +137,14 @@ impl Exchange {
         self.watch.pending = self.watch.failing.iter().map(|word| word.count_ones()).sum();
     }
 
-    /// Each pool whose equity at the marks is negative, and what it lacks.
-    pub(crate) fn deficits(&mut self) -> Vec<(Pool, Atoms)> {
+    /// Each failing pool, and its deficit.
+    pub(crate) fn failing_pools(&mut self) -> Vec<(Pool, Atoms)> {
         self.examine_suspects();
         let next = |from: u32| self.watch.first_suspect(from..self.account_count());
         let failing = std::iter::successors(next(0), |account| next(account.0 + 1));
         (failing.flat_map(|it| std::iter::once(Pool::Cross(it)).chain(self.isolated_pools(it))))
-            .map(|pool| (pool, self.standing(pool).deficit()))
-            .filter(|(_, deficit)| *deficit > Atoms::ZERO)
+            .map(|pool| (pool, self.standing(pool)))
+            .filter_map(|(pool, it)| it.is_failing().then_some((pool, it.deficit())))
             .collect()
     }
 

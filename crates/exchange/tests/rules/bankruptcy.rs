@@ -115,37 +115,109 @@ fn every_lot_pays_alike_whatever_its_entry_and_whoever_is_deleveraged() {
     assert_eq!(after(desk, story), [0, 1_500 - 100, 2_200 - 300, 8_800, 0]);
 }
 
-/// Account 2 is short X against a bankrupt, and its gain only makes up for its long in Y.
-fn in_debt(terms: MarketTerms) -> Desk {
-    let mut desk = Desk::new(terms, &[100, 100, 100], &[100, 100, 1_000, 50]);
+#[test]
+fn a_gain_that_backs_a_hedge_passes_its_share_on_to_the_other_leg() {
+    let mut desk = Desk::new(FREE, &[100; 3], &[100, 100, 100, 1_000]);
     desk.script("2 sell 10@100\n 1 buy 10@100\n 3 sell 10@100 m1\n 2 buy 10@100 m1");
-    desk.script("mark 0 50 1 50\n close\n close");
+    desk.script("4 sell 10@100 m2\n 3 buy 10@100 m2\n mark 0 50 1 50 2 50\n close");
+    // Each hedger gives up what it has above its maintenance margin, and keeps its other leg.
+    assert_eq!(worth(&desk), [0, 30, 30, 1_240, 0]);
+    assert_eq!(desk.account(3).positions.len(), 2);
+}
+
+#[test]
+fn a_winner_pays_although_it_also_holds_a_doubted_market() {
+    for doubt in ["mark 0 80 1 70", "mark 0 80"] {
+        let mut desk = Desk::guarded(Rules::NEWEST, &[100, 100], &[50, 100, RICH]);
+        desk.script("2 sell 10@100\n 1 buy 10@100\n 2 sell 10@100 m1\n 3 buy 10@100 m1");
+        desk.close(6_000);
+        assert_eq!(after(desk, doubt), [0, 150, RICH, 0]);
+    }
+}
+
+/// The venue owes 400 from rules 2, and account 1 is long 10 of X against account 2.
+fn in_debt(terms: MarketTerms) -> Desk {
+    let mut desk = Desk::new(terms, &[100; 3], &[100, 1_000, 100, RICH, RICH]).under(Rules(2));
+    desk.script(
+        "4 sell 10@100 m2\n 3 buy 10@100 m2\n mark 2 50\n 5 sell 10@50 m2\n 4 buy 10@50 m2",
+    );
+    desk.script("close\n 2 sell 10@100\n 1 buy 10@100");
+    desk.under(Rules::NEWEST)
+}
+
+/// What accounts 1 and 2 have, and the debt.
+fn pair_and_debt(desk: &Desk) -> [i128; 3] {
+    [desk.account(1).equity.0, desk.account(2).equity.0, desk.exchange.venue().debt().0]
+}
+
+#[test]
+fn the_funds_income_repays_debt() {
+    let mut desk = in_debt(MarketTerms { liquidation_fee: Ppm(10_000), ..FREE });
+    desk.script("4 buy 10@91\n mark 0 91\n close");
+    assert_eq!(pair_and_debt(&desk), [0, 1_090, 390]);
+    desk.admin(Admin::FundInsurance(Atoms(396)));
+    assert_eq!(desk.exchange.venue().fund(), Atoms(6));
+}
+
+#[test]
+fn old_debt_is_neither_charged_to_later_gains_nor_keeps_their_levies() {
+    let mut desk = in_debt(FREE);
+    (0..3).for_each(|_| desk.script("mark 0 80\n mark 0 100\n close"));
+    assert_eq!(pair_and_debt(&desk), [100, 1_000, 400]);
+    desk.script("mark 0 80\n close");
+    assert_eq!(pair_and_debt(&desk), [0, 1_100, 400]);
+}
+
+/// Account 1 is not liquidated after X has fallen, as it also holds the halted Y.
+fn lingering() -> Desk {
+    let mut desk = in_debt(FREE);
+    desk.script("4 sell 10@100 m1\n 1 buy 10@100 m1");
+    desk.admin(Admin::SetStatus { market: MarketId(1), status: MarketStatus::Halted });
+    desk.script("mark 0 80\n close");
+    assert_eq!(pair_and_debt(&desk), [-100, 1_100, 300]);
     desk
 }
 
 #[test]
-fn a_gain_that_backs_a_hedge_is_taken_only_down_to_maintenance() {
-    let desk = in_debt(FREE);
-    assert_eq!(worth(&desk), [0, 30, 1_500, 50, -330]);
-    assert_eq!(desk.account(2).positions[0].lots, NetLots(10));
+fn wobbles_over_a_lingering_deficit_do_not_add_up() {
+    let mut desk = lingering();
+    desk.script("5 sell 10@80\n 2 buy 10@80");
+    (0..200).for_each(|_| desk.script("mark 0 81\n close\n mark 0 80\n close"));
+    // The levy became final at 81, so the newcomer has paid for that one tick.
+    assert_eq!((pair_and_debt(&desk), desk.account(5).equity.0), ([-100, 1_110, 300], RICH - 10));
 }
 
 #[test]
-fn what_gains_cannot_bear_is_debt_until_the_funds_income_repays_it() {
-    let mut desk = in_debt(MarketTerms { liquidation_fee: Ppm(10_000), ..FREE });
-    let debt_and_fund =
-        |desk: &Desk| (desk.exchange.venue().debt().0, desk.exchange.venue().fund().0);
-    assert_eq!(debt_and_fund(&desk), (330, 0));
-    desk.script("3 sell 10@100 m2\n 4 buy 10@100 m2\n 3 buy 10@96 m2\n mark 2 96\n close");
-    assert_eq!(debt_and_fund(&desk), (320, 0));
-    desk.admin(Admin::FundInsurance(Atoms(326)));
-    assert_eq!(debt_and_fund(&desk), (0, 6));
+fn a_lingering_deficit_does_not_decide_who_gets_a_later_levy_back() {
+    let mut desk = lingering();
+    let wait = |desk: &mut Desk| (0..60).for_each(|_| desk.script("mark 0 80 2 50\n close"));
+    wait(&mut desk);
+    desk.admin(Admin::Deposit { account: AccountId(3), amount: Atoms(25) });
+    desk.script("5 sell 10@50 m2\n 3 buy 10@50 m2");
+    let before = worth(&desk);
+    desk.script("mark 2 40\n mark 2 50");
+    wait(&mut desk);
+    assert_eq!(worth(&desk), before);
+    desk.admin(Admin::FundInsurance(Atoms(1_000)));
+    wait(&mut desk);
+    assert_eq!(desk.exchange.venue().fund(), Atoms(700));
 }
 
 #[test]
-fn old_debt_is_not_charged_to_later_gains() {
-    let story = "3 sell 10@100 m2\n 4 buy 10@100 m2\n mark 2 80";
-    assert_eq!(after(in_debt(FREE), story), [0, 30, 1_550, 0, -330]);
+fn a_wrong_mark_in_a_halted_market_costs_nobody_anything_however_long_it_stays() {
+    let mut desk = in_debt(FREE);
+    desk.admin(Admin::SetStatus { market: MarketId(0), status: MarketStatus::Halted });
+    desk.script("mark 0 50");
+    (0..10).for_each(|_| drop(desk.close(1_000)));
+    desk.script("mark 0 100");
+    assert_eq!(pair_and_debt(&desk), [100, 1_000, 400]);
+}
+
+#[test]
+fn a_jump_that_is_taken_back_leaves_no_debt() {
+    let mut desk = Desk::guarded(Rules::NEWEST, &[100, 100], &[60, 1_000, 1_000]);
+    desk.script("2 sell 10@100\n 1 buy 10@100\n 3 sell 1@100 m1\n 1 buy 1@100 m1");
+    assert_eq!(after(desk, "mark 0 80 1 1000\n close\n mark 1 100"), [0, 1_060, 1_000, 0]);
 }
 
 #[test]
@@ -257,8 +329,8 @@ fn a_loss_that_a_doubted_profit_backed_falls_on_whoever_gains_when_it_vanishes()
 fn a_hedge_whose_other_leg_waits_to_jump_costs_nobody_anything() {
     let mut desk = Desk::guarded(Rules::NEWEST, &[100, 100], &[110, 1_000, 1_000]);
     desk.script("2 sell 10@100\n 1 buy 10@100\n 3 buy 10@100 m1\n 1 sell 10@100 m1");
-    desk.script("mark 0 80 1 70 => 0 Done\n close =>\n mark 1 70");
-    (0..2).for_each(|_| assert_eq!(desk.close(1_000), ""));
+    desk.script("mark 0 80 1 70\n close =>\n mark 1 70");
+    assert_eq!([desk.close(1_000), desk.close(1_000)], ["", "2 Insurance 90"]);
     assert_eq!(worth(&desk), [210, 1_200, 700, 0]);
 }
 

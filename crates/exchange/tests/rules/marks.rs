@@ -145,6 +145,19 @@ fn money_that_is_in_doubt_cannot_leave_through_resting_orders() {
 }
 
 #[test]
+fn money_that_is_in_doubt_cannot_leave_by_closing_another_position() {
+    let mut desk = Desk::guarded(Rules::NEWEST, &[1_000, 1_000], &[30_000, RICH]);
+    desk.script(
+        "2 sell 500@1000\n 1 buy 500@1000\n 2 sell 100@1000 m1\n 1 buy 100@1000 m1\n mark 1 700
+         1 sell 500@989 reduce
+         2 buy 500@989 => 2 placed 6, 1 removed 500 MarginShort
+         1 sell 500@900 reduce ioc => 1 placed 7, 1 removed 500 MarginShort
+         2 replace 500@990 #0
+         1 sell 500@900 reduce ioc => 1 placed 9, 2 Maker 500@990, 1 Taker 500@990",
+    );
+}
+
+#[test]
 fn nothing_trades_or_is_liquidated_on_either_mark_of_a_jump() {
     let mut desk = Desk::guarded(Rules::NEWEST, &[100], &[500, RICH]);
     desk.script(
@@ -233,6 +246,7 @@ fn only_real_depth_sets_the_funding_rate() {
     assert_eq!(rates("2 buy 1@104000000"), [5_000, 0]);
     assert_eq!(rates("2 buy 1@140000000\n 2 buy 900@99000000 #1"), [5_000, 0]);
     assert_eq!(rates("2 buy 1@104000000\n 2 buy 99@100800000 #1"), [5_000, 1_000]);
+    assert_eq!(rates("2 buy 1000@104000000 reduce"), [5_000, 0]);
     assert_eq!(rates("2 sell 1@96000000\n 2 sell 99@99200000 #1"), [-5_000, -1_000]);
 }
 

@@ -34,13 +34,14 @@ fn a_bankruptcy_falls_on_the_fund_then_on_its_gains_and_then_shows_as_debt() {
          account --key c => equity 12000000
          venue => insurance fund 0 debt 0",
     );
-    // The only short needs all its gain to back a position in a halted market.
+    // The only short needs all its gain for a jump that waits against it.
     up.play(
         "order sell 100000 X 99 --key b => accepted
          order buy 100000 X 99 --key d => bought
          order sell 220000 Y 50 --key e => accepted
          order buy 220000 Y 50 --key b => bought
-         admin halt Y => done
+         admin guards --jump-wait-ms 60000 => done
+         admin price Y 30 => a jump must be sent again
          admin price X 79 => done
          venue ~> insurance fund 0 debt 1000000
          status ~> the venue is in debt

@@ -326,6 +326,9 @@ fn judge(
         let lost = least - plot.world.worth(account);
         ensure!(lost <= ROUNDING, "an outsider lost {lost} beyond the moves: {outlook:?}");
     }
+    // Everybody had its margin before the move, so its gains can bear all that it cost.
+    let is_calm =
+        outlook.drift <= 1 && marks.iter().zip(moved).all(|(a, b)| a.abs_diff(b) < PAR / 4);
     let accounts = plot.accounts();
     let (gained, fair) = (kept(&mut plot.world, &accounts) - plot.stake, outlook.yardstick(rules));
     let source = match plot.world.fund() {
@@ -337,6 +340,8 @@ fn judge(
         gained <= fair + ROUNDING,
         "the group {source}, and gains {gained} for {fair}: {outlook:?}"
     );
+    let debt = -plot.world.fund();
+    ensure!(debt <= ROUNDING || !is_calm, "the group leaves a debt of {debt}: {outlook:?}");
     Ok(plot.members.iter().any(|&it| plot.world.had_fill(it, FillKind::Liquidated)))
 }
 

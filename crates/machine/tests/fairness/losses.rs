@@ -20,18 +20,23 @@ fn anyone_deleveraged(scene: &Scene) -> bool {
     scene.accounts.iter().any(|&account| scene.world.had_fill(account, FillKind::Deleveraged))
 }
 
-/// A sound trader gives up, at most, what the move gave it in markets where it cost an unsound one.
+/// A sound trader gives up, at most, what the move gave it in markets where it cost an unsound one,
+/// or one that is sound only for as long as it keeps such gains.
 fn only_the_gains_that_caused_a_loss_bear_it(rules: Rules, random: &mut Random) -> Verdict {
     let story = Story::draw(random).with_any_entries(random);
     let mut scene = aftermath(&story, rules);
-    let (sound, unsound): (Vec<_>, Vec<_>) =
-        (0..story.traders.len()).partition(|&trader| story.is_sound(trader));
-    let caused = |market: &usize| unsound.iter().any(|&it| story.gain(it, *market) < 0);
+    let traders = || 0..story.traders.len();
+    let sound = traders().filter(|&trader| story.is_sound(trader));
+    let caused = (0..story.prices.len()).fold(Vec::new(), |caused, _| {
+        let unsound: Vec<_> =
+            traders().filter(|&it| !story.is_sound_without(it, &caused)).collect();
+        let has_cost = |market: &usize| unsound.iter().any(|&it| story.gain(it, *market) < 0);
+        (0..story.prices.len()).filter(has_cost).collect()
+    });
     let mut anyone_paid = false;
     for trader in sound {
         let (account, due) = (scene.accounts[trader], story.due(trader));
-        let markets = (0..story.prices.len()).filter(caused);
-        let gains: i128 = markets.map(|market| story.gain(trader, market).max(0)).sum();
+        let gains: i128 = caused.iter().map(|&market| story.gain(trader, market).max(0)).sum();
         let paid = due - scene.world.worth(account);
         ensure!(
             paid <= gains + ROUNDING,

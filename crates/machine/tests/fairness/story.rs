@@ -151,12 +151,20 @@ impl Story {
     /// Whether the move leaves each of a trader's pools a twentieth of its positions' value, which
     /// is well above any liquidation.
     pub fn is_sound(&self, trader: usize) -> bool {
+        self.is_sound_without(trader, &[])
+    }
+
+    /// The same, had the move given it nothing in these markets.
+    pub fn is_sound_without(&self, trader: usize, markets: &[usize]) -> bool {
         let spare = |market: usize| {
             let deals = self.deals.iter().filter(|deal| deal.market == market);
             let lots: i64 = deals.map(|deal| deal.lots_of(trader).abs()).sum();
             // A position that is about to jump is still judged by its old price for a moment.
             let price = self.prices[market].max(PAR);
-            self.profit(trader, market) - i128::from(lots) * i128::from(price) * TICK_VALUE / 20
+            let forgone = self.gain(trader, market).max(0) * i128::from(markets.contains(&market));
+            self.profit(trader, market)
+                - forgone
+                - i128::from(lots) * i128::from(price) * TICK_VALUE / 20
         };
         let Trader { deposit, isolated } = self.traders[trader];
         let apart = isolated.map_or(0, |(market, amount)| amount + spare(market));

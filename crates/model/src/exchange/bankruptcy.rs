@@ -37,60 +37,112 @@ impl Exchange {
         self.markets.iter_mut().for_each(|it| it.answered = (it.mark, it.funding_index));
     }
 
-    /// A pool's deficit, with each jumping position at the better of its two prices.
-    fn likely_deficit(&self, who: AccountId, pool: Pool) -> i128 {
-        let mut equity = self.health(who, pool).equity;
+    fn deficits(&self) -> Vec<(AccountId, Pool, i128)> {
+        let deficit = |(who, pool)| (who, pool, (-self.health(who, pool).equity).max(0));
+        self.all_pools().into_iter().map(deficit).collect()
+    }
+
+    /// By market, how much of these amounts the move has cost their pools there.
+    fn claims(&self, owing: &[(AccountId, Pool, i128)]) -> Vec<i128> {
+        let mut claims = vec![0; self.markets.len()];
+        for &(who, pool, amount) in owing {
+            let (markets, gains) = self.gains(who, pool);
+            let losses: Vec<i128> = gains.iter().map(|gain| (-gain).max(0)).collect();
+            let parts = divide(amount.min(losses.iter().sum()), &losses);
+            markets.iter().zip(parts).for_each(|(id, part)| claims[usize::from(id.0)] += part);
+        }
+        claims
+    }
+
+    /// Equity above maintenance, with each jumping position at the worse of its two prices.
+    fn spare(&self, who: AccountId, pool: Pool) -> i128 {
+        let health = self.health(who, pool);
+        let mut spare = health.equity - health.maintenance;
         for id in self.account(who).wallet.positions(pool) {
             let (market, lots) = (self.market(id), self.stake(who, id).lots);
-            let jump = market.oracle.jump().unwrap_or(market.mark);
-            equity += (market.value(lots, jump) - market.value(lots, market.mark)).max(0);
+            let [now, then] =
+                [market.mark, market.oracle.jump().unwrap_or(market.mark)].map(|at| {
+                    market.value(lots, at)
+                        - share(market.value(lots.abs(), at), market.spec.terms.maintenance)
+                });
+            spare += (then - now).min(0);
         }
-        (-equity).max(0)
+        spare
     }
 
     fn levy(&mut self) {
-        let (mut claims, mut lacking) = (vec![0; self.markets.len()], -self.insurance);
-        for (who, pool) in self.all_pools() {
-            let (deficit, (markets, gains)) =
-                (self.likely_deficit(who, pool), self.gains(who, pool));
-            let losses: Vec<i128> = gains.iter().map(|gain| (-gain).max(0)).collect();
-            let parts = divide(deficit.min(losses.iter().sum()), &losses);
-            markets.iter().zip(parts).for_each(|(id, part)| claims[usize::from(id.0)] += part);
-            lacking += deficit;
-        }
-        let mut payers = vec![Vec::new(); self.markets.len()];
+        let count = self.markets.len();
+        let (mut bearable, mut hedged) = (vec![Vec::new(); count], vec![Vec::new(); count]);
         for (who, pool) in self.all_pools() {
             let (markets, gains) = self.gains(who, pool);
-            let liable =
-                |(id, gain): (&MarketId, i128)| gain.max(0) * claims[usize::from(id.0)].min(1);
-            let gains: Vec<i128> = markets.iter().zip(gains).map(liable).collect();
-            let health = self.health(who, pool);
-            let spare = health.equity - health.maintenance - self.doubt(who, pool).loss;
-            for (id, part) in markets.iter().zip(divide(spare.clamp(0, gains.iter().sum()), &gains))
-            {
-                payers[usize::from(id.0)].push((who, part));
+            let all: i128 = gains.iter().map(|&gain| gain.max(0)).sum();
+            let needed = all - self.spare(who, pool).clamp(0, all);
+            for (id, gain) in markets.into_iter().zip(gains).filter(|it| it.1 > 0) {
+                let kept = pro_rata(gain, needed, all);
+                bearable[usize::from(id.0)].push((who, gain - kept));
+                hedged[usize::from(id.0)].push((who, pool, kept));
             }
         }
-        let dues = divide(lacking.clamp(0, claims.iter().sum()), &claims);
-        for ((market, due), payers) in self.market_ids().into_iter().zip(dues).zip(payers) {
-            let (payers, bearable): (Vec<_>, Vec<_>) = payers.into_iter().unzip();
-            let shares = divide(due.min(bearable.iter().sum()), &bearable);
-            payers.into_iter().zip(shares).for_each(|(who, share)| self.charge(who, market, share));
+        let mut owing = self.deficits();
+        let deficits: i128 = owing.iter().map(|it| it.2).sum();
+        let caused: i128 = self.claims(&owing).iter().sum();
+        if self.levies.is_empty() {
+            let lacked = deficits - caused - self.insurance;
+            self.uncovered = self.uncovered.min(lacked + deficits - caused).max(lacked).max(0);
+            self.levied_at = self.now;
+        }
+        let lack = (deficits - self.insurance - self.uncovered).clamp(0, caused);
+        let (mut dues, mut is_named) = (vec![0; count], vec![false; count]);
+        while !owing.is_empty() {
+            let claims = self.claims(&owing);
+            let shares =
+                divide((lack - dues.iter().sum::<i128>()).min(claims.iter().sum()), &claims);
+            for (who, pool, _) in std::mem::take(&mut owing).into_iter().filter(|it| it.2 > 0) {
+                let (markets, gains) = self.gains(who, pool);
+                markets
+                    .iter()
+                    .zip(gains)
+                    .for_each(|(id, it)| is_named[usize::from(id.0)] |= it < 0);
+            }
+            for at in (0..count).filter(|&at| is_named[at]) {
+                let most = bearable[at].iter().map(|it| it.1).sum();
+                dues[at] = (dues[at] + shares[at]).min(most);
+                if dues[at] == most {
+                    owing.append(&mut hedged[at]);
+                }
+            }
+        }
+        for ((market, due), payers) in self.market_ids().into_iter().zip(dues).zip(bearable) {
+            let (payers, most): (Vec<_>, Vec<_>) = payers.into_iter().unzip();
+            payers
+                .into_iter()
+                .zip(divide(due, &most))
+                .for_each(|(who, it)| self.charge(who, market, it));
+        }
+        self.levies.retain(|_, paid| *paid > 0);
+        if lack > 0 {
+            self.uncovered = self.uncovered.max(deficits - self.insurance);
         }
     }
 
     pub(super) fn return_levies(&mut self) {
-        let (mut spare, mut is_final) = (self.insurance, true);
-        for (who, pool) in self.all_pools() {
-            let (equity, wallet) = (self.health(who, pool).equity, &self.account(who).wallet);
-            let own =
-                self.levies.iter().filter(|(it, _)| it.0 == who && wallet.pool_of(it.1) == pool);
-            spare += (equity + own.map(|(_, paid)| paid).sum::<i128>()).min(0);
-            is_final &= equity >= 0;
-        }
-        let (payers, paid): (Vec<_>, Vec<_>) = self.levies.clone().into_iter().unzip();
-        let shares = divide(spare.clamp(0, paid.iter().sum()), &paid);
-        payers.into_iter().zip(shares).for_each(|((who, id), share)| self.charge(who, id, -share));
+        let deficits = self.deficits();
+        let caused: i128 = self.claims(&deficits).iter().sum();
+        let older = deficits.iter().map(|it| it.2).sum::<i128>() - caused;
+        let may_wait = self.now.0.abs_diff(self.levied_at.0) < 5_000
+            || self.levies.keys().any(|(_, id)| !self.is_trusted(*id));
+        let is_final = older * 1_000 <= self.levies.values().sum() || !may_wait;
+        let is_due = |((who, id), _): &((AccountId, MarketId), i128)| {
+            let pool = self.account(*who).wallet.pool_of(*id);
+            is_final || self.stake(*who, *id).lots != 0 && self.is_failing(*who, pool)
+        };
+        let (payers, paid): (Vec<_>, Vec<_>) =
+            self.levies.clone().into_iter().filter(is_due).unzip();
+        let spare = (self.insurance + self.uncovered - older).clamp(0, paid.iter().sum());
+        payers
+            .into_iter()
+            .zip(divide(spare, &paid))
+            .for_each(|((who, id), it)| self.charge(who, id, -it));
         self.levies.retain(|_, paid| !is_final && *paid > 0);
     }
 

@@ -51,9 +51,8 @@ impl Exchange {
         }
         self.answer_moves();
         self.keep_ledger(before, &funded);
-        if self.liquidate_failing() > 0 {
-            self.return_levies();
-        }
+        self.liquidate_failing();
+        self.return_levies();
         self.release_settled(items_left);
         self.fire_triggers();
         self.end_close_of_marks();
@@ -139,9 +138,9 @@ impl Exchange {
     fn deep_price(&self, id: MarketId, side: Side) -> Option<Ticks> {
         let (market, mut lots) = (self.market(id), 0);
         let depth = self.guards.funding_depth.0;
-        self.levels(id, side).into_iter().take(128).find_map(|level| {
-            lots += i128::from(level.lots.0);
-            (market.value(lots, market.mark) >= depth).then_some(level.price)
+        self.queue(id, side).take(1_000).find_map(|live| {
+            lots += live.counted_lots();
+            (market.value(lots, market.mark) >= depth).then_some(live.order.price)
         })
     }
 

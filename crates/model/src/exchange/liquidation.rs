@@ -7,8 +7,7 @@ use super::*;
 const ENGINE_WORK: i64 = 10_000;
 
 impl Exchange {
-    /// Returns the work that is left.
-    pub(super) fn liquidate_failing(&mut self) -> i64 {
+    pub(super) fn liquidate_failing(&mut self) {
         let mut round = self.account_ids();
         if self.cursor >= round.len() {
             self.cursor = 0;
@@ -31,7 +30,6 @@ impl Exchange {
             }
         }
         self.clear_leftovers();
-        work
     }
 
     pub fn failing_accounts(&self) -> u32 {
@@ -45,7 +43,7 @@ impl Exchange {
         [Pool::Cross].into_iter().chain(isolated).collect()
     }
 
-    fn is_failing(&self, who: AccountId, pool: Pool) -> bool {
+    pub(super) fn is_failing(&self, who: AccountId, pool: Pool) -> bool {
         let health = self.health(who, pool);
         health.equity < health.backstop
     }

@@ -2,7 +2,7 @@
 
 use super::*;
 
-pub const CUSHION_MAX: Ppm = Ppm(50_000);
+const CUSHION_MAX: Ppm = Ppm(50_000);
 
 /// An account's money and stakes: all that margin depends on.
 #[derive(Clone, Debug, Default)]

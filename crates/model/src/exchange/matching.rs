@@ -1,6 +1,6 @@
 //! Matching, and what a trade does to its two parties.
 
-use super::margin::{CUSHION_MAX, signed};
+use super::margin::{Health, signed};
 use super::*;
 
 const ORDER_STEPS: u64 = 1_000;
@@ -167,12 +167,13 @@ impl Exchange {
         }
         let after = wallet.health(pool, &self.markets);
         let loss = before.equity - after.equity - self.fee(party, deal);
-        let is_near = loss <= share(market.1.value(deal.lots, market.1.mark), CUSHION_MAX);
+        let is_near = loss <= share(market.1.value(deal.lots, market.1.mark), Ppm(10_000));
         let rests = party.kind == FillKind::Maker && party.order.is_some() && is_near;
         let has_margin = after.free() >= if rests { 0 } else { self.doubt(party.who, pool).loss };
         if only_shrinks {
-            let cushion =
-                before.cushion(after.maintenance, market.1.value(deal.lots, market.1.mark));
+            let doubt = if is_near { 0 } else { self.doubt(party.who, pool).loss };
+            let sure = Health { equity: before.equity - doubt, ..before };
+            let cushion = sure.cushion(after.maintenance, market.1.value(deal.lots, market.1.mark));
             has_margin || before.equity - after.equity <= cushion
         } else {
             let position_max = market.1.spec.terms.position_max.0.into();

@@ -57,6 +57,9 @@ pub struct Exchange {
     vacated: Vec<(AccountId, MarketId)>,
     /// What gains have paid, and may get back.
     levies: BTreeMap<(AccountId, MarketId), i128>,
+    /// When the first of them was made, and what the fund lacks for earlier moves.
+    levied_at: Millis,
+    uncovered: i128,
     pub net_deposits: i128,
     pub insurance: i128,
     pub fees: i128,
