@@ -19,6 +19,8 @@ mod catalog;
 mod copies;
 mod index;
 mod location;
+#[cfg(test)]
+mod month;
 mod part;
 mod reader;
 mod recorder;

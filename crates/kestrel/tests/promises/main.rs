@@ -17,6 +17,7 @@ mod orders;
 mod records;
 mod released;
 mod rights;
+mod statements;
 mod successors;
 mod traffic;
 mod upgrades;

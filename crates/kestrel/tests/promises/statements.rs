@@ -1,0 +1,149 @@
+//! A statement leads from one equity to the next, and both are the venue's own figures.
+
+use crate::traffic::kestrel;
+use crate::user::*;
+use crate::venue::*;
+use kestrel_local::Options;
+use kestrel_types::node_wire::Fault;
+use kestrel_types::*;
+use serde_json::Value;
+
+/// Five clocks that say noon, so that a test's days are its own to end.
+async fn venue_at_noon(deposits: &[Atoms]) -> (Venue, i64) {
+    let ahead_ms = (DAY_MS + DAY_MS / 2 - now().0 % DAY_MS) as i64;
+    let mut options = Options::new(env!("CARGO_BIN_EXE_kestrel")).allowing_faults();
+    options.replica_args.push(format!("--clock-error-ms={ahead_ms}"));
+    (Venue::open_with(deposits, options).await, ahead_ms)
+}
+
+async fn fund_every(venue: &Venue, funding_interval: Millis) {
+    let limits = Limits { price_age_max: Millis(u64::MAX), funding_interval, ..Limits::default() };
+    venue.operator.run(vec![admin(Admin::SetLimits(limits))]).await;
+}
+
+async fn set_mark(venue: &Venue, mark: u32) {
+    venue.oracle.run(vec![Op::SetPrices(vec![(MARKET, Ticks(mark))])]).await;
+}
+
+/// The equity of all an account's pools, and the funding in it that is yet to be paid.
+async fn equity(venue: &Venue, account: u32) -> [i128; 2] {
+    let Reply::Account(info) = venue.operator.query(Query::Account(AccountId(account))).await.1
+    else {
+        panic!()
+    };
+    let isolated =
+        info.positions.iter().filter_map(|it| Some(it.isolated? + it.unrealised + it.funding));
+    [info.equity + isolated.sum(), info.positions.iter().map(|it| it.funding).sum()].map(|it| it.0)
+}
+
+/// A statement's kinds and changes, and its opening and closing equity, once it has added up.
+async fn statement(venue: &Venue, account: u32, day: Millis) -> (Vec<(String, i128)>, [i128; 2]) {
+    let (config, account) = (venue.cluster.config(), account.to_string());
+    let day =
+        chrono::DateTime::from_timestamp_millis(day.0 as i64).unwrap().date_naive().to_string();
+    let [cluster, key] = [config.path(), config.operator_key()].map(|it| it.display().to_string());
+    let words =
+        ["statement", &account, "--day", &day, "--json", "--cluster", &cluster, "--key", &key];
+    let text = kestrel(&words).await.unwrap();
+    let lines: Vec<Value> = text.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let money = |line: &Value, field: &str| line[field].as_str().unwrap().parse::<i128>().unwrap();
+    let changes: Vec<_> = lines
+        .iter()
+        .map(|it| (it["kind"].as_str().unwrap().to_owned(), money(it, "change")))
+        .collect();
+    let [opening, closing] = [&lines[0], &lines[lines.len() - 1]].map(|it| money(it, "equity"));
+    assert_eq!(opening + changes.iter().map(|it| it.1).sum::<i128>(), closing);
+    (changes, [opening, closing])
+}
+
+async fn until_told(venue: &Venue, account: u32, what: &str, is_it: impl Fn(&Event) -> bool) {
+    let has_it = |(_, item): &(BlockHead, StreamItem)| matches!(item, StreamItem::Update(it) if it.events.iter().any(&is_it));
+    let stream = Stream::Account(AccountId(account));
+    until(what, async || venue.items(stream).values().any(has_it).then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_days_with_funding_isolated_margin_and_a_liquidation_add_up_to_the_atom() {
+    const NEVER: Millis = Millis(u64::MAX);
+    let (venue, ahead_ms) = venue_at_noon(&[RICH, RICH, Atoms(70_000_000)]).await;
+    let [maker, taker, small] = [0, 1, 2].map(|at| venue.traders[at].clone());
+    let isolate = Op::SetLeverage { market: MARKET, leverage: 5, mode: MarginMode::Isolated };
+    let amount = Atoms(900_000_000).into();
+    taker.run(vec![isolate, Op::AdjustIsolated { market: MARKET, amount }]).await;
+    maker.run(vec![place(1, Side::Sell, MARK + 3, 137)]).await;
+    taker.run(vec![place(1, Side::Buy, MARK + 3, 37)]).await;
+    small.run(vec![place(1, Side::Buy, MARK + 3, 100)]).await;
+    maker.run(vec![place(2, Side::Buy, MARK + 7, 2_000)]).await;
+    fund_every(&venue, Millis(1_000)).await;
+    until_told(&venue, 3, "funding", |it| RecordKind::of(it) == Some(RecordKind::Funding)).await;
+    fund_every(&venue, NEVER).await;
+    set_mark(&venue, MARK + 11).await;
+    let first_day = Millis(venue.operator.query(Query::Venue).await.0.time.0 / DAY_MS * DAY_MS);
+    let at_midnight = futures_util::future::join_all((1..=3).map(|id| equity(&venue, id))).await;
+
+    for id in 1..=5 {
+        venue
+            .inject(NodeId(id), Fault::WrongClock { ahead_ms: ahead_ms + DAY_MS as i64 })
+            .await
+            .unwrap();
+    }
+    until_told(&venue, 3, "the next day", |it| matches!(it, Event::Balance(_))).await;
+    taker
+        .run(vec![place(2, Side::Sell, MARK + 7, 11), Op::Withdraw(Atoms(1_234_567).into())])
+        .await;
+    maker.run(vec![Op::cancel(ClientOrderId(2)), place(3, Side::Buy, 9_440, 500)]).await;
+    set_mark(&venue, 9_450).await;
+    until_told(&venue, 3, "a liquidation", |it| {
+        RecordKind::of(it) == Some(RecordKind::LiquidationFee)
+    })
+    .await;
+
+    let mut kinds = std::collections::BTreeSet::new();
+    for (id, [midnight, _]) in (1..).zip(at_midnight) {
+        let (first, second) = (
+            statement(&venue, id, first_day).await,
+            statement(&venue, id, first_day + Millis(DAY_MS)).await,
+        );
+        assert_eq!(
+            [first.1, second.1],
+            [[0, midnight], [midnight, equity(&venue, id).await[0]]],
+            "account {id}"
+        );
+        kinds.extend(first.0.into_iter().chain(second.0).filter(|it| it.1 != 0).map(|it| it.0));
+    }
+    let due = ["deposit", "fill", "funding", "liquidation-fee", "unrealised", "withdrawal"];
+    assert!(due.iter().all(|kind| kinds.contains(*kind)), "{kinds:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn funding_that_a_long_round_has_yet_to_pay_is_in_the_closing_equity() {
+    let (venue, _) = venue_at_noon(&[RICH; 2]).await;
+    // A round through these takes three fundings, so the traders are mostly owed one.
+    let open = |_| {
+        admin(Admin::OpenAccount {
+            owners: vec![PublicKey::Ed25519([7; 32])],
+            deposit: Atoms::ZERO,
+        })
+    };
+    futures_util::future::join_all(
+        (0..60).map(|_| venue.operator.run((0..1_000).map(open).collect())),
+    )
+    .await;
+    venue.traders[0].run(vec![place(1, Side::Sell, MARK, 37)]).await;
+    venue.traders[1]
+        .run(vec![place(1, Side::Buy, MARK, 37), place(2, Side::Buy, MARK + 7, 2_000)])
+        .await;
+    fund_every(&venue, Millis(1_000)).await;
+    until_told(&venue, 1, "funding", |it| RecordKind::of(it) == Some(RecordKind::Funding)).await;
+    let today = Millis(venue.operator.query(Query::Venue).await.0.time.0 / DAY_MS * DAY_MS);
+
+    // Only two equal readings say what the statement between them should have found.
+    let between_fundings = async || {
+        let (before, found) = (equity(&venue, 1).await, statement(&venue, 1, today).await);
+        (before[1] != 0 && before == equity(&venue, 1).await).then_some((before, found))
+    };
+    let ([equity, unpaid], (changes, [_, closing])) =
+        until("a still moment", between_fundings).await;
+    assert_eq!(closing, equity);
+    assert!(changes.contains(&("unpaid-funding".into(), unpaid)), "{changes:?}");
+}

@@ -1,0 +1,188 @@
+"""DuckDB on the records of a real cluster, in folders and in a real S3-compatible server."""
+
+import csv
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import duckdb
+import pytest
+from conftest import BINARY, ROOT, Venue, eventually, running
+from minio import Minio
+
+MINIO = os.environ.get("MINIO_BINARY", str(ROOT / "target/ci/minio/bin/minio"))
+KEY_ID, SECRET = "kestrel", "a secret for this test alone"
+ATOM = Decimal("0.000001")
+Row = tuple[Any, ...]
+
+
+def run(venue: Venue, line: str, key: str = "operator") -> str:
+    flags = ["--cluster", f"{venue.dir}/cluster.toml", "--key", f"{venue.dir}/keys/{key}.key"]
+    return subprocess.check_output([BINARY, *line.split(), *flags], text=True)
+
+
+def lines(venue: Venue, line: str) -> list[Any]:
+    return [json.loads(it) for it in run(venue, f"{line} --json").splitlines()]
+
+
+def trade(venue: Venue, client_id: int) -> None:
+    run(venue, f"order sell 0.013 BTC 65000 --id {client_id}", "account-1")
+    run(venue, "order buy 0.013 BTC 65000", "account-2")
+
+
+def database(folder: Path) -> duckdb.DuckDBPyConnection:
+    connection = duckdb.connect(config={"autoinstall_known_extensions": False})
+    connection.execute(f"CREATE VIEW records AS FROM '{folder}/**/*.parquet'")
+    return connection
+
+
+def has_block(names: list[str], block: int) -> bool:
+    ends = {int(it[1]) for name in names if (it := re.search(r"-(\d+)\.parquet$", name))}
+    return ends >= set(range(100, block + 100, 100))
+
+
+def told(venue: Venue, accounts: range) -> tuple[list[Row], list[Row], int]:
+    """The fills and the transfers in the accounts' streams, and a block after all of them."""
+    fills, transfers, last = [], [], 0
+    for account in accounts:
+        for line in lines(venue, f"events {account} --after 0"):
+            block, update = line["block"], line["item"]["update"]
+            place = (account, update["head"]["seq"], block["id"]["number"], block["time"])
+            last = max(last, block["id"]["number"])
+            for event in (it for it in update["events"] if isinstance(it, dict)):
+                if it := event.get("filled"):
+                    terms = [it[name] for name in ("trade", "side", "price", "lots", "client_id")]
+                    money = [int(it[name]) * ATOM for name in ("fee", "realised")]
+                    fills.append((*place, *terms, it["kind"], it["position"], *money))
+                elif it := event.get("transfer"):
+                    transfers.append((*place, int(it["amount"]) * ATOM))
+    return sorted(fills), sorted(transfers), last
+
+
+def assert_same(folder: Path, fills: list[Row], transfers: list[Row]) -> None:
+    def rows(columns: str, condition: str) -> list[Row]:
+        place = "account, update_seq, block, epoch_ms(time)"
+        query = f"SELECT {place}, {columns} FROM records WHERE account IN (1, 2) AND {condition}"
+        return sorted(records.sql(query).fetchall())
+
+    records = database(folder)
+    columns = "trade, side, price, lots, client_id, role, position, fee, amount"
+    assert rows(columns, "kind = 'fill' AND account + counterparty = 3") == fills
+    assert rows("amount", "kind != 'fill' AND amount IS NOT NULL") == transfers
+
+
+def test_every_folder_has_what_clients_were_told_through_faults(tmp_path: Path) -> None:
+    with running(tmp_path) as venue:
+        run(venue, "admin limits --funding-interval-ms 1000")
+        trade(venue, 2**64 - 1)
+        run(venue, "order buy 1 BTC 65100 --id 5", "account-3")
+        venue.kill_leader()
+        eventually(lambda: lines(venue, "records show 1 --kind funding"))
+        run(venue, "admin limits --funding-interval-ms 100000000000000")
+        run(venue, "cancel 5", "account-3")
+        trade(venue, 0)
+        run(venue, "withdraw 12.5 --reference wire-7", "account-2")
+        fills, transfers, last = told(venue, range(1, 3))
+        assert len(fills) == 4 and len(transfers) >= 5
+
+        for folder in (venue.dir / f"replica-{it}.records" for it in range(1, 6)):
+            eventually(lambda: has_block([str(it) for it in folder.rglob("*")], last), 60)  # noqa: B023
+            assert_same(folder, fills, transfers)
+
+        (manual,) = re.findall(r"```sql\n(.*?)```", (ROOT / "docs/records.md").read_text(), re.S)
+        records = duckdb.connect(config={"autoinstall_known_extensions": False})
+        volumes = records.execute(manual.replace("kestrel-data", str(venue.dir))).fetchall()
+        assert [it[:4] for it in volumes] == [("BTC", 1, 2, 1690), ("BTC", 2, 1, 1690)]
+
+        explained = lines(venue, "records explain BTC 2")[0]
+        assert [(it["account"], it["fill"]["kind"]) for it in explained["parties"]] == [
+            (1, "maker"),
+            (2, "taker"),
+        ]
+        check_custody(venue)
+        check_statement(venue)
+
+
+def check_custody(venue: Venue) -> None:
+    movements = lines(venue, "records custody")
+    total = sum(int(it["event"]["custody"]["amount"]) for it in movements)
+    assert total == int(lines(venue, "venue")[0]["net_deposits"])
+    (last,) = lines(venue, f"records custody --after {movements[-2]['cursor']}")
+    assert last["event"]["custody"] == {"account": 2, "amount": "-12500000", "reference": "wire-7"}
+    for line, key in [("custody --after 1.1.7", "operator"), ("custody", "account-1")]:
+        with pytest.raises(subprocess.CalledProcessError):
+            run(venue, f"records {line}", key)
+
+
+def check_statement(venue: Venue) -> None:
+    rows = list(csv.DictReader(run(venue, "statement --csv", "account-2").splitlines()))
+    opening, closing = (Decimal(it["equity"]) for it in (rows[0], rows[-1]))
+    assert opening + sum(Decimal(it["change"]) for it in rows) == closing
+    assert closing == int(lines(venue, "account 2")[0]["equity"]) * ATOM
+
+
+@contextmanager
+def s3_server(folder: Path, address: str) -> Iterator[Minio]:
+    settings = {"MINIO_ROOT_USER": KEY_ID, "MINIO_ROOT_PASSWORD": SECRET, "HOME": str(folder)}
+    settings |= {"MINIO_UPDATE": "off", "MINIO_BROWSER": "off"}
+    command = [MINIO, "server", "--quiet", "--address", address, str(folder / "objects")]
+    server = subprocess.Popen(command, env=settings)
+    try:
+        host, port = address.split(":")
+
+        def listens() -> bool:
+            with socket.socket() as probe:
+                return probe.connect_ex((host, int(port))) == 0
+
+        eventually(listens)
+        yield Minio(address, access_key=KEY_ID, secret_key=SECRET, secure=False, region="us-east-1")
+    finally:
+        server.send_signal(signal.SIGKILL)
+        server.wait()
+
+
+def test_replicas_share_a_bucket_and_catch_up_after_it_was_away(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        address = f"127.0.0.1:{free.getsockname()[1]}"
+    for name in [it for it in os.environ if it.startswith("AWS_") or it.lower().endswith("_proxy")]:
+        monkeypatch.delenv(name)
+    monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://{address}")
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", KEY_ID)
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", SECRET)
+
+    def status() -> str:
+        words = [BINARY, "status", "--json", "--cluster", f"{venue.dir}/cluster.toml"]
+        return subprocess.run(words, capture_output=True, text=True, check=False).stdout
+
+    def names() -> list[str]:
+        return [str(it.object_name) for it in bucket.list_objects("venue", recursive=True)]
+
+    with running(tmp_path, "--records", "s3://venue/kept") as venue:
+        with s3_server(tmp_path, address) as bucket:
+            bucket.make_bucket("venue")
+            trade(venue, 1)
+            eventually(lambda: has_block(names(), 100), 60)
+        trade(venue, 2)
+        eventually(lambda: "records_away" in status(), 60)
+
+        with s3_server(tmp_path, address) as bucket:
+            fills, transfers, last = told(venue, range(1, 3))
+            eventually(lambda: has_block(names(), last) and "records_" not in status(), 60)
+            for name in names():
+                bucket.fget_object("venue", name, str(tmp_path / "copy" / name))
+            assert len(fills) == 4
+            assert_same(tmp_path / "copy", fills, transfers)
+            assert len(lines(venue, "records show 1 --kind fill")) == 2
+            explained = run(venue, "records explain BTC 1 --records s3://venue/kept")
+            assert re.search(r"account 1 +sold 0.013 BTC(.|\n)*account 2 +bought", explained)
+            check_statement(venue)
