@@ -16,6 +16,10 @@ pub use sim::SimDisk;
 
 use std::{fmt::Debug, io, sync::Arc};
 
+/// Where a data folder that is a volume of its own has the permanent records. They are no part of
+/// its data, and far too many files to count in its size.
+pub const RECORDS_FOLDER: &str = "records";
+
 /// What is free on a disk with no known limit.
 const UNBOUNDED_BYTES: u64 = 1 << 40;
 

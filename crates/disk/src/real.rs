@@ -153,6 +153,7 @@ fn folder_bytes(folder: &Path) -> io::Result<u64> {
         let entry = entry?;
         // Other threads remove files meanwhile.
         total += match or_absent(entry.metadata())? {
+            Some(_) if entry.file_name() == crate::RECORDS_FOLDER => 0,
             Some(metadata) if metadata.is_dir() => folder_bytes(&entry.path())?,
             Some(metadata) => metadata.len(),
             None => 0,

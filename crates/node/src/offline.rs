@@ -5,7 +5,7 @@ use crate::history::Standing;
 use crate::inventory::{self, PARTS, checksums};
 use crate::replica::load_threads;
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use kestrel_disk::{Disk, RealDisk};
+use kestrel_disk::{Disk, RECORDS_FOLDER, RealDisk};
 use kestrel_log::Membership;
 use kestrel_net::ClusterConfig;
 use kestrel_replica::{Copied, Copying, RULES_FILE, Verified, history::Origin};
@@ -224,7 +224,8 @@ impl Job<'_> {
         } else {
             let draft = format!("{IDENTITY_FILE}.tmp");
             let mut names = self.to.read_dir()?.flatten().map(|entry| entry.file_name());
-            let is_empty = names.all(|name| name == "lost+found" || name == *draft);
+            let is_empty = names
+                .all(|name| ["lost+found", RECORDS_FOLDER, &draft].iter().any(|it| name == *it));
             ensure!(is_empty, "{} is not empty", self.to.display());
         }
         folder::mark(self.to, &self.owner, Some(Kind::Unfinished))

@@ -5,10 +5,11 @@ use crate::wiring::{Wiring, elapsed};
 use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, Sender, bounded};
 use kestrel_archive::{ArchiveReader, Blocks};
+use kestrel_disk::RECORDS_FOLDER;
 use kestrel_priority::Priority;
 use kestrel_records::{Location, Message, Recorder, Records, Source, Store};
 use kestrel_replica::{LinkId, Members, PeerMessage, Recording};
-use kestrel_types::node_wire::{Alarm, FromReplica, QUERY_TIMEOUT_MS};
+use kestrel_types::node_wire::{Alarm, FromReplica, QUERY_TIMEOUT_MS, RECORDS_SHORT};
 use kestrel_types::{BlockHead, NodeId, QueryError, RecordsQuery, Reply, codec};
 use parking_lot::Mutex;
 use std::{os::unix::fs::MetadataExt, path::Path, sync::Arc, time::Duration};
@@ -27,7 +28,7 @@ pub(crate) fn beside(data: &Path) -> Result<Location> {
     let volume = |path: &Path| path.metadata().map(|it| it.dev()).ok();
     let is_volume = data.parent().is_none_or(|parent| volume(parent) != volume(&data));
     Ok(Location::Folder(if is_volume {
-        data.join("records")
+        data.join(RECORDS_FOLDER)
     } else {
         data.with_added_extension("records")
     }))
@@ -180,7 +181,7 @@ impl Keeper {
         let lacking = self.state.lock().lacking.clone();
         let short = lacking.first().zip(lacking.last()).map(|(first, last)| {
             let (from, to) = (first.start.number, last.end.number);
-            ("records_short", format!("it is copying records between blocks {from} and {to} from its peers; replace no other disk until it has"))
+            (RECORDS_SHORT, format!("it is copying records between blocks {from} and {to} from its peers; replace no other disk until it has"))
         });
         away.into_iter()
             .chain(short)

@@ -44,9 +44,10 @@ impl Records {
         head: BlockId,
         archive: &ArchiveReader,
     ) -> Result<RecordsPage> {
+        // In this order, since the archive drops a block only after the catalog has it.
+        let archived = archive.held().get(&head).cloned().context("the archive lacks the block")?;
         let catalog = self.catalog.read().clone().context("the store has yet to be listed")?;
         let stored_before = catalog.covered.last().map_or(BlockId::FIRST, |run| run.end);
-        let archived = archive.held().get(&head).cloned().context("the archive lacks the block")?;
         let unstored = stored_before.max(archived.start)..head.next();
         let blocks = match query.past {
             Some(past) if past.block > head && !query.newest_first => head..head,

@@ -5,18 +5,23 @@ use crate::catalog::{Records, marker_name};
 use crate::copies::{Copies, Message};
 use crate::part::{Part, Span, before};
 use crate::scrub::Upkeep;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use kestrel_archive::{ArchiveReader, Blocks};
 use kestrel_types::{BlockId, NodeId};
+use object_store::GetRange;
 use std::{ops::Range, sync::Arc, time::Duration};
 
-/// Replicas take turns this far apart. On one machine that spreads their work, and with one
-/// bucket the first spares the others theirs.
+/// Replicas take turns to make each part. This many do so at once, and the others copy it.
+const MAKERS: u64 = 2;
+/// How long those others wait for that, before they make it themselves.
+const MAKERS_PATIENCE: Duration = Duration::from_secs(6);
+/// Between one's turn and the next. In a bucket that they share, the first spares the second.
 const TURN: Duration = Duration::from_secs(1);
-const TURNS: u64 = 5;
 const TELL_EVERY: Duration = Duration::from_secs(1);
 /// For this long nobody must have a part, or its missing blocks, before it is written without them.
 const LOSS_PATIENCE: Duration = Duration::from_secs(10);
+/// Names the replica that a folder belongs to.
+const OWNER: &str = "owner";
 const READ_BYTES: u64 = 1 << 20;
 
 /// What a replica can give its recorder.
@@ -39,8 +44,10 @@ pub struct Recorder {
     seed: u64,
     copies: Copies,
     upkeep: Upkeep,
-    /// When its turn comes to write the parts that are ready.
-    turn_at: Option<Duration>,
+    /// Since when there have been parts to make.
+    ready_since: Option<Duration>,
+    /// The part that it last began to copy in place of making it. It tries that once.
+    copied: Option<Part>,
     /// The part that nobody can make whole, and since when.
     hopeless: Option<(Part, Duration)>,
     tell_at: Duration,
@@ -50,14 +57,32 @@ pub struct Recorder {
 impl Recorder {
     /// Reaches nothing yet.
     pub fn new(records: Arc<Records>, id: NodeId, seed: u64) -> Self {
-        let (copies, upkeep, turn_at, hopeless, tell_at, has_tidied) = Default::default();
-        Self { records, id, seed, copies, upkeep, turn_at, hopeless, tell_at, has_tidied }
+        let (copies, upkeep, ready_since, copied, hopeless, tell_at, has_tidied) =
+            Default::default();
+        Self {
+            records,
+            id,
+            seed,
+            copies,
+            upkeep,
+            ready_since,
+            copied,
+            hopeless,
+            tell_at,
+            has_tidied,
+        }
     }
 
     /// Takes a peer's message, other than a [`Message::Ask`], which [`Records::answer`] answers.
     pub fn hear(&mut self, from: NodeId, message: Message, now: Duration) -> Result<()> {
         match message {
-            Message::Has(blocks) => self.copies.hear(from, blocks, now),
+            Message::Has(blocks, made) => {
+                // A peer with a new disk must learn what it lacks before it passes for whole.
+                if blocks.is_empty() && !self.records.covered().is_empty() {
+                    self.tell_at = now;
+                }
+                self.copies.hear(from, blocks, made, now);
+            }
             Message::Ask { .. } => {}
             Message::Piece { name, offset, size, bytes } => {
                 let copied = self.copies.add(from, (&name, offset, size, &bytes), now);
@@ -84,10 +109,9 @@ impl Recorder {
     /// means that the store is away, and the next call tries again.
     pub fn work(&mut self, source: &Source, now: Duration) -> Result<bool> {
         if now >= self.tell_at {
-            self.check_store()?;
+            self.check_store(source)?;
             self.tell_at = now + TELL_EVERY;
-            let has = Message::Has(self.records.covered());
-            self.copies.outbox.extend(source.peers.iter().map(|peer| (*peer, has.clone())));
+            self.copies.tell(&source.peers, self.records.covered());
         }
         self.upkeep.drop_lost(&self.records)?;
         let has_written = self.write_next(source, now)?;
@@ -101,7 +125,7 @@ impl Recorder {
     }
 
     /// Lists the store at first, and again if it is another than it was, as an empty mount point is.
-    fn check_store(&self) -> Result<()> {
+    fn check_store(&self, source: &Source) -> Result<()> {
         let Records { store, lineage, catalog, .. } = &*self.records;
         let marker = marker_name(lineage.history());
         if !store.has(&marker)? {
@@ -109,7 +133,32 @@ impl Recorder {
             store.create(&marker, serde_json::to_vec(lineage)?.into())?;
         }
         if catalog.read().is_none() {
+            self.claim_folder(source)?;
             self.records.list()?;
+        }
+        Ok(())
+    }
+
+    /// Replicas that shared a folder would each count its one disk as their own copy.
+    fn claim_folder(&self, source: &Source) -> Result<()> {
+        let store = &self.records.store;
+        while store.is_folder() {
+            store.create(OWNER, format!("{}\n", self.id).into())?;
+            let owner =
+                String::from_utf8_lossy(&store.read(OWNER, GetRange::Offset(0))?.0).parse().ok();
+            if owner == Some(self.id) {
+                break;
+            }
+            // A replica that knows no members cannot tell that the owner has been removed.
+            let may_be_member =
+                |owner: &NodeId| source.peers.is_empty() || source.peers.contains(owner);
+            if let Some(owner) = owner.filter(may_be_member) {
+                bail!(
+                    "it is replica {owner}'s folder, and each needs its own disk; if it is a copy, \
+                     delete its file `{OWNER}`"
+                );
+            }
+            store.set_aside(OWNER)?;
         }
         Ok(())
     }
@@ -155,7 +204,7 @@ impl Recorder {
         })
     }
 
-    /// Writes the oldest part whose blocks are all here. Says whether there was one.
+    /// Makes or copies the oldest part whose blocks are all here. Says whether it is stored now.
     fn write_next(&mut self, source: &Source, now: Duration) -> Result<bool> {
         let covered = self.records.covered();
         let ready = source.confirmed.iter().find_map(|run| {
@@ -163,14 +212,27 @@ impl Recorder {
             self.parts_missing(run.clone(), &covered).find(is_whole)
         });
         let Some(part) = ready else {
-            self.turn_at = None;
+            self.ready_since = None;
             return Ok(false);
         };
-        let turn = TURN * (self.id.0.saturating_sub(1) % TURNS) as u32;
-        if now < *self.turn_at.get_or_insert(now + turn) {
+        let is_due = now >= *self.ready_since.get_or_insert(now) + self.turn(part, now);
+        if (is_due || self.copies.offered(now).contains(&part.first)) && self.find(part)? {
+            return Ok(true);
+        }
+        let (is_idle, has_tried) = (self.copies.is_idle(now), self.copied == Some(part));
+        if is_idle && !has_tried && self.copies.start_if_vouched(part, now) {
+            self.copied = Some(part);
             return Ok(false);
         }
-        Ok(self.find(part)? || self.write(part, source)?)
+        Ok(is_due && (is_idle || !has_tried) && self.write(part, source)?)
+    }
+
+    /// How long it leaves a part to the replicas that it hears.
+    fn turn(&self, part: Part, now: Duration) -> Duration {
+        let peers = self.copies.heard(now);
+        let place = peers.partition_point(|peer| *peer < self.id) as u64;
+        let rank = (place + Span::of(part.first).0) % (peers.len() as u64 + 1);
+        TURN * rank as u32 + if rank < MAKERS { Duration::ZERO } else { MAKERS_PATIENCE }
     }
 
     /// Looks whether another replica, or this one before a crash, has stored a part.
@@ -200,7 +262,11 @@ impl Recorder {
                 }
             }
         }
-        self.store(part, batch.into_file(part.history)?).map(|()| true)
+        let file = batch.into_file(part.history)?;
+        self.store(part, file.clone())?;
+        self.copies.note_made(part, &file);
+        self.copies.tell(&source.peers, self.records.covered());
+        Ok(true)
     }
 
     fn store(&mut self, part: Part, file: bytes::Bytes) -> Result<()> {
@@ -239,8 +305,8 @@ impl Recorder {
         };
         let edges = source.confirmed.iter().flat_map(|run| [run.start, before(run.end)]);
         let part = edges.filter_map(|block| self.part_around(block, &covered)).find(is_hopeless);
-        let all_heard =
-            source.voters.iter().all(|voter| self.copies.of_peer(*voter, now).is_some());
+        let heard = self.copies.heard(now);
+        let all_heard = source.voters.iter().all(|voter| heard.contains(voter));
         let since = |part| self.hopeless.filter(|it| it.0 == part).unwrap_or((part, now));
         self.hopeless = part.filter(|_| all_heard).map(since);
         if let Some((part, _)) = self.hopeless.take_if(|(_, since)| now >= *since + LOSS_PATIENCE) {

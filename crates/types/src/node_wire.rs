@@ -243,6 +243,8 @@ pub struct Vitals {
 /// The alarm of a replica that has no room for more history which its records lack. Gateways refuse
 /// new risk unless a majority is without it.
 pub const RECORDS_FULL: &str = "records_full";
+/// The alarm of a replica that is copying records from its peers, and so is no whole copy yet.
+pub const RECORDS_SHORT: &str = "records_short";
 
 /// Trouble that lasts until its cause is gone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

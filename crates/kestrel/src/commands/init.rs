@@ -46,7 +46,8 @@ pub fn run(args: InitArgs) -> Result<()> {
     let (advice, file) = (write_host_folders(&config)?, config.path());
     Ok(writeln!(
         std::io::stdout(),
-        "{news}{advice}Clients need {}, and a key of their own.",
+        "{news}{advice}Each replica keeps the permanent records beside its data folder, or where \
+         its --records says.\nClients need {}, and a key of their own.",
         file.display()
     )?)
 }

@@ -100,6 +100,9 @@ impl Survey {
                 let what = status.waiting_for.as_deref().unwrap_or("its restart");
                 return Some(format!("replica {id}, which waits for {what}"));
             }
+            if status.alarms.iter().any(|alarm| alarm.name == node_wire::RECORDS_SHORT) {
+                return Some(format!("replica {id}, which is copying its records"));
+            }
         }
         let serves = |view: &ClusterStatus| view.leader.is_some() && view.head.is_some();
         let mut gateways = self.gateways().filter(|_| only.is_none());

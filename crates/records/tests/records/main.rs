@@ -44,7 +44,8 @@ fn every_event_is_stored_once_with_its_counterparty_whoever_writes_and_whatever_
     for seed in 0..4 {
         let (venue, folder) = (Venue::new(seed).run_to(600, 1), tempdir().unwrap());
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mut replicas = [1, 2, 3].map(|id| Replica::new(id, folder.path(), &original()));
+        // They race as replicas do in a bucket. In a folder, only those of one name may.
+        let mut replicas = [1; 3].map(|id| Replica::new(id, folder.path(), &original()));
         let draft = folder.path().join(format!("{SECOND_PART}#1"));
         std::fs::create_dir_all(draft.parent().unwrap()).unwrap();
         std::fs::write(&draft, "half a file").unwrap();
@@ -58,7 +59,7 @@ fn every_event_is_stored_once_with_its_counterparty_whoever_writes_and_whatever_
             }
         }
         run(&mut replicas.each_mut(), 100..105);
-        assert_eq!(files(folder.path()).len(), 6 + 1, "six parts and the lineage");
+        assert_eq!(files(folder.path()).len(), 6 + 2, "six parts, the lineage and the owner");
         assert!(replicas.iter().all(|replica| replica.stored_rows() == venue.rows));
     }
 }
@@ -130,7 +131,9 @@ fn a_lost_disk_and_any_flipped_byte_are_made_good_from_a_peer() {
     let since = blank.read(all_of(1), venue.head()).1;
     assert_eq!(since, Some(Millis(1_800_000_040_100)), "it says what it lacks");
     run(&mut [&mut whole, &mut blank], 2..6);
-    assert_eq!(files(folders[1].path()), files(folders[0].path()));
+    let [mut theirs, mut own] = folders.each_ref().map(|it| files(it.path()));
+    assert_ne!(own.remove("venue/owner"), theirs.remove("venue/owner"));
+    assert_eq!(own, theirs);
 
     let path = folders[1].path().join(SECOND_PART);
     let intact = std::fs::read(&path).unwrap();
@@ -194,4 +197,49 @@ fn blocks_that_no_voter_has_cost_no_others_and_every_page_says_so() {
     let mut left = venue.answer(&all_of(1));
     left.retain(|record| !lost.contains(&record.place.block));
     assert_eq!(one.read(all_of(1), venue.head()), (left, Some(Millis(1_800_000_020_100))));
+}
+
+#[test]
+fn a_folder_counts_for_one_replica_only_until_that_one_is_removed() {
+    let (venue, folder) = (Venue::new(6).run_to(100, 1), tempdir().unwrap());
+    let [mut owner, mut other] =
+        [1, 2].map(|id| Replica::new(id, folder.path(), &original()).archiving(&venue.blocks));
+    run(&mut [&mut owner], 0..1);
+    for members in [&[][..], &[NodeId(1), NodeId(3)]] {
+        let refusal = other.recorder.work(&other.source(members), Duration::ZERO).unwrap_err();
+        assert!(refusal.to_string().contains("replica 1's folder"), "{refusal}");
+        assert_eq!(other.safe(), Blocks::new());
+    }
+    other.recorder.work(&other.source(&[NodeId(3)]), Duration::ZERO).unwrap();
+    assert_eq!(other.safe(), owner.safe());
+}
+
+/// `saved/` has a part of each released format, written from this same seed.
+#[test]
+fn a_file_of_the_first_format_opens_whole() {
+    let (venue, saved) =
+        (Venue::new(7).run_to(100, 1), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/1"));
+    let kinds = venue.rows.iter().filter_map(|row| RecordKind::of(&row.record.event));
+    assert_eq!(kinds.collect::<std::collections::BTreeSet<_>>().len(), 17, "it has every kind");
+    let replica = Replica::new(1, saved.as_ref(), &original());
+    replica.records.list().unwrap();
+    assert_eq!(replica.stored_rows(), venue.rows);
+}
+
+#[test]
+fn replicas_copy_a_part_that_two_have_made_alike_and_no_other() {
+    let (right, wrong) = (Venue::new(8).run_to(100, 1), Venue::new(9).run_to(100, 1));
+    // Replicas 1 and 2 make the first part. Replica 3's archive shows whether it made its own.
+    for archives in [[&right, &right, &wrong], [&wrong, &right, &right]] {
+        let folders = [(); 3].map(|()| tempdir().unwrap());
+        let mut replicas =
+            [0, 1, 2].map(|at| Replica::new(at as u64 + 1, folders[at].path(), &original()));
+        run(&mut replicas.each_mut(), 0..1);
+        replicas
+            .iter_mut()
+            .zip(archives)
+            .for_each(|(replica, venue)| replica.append(&venue.blocks));
+        run(&mut replicas.each_mut(), 1..12);
+        assert_eq!(replicas[2].stored_rows(), right.rows);
+    }
 }

@@ -1,0 +1,42 @@
+//! Records a stopped replica's archive on one thread, and says what that took:
+//! `cargo run --release -p kestrel-records --example cost -- DATA_FOLDER`
+
+use anyhow::{Context, Result};
+use kestrel_archive::Archive;
+use kestrel_disk::{Disk, RealDisk};
+use kestrel_records::{Location, Recorder, Records, Source, Store};
+use kestrel_types::*;
+use std::{sync::Arc, time::Duration, time::Instant};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> Result<()> {
+    let data = std::env::args().nth(1).context("name a data folder")?;
+    let archive = Archive::open(Arc::new(RealDisk::new(data)?), u64::MAX)?.reader();
+    let folder = tempfile::tempdir()?;
+    let store = Store::new(&Location::Folder(folder.path().into()), "venue")?;
+    let records = Arc::new(Records::new(store, Lineage::default()));
+    let mut recorder = Recorder::new(records.clone(), NodeId(1), 0);
+    let source =
+        Source { confirmed: archive.held(), archive, peers: Vec::new(), voters: Vec::new() };
+
+    let started = Instant::now();
+    while recorder.work(&source, Duration::ZERO)? {}
+    let bytes = RealDisk::new(folder.path())?.used_bytes()?;
+    println!(
+        "{bytes} bytes from {} of archive, in {:?}",
+        source.archive.bytes(),
+        started.elapsed()
+    );
+
+    let head = source.confirmed.last().context("the archive is empty")?.end;
+    let head = BlockId { number: BlockNumber(head.number.0 - 1), lane: Lane::Fast };
+    for account in [100, 10_000].map(AccountId) {
+        let query =
+            RecordsQuery::new(Subject::Account(account), RecordKinds::of(&[RecordKind::Fill]));
+        let (started, found) = (Instant::now(), records.page(&query, head, &source.archive)?);
+        println!("account {account}: {} fills in {:?}", found.records.len(), started.elapsed());
+    }
+    Ok(())
+}
