@@ -113,10 +113,11 @@ impl Lender<'_> {
 }
 
 /// Whether an account's equity is below a positive amount, unless untrusted marks leave that open.
+/// One that hides from the pool has nothing, or its choice would keep the pool from being priced.
 fn has_less_than(account: AccountId, amount: Atoms) -> Option<bool> {
     if amount <= 0 {
         return Some(false);
     }
-    let equity = act::appraise(account)?;
+    let Some(equity) = act::appraise(account) else { return Some(true) };
     (equity.best < amount || equity.worst >= amount).then_some(equity.best < amount)
 }

@@ -25,6 +25,17 @@ fn a_new_supplier_does_not_pay_out_an_old_one_for_a_dead_line() {
 }
 
 #[test]
+fn a_borrower_who_hides_its_account_stops_no_supplier_and_still_owes_them() {
+    let (mut world, leaver) = lent();
+    world.venue.send(world.alice, Op::SetViewer { viewer: world.pool, sees: false });
+    let newcomer = world.new_supplier(1_000_000);
+    assert_about(world.withdraw_all(leaver), 750_000);
+    world.run(world.alice, Command::Repay);
+    assert_about(world.run(leaver, Command::Claim).amount, 250_000);
+    assert_about(world.withdraw_all(newcomer), 1_000_000);
+}
+
+#[test]
 fn playing_dead_to_buy_shares_cheaply_earns_nothing() {
     let (mut world, leaver) = lent();
     world.drain(world.alice, 0);
