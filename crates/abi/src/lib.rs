@@ -18,6 +18,7 @@
 mod messages;
 mod mul_div;
 mod risk;
+pub mod script;
 
 pub use messages::*;
 pub use mul_div::MulDiv;
@@ -101,6 +102,9 @@ pub enum Op {
     /// Replies with the boundary's time by the voters' clocks, a `u64` of milliseconds since the Unix
     /// epoch. It jumps, either way, when those are wrong or corrected.
     UnixTime = 26,
+    /// Runs the [`script::Instruction`]s in `head` on the memory in `tail`. If the script runs off its
+    /// end, the reply is that memory.
+    Script = 27,
 }
 
 /// Why an action was refused.

@@ -11,6 +11,10 @@
 pub use kestrel_abi as abi;
 pub use kestrel_example_messages::probe::Seen;
 
+mod scripted;
+
+pub use scripted::{Ending, scripted};
+
 use crate::encode;
 use abi::Op as HostOp;
 use borsh::BorshSerialize;

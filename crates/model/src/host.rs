@@ -8,10 +8,10 @@ use kestrel_types::{
     AccountId, Atoms, Boundary, Event, Fill, Op, Reject, Revert, Target, TransferReason,
 };
 use kestrel_vm::*;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What makes a read late.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct LateWrites {
     pub keys: BTreeSet<(AccountId, Bytes)>,
     pub cash: BTreeSet<AccountId>,
@@ -35,6 +35,8 @@ fn added(value: Option<&Bytes>, amounts: &[i128]) -> Option<Bytes> {
     Some(sums.into())
 }
 
+type Marked = (Lanes, Vec<(AccountId, Fill)>, LateWrites);
+
 pub struct Host<'a> {
     now: &'a mut Lanes,
     boundary: &'a Lanes,
@@ -44,6 +46,8 @@ pub struct Host<'a> {
     pub program: Option<AccountId>,
     pub fills: Vec<(AccountId, Fill)>,
     pub wrote: LateWrites,
+    /// Copies of all that a script may change, by its program's depth.
+    marks: BTreeMap<usize, Marked>,
 }
 
 impl<'a> Host<'a> {
@@ -55,7 +59,17 @@ impl<'a> Host<'a> {
     ) -> Self {
         let meter = Meter::new(queued.call.gas_limit, queued.call.late_gas_limit);
         let wrote = LateWrites::default();
-        Self { now, boundary, late, queued, meter, program: None, fills: Vec::new(), wrote }
+        Self {
+            now,
+            boundary,
+            late,
+            queued,
+            meter,
+            program: None,
+            fills: Vec::new(),
+            wrote,
+            marks: BTreeMap::new(),
+        }
     }
 
     pub fn run(&mut self, boundary: Boundary) -> Result<Output, Revert> {
@@ -215,6 +229,16 @@ impl<'a> Host<'a> {
                 Reply::Traded(self.orders(account, &ops, strict))
             }
             HostCall::UnixTime => Reply::Time(then.exchange.now),
+            HostCall::Mark(depth) => {
+                self.marks
+                    .insert(depth, (self.now.clone(), self.fills.clone(), self.wrote.clone()));
+                Reply::Stored
+            }
+            HostCall::Undo(depth) => {
+                (*self.now, self.fills, self.wrote) =
+                    self.marks.remove(&depth).expect("it has marked");
+                Reply::Stored
+            }
             HostCall::Risk(action) => self.manage_risk(id, action),
             HostCall::Liquidate { account, market } => {
                 let mut traded = Traded::default();

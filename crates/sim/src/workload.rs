@@ -187,6 +187,13 @@ fn call(sender: AccountId, orders: &mut u64, env: &mut Env) -> Op {
             _ => probe::orders(sender, &[trade(orders, env), trade(orders, env)]).handled(),
         });
     }
+    // The longer ones end in a script, which is undone if it is refused or is the longest.
+    if script.len() > 3 {
+        let ending =
+            if script.len() == 4 { probe::Ending::RetryIfRefused } else { probe::Ending::Retry };
+        let handed = script.split_off(2);
+        script.push(probe::scripted(&handed, ending));
+    }
     if env.chance(0.3) {
         script.push(if env.chance(0.5) { probe::abort("no") } else { probe::trap() });
     }

@@ -9,7 +9,7 @@ use kestrel_exchange::{Appraiser, Exchange, Savepoint};
 use kestrel_types::*;
 use kestrel_vm::{Code, Run};
 
-/// A point between two calls.
+/// A point between two calls, or within one.
 #[derive(Clone, Copy)]
 pub(crate) struct Mark {
     books: Savepoint,

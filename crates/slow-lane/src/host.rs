@@ -4,6 +4,7 @@ use crate::{block::*, snapshot::*, storage::StorageKey, trace::*};
 use kestrel_exchange::Exchange;
 use kestrel_types::*;
 use kestrel_vm::{Appraisal, HostCall, Reply};
+use smallvec::SmallVec;
 
 const UNPRICED: Reply = Reply::Acted(Err(Reject::StalePrice));
 
@@ -17,6 +18,8 @@ pub(crate) struct Host<'a> {
     /// The state before this call.
     pub before: Mark,
     pub fills: Vec<(AccountId, Fill)>,
+    /// Where each script that may retry began, with the fills until then, by its program's depth.
+    marks: SmallVec<[(usize, Mark, usize); 1]>,
 }
 
 impl<'a> Host<'a> {
@@ -27,7 +30,7 @@ impl<'a> Host<'a> {
         wait: bool,
     ) -> Self {
         let before = block.mark(exchange);
-        Self { snapshot, exchange, block, wait, before, fills: Vec::new() }
+        Self { snapshot, exchange, block, wait, before, fills: Vec::new(), marks: SmallVec::new() }
     }
 
     /// Leaves no trace of the call so far.
@@ -83,6 +86,18 @@ impl<'a> Host<'a> {
             }
             HostCall::Appraise { account, positions } => {
                 Reply::Appraisal(self.appraise(account, positions))
+            }
+            HostCall::Mark(depth) => {
+                self.marks.retain(|(other, ..)| *other < depth);
+                self.marks.push((depth, self.block.mark(self.exchange), self.fills.len()));
+                Reply::Stored
+            }
+            HostCall::Undo(depth) => {
+                let mark = self.marks.iter().find(|(other, ..)| *other == depth);
+                let &(_, mark, fills) = mark.expect("a script marks before it retries");
+                self.block.rollback(self.exchange, mark);
+                self.fills.truncate(fills);
+                Reply::Stored
             }
             HostCall::Risk(action) => self.manage_risk(program, action, work_left),
             HostCall::Add { key, amounts } => {

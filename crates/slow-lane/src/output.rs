@@ -56,7 +56,7 @@ impl Payout {
     }
 }
 
-/// A point between two calls.
+/// A point between two calls, or within one.
 #[derive(Clone, Copy)]
 pub(crate) struct OutputMark {
     pub events: usize,
@@ -108,7 +108,7 @@ impl BlockOutput {
     }
 
     pub(crate) fn mark(&self) -> OutputMark {
-        let (events, trades) = (self.owners.len(), self.raw.trades.len());
+        let (events, trades) = (self.raw.events.len(), self.raw.trades.len());
         OutputMark { events, trades, payouts: self.payouts.len(), digest: self.digest }
     }
 

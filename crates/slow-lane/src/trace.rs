@@ -144,7 +144,7 @@ pub(crate) struct Trace {
     /// None if the call has not been planned, or once settling has used it.
     pub standing: Option<Standing>,
     /// That of a parked run, noted while it was still in the cache.
-    pub working_set: [std::ops::Range<usize>; 4],
+    pub working_set: [std::ops::Range<usize>; 5],
 }
 
 impl Standing {

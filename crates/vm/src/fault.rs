@@ -24,6 +24,8 @@ pub enum Cause {
     BadHostCall = 20,
     Reentry = 21,
     ProgramsTooDeep = 22,
+    BadScript = 23,
+    ScriptOverflow = 24,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,6 +68,8 @@ impl Cause {
             Self::BadHostCall => "a host call is wrong",
             Self::Reentry => "it called a running program",
             Self::ProgramsTooDeep => "programs are nested too deeply",
+            Self::BadScript => "a script is wrong",
+            Self::ScriptOverflow => "a script's result is out of range",
         }
     }
 }

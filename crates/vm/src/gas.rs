@@ -24,7 +24,13 @@ pub const BYTES_PER_GAS: u64 = 8;
 /// Every host call.
 pub const HOST_CALL: u64 = 200;
 /// Dividing a product that passes 128 bits.
-pub const WIDE_DIVISION: u64 = 150;
+const WIDE_DIVISION: u64 = 150;
+/// A host call that a script makes, in place of [`HOST_CALL`].
+pub const SCRIPT_HOST_CALL: u64 = 50;
+/// Each instruction that a script runs.
+pub const SCRIPT_STEP: u64 = 6;
+/// What one that divides costs on top.
+pub const SCRIPT_DIVISION: u64 = 40;
 /// Reading a value, cash, a market, an account or a program's code.
 pub const READ: u64 = 300;
 /// Writing or deleting a value.
@@ -64,6 +70,7 @@ pub(crate) fn request(call: &HostCall) -> Gas {
         HostCall::Orders { ops, .. } | HostCall::Risk(RiskAction::Trade(ops)) => {
             ACTION + ORDER * ops.len() as u64
         }
+        HostCall::Mark(_) => SCRIPT_HOST_CALL,
         call if call.is_action() => ACTION,
         _ => READ,
     })
@@ -98,6 +105,17 @@ pub fn searching(op: &Op, stakes: impl FnOnce() -> usize, rules: Rules) -> u64 {
         }
         _ => 0,
     }
+}
+
+/// Checking a script, and copying its memory.
+pub(crate) fn script(code_bytes: usize, memory_bytes: usize) -> Gas {
+    Gas(code_bytes as u64 / 2) + copy(memory_bytes)
+}
+
+/// What a division adds for its size.
+pub(crate) fn division(sum: &kestrel_abi::MulDiv, rules: Rules) -> Gas {
+    let is_wide = rules.gas_bounds_time() && sum.a.checked_mul(sum.b).is_none();
+    Gas(if is_wide { WIDE_DIVISION } else { 0 })
 }
 
 pub(crate) fn copy(bytes: usize) -> Gas {

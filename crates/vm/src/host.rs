@@ -54,6 +54,10 @@ pub enum HostCall {
     Risk(RiskAction),
     /// The venue's time at the boundary. Gives [`Reply::Time`].
     UnixTime,
+    /// Action: notes the state, for the program at this depth of the call. Gives [`Reply::Stored`].
+    Mark(usize),
+    /// Action: leaves no trace of anything since that depth's last mark. Gives [`Reply::Stored`].
+    Undo(usize),
 }
 
 impl HostCall {
@@ -78,6 +82,8 @@ impl HostCall {
             | Self::Pay { .. }
             | Self::Liquidate { .. }
             | Self::Risk(_)
+            | Self::Mark(_)
+            | Self::Undo(_)
             | Self::UnixTime => None,
         }
     }
@@ -108,6 +114,8 @@ impl HostCall {
                 | Self::Add { .. }
                 | Self::Liquidate { .. }
                 | Self::Risk(_)
+                | Self::Mark(_)
+                | Self::Undo(_)
         )
     }
 }
@@ -117,7 +125,7 @@ impl HostCall {
 pub enum Reply {
     /// A stored value, if there is one.
     Value(Option<Bytes>),
-    /// The write was made.
+    /// The write, the mark or the undoing was made.
     Stored,
     /// The program's cash.
     Cash(Atoms),

@@ -2,6 +2,7 @@
 //!
 //! An instance is never reused, so nothing can leak from one call into the next.
 
+use crate::guest::{RawRequest, Span, Stop, addresses};
 use crate::{Code, Entry, Meter, code_2, fault::Fault, limits};
 use corosensei::stack::DefaultStack;
 use kestrel_types::{Gas, Revert, Rules};
@@ -26,32 +27,11 @@ thread_local! {
     );
 }
 
-/// A place in a program's memory, as the program gave it.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Span {
-    start: u32,
-    length: u32,
-}
-
-/// The arguments of the host function.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct RawRequest {
-    pub op: u32,
-    pub head: Span,
-    pub tail: Span,
-    out: Span,
-}
-
-/// Why a program stopped, if it did not fail.
-pub enum Stop {
-    Asked(RawRequest),
-    Finished,
-}
-
 #[derive(Debug)]
 struct Host {
     limits: StoreLimits,
     request: RawRequest,
+    out: Span,
 }
 
 #[derive(Debug)]
@@ -64,16 +44,6 @@ pub struct Instance {
     suspended: Option<TypedResumableCallHostTrap<()>>,
 }
 
-impl Span {
-    fn range(self) -> Range<usize> {
-        self.start as usize..self.start as usize + self.length as usize
-    }
-
-    pub fn of(self, memory: &[u8]) -> Result<&[u8], Revert> {
-        memory.get(self.range()).ok_or_else(outside_memory)
-    }
-}
-
 impl Instance {
     pub fn new(code: &Code) -> Result<Self, Revert> {
         let limits = StoreLimitsBuilder::new()
@@ -82,8 +52,10 @@ impl Instance {
             .tables(1)
             .build();
         let (module, rules) = (code.module(), code.rules());
-        let mut store =
-            Store::new(module.engine(), Host { limits, request: RawRequest::default() });
+        let mut store = Store::new(
+            module.engine(),
+            Host { limits, request: RawRequest::default(), out: Span::default() },
+        );
         store.limiter(|host| &mut host.limits);
         let import = [Func::wrap(&mut store, suspend).into()];
         let exports = wasmi::Instance::new(&mut store, module, &import[..module.imports().len()])
@@ -116,13 +88,8 @@ impl Instance {
 
     /// Writes a reply where the last request asked for it, and says whether it fitted.
     pub fn write_reply(&mut self, reply: &[u8]) -> Result<bool, Revert> {
-        let out = self.store.data().request.out;
-        let out = self
-            .memory
-            .data_mut(&mut self.store)
-            .get_mut(out.range())
-            .ok_or_else(outside_memory)?;
-        Ok(out.get_mut(..reply.len()).map(|out| out.copy_from_slice(reply)).is_some())
+        let out = self.store.data().out;
+        out.write(self.memory.data_mut(&mut self.store), reply)
     }
 
     /// The addresses that resuming is sure to use, as far as the interpreter shows them.
@@ -131,7 +98,7 @@ impl Instance {
         const HEAP_END_BYTES: usize = 1_024;
         let (memory, host) = (self.memory(), self.store.data());
         // A request usually lies in the newest frame of the program's own stack.
-        let at = (host.request.head.start as usize).min(memory.len());
+        let at = host.request.head.range().start.min(memory.len());
         let stack = &memory[at.saturating_sub(NEAR_BYTES)..memory.len().min(at + NEAR_BYTES)];
         let heap = &memory[memory.len().saturating_sub(HEAP_END_BYTES)..];
         [addresses(self), addresses(host), addresses(stack), addresses(heap)]
@@ -194,11 +161,6 @@ fn with_fuel(
     result
 }
 
-fn addresses<T: ?Sized>(value: &T) -> Range<usize> {
-    let start = std::ptr::from_ref(value).addr();
-    start..start + size_of_val(value)
-}
-
 /// The program's one import. Failing is how a host function suspends its caller.
 #[allow(clippy::too_many_arguments, reason = "WebAssembly passes only numbers")]
 fn suspend(
@@ -211,15 +173,8 @@ fn suspend(
     out: u32,
     out_length: u32,
 ) -> Result<i32, Error> {
-    caller.data_mut().request = RawRequest {
-        op,
-        head: Span { start: head, length: head_length },
-        tail: Span { start: tail, length: tail_length },
-        out: Span { start: out, length: out_length },
-    };
+    let (host, head, tail) =
+        (caller.data_mut(), Span::new(head, head_length), Span::new(tail, tail_length));
+    (host.request, host.out) = (RawRequest { op, head, tail }, Span::new(out, out_length));
     Err(Error::i32_exit(0))
-}
-
-fn outside_memory() -> Revert {
-    Revert::Trapped("a host call points outside the program's memory".into())
 }

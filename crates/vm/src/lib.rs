@@ -11,7 +11,9 @@
 mod code;
 mod code_2;
 mod fault;
+mod frame;
 pub mod gas;
+mod guest;
 mod host;
 mod instance;
 mod meter;
@@ -20,6 +22,7 @@ mod reply;
 mod request;
 mod risk;
 mod run;
+mod script;
 
 pub use code::Code;
 pub use fault::BadCode;

@@ -1,6 +1,6 @@
 //! Reads a program's request out of its memory, and checks its sizes and rights.
 
-use crate::{Context, HostCall, RiskAction, instance::RawRequest, limits::*};
+use crate::{Context, HostCall, RiskAction, guest::RawRequest, limits::*};
 use bytes::Bytes;
 use kestrel_abi::{self as abi, flag, kind};
 use kestrel_types::*;
@@ -10,6 +10,7 @@ use zerocopy::{FromBytes, TryFromBytes};
 pub enum Request {
     Context,
     Fetch,
+    Script,
     MulDiv(abi::MulDiv),
     Return(Vec<u8>),
     Abort(String),
@@ -44,6 +45,7 @@ pub fn decode(
     let call = match op {
         abi::Op::Context => return Ok(Request::Context),
         abi::Op::Fetch => return Ok(Request::Fetch),
+        abi::Op::Script => return Ok(Request::Script),
         abi::Op::MulDiv => return read(head).map(Request::MulDiv),
         abi::Op::Return => return bounded("the output", tail, INPUT_MAX).map(Request::Return),
         abi::Op::Abort => return Ok(Request::Abort(message(tail))),
@@ -131,7 +133,7 @@ fn read<T: FromBytes>(bytes: &[u8]) -> Result<T, Revert> {
     T::read_from_bytes(bytes).map_err(|_| Revert::Trapped("a host call has the wrong size".into()))
 }
 
-fn message(bytes: &[u8]) -> String {
+pub fn message(bytes: &[u8]) -> String {
     String::from_utf8_lossy(&bytes[..bytes.len().min(MESSAGE_MAX)]).into_owned()
 }
 

@@ -1,13 +1,15 @@
 //! One call, from its start to its end.
 
 use crate::fault::{Cause, as_host_call};
-use crate::instance::{Instance, Stop};
+use crate::frame::{Before, Frame};
+use crate::guest::{RawRequest, Stop};
+use crate::instance::Instance;
 use crate::reply::Answer;
 use crate::request::Request;
+use crate::script::Script;
 use crate::*;
 use bytes::Bytes;
 use kestrel_types::{AccountId, Atoms, Boundary, Gas, Grant, Millis, Reject, Revert, Rules};
-use zerocopy::IntoBytes;
 
 /// Which of a program's two functions runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,20 +66,21 @@ pub struct Run {
     event_bytes: usize,
 }
 
-#[derive(Debug)]
-struct Frame {
-    instance: Instance,
-    /// Its grant shrinks with each take from the sender.
-    context: Context,
-    /// What `Fetch` gives.
-    unfetched: Vec<u8>,
-}
-
 /// What to do with the driver's reply.
 #[derive(Debug)]
 enum Waiting {
-    Answer { handles_refusal: bool, positions: bool, spends: Atoms, extra: Gas },
-    Enter { context: Context, input: Vec<u8> },
+    Answer {
+        handles_refusal: bool,
+        positions: bool,
+        spends: Atoms,
+        extra: Gas,
+    },
+    Enter {
+        context: Context,
+        input: Vec<u8>,
+    },
+    /// Whatever it is, this status follows.
+    Status(i32),
 }
 
 /// What follows a stop of the running program.
@@ -112,6 +115,7 @@ impl Run {
             (Waiting::Enter { context, input }, Reply::Code(Some(code))) => {
                 self.enter(&code, Entry::Call, context, input)
             }
+            (Waiting::Status(status), _) => self.answer(Answer::Status(status)),
             (Waiting::Enter { .. }, _) => Err(Revert::Refused(Reject::UnknownProgram)),
             (Waiting::Answer { handles_refusal, positions, spends, extra }, reply) => {
                 if reply == Reply::Acted(Ok(())) {
@@ -169,13 +173,12 @@ impl Run {
 
     /// Roughly the memory that the run holds while it waits.
     pub fn memory_bytes(&self) -> usize {
-        let frames = self.frames.iter().map(|frame| frame.instance.size() + frame.unfetched.len());
-        frames.sum::<usize>() + self.event_bytes
+        self.frames.iter().map(Frame::size).sum::<usize>() + self.event_bytes
     }
 
     /// Addresses that a driver may start to load before it resumes the run.
-    pub fn working_set(&self) -> [std::ops::Range<usize>; 4] {
-        self.frames.last().expect("a program has started").instance.working_set()
+    pub fn working_set(&self) -> [std::ops::Range<usize>; 5] {
+        self.frames.last().expect("a program has started").working_set()
     }
 
     fn top(&mut self) -> &mut Frame {
@@ -191,7 +194,14 @@ impl Run {
     ) -> Result<Stop, Revert> {
         assert_eq!(code.rules(), self.rules, "a call runs under one version of the rules");
         self.meter.charge(code.start_gas() + gas::copy(input.len()))?;
-        self.frames.push(Frame { instance: Instance::new(code)?, context, unfetched: input });
+        let (instance, before_script) = (Instance::new(code)?.into(), Before::default());
+        self.frames.push(Frame {
+            instance,
+            script: None,
+            before_script,
+            context,
+            unfetched: input,
+        });
         let frame = self.frames.last_mut().expect("just pushed");
         frame.instance.start(entry, &mut self.meter)
     }
@@ -199,16 +209,7 @@ impl Run {
     /// Hands the running program its answer, and runs it on.
     fn answer(&mut self, answer: Answer) -> Result<Stop, Revert> {
         let frame = self.frames.last_mut().expect("a program has started");
-        let bytes = match &answer {
-            Answer::Status(status) => return frame.instance.resume(*status, &mut self.meter),
-            Answer::Number(number) => number.as_bytes(),
-            Answer::Bytes(bytes) => bytes,
-        };
-        self.meter.charge(gas::copy(bytes.len()))?;
-        if !frame.instance.write_reply(bytes).map_err(|revert| as_host_call(revert, self.rules))? {
-            frame.unfetched = bytes.to_vec();
-        }
-        frame.instance.resume(bytes.len() as i32, &mut self.meter)
+        frame.answer(answer, self.rules, &mut self.meter)
     }
 
     /// Serves the requests that need no driver, until one does or the call ends.
@@ -223,10 +224,18 @@ impl Run {
     }
 
     fn serve(&mut self, stop: Stop) -> Result<Next, Revert> {
-        let Stop::Asked(raw) = stop else { return self.leave(Vec::new()) };
-        self.meter.charge(Gas(gas::HOST_CALL))?;
+        let is_scripted = self.top().script.is_some();
+        let raw = match stop {
+            Stop::Asked(raw) => raw,
+            Stop::Retry => return Ok(self.retry()),
+            Stop::Finished => {
+                let Some(script) = self.top().script.take() else { return self.leave(Vec::new()) };
+                return Ok(Next::Continue(Answer::Bytes(script.into_memory().into())));
+            }
+        };
+        self.meter.charge(Gas(if is_scripted { gas::SCRIPT_HOST_CALL } else { gas::HOST_CALL }))?;
         let (rules, sender) = (self.rules, self.top().context.sender);
-        let request = request::decode(&raw, self.top().instance.memory(), rules, sender);
+        let request = request::decode(&raw, self.top().memory(), rules, sender);
         match request.map_err(|revert| as_host_call(revert, rules))? {
             Request::Context => {
                 let frame = self.top();
@@ -236,11 +245,10 @@ impl Run {
                 Ok(Next::Continue(Answer::Bytes(std::mem::take(&mut self.top().unfetched).into())))
             }
             Request::MulDiv(sum) => {
-                if rules.gas_bounds_time() && sum.a.checked_mul(sum.b).is_none() {
-                    self.meter.charge(Gas(gas::WIDE_DIVISION))?;
-                }
+                self.meter.charge(gas::division(&sum, rules))?;
                 Ok(Next::Continue(sum.result().map_or(Answer::NONE, Answer::Number)))
             }
+            Request::Script => self.hand_over(raw),
             Request::Return(output) => self.leave(output),
             Request::Abort(message) => Err(Revert::Aborted(message)),
             Request::Emit(event) => self.emit(event),
@@ -249,6 +257,39 @@ impl Run {
                 self.ask(call, handles_refusal, positions)
             }
         }
+    }
+
+    fn hand_over(&mut self, raw: RawRequest) -> Result<Next, Revert> {
+        let depth = self.frames.len();
+        let frame = self.frames.last_mut().expect("a program has started");
+        if frame.script.is_some() {
+            return Err(Cause::BadScript
+                .because("a script cannot start another")
+                .trapped(self.rules));
+        }
+        let (code, memory) = (raw.head.of(frame.memory())?, raw.tail.of(frame.memory())?);
+        let script = frame.script.insert(Script::new(code, memory, self.rules, &mut self.meter)?);
+        if !script.may_retry() {
+            return Ok(Next::Continue(Answer::DONE));
+        }
+        let (spend, events) = (frame.context.grant.spend, self.events.len());
+        frame.before_script = Before { spend, events, event_bytes: self.event_bytes };
+        let call = HostCall::Mark(depth);
+        self.meter.mark_late();
+        self.meter.charge(gas::request(&call))?;
+        self.waiting = Some(Waiting::Status(0));
+        Ok(Next::Stop(Step::Host(call)))
+    }
+
+    /// Undoes the script. Its actions have paid for that.
+    fn retry(&mut self) -> Next {
+        let frame = self.top();
+        let Before { spend, events, event_bytes } = frame.before_script;
+        (frame.script, frame.context.grant.spend) = (None, spend);
+        self.events.truncate(events);
+        self.event_bytes = event_bytes;
+        self.waiting = Some(Waiting::Status(kestrel_abi::script::RETRY));
+        Next::Stop(Step::Host(HostCall::Undo(self.frames.len())))
     }
 
     fn leave(&mut self, output: Vec<u8>) -> Result<Next, Revert> {

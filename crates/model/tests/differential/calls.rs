@@ -4,7 +4,7 @@
 //! wrong read or reply shows in its receipt.
 
 use crate::generate::World;
-use kestrel_examples::probe::{self, Step, abi};
+use kestrel_examples::probe::{self, Ending, Step, abi};
 use kestrel_types::*;
 
 impl World {
@@ -81,6 +81,14 @@ impl World {
                 self.read_or_write()
             };
             script.push(step);
+        }
+        if self.chance(35) {
+            use Ending::*;
+            let ending = self.pick(&[Resume, Return, Retry, Retry, RetryIfRefused]);
+            let handed = script.split_off(self.range(0..script.len()));
+            script.push(probe::scripted(&handed, ending));
+            // So that whatever a retry has failed to undo shows.
+            script.extend(handed.into_iter().filter(|_| ending == Retry));
         }
         match self.range(0..20) {
             0 => script.push(probe::trap()),

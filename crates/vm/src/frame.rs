@@ -1,0 +1,84 @@
+//! One running program, and the script that runs in its place if it has handed one over.
+
+use crate::fault::as_host_call;
+use crate::guest::{Stop, addresses};
+use crate::{Context, Meter, gas, instance::Instance, reply::Answer, script::Script};
+use kestrel_types::{Atoms, Revert, Rules};
+use std::ops::Range;
+use zerocopy::IntoBytes;
+
+#[derive(Debug)]
+pub struct Frame {
+    /// Boxed, so that a script touches none of it.
+    pub instance: Box<Instance>,
+    pub script: Option<Script>,
+    /// What a retry of the script goes back to.
+    pub before_script: Before,
+    /// Its grant shrinks with each take from the sender.
+    pub context: Context,
+    /// What `Fetch` gives.
+    pub unfetched: Vec<u8>,
+}
+
+/// The part of a run's own state that a script can change.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Before {
+    pub spend: Atoms,
+    pub events: usize,
+    pub event_bytes: usize,
+}
+
+impl Frame {
+    /// The memory that the last request points into.
+    pub fn memory(&self) -> &[u8] {
+        self.script.as_ref().map_or_else(|| self.instance.memory(), Script::memory)
+    }
+
+    /// Hands the script or else the program its answer, and runs it on.
+    pub fn answer(
+        &mut self,
+        answer: Answer,
+        rules: Rules,
+        meter: &mut Meter,
+    ) -> Result<Stop, Revert> {
+        let status = match &answer {
+            Answer::Status(status) => *status,
+            Answer::Number(number) => self.write_reply(number.as_bytes(), rules, meter)?,
+            Answer::Bytes(bytes) => self.write_reply(bytes, rules, meter)?,
+        };
+        match &mut self.script {
+            Some(script) => script.resume(status, meter),
+            None => self.instance.resume(status, meter),
+        }
+    }
+
+    fn write_reply(
+        &mut self,
+        bytes: &[u8],
+        rules: Rules,
+        meter: &mut Meter,
+    ) -> Result<i32, Revert> {
+        meter.charge(gas::copy(bytes.len()))?;
+        let fitted = match &mut self.script {
+            Some(script) => script.write_reply(bytes),
+            None => self.instance.write_reply(bytes),
+        };
+        if !fitted.map_err(|revert| as_host_call(revert, rules))? {
+            self.unfetched = bytes.to_vec();
+        }
+        Ok(bytes.len() as i32)
+    }
+
+    /// The addresses that resuming is sure to use.
+    pub fn working_set(&self) -> [Range<usize>; 5] {
+        let [a, b, c, d] = match self.script.as_ref().map(Script::working_set) {
+            Some([steps, memory]) => [steps, memory, 0..0, 0..0],
+            None => self.instance.working_set(),
+        };
+        [addresses(self), a, b, c, d]
+    }
+
+    pub fn size(&self) -> usize {
+        self.instance.size() + self.script.as_ref().map_or(0, Script::size) + self.unfetched.len()
+    }
+}

@@ -1,0 +1,226 @@
+//! Runs a script. To the rest of a run it looks like a program: it stops to ask, and is resumed.
+
+mod check;
+
+use crate::fault::{Cause, Fault};
+use crate::guest::{RawRequest, Span, Stop, addresses};
+use crate::{Meter, gas, request};
+use kestrel_abi::MulDiv;
+use kestrel_abi::script::{Code, Request};
+use kestrel_types::{Gas, Revert, Rules};
+use std::ops::Range;
+use zerocopy::FromBytes;
+
+/// An instruction whose operands all lie within the memory.
+#[derive(Clone, Copy, Debug)]
+struct Step {
+    code: Code,
+    to: u16,
+    a: u16,
+    b: u16,
+    c: u16,
+}
+
+#[derive(Debug)]
+pub struct Script {
+    steps: Vec<Step>,
+    memory: Memory,
+    next: usize,
+    rules: Rules,
+    /// Where the last host call's reply and status go.
+    out: Span,
+    status_at: Option<u16>,
+}
+
+#[derive(Debug)]
+struct Memory(Vec<u8>);
+
+/// Why a script leaves its straight way.
+enum Break {
+    Stop(Stop),
+    Revert(Revert),
+    OutOfRange,
+}
+
+impl Script {
+    /// Charges for a script, and checks it.
+    pub fn new(
+        code: &[u8],
+        memory: &[u8],
+        rules: Rules,
+        meter: &mut Meter,
+    ) -> Result<Self, Revert> {
+        meter.charge(gas::script(code.len(), memory.len()))?;
+        let steps = check::steps(code, memory.len()).map_err(|fault| fault.trapped(rules))?;
+        let (memory, out) = (Memory(memory.to_vec()), Span::default());
+        Ok(Self { steps, memory, next: 0, rules, out, status_at: None })
+    }
+
+    pub fn may_retry(&self) -> bool {
+        self.steps.iter().any(|step| step.code == Code::RetryIf)
+    }
+
+    pub fn memory(&self) -> &[u8] {
+        &self.memory.0
+    }
+
+    pub fn into_memory(self) -> Vec<u8> {
+        self.memory.0
+    }
+
+    /// Writes a reply where the last request asked for it, and says whether it fitted.
+    pub fn write_reply(&mut self, reply: &[u8]) -> Result<bool, Revert> {
+        self.out.write(&mut self.memory.0, reply)
+    }
+
+    pub fn working_set(&self) -> [Range<usize>; 2] {
+        // Past this it is as a rule room for a long reply.
+        const MEMORY_BYTES: usize = 8 << 10;
+        let memory = self.memory();
+        [addresses(&self.steps[self.next..]), addresses(&memory[..memory.len().min(MEMORY_BYTES)])]
+    }
+
+    pub fn size(&self) -> usize {
+        size_of_val(&self.steps[..]) + self.memory().len()
+    }
+
+    /// Runs to the next stop, given the status of the last host call if there was one.
+    pub fn resume(&mut self, status: i32, meter: &mut Meter) -> Result<Stop, Revert> {
+        if let Some(at) = self.status_at.take() {
+            self.memory.set(at, status.into());
+        }
+        // There are few steps, so they can all be paid for at the stop.
+        let mut taken = 0;
+        let stop = loop {
+            let Some(&step) = self.steps.get(self.next) else { break Break::Stop(Stop::Finished) };
+            (self.next, taken) = (self.next + 1, taken + 1);
+            if let Err(stop) = self.take(step, meter) {
+                break stop;
+            }
+        };
+        meter.charge(Gas(gas::SCRIPT_STEP * taken))?;
+        match stop {
+            Break::Stop(stop) => Ok(stop),
+            Break::Revert(revert) => Err(revert),
+            Break::OutOfRange => Err(self.out_of_range().trapped(self.rules)),
+        }
+    }
+
+    #[cold]
+    fn out_of_range(&self) -> Fault {
+        let at = self.next - 1;
+        Cause::ScriptOverflow
+            .because(format!("a script's instruction {at} has a result out of range"))
+    }
+
+    #[inline(always)]
+    fn take(&mut self, Step { code, to, a, b, c }: Step, meter: &mut Meter) -> Result<(), Break> {
+        let memory = &mut self.memory;
+        let result = match code {
+            Code::Add => memory.get(a).checked_add(memory.get(b)).ok_or(Break::OutOfRange)?,
+            Code::Sub => memory.get(a).checked_sub(memory.get(b)).ok_or(Break::OutOfRange)?,
+            Code::Min => memory.get(a).min(memory.get(b)),
+            Code::Max => memory.get(a).max(memory.get(b)),
+            Code::MulDivDown | Code::MulDivUp => {
+                let (a, b, divisor) = (memory.get(a), memory.get(b), memory.get(c));
+                let sum = MulDiv { a, b, divisor, round_up: (code == Code::MulDivUp).into() };
+                meter
+                    .charge(Gas(gas::SCRIPT_DIVISION) + gas::division(&sum, self.rules))
+                    .map_err(Break::Revert)?;
+                sum.result().ok_or(Break::OutOfRange)?
+            }
+            Code::Less => (memory.get(a) < memory.get(b)).into(),
+            Code::AtMost => (memory.get(a) <= memory.get(b)).into(),
+            Code::Equal => (memory.get(a) == memory.get(b)).into(),
+            Code::Select => memory.get(if memory.get(a) != 0 { b } else { c }),
+            Code::Load | Code::LoadSigned => memory.load(a, b, code == Code::LoadSigned),
+            Code::Store | Code::StoreSigned => {
+                return memory.store(to, b, code == Code::StoreSigned, memory.get(a));
+            }
+            Code::Copy => {
+                meter.charge(gas::copy(b.into())).map_err(Break::Revert)?;
+                memory.0.copy_within(range(a, b), to.into());
+                return Ok(());
+            }
+            Code::SkipUnless => {
+                self.next += if memory.get(a) == 0 { b.into() } else { 0 };
+                return Ok(());
+            }
+            Code::Require if memory.get(a) == 0 => {
+                let message = request::message(&memory.0[range(b, c)]);
+                return Err(Break::Revert(Revert::Aborted(message)));
+            }
+            Code::RetryIf if memory.get(a) != 0 => return Err(Break::Stop(Stop::Retry)),
+            Code::Require | Code::RetryIf => return Ok(()),
+            Code::Host => return Err(Break::Stop(self.ask(a, to))),
+        };
+        memory.set(to, result);
+        Ok(())
+    }
+
+    fn ask(&mut self, request_at: u16, status_at: u16) -> Stop {
+        let bytes = &self.memory.0[request_at.into()..];
+        let (Request { op, head, tail, out }, _) =
+            Request::read_from_prefix(bytes).expect("checked");
+        let [head, tail, out] =
+            [head, tail, out].map(|[at, length]| Span::new(at.into(), length.into()));
+        (self.out, self.status_at) = (out, Some(status_at));
+        Stop::Asked(RawRequest { op: op.into(), head, tail })
+    }
+}
+
+fn range(at: u16, length: u16) -> Range<usize> {
+    usize::from(at)..usize::from(at) + usize::from(length)
+}
+
+impl Memory {
+    #[inline(always)]
+    fn bytes<const N: usize>(&self, at: u16) -> [u8; N] {
+        self.0[range(at, N as u16)].try_into().expect("the range has that length")
+    }
+
+    #[inline(always)]
+    fn put<const N: usize>(&mut self, at: u16, bytes: [u8; N]) {
+        self.0[range(at, N as u16)].copy_from_slice(&bytes);
+    }
+
+    #[inline(always)]
+    fn get(&self, at: u16) -> i128 {
+        i128::from_le_bytes(self.bytes(at))
+    }
+
+    #[inline(always)]
+    fn set(&mut self, at: u16, value: i128) {
+        self.put(at, value.to_le_bytes());
+    }
+
+    #[inline(always)]
+    fn load(&self, at: u16, width: u16, signed: bool) -> i128 {
+        let bits = match width {
+            1 => u8::from_le_bytes(self.bytes(at)).into(),
+            2 => u16::from_le_bytes(self.bytes(at)).into(),
+            4 => u32::from_le_bytes(self.bytes(at)).into(),
+            _ => u64::from_le_bytes(self.bytes(at)),
+        };
+        extend(bits, width, signed)
+    }
+
+    #[inline(always)]
+    fn store(&mut self, at: u16, width: u16, signed: bool, value: i128) -> Result<(), Break> {
+        let bits = value as u64;
+        match width {
+            1 => self.put(at, (bits as u8).to_le_bytes()),
+            2 => self.put(at, (bits as u16).to_le_bytes()),
+            4 => self.put(at, (bits as u32).to_le_bytes()),
+            _ => self.put(at, bits.to_le_bytes()),
+        }
+        if extend(bits, width, signed) == value { Ok(()) } else { Err(Break::OutOfRange) }
+    }
+}
+
+/// The number in the lowest `width` bytes of `bits`.
+#[inline(always)]
+fn extend(bits: u64, width: u16, signed: bool) -> i128 {
+    let spare = 64 - 8 * u32::from(width);
+    if signed { ((bits << spare) as i64 >> spare).into() } else { (bits << spare >> spare).into() }
+}
