@@ -103,7 +103,7 @@ impl Rules {
         self >= Self(3)
     }
 
-    /// An isolated position takes the initial margin that it lacks from the cross pool as it grows.
+    /// An isolated stake takes the margin of its orders and fills from the cross pool.
     /// Before, only [`Op::AdjustIsolated`] funded it.
     pub fn backs_isolated_positions(self) -> bool {
         self >= Self(3)

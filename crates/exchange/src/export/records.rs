@@ -8,7 +8,7 @@
 //! | `0x10` | `u` | [`Levying`], unless it is the default |
 //! | `0x11` | market | [`Market`]; [`Feed`] unless it is empty |
 //! | `0x12` | account | [`AccountRow`] |
-//! | `0x13` | account, market | [`Position`], unless it is the default; its [`Counting`] likewise |
+//! | `0x13` | account, market | [`Position`], unless it is the default; its last two fields likewise |
 //! | `0x14` | account, market | [`Doom`] |
 //! | `0x14` | `e`, account, market | [`ExitDoom`] |
 //! | `0x14` | `f`, account, market | [`Funded`] |
@@ -21,8 +21,8 @@
 
 use crate::Exchange;
 use crate::state::{
-    AccountRow, Counting, Doom, ExitDoom, Feed, ForPrograms, Levying, Market, Meter, Position,
-    Round, SteppedBack, Venue,
+    AccountRow, Doom, ExitDoom, Feed, ForPrograms, Levying, Market, Meter, Position, Round,
+    SteppedBack, Venue,
 };
 use kestrel_book::{Flags, Resting};
 use kestrel_types::codec::{decode, decode_prefix, encode_into};
@@ -177,14 +177,17 @@ pub fn read_venue(value: &[u8]) -> Option<Venue> {
 impl Value for Position {
     fn write(&self, out: &mut Vec<u8>) {
         encode_into(self, out);
-        stored(&self.counting).into_iter().for_each(|counting| encode_into(counting, out));
+        stored(&(self.counting, self.is_self_funded))
+            .into_iter()
+            .for_each(|it| encode_into(it, out));
     }
 }
 
 pub fn read_position(value: &[u8]) -> Option<Position> {
     let (position, rest) = decode_prefix(value).ok()?;
-    let counting = if rest.is_empty() { Counting::default() } else { decode(rest).ok()? };
-    Some(Position { counting, ..position })
+    let (counting, is_self_funded) =
+        if rest.is_empty() { <_>::default() } else { decode(rest).ok()? };
+    Some(Position { counting, is_self_funded, ..position })
 }
 
 impl Value for Market {

@@ -40,11 +40,12 @@ impl Exchange {
         let magnitude = Atoms(amount.0.saturating_abs());
         check_amount(magnitude)?;
         let stake = self.find_stake(account, market).filter(|&id| self.position(id).isolated);
-        let (cross, isolated) =
-            (Pool::Cross(account), Pool::Isolated(stake.ok_or(Reject::MarginMode)?));
+        let stake = stake.ok_or(Reject::MarginMode)?;
+        let (cross, isolated) = (Pool::Cross(account), Pool::Isolated(stake));
         let (from, to) = if amount > Atoms::ZERO { (cross, isolated) } else { (isolated, cross) };
         self.draw(from, magnitude)?;
         self.add_collateral(to, magnitude);
+        self.set_position(stake, Position { is_self_funded: false, ..*self.position(stake) });
         out.done(account);
         Ok(())
     }

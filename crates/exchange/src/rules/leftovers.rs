@@ -4,7 +4,7 @@
 //! the stake can hold another position on the same side.
 
 use crate::limits::*;
-use crate::state::{Effect, Pool, StakeId};
+use crate::state::StakeId;
 use crate::{Exchange, Output};
 use kestrel_book::Slot;
 use kestrel_types::*;
@@ -104,25 +104,21 @@ impl Exchange {
 
     /// Its orders may open the next position, which the same collateral is then to back.
     fn return_if_idle(&mut self, stake: StakeId) {
-        if self.stakes.is_isolated(stake)
-            && self.position(stake).lots == 0
-            && self.stakes.orders(stake).first().is_none()
-        {
+        if !self.stakes.is_isolated(stake) {
+            return;
+        }
+        if self.position(stake).lots == 0 && self.stakes.orders(stake).first().is_none() {
             self.return_isolated(stake);
+        } else {
+            self.release(stake);
         }
     }
 
     /// Moves an isolated stake's collateral, if it has any, to its account's cross pool.
     pub(super) fn return_isolated(&mut self, stake: StakeId) {
-        let ((account, market), amount) = (self.stakes.key(stake), self.position(stake).collateral);
-        if amount <= Atoms::ZERO {
-            return;
-        }
-        self.add_collateral(Pool::Isolated(stake), -amount);
-        self.add_collateral(Pool::Cross(account), amount);
-        if self.action.is_some() {
-            let effects = [Effect::Charge { market, amount }, Effect::Cash(amount)];
-            self.journal.effects.extend(effects.map(|effect| (account, effect)));
+        let amount = self.position(stake).collateral;
+        if amount > Atoms::ZERO {
+            self.isolate(stake, -amount);
         }
     }
 }

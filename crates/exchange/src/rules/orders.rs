@@ -124,31 +124,32 @@ impl Exchange {
         out: &mut Output,
     ) -> Result<(), Reject> {
         let order = incoming.order;
-        let mut trades = false;
+        let (mut trades, mut backing) = (false, None);
         if incoming.extras.trigger.is_none() {
             let crosses = self.books.crossed(order.market, order.side, order.price).is_some();
-            self.check_entry(incoming, crosses)?;
+            backing = self.check_entry(incoming, crosses)?;
             // Matching removes what is beyond the band.
             let is_wild = self.within_band(order) != order.price && self.rules.clears_the_book();
             trades = crosses || order.tif.is_immediate() || is_wild;
         }
         if trades {
-            return self.accept_and_match(incoming, result, out);
+            return self.accept_and_match(incoming, backing, result, out);
         }
-        self.accept(incoming, result, out);
+        self.accept(incoming, backing, result, out);
         self.rest(incoming, order.lots);
         Ok(())
     }
 
+    /// Gives what an isolated stake must take for the order, if it lacks the margin.
     #[inline(always)]
-    fn check_entry(&mut self, incoming: &Incoming, crosses: bool) -> Result<(), Reject> {
+    fn check_entry(&mut self, incoming: &Incoming, crosses: bool) -> Result<Option<Atoms>, Reject> {
         let Incoming { stake: id, order, replaces, .. } = *incoming;
         if order.reduce_only {
             check(self.position(id).closable(order.side) > Lots::ZERO, Reject::WouldIncrease)?;
         }
         check(!(crosses && order.tif == TimeInForce::PostOnly), Reject::WouldCross)?;
         if order.reduce_only {
-            return Ok(());
+            return Ok(None);
         }
         let freed = replaces.map_or(0, |slot| counted_lots(&self.books.get(slot)));
         let (reach, market) = (self.stakes.reach(id), self.market_row(order.market));
@@ -163,25 +164,25 @@ impl Exchange {
         let pool = self.pool_of(id);
         let at_most = market.value(order.lots.0 as i64, market.mark) + self.loss_in_doubt(pool);
         if self.plainly_has_free(pool, at_most) {
-            return Ok(());
+            return Ok(None);
         }
         let market = self.market_row(order.market);
         let needed = reach.initial(market, after) - reach.initial(market, before);
         // Resting orders fill whatever the doubt, so a pool in doubt gets no new ones that add risk.
         let adds_risk = self.rules.counts_losses_from_marks()
             && order.lots > self.position(id).closable(order.side);
-        self.check_free(pool, needed).or_else(|reason| {
-            if after > before && self.stakes.is_isolated(id) {
-                return check(self.can_back(id, needed - self.standing(pool).free()), reason);
-            }
-            check(after <= before && !(adds_risk && reason == Reject::StalePrice), reason)
-        })
+        let Err(reason) = self.check_free(pool, needed) else { return Ok(None) };
+        if after > before {
+            return self.backing(id, needed, needed).map(Some).ok_or(reason);
+        }
+        check(!(adds_risk && reason == Reject::StalePrice), reason).map(|()| None)
     }
 
     #[inline(always)]
     fn accept(
         &mut self,
         incoming: &Incoming,
+        backing: Option<Atoms>,
         result: impl FnOnce(OrderId) -> Event,
         out: &mut Output,
     ) {
@@ -189,6 +190,9 @@ impl Exchange {
         out.emit(incoming.account, || result(self.venue.last_order));
         if let Some(slot) = incoming.replaces {
             self.withdraw_order(slot);
+        }
+        if let Some(amount) = backing {
+            self.back_order(incoming, amount);
         }
     }
 
@@ -219,13 +223,14 @@ impl Exchange {
     fn accept_and_match(
         &mut self,
         incoming: &Incoming,
+        backing: Option<Atoms>,
         result: impl FnOnce(OrderId) -> Event,
         out: &mut Output,
     ) -> Result<(), Reject> {
         let order = incoming.order;
         // Only matching knows which makers can afford to trade, so fill-or-kill tries and undoes.
         self.all_or_nothing(out, |this, out| {
-            this.accept(incoming, result, out);
+            this.accept(incoming, backing, result, out);
             let limit = this.within_band(order);
             let matched =
                 this.take(&Taker { limit, ..Taker::of_order(incoming.stake, order) }, out);

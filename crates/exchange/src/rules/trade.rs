@@ -55,7 +55,8 @@ impl Exchange {
             return true;
         }
         if !shrinks {
-            return self.can_back_deal(party, deal, loss + fee);
+            let own = self.margin_of(party.stake, deal.lots) + loss + fee;
+            return self.backing(party.stake, margin + loss + fee, own).is_some();
         }
         let doubt = if is_near { Atoms::ZERO } else { self.loss_in_doubt(pool) };
         let (market, held) = (self.market_row(deal.market), self.position(party.stake).size());
@@ -106,7 +107,9 @@ impl Exchange {
             self.journal.effects.push((account, Effect::Fill { market, side, price, lots, fee }));
         }
         if needs_backing {
-            self.back(stake);
+            let (row, bought) = (self.market_row(market), math::sign(side) * lots.0 as i64);
+            let loss = row.value(bought, price) - row.value(bought, row.mark);
+            self.back_fill(party, self.margin_of(stake, lots) + loss + fee);
         }
         if proceeds.funding != Atoms::ZERO {
             let before = position.lots - math::sign(side) * lots.0 as i64;

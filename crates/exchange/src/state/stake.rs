@@ -19,9 +19,12 @@ pub struct Position {
     pub funding_index: i128,
     /// Zero unless isolated.
     pub collateral: Atoms,
-    /// Stored after the rest, unless it is the default.
+    /// These two are stored after the rest, unless both are the default.
     #[serde(skip)]
     pub counting: Counting,
+    /// Whether its orders and fills took all its isolated collateral, and its owner has moved none.
+    #[serde(skip)]
+    pub is_self_funded: bool,
 }
 
 impl Position {

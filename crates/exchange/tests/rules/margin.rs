@@ -109,8 +109,13 @@ fn an_isolated_position_loses_only_its_own_collateral() {
     assert_eq!(desk.account(1).collateral, Atoms(900));
 }
 
+/// Account 1's cross and isolated collateral.
+fn pools(desk: &Desk) -> [i128; 2] {
+    [desk.account(1).collateral.0, desk.account(1).positions[0].isolated.unwrap().0]
+}
+
 #[test]
-fn an_isolated_position_takes_the_margin_of_its_fills_and_not_of_its_orders() {
+fn an_isolated_order_holds_its_margin_until_it_goes() {
     let [old, new] = since_2(|rules| {
         let mut desk = Desk::new(FREE, &[100], &[1_000, RICH]).under(rules);
         desk.apply(1, set_leverage(10, MarginMode::Isolated));
@@ -118,13 +123,27 @@ fn an_isolated_position_takes_the_margin_of_its_fills_and_not_of_its_orders() {
     });
     assert_eq!([old.0, new.0], ["1 MarginShort", "1 placed 1"]);
     let mut desk = new.1;
-    let money = |desk: &Desk| (desk.account(1).collateral, desk.account(1).positions[0].isolated);
-    assert_eq!(money(&desk), (Atoms(1_000), Some(Atoms(0))));
+    assert_eq!(desk.apply(1, Op::Withdraw(Atoms(501).into())), "1 MarginShort");
     desk.script("2 sell 10@101");
-    assert_eq!(money(&desk), (Atoms(890), Some(Atoms(110))));
-    desk.apply(1, Op::Withdraw(Atoms(880).into()));
-    desk.script("2 sell 1@101 ioc => 2 placed 3, 1 removed 40 MarginShort, 2 removed 1 Unfilled");
-    assert_eq!(money(&desk), (Atoms(10), Some(Atoms(110))));
+    assert_eq!(pools(&desk), [490, 510]);
+    desk.script("1 cancel");
+    assert_eq!(pools(&desk), [890, 110]);
+    desk.apply(1, Op::AdjustIsolated { market: MarketId(0), amount: Atoms(300).into() });
+    desk.script("1 buy 10@99\n 1 cancel");
+    assert_eq!(pools(&desk), [590, 410]);
+}
+
+#[test]
+fn a_fill_does_not_make_the_cross_pool_pay_an_isolated_loss() {
+    let after_a_fall_to = |mark: u32, told: &str| {
+        let mut desk = Desk::new(FREE, &[100], &[100_000, RICH]);
+        desk.apply(1, set_leverage(10, MarginMode::Isolated));
+        desk.script(&format!("2 sell 1000@100\n 1 buy 1000@100\n 1 buy 2@{mark}\n mark 0 {mark}"));
+        desk.script(&format!("2 sell 2@{mark} ioc => 2 placed 4, {told}"));
+        pools(&desk)[0]
+    };
+    assert_eq!(after_a_fall_to(95, "1 Maker 2@95, 2 Taker 2@95"), 89_980 - 19);
+    assert_eq!(after_a_fall_to(92, "1 removed 2 MarginShort, 2 removed 2 Unfilled"), 89_980);
 }
 
 #[test]

@@ -35,6 +35,8 @@ impl Exchange {
             let stake = self.stake(who, market);
             if stake.isolated.is_some() && stake.lots == 0 && !has_orders() {
                 self.return_isolated(who, market);
+            } else {
+                self.release(who, market);
             }
         }
     }
@@ -48,11 +50,7 @@ impl Exchange {
 
     fn return_isolated(&mut self, who: AccountId, market: MarketId) {
         if let Some(amount @ 1..) = self.stake(who, market).isolated {
-            let wallet = &mut self.account_mut(who).wallet;
-            wallet.stake_mut(market).isolated = Some(0);
-            wallet.collateral += amount;
-            self.note(who, Effect::Credit { market: Some(market), amount: -amount });
-            self.note(who, Effect::Credit { market: None, amount });
+            self.isolate(who, market, -amount);
         }
     }
 

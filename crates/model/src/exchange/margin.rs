@@ -22,6 +22,8 @@ pub struct Stake {
     pub isolated: Option<i128>,
     /// The funding paid out in all, since the position was opened, and since its last fill.
     pub funded: [i128; 3],
+    /// Whether it funded itself from nothing, and has not been adjusted since.
+    pub is_self_funded: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -225,6 +227,7 @@ impl Exchange {
         let wallet = &mut self.account_mut(who).wallet;
         wallet.collateral -= amount;
         *wallet.collateral_mut(Pool::Isolated(market)) += amount;
+        wallet.stake_mut(market).is_self_funded = false;
         Ok(())
     }
 }

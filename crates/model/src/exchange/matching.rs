@@ -177,24 +177,11 @@ impl Exchange {
             has_margin || before.equity - after.equity <= cushion
         } else {
             let position_max = market.1.spec.terms.position_max.0.into();
-            let lacking = self.isolated_lack(&wallet, deal.market);
-            let is_backed = lacking.is_some_and(|it| self.can_spare(party.who, it));
+            let is_backed = self
+                .backing(party.who, deal.market, after.free(), self.own_cost(party, deal))
+                .is_some();
             (has_margin || is_backed) && wallet.stake(deal.market).lots.abs() <= position_max
         }
-    }
-
-    /// What an isolated position lacks of its initial margin, its orders aside.
-    fn isolated_lack(&self, wallet: &Wallet, market: MarketId) -> Option<i128> {
-        wallet.stake(market).isolated?;
-        let mut alone = wallet.clone();
-        alone.stake_mut(market).open = [0; 2];
-        Some(-alone.health(Pool::Isolated(market), &self.markets).free())
-    }
-
-    /// Whether an account could take this much from its cross pool.
-    pub(super) fn can_spare(&self, who: AccountId, amount: i128) -> bool {
-        let cross = self.account(who).wallet.health(Pool::Cross, &self.markets);
-        amount <= cross.withdrawable(self.doubt(who, Pool::Cross).loss)
     }
 
     /// Makes a trade, whose taker side is the second party's.
@@ -225,14 +212,6 @@ impl Exchange {
         let (funding, realised) =
             wallet.trade((market, &self.markets[usize::from(market.0)]), lots, price, fee);
         self.note(who, Effect::Fill { market, lots, price, fee });
-        let lacking = self.isolated_lack(&self.account(who).wallet, market);
-        if let Some(amount @ 1..) = lacking.filter(|_| deal.lots > closable) {
-            let wallet = &mut self.account_mut(who).wallet;
-            wallet.collateral -= amount;
-            *wallet.collateral_mut(Pool::Isolated(market)) += amount;
-            self.note(who, Effect::Credit { market: None, amount: -amount });
-            self.note(who, Effect::Credit { market: Some(market), amount });
-        }
         self.fees += fee;
         self.funding_pool -= funding;
         self.meter_funding(who, funding);
@@ -247,6 +226,9 @@ impl Exchange {
             None => 0,
         } as u64);
         order.inspect(|live| self.resize(*live, lots_left));
+        if deal.lots > closable {
+            self.back_fill(party, deal);
+        }
         let fill = Fill {
             client_id: order.map(|live| live.order.client_id),
             market,

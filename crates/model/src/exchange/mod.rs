@@ -6,6 +6,7 @@
 mod admin;
 mod bankruptcy;
 mod close;
+mod isolated;
 mod ledger;
 mod leftovers;
 mod liquidation;

@@ -166,11 +166,10 @@ impl Exchange {
     ) -> Result<(), Reject> {
         let new = Live { id: OrderId(self.last_order + 1), ..new };
         let waits = new.extras.trigger.is_some();
-        if !waits {
-            self.check_entry(old, new)?;
-        }
+        let backing = if waits { None } else { self.check_entry(old, new)? };
         let saved = (new.order.tif == TimeInForce::FillOrKill).then(|| self.clone());
         old.inspect(|old| self.withdraw(*old));
+        backing.inspect(|amount| self.back_order(new, *amount));
         self.last_order += 1;
         self.insert(new);
         self.tell(new.owner, result(new.id));
@@ -204,7 +203,7 @@ impl Exchange {
         Ok(())
     }
 
-    fn check_entry(&self, old: Option<Live>, new: Live) -> Result<(), Reject> {
+    fn check_entry(&self, old: Option<Live>, new: Live) -> Result<Option<i128>, Reject> {
         let Order { market, side, price, tif, reduce_only, .. } = new.order;
         let mut wallet = self.account(new.owner).wallet.clone();
         let before = wallet.stake(market);
@@ -221,11 +220,13 @@ impl Exchange {
             let position_max = self.market(market).spec.terms.position_max.0.into();
             need(exposure <= position_max, Reject::PositionLimit)?;
             need(self.is_trusted(market), Reject::StalePrice)?;
-            let is_backed = before.isolated.is_some() && self.can_spare(new.owner, -free);
-            return if is_backed { Ok(()) } else { margin };
+            let Err(reason) = margin else { return Ok(None) };
+            let own = wallet.stake(market).initial(self.market(market))
+                - before.initial(self.market(market));
+            return self.backing(new.owner, market, free, own).map(Some).ok_or(reason);
         }
         let adds_risk = new.counted_lots() > before.closable(side);
-        need(!adds_risk || margin != Err(Reject::StalePrice), Reject::StalePrice)
+        need(!adds_risk || margin != Err(Reject::StalePrice), Reject::StalePrice).map(|()| None)
     }
 
     pub(super) fn find(&self, who: AccountId, name: &OrderRef) -> Option<Live> {
