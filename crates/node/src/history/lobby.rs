@@ -73,6 +73,8 @@ struct Lobby {
     rules: Rules,
     linker: Linker,
     claim: Claim,
+    /// Each peer's last claim. A founder that has heard this one may begin, and fall silent at once.
+    heard: Mutex<BTreeMap<NodeId, Claim>>,
     waiting_for: Mutex<String>,
 }
 
@@ -103,7 +105,7 @@ pub(crate) async fn settle(
     let claim =
         founder.transpose().map_err(|why| anyhow!(why))?.map_or(Claim::Blank, Claim::Founder);
     let (linker, waiting_for) = (linker.clone(), Mutex::new("its peers to answer".into()));
-    let lobby = Arc::new(Lobby { id, rules, linker, claim, waiting_for });
+    let lobby = Arc::new(Lobby { id, rules, linker, claim, heard: Mutex::default(), waiting_for });
     let address = &cluster.replica(id)?.address;
     let listener = TcpListener::bind(address.listen()?).await;
     let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
@@ -130,8 +132,9 @@ impl Lobby {
             let config = self.linker.credentials().config().clone();
             let (voters, mut peers) = (config.likely_voters(), config.replicas);
             peers.retain(|peer| peer.id != self.id);
-            let mut claims = self.ask(peers).await;
+            let claims = self.ask(peers).await;
             let outcome = if let Claim::Founder(founder) = &self.claim {
+                let mut claims = self.heard.lock().clone();
                 claims.insert(self.id, self.claim.clone());
                 founder.hear(&claims)
             } else {
@@ -155,14 +158,21 @@ impl Lobby {
             let lobby = self.clone();
             asks.spawn(timeout(ROUND_MAX, async move {
                 let (reader, writer) = lobby.linker.connect(peer.id, &peer.address).await?;
-                io::Result::Ok((peer.id, lobby.exchange(reader, writer).await?))
+                io::Result::Ok((peer.id, lobby.exchange(peer.id, reader, writer).await?))
             }));
         }
         asks.join_all().await.into_iter().flatten().flatten().collect()
     }
 
-    async fn exchange(&self, mut reader: LinkReader, mut writer: LinkWriter) -> io::Result<Claim> {
-        exchange(&self.claim, &mut reader, &mut writer).await
+    async fn exchange(
+        &self,
+        peer: NodeId,
+        mut reader: LinkReader,
+        mut writer: LinkWriter,
+    ) -> io::Result<Claim> {
+        let claim = exchange(&self.claim, &mut reader, &mut writer).await?;
+        self.heard.lock().insert(peer, claim.clone());
+        Ok(claim)
     }
 
     /// Dropping it ends every link, so that callers come back to the replica itself.
@@ -172,8 +182,8 @@ impl Lobby {
             let (tcp, lobby) = (crate::listener::next_caller(&listener).await.0, self.clone());
             links.spawn(async move {
                 match lobby.linker.accept(tcp).await? {
-                    (NodeName::Replica(_), reader, writer) => {
-                        lobby.exchange(reader, writer).await.map(drop)
+                    (NodeName::Replica(peer), reader, writer) => {
+                        lobby.exchange(peer, reader, writer).await.map(drop)
                     }
                     (_, reader, writer) => lobby.tell_status(reader, writer).await,
                 }
