@@ -56,7 +56,7 @@ fn check(records: Vec<Record>) -> Result<Verdict, Incomplete> {
 #[test]
 fn a_right_history_replays_whole() {
     let verdict = check(history()).unwrap();
-    assert_eq!((verdict.violations, verdict.coverage.updates_replayed), (vec![], 8));
+    assert_eq!((verdict.violations, verdict.coverage.updates_replayed), (vec![], 9));
 }
 
 #[test]

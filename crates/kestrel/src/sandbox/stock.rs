@@ -49,12 +49,14 @@ pub async fn stock(sandbox: &Sandbox) -> Result<()> {
         let actions = listings()?.into_iter().chain(openings(sandbox.cluster.config())?);
         administer(&operator, actions.chain([Admin::FundInsurance(MILLION)])).await?;
     }
+    // An earlier release may have founded the venue, and been killed before it had stocked it.
+    let code = if operator.rules().await? == Rules::NEWEST { vault::WASM } else { vault::WASM_0_2 };
     // Calls settle in order, so all of these can be sent before the first receipt.
     let mut receipts = Vec::new();
     for (vault, manager) in VAULTS.into_iter().filter(|(vault, _)| accounts <= vault.0) {
         // The traffic trades at random all day, and would use up any sensible loss budget.
         let terms = if vault == VAULT { vault::terms } else { vault::loose_terms };
-        let deploy = vault::deploy(&terms(manager));
+        let deploy = vault::deploy_code(code, &terms(manager));
         receipts.push(sandbox.trader(manager).await?.queue_call(deploy).await?.1);
     }
     for receipt in receipts {
