@@ -49,22 +49,37 @@ impl Exchange {
         }
     }
 
+    /// Each failing pool with what the moves added to its deficit, and the sum of all the rest.
+    fn new_deficits(&mut self, moves: &Moves) -> (Vec<(Pool, Atoms)>, Atoms) {
+        let (mut failing, mut older) = (self.failing_pools(), Atoms::ZERO);
+        for (pool, deficit) in &mut failing {
+            let gain: Atoms =
+                self.stakes_in(*pool).into_iter().map(|it| self.gain(it, moves)).sum();
+            let new = (-gain).clamp(Atoms::ZERO, *deficit);
+            older += std::mem::replace(deficit, new) - new;
+        }
+        (failing, older)
+    }
+
     fn levy(&mut self, moves: &Moves, out: &mut Output) {
-        let failing = self.failing_pools();
-        let deficits: Atoms = failing.iter().map(|it| it.1).sum();
-        let mut claims = self.claims(&failing, moves);
-        let (caused, fund) = (claims.values().copied().sum(), self.venue.insurance);
+        let ((new, older), fund) = (self.new_deficits(moves), self.venue.insurance);
+        let caused: Atoms = new.iter().map(|it| it.1).sum();
         if self.levies.is_empty() {
             // Income repays older debt, but what a lingering deficit may need again is not income.
-            let (older, was) = (deficits - caused, self.levying.uncovered);
-            self.levying.uncovered = was.clamp(older - fund, older + older - fund).max(Atoms::ZERO);
+            let uncovered = self.levying.uncovered.clamp(older - fund, older + older - fund);
+            self.levying.uncovered = uncovered.max(Atoms::ZERO);
         }
-        let mut lack = (deficits - fund - self.levying.uncovered).min(caused);
+        let mut lack = (older + caused - fund - self.levying.uncovered).min(caused);
         if lack <= Atoms::ZERO {
             return;
         }
         if self.levies.is_empty() {
-            self.levying.since = self.venue.time;
+            (self.levying.since, self.levying.lingering) = (Some(self.venue.time), older);
+        }
+        let mut claims = self.claims(&new, moves);
+        // A halted mark may be corrected at any time.
+        if claims.keys().any(|&id| self.market_row(id).status == MarketStatus::Halted) {
+            self.levying.since = None;
         }
         let (mut markets, mut spares) = (BTreeMap::new(), BTreeMap::new());
         while lack > Atoms::ZERO && !claims.is_empty() {
@@ -84,7 +99,7 @@ impl Exchange {
             let mut due = Split { amount: due, whole: due + left };
             bearable.into_iter().for_each(|(key, most)| self.charge(key, due.share(most), out));
         }
-        self.levying.uncovered = self.levying.uncovered.max(deficits - self.venue.insurance);
+        self.levying.uncovered = self.levying.uncovered.max(older + caused - self.venue.insurance);
     }
 
     /// Puts what each pool cannot pay down to the markets in which it has just lost.
@@ -99,6 +114,7 @@ impl Exchange {
                 *claims.entry(self.stakes.key(stake).1).or_default() += caused.share(loss);
             }
         }
+        claims.retain(|_, claim| *claim > Atoms::ZERO);
         claims
     }
 
@@ -133,7 +149,9 @@ impl Exchange {
     fn spare(&self, pool: Pool, moves: &Moves) -> [Atoms; 2] {
         let gains =
             self.stakes_in(pool).into_iter().map(|it| self.gain(it, moves).max(Atoms::ZERO));
-        let spare = self.standing(pool).above_maintenance() - self.waiting_loss(pool);
+        let above = self.standing(pool).above_maintenance();
+        // A jump that it cannot survive anyway is no reason to let it keep anything.
+        let spare = Some(above - self.waiting_loss(pool)).filter(|it| it.0 >= 0).unwrap_or(above);
         let gains: Atoms = gains.sum();
         [spare.clamp(Atoms::ZERO, gains), gains]
     }
@@ -145,13 +163,11 @@ impl Exchange {
         if self.levies.is_empty() {
             return;
         }
-        let failing = self.failing_pools();
-        let older = failing.iter().map(|it| it.1).sum::<Atoms>()
-            - self.claims(&failing, moves).into_values().sum();
+        let ((failing, older), now) = (self.new_deficits(moves), self.venue.time);
         // A deficit can linger behind a halt for days, and must not mix these with later ones.
-        let is_old = self.venue.time.0.abs_diff(self.levying.since.0) >= LEVIES_OPEN.0;
-        let is_final = older.0 * 1_000 <= self.levies.values().map(|it| it.0).sum()
-            || is_old && self.levies.keys().all(|key| self.is_trusted(key.1));
+        let is_old = self.levying.since.is_some_and(|it| now.0.abs_diff(it.0) >= LEVIES_OPEN.0);
+        let remaining = older - self.levying.lingering;
+        let is_final = is_old || remaining.0 * 1_000 <= self.levies.values().map(|it| it.0).sum();
         let spare = self.venue.insurance + self.levying.uncovered - older;
         if spare > Atoms::ZERO {
             let stakes = failing.iter().flat_map(|it| self.stakes_in(it.0));

@@ -14,8 +14,10 @@ pub type ExitDoom = [OrderId; 2];
 /// What the levies have in common. The default has no record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Levying {
-    /// When the first of them was made.
-    pub since: Millis,
+    /// When the first of them was made, unless any was on a halted mark.
+    pub since: Option<Millis>,
+    /// The deficits that were there before it.
+    pub lingering: Atoms,
     /// What the fund lacks for earlier moves. No levy is made or kept for that.
     pub uncovered: Atoms,
 }

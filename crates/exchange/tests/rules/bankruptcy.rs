@@ -135,6 +135,16 @@ fn a_winner_pays_although_it_also_holds_a_doubted_market() {
     }
 }
 
+#[test]
+fn a_winner_keeps_nothing_for_a_jump_that_it_cannot_survive() {
+    let mut desk = Desk::guarded(Rules::NEWEST, &[100, 100], &[50, 200, RICH]);
+    desk.script(
+        "2 sell 10@100\n 1 buy 10@100\n 3 sell 20@100 m1\n 2 buy 20@100 m1\n mark 0 80 1 70",
+    );
+    desk.jump_to(1, 70);
+    assert_eq!(closed(desk), [0, 0, RICH + 250, 0]);
+}
+
 /// The venue owes 400 from rules 2, and account 1 is long 10 of X against account 2.
 fn in_debt(terms: MarketTerms) -> Desk {
     let mut desk = Desk::new(terms, &[100; 3], &[100, 1_000, 100, RICH, RICH]).under(Rules(2));
@@ -196,7 +206,6 @@ fn a_lingering_deficit_does_not_decide_who_gets_a_later_levy_back() {
     desk.script("5 sell 10@50 m2\n 3 buy 10@50 m2");
     let before = worth(&desk);
     desk.script("mark 2 40\n mark 2 50");
-    wait(&mut desk);
     assert_eq!(worth(&desk), before);
     desk.admin(Admin::FundInsurance(Atoms(1_000)));
     wait(&mut desk);

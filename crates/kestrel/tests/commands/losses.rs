@@ -34,19 +34,19 @@ fn a_bankruptcy_falls_on_the_fund_then_on_its_gains_and_then_shows_as_debt() {
          account --key c => equity 12000000
          venue => insurance fund 0 debt 0",
     );
-    // The only short needs all its gain for a jump that waits against it.
+    // The only short needs nearly all its gain for a jump that waits against it.
     up.play(
         "order sell 100000 X 99 --key b => accepted
          order buy 100000 X 99 --key d => bought
-         order sell 220000 Y 50 --key e => accepted
-         order buy 220000 Y 50 --key b => bought
+         order sell 200000 Y 50 --key e => accepted
+         order buy 200000 Y 50 --key b => bought
          admin guards --jump-wait-ms 60000 => done
-         admin price Y 30 => a jump must be sent again
+         admin price Y 37 => a jump must be sent again
          admin price X 79 => done
-         venue ~> insurance fund 0 debt 1000000
+         venue ~> insurance fund 0 debt 959000
          status ~> the venue is in debt
          account --key e => equity 10000000
-         admin insure 1000005 => done
+         admin insure 959005 => done
          venue => insurance fund 5 debt 0",
     );
 }

@@ -37,9 +37,16 @@ impl Exchange {
         self.markets.iter_mut().for_each(|it| it.answered = (it.mark, it.funding_index));
     }
 
-    fn deficits(&self) -> Vec<(AccountId, Pool, i128)> {
-        let deficit = |(who, pool)| (who, pool, (-self.health(who, pool).equity).max(0));
-        self.all_pools().into_iter().map(deficit).collect()
+    /// The sum of all deficits, and how much of each the move made.
+    fn deficits(&self) -> (i128, Vec<(AccountId, Pool, i128)>) {
+        let (mut all, mut new) = (0, Vec::new());
+        for (who, pool) in self.all_pools() {
+            let is = self.health(who, pool).equity;
+            let was = is - self.gains(who, pool).1.iter().sum::<i128>();
+            all -= is.min(0);
+            new.push((who, pool, (was.min(0) - is).max(0)));
+        }
+        (all, new)
     }
 
     /// By market, how much of these amounts the move has cost their pools there.
@@ -67,7 +74,7 @@ impl Exchange {
                 });
             spare += (then - now).min(0);
         }
-        spare
+        if spare < 0 { health.equity - health.maintenance } else { spare }
     }
 
     fn levy(&mut self) {
@@ -83,28 +90,27 @@ impl Exchange {
                 hedged[usize::from(id.0)].push((who, pool, kept));
             }
         }
-        let mut owing = self.deficits();
-        let deficits: i128 = owing.iter().map(|it| it.2).sum();
-        let caused: i128 = self.claims(&owing).iter().sum();
+        let (deficits, mut owing) = self.deficits();
+        let caused: i128 = owing.iter().map(|it| it.2).sum();
         if self.levies.is_empty() {
             let lacked = deficits - caused - self.insurance;
             self.uncovered = self.uncovered.min(lacked + deficits - caused).max(lacked).max(0);
-            self.levied_at = self.now;
+            (self.levied_at, self.lingering) = (Some(self.now), deficits - caused);
         }
         let lack = (deficits - self.insurance - self.uncovered).clamp(0, caused);
-        let (mut dues, mut is_named) = (vec![0; count], vec![false; count]);
+        let claims = self.claims(&owing);
+        let is_halted =
+            |(market, claim): (&Market, i128)| market.status == MarketStatus::Halted && claim > 0;
+        if lack > 0 && self.markets.iter().zip(claims).any(is_halted) {
+            self.levied_at = None;
+        }
+        let mut dues = vec![0; count];
         while !owing.is_empty() {
             let claims = self.claims(&owing);
             let shares =
                 divide((lack - dues.iter().sum::<i128>()).min(claims.iter().sum()), &claims);
-            for (who, pool, _) in std::mem::take(&mut owing).into_iter().filter(|it| it.2 > 0) {
-                let (markets, gains) = self.gains(who, pool);
-                markets
-                    .iter()
-                    .zip(gains)
-                    .for_each(|(id, it)| is_named[usize::from(id.0)] |= it < 0);
-            }
-            for at in (0..count).filter(|&at| is_named[at]) {
+            owing.clear();
+            for at in (0..count).filter(|&at| claims[at] > 0) {
                 let most = bearable[at].iter().map(|it| it.1).sum();
                 dues[at] = (dues[at] + shares[at]).min(most);
                 if dues[at] == most {
@@ -126,12 +132,10 @@ impl Exchange {
     }
 
     pub(super) fn return_levies(&mut self) {
-        let deficits = self.deficits();
-        let caused: i128 = self.claims(&deficits).iter().sum();
-        let older = deficits.iter().map(|it| it.2).sum::<i128>() - caused;
-        let may_wait = self.now.0.abs_diff(self.levied_at.0) < 5_000
-            || self.levies.keys().any(|(_, id)| !self.is_trusted(*id));
-        let is_final = older * 1_000 <= self.levies.values().sum() || !may_wait;
+        let (deficits, new) = self.deficits();
+        let older = deficits - new.iter().map(|it| it.2).sum::<i128>();
+        let may_wait = self.levied_at.is_none_or(|at| self.now.0.abs_diff(at.0) < 5_000);
+        let is_final = (older - self.lingering) * 1_000 <= self.levies.values().sum() || !may_wait;
         let is_due = |((who, id), _): &((AccountId, MarketId), i128)| {
             let pool = self.account(*who).wallet.pool_of(*id);
             is_final || self.stake(*who, *id).lots != 0 && self.is_failing(*who, pool)

@@ -58,8 +58,9 @@ pub struct Exchange {
     vacated: Vec<(AccountId, MarketId)>,
     /// What gains have paid, and may get back.
     levies: BTreeMap<(AccountId, MarketId), i128>,
-    /// When the first of them was made, and what the fund lacks for earlier moves.
-    levied_at: Millis,
+    /// When the first of them was made, the deficits before it, and what the fund lacks for earlier moves.
+    levied_at: Option<Millis>,
+    lingering: i128,
     uncovered: i128,
     pub net_deposits: i128,
     pub insurance: i128,
