@@ -75,6 +75,7 @@ def set_up(scratch: Path) -> Setting:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--record", type=Path, help="also save the record here, as a pickle")
+    parser.add_argument("--told", type=Path, help="also save the streams, for chaos_permanent.py")
     parser.add_argument("--seed", type=int, default=1, help="fixes the choice of actions")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
@@ -89,6 +90,9 @@ def main() -> int:
         finally:
             if args.record:
                 args.record.write_bytes(pickle.dumps(record))
+    if args.told:
+        items = (it for stream in record.histories[0].values() for it in stream)
+        args.told.write_text("".join(f"{json.dumps(it)}\n" for it in items))
     breaches = {rule.__name__: list(rule(record)) for rule in RULES}
     for name, lines in breaches.items():
         for line in lines[:5]:

@@ -1,9 +1,9 @@
 //! `kestrel check`.
 
-use crate::{Checker, Record, Replay, read_history};
+use crate::{Checker, Record, Replay, read_history, told::Told};
 use anyhow::Context;
 use kestrel_types::Millis;
-use std::path::PathBuf;
+use std::{fs::File, io::BufWriter, path::PathBuf};
 
 /// Checks a recorded history against each promise. Fails if one was broken.
 #[derive(Debug, clap::Args)]
@@ -22,6 +22,10 @@ pub struct CheckArgs {
     /// Also compare the venue's time with the clients' clocks, and allow this difference.
     #[arg(long, value_name = "MS")]
     pub clocks_within: Option<u64>,
+    /// Also write the fills, transfers, receipts and trades that clients were told of, as JSON
+    /// lines, to compare with the permanent records.
+    #[arg(long, value_name = "FILE")]
+    pub told: Option<PathBuf>,
     /// Print the verdict as JSON.
     #[arg(long)]
     pub json: bool,
@@ -42,13 +46,20 @@ pub fn run(args: CheckArgs) -> anyhow::Result<()> {
         checker.observe(Millis(0), record);
     }
     let mut replay = args.replay.then(Replay::default);
+    let cannot_tell = "cannot write the file that --told names";
+    let told = args.told.map(File::create).transpose().context(cannot_tell)?;
+    let (mut told, mut written) = (told.map(BufWriter::new).map(Told::new), Ok(()));
     for path in &args.files {
         read_history(path, |at, record| {
+            if let (Some(told), Ok(())) = (&mut told, &written) {
+                written = told.observe(&record);
+            }
             replay.iter_mut().for_each(|replay| replay.observe(record.clone()));
             checker.observe(at, record);
         })
         .with_context(|| format!("cannot read {}", path.display()))?;
     }
+    written.and_then(|()| told.map_or(Ok(()), Told::finish)).context(cannot_tell)?;
     let mut verdict = checker.finish();
     let replayed = replay.map_or(Ok(()), |replay| replay.finish(&mut verdict));
     if args.json {

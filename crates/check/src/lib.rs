@@ -31,6 +31,7 @@ mod references;
 mod replay;
 mod requests;
 mod summary;
+mod told;
 mod verdict;
 
 pub use checker::Checker;
