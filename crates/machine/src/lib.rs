@@ -7,6 +7,7 @@
 
 mod backlog;
 mod custody;
+mod digest;
 mod fingerprint;
 mod forks;
 mod keeper;

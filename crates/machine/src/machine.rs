@@ -128,8 +128,9 @@ impl Machine {
             }),
             Entry::Seal { boundary, calls } => {
                 let job = self.timed(|machine| machine.seal(*boundary, machine.due_of(*calls)));
-                self.last_slow_block.settle_us =
-                    std::mem::take(&mut self.settling).as_micros() as u64;
+                let cost = &mut self.last_slow_block;
+                cost.settle_us = std::mem::take(&mut self.settling).as_micros() as u64;
+                cost.cpu_us += cost.settle_us;
                 return Ok(Some(job));
             }
         }
@@ -142,7 +143,8 @@ impl Machine {
         calls.min(self.slow.due_calls())
     }
 
-    fn timed<T>(&mut self, settle: impl FnOnce(&mut Self) -> T) -> T {
+    /// Counts some work, such as a run of [`Machine::try_settle`], as the open slow block's.
+    pub fn timed<T>(&mut self, settle: impl FnOnce(&mut Self) -> T) -> T {
         let started = (self.stopwatch)();
         let result = settle(self);
         self.settling += (self.stopwatch)().saturating_sub(started);
@@ -221,8 +223,7 @@ impl Machine {
             let window = u64::try_from(time_left.as_nanos()).unwrap_or(u64::MAX);
             Allowance::Trial(Gas(window.saturating_add(gas::LATE_MAX.0)))
         };
-        let fitted =
-            self.timed(|machine| machine.slow.settle_next(&mut machine.exchange, allowance));
+        let fitted = self.slow.settle_next(&mut self.exchange, allowance);
         if fitted { Trial::Settled } else { Trial::Stopped }
     }
 

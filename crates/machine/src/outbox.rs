@@ -3,10 +3,10 @@
 //! The numbers and the digest of fills are replicated state, so they are the matching thread's
 //! work. Encoding is not.
 
-use crate::{output::Output, streams::Streams};
-use kestrel_slow_lane::{BlockOutput, Digest};
+use crate::{digest::RunningDigest, output::Output, streams::Streams};
+use kestrel_slow_lane::BlockOutput;
 use kestrel_types::*;
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 /// The output that nobody has taken yet.
 #[derive(Default)]
@@ -16,7 +16,7 @@ pub(crate) struct Outbox {
     /// How many of the open piece's events have their numbers.
     numbered: usize,
     /// Of all fills and receipts.
-    pub digest: Digest,
+    pub digest: RunningDigest,
 }
 
 impl Outbox {
@@ -62,10 +62,10 @@ impl Outbox {
             streams.advance(*account)
         };
         let numbers = accounts.iter().enumerate().map(number).collect();
-        let (raw, payouts, digest) = block.into_parts();
-        self.digest.add(digest);
-        let (block, close) = (head.id, Some(head));
-        self.closed.push_back(Output { block, close, raw, payouts, numbers, ..Output::default() });
+        let slow = Arc::new(block);
+        self.digest.add_block(slow.clone());
+        let (block, close, slow) = (head.id, Some(head), Some(slow));
+        self.closed.push_back(Output { block, close, slow, numbers, ..Output::default() });
     }
 
     fn cut(&mut self, block: BlockId, close: Option<BlockHead>) -> Output {

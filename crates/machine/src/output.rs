@@ -1,8 +1,8 @@
 //! A piece of a block's output, and its encoding, which needs nothing of the machine.
 
-use kestrel_slow_lane::Payout;
+use kestrel_slow_lane::BlockOutput;
 use kestrel_types::{codec::*, *};
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 /// Room for the update of a usual event.
 const BYTES_PER_EVENT: usize = 40;
@@ -15,8 +15,8 @@ pub struct Output {
     pub(crate) raw: kestrel_exchange::Output,
     /// Each answer holds its account's events among these, and goes before the others.
     pub(crate) answers: Vec<(UpdateHead, Range<usize>)>,
-    /// A slow block's refunds and receipts, which follow its events.
-    pub(crate) payouts: Vec<Payout>,
+    /// A slow block's events, in place of `raw`, and the refunds and receipts that follow them.
+    pub(crate) slow: Option<Arc<BlockOutput>>,
     /// Every other event is an update of its own, with the next of these numbers.
     pub(crate) numbers: Vec<UpdateSeq>,
     pub(crate) not_run: Vec<NotRun>,
@@ -35,7 +35,8 @@ impl Output {
 
     /// Gives `early` each part that reaches `part_bytes` as soon as it does, and returns the rest.
     pub fn encode_in_parts(self, part_bytes: usize, mut early: impl FnMut(Chunk)) -> Chunk {
-        let Self { block, close, raw, answers, payouts, numbers, not_run } = self;
+        let Self { block, close, raw, answers, slow, numbers, not_run } = self;
+        let (raw, payouts) = slow.as_ref().map_or((&raw, &[][..]), |it| (&it.raw, it.payouts()));
         let mut writer = Writer {
             updates: Packer::default(),
             numbers: numbers.into_iter(),
@@ -53,9 +54,9 @@ impl Output {
             writer.each_alone(events.filter(|it| it.0 != head.account));
         }
         writer.each_alone(raw.events[done..].iter());
-        for payout in &payouts {
+        for payout in payouts {
             writer.each_alone(payout.refund().iter());
-            writer.alone(payout.sender, |out| out.extend_from_slice(&payout.receipt));
+            writer.alone(payout.sender, |out| payout.write_receipt(&raw.events, out));
         }
         let (trades, books) = (raw.trades.iter().collect(), raw.books.iter().collect());
         Chunk { block, updates: writer.updates.take(), trades, books, not_run, close }

@@ -4,8 +4,8 @@
 
 use crate::forks::{ForkEdits, ForkRow, SpanRow};
 use crate::{
-    Machine, keeper::Tally, keys::KeyRow, movements::MovementRow, sessions::SessionRow,
-    streams::StreamRow,
+    Machine, digest::RunningDigest, keeper::Tally, keys::KeyRow, movements::MovementRow,
+    sessions::SessionRow, streams::StreamRow,
 };
 use kestrel_types::{
     record::*,
@@ -25,13 +25,12 @@ pub enum BadRecord {
     Malformed(String),
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ClockRow {
     /// Also the version of every record. No key sorts before this one, so a load knows it first.
     rules: Rules,
     head: BlockHead,
-    /// The running hash of all fills and receipts.
-    digest: u128,
+    digest: RunningDigest,
 }
 
 impl Row for ClockRow {
@@ -62,12 +61,12 @@ impl OwnChanges {
 
 impl Machine {
     fn clock(&self) -> ClockRow {
-        ClockRow { rules: self.rules(), head: self.head, digest: self.outbox.digest.0 }
+        ClockRow { rules: self.rules(), head: self.head, digest: self.outbox.digest.clone() }
     }
 
     pub(crate) fn take_own_changes(&mut self) -> OwnChanges {
         let (now, mut clock) = (self.clock(), Edits::default());
-        clock.note((), self.clock_at_boundary.replace(now), Some(now));
+        clock.note((), self.clock_at_boundary.replace(now.clone()), Some(now));
         OwnChanges {
             clock,
             streams: self.streams.take_edits(),
@@ -143,7 +142,7 @@ impl Machine {
         match *key.first()? {
             ClockRow::TABLE => {
                 let row = ClockRow::decode(key, value)?.1?;
-                (self.head, self.outbox.digest.0) = (row.head, row.digest);
+                (self.head, self.outbox.digest) = (row.head, row.digest.clone());
                 self.clock_at_boundary = Some(row);
             }
             ForkRow::TABLE | SpanRow::TABLE => {

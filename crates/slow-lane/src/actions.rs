@@ -1,6 +1,7 @@
 //! Actions: a program's messages to the fast lane, and additions to its counters.
 
-use crate::{host::Host, storage::StorageKey};
+use crate::{block::Block, host::Host, storage::StorageKey};
+use bytes::Bytes;
 use kestrel_exchange::HINT_DISTANCE;
 use kestrel_types::*;
 use kestrel_vm::{OpResult, Traded, gas};
@@ -70,37 +71,33 @@ impl Host<'_> {
         first: usize,
         traded: &mut Traded,
     ) {
-        for (account, event) in &self.block.output.raw.events[first..] {
+        for (at, (account, event)) in (first as u32..).zip(&self.block.output.raw.events[first..]) {
             let Event::Filled(fill) = event else { continue };
             if *account == actor {
                 traded.fills.push(**fill);
             }
             if *account == actor || Some(*account) == liquidated {
-                self.fills.push((*account, **fill));
+                self.fills.push(at);
             }
         }
     }
 
     pub fn add(&mut self, key: &StorageKey, amounts: &[i128]) -> Result<(), Reject> {
-        let at_boundary;
-        let old = match self.block.storage.get(key).and_then(|written| written.value.as_ref()) {
-            Some(value) => value,
-            None => {
-                at_boundary = self.snapshot.storage.get(key);
-                &at_boundary
+        let storage = &self.snapshot.storage;
+        self.block.storage.update(key, |written| {
+            let copy = |old: &Option<Bytes>| old.as_deref().map(<[u8]>::to_vec);
+            let old = written.map_or_else(|| copy(&storage.get(key)), copy);
+            let mut value = old.unwrap_or_else(|| vec![0; size_of_val(amounts)]);
+            if value.len() != size_of_val(amounts) {
+                return Err(Reject::AmountOutOfRange);
             }
-        };
-        let mut value =
-            old.as_ref().map_or_else(|| vec![0; size_of_val(amounts)], |it| it.to_vec());
-        if value.len() != size_of_val(amounts) {
-            return Err(Reject::AmountOutOfRange);
-        }
-        for (counter, amount) in value.as_chunks_mut().0.iter_mut().zip(amounts) {
-            let sum = i128::from_le_bytes(*counter).checked_add(*amount).filter(|sum| *sum >= 0);
-            *counter = sum.ok_or(Reject::AmountOutOfRange)?.to_le_bytes();
-        }
-        self.block.storage.set(key.clone(), Some(value.into()));
-        Ok(())
+            for (counter, amount) in value.as_chunks_mut().0.iter_mut().zip(amounts) {
+                let sum =
+                    i128::from_le_bytes(*counter).checked_add(*amount).filter(|sum| *sum >= 0);
+                *counter = sum.ok_or(Reject::AmountOutOfRange)?.to_le_bytes();
+            }
+            Ok(Some(value.into()))
+        })
     }
 
     pub fn take(
@@ -109,29 +106,23 @@ impl Host<'_> {
         from: AccountId,
         amount: Atoms,
     ) -> Result<(), Reject> {
-        self.exchange.debit(
-            from,
-            amount,
-            TransferReason::Program(program),
-            &mut self.block.output.raw,
-        )?;
-        self.block.cash.set(program, self.cash(program) + amount);
-        Ok(())
+        let Self { exchange, block: Block { cash, output, .. }, snapshot, .. } = self;
+        cash.update(&program, |written| {
+            exchange.debit(from, amount, TransferReason::Program(program), &mut output.raw)?;
+            Ok(snapshot.cash(program, written) + amount)
+        })
     }
 
     pub fn pay(&mut self, program: AccountId, to: AccountId, amount: Atoms) -> Result<(), Reject> {
-        let left = self.cash(program) - amount;
-        if left < Atoms::ZERO {
-            return Err(Reject::CashShort);
-        }
-        self.exchange.credit(
-            to,
-            amount,
-            TransferReason::Program(program),
-            &mut self.block.output.raw,
-        )?;
-        self.block.cash.set(program, left);
-        Ok(())
+        let Self { exchange, block: Block { cash, output, .. }, snapshot, .. } = self;
+        cash.update(&program, |written| {
+            let left = snapshot.cash(program, written) - amount;
+            if left < Atoms::ZERO {
+                return Err(Reject::CashShort);
+            }
+            exchange.credit(to, amount, TransferReason::Program(program), &mut output.raw)?;
+            Ok(left)
+        })
     }
 }
 

@@ -50,8 +50,9 @@ impl Block {
             start: exchange.savepoint(),
             calls: Vec::with_capacity(calls),
             gas: Gas::ZERO,
-            storage: Draft::with_capacity(2 * calls),
-            cash: Draft::with_capacity(calls),
+            storage: Draft::with_capacity(calls, 2 * calls),
+            // Few programs have cash, and a small table stays in the cache.
+            cash: Draft::with_capacity(0, calls),
             output: BlockOutput::with_capacity(calls),
             deployed: Vec::new(),
             touched: Touched::default(),
@@ -72,13 +73,13 @@ impl Block {
 
     /// Commits or reverts the call that began at `before`.
     pub fn end_call(&mut self, exchange: &mut Exchange, before: Mark, ended: Ended) {
-        let Ended { committed, meter, payout, digest } = ended;
+        let Ended { committed, meter, payout } = ended;
         self.storage.end_call(before.storage, committed, meter.is_late());
         self.cash.end_call(before.cash, committed, meter.is_late());
         if !committed {
             self.undo_actions(exchange, before);
         }
-        self.output.end_call(payout, digest);
+        self.output.end_call(payout);
         self.gas += meter.used();
         self.calls.push(before);
     }

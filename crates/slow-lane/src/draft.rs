@@ -18,9 +18,9 @@ pub(crate) struct Draft<K, V> {
     log: Vec<Undo<V>>,
 }
 
-impl<K: Hash + Eq, V: Clone> Draft<K, V> {
-    pub fn with_capacity(writes: usize) -> Self {
-        let written = IndexMap::with_capacity_and_hasher(writes, RandomState::default());
+impl<K: Hash + Eq + Clone, V: Clone> Draft<K, V> {
+    pub fn with_capacity(keys: usize, writes: usize) -> Self {
+        let written = IndexMap::with_capacity_and_hasher(keys, RandomState::default());
         Self { written, log: Vec::with_capacity(writes) }
     }
 
@@ -31,7 +31,26 @@ impl<K: Hash + Eq, V: Clone> Draft<K, V> {
     pub fn set(&mut self, key: K, value: V) {
         let entry = self.written.entry(key);
         let at = entry.index();
-        let written = entry.or_default();
+        entry.or_default();
+        self.set_at(at, value);
+    }
+
+    /// Sets what `change` makes of the block's last write, with one search. An error sets nothing.
+    pub fn update<E>(
+        &mut self,
+        key: &K,
+        change: impl FnOnce(Option<&V>) -> Result<V, E>,
+    ) -> Result<(), E> {
+        match self.written.get_full(key) {
+            Some((at, _, written)) => {
+                change(written.value.as_ref()).map(|new| self.set_at(at, new))
+            }
+            None => change(None).map(|new| self.set(key.clone(), new)),
+        }
+    }
+
+    fn set_at(&mut self, at: usize, value: V) {
+        let written = &mut self.written[at];
         let old = Written { value: written.value.replace(value), late: written.late };
         self.log.push(Undo { at, old });
     }

@@ -17,7 +17,8 @@ pub(crate) struct Host<'a> {
     pub wait: bool,
     /// The state before this call.
     pub before: Mark,
-    pub fills: Vec<(AccountId, Fill)>,
+    /// Where the fills of its receipt are among the block's events.
+    pub fills: Vec<u32>,
     /// Where each script that may retry began, with the fills until then, by its program's depth.
     marks: SmallVec<[(usize, Mark, usize); 1]>,
 }
@@ -155,8 +156,7 @@ impl<'a> Host<'a> {
     }
 
     pub fn cash(&self, program: AccountId) -> Atoms {
-        let written = self.block.cash.get(&program).and_then(|written| written.value);
-        written.unwrap_or_else(|| self.snapshot.programs.read().cash(program))
+        self.snapshot.cash(program, self.block.cash.get(&program).and_then(|it| it.value.as_ref()))
     }
 
     /// Whether an earlier call has committed with an event on the account.

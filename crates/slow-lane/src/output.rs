@@ -1,4 +1,7 @@
 //! What a slow block puts out, before it is numbered.
+//!
+//! The matching thread only notes what each receipt will hold. Encoding and hashing it are left to
+//! the threads that need those, unless a planner has done both.
 
 use kestrel_exchange::Output;
 use kestrel_types::*;
@@ -6,44 +9,90 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 /// More than the longest encoding of an [`Event::Filled`].
 const FILL_BYTES_MAX: usize = 128;
+/// Room for a usual receipt.
+const RECEIPT_BYTES: usize = 128;
 
 /// A running hash of encoded events.
 #[derive(Clone, Copy, Default)]
 pub struct Digest(pub u128);
 
 impl Digest {
-    /// The digest of one event.
-    pub fn of(account: AccountId, event: &[u8]) -> Self {
+    /// Adding multiplies by this. An odd number loses nothing, and makes the order count.
+    pub const FACTOR: u128 = 0x2360_ed05_1fc6_5da4_4385_df64_9fcc_f645;
+
+    fn of(account: AccountId, event: &[u8]) -> Self {
         Self(xxh3_128_with_seed(event, account.0.into()))
     }
 
-    /// Adds an event, if it is a fill.
+    /// The digest of an event, if it is a fill.
     #[inline]
-    pub fn add_if_fill(&mut self, (account, event): &(AccountId, Event)) {
-        if let Event::Filled(_) = event {
-            let mut buffer = [0; FILL_BYTES_MAX];
-            self.add(Self::of(*account, codec::encode_within(event, &mut buffer)));
-        }
+    pub fn of_fill((account, event): &(AccountId, Event)) -> Option<Self> {
+        let Event::Filled(_) = event else { return None };
+        Some(Self::of(*account, codec::encode_within(event, &mut [0; FILL_BYTES_MAX])))
     }
 
     /// Adds what came next.
     pub fn add(&mut self, next: Self) {
-        // Multiplying by an odd number loses nothing, and makes the order count.
-        const ODD: u128 = 0x2360_ed05_1fc6_5da4_4385_df64_9fcc_f645;
-        self.0 = self.0.wrapping_mul(ODD).wrapping_add(next.0);
+        self.0 = self.0.wrapping_mul(Self::FACTOR).wrapping_add(next.0);
     }
+}
+
+enum Written {
+    /// The encoded [`Event::Receipt`].
+    Encoded(Vec<u8>),
+    /// It lacks its fills, which are the block's events at these places.
+    Outlined(Box<Receipt>, Vec<u32>),
 }
 
 /// What a call's sender gets at the seal.
 pub struct Payout {
     /// Who.
     pub sender: AccountId,
+    /// How many events the block had when the call ended.
+    events_end: u32,
     pub(crate) unused_escrow: Atoms,
-    /// The encoded [`Event::Receipt`].
-    pub receipt: Vec<u8>,
+    receipt: Written,
 }
 
 impl Payout {
+    pub(crate) fn new(
+        sender: AccountId,
+        unused_escrow: Atoms,
+        receipt: Receipt,
+        fills: Vec<u32>,
+    ) -> Self {
+        Self {
+            sender,
+            events_end: 0,
+            unused_escrow,
+            receipt: Written::Outlined(receipt.into(), fills),
+        }
+    }
+
+    /// Encodes a receipt that has no fills, and gives its size.
+    pub(crate) fn encode_now(&mut self) -> usize {
+        let mut encoded = Vec::with_capacity(RECEIPT_BYTES);
+        self.write_receipt(&[], &mut encoded);
+        let size = encoded.len();
+        self.receipt = Written::Encoded(encoded);
+        size
+    }
+
+    /// Appends the encoded [`Event::Receipt`], given its block's events.
+    pub fn write_receipt(&self, events: &[(AccountId, Event)], out: &mut Vec<u8>) {
+        match &self.receipt {
+            Written::Encoded(bytes) => out.extend_from_slice(bytes),
+            Written::Outlined(outline, places) => {
+                let fills = places.iter().map(|at| match &events[*at as usize] {
+                    (account, Event::Filled(fill)) => (*account, **fill),
+                    _ => unreachable!("a receipt names only fills"),
+                });
+                let receipt = Receipt { fills: fills.collect(), ..(**outline).clone() };
+                codec::encode_into(&Event::Receipt(receipt.into()), out);
+            }
+        }
+    }
+
     fn has_refund(&self) -> bool {
         self.unused_escrow > Atoms::ZERO
     }
@@ -62,7 +111,6 @@ pub(crate) struct OutputMark {
     pub events: usize,
     trades: usize,
     payouts: usize,
-    digest: Digest,
 }
 
 /// The events of a slow block's calls, and then each call's refund and receipt.
@@ -73,7 +121,6 @@ pub struct BlockOutput {
     /// Whose each event of the calls that have ended is. The seal reads these, not the events.
     owners: Vec<AccountId>,
     payouts: Vec<Payout>,
-    digest: Digest,
 }
 
 impl BlockOutput {
@@ -84,18 +131,13 @@ impl BlockOutput {
             owners: Vec::with_capacity(events.capacity()),
             raw: Output { events, trades: Vec::with_capacity(calls), books: Vec::new() },
             payouts: Vec::with_capacity(calls),
-            digest: Digest::default(),
         }
     }
 
     /// Ends the call that is running.
-    pub(crate) fn end_call(&mut self, payout: Payout, receipt: Digest) {
-        for event in &self.raw.events[self.owners.len()..] {
-            self.owners.push(event.0);
-            self.digest.add_if_fill(event);
-        }
-        self.payouts.push(payout);
-        self.digest.add(receipt);
+    pub(crate) fn end_call(&mut self, payout: Payout) {
+        self.owners.extend(self.raw.events[self.owners.len()..].iter().map(|event| event.0));
+        self.payouts.push(Payout { events_end: self.owners.len() as u32, ..payout });
     }
 
     /// The events of the calls that have ended.
@@ -103,13 +145,14 @@ impl BlockOutput {
         &self.raw.events[..self.owners.len()]
     }
 
-    pub(crate) fn payouts(&self) -> &[Payout] {
+    /// What each call's sender gets.
+    pub fn payouts(&self) -> &[Payout] {
         &self.payouts
     }
 
     pub(crate) fn mark(&self) -> OutputMark {
         let (events, trades) = (self.raw.events.len(), self.raw.trades.len());
-        OutputMark { events, trades, payouts: self.payouts.len(), digest: self.digest }
+        OutputMark { events, trades, payouts: self.payouts.len() }
     }
 
     pub(crate) fn rollback(&mut self, mark: OutputMark) {
@@ -117,7 +160,6 @@ impl BlockOutput {
         self.owners.truncate(mark.events);
         self.raw.trades.truncate(mark.trades);
         self.payouts.truncate(mark.payouts);
-        self.digest = mark.digest;
     }
 
     /// Whose each event, refund and receipt is, in order.
@@ -131,8 +173,16 @@ impl BlockOutput {
         accounts
     }
 
-    /// What its calls put out, what their senders get, and the digest of its fills and receipts.
-    pub fn into_parts(self) -> (Output, Vec<Payout>, Digest) {
-        (self.raw, self.payouts, self.digest)
+    /// The digest of each call's fills and then its receipt. This takes milliseconds.
+    pub fn digest(&self) -> Digest {
+        let (mut digest, mut done, mut receipt) = (Digest::default(), 0, Vec::new());
+        for payout in &self.payouts {
+            let own = std::mem::replace(&mut done, payout.events_end as usize)..done;
+            self.raw.events[own].iter().filter_map(Digest::of_fill).for_each(|it| digest.add(it));
+            receipt.clear();
+            payout.write_receipt(&self.raw.events, &mut receipt);
+            digest.add(Digest::of(payout.sender, &receipt));
+        }
+        digest
     }
 }

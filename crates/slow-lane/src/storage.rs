@@ -14,9 +14,9 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::{
-    hash::BuildHasher,
+    hash::{BuildHasher, Hash, Hasher},
     sync::{
-        Arc, Once,
+        Arc, LazyLock, Once,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
 };
@@ -26,15 +26,32 @@ const SHARDS: usize = 256;
 
 /// A program and a key of its storage. Short keys are inline, since they are copied and compared
 /// several times for each host call.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Eq, PartialOrd, Ord)]
 pub(crate) struct StorageKey {
     pub program: AccountId,
     key: SmallVec<[u8; 16]>,
+    /// Of both. A planner has computed it for most keys that settling looks up.
+    hash: u32,
+}
+
+impl PartialEq for StorageKey {
+    fn eq(&self, other: &Self) -> bool {
+        // Too short to be worth a call to compare them.
+        (self.hash, self.program) == (other.hash, other.program) && self.key.iter().eq(&other.key)
+    }
+}
+
+impl Hash for StorageKey {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        state.write_u32(self.hash);
+    }
 }
 
 impl StorageKey {
     pub fn new(program: AccountId, key: &[u8]) -> Self {
-        Self { program, key: SmallVec::from_slice(key) }
+        static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
+        let hash = HASHER.hash_one((program, key)) as u32;
+        Self { program, key: SmallVec::from_slice(key), hash }
     }
 }
 
@@ -76,13 +93,12 @@ pub(crate) type BlockWrites = IndexMap<StorageKey, Written<Option<Bytes>>, Rando
 
 struct Values {
     shards: Vec<RwLock<HashMap<StorageKey, Bytes>>>,
-    shard_hasher: RandomState,
     bytes: AtomicUsize,
 }
 
 impl Values {
     fn shard(&self, key: &StorageKey) -> &RwLock<HashMap<StorageKey, Bytes>> {
-        &self.shards[self.shard_hasher.hash_one(key) as usize % SHARDS]
+        &self.shards[key.hash as usize % SHARDS]
     }
 
     fn put(&self, key: &StorageKey, value: Option<Bytes>) -> Option<Bytes> {
@@ -116,7 +132,7 @@ pub(crate) struct Storage {
 impl Default for Storage {
     fn default() -> Self {
         let shards = (0..SHARDS).map(|_| RwLock::default()).collect();
-        let values = Values { shards, shard_hasher: RandomState::default(), bytes: 0.into() };
+        let values = Values { shards, bytes: 0.into() };
         Self::over(Arc::new(values), BlockWrites::default())
     }
 }

@@ -5,9 +5,6 @@ use bytes::Bytes;
 use kestrel_types::*;
 use kestrel_vm::{Code, HostCall, Meter, Output, Reply, Run, Step};
 
-/// Room for a usual receipt.
-const RECEIPT_BYTES: usize = 128;
-
 /// The answer to a host call.
 pub(crate) struct Response {
     pub reply: Reply,
@@ -88,18 +85,17 @@ pub(crate) enum Stop {
 pub(crate) struct Ended {
     pub committed: bool,
     pub meter: Meter,
-    /// For most calls, a planner has made these.
     pub payout: Payout,
-    pub digest: Digest,
 }
 
 impl Ended {
-    /// `deployed` is the account that a deployment opened, and `fills` those of its actions.
+    /// `deployed` is the account that a deployment opened, and `fills` the places of its actions' fills
+    /// among the block's events.
     pub fn new(
         (queued, read): (&Queued, Boundary),
         (outcome, meter): (Result<Output, Revert>, Meter),
         deployed: Option<AccountId>,
-        fills: Vec<(AccountId, Fill)>,
+        fills: Vec<u32>,
     ) -> Self {
         let (committed, fee) = (outcome.is_ok(), queued.fee(meter.used(), meter.late()));
         let (outcome, events, fills, deployed) = match outcome {
@@ -117,14 +113,14 @@ impl Ended {
             late_gas: meter.late(),
             fee,
             outcome,
-            fills,
+            fills: Vec::new(),
             events,
         };
-        let mut encoded = Vec::with_capacity(RECEIPT_BYTES);
-        codec::encode_into(&Event::Receipt(receipt.into()), &mut encoded);
-        let (sender, digest) = (queued.sender, Digest::of(queued.sender, &encoded));
-        let payout = Payout { sender, unused_escrow: queued.escrow() - fee, receipt: encoded };
-        Self { committed, meter, payout, digest }
+        Self {
+            committed,
+            meter,
+            payout: Payout::new(queued.sender, queued.escrow() - fee, receipt, fills),
+        }
     }
 }
 

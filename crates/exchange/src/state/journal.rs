@@ -5,7 +5,7 @@
 //! independent of one another, so each has its own log, and a savepoint is their lengths.
 
 use super::{
-    AccountRow, Doom, Exchange, ExitDoom, Meter, NoteChange, Position, StakeId, Venue, counted_lots,
+    AccountRow, Doom, Exchange, ExitDoom, Meter, NoteChange, Position, StakeId, counted_lots,
 };
 use kestrel_book::{Arena, Place, Resting};
 use kestrel_types::*;
@@ -151,15 +151,17 @@ impl Spares {
 /// exchange has gone back past it, closed a block, run [`Exchange::apply`] or given up its changes.
 #[derive(Clone, Copy, Debug)]
 pub struct Savepoint {
-    venue: Venue,
-    orders: usize,
-    positions: usize,
-    accounts: usize,
-    funded: usize,
-    meters: usize,
-    exit_dooms: usize,
-    trades: usize,
-    effects: usize,
+    /// All of the venue's own row that an action can change. Each call of a slow block keeps one.
+    pools: [Atoms; 3],
+    last_order: OrderId,
+    orders: u32,
+    positions: u32,
+    accounts: u32,
+    funded: u32,
+    meters: u32,
+    exit_dooms: u32,
+    trades: u32,
+    effects: u32,
 }
 
 impl Exchange {
@@ -167,50 +169,52 @@ impl Exchange {
     pub fn savepoint(&self) -> Savepoint {
         let Journal { orders, positions, accounts, trades, effects, .. } = &self.journal;
         Savepoint {
-            venue: self.venue,
-            orders: orders.len(),
-            positions: positions.len(),
-            accounts: accounts.len(),
-            funded: self.journal.funded.len(),
-            meters: self.journal.meters.len(),
-            exit_dooms: self.journal.exit_dooms.len(),
-            trades: trades.len(),
-            effects: effects.len(),
+            pools: [self.venue.insurance, self.venue.fees, self.venue.funding],
+            last_order: self.venue.last_order,
+            orders: orders.len() as u32,
+            positions: positions.len() as u32,
+            accounts: accounts.len() as u32,
+            funded: self.journal.funded.len() as u32,
+            meters: self.journal.meters.len() as u32,
+            exit_dooms: self.journal.exit_dooms.len() as u32,
+            trades: trades.len() as u32,
+            effects: effects.len() as u32,
         }
     }
 
     /// Undoes everything since a savepoint: queue places, order ids and trade numbers too. The
     /// caller truncates its own [`crate::Output`].
     pub fn rollback(&mut self, to: Savepoint) {
-        while let Some(change) = self.journal.orders.pop_above(to.orders) {
+        while let Some(change) = self.journal.orders.pop_above(to.orders as usize) {
             self.undo_order(change);
         }
-        while let Some(change) = self.journal.positions.pop_above(to.positions) {
+        while let Some(change) = self.journal.positions.pop_above(to.positions as usize) {
             self.put_position(change.id, change.old);
         }
-        self.undo_funded(to.funded);
-        while self.journal.meters.len() > to.meters
+        self.undo_funded(to.funded as usize);
+        while self.journal.meters.len() > to.meters as usize
             && let Some((account, old, _)) = self.journal.meters.pop()
         {
             self.put_meter(account, old);
         }
-        for (key, old, _) in self.journal.exit_dooms.drain(to.exit_dooms..).rev() {
+        for (key, old, _) in self.journal.exit_dooms.drain(to.exit_dooms as usize..).rev() {
             super::notes::set(&mut self.exit_dooms, key, old);
         }
         // Last, because it may drop the owner of the others.
-        while let Some((account, old, _)) = self.journal.accounts.pop_above(to.accounts) {
+        while let Some((account, old, _)) = self.journal.accounts.pop_above(to.accounts as usize) {
             match old {
                 Some(row) => self.put_account(account, row),
                 None => self.drop_last_account(),
             }
         }
-        for market in self.journal.trades.drain(to.trades..) {
+        for market in self.journal.trades.drain(to.trades as usize..) {
             self.markets[usize::from(market.0)].last_trade.0 -= 1;
         }
-        self.journal.effects.truncate(to.effects);
+        self.journal.effects.truncate(to.effects as usize);
         self.ended.clear();
         self.vacated.clear();
-        self.venue = to.venue;
+        [self.venue.insurance, self.venue.fees, self.venue.funding] = to.pools;
+        self.venue.last_order = to.last_order;
     }
 
     fn undo_order(&mut self, OrderChange { order, step }: OrderChange) {
@@ -227,6 +231,6 @@ impl Exchange {
 
     /// What programs' actions have done to accounts since a savepoint, in order.
     pub fn effects_since(&self, since: Savepoint) -> &[(AccountId, Effect)] {
-        &self.journal.effects[since.effects..]
+        &self.journal.effects[since.effects as usize..]
     }
 }

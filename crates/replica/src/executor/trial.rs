@@ -52,15 +52,17 @@ impl Trying {
         let calls_max =
             if shrink { machine.queued_calls() / SHRUNKEN_DIVISOR + 1 } else { u32::MAX };
         let mut done = false;
-        for _ in 0..STEP_CALLS_MAX {
-            let now = world.elapsed();
-            done = machine.settled() >= calls_max
-                || now > eases_at && machine.gains_on_backlog()
-                || machine.try_settle(deadline.saturating_sub(now)) == Trial::Stopped;
-            if done || now >= started + STEP {
-                break;
+        machine.timed(|machine| {
+            for _ in 0..STEP_CALLS_MAX {
+                let now = world.elapsed();
+                done = machine.settled() >= calls_max
+                    || now > eases_at && machine.gains_on_backlog()
+                    || machine.try_settle(deadline.saturating_sub(now)) == Trial::Stopped;
+                if done || now >= started + STEP {
+                    break;
+                }
             }
-        }
+        });
         let report = TrialReport { term, boundary, calls: machine.settled(), done };
         world.send(ToOrderer::Tried(report));
         report

@@ -53,7 +53,11 @@ impl SlowLane {
         let allowance = Allowance::Trial(DryRun::FINISHING_MAX);
         let mut attempt = Attempt::new(host, &run.queued, allowance);
         attempt.settle(&mut run.trace);
-        let receipt = block.output.payouts().first().map(|payout| codec::decode(&payout.receipt));
+        let receipt = block.output.payouts().first().map(|payout| {
+            let mut bytes = Vec::new();
+            payout.write_receipt(&block.output.raw.events, &mut bytes);
+            codec::decode(&bytes)
+        });
         block.rollback(exchange, before);
         let Ok(Event::Receipt(receipt)) = receipt? else {
             unreachable!("a call ends with its receipt")

@@ -4,9 +4,7 @@ mod backlog;
 mod dry_run;
 mod records;
 
-use crate::{
-    block::*, host::Host, output::*, queue::*, settle::*, snapshot::*, storage::*, trace::*, *,
-};
+use crate::{block::*, host::Host, output::*, queue::*, settle::*, snapshot::*, storage::*, *};
 use backlog::Backlog;
 use bytes::Bytes;
 use kestrel_exchange::{Exchange, Output};
@@ -25,7 +23,7 @@ pub(crate) const BLOCK_GAS_MAX: Gas = Gas(4_000_000_000);
 /// What a slow block took, on this replica.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct BlockWork {
-    /// The time to run each of its calls once.
+    /// The time to plan each of its calls once.
     pub cpu: Duration,
     /// The calls whose plan was wrong.
     pub reruns: u32,
@@ -162,9 +160,6 @@ impl SlowLane {
         self.plan.prefetch_after(index, exchange);
         let (mut planned, mut unplanned) = (self.plan.claim(index), Default::default());
         let (trace, planning) = planned.as_deref_mut().unwrap_or(&mut unplanned);
-        // Confirming a finished call is too quick to be worth two readings of the clock.
-        let finished = matches!(trace.standing, Some(Standing::Ended(_)));
-        let started = (!finished).then(self.stopwatch);
         let host = Host::new(&self.snapshot, exchange, block, allowance == Allowance::Unlimited);
         let mut attempt = Attempt::new(host, &self.plan.calls()[index], allowance);
         let settled = attempt.settle(trace);
@@ -175,8 +170,7 @@ impl SlowLane {
         if settled {
             self.backlog.settled += self.plan.calls()[index].weight();
         }
-        let took = started.map(|started| (self.stopwatch)().saturating_sub(started));
-        self.work.cpu += std::mem::take(planning) + took.unwrap_or_default();
+        self.work.cpu += std::mem::take(planning);
         settled
     }
 

@@ -97,8 +97,8 @@ impl Ahead<'_> {
 
     fn end(&mut self, outcome: Result<Output, Revert>, meter: Meter) -> Standing {
         let call = (self.queued, self.basis.snapshot.boundary);
-        let ended = Ended::new(call, (outcome, meter), None, Vec::new());
-        self.planned.bytes += ended.payout.receipt.len();
+        let mut ended = Ended::new(call, (outcome, meter), None, Vec::new());
+        self.planned.bytes += ended.payout.encode_now();
         Standing::Ended(ended)
     }
 
