@@ -107,7 +107,9 @@ archive holds every block that it held before and that no fault touched. [Testin
   had them. The archive is now synced whenever blocks are skipped. That races with the install, so a slow archivist can still leave
   such a hole for peers to fill.
 
-## Still open
+## What stayed open
+
+All of these, and the wait of two voters above, are traced in [one rule for votes](votes-and-state.md).
 
 Seeds 1,000,000 to 1,099,999 at `636694d` gave six failures, and 40,000 seeds at `f960da3` one.
 

@@ -53,6 +53,8 @@ The price is that all five must be up once.
 
 ## Waiting for the state too
 
+This was [later undone](votes-and-state.md).
+
 At first the doubt ended when the log reached the bound. Raft needs no more, but a replica with none of
 the state and none of the fills could then vote, and counted as a whole disk in other replicas' roll calls.
 

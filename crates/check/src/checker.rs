@@ -102,6 +102,7 @@ impl Checker {
             Record::Orders { .. }
             | Record::Genesis(_)
             | Record::Reply { .. }
+            | Record::Restored(_)
             | Record::Rules { .. } => {}
         }
         self.summary.trim();

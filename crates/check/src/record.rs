@@ -57,4 +57,6 @@ pub enum Record {
     WrongClocks,
     /// The observers' clocks and those of most voters were right to within this much.
     RightClocks { within_ms: u64 },
+    /// A restore that left nothing out began this history. Only a replay needs it.
+    Restored(Fork),
 }

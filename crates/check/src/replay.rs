@@ -20,12 +20,15 @@ pub struct Replay {
     rules: BTreeMap<Boundary, Rules>,
     sent: HashMap<(AccountId, RequestId), Request>,
     blocks: BTreeMap<BlockId, Seen>,
+    /// By the last block before each.
+    restores: BTreeMap<BlockId, HistoryId>,
 }
 
 #[derive(Debug, Default)]
 struct Seen {
     head: BlockHead,
-    requests: BTreeMap<u32, (AccountId, RequestId)>,
+    /// Each with its answer's number.
+    requests: BTreeMap<u32, ((AccountId, RequestId), UpdateSeq)>,
     items: Vec<StreamItem>,
     readings: Vec<(Query, Reply)>,
 }
@@ -46,6 +49,7 @@ impl Replay {
         match record {
             Record::Genesis(genesis) => self.genesis = Some(genesis),
             Record::Rules { since, rules } => _ = self.rules.insert(since, rules),
+            Record::Restored(fork) => _ = self.restores.insert(fork.after, fork.history),
             Record::Sent(request) => {
                 _ = self.sent.entry((request.account, request.id)).or_insert(request)
             }
@@ -53,7 +57,7 @@ impl Replay {
             Record::Update { block, update } | Record::FirstAnswer { block, update } => {
                 let seen = self.seen(block);
                 if let Some(Answer { id, ordinal }) = update.head.answer {
-                    seen.requests.insert(ordinal, (update.head.account, id));
+                    seen.requests.insert(ordinal, ((update.head.account, id), update.head.seq));
                 }
                 seen.items.push(StreamItem::Update(update));
             }
@@ -90,16 +94,17 @@ impl Replay {
         for seen in self.blocks.values().filter(|seen| seen.head.id >= BlockId::FIRST) {
             guessed = pass_unseen_blocks(&mut model, seen.head, &self.rules).or(guessed);
             let BlockHead { id, time, count } = seen.head;
+            // It may have come between two requests, and the numbers of their answers show where.
+            let mut restore = self.restores.get(&model.head().id).copied();
+            for ordinal in (0..count).filter(|_| id.lane == Lane::Fast) {
+                let lacking = || Incomplete::Request { block: id.number, ordinal };
+                let (request, seq) = seen.requests.get(&ordinal).ok_or_else(lacking)?;
+                restore.take_if(|it| seq.0 > it.floor()).into_iter().for_each(|it| model.fork(it));
+                model.request(self.sent.get(request).ok_or_else(lacking)?);
+            }
+            restore.into_iter().for_each(|history| model.fork(history));
             let block = match id.lane {
-                Lane::Fast => {
-                    for ordinal in 0..count {
-                        let request = seen.requests.get(&ordinal).and_then(|id| self.sent.get(id));
-                        model.request(
-                            request.ok_or(Incomplete::Request { block: id.number, ordinal })?,
-                        );
-                    }
-                    model.close(time)
-                }
+                Lane::Fast => model.close(time),
                 Lane::Slow => model.seal(count.min(model.calls_ready())),
             };
             seen.compare(block, &mut model, verdict);

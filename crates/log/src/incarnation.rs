@@ -4,7 +4,7 @@
 //! from the first folder again. That folder and its witness agree with each other, so only the
 //! peers can know that it is old.
 
-use kestrel_types::NodeId;
+use kestrel_types::{HistoryId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -39,6 +39,12 @@ impl Incarnations {
     pub fn renew(&mut self, id: NodeId, seed: u64) {
         let number = self.of(id).number.saturating_add(1);
         self.0.insert(id, (Incarnation { number, seed }, false));
+    }
+
+    /// A replica's first in a restored history. It is later than those of earlier histories, whose
+    /// witnesses may still be about.
+    pub fn first_in(history: HistoryId, id: NodeId, seed: u64) -> Self {
+        Self([(id, (Incarnation { number: history.0, seed }, false))].into())
     }
 
     /// Notes that a replica's incarnation has got out of doubt.

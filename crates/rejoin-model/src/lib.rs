@@ -83,6 +83,8 @@ pub struct Bounds {
 pub enum Rule {
     /// The roll includes memberships that are not known to be committed.
     PendingInRoll,
+    /// A log raises the bound only if it makes its holder a voter, who can stand.
+    OnlyVotersBound,
     /// A barrier counts only once it is committed.
     BarrierCommits,
     /// A replica that hears of a later incarnation of itself is lost, and peers refuse it.

@@ -93,7 +93,9 @@ impl Doubt {
         self.lost = self.lost.put(from, peer.doubt.is_some_and(|it| it.is_lost(from)));
         self.founding = self.founding.put(from, bounds.founds && peer.term == 0);
         self.highest_term = self.highest_term.max(peer.term);
-        self.highest = self.highest.max(peer.log.last());
+        if peer.is_voter(from, bounds) || !bounds.has(Rule::OnlyVotersBound) {
+            self.highest = self.highest.max(peer.log.last());
+        }
         let lost = self.counts_as_lost();
         if !self.answered.with(id).covers(self.roll())
             || self.memberships().any(|voters| lost.is_majority_of(voters))

@@ -96,3 +96,11 @@ fn a_restore_begins_one_history_that_no_replica_enters_twice() {
         assert!(restore.check().violation.is_some(), "it is safe without {rule:?}");
     }
 }
+
+/// With the rule, this search is too long for a test. The docs have its result.
+#[test]
+fn a_bound_that_only_an_observer_reaches_stops_every_election() {
+    let flags = "--voters 3 --observers 1 --terms 2 --entries 1 --promotions 1 --rollbacks 1";
+    let verdict = Bounds { without: Some(Rule::OnlyVotersBound), ..bounds(flags) }.check();
+    assert!(verdict.violation.is_some());
+}

@@ -164,11 +164,9 @@ impl Auditor {
                     _ => "faults that a replica injected",
                 });
             }
-            FromReplica::Controlled { result: Err(_), .. } => {}
+            FromReplica::Controlled { result: Err(_), .. } | FromReplica::History(_) => {}
             FromReplica::Vouches(_) => unreachable!("it asks for none"),
-            FromReplica::Compressed(_) | FromReplica::Members(_) | FromReplica::History(_) => {
-                unreachable!("only nodes do")
-            }
+            FromReplica::Compressed(_) | FromReplica::Members(_) => unreachable!("only nodes do"),
         }
     }
 
@@ -196,7 +194,8 @@ impl Auditor {
             env.cue("boundaries");
         }
         // Reading every disk is slow, so fast blocks are sampled.
-        if id.lane == Lane::Slow || env.chance(0.1) {
+        let is_restored = env.lineage.iter().flat_map(|it| &it.0).any(|fork| id <= fork.after);
+        if !is_restored && (id.lane == Lane::Slow || env.chance(0.1)) {
             env.count("blocks looked for on the disks");
             if !is_durable(id, hosts, env.roster.smallest_majority()) {
                 env.violation(format!("replica {node} published {id:?}, which too few disks have"));

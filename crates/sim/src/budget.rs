@@ -15,6 +15,7 @@ use kestrel_archive::{Archive, ArchiveReader, Blocks};
 use kestrel_checkpoint::Manifest;
 use kestrel_disk::{Disk, SimDisk};
 use kestrel_log::Doubt;
+use kestrel_replica::history::Claim;
 use kestrel_types::{BlockHead, BlockId, NodeId};
 use std::sync::Arc;
 
@@ -118,7 +119,11 @@ impl Host {
     /// A founder that has yet to store that it joined is as good as a wiped voter, since nothing
     /// tells the two apart.
     fn is_unfounded(&self) -> bool {
-        self.founds && self.logged().1 == Doubt::Lost
+        self.awaits_founding() || (self.founds && self.logged().1 == Doubt::Lost)
+    }
+
+    pub(crate) fn awaits_founding(&self) -> bool {
+        matches!(self.claim(), Claim::Founder(_))
     }
 }
 

@@ -2,9 +2,12 @@
 
 use crate::{Outcome, faults::Fault, marks, network::Network, roster::Roster, weather::Weather};
 use kestrel_check::{Checker, Record, Replay};
-use kestrel_replica::{PeerMessage, StageId};
+use kestrel_replica::{
+    PeerMessage, StageId,
+    history::{Claim, Origin},
+};
 use kestrel_types::{
-    Millis, NodeId,
+    Lineage, Millis, NodeId,
     node_wire::{FromReplica, ToReplica},
 };
 use rand::{
@@ -43,6 +46,9 @@ pub(crate) enum Event {
     Step(StageId),
     Peer(NodeId, PeerMessage),
     PeerLost(NodeId),
+    /// A replica that waits for a history asks its peers, and gets their answers.
+    AskForClaims,
+    Claims(BTreeMap<NodeId, Claim>),
     /// A replica gets SIGTERM.
     Leave,
     Opened(Wire),
@@ -61,6 +67,9 @@ pub(crate) struct Env {
     pub weather: Weather,
     pub network: Network,
     pub roster: Roster,
+    /// Where the run's restore ended, and the history that it began.
+    pub origin: Option<Origin>,
+    pub lineage: Option<Lineage>,
     /// No new fault is drawn until then.
     pub lull_until: Duration,
     /// The rare events that the last step brought.
@@ -85,6 +94,8 @@ impl Env {
             weather,
             network: Network::default(),
             roster: Roster::new(weather.founders),
+            origin: None,
+            lineage: None,
             lull_until: Duration::ZERO,
             cues: Vec::new(),
             agenda: BTreeMap::new(),
@@ -105,6 +116,10 @@ impl Env {
         let ((at, _), next) = self.agenda.pop_first().expect("the auditor always has a tick");
         self.now = at;
         *next
+    }
+
+    pub fn forget_peer_messages(&mut self) {
+        self.agenda.retain(|_, it| !matches!(it.1, Event::Peer(..)));
     }
 
     pub fn wall(&self) -> Millis {

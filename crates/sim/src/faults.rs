@@ -4,7 +4,7 @@
 use crate::{
     budget::Cost,
     env::{Event, Place, ms},
-    host::{Death, Harm},
+    host::{Death, Harm, Host},
     roster,
     simulation::Simulation,
 };
@@ -61,6 +61,7 @@ pub(crate) enum Fault {
     Err(NodeId, node_wire::Fault),
     /// A gateway gets SIGTERM.
     DrainGateway(usize),
+    Restore,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -104,6 +105,7 @@ impl Fault {
             Self::DrainGateway(_) => "fault: gateway stop",
             Self::FreeDisk(_)
             | Self::Upgrade
+            | Self::Restore
             | Self::Backup
             | Self::Resume(_)
             | Self::HandOver(_)
@@ -117,6 +119,12 @@ impl Fault {
 impl Simulation {
     pub(crate) fn inflict(&mut self, fault: Fault) {
         let fault = match fault {
+            // A restore whose folders suffer before they have joined needs the operator again.
+            Fault::Harm(id, ..) | Fault::FlipBit(id, _) | Fault::Move(id, _)
+                if self.hosts[&id].awaits_founding() =>
+            {
+                return;
+            }
             Fault::Harm(id, ..) | Fault::FlipBit(id, _) | Fault::Err(id, _)
                 if !self.affords(Cost::Disk(id)) =>
             {
@@ -135,7 +143,7 @@ impl Simulation {
         let env = &mut self.env;
         fault.name().into_iter().for_each(|name| env.count(name));
         match fault {
-            Fault::Backup => self.hosts.values_mut().for_each(|h| h.backup = Some(h.disk.copy())),
+            Fault::Backup => self.hosts.values_mut().for_each(Host::keep_image),
             Fault::Pause(place, lasts) => {
                 self.paused.entry(place).or_default();
                 env.after(lasts, Place::Fate, Event::Fault(Fault::Resume(place)));
@@ -164,6 +172,7 @@ impl Simulation {
             Fault::HandOver(to) => self.auditor.command(Control::HandOver { to }, env),
             Fault::Change => self.change_members(),
             Fault::Upgrade => self.upgrade(),
+            Fault::Restore => self.restore(),
             Fault::Err(id, wrong) => {
                 let host = self.hosts.get_mut(&id).expect("all machines exist");
                 env.count("wrong results");

@@ -12,8 +12,8 @@ const FIRST_ID: u64 = 1_000;
 pub(crate) struct Histories {
     /// Each stream as the first sound replica gave it.
     items: BTreeMap<Stream, Vec<(BlockHead, StreamItem)>>,
-    /// How many items each member has given.
-    given: BTreeMap<(NodeId, Stream), u64>,
+    /// How many items each member has given, and the last one's number.
+    given: BTreeMap<(NodeId, Stream), (usize, u64)>,
 }
 
 impl Histories {
@@ -33,7 +33,7 @@ impl Histories {
             if let Some(Ok((_, Reply::History(page)))) = reply {
                 page.into_iter().for_each(|item| self.take(node, item, env));
             }
-            let after = self.given.get(&(node, stream)).copied().unwrap_or(0);
+            let (_, after) = self.given.get(&(node, stream)).copied().unwrap_or_default();
             if after < end {
                 is_whole = false;
                 auditor.query(
@@ -52,12 +52,12 @@ impl Histories {
         let (stream, number) = item.1.place();
         let (given, known) =
             (self.given.entry((node, stream)).or_default(), self.items.entry(stream).or_default());
-        if number != *given + 1 {
+        if !follows(given.1, number) {
             return;
         }
         // One that was made to err is asked again, until it has been put right.
         let may_err = env.weather.has(crate::Trouble::WrongResult) && node == env.weather.erring;
-        match known.get(*given as usize) {
+        match known.get(given.0) {
             Some(first) if *first == item => env.count("archived items compared between replicas"),
             _ if may_err => return,
             Some(first) => {
@@ -70,6 +70,6 @@ impl Histories {
                 known.push(item);
             }
         }
-        *given += 1;
+        *given = (given.0 + 1, number);
     }
 }

@@ -15,7 +15,7 @@ use kestrel_consensus::Start;
 use kestrel_disk::{Disk, SimDisk};
 use kestrel_log::{Doubt, Finding, Log, Options, Position, Recovered, Witness};
 use kestrel_replica::{Config, Kind};
-use kestrel_types::{BlockId, Lane, NodeId, Rules};
+use kestrel_types::{BlockId, Lane, Millis, NodeId, Rules};
 use rand::Rng;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -69,6 +69,8 @@ pub(crate) struct Host {
     /// The process dies after this many more steps of a stage.
     pub doom: Option<(Kind, u32, Death)>,
     pub process: Option<Process>,
+    /// Whether it runs, but has no stages yet, for want of a history.
+    pub is_in_lobby: bool,
     /// The newest rules of the build that is installed, and of any that ever was.
     pub build: Rules,
     pub best_build: Rules,
@@ -103,6 +105,7 @@ impl Host {
             disk_may_fail: false,
             doom: None,
             process: None,
+            is_in_lobby: false,
             build,
             best_build: build,
             exit: None,
@@ -120,7 +123,13 @@ impl Host {
 
     pub fn handle(&mut self, event: Event, env: &mut Env) {
         let result = match (&mut self.process, event) {
-            (None, Event::Tick) if self.starts_at.is_some_and(|at| env.now >= at) => {
+            (None, Event::Claims(claims)) if self.is_in_lobby => match self.settle(claims, env) {
+                Ok(_) => self.start(env).map(|()| None),
+                Err(error) => Err(error.into()),
+            },
+            (None, Event::Tick)
+                if !self.is_in_lobby && self.starts_at.is_some_and(|at| env.now >= at) =>
+            {
                 self.start(env).map(|()| None)
             }
             (None, _) => return,
@@ -143,6 +152,11 @@ impl Host {
     }
 
     fn start(&mut self, env: &mut Env) -> kestrel_replica::Result<()> {
+        self.is_in_lobby = env.origin.is_some() && self.claim().begun().is_none();
+        if self.is_in_lobby {
+            env.after(Duration::ZERO, Place::Replica(self.id), Event::AskForClaims);
+            return Ok(());
+        }
         tracing::info!("starts");
         let (id, seed) = (self.id, env.random.random());
         // The cluster file may or may not have been brought up to date.
@@ -163,8 +177,7 @@ impl Host {
         self.disk_may_fail |= self.capacity.is_some();
         let disk: Arc<dyn Disk> = Arc::new(self.disk.clone());
         kestrel_replica::make_room(&disk, &config)?;
-        let memory = self.memory.entry(self.site).or_insert_with(|| SimDisk::new(0));
-        let log = Log::open(disk.clone(), Witness::on(Arc::new(memory.clone())), options)?;
+        let log = Log::open(disk.clone(), self.witness(), options)?;
         if log.1.finding == Finding::Damaged && self.harm == Harm::None {
             env.violation(format!("replica {id} finds its log damaged on a sound disk"));
         }
@@ -178,6 +191,17 @@ impl Host {
         env.plug(Place::Replica(id));
         env.count("starts");
         Ok(())
+    }
+
+    pub fn witness(&mut self) -> Witness {
+        Witness::on(Arc::new(
+            self.memory.entry(self.site).or_insert_with(|| SimDisk::new(0)).clone(),
+        ))
+    }
+
+    /// What its wall clock would read if it started now.
+    pub fn wall(&self, env: &Env) -> Millis {
+        Millis(env.wall().0.saturating_add_signed(self.wild_error_ms.unwrap_or(0)))
     }
 
     /// A replica whose storage fails stops, and its supervisor starts it again.
@@ -212,7 +236,7 @@ impl Host {
 
     pub fn die(&mut self, death: Death, env: &mut Env) {
         tracing::info!(id = self.id.0, ?death, "dies");
-        self.doom = None;
+        (self.doom, self.is_in_lobby) = (None, false);
         // What a failing disk reads back may never have been stored.
         if self.process.is_some() && !self.disk_may_fail {
             self.note_intact();
@@ -254,6 +278,20 @@ impl Host {
         self.site = to;
     }
 
+    /// Copies the disk, for a later rollback. Nothing tells a restored folder that has yet to join
+    /// its history from a copy of it, so the operator must keep none.
+    pub fn keep_image(&mut self) {
+        if !self.awaits_founding() {
+            self.backup = Some(self.disk.copy());
+        }
+    }
+
+    /// Moves every folder of the old history away.
+    pub fn replace_folders(&mut self, folder: SimDisk, harm: Harm) {
+        (self.disk, self.harm, self.founds, self.backup) = (folder, harm, false, None);
+        (self.left_behind, self.rotten, self.intact) = Default::default();
+    }
+
     pub fn lose(&mut self, loss: Loss, env: &mut Env) {
         self.harm = self.harm.max(Harm::Passing);
         self.intact.clear();
@@ -284,6 +322,12 @@ impl Host {
             at.advance(entries.next()?);
         }
         Some((at, is_trimmed))
+    }
+
+    /// The term and the index that its log ends with.
+    pub fn last_entry(&self) -> (u64, u64) {
+        let Recovered { base, entries, .. } = self.log();
+        entries.last().map_or((base.term, base.index), |entry| (entry.term, entry.index))
     }
 
     fn log(&self) -> Recovered {

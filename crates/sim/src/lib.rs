@@ -22,6 +22,7 @@ mod marks;
 mod network;
 mod plots;
 mod process;
+mod restores;
 mod roster;
 mod scripts;
 mod simulation;

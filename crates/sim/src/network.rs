@@ -29,7 +29,7 @@ struct End {
 }
 
 impl Env {
-    fn is_cut(&self, from: Place, to: Place) -> bool {
+    pub fn is_cut(&self, from: Place, to: Place) -> bool {
         self.network.cuts.get(&(from, to)).is_some_and(|until| self.now < *until)
     }
 

@@ -133,6 +133,7 @@ pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
             return plot;
         }
         Trouble::Turnabout => return turnabout(aim, env),
+        Trouble::Restore => Fault::Restore,
     };
     vec![(ms(0), fault)]
 }

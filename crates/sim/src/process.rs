@@ -51,7 +51,12 @@ impl Process {
             Event::Peer(from, message) => shell.post([Input::from_peer(from, message)], env),
             Event::PeerLost(peer) => shell.post(Input::peer_lost(peer), env),
             Event::Leave => shell.post([Input::leave()], env),
-            Event::Opened(wire) => _ = shell.links.insert(wire),
+            Event::Opened(wire) => {
+                shell.links.insert(wire);
+                if let Some(lineage) = env.lineage.clone() {
+                    Surroundings { shell, env }.send(wire, FromReplica::History(lineage));
+                }
+            }
             Event::ToReplica(wire, message) if shell.links.contains(&wire) => {
                 shell.post([Input::from_link(LinkId(wire.0), message)], env);
             }

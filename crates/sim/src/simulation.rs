@@ -118,6 +118,7 @@ impl Simulation {
         let _span = tracing::error_span!("", ms = self.env.now.as_millis(), ?place).entered();
         let env = &mut self.env;
         match (place, event) {
+            (Place::Replica(id), Event::AskForClaims) => self.gather_claims(id),
             (Place::Replica(id), event) => {
                 let host = self.hosts.get_mut(&id).expect("all machines exist");
                 host.handle(event, env);
@@ -185,7 +186,9 @@ impl Simulation {
             host.repair_disk();
             match &mut host.process {
                 Some(process) => process.shell.stall = None,
-                None if host.starts_at.is_some() => host.start_after(ms(1), &mut self.env),
+                None if host.starts_at.is_some() && !host.is_in_lobby => {
+                    host.start_after(ms(1), &mut self.env)
+                }
                 None => {}
             }
         }

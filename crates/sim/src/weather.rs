@@ -67,6 +67,8 @@ troubles! {
     Absence,
     /// A bare majority runs alone, and then changes places with the rest.
     Turnabout,
+    /// The operator restores the whole cluster from a backup.
+    Restore,
 }
 
 impl Trouble {
@@ -124,8 +126,8 @@ impl Weather {
         let troubles = Trouble::ALL.iter().filter(|trouble| match trouble {
             // Rare events must be common for others to be aimed at them.
             Trouble::Members | Trouble::Turnabout => random.random_bool(0.5),
-            // It rules out others.
-            Trouble::WildClock => random.random_bool(0.25),
+            // One rules out others, and the other undoes them.
+            Trouble::WildClock | Trouble::Restore => random.random_bool(0.25),
             _ => random.random_bool(density),
         });
         let troubles = troubles.map(|trouble| trouble.bit()).sum();

@@ -87,12 +87,14 @@ impl Roll {
         let is_rival = report.disk == Disk::Founding
             && self.committed.index == 0
             && report.members != self.committed;
-        // Others only tell who the members are. An observer may hold an entry that no voter kept.
+        // Others only tell who the members are.
         if report.call == self.call && !is_rival && self.called().contains(&from) {
             self.answers.insert(from, report.disk);
-            let Cover { term, last } = report.holds;
-            self.highest =
-                Cover { term: self.highest.term.max(term), last: self.highest.last.max(last) };
+            self.highest.term = self.highest.term.max(report.holds.term);
+            // An observer may hold an entry that no voter kept, and cannot stand to hand it on.
+            if report.pending.iter().chain([&report.members]).any(|it| it.voters.contains(&from)) {
+                self.highest.last = self.highest.last.max(report.holds.last);
+            }
         }
     }
 

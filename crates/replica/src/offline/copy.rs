@@ -8,7 +8,9 @@ use crate::{RULES_FILE, Result, checkpointer::position_at};
 use kestrel_archive::Archive;
 use kestrel_checkpoint::*;
 use kestrel_disk::{Disk, SimDisk};
-use kestrel_log::{Body, HardState, Log, LogEntry, Options, Position, Witness, Write};
+use kestrel_log::{
+    Body, HardState, Incarnations, Log, LogEntry, Options, Position, Witness, Write,
+};
 use kestrel_types::{BlockId, Boundary, Entry, HistoryId, NodeId};
 use std::{io, sync::Arc};
 
@@ -167,7 +169,27 @@ pub fn begin_history(
         return Err(io::Error::other("its log has been damaged since; restore it again"));
     }
     let fork = LogEntry { index: index + 1, term, body: Body::Venue(Entry::Fork(history)) };
-    let mut state = hard_state(term, index + 1);
-    state.incarnations.renew(node, seed);
+    let incarnations = Incarnations::first_in(history, node, seed);
+    let state = HardState { incarnations, ..hard_state(term, index + 1) };
     log.write(&[Write { entries: vec![fork], state, ..Write::default() }])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use kestrel_log::Finding;
+
+    #[test]
+    fn a_witness_of_the_abandoned_history_does_not_make_a_restored_folder_count_as_lost() {
+        let (node, new_disk) = (NodeId(1), || Arc::new(SimDisk::new(0)) as Arc<dyn Disk>);
+        let (first_host, restored) = (new_disk(), new_disk());
+        let open = |disk| Log::open(disk, Witness::on(first_host.clone()), Options::new(node, 1));
+        let mut state = HardState::default();
+        (0..3).for_each(|seed| state.incarnations.renew(node, seed));
+        open(new_disk()).unwrap().0.write(&[Write { state, ..Write::default() }]).unwrap();
+
+        let elsewhere = (restored.clone(), Witness::on(new_disk()));
+        begin_history(elsewhere, (node, 2), (0, 0), HistoryId::above(0)).unwrap();
+        assert_eq!(open(restored).unwrap().1.finding, Finding::Unwitnessed);
+    }
 }
