@@ -40,7 +40,7 @@ impl Exchange {
         Arc::new(SmallTables {
             venue: Some(self.venue),
             guards: self.guards,
-            levying: self.levying,
+            levying: self.levying.clone(),
             markets: self.markets.clone(),
         })
     }

@@ -7,7 +7,7 @@
 
 use crate::limits::LEVIES_OPEN;
 use crate::math::{self, MILLION, Split};
-use crate::state::{Pool, StakeId, StakeKey};
+use crate::state::{Market, Pool, StakeId, StakeKey, Waiting};
 use crate::{Exchange, HINT_DISTANCE, Output};
 use kestrel_types::*;
 use std::collections::BTreeMap;
@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 /// What one long lot has just gained, by market, in millionths of an atom.
 type Moves = [i128];
 
+type Payments = Vec<(StakeKey, Atoms)>;
 /// Pools, and what each cannot pay.
 type Owing = [(Pool, Atoms)];
 
@@ -22,7 +23,7 @@ type Owing = [(Pool, Atoms)];
 #[derive(Default)]
 struct Winners {
     /// What each can give up, in account order.
-    bearable: Vec<(StakeKey, Atoms)>,
+    bearable: Payments,
     /// What is left of their sum, and what they are to pay.
     left: Atoms,
     due: Atoms,
@@ -42,10 +43,22 @@ impl Exchange {
         for (id, was) in std::mem::take(&mut self.unanswered) {
             moves[usize::from(id.0)] = self.market_row(id).long_worth() - was;
         }
+        let is_over =
+            |it: &mut Waiting| self.markets[usize::from(it.market.0)].feed.jump().is_none();
+        let mut claims = BTreeMap::new();
+        for it in self.levying.waiting.extract_if(.., is_over) {
+            if moves[usize::from(it.market.0)].signum() == it.direction.into() {
+                *claims.entry(it.market).or_default() += it.amount;
+            }
+        }
         if moves.iter().any(|&gain| gain != 0) {
             // A mark that comes back takes the gain away again, so its levy must be back first.
-            self.return_levies(&moves, out);
-            self.levy(&moves, out);
+            let mut returned = self.return_levies(&moves, out);
+            let lack = self.levy(&moves, claims, out);
+            // The move may have rescued a hedger with a gain that it now cannot give up.
+            returned.retain(|(key, _)| moves[usize::from(key.1.0)] == 0);
+            let again = self.charge_by_shares(lack, 1, &returned, out);
+            self.levying.uncovered -= again.iter().map(|it| it.1).sum();
         }
     }
 
@@ -61,7 +74,13 @@ impl Exchange {
         (failing, older)
     }
 
-    fn levy(&mut self, moves: &Moves, out: &mut Output) {
+    /// Starts from the claims that waited for these moves. Tells what nobody is left to pay.
+    fn levy(
+        &mut self,
+        moves: &Moves,
+        mut claims: BTreeMap<MarketId, Atoms>,
+        out: &mut Output,
+    ) -> Atoms {
         let ((new, older), fund) = (self.new_deficits(moves), self.venue.insurance);
         let caused: Atoms = new.iter().map(|it| it.1).sum();
         if self.levies.is_empty() {
@@ -69,37 +88,66 @@ impl Exchange {
             let uncovered = self.levying.uncovered.clamp(older - fund, older + older - fund);
             self.levying.uncovered = uncovered.max(Atoms::ZERO);
         }
-        let mut lack = (older + caused - fund - self.levying.uncovered).min(caused);
+        let waited = self.levying.uncovered.min(claims.values().copied().sum());
+        self.levying.uncovered -= waited;
+        let mut lack = (older + caused - fund - self.levying.uncovered).min(caused + waited);
         if lack <= Atoms::ZERO {
-            return;
+            return Atoms::ZERO;
         }
         if self.levies.is_empty() {
             (self.levying.since, self.levying.lingering) = (Some(self.venue.time), older);
         }
-        let mut claims = self.claims(&new, moves);
+        self.claims(&new, moves)
+            .into_iter()
+            .for_each(|(id, it)| *claims.entry(id).or_default() += it);
         // A halted mark may be corrected at any time.
         if claims.keys().any(|&id| self.market_row(id).status == MarketStatus::Halted) {
             self.levying.since = None;
         }
+        let hedged = self.share_out(&mut lack, claims, moves, out);
+        self.levying.uncovered = self.levying.uncovered.max(older + caused - self.venue.insurance);
+        // Nothing trades during a jump, so those who hold its market now are those whom it will pay.
+        let jumps: Vec<i128> = self.markets.iter().map(Market::waiting_move).collect();
+        let claims = self.claims(&hedged, &jumps);
+        let whole = claims.values().copied().sum();
+        let mut rest = Split { amount: lack.min(whole), whole };
+        for (market, claim) in claims {
+            let (direction, amount) =
+                (jumps[usize::from(market.0)].signum() as i8, rest.share(claim));
+            self.levying.waiting.extend((amount > Atoms::ZERO).then_some(Waiting {
+                market,
+                direction,
+                amount,
+            }));
+        }
+        lack - lack.min(whole)
+    }
+
+    /// Levies as much of a lack as gains can bear, and tells what hedgers have kept from it.
+    fn share_out(
+        &mut self,
+        lack: &mut Atoms,
+        mut claims: BTreeMap<MarketId, Atoms>,
+        moves: &Moves,
+        out: &mut Output,
+    ) -> Vec<(Pool, Atoms)> {
+        let mut hedged = Vec::new();
         let (mut markets, mut spares) = (BTreeMap::new(), BTreeMap::new());
-        while lack > Atoms::ZERO && !claims.is_empty() {
-            let whole = claims.values().copied().sum();
-            let (mut split, mut hedged) = (Split { amount: lack.min(whole), whole }, Vec::new());
+        while *lack > Atoms::ZERO && !claims.is_empty() {
+            let whole: Atoms = claims.values().copied().sum();
+            let (mut split, known) = (Split { amount: whole.min(*lack), whole }, hedged.len());
             for (id, claim) in claims {
                 let it = markets.entry(id).or_insert_with(|| self.winners(id, moves, &mut spares));
                 let due = split.share(claim).min(it.left);
-                (it.left, it.due, lack) = (it.left - due, it.due + due, lack - due);
+                (it.left, it.due, *lack) = (it.left - due, it.due + due, *lack - due);
                 if it.left == Atoms::ZERO {
                     hedged.append(&mut it.hedged);
                 }
             }
-            claims = self.claims(&hedged, moves);
+            claims = self.claims(&hedged[known..], moves);
         }
-        for Winners { bearable, left, due, .. } in markets.into_values() {
-            let mut due = Split { amount: due, whole: due + left };
-            bearable.into_iter().for_each(|(key, most)| self.charge(key, due.share(most), out));
-        }
-        self.levying.uncovered = self.levying.uncovered.max(older + caused - self.venue.insurance);
+        markets.values().for_each(|it| _ = self.charge_by_shares(it.due, 1, &it.bearable, out));
+        hedged
     }
 
     /// Puts what each pool cannot pay down to the markets in which it has just lost.
@@ -159,9 +207,9 @@ impl Exchange {
     /// Gives back what the fund turns out not to need of the levies: the book may have paid more than
     /// the mark, or a price may have returned. Until they are final only those who would fail without
     /// it get theirs. Else each wobble of the mark would move it from new holders to old.
-    pub(super) fn return_levies(&mut self, moves: &Moves, out: &mut Output) {
+    pub(super) fn return_levies(&mut self, moves: &Moves, out: &mut Output) -> Payments {
         if self.levies.is_empty() {
-            return;
+            return Vec::new();
         }
         let ((failing, older), now) = (self.new_deficits(moves), self.venue.time);
         // A deficit can linger behind a halt for days, and must not mix these with later ones.
@@ -169,29 +217,43 @@ impl Exchange {
         let remaining = older - self.levying.lingering;
         let is_final = is_old || remaining.0 * 1_000 <= self.levies.values().map(|it| it.0).sum();
         let spare = self.venue.insurance + self.levying.uncovered - older;
-        if spare > Atoms::ZERO {
-            let stakes = failing.iter().flat_map(|it| self.stakes_in(it.0));
-            let held =
-                stakes.filter(|&it| self.position(it).lots != 0).map(|it| self.stakes.key(it));
-            let needy = held.filter_map(|key| Some((key, *self.levies.get(&key)?)));
-            let payers = if is_final { self.levies.clone() } else { needy.collect() };
-            let whole: Atoms = payers.values().copied().sum();
-            let mut spare = Split { amount: spare.min(whole), whole };
-            for (key, paid) in payers {
-                self.charge(key, -spare.share(paid), out);
-            }
-        }
+        let held = failing
+            .iter()
+            .flat_map(|it| self.stakes_in(it.0))
+            .filter(|&it| self.position(it).lots != 0);
+        let needy = held
+            .map(|it| self.stakes.key(it))
+            .filter_map(|key| Some((key, *self.levies.get(&key)?)));
+        let payers = if is_final { self.levies.clone() } else { needy.collect() };
+        let returned = self.charge_by_shares(spare, -1, &Vec::from_iter(payers), out);
         if is_final {
             self.forget_levies();
         }
+        returned
     }
 
-    fn charge(&mut self, key: StakeKey, amount: Atoms, out: &mut Output) {
-        if amount != Atoms::ZERO {
-            self.add_levy(key, amount);
+    /// Splits an amount among positions, up to the most of each, and levies it or gives it back.
+    fn charge_by_shares(
+        &mut self,
+        amount: Atoms,
+        sign: i128,
+        most: &Payments,
+        out: &mut Output,
+    ) -> Payments {
+        let whole = most.iter().map(|it| it.1).sum();
+        let mut split = Split { amount: amount.clamp(Atoms::ZERO, whole), whole };
+        let shares = most.iter().map(|&(key, most)| (key, split.share(most)));
+        let shares: Payments = shares.filter(|it| it.1 > Atoms::ZERO).collect();
+        for &(key, share) in &shares {
             let held = self.find_stake(key.0, key.1).filter(|&it| self.position(it).lots != 0);
-            self.insure(held.map_or(Pool::Cross(key.0), |it| self.pool_of(it)), -amount, out);
+            self.add_levy(key, Atoms(sign * share.0));
+            self.insure(
+                held.map_or(Pool::Cross(key.0), |it| self.pool_of(it)),
+                Atoms(-sign * share.0),
+                out,
+            );
         }
+        shares
     }
 
     /// Moves money from the fund to a pool, or back if negative.

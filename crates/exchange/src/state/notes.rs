@@ -12,7 +12,7 @@ pub type NoteChange<T> = (StakeKey, Option<T>, Option<T>);
 pub type ExitDoom = [OrderId; 2];
 
 /// What the levies have in common. The default has no record.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Levying {
     /// When the first of them was made, unless any was on a halted mark.
     pub since: Option<Millis>,
@@ -20,6 +20,16 @@ pub struct Levying {
     pub lingering: Atoms,
     /// What the fund lacks for earlier moves. No levy is made or kept for that.
     pub uncovered: Atoms,
+    pub waiting: Vec<Waiting>,
+}
+
+/// A part of that which is a claim on a jump's gains, if it stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waiting {
+    pub market: MarketId,
+    /// 1 if the jump is upwards, else −1.
+    pub direction: i8,
+    pub amount: Atoms,
 }
 
 pub(super) fn set<T: Copy>(

@@ -145,6 +145,17 @@ fn a_winner_keeps_nothing_for_a_jump_that_it_cannot_survive() {
     assert_eq!(closed(desk), [0, 0, RICH + 250, 0]);
 }
 
+#[test]
+fn a_hedger_passes_its_share_on_whichever_leg_waits_to_jump() {
+    for (marks, jumping, deposit) in [("mark 0 80 1 70", 1, 200), ("mark 0 70 1 80", 0, 100)] {
+        let mut desk = Desk::guarded(Rules::NEWEST, &[100, 100], &[50, deposit, 50]);
+        desk.script("2 sell 10@100\n 1 buy 10@100\n 3 sell 10@100 m1\n 2 buy 10@100 m1");
+        desk.script(marks);
+        desk.jump_to(jumping, 70);
+        assert_eq!(closed(desk), [0, 45, deposit + 55, 0]);
+    }
+}
+
 /// The venue owes 400 from rules 2, and account 1 is long 10 of X against account 2.
 fn in_debt(terms: MarketTerms) -> Desk {
     let mut desk = Desk::new(terms, &[100; 3], &[100, 1_000, 100, RICH, RICH]).under(Rules(2));

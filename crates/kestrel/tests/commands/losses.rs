@@ -34,7 +34,7 @@ fn a_bankruptcy_falls_on_the_fund_then_on_its_gains_and_then_shows_as_debt() {
          account --key c => equity 12000000
          venue => insurance fund 0 debt 0",
     );
-    // The only short needs nearly all its gain for a jump that waits against it.
+    // The only short needs nearly all its gain for a jump that waits against it, and never stands.
     up.play(
         "order sell 100000 X 99 --key b => accepted
          order buy 100000 X 99 --key d => bought

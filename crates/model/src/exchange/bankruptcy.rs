@@ -30,9 +30,26 @@ impl Exchange {
 
     /// Follows whatever may have moved marks or funding.
     pub fn answer_moves(&mut self) {
+        let mut waited = vec![0; self.markets.len()];
+        for claim @ (id, sign, amount) in std::mem::take(&mut self.waiting_claims) {
+            if self.market(id).oracle.jump().is_some() {
+                self.waiting_claims.push(claim);
+            } else if self.moved(id).signum() == sign {
+                waited[usize::from(id.0)] += amount;
+            }
+        }
         if self.market_ids().into_iter().any(|id| self.moved(id) != 0) {
-            self.return_levies();
-            self.levy();
+            let mut returned = self.return_levies();
+            let lack = self.levy(&waited);
+            returned.retain(|((_, id), _)| self.moved(*id) == 0);
+            let (payers, most): (Vec<_>, Vec<_>) = returned.into_iter().unzip();
+            let again = lack.min(most.iter().sum());
+            payers
+                .into_iter()
+                .zip(divide(again, &most))
+                .for_each(|((who, id), it)| self.charge(who, id, it));
+            self.uncovered -= again;
+            self.levies.retain(|_, paid| *paid > 0);
         }
         self.markets.iter_mut().for_each(|it| it.answered = (it.mark, it.funding_index));
     }
@@ -77,7 +94,8 @@ impl Exchange {
         if spare < 0 { health.equity - health.maintenance } else { spare }
     }
 
-    fn levy(&mut self) {
+    /// Returns what nobody is left to pay.
+    fn levy(&mut self, waited: &[i128]) -> i128 {
         let count = self.markets.len();
         let (mut bearable, mut hedged) = (vec![Vec::new(); count], vec![Vec::new(); count]);
         for (who, pool) in self.all_pools() {
@@ -97,16 +115,19 @@ impl Exchange {
             self.uncovered = self.uncovered.min(lacked + deficits - caused).max(lacked).max(0);
             (self.levied_at, self.lingering) = (Some(self.now), deficits - caused);
         }
-        let lack = (deficits - self.insurance - self.uncovered).clamp(0, caused);
-        let claims = self.claims(&owing);
+        let late = self.uncovered.min(waited.iter().sum());
+        self.uncovered -= late;
+        let lack = (deficits - self.insurance - self.uncovered).clamp(0, caused + late);
+        let mut claims: Vec<i128> =
+            self.claims(&owing).iter().zip(waited).map(|(a, b)| a + b).collect();
         let is_halted =
             |(market, claim): (&Market, i128)| market.status == MarketStatus::Halted && claim > 0;
-        if lack > 0 && self.markets.iter().zip(claims).any(is_halted) {
+        if lack > 0 && self.markets.iter().zip(claims.clone()).any(is_halted) {
             self.levied_at = None;
         }
         let mut dues = vec![0; count];
-        while !owing.is_empty() {
-            let claims = self.claims(&owing);
+        let mut kept = Vec::new();
+        while claims.iter().any(|&it| it > 0) {
             let shares =
                 divide((lack - dues.iter().sum::<i128>()).min(claims.iter().sum()), &claims);
             owing.clear();
@@ -117,6 +138,12 @@ impl Exchange {
                     owing.append(&mut hedged[at]);
                 }
             }
+            claims = self.claims(&owing);
+            kept.append(&mut owing);
+        }
+        let mut unpaid = lack - dues.iter().sum::<i128>();
+        if unpaid > 0 {
+            unpaid -= self.claim_on_jumps(unpaid, &kept);
         }
         for ((market, due), payers) in self.market_ids().into_iter().zip(dues).zip(bearable) {
             let (payers, most): (Vec<_>, Vec<_>) = payers.into_iter().unzip();
@@ -125,13 +152,27 @@ impl Exchange {
                 .zip(divide(due, &most))
                 .for_each(|(who, it)| self.charge(who, market, it));
         }
-        self.levies.retain(|_, paid| *paid > 0);
         if lack > 0 {
             self.uncovered = self.uncovered.max(deficits - self.insurance);
         }
+        unpaid
     }
 
-    pub(super) fn return_levies(&mut self) {
+    fn claim_on_jumps(&mut self, lack: i128, kept: &[(AccountId, Pool, i128)]) -> i128 {
+        let mut later = self.clone();
+        for market in &mut later.markets {
+            market.answered = (market.mark, market.funding_index);
+            market.mark = market.oracle.jump().unwrap_or(market.mark);
+        }
+        let claims = later.claims(kept);
+        let amounts =
+            self.market_ids().into_iter().zip(divide(lack.min(claims.iter().sum()), &claims));
+        let claim = |(id, amount)| (id, later.moved(id).signum(), amount);
+        self.waiting_claims.extend(amounts.filter(|it| it.1 > 0).map(claim));
+        lack.min(claims.iter().sum())
+    }
+
+    pub(super) fn return_levies(&mut self) -> Vec<((AccountId, MarketId), i128)> {
         let (deficits, new) = self.deficits();
         let older = deficits - new.iter().map(|it| it.2).sum::<i128>();
         let may_wait = self.levied_at.is_none_or(|at| self.now.0.abs_diff(at.0) < 5_000);
@@ -143,11 +184,10 @@ impl Exchange {
         let (payers, paid): (Vec<_>, Vec<_>) =
             self.levies.clone().into_iter().filter(is_due).unzip();
         let spare = (self.insurance + self.uncovered - older).clamp(0, paid.iter().sum());
-        payers
-            .into_iter()
-            .zip(divide(spare, &paid))
-            .for_each(|((who, id), it)| self.charge(who, id, -it));
+        let returned: Vec<_> = payers.into_iter().zip(divide(spare, &paid)).collect();
+        returned.iter().for_each(|&((who, id), it)| self.charge(who, id, -it));
         self.levies.retain(|_, paid| !is_final && *paid > 0);
+        returned
     }
 
     fn charge(&mut self, who: AccountId, market: MarketId, amount: i128) {
