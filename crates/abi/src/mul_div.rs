@@ -1,6 +1,6 @@
 //! Wide multiplying and dividing. The host does it, since interpreting it is several times slower.
 
-use primitive_types::U256;
+use primitive_types::{U128, U256};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// `a × b / divisor`, exact through 256 bits.
@@ -25,10 +25,17 @@ impl MulDiv {
             return None;
         }
         let negative = (a < 0) ^ (b < 0) ^ (divisor < 0);
-        let product = U256::from(a.unsigned_abs()) * U256::from(b.unsigned_abs());
-        let (quotient, remainder) = product.div_mod(divisor.unsigned_abs().into());
-        let away_from_zero = !remainder.is_zero() && negative == (round_up == 0);
-        let magnitude = u128::try_from(quotient + u8::from(away_from_zero)).ok()?;
+        let [a, b, divisor] = [a, b, divisor].map(i128::unsigned_abs);
+        let (quotient, is_whole) = match a.checked_mul(b) {
+            Some(product) => (product / divisor, product % divisor == 0),
+            None => {
+                let (quotient, rest) =
+                    U128::from(a).full_mul(b.into()).div_mod(U256::from(divisor));
+                (quotient.try_into().ok()?, rest.is_zero())
+            }
+        };
+        let away_from_zero = !is_whole && negative == (round_up == 0);
+        let magnitude = quotient.checked_add(away_from_zero.into())?;
         if negative { 0i128.checked_sub_unsigned(magnitude) } else { magnitude.try_into().ok() }
     }
 }

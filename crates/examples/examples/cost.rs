@@ -21,7 +21,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 struct Stub {
     code: Code,
-    storage: BTreeMap<Bytes, Bytes>,
+    storage: BTreeMap<kestrel_vm::StoredKey, Bytes>,
     time: u64,
 }
 

@@ -141,7 +141,7 @@ impl<'a> Host<'a> {
 
     fn is_late(&self, program: AccountId, asked: &HostCall) -> bool {
         match asked {
-            HostCall::Get(key) => self.late.keys.contains(&(program, key.clone())),
+            HostCall::Get(key) => self.late.keys.contains(&(program, key.to_vec().into())),
             HostCall::Cash => self.late.cash.contains(&program),
             HostCall::Account(who) => self.late.accounts.contains(who),
             _ => false,
@@ -166,11 +166,12 @@ impl<'a> Host<'a> {
         let (then, Lanes { exchange, programs, .. }) = (self.boundary, &mut *self.now);
         let program = programs.get_mut(&id).expect("it is running");
         match asked {
-            HostCall::Get(key) => Reply::Value(program.storage.get(&key).cloned()),
-            HostCall::GetAtBoundary(key) => {
-                Reply::Value(then.programs.get(&id).and_then(|it| it.storage.get(&key)).cloned())
-            }
+            HostCall::Get(key) => Reply::Value(program.storage.get(&key[..]).cloned()),
+            HostCall::GetAtBoundary(key) => Reply::Value(
+                then.programs.get(&id).and_then(|it| it.storage.get(&key[..])).cloned(),
+            ),
             HostCall::Set { key, value } => {
+                let key = Bytes::from(key.to_vec());
                 self.wrote.keys.insert((id, key.clone()));
                 match value {
                     Some(value) => program.storage.insert(key, value),
@@ -213,7 +214,8 @@ impl<'a> Host<'a> {
                 }))
             }
             HostCall::Add { key, amounts } => {
-                let Some(sums) = added(program.storage.get(&key), &amounts) else {
+                let key = Bytes::from(key.to_vec());
+                let Some(sums) = added(program.storage.get(&key[..]), &amounts) else {
                     return Reply::Acted(Err(Reject::AmountOutOfRange));
                 };
                 self.wrote.keys.insert((id, key.clone()));

@@ -7,16 +7,19 @@ use crate::{Code, RiskAction, RiskReply};
 use bytes::Bytes;
 use kestrel_types::*;
 
+/// A key of a program's storage. Most are short.
+pub type StoredKey = smallvec::SmallVec<[u8; 16]>;
+
 /// A question or an action.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "each variant's text covers its fields")]
 pub enum HostCall {
     /// The program's value, with all earlier writes. Gives [`Reply::Value`].
-    Get(Bytes),
+    Get(StoredKey),
     /// The program's value at the call's boundary. Gives [`Reply::Value`].
-    GetAtBoundary(Bytes),
+    GetAtBoundary(StoredKey),
     /// Writes the program's value, or deletes it. Gives [`Reply::Stored`].
-    Set { key: Bytes, value: Option<Bytes> },
+    Set { key: StoredKey, value: Option<Bytes> },
     /// The program's cash. Gives [`Reply::Cash`].
     Cash,
     /// A market at the boundary, with at most `depth` levels a side. Gives [`Reply::Market`].
@@ -46,7 +49,7 @@ pub enum HostCall {
     /// Action: adds to each of the counters that a value holds. No value is all zeroes. Refused if
     /// the value has another length, or a counter would overflow or end below zero. Gives
     /// [`Reply::Acted`].
-    Add { key: Bytes, amounts: Vec<i128> },
+    Add { key: StoredKey, amounts: Vec<i128> },
     /// Action: the program liquidates an account's position. Gives [`Reply::Traded`], with one
     /// result.
     Liquidate { account: AccountId, market: MarketId },

@@ -3,14 +3,16 @@
 //! An instance is never reused, so nothing can leak from one call into the next.
 
 use crate::guest::{RawRequest, Span, Stop, addresses};
-use crate::{Code, Entry, Meter, code_2, fault::Fault, limits};
+use crate::{Code, Entry, Meter, code_2, fault::Fault, gas, limits};
 use corosensei::stack::DefaultStack;
+use kestrel_abi::{MulDiv, Op};
 use kestrel_types::{Gas, Revert, Rules};
 use std::{cell::RefCell, ops::Range};
 use wasmi::{
     Caller, Error, Func, Memory, Store, StoreLimits, StoreLimitsBuilder, TrapCode,
     TypedResumableCall, TypedResumableCallHostTrap, Val,
 };
+use zerocopy::FromBytes;
 
 /// The most gas that the interpreter uses before it returns to us.
 ///
@@ -29,6 +31,9 @@ thread_local! {
 
 #[derive(Debug)]
 struct Host {
+    rules: Rules,
+    /// None only while the program is being started.
+    memory: Option<Memory>,
     limits: StoreLimits,
     request: RawRequest,
     out: Span,
@@ -36,7 +41,6 @@ struct Host {
 
 #[derive(Debug)]
 pub struct Instance {
-    rules: Rules,
     store: Store<Host>,
     exports: wasmi::Instance,
     memory: Memory,
@@ -54,15 +58,22 @@ impl Instance {
         let (module, rules) = (code.module(), code.rules());
         let mut store = Store::new(
             module.engine(),
-            Host { limits, request: RawRequest::default(), out: Span::default() },
+            Host {
+                rules,
+                memory: None,
+                limits,
+                request: RawRequest::default(),
+                out: Span::default(),
+            },
         );
         store.limiter(|host| &mut host.limits);
-        let import = [Func::wrap(&mut store, suspend).into()];
+        let import = [Func::wrap(&mut store, host_call).into()];
         let exports = wasmi::Instance::new(&mut store, module, &import[..module.imports().len()])
             .map_err(|error| Fault::of_trap(&error).trapped(rules))?;
         let memory = exports.get_memory(&store, "memory").expect("checked when compiled");
+        store.data_mut().memory = Some(memory);
         let tables_bytes = code.tables_bytes();
-        Ok(Self { rules, store, exports, memory, tables_bytes, suspended: None })
+        Ok(Self { store, exports, memory, tables_bytes, suspended: None })
     }
 
     pub fn start(&mut self, entry: Entry, meter: &mut Meter) -> Result<Stop, Revert> {
@@ -114,9 +125,8 @@ impl Instance {
         meter: &mut Meter,
         run: impl FnOnce(&mut Store<Host>) -> Result<TypedResumableCall<()>, Error>,
     ) -> Result<Stop, Revert> {
-        let store = &mut self.store;
-        let slice =
-            if self.rules.gas_bounds_time() { SLICE } else { SLICE / code_2::STEPS_PER_GAS };
+        let (rules, store) = (self.store.data().rules, &mut self.store);
+        let slice = if rules.gas_bounds_time() { SLICE } else { SLICE / code_2::STEPS_PER_GAS };
         let result = STACK.with_borrow_mut(|stack| {
             corosensei::on_stack(stack, || {
                 let mut result = with_fuel(store, meter, slice, run);
@@ -141,7 +151,7 @@ impl Instance {
             }
             Ok(TypedResumableCall::OutOfFuel(_)) => Err(meter.exhaust()),
             Err(error) if error.as_trap_code() == Some(TrapCode::OutOfFuel) => Err(meter.exhaust()),
-            Err(error) => Err(Fault::of_trap(&error).trapped(self.rules)),
+            Err(error) => Err(Fault::of_trap(&error).trapped(rules)),
         }
     }
 }
@@ -163,7 +173,7 @@ fn with_fuel(
 
 /// The program's one import. Failing is how a host function suspends its caller.
 #[allow(clippy::too_many_arguments, reason = "WebAssembly passes only numbers")]
-fn suspend(
+fn host_call(
     mut caller: Caller<Host>,
     op: u32,
     head: u32,
@@ -173,8 +183,30 @@ fn suspend(
     out: u32,
     out_length: u32,
 ) -> Result<i32, Error> {
-    let (host, head, tail) =
-        (caller.data_mut(), Span::new(head, head_length), Span::new(tail, tail_length));
-    (host.request, host.out) = (RawRequest { op, head, tail }, Span::new(out, out_length));
+    let (head, tail) = (Span::new(head, head_length), Span::new(tail, tail_length));
+    let (request, out) = (RawRequest { op, head, tail }, Span::new(out, out_length));
+    if op == Op::MulDiv as u32
+        && let Some(status) = divide(&mut caller, request, out)
+    {
+        return Ok(status);
+    }
+    let host = caller.data_mut();
+    (host.request, host.out) = (request, out);
     Err(Error::i32_exit(0))
+}
+
+/// Answers a `MulDiv` as the run would, without suspending, which takes longer than dividing. If
+/// anything is amiss it changes nothing, and leaves the call to the run.
+fn divide(caller: &mut Caller<Host>, request: RawRequest, out: Span) -> Option<i32> {
+    let fuel = caller.get_fuel().ok()?;
+    let (memory, host) = caller.data().memory?.data_and_store_mut(&mut *caller);
+    request.tail.of(memory).ok()?;
+    let sum = MulDiv::read_from_bytes(request.head.of(memory).ok()?).ok()?;
+    let result = sum.result()?.to_le_bytes();
+    let price = Gas(gas::HOST_CALL) + gas::division(&sum, host.rules) + gas::copy(result.len());
+    let left = fuel.checked_sub(price.0)?;
+    out.write(memory, &result).ok()?.then(|| {
+        caller.set_fuel(left).expect("fuel is on");
+        result.len() as i32
+    })
 }

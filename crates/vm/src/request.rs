@@ -1,6 +1,6 @@
 //! Reads a program's request out of its memory, and checks its sizes and rights.
 
-use crate::{Context, HostCall, RiskAction, guest::RawRequest, limits::*};
+use crate::{Context, HostCall, RiskAction, StoredKey, guest::RawRequest, limits::*};
 use bytes::Bytes;
 use kestrel_abi::{self as abi, flag, kind};
 use kestrel_types::*;
@@ -34,7 +34,7 @@ pub fn decode(
     // The orders before a refused one stay, and totals could not tell which those are.
     let handles_refusal = raw.op & abi::HANDLE_REFUSAL != 0 && op != abi::Op::Trade;
     let (head, tail) = (raw.head.of(memory)?, raw.tail.of(memory)?);
-    let key = || bounded("a key", head, KEY_MAX).map(Bytes::from);
+    let key = || bounded::<StoredKey>("a key", head, KEY_MAX);
     let money = || read::<abi::Money>(head).map(|m| (AccountId(m.account), Atoms(m.amount)));
     let mut positions = false;
     let mut account = || {
@@ -49,13 +49,16 @@ pub fn decode(
         abi::Op::MulDiv => return read(head).map(Request::MulDiv),
         abi::Op::Return => return bounded("the output", tail, INPUT_MAX).map(Request::Return),
         abi::Op::Abort => return Ok(Request::Abort(message(tail))),
-        abi::Op::Emit => return Ok(Request::Emit(bounded("an event", tail, EVENTS_MAX)?.into())),
+        abi::Op::Emit => {
+            return Ok(Request::Emit(bounded::<Vec<u8>>("an event", tail, EVENTS_MAX)?.into()));
+        }
         abi::Op::Call => return program_call(read(head)?, tail),
         abi::Op::Get => HostCall::Get(key()?),
         abi::Op::GetAtBoundary => HostCall::GetAtBoundary(key()?),
-        abi::Op::Set => {
-            HostCall::Set { key: key()?, value: Some(bounded("a value", tail, VALUE_MAX)?.into()) }
-        }
+        abi::Op::Set => HostCall::Set {
+            key: key()?,
+            value: Some(bounded::<Vec<u8>>("a value", tail, VALUE_MAX)?.into()),
+        },
         abi::Op::Delete => HostCall::Set { key: key()?, value: None },
         abi::Op::Cash => HostCall::Cash,
         abi::Op::Market => {
@@ -122,11 +125,11 @@ pub fn too_large(what: &str, limit: usize) -> Revert {
     Revert::Trapped(format!("{what} passed the limit of {limit} bytes"))
 }
 
-fn bounded(what: &str, bytes: &[u8], limit: usize) -> Result<Vec<u8>, Revert> {
+fn bounded<T: for<'a> From<&'a [u8]>>(what: &str, bytes: &[u8], limit: usize) -> Result<T, Revert> {
     if bytes.len() > limit {
         return Err(too_large(what, limit));
     }
-    Ok(bytes.to_vec())
+    Ok(bytes.into())
 }
 
 fn read<T: FromBytes>(bytes: &[u8]) -> Result<T, Revert> {

@@ -174,3 +174,19 @@ fn a_receipt_has_a_number_and_none_of_the_interpreters_words() {
         assert_eq!(trap(Rules::NEWEST), Err(Revert::Trapped(new.into())));
     }
 }
+
+#[test]
+fn a_division_costs_and_gives_the_same_whether_or_not_it_suspends_the_program() {
+    use zerocopy::IntoBytes;
+    for (a, divisor) in [(7, 2), (1 << 120, 1 << 100), (1, 0)] {
+        let sum = kestrel_abi::MulDiv { a, b: a, divisor, round_up: 1 };
+        // The flag means nothing here, but only the run knows that.
+        let [quick, slow] = [0, kestrel_abi::HANDLE_REFUSAL].map(|flag| {
+            let body = times(&ask_raw(Op::MulDiv as u32 | flag, 64, 0), 1_000)
+                + &ask(Op::Return, 0, 1_040);
+            finish(&program(&data(sum.as_bytes()), &body))
+        });
+        assert_eq!(quick, slow);
+        assert_eq!(quick.0.unwrap().output[1_024..], sum.result().unwrap_or(0).to_le_bytes());
+    }
+}
