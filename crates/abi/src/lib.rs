@@ -88,7 +88,8 @@ pub enum Op {
     /// [`Appraisal`] and its [`Position`]s. Since version 2 of the rules.
     Appraise = 21,
     /// Runs the [`Order`]s in `tail` for the program, and reverts if one is refused. Replies with
-    /// [`Totals`] and the first fills' [`Print`]s. This and the rest are since version 3 of the rules.
+    /// [`Totals`] and the first fills' [`Print`]s, as many as the `u32` in `head` says.
+    /// This and the rest are since version 3 of the rules.
     Trade = 22,
     /// An action that replies with the program's [`Figures`]. If the `u32` in `head` is 1, it is
     /// refused unless they are sure.

@@ -60,6 +60,10 @@ messages! {
         pub doubted: Lots,
         /// The lots bought, less those sold.
         pub net: i64,
+        #[doc(hidden)]
+        pub reserved: [u32; 3],
+        /// How many [`Print`]s follow. With them, it is a list as `borsh` encodes one.
+        pub prints: u32,
     }
 
     /// Asks to close the same part of every position.

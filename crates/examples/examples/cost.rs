@@ -93,8 +93,8 @@ impl Stub {
                 asks: vec![],
             })),
             HostCall::Risk(RiskAction::Measure { sure }) => RiskReply::measured(&figures(), sure),
-            HostCall::Risk(RiskAction::Trade(_)) => {
-                RiskReply::traded(Traded::default(), &Totals::default())
+            HostCall::Risk(RiskAction::Trade(..)) => {
+                RiskReply::traded(Traded::default(), &Totals::default(), 0)
             }
             _ => Reply::Acted(Ok(())),
         }

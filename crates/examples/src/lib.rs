@@ -77,6 +77,9 @@ pub mod vault {
     /// The one of release 0.2.0, with its faults, for testing upgrades: [`WASM`] needs rules 3.
     pub const WASM_0_2: &[u8] = include_bytes!("../wasm/vault-0.2.wasm");
 
+    /// Enough for one that sends no orders, even if its script is retried.
+    const DEPOSIT_GAS: u64 = 400_000;
+
     /// Terms with a band of 5% and the default limits, under which only the manager trades.
     pub fn terms(manager: AccountId) -> Terms {
         let limits = Limits::default();
@@ -116,7 +119,7 @@ pub mod vault {
         let orders = |count: usize| TRADING_GAS + count as u64 * (gas::ORDER + gas::WORK);
         let (gas, spend) = match &what {
             Command::Deposit { amount, .. } | Command::DepositAndQueue { amount } => {
-                (PLAIN_GAS, *amount)
+                (DEPOSIT_GAS, *amount)
             }
             Command::Serve { take: None, otherwise_deposit } => {
                 (gas::LATE_MAX.0, *otherwise_deposit)
@@ -136,7 +139,7 @@ pub mod vault {
             | Command::Pass
             | Command::Cut
             | Command::Report { .. } => (gas::LATE_MAX.0, 0),
-            _ => (PLAIN_GAS, 0),
+            _ => (DEPOSIT_GAS, 0),
         };
         let trade = matches!(what, Command::RedeemInKind { .. });
         let mut call = command(vault, what, load, gas, spend);

@@ -175,10 +175,10 @@ pub fn liquidate(account: AccountId, market: MarketId) -> Step {
     host(HostOp::Liquidate, head.as_bytes(), &[])
 }
 
-/// Sends the probe's own orders, for their totals.
+/// Sends the probe's own orders, for their totals and first two fills.
 pub fn trade(ops: &[Op]) -> Step {
     let orders: Vec<_> = ops.iter().map(order).collect();
-    host(HostOp::Trade, &[], orders.as_bytes())
+    host(HostOp::Trade, 2u32.as_bytes(), orders.as_bytes())
 }
 
 /// Asks for the probe's own figures, which may have to be sure.

@@ -268,10 +268,10 @@ impl<'a> Host<'a> {
 
     fn manage_risk(&mut self, id: AccountId, action: RiskAction) -> Reply {
         match action {
-            RiskAction::Trade(ops) => {
+            RiskAction::Trade(ops, prints) => {
                 let traded = self.orders(id, &ops, true);
                 let totals = self.now.exchange.total(&traded.fills);
-                RiskReply::traded(traded, &totals)
+                RiskReply::traded(traded, &totals, prints)
             }
             RiskAction::Measure { sure } => {
                 let cash = self.now.programs[&id].cash;

@@ -8,7 +8,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use kestrel_program::fund::{Batch, Exit, Fund, Limits, State, holders, through};
 use kestrel_program::order::{self, Side};
-use kestrel_program::storage::Cell;
+use kestrel_program::script::{Cell, finish};
 use kestrel_program::{Atoms, Context, MarketId, read, require};
 
 const STATE: Cell<State> = Cell::new(b't');
@@ -35,8 +35,9 @@ fn init(context: &Context, (): ()) {
     Fund::found(context.sender, Limits::default());
 }
 
-fn call(context: &Context, command: Command) -> i128 {
-    let mut fund = Fund::open(context);
+/// Each command ends in `finish`, whose closure's steps are all that holds up matching.
+fn call(context: &Context, command: Command) {
+    let fund = &Fund::open(context);
     match command {
         Command::Deposit { amount } => deposit(context, fund, amount),
         Command::Redeem { shares } => redeem(context, fund, shares, Exit::Whole { min_amount: 0 }),
@@ -44,38 +45,34 @@ fn call(context: &Context, command: Command) -> i128 {
         Command::RedeemInKind { shares, min_amount } => {
             redeem(context, fund, shares, Exit::InKind { min_amount })
         }
-        Command::Cut => with_state(|state| fund.cut(state)).into(),
+        Command::Cut => finish(|| STATE.update(|state| fund.cut(state))),
     }
 }
 
-fn with_state<T>(change: impl FnOnce(&mut State) -> T) -> T {
-    let mut state = STATE.get().unwrap_or_default();
-    let result = change(&mut state);
-    STATE.set(&state);
-    result
-}
-
-fn deposit(context: &Context, mut fund: Fund, amount: Atoms) -> i128 {
-    // It prices the shares on the vault's real account, where a read would be a second old.
-    let shares = with_state(|state| fund.issue(state, amount));
-    holders::credit(context.sender, shares);
-    shares
-}
-
-fn redeem(context: &Context, mut fund: Fund, shares: i128, exit: Exit) -> Atoms {
-    with_state(|state| {
-        fund.debit(state, shares);
-        // If the positions cannot be closed, this aborts and the shares are given back.
-        fund.redeem(state, context.sender, shares, exit).amount
+fn deposit(context: &Context, fund: &Fund, amount: Atoms) {
+    finish(|| {
+        // It prices the shares on the vault's real account, where a read would be a second old.
+        let shares = STATE.update(|state| fund.issue(state, amount));
+        holders::credit(context.sender, shares);
+        shares
     })
 }
 
-fn trade(context: &Context, mut fund: Fund, market: MarketId, lots: i64) -> i128 {
+fn redeem(context: &Context, fund: &Fund, shares: i128, exit: Exit) {
+    finish(|| {
+        STATE.update(|state| {
+            fund.debit(state, shares);
+            // If the positions cannot be closed, this aborts and the shares are given back.
+            fund.redeem(state, (context.sender.into(), shares.into()), exit, None).amount
+        })
+    })
+}
+
+fn trade(context: &Context, fund: &Fund, market: MarketId, lots: i64) {
     require(context.sender == fund.manager(), "only the manager may trade");
     let side = if lots > 0 { Side::Buy } else { Side::Sell };
     let price = through(read::market(market).mark, side, 10_000);
     let orders = &[order::immediate(1, market, side, lots.unsigned_abs(), price)];
     let plan = fund.plan(Batch { orders, ..Batch::default() });
-    let (traded, _) = with_state(|state| fund.trade(state, &plan));
-    traded.net.into()
+    finish(|| STATE.update(|state| fund.trade(state, &plan)).traded.net())
 }

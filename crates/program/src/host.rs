@@ -21,6 +21,7 @@ pub fn call(op: u32, head: &[u8], tail: &[u8], out: &mut [u8]) -> i32 {
             _: usize,
         ) -> i32;
     }
+    crate::script::check_order(op);
     // SAFETY: the host reads only `head` and `tail`, and writes only `out`, within these lengths.
     unsafe {
         host_v1(

@@ -5,7 +5,8 @@
 //!
 //! **Reads inform, actions decide.** What [`read`] shows is about a second old when the call
 //! settles. Whatever money depends on comes from [`act`] or [`shares`], which see the real books.
-//! Gas is dearer and scarcer from the first action on, so compute first and act last.
+//! Gas is dearer and scarcer from the first action on, so compute first and act last. A call that
+//! needs its actions' replies settles fastest if it ends in a [`script`].
 //!
 //! ```
 //! use kestrel_program::{Atoms, Context, act, storage::Map};
@@ -38,6 +39,7 @@ pub mod math;
 pub mod order;
 pub mod read;
 pub mod risk;
+pub mod script;
 pub mod shares;
 pub mod storage;
 

@@ -1,80 +1,144 @@
 //! Actions on the program's own account that reply with totals. They need version 3 of the rules.
 //!
-//! With these, what follows a call's first action needs no loop over fills, positions or orders.
+//! With these, a call needs no loop over fills, positions or orders, and can end in a
+//! [script](crate::script). [`kestrel_abi`] describes each field of their replies.
 
-use crate::{Atoms, Order, host};
-use alloc::vec::Vec;
-use borsh::{BorshDeserialize, BorshSerialize, io};
-use kestrel_abi::Op;
-pub use kestrel_abi::{Figures, Print, Totals, Unwind, Unwound, WHOLE, manner};
-use zerocopy::{FromBytes, IntoBytes};
+use crate::Order;
+use crate::script::{self, Bool, Bytes, Num};
+use core::mem::offset_of;
+use kestrel_abi::{self as abi, Op, PRINTS_MAX, Print};
+pub use kestrel_abi::{WHOLE, manner};
+use zerocopy::IntoBytes;
 
-/// The prices and signed sizes of some fills. It encodes as a `Vec<(Ticks, i64)>`, in one copy.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Prints(Vec<u8>);
+/// The room for [`Unwound::carries`]. A call that has more settles the slow way.
+pub const CARRIES_ROOM: usize = 64 * size_of::<abi::Carry>();
 
-/// The fractions of lots that earlier unwindings left open. Store it for the next.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Carries(Vec<u8>);
+macro_rules! replies {
+    ($($(#[$about:meta])* $name:ident of $raw:ident { $($field:ident: $read:ident $($bytes:literal)?),* })*) => {$(
+        $(#[$about])*
+        #[derive(Clone, Copy)]
+        pub struct $name(Bytes);
 
-/// Runs orders, and gives their totals and the first 1,000 fills. A refusal reverts the call.
-pub fn trade(orders: &[Order]) -> (Totals, Prints) {
-    let (totals, prints) = ask(Op::Trade, &[], orders.as_bytes());
-    (totals, Prints(prints))
+        impl $name {$(
+            #[doc = concat!("See [`abi::", stringify!($raw), "::", stringify!($field), "`].")]
+            #[inline]
+            pub fn $field(self) -> Num {
+                self.0.$read(offset_of!(abi::$raw, $field) $(, $bytes)?)
+            }
+        )*}
+    )*};
+}
+
+replies! {
+    /// The account, at the marks of one moment.
+    Figures of Figures {
+        cash: i128_at, collateral: i128_at, equity: i128_at, initial_margin: i128_at,
+        withdrawable: i128_at, worst: i128_at, notional: i128_at, exposure: i128_at, lost: i128_at,
+        funding_due: i128_at, largest: unsigned_at 8, orders: unsigned_at 4, markets: unsigned_at 2
+    }
+    /// What a batch of orders traded.
+    Traded of Totals {
+        lost: i128_at, lots: unsigned_at 8, opened: unsigned_at 8, doubted: unsigned_at 8, net: signed_at 8
+    }
+    /// What an unwinding did.
+    Unwound of Unwound {
+        cost: i128_at, lost: i128_at, left_open: i128_at, part: unsigned_at 8, lots: unsigned_at 8,
+        band_ppm: signed_at 8, steps: unsigned_at 8
+    }
+}
+
+/// Asks to close the same part of every position.
+#[derive(Clone, Copy)]
+#[allow(missing_docs, reason = "each is as in `kestrel_abi::Unwind`")]
+pub struct Unwind {
+    pub cost_max: Num,
+    pub lot_value_max: Num,
+    pub specks_max: Num,
+    pub part: Num,
+    pub arrears: Num,
+    pub band_ppm: Num,
+    pub steps_max: u32,
+    pub manner: Num,
+}
+
+impl Figures {
+    /// Whether the equity is known to a thousandth.
+    pub fn is_sure(self) -> Bool {
+        self.0.unsigned_at(offset_of!(abi::Figures, sure), 2).above(0)
+    }
+
+    /// Its equity and its cash.
+    pub fn assets(self) -> Num {
+        self.equity() + self.cash()
+    }
+}
+
+impl Traded {
+    /// The prices and signed sizes of the fills that were kept, as a `Vec<(Ticks, i64)>` is encoded.
+    pub fn fills(self) -> Bytes {
+        self.0.after(offset_of!(abi::Totals, prints))
+    }
+}
+
+impl Unwound {
+    /// The fractions of lots that stay open. Store them for the next unwinding.
+    pub fn carries(self) -> Bytes {
+        self.0.after(size_of::<abi::Unwound>())
+    }
+}
+
+/// Runs orders, and keeps so many of their fills, up to 1,000. A refusal reverts the call.
+#[inline(never)]
+pub fn trade(orders: &[Order], fills_kept: u32) -> Traded {
+    let prints = fills_kept.min(PRINTS_MAX as u32);
+    let reply = Bytes::zeroed(size_of::<abi::Totals>() + prints as usize * size_of::<Print>());
+    let length =
+        script::ask(Op::Trade, [prints.into()].into(), Bytes::known(orders.as_bytes()), reply);
+    Traded(reply.cut_to(length))
+}
+
+/// Cancels the account's orders: in one market, or in all.
+pub fn cancel(market: Option<crate::MarketId>) {
+    trade(&[market.map_or_else(crate::order::cancel_all, crate::order::cancel_market)], 0);
 }
 
 /// The account now. Reverts if doubted marks leave its equity open by more than a thousandth.
+#[inline]
 pub fn measure() -> Figures {
     figures(true)
 }
 
-/// The same whatever the marks. [`Figures::sure`] tells.
+/// The same whatever the marks. [`Figures::is_sure`] tells.
+#[inline]
 pub fn measure_anyway() -> Figures {
     figures(false)
 }
 
 /// Has the exchange hold [`Figures::lost`] to this between calls: it removes a resting order whose
 /// fill would pass it, and closes positions whose funding would.
-pub fn limit_loss(total: Atoms) {
-    host::call(Op::LimitLoss as u32, total.as_bytes(), &[], &mut []);
+pub fn limit_loss(total: impl Into<Num>) {
+    script::ask(Op::LimitLoss, total.into().into(), Bytes::NONE, Bytes::NONE);
 }
 
 /// Closes the same part of every position.
-pub fn unwind(what: &Unwind, carries: &Carries) -> (Unwound, Carries) {
-    let (unwound, carries) = ask(Op::Unwind, what.as_bytes(), &carries.0);
-    (unwound, Carries(carries))
+pub fn unwind(what: &Unwind, carries: Bytes) -> Unwound {
+    let head = [
+        what.cost_max.into(),
+        what.lot_value_max.into(),
+        what.specks_max.into(),
+        what.part.u64(),
+        what.arrears.u64(),
+        what.band_ppm.u32(),
+        what.steps_max.into(),
+        what.manner.u64(),
+    ];
+    let room = size_of::<abi::Unwound>() + CARRIES_ROOM;
+    Unwound(script::ask_for(Op::Unwind, head.into(), carries, room))
 }
 
+#[inline(always)]
 fn figures(sure: bool) -> Figures {
-    let mut figures = Figures::default();
-    host::call(Op::Measure as u32, u32::from(sure).as_bytes(), &[], figures.as_mut_bytes());
-    figures
-}
-
-fn ask<T: FromBytes>(op: Op, head: &[u8], tail: &[u8]) -> (T, Vec<u8>) {
-    let reply = host::ask(op as u32, head, tail).unwrap_or_default();
-    let mut rest = &reply[..];
-    (host::next(&mut rest), rest.to_vec())
-}
-
-impl Prints {
-    /// The fills, in order.
-    pub fn as_slice(&self) -> &[Print] {
-        <[Print]>::ref_from_bytes(&self.0).unwrap_or_default()
-    }
-}
-
-impl BorshSerialize for Prints {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        ((self.0.len() / size_of::<Print>()) as u32).serialize(writer)?;
-        writer.write_all(&self.0)
-    }
-}
-
-impl BorshDeserialize for Prints {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let count = u32::deserialize_reader(reader)? as usize;
-        let mut bytes = alloc::vec![0; count * size_of::<Print>()];
-        reader.read_exact(&mut bytes).map(|()| Self(bytes))
-    }
+    let figures = Bytes::zeroed(size_of::<abi::Figures>());
+    script::ask(Op::Measure, [u32::from(sure).into()].into(), Bytes::NONE, figures);
+    Figures(figures)
 }

@@ -9,10 +9,10 @@ use kestrel_vm::{Reply, RiskAction, RiskReply, Traded};
 impl Host<'_> {
     pub fn manage_risk(&mut self, program: AccountId, action: RiskAction, work_left: u64) -> Reply {
         match action {
-            RiskAction::Trade(ops) => {
+            RiskAction::Trade(ops, prints) => {
                 let traded = self.orders(program, &ops, true, work_left);
                 let totals = self.exchange.total(&traded.fills);
-                RiskReply::traded(traded, &totals)
+                RiskReply::traded(traded, &totals, prints)
             }
             RiskAction::Measure { sure } => {
                 let figures = self.block.appraiser.figures(self.exchange, program);

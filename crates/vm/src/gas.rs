@@ -67,7 +67,7 @@ pub(crate) fn request(call: &HostCall) -> Gas {
             WRITE + kept(key.len() + value.as_ref().map_or(0, |value| value.len())).0
         }
         HostCall::Add { key, amounts } => ACTION + kept(key.len() + size_of_val(&amounts[..])).0,
-        HostCall::Orders { ops, .. } | HostCall::Risk(RiskAction::Trade(ops)) => {
+        HostCall::Orders { ops, .. } | HostCall::Risk(RiskAction::Trade(ops, _)) => {
             ACTION + ORDER * ops.len() as u64
         }
         HostCall::Mark(_) => SCRIPT_HOST_CALL,

@@ -83,7 +83,7 @@ pub fn decode(
             money().map(|(account, free)| HostCall::RequireMargin { account, free })?
         }
         abi::Op::UnixTime => HostCall::UnixTime,
-        abi::Op::Trade => HostCall::Risk(RiskAction::Trade(ops(tail)?)),
+        abi::Op::Trade => HostCall::Risk(RiskAction::Trade(ops(tail)?, read(head)?)),
         abi::Op::Measure => HostCall::Risk(RiskAction::Measure { sure: read::<u32>(head)? != 0 }),
         abi::Op::LimitLoss => HostCall::Risk(RiskAction::LimitLoss(Atoms(read(head)?))),
         abi::Op::Unwind => HostCall::Risk(RiskAction::unwind(read(head)?, tail, sender)?),

@@ -9,8 +9,8 @@ use zerocopy::{FromBytes, IntoBytes};
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "each variant's text covers its fields")]
 pub enum RiskAction {
-    /// Runs orders, up to the first refusal. Gives [`RiskReply::traded`].
-    Trade(Vec<Op>),
+    /// Runs orders, up to the first refusal. Gives [`RiskReply::traded`], with so many fills.
+    Trade(Vec<Op>, u32),
     /// Gives [`RiskReply::measured`].
     Measure { sure: bool },
     /// Gives [`Reply::Acted`].
@@ -48,14 +48,14 @@ impl RiskAction {
 
 impl RiskReply {
     /// The reply to orders with these totals.
-    pub fn traded(traded: Traded, totals: &Totals) -> Reply {
+    pub fn traded(traded: Traded, totals: &Totals, prints: u32) -> Reply {
         if traded.results.iter().any(|result| result.refusal().is_some()) {
             return Reply::Traded(traded);
         }
-        let fills = &traded.fills[..traded.fills.len().min(abi::PRINTS_MAX)];
+        let fills = &traded.fills[..traded.fills.len().min(abi::PRINTS_MAX).min(prints as usize)];
         let mut bytes =
             Vec::with_capacity(size_of::<Totals>() + fills.len() * size_of::<abi::Print>());
-        bytes.extend(totals.as_bytes());
+        bytes.extend(Totals { prints: fills.len() as u32, ..*totals }.as_bytes());
         for fill in fills {
             let lots = fill.lots.0 as i64;
             let lots = if fill.side == Side::Buy { lots } else { -lots };

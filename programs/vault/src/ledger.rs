@@ -2,135 +2,150 @@
 //! and queued redemptions.
 
 use crate::queue::{Queue, Request};
-use borsh::{BorshDeserialize, BorshSerialize};
-use kestrel_example_messages::vault::{Outcome, Served};
-use kestrel_program::fund::{Exit, Fund, Plan, Redeemed, State, holders};
-use kestrel_program::{Atoms, Context, emit, require, storage::Cell};
+use kestrel_program::fund::{Exit, Fund, Plan, Redeemed, State, Trade, holders};
+use kestrel_program::script::{self, Bytes, Cell, Num, Values, either, rarely, require, when};
+use kestrel_program::{Atoms, Context, math::Round, values};
 
-const LEDGER: Cell<Ledger> = Cell::new(b's');
+pub const LEDGER: Cell<Ledger> = Cell::new(b's');
 
 /// How many queued redemptions a call serves on its way to its own.
-const TURNS_MAX: u32 = 8;
+const TURNS_MAX: i128 = 8;
 /// How long the front request must have waited before others may go ahead of it.
 const PASS_AFTER_MS: u64 = 60_000;
 /// Unless it is all of a holder's shares, a request is at least one in this many of the vault's.
 const REQUESTS_MAX: i128 = 10_000;
 
-/// All that every depositor writes, in one value, because reading and writing it is late gas.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-pub struct Ledger {
-    pub fund: State,
-    pub queue: Queue,
+values! {
+    /// All that every depositor writes, in one value, because reading and writing it is late gas.
+    pub struct Ledger {
+        pub fund: State,
+        pub queue: Queue,
+    }
+
+    /// A call's output, which is encoded as the messages' `Outcome`.
+    pub struct Outcome {
+        pub shares: Num,
+        pub amount: Num,
+        pub lots: Num,
+    }
 }
 
-pub fn appraise(fund: &Fund, shares: i128) -> Outcome {
-    require(shares >= 0, "the number of shares is negative");
-    Outcome { shares, amount: fund.price(&Ledger::get().fund).value(shares), lots: 0 }
+impl Outcome {
+    pub fn of_shares(shares: impl Into<Num>) -> Self {
+        Self { shares: shares.into(), ..Self::ZERO }
+    }
 }
 
-pub fn outcome(Redeemed { shares, amount, lots, .. }: Redeemed) -> Outcome {
-    Outcome { shares, amount, lots }
+impl From<Redeemed> for Outcome {
+    fn from(Redeemed { shares, amount, lots, .. }: Redeemed) -> Self {
+        Self { shares, amount, lots }
+    }
+}
+
+impl From<Outcome> for Bytes {
+    fn from(Outcome { shares, amount, lots }: Outcome) -> Self {
+        [shares.into(), amount.into(), lots.u64()].into()
+    }
+}
+
+pub fn appraise(fund: &Fund, shares: Num) -> Outcome {
+    require(shares.at_least(0), "the number of shares is negative");
+    Outcome { amount: fund.price(&LEDGER.get().fund).value(shares), ..Outcome::of_shares(shares) }
 }
 
 impl Ledger {
-    pub fn get() -> Self {
-        LEDGER.get().unwrap_or_default()
+    pub fn issue(&mut self, fund: &Fund, amount: Atoms) -> Outcome {
+        Outcome { amount: amount.into(), ..Outcome::of_shares(fund.issue(&mut self.fund, amount)) }
     }
 
-    /// Runs something that trades, or issues, redeems or queues shares.
-    pub fn change<T>(change: impl FnOnce(&mut Self) -> T) -> T {
-        let mut ledger = Self::get();
-        let outcome = change(&mut ledger);
-        LEDGER.set(&ledger);
-        outcome
-    }
-
-    pub fn issue(&mut self, fund: &mut Fund, amount: Atoms) -> Outcome {
-        Outcome { shares: fund.issue(&mut self.fund, amount), amount, lots: 0 }
-    }
-
-    pub fn redeem(
-        &mut self,
-        context: &Context,
-        fund: &mut Fund,
-        shares: i128,
-        exit: Exit,
-    ) -> Outcome {
+    pub fn redeem(&mut self, context: &Context, fund: &Fund, shares: i128, exit: Exit) -> Outcome {
         fund.debit(&self.fund, shares);
         // A leaver in kind takes nothing from the books that the queue waits for.
-        if !matches!(exit, Exit::InKind { .. }) {
+        if !matches!(exit, Exit::InKind { .. }) && rarely(self.queue.waiting.above(0)) {
             self.serve_round(context, fund);
-            require(self.queue.waiting() == 0, "others are waiting: join the queue");
+            require(self.queue.waiting.equals(0), "others are waiting: join the queue");
         }
-        outcome(fund.redeem(&mut self.fund, context.sender, shares, exit))
+        fund.redeem(&mut self.fund, (context.sender.into(), shares.into()), exit, None).into()
     }
 
-    pub fn deposit_and_queue(
-        &mut self,
-        context: &Context,
-        fund: &mut Fund,
-        amount: Atoms,
-    ) -> Outcome {
-        require(fund.lock_up_ms() == 0, "a new deposit is in its lock-up");
+    pub fn deposit_and_queue(&mut self, context: &Context, fund: &Fund, amount: Atoms) -> Outcome {
+        require((fund.lock_up_ms() == 0).into(), "a new deposit is in its lock-up");
         let bought = self.issue(fund, amount);
-        self.queue.push((context.sender, bought.shares), context.time);
+        self.queue
+            .push(Request { holder: context.sender.into(), shares: bought.shares }, context.time);
         bought
     }
 
     pub fn enqueue(&mut self, context: &Context, fund: &Fund, shares: i128) -> Outcome {
         fund.debit(&self.fund, shares);
         // Otherwise one holder could put any number of turns ahead of the next.
-        let is_large = shares >= self.fund.shares() / REQUESTS_MAX;
-        require(
-            is_large || holders::balance(context.sender) == 0,
-            "queue all your shares, or more",
-        );
-        self.queue.push((context.sender, shares), context.time);
-        Outcome { shares, ..Outcome::default() }
+        let is_large = self.fund.shares().mul_div(1, REQUESTS_MAX, Round::Down).at_most(shares);
+        let is_all = holders::balance(context.sender).equals(0);
+        require(is_large | is_all, "queue all your shares, or more");
+        self.queue
+            .push(Request { holder: context.sender.into(), shares: shares.into() }, context.time);
+        Outcome::of_shares(shares)
     }
 
     pub fn unqueue(&mut self, context: &Context, skip: u64) -> Outcome {
         let shares = self.queue.leave(context.sender, skip);
-        require(shares > 0, "the sender has no shares in that part of the queue");
+        require((shares > 0).into(), "the sender has no shares in that part of the queue");
         holders::credit(context.sender, shares);
-        Outcome { shares, ..Outcome::default() }
+        Outcome::of_shares(shares)
     }
 
     /// A turn is made not to revert. This is the way past one that does all the same.
     pub fn pass(&mut self, context: &Context) -> Outcome {
-        require(self.queue.waiting() > 0, "no redemption is queued");
-        let stuck = self.queue.moved_at() + PASS_AFTER_MS <= context.time;
+        require(self.queue.waiting.above(0), "no redemption is queued");
+        let stuck = (self.queue.moved_at + PASS_AFTER_MS).at_most(context.time);
         require(stuck, "the queue has moved within a minute");
         if let Some(request) = self.queue.pop(context.time) {
             self.queue.push(request, context.time);
         }
-        Outcome::default()
+        Outcome::ZERO
     }
 
     pub fn serve(
         &mut self,
         context: &Context,
-        fund: &mut Fund,
+        fund: &Fund,
         take: Option<&Plan>,
         otherwise_deposit: Atoms,
     ) -> Outcome {
-        if self.queue.waiting() == 0 {
-            require(otherwise_deposit != 0, "no redemption is queued");
-            return self.deposit_and_queue(context, fund, otherwise_deposit);
-        }
-        let request = self.queue.pop(context.time);
-        let taken = take.map_or(0, |take| fund.trade(&mut self.fund, take).0.lots);
-        let paid = request.map_or_else(Outcome::default, |it| self.turn(context, fund, it, false));
-        Outcome { lots: paid.lots + taken, ..paid }
+        let redeem = || {
+            let mut ledger = *self;
+            let request = ledger.queue.pop(context.time);
+            let trade = take.map(|take| fund.trade(&mut ledger.fund, take));
+            let paid =
+                request.map_or(Outcome::ZERO, |it| ledger.turn(context, fund, it, trade, false));
+            (
+                ledger,
+                Outcome {
+                    lots: trade.map_or(paid.lots, |it| paid.lots + it.traded.lots()),
+                    ..paid
+                },
+            )
+        };
+        let deposit = || {
+            let mut ledger = *self;
+            require((otherwise_deposit != 0).into(), "no redemption is queued");
+            let deposits = otherwise_deposit != 0;
+            let bought =
+                deposits.then(|| ledger.deposit_and_queue(context, fund, otherwise_deposit));
+            (ledger, bought.unwrap_or(Outcome::ZERO))
+        };
+        let outcome;
+        (*self, outcome) = either(self.queue.waiting.above(0), redeem, deposit);
+        outcome
     }
 
     /// Gives those who wait a turn each, ahead of the sender. Says whether that reached them all, or
     /// else left the books with nothing for the rest.
-    pub fn serve_round(&mut self, context: &Context, fund: &mut Fund) -> bool {
-        let (waiting, mut is_dry) = (self.queue.waiting(), false);
+    pub fn serve_round(&mut self, context: &Context, fund: &Fund) -> bool {
+        let (waiting, mut is_dry) = (self.queue.waiting.get(), false);
         for _ in 0..waiting.min(TURNS_MAX) {
             if let Some(request) = self.queue.pop(context.time) {
-                is_dry = self.turn(context, fund, request, true).shares == 0;
+                is_dry = self.turn(context, fund, request, None, true).shares.get() == 0;
             }
         }
         waiting <= TURNS_MAX || is_dry
@@ -139,21 +154,24 @@ impl Ledger {
     fn turn(
         &mut self,
         context: &Context,
-        fund: &mut Fund,
-        (holder, shares): Request,
+        fund: &Fund,
+        Request { holder, shares }: Request,
+        trade: Option<Trade>,
         sender_waits: bool,
     ) -> Outcome {
         let exit =
-            Exit::Part { shared: sender_waits || self.queue.waiting() > 0, cost_ppm: u32::MAX };
-        let paid = fund.redeem(&mut self.fund, holder, shares, exit);
-        if paid.shares > 0 {
-            emit(&Served { holder });
-        }
-        if paid.too_small {
-            holders::credit(holder, shares);
-        } else if paid.shares < shares {
-            self.queue.push((holder, shares - paid.shares), context.time);
-        }
-        outcome(paid)
+            Exit::Part { shared: self.queue.waiting.above(0) | sender_waits, cost_ppm: u32::MAX };
+        let paid = fund.redeem(&mut self.fund, (holder.u32(), shares), exit, trade);
+        // The event is the messages' `Served`.
+        when(paid.shares.above(0), || script::emit([holder.u32()]));
+        when(paid.too_small, || holders::credit(holder.u32(), shares));
+        let go_to_the_back = || {
+            let mut queue = self.queue;
+            queue.push(Request { holder, shares: shares - paid.shares }, context.time);
+            queue
+        };
+        self.queue =
+            either(paid.shares.below(shares) & !paid.too_small, go_to_the_back, || self.queue);
+        paid.into()
     }
 }

@@ -3,7 +3,7 @@
 //! The library's [`Fund`] prices the shares and holds the manager to the limits. This adds a queue
 //! of redemptions, pledges to lenders, and the manager's commands.
 //!
-//! Each command computes before it acts or reads what other calls write, which keeps that gas early.
+//! Each command computes first, which keeps that gas early, and the usual ones end in a script.
 
 #![no_std]
 
@@ -14,12 +14,12 @@ mod liens;
 mod queue;
 mod trading;
 
-use borsh::{BorshSerialize, io};
-use kestrel_example_messages::vault::{Command, Outcome, Report, Terms};
+use kestrel_example_messages::vault::{Command, Report, Terms};
 use kestrel_example_messages::{Input, Load};
 use kestrel_program::fund::{Batch, Exit, Fund, holders};
+use kestrel_program::script::{self, Values};
 use kestrel_program::{AccountId, Context, act, math::MILLION, read, require, storage::Constant};
-use ledger::Ledger;
+use ledger::{LEDGER, Outcome};
 use trading::Manager;
 
 /// The band of the manager's orders, and whether anyone may send them.
@@ -27,107 +27,118 @@ const TRADING: Constant<(u32, bool)> = Constant::new(b't');
 
 kestrel_program::program!(init, call);
 
-/// A call's output, encoded as the one or the other with no tag.
-enum Output {
-    Outcome(Outcome),
-    Report(Report),
-}
-
-impl BorshSerialize for Output {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        match self {
-            Self::Outcome(outcome) => outcome.serialize(writer),
-            Self::Report(report) => report.serialize(writer),
-        }
-    }
-}
-
 fn init(_: &Context, terms: Terms) {
     require(i128::from(terms.band_ppm) < MILLION, "the band must be below 100%");
     TRADING.init(&(terms.band_ppm, terms.anyone_may_trade));
     Fund::found(terms.manager, terms.limits);
 }
 
-fn call(context: &Context, Input { command, load }: Input<Command>) -> Output {
-    let output = run(context, command, load);
-    require(!load.abort, "asked to abort");
-    output
-}
-
-fn run(context: &Context, command: Command, load: Load) -> Output {
-    let sender = context.sender;
+/// Every command but `Report` ends the call itself, with an `Outcome`.
+fn call(context: &Context, Input { command, load }: Input<Command>) -> Report {
     // A rebalance computes from the book, so it does that itself.
     if !matches!(command, Command::Rebalance(_)) {
         load.compute(context.boundary);
     }
-    let fund = &mut Fund::open(context);
-    Output::Outcome(match command {
-        Command::Deposit { amount, min_shares } => {
-            let bought = Ledger::change(|ledger| ledger.issue(fund, amount));
-            require(bought.shares >= min_shares, "the deposit buys too few shares");
-            holders::credit(sender, bought.shares);
-            bought
+    let fund = &Fund::open(context);
+    match command {
+        Command::Report { account } => {
+            require(!load.abort, ASKED_TO_ABORT);
+            report(context, fund, account)
         }
-        Command::Redeem { shares, min_amount } => {
-            Ledger::change(|it| it.redeem(context, fund, shares, Exit::Whole { min_amount }))
-        }
-        Command::RedeemInKind { shares, min_amount } => {
-            Ledger::change(|it| it.redeem(context, fund, shares, Exit::InKind { min_amount }))
-        }
-        Command::Balance { account } => ledger::appraise(fund, holders::balance(account)),
-        Command::Appraise { shares } => ledger::appraise(fund, shares),
-        Command::Report { account } => return Output::Report(report(context, fund, account)),
-
-        Command::Queue { shares } => Ledger::change(|ledger| ledger.enqueue(context, fund, shares)),
-        Command::Unqueue { skip } => Ledger::change(|ledger| ledger.unqueue(context, skip)),
-        Command::Pass => Ledger::change(|ledger| ledger.pass(context)),
-        Command::DepositAndQueue { amount } => {
-            Ledger::change(|ledger| ledger.deposit_and_queue(context, fund, amount))
-        }
+        Command::Rebalance(plan) => Manager::check(context, fund).rebalance(&plan, load),
+        Command::Trade(orders) => Manager::check(context, fund).trade(&orders, load),
+        Command::Cancel { market } => Manager::check(context, fund).cancel(market, load),
         Command::Serve { take, otherwise_deposit } => {
             let order = take.map(|take| Manager::check(context, fund).take(&take));
             let orders = order.as_slice();
             let plan = order.map(|_| fund.plan(Batch { orders, ..Batch::default() }));
-            Ledger::change(|ledger| ledger.serve(context, fund, plan.as_ref(), otherwise_deposit))
+            finish(load, &|| {
+                LEDGER.update(|it| it.serve(context, fund, plan.as_ref(), otherwise_deposit))
+            })
         }
+        Command::Deposit { amount, min_shares } => finish(load, &|| {
+            let bought = LEDGER.update(|ledger| ledger.issue(fund, amount));
+            script::require(bought.shares.at_least(min_shares), "the deposit buys too few shares");
+            holders::credit(context.sender, bought.shares);
+            bought
+        }),
+        Command::DepositAndQueue { amount } => {
+            finish(load, &|| LEDGER.update(|it| it.deposit_and_queue(context, fund, amount)))
+        }
+        Command::Redeem { shares, min_amount } | Command::RedeemInKind { shares, min_amount } => {
+            let exit = match command {
+                Command::Redeem { .. } => Exit::Whole { min_amount },
+                _ => Exit::InKind { min_amount },
+            };
+            finish(load, &|| LEDGER.update(|it| it.redeem(context, fund, shares, exit)))
+        }
+        Command::Queue { shares } => {
+            finish(load, &|| LEDGER.update(|it| it.enqueue(context, fund, shares)))
+        }
+        Command::Balance { account } => {
+            finish(load, &|| ledger::appraise(fund, holders::balance(account)))
+        }
+        Command::Appraise { shares } => finish(load, &|| ledger::appraise(fund, shares.into())),
+        Command::Lien { holder } => {
+            let shares = liens::lien(holder, context.sender);
+            finish(load, &|| ledger::appraise(fund, shares.into()))
+        }
+        seldom => {
+            let outcome = run_plainly(context, fund, &seldom);
+            require(!load.abort, ASKED_TO_ABORT);
+            script::leave(outcome)
+        }
+    }
+}
 
-        Command::Rebalance(plan) => Manager::check(context, fund).rebalance(&plan, load),
-        Command::Trade(orders) => Manager::check(context, fund).trade(&orders),
-        Command::Cancel { market } => Manager::check(context, fund).cancel(market),
+const ASKED_TO_ABORT: &str = "asked to abort";
+
+fn finish(load: Load, ending: &dyn Fn() -> Outcome) -> ! {
+    script::finish(|| {
+        let outcome = ending();
+        script::require((!load.abort).into(), ASKED_TO_ABORT);
+        outcome
+    })
+}
+
+/// The commands that loop, or are too seldom sent to be worth a script.
+fn run_plainly(context: &Context, fund: &Fund, command: &Command) -> Outcome {
+    match *command {
+        Command::Unqueue { skip } => LEDGER.update(|ledger| ledger.unqueue(context, skip)),
+        Command::Pass => LEDGER.update(|ledger| ledger.pass(context)),
         Command::Cut => {
-            Outcome { lots: Ledger::change(|it| fund.cut(&mut it.fund)), ..Outcome::default() }
+            Outcome { lots: LEDGER.update(|it| fund.cut(&mut it.fund)), ..Outcome::ZERO }
         }
         Command::Restock { amount } => {
             Manager::check(context, fund);
             act::pay(context.program, amount);
-            Outcome { amount, ..Outcome::default() }
+            Outcome { amount: amount.into(), ..Outcome::ZERO }
         }
-
         Command::Pledge { lender, shares } => liens::pledge(context, fund, lender, shares),
-        Command::Lien { holder } => ledger::appraise(fund, liens::lien(holder, sender)),
-        Command::Release { holder } => liens::release(holder, sender),
+        Command::Release { holder } => liens::release(holder, context.sender),
         Command::Seize { holder, amount } => {
             liens::foreclose(context, fund, holder, amount, u32::MAX)
         }
         Command::Foreclose { holder, amount, cost_ppm } => {
             liens::foreclose(context, fund, holder, amount, cost_ppm)
         }
-    })
+        _ => unreachable!(),
+    }
 }
 
 fn report(context: &Context, fund: &Fund, account: AccountId) -> Report {
-    let ((band_ppm, anyone_may_trade), ledger) = (TRADING.get(), Ledger::get());
+    let ((band_ppm, anyone_may_trade), ledger) = (TRADING.get(), LEDGER.get());
     Report {
         manager: fund.manager(),
         band_ppm,
         anyone_may_trade,
         limits: fund.limits(),
-        loss_used_ppm: fund.loss_used_ppm(&ledger.fund),
-        total_shares: ledger.fund.shares(),
-        waiting: ledger.queue.waiting(),
-        shares: holders::balance(account),
+        loss_used_ppm: fund.loss_used_ppm(&ledger.fund).get() as u64,
+        total_shares: ledger.fund.shares().get(),
+        waiting: ledger.queue.waiting.get() as u32,
+        shares: holders::balance(account).get(),
         queued_shares: ledger.queue.shares_of(account),
-        locked_until: match holders::locked_until(account) {
+        locked_until: match holders::locked_until(account).get() as u64 {
             0 => 0,
             until => (until + read::unix_time()).saturating_sub(context.time),
         },

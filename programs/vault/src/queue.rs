@@ -1,56 +1,56 @@
 //! The queue of redemptions: numbered places, of which those that were given up stay empty.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use core::ops::Range;
-use kestrel_program::{AccountId, storage::Map};
+use kestrel_program::script::{Map, Num, rarely};
+use kestrel_program::{AccountId, storage, values};
 
-const PLACES: Map<u64, Request> = Map::new(b'q');
+const PLACES: Map<Request> = Map::new(b'q');
+/// The same, for the loops that look through it.
+const PLAIN_PLACES: storage::Map<u64, (i128, i128)> = storage::Map::new(b'q');
 
 /// How many places one call looks at.
 const PLACES_SEEN_MAX: u64 = 2_000;
 
-/// A holder, and the shares that it wants redeemed.
-pub type Request = (AccountId, i128);
+values! {
+    /// A holder, and the shares that it wants redeemed.
+    pub struct Request {
+        pub holder: Num,
+        pub shares: Num,
+    }
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-pub struct Queue {
-    front: u64,
-    back: u64,
-    waiting: u32,
-    /// When the front request got there.
-    moved_at: u64,
+    pub struct Queue {
+        back: Num,
+        pub waiting: Num,
+        front: Num,
+        /// When the front request got there.
+        pub moved_at: Num,
+    }
 }
 
 impl Queue {
-    pub fn waiting(&self) -> u32 {
-        self.waiting
-    }
-
-    pub fn moved_at(&self) -> u64 {
-        self.moved_at
-    }
-
     pub fn push(&mut self, request: Request, time: u64) {
-        if self.waiting == 0 {
-            (self.front, self.moved_at) = (self.back, time);
-        }
-        PLACES.set(&self.back, &request);
+        let is_empty = self.waiting.equals(0);
+        self.front = is_empty.select(self.back, self.front);
+        self.moved_at = is_empty.select(time, self.moved_at);
+        PLACES.set(self.back.u64(), request);
         self.back += 1;
         self.waiting += 1;
     }
 
     /// The front request. After a long run of empty places it gives none, having moved past them.
     pub fn pop(&mut self, time: u64) -> Option<Request> {
-        for place in self.places(0) {
-            self.front = place + 1;
-            if let Some(request) = PLACES.get(&place) {
-                PLACES.remove(&place);
-                self.waiting -= 1;
-                self.moved_at = time;
-                return Some(request);
-            }
+        let mut request = PLACES.get(self.front.u64());
+        if rarely(request.shares.equals(0)) {
+            let places = self.places(0);
+            let found = places.clone().find(|place| PLAIN_PLACES.get(place).is_some());
+            self.front = found.unwrap_or(places.end).into();
+            request = PLACES.get(found?);
         }
-        None
+        PLACES.remove(self.front.u64());
+        self.front += 1;
+        self.waiting -= 1;
+        self.moved_at = time.into();
+        Some(request)
     }
 
     pub fn shares_of(&self, holder: AccountId) -> i128 {
@@ -59,12 +59,13 @@ impl Queue {
 
     /// Removes a holder's requests, and gives their shares.
     pub fn leave(&mut self, holder: AccountId, skip: u64) -> i128 {
-        let mut left = 0;
+        let (mut count, mut left) = (0, 0);
         for (place, shares) in self.requests_of(holder, skip) {
-            PLACES.remove(&place);
-            self.waiting -= 1;
+            PLAIN_PLACES.remove(&place);
+            count += 1;
             left += shares;
         }
+        self.waiting -= count;
         left
     }
 
@@ -73,12 +74,14 @@ impl Queue {
         holder: AccountId,
         skip: u64,
     ) -> impl Iterator<Item = (u64, i128)> + use<> {
-        let own = move |place| Some((place, PLACES.get(&place).filter(|it| it.0 == holder)?.1));
+        let own = move |place| {
+            Some((place, PLAIN_PLACES.get(&place).filter(|it| it.0 == holder.into())?.1))
+        };
         self.places(skip).filter_map(own)
     }
 
     fn places(&self, skip: u64) -> Range<u64> {
-        let start = self.front.saturating_add(skip);
-        start..self.back.min(start.saturating_add(PLACES_SEEN_MAX))
+        let start = (self.front.get() as u64).saturating_add(skip);
+        start..(self.back.get() as u64).min(start.saturating_add(PLACES_SEEN_MAX))
     }
 }

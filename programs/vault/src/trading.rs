@@ -1,57 +1,57 @@
 //! What the manager can do: send and cancel the vault's orders, within a band around the mark.
 
-use crate::{TRADING, ledger::Ledger};
+use crate::ledger::{LEDGER, Outcome};
+use crate::{TRADING, finish};
 use alloc::vec::Vec;
 use kestrel_example_messages::Load;
-use kestrel_example_messages::vault::{self, Outcome, Rebalance, Take};
+use kestrel_example_messages::vault::{self, Rebalance, Take};
 use kestrel_program::fund::{Batch, Fund, through};
 use kestrel_program::order::{self, Side};
 use kestrel_program::read::{self, Book};
-use kestrel_program::risk::{Prints, Totals};
+use kestrel_program::require;
+use kestrel_program::script::{BytesMap, Values};
 use kestrel_program::{Atoms, Context, Lots, MarketId, Order, Ticks};
-use kestrel_program::{require, storage::Map};
 
 /// The prices and signed sizes of the fills of each market's last rebalance.
-const LAST_FILLS: Map<MarketId, Prints> = Map::new(b'f');
+const LAST_FILLS: BytesMap = BytesMap::new(b'f');
 
 /// Client ids from here up are the vault's own: this bit, the market, and a number within it.
 const OWN_IDS: u64 = 1 << 63;
 const TAKE_THROUGH_PPM: u32 = 10_000;
 
 /// Proof that the sender may trade.
-pub struct Manager<'a, 'call> {
-    fund: &'a mut Fund<'call>,
+pub struct Manager<'a> {
+    fund: &'a Fund<'a>,
     band_ppm: u32,
 }
 
-impl<'a, 'call> Manager<'a, 'call> {
-    pub fn check(context: &Context, fund: &'a mut Fund<'call>) -> Self {
+impl<'a> Manager<'a> {
+    pub fn check(context: &Context, fund: &'a Fund) -> Self {
         let (band_ppm, anyone_may_trade) = TRADING.get();
         require(anyone_may_trade || context.sender == fund.manager(), "only the manager may trade");
         Self { fund, band_ppm }
     }
 
-    pub fn rebalance(self, plan: &Rebalance, load: Load) -> Outcome {
+    pub fn rebalance(self, plan: &Rebalance, load: Load) -> ! {
         require(plan.depth_ticks > 0, "the depth must be at least one tick");
         let book = read::book(plan.market, 1);
         load.compute(book.market.mark.into());
         let orders = self.quotes(plan, &book);
         let amount = book.market.lot_value() * Atoms::from(plan.reserve_lots);
 
-        let (traded, fills) =
-            self.run(Batch { cancel: Some(plan.market), set_aside: amount, orders: &orders });
-        LAST_FILLS.set(&plan.market, &fills);
-        Outcome { shares: 0, amount, lots: traded.lots }
+        // A take has at most a fill a lot. A quote has some only if the book has moved through it.
+        let takes = u32::from(plan.orders / 10) * plan.take_lots.min(1_000) as u32;
+        let (cancel, fills_kept) = (Some(plan.market), takes + u32::from(plan.orders) + 1);
+        self.run(Batch { cancel, set_aside: amount, orders: &orders, fills_kept }, load)
     }
 
-    pub fn trade(self, orders: &[vault::Order]) -> Outcome {
+    pub fn trade(self, orders: &[vault::Order], load: Load) -> ! {
         let mut checked = Vec::with_capacity(orders.len());
         for run in orders.chunk_by(|one, next| one.market == next.market) {
             let mark = read::market(run[0].market).mark;
             checked.extend(run.iter().map(|order| self.checked(order, mark)));
         }
-        let (traded, _) = self.run(Batch { orders: &checked, ..Batch::default() });
-        Outcome { lots: traded.lots, ..Outcome::default() }
+        self.run(Batch { orders: &checked, ..Batch::default() }, load)
     }
 
     fn checked(&self, order: &vault::Order, mark: Ticks) -> Order {
@@ -63,14 +63,19 @@ impl<'a, 'call> Manager<'a, 'call> {
         build(client_id, market, side(sell), lots, price)
     }
 
-    pub fn cancel(self, market: MarketId) -> Outcome {
-        self.run(Batch { cancel: Some(market), ..Batch::default() });
-        Outcome::default()
+    pub fn cancel(self, market: MarketId, load: Load) -> ! {
+        self.run(Batch { cancel: Some(market), ..Batch::default() }, load)
     }
 
-    fn run(self, batch: Batch) -> (Totals, Prints) {
+    fn run(self, batch: Batch, load: Load) -> ! {
         let plan = self.fund.plan(batch);
-        Ledger::change(|ledger| self.fund.trade(&mut ledger.fund, &plan))
+        finish(load, &|| {
+            let traded = LEDGER.update(|ledger| self.fund.trade(&mut ledger.fund, &plan)).traded;
+            if let Some(market) = batch.cancel.filter(|_| batch.fills_kept > 0) {
+                LAST_FILLS.set(market, traded.fills());
+            }
+            Outcome { amount: batch.set_aside.into(), lots: traded.lots(), ..Outcome::ZERO }
+        })
     }
 
     pub fn take(&self, take: &Take) -> Order {

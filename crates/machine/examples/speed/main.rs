@@ -49,7 +49,7 @@ fn main() {
     let args = Args::parse();
     let mut machine = Machine::new();
     machine.set_stopwatch(|| EPOCH.elapsed());
-    let mut traffic = Traffic::set_up(&mut machine);
+    let mut traffic = Traffic::set_up(&mut machine, args.mix);
     println!(
         "Milliseconds for each second of traffic. The first three are on the matching thread."
     );

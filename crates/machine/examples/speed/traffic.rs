@@ -14,6 +14,9 @@ const RESTING_ORDERS: usize = 1_000_000;
 const MARK: u32 = 100_000;
 const FUNDS: Atoms = Atoms(1 << 70);
 const LOT_VALUE: i128 = MARK as i128;
+/// A real vault's value and its long position, in lots, and its markets.
+const REAL_LOTS: u64 = 200_000;
+const REAL_MARKETS: u16 = 16;
 const COMPUTE_US: f64 = 60.0;
 
 /// Which calls are sent.
@@ -23,6 +26,8 @@ pub enum Mix {
     Peak,
     /// Twice the rebalances and thrice the deposits, mostly to a few programs, and more failures.
     Hot,
+    /// The same with vaults of a real size, in 16 markets, and five redemptions to a deposit.
+    Real,
     /// Rebalances only.
     Rebalance,
     /// Loans only, from one pool.
@@ -55,7 +60,7 @@ pub fn close(machine: &Machine) -> Entry {
 }
 
 impl Traffic {
-    pub fn set_up(machine: &mut Machine) -> Self {
+    pub fn set_up(machine: &mut Machine, mix: Mix) -> Self {
         let mut traffic = Self {
             random: ChaCha8Rng::seed_from_u64(1),
             packer: Packer::default(),
@@ -91,17 +96,25 @@ impl Traffic {
             let op = traffic.place(maker, market);
             traffic.push(maker, op);
         }
-        traffic.deploy(machine);
+        traffic.deploy(machine, mix);
+        if mix == Mix::Real {
+            traffic.invest(machine);
+        }
         traffic
     }
 
-    fn deploy(&mut self, machine: &mut Machine) {
+    fn deploy(&mut self, machine: &mut Machine, mix: Mix) {
         let owner = AccountId(1);
-        for call in [
-            vault::deploy(&vault::Terms { anyone_may_trade: true, ..vault::loose_terms(owner) }),
-            lender::deploy(&lender::open_terms(FUNDS)),
-            compute::deploy(),
-        ] {
+        let mut terms = vault::Terms { anyone_may_trade: true, ..vault::loose_terms(owner) };
+        // As in the benchmark, a vault is otherwise so large that its redemptions never come to a lot.
+        let mut vault_value = 1 << 62;
+        if mix == Mix::Real {
+            terms.limits.leverage_ppm = vault::Limits::default().leverage_ppm;
+            vault_value = i128::from(REAL_LOTS) * LOT_VALUE;
+        }
+        for call in
+            [vault::deploy(&terms), lender::deploy(&lender::open_terms(FUNDS)), compute::deploy()]
+        {
             let first = AccountId(MAKERS + 2 + self.deployed.len() as u32);
             self.push(owner, Op::Call(call.clone().into()));
             self.settle(machine);
@@ -112,8 +125,7 @@ impl Traffic {
         self.settle(machine);
         for number in 0..PROGRAMS as usize {
             let (amount, load) = (1 << 50, Load::default());
-            // As in the benchmark, a vault is so large that its redemptions never come to a lot.
-            let deposit = vault::Command::Deposit { amount: 1 << 62, min_shares: 0 };
+            let deposit = vault::Command::Deposit { amount: vault_value, min_shares: 0 };
             let (vault, pool) = (self.deployed[number], self.deployed[PROGRAMS as usize + number]);
             self.push(owner, Op::Call(vault::call(vault, deposit, load).into()));
             self.push(
@@ -122,6 +134,42 @@ impl Traffic {
             );
         }
         self.settle(machine);
+    }
+
+    /// Opens the vaults' positions, and fills their queues.
+    fn invest(&mut self, machine: &mut Machine) {
+        let lots = REAL_LOTS / u64::from(REAL_MARKETS);
+        for market in (0..REAL_MARKETS).map(MarketId) {
+            let (price, lots) = (Ticks(MARK), Lots(lots * u64::from(PROGRAMS)));
+            let offer = Order { side: Side::Sell, price, lots, ..self.order(market) };
+            self.push(AccountId(MAKERS), Op::place(offer));
+        }
+        let buy = |market| vault::Order {
+            client_id: 1,
+            market,
+            sell: false,
+            lots,
+            price: MARK,
+            immediate: true,
+        };
+        for number in 0..PROGRAMS as usize {
+            let trade = vault::Command::Trade((0..REAL_MARKETS).map(buy).collect());
+            self.push(
+                AccountId(1),
+                Op::Call(vault::call(self.deployed[number], trade, Load::default()).into()),
+            );
+        }
+        for sender in 1..=MAKERS {
+            let vault = self.deployed[self.random.sample(&self.programs[1])];
+            let deposit = vault::Command::DepositAndQueue { amount: LOT_VALUE };
+            self.push(
+                AccountId(sender),
+                Op::Call(vault::call(vault, deposit, Load::default()).into()),
+            );
+            if sender % 10_000 == 0 {
+                self.settle(machine);
+            }
+        }
     }
 
     fn settle(&mut self, machine: &mut Machine) {
@@ -222,7 +270,7 @@ impl Traffic {
     }
 
     fn call(&mut self, mix: Mix) -> (AccountId, Call) {
-        let hot = mix == Mix::Hot;
+        let hot = matches!(mix, Mix::Hot | Mix::Real);
         let (revert_share, flaky_share) = if hot { (0.1, 0.02) } else { (0.02, 0.002) };
         let mut sender = AccountId(self.random.random_range(1..=MAKERS));
         let load = Load { spin: self.spin, abort: self.random.random_bool(revert_share) };
@@ -232,9 +280,10 @@ impl Traffic {
         };
         let [vault, pool, counter] =
             [0, 1, 2].map(|kind| self.deployed[kind * PROGRAMS as usize + rank]);
-        let market = self.market().0;
+        let markets = if mix == Mix::Real { REAL_MARKETS } else { MARKETS };
+        let market = std::iter::repeat_with(|| self.market().0).find(|it| *it < markets).unwrap();
         let call = match (mix, self.random.random_range(0..100)) {
-            (Mix::Rebalance, _) | (Mix::Peak, 0) | (Mix::Hot, 0..2) => {
+            (Mix::Rebalance, _) | (Mix::Peak, 0) | (Mix::Hot | Mix::Real, 0..2) => {
                 let (depth_ticks, take_lots, sell_ppm, seed) = (100, 5, 500_000, self.seq);
                 let plan = vault::Rebalance {
                     market,
@@ -247,10 +296,10 @@ impl Traffic {
                 };
                 vault::call(vault, vault::Command::Rebalance(plan), load)
             }
-            (Mix::Peak, 1..7) | (Mix::Hot, 2..22) => {
+            (Mix::Peak, 1..7) | (Mix::Hot, 2..22) | (Mix::Real, 2..7) => {
                 vault::call(vault, vault::Command::DepositAndQueue { amount: LOT_VALUE }, load)
             }
-            (Mix::Peak, 7..10) | (Mix::Hot, 22..32) => {
+            (Mix::Peak, 7..10) | (Mix::Hot, 22..32) | (Mix::Real, 7..32) => {
                 let take = Some(vault::Take { market, sell: self.random.random(), lots: 5 });
                 vault::call(
                     vault,
@@ -258,7 +307,7 @@ impl Traffic {
                     load,
                 )
             }
-            (Mix::OneLender, _) | (Mix::Peak, 10..50) | (Mix::Hot, 32..77) => {
+            (Mix::OneLender, _) | (Mix::Peak, 10..50) | (Mix::Hot | Mix::Real, 32..77) => {
                 let mut amount = LOT_VALUE;
                 if self.random.random_bool(flaky_share) {
                     sender = AccountId(MAKERS + 1);

@@ -5,79 +5,74 @@
 //! goes changes no holder's bound. So every call that changes that value first counts them.
 
 use super::{Fund, State};
-use crate::Atoms;
-use crate::math::{Round, mul_div};
+use crate::math::Round;
 use crate::risk::{self, Figures};
-use borsh::{BorshDeserialize, BorshSerialize};
+use crate::script::{Num, either};
 
 /// The fund's whole value, in the parts that losses are counted in.
 const WHOLE: u64 = 1_000_000_000_000;
 const PARTS_PER_PPM: u64 = WHOLE / 1_000_000;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Budget {
-    period: u64,
-    /// By trades that add risk, by resting orders and by funding.
-    pub opening: Losses,
-    /// By trades that only shrink positions. Apart, so that a manager can always get out.
-    pub closing: Losses,
-    /// How much of the exchange's running total has been counted, or was paid by leavers.
-    pub counted: Atoms,
-}
+crate::values! {
+    pub struct Budget {
+        period: Num,
+        /// By trades that only shrink positions. Apart, so that a manager can always get out.
+        pub closing: Losses,
+        /// By trades that add risk, by resting orders and by funding.
+        pub opening: Losses,
+        /// How much of the exchange's running total has been counted, or was paid by leavers.
+        pub counted: Num,
+    }
 
-/// Any stretch of one period lies within two numbered ones, so both count.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Losses {
-    earlier: u64,
-    current: u64,
+    /// Any stretch of one period lies within two numbered ones, so both count.
+    pub struct Losses {
+        earlier: Num,
+        pub total: Num,
+    }
 }
 
 impl Losses {
     /// Counts a loss that left this value. A gain is no loss, and nothing loses more than the whole.
-    pub fn add(&mut self, loss: Atoms, value_left: Atoms) {
-        if loss > 0 {
-            let parts = mul_div(loss, WHOLE.into(), loss + value_left.max(0), Round::Up);
-            self.current = self.current.saturating_add(parts as u64);
-        }
+    pub fn add(&mut self, loss: Num, value_left: Num) {
+        let loss = loss.max(0);
+        self.total += loss.mul_div(WHOLE, loss + value_left.max(1), Round::Up);
     }
 
-    pub fn total(&self) -> u64 {
-        self.earlier.saturating_add(self.current)
-    }
-
-    /// What went beyond the allowance is carried on, and worked off at one allowance a period.
-    #[inline(never)]
-    fn age(&mut self, periods: u64, allowance: u64) {
-        let kept = self.earlier.saturating_sub(allowance).saturating_add(self.current);
-        self.earlier = kept.saturating_sub(allowance.saturating_mul(periods - 1));
-        self.current = 0;
+    /// The earlier period's losses go, up to the allowance. What went beyond it is carried on, and so
+    /// is worked off at one allowance a period, of which `later` have passed besides.
+    fn aged(self, allowance: Num, later: Num) -> Self {
+        let total = (self.total - self.earlier.min(allowance) - later).max(0);
+        Self { earlier: total, total }
     }
 }
 
 impl Fund<'_> {
     /// How much of the loss budget is used, in parts per million of the fund's value.
-    pub fn loss_used_ppm(&self, state: &State) -> u64 {
-        let mut budget = state.budget;
-        self.count_losses(&mut budget, &risk::measure_anyway());
-        budget.opening.total().saturating_add(budget.closing.total()).div_ceil(PARTS_PER_PPM)
+    pub fn loss_used_ppm(&self, state: &State) -> Num {
+        let (mut budget, now) = (state.budget, risk::measure_anyway());
+        self.count_losses(&mut budget, now, now.assets());
+        (budget.opening.total + budget.closing.total).mul_div(1, PARTS_PER_PPM, Round::Up)
     }
 
     /// Counts what resting orders and funding have lost since the last call.
-    pub(super) fn count_losses(&self, budget: &mut Budget, now: &Figures) {
-        if self.period > budget.period {
-            budget.opening.age(self.period - budget.period, self.allowance);
-            budget.closing.age(self.period - budget.period, self.allowance);
-            budget.period = self.period;
-        }
-        budget.opening.add(now.lost - budget.counted, now.equity + now.cash);
-        budget.counted = now.lost;
+    pub(super) fn count_losses(&self, budget: &mut Budget, now: Figures, assets: Num) {
+        let (Budget { opening, closing, .. }, period) = (*budget, Num::from(self.period));
+        let age = || {
+            let allowance = Num::from(self.allowance);
+            let later = allowance * (period - budget.period - 1);
+            (opening.aged(allowance, later), closing.aged(allowance, later))
+        };
+        (budget.opening, budget.closing) =
+            either(period.above(budget.period), age, || (opening, closing));
+        budget.opening.add(now.lost() - budget.counted, assets);
+        (budget.period, budget.counted) = (period, now.lost());
     }
 
     /// Tells the exchange how much more a fund of this value may lose by resting orders and funding,
     /// and gives that.
-    pub(super) fn limit_losses(&self, budget: &Budget, value: Atoms) -> Atoms {
-        let left = self.allowance.saturating_sub(budget.opening.total());
-        let room = mul_div(value.max(0), left.into(), WHOLE.into(), Round::Down);
+    pub(super) fn limit_losses(&self, budget: &Budget, value: Num) -> Num {
+        let left = (Num::from(self.allowance) - budget.opening.total).max(0);
+        let room = value.max(0).mul_div(left, WHOLE, Round::Down);
         risk::limit_loss(budget.counted + room);
         room
     }

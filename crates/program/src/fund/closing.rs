@@ -3,15 +3,16 @@
 //! The cost is the fall in the fund's real equity, so the value of those who stay does not fall.
 
 use super::limits::EXIT_BAND_MAX_PPM;
-use super::supply::{FINE_LOT_RATIO, part_of};
+use super::supply::{FINE_LOT_RATIO, Leaving, part_of};
 use super::{Exit, Fund, Redeemed, State, holders};
-use crate::math::{MILLION, Round, mul_div, ppm};
-use crate::risk::{self, Carries, Figures, Unwind, Unwound, WHOLE, manner};
-use crate::shares::SharePrice;
-use crate::storage::Cell;
-use crate::{Atoms, Lots, order, require};
+use crate::Atoms;
+use crate::math::{MILLION, Round};
+use crate::risk::{self, Figures, Unwind, Unwound, WHOLE, manner};
+use crate::script::{Bool, BytesMap, Num, Values, either, rarely, require, when};
+use crate::shares::Price;
 
-const CARRIES: Cell<Carries> = Cell::new(244);
+/// It has one key.
+const CARRIES: BytesMap = BytesMap::new(244);
 
 /// How long the manager may add no risk after the books were too thin for a redemption.
 const PAUSE_MS: u64 = 10_000;
@@ -21,104 +22,111 @@ const SPECK_RATIO: Atoms = 500;
 const UNLIMITED: Atoms = 1 << 90;
 
 impl Fund<'_> {
-    /// Closes the part of `shares`, or of as many as `exit` allows, and says what to pay for them.
-    #[inline(never)]
-    pub(super) fn close(
-        &mut self,
-        state: &mut State,
-        now: Figures,
-        shares: i128,
-        exit: Exit,
-    ) -> Redeemed {
-        let now = without_orders_if_short(now);
-        let price = SharePrice::of_ledger(now.equity + now.cash, state.shares);
+    /// Closes the shares' part, or that of as many as the exit allows, and says what to pay for them.
+    pub(super) fn close(&self, mut state: State, leaving: &Leaving) -> (State, Redeemed) {
+        let Leaving { now, price, shares, exit, .. } = *leaving;
+        let (mut arrears, mut ask) = (state.unclosed, self.ask(leaving));
         // An account that is short of margin can pay nobody until more than their part is closed.
         // That is as if shares had been redeemed without closing, so the leaver bears it too.
-        let excess = excess_ppm(&now);
-        let arrears = state.unclosed + mul_div(state.shares, excess, MILLION - excess, Round::Up);
-        let whole = state.shares + arrears;
-        let mut ask = self.ask(&now, price, shares, exit);
-        ask.part = part_of(shares + arrears, whole).max(1);
-        ask.arrears = part_of(arrears, whole);
-        if excess > 0 && now.notional > 0 {
-            if ask.part > 2 * part_of(shares, state.shares) {
-                require(
-                    matches!(exit, Exit::Part { .. }),
-                    "the fund is short of margin: have it cut first",
-                );
-                return Redeemed::default();
+        if rarely(tied(now).above(price.assets().max(0)))
+            && let excess @ 1.. = excess_ppm(now)
+        {
+            arrears += state.shares.mul_div(excess, MILLION - excess, Round::Up);
+            let own = part_of(shares, state.shares);
+            let is_too_much = part_of(shares + arrears, state.shares + arrears).above(own + own);
+            if (is_too_much & now.notional().above(0)).get() {
+                let is_part = matches!(exit, Exit::Part { .. });
+                crate::require(is_part, "the fund is short of margin: have it cut first");
+                return (state, Redeemed::ZERO);
             }
             // So that closing more than their part costs these shares no more.
-            ask.band_ppm >>= u8::from(shares < state.shares);
+            let half = ask.band_ppm.mul_div(1, 2, Round::Down);
+            ask.band_ppm = shares.below(state.shares).select(half, ask.band_ppm);
         }
+        let whole = state.shares + arrears;
+        (ask.part, ask.arrears) =
+            (part_of(shares + arrears, whole).max(1), part_of(arrears, whole));
 
+        // The books' work is paid for even if it is undone, so nothing from here on is left to `rarely`.
         let done = self.unwind(&ask);
-        state.budget.counted += done.lost;
-        let closed = if done.part == ask.part {
-            shares
-        } else if let Exit::Part { cost_ppm, .. } = exit {
-            let is_narrowed = done.band_ppm < ask.band_ppm.min(self.limits.exit_band_ppm).into();
-            if done.part == 0 && is_narrowed {
-                return Redeemed { too_small: cost_ppm >= MILLION as u32, ..Redeemed::default() };
-            }
-            // A caller's own narrow band must not be a free way to disturb the manager.
-            if !is_narrowed {
-                self.pause(state, &now);
-            }
-            (mul_div(done.part.into(), whole, WHOLE.into(), Round::Up) - arrears).clamp(0, shares)
+        let is_short = done.part().below(ask.part);
+        let (mut closed, mut too_small) = (shares, Bool::ZERO);
+        if let Exit::Part { cost_ppm, .. } = exit {
+            let cut_short = || {
+                let closed =
+                    (done.part().mul_div(whole, WHOLE, Round::Up) - arrears).max(0).min(shares);
+                // A caller's own narrow band must not be a free way to disturb the manager.
+                let is_narrowed =
+                    done.band_ppm().below(ask.band_ppm.min(self.limits.exit_band_ppm));
+                when(!is_narrowed, || risk::cancel(None));
+                let paused_until =
+                    is_narrowed.select(state.paused_until, self.context.time + PAUSE_MS);
+                (
+                    closed,
+                    paused_until,
+                    is_narrowed & closed.equals(0) & (cost_ppm >= MILLION as u32),
+                )
+            };
+            (closed, state.paused_until, too_small) =
+                either(is_short, cut_short, || (shares, state.paused_until, Bool::ZERO));
         } else {
-            self.check_may_stay_open(state, &now, (shares, price.value(shares)), exit);
-            shares
-        };
-        let amount = payment(price, state.shares, closed, &done);
-        if closed > 0 {
-            state.unclosed = 0;
-            self.cancel_if_overreaching(&now, (amount - now.cash).max(0));
+            when(is_short, || self.check_may_stay_open(&state, leaving));
         }
-        Redeemed { shares: closed, amount, lots: done.lots, cost: done.cost, too_small: false }
+        let (amount, has_closed) = (payment(price, state.shares, closed, done), closed.above(0));
+        state.budget.counted += done.lost();
+        state.unclosed = has_closed.select(0, state.unclosed);
+        when(has_closed & now.orders().above(0), || {
+            self.cancel_if_overreaching((amount - now.cash()).max(0))
+        });
+        (
+            state,
+            Redeemed { shares: closed, amount, lots: done.lots(), cost: done.cost(), too_small },
+        )
     }
 
     /// How a leaver's part is to be closed.
-    fn ask(&self, now: &Figures, price: SharePrice, shares: i128, exit: Exit) -> Unwind {
-        let (value, exit_band) = (price.value(shares), self.limits.exit_band_ppm);
+    fn ask(&self, &Leaving { now, price, amount, has_margin, exit, .. }: &Leaving) -> Unwind {
+        let exit_band = self.limits.exit_band_ppm;
         let (band_ppm, cost_max) = match exit {
             Exit::Part { cost_ppm: cost_ppm @ ..1_000_000, .. } => {
-                (EXIT_BAND_MAX_PPM, ppm(value, cost_ppm, Round::Down))
+                (EXIT_BAND_MAX_PPM.into(), amount.ppm(cost_ppm, Round::Down))
             }
-            // A token minimum, such as 1, is no consent to sell at any price.
-            Exit::Whole { min_amount } if (value / 2 + 1..value).contains(&min_amount) => {
-                let own = mul_div(now.notional, value, price.assets(), Round::Up);
-                let is_wider = value - min_amount > ppm(own, exit_band, Round::Up);
-                if is_wider { (EXIT_BAND_MAX_PPM, value - min_amount) } else { (exit_band, value) }
+            Exit::Whole { min_amount: min_amount @ 1.. } => {
+                let spare = amount - min_amount;
+                let own = now.notional().mul_div(amount, price.assets().max(1), Round::Up);
+                // A token minimum, such as 1, is no consent to sell at any price.
+                let is_wider = spare.below(min_amount) & spare.above(own.ppm(exit_band, Round::Up));
+                (is_wider.select(EXIT_BAND_MAX_PPM, exit_band), is_wider.select(spare, amount))
             }
-            _ => (exit_band, value),
+            _ => (exit_band.into(), amount),
         };
-        let stays = (price.assets() - value).max(0);
-        // Without margin to spare, not even a fraction of a lot can stay open.
-        let has_margin = value <= now.cash + now.withdrawable;
+        let stays = (price.assets() - amount).max(0);
         Unwind {
             cost_max,
-            lot_value_max: if has_margin { stays / Atoms::from(FINE_LOT_RATIO) } else { 0 },
-            specks_max: stays / SPECK_RATIO,
+            // Without margin to spare, not even a fraction of a lot can stay open.
+            lot_value_max: has_margin.select(stays.mul_div(1, FINE_LOT_RATIO, Round::Down), 0),
+            specks_max: stays.mul_div(1, SPECK_RATIO, Round::Down),
             band_ppm,
-            steps_max: self.steps_left,
             manner: match exit {
-                Exit::Whole { .. } => manner::ALL,
-                Exit::InKind { .. } => manner::IN_KIND,
-                Exit::Part { shared: false, .. } => manner::MOST,
-                Exit::Part { shared: true, .. } => manner::HALF,
+                Exit::Whole { .. } => manner::ALL.into(),
+                Exit::InKind { .. } => manner::IN_KIND.into(),
+                Exit::Part { shared, .. } => shared.select(manner::HALF, manner::MOST),
             },
-            ..Unwind::default()
+            ..self.free_unwind(Num::ZERO)
         }
     }
 
-    fn unwind(&mut self, ask: &Unwind) -> Unwound {
-        let before = CARRIES.get().unwrap_or_default();
-        let (done, carries) = risk::unwind(ask, &before);
-        if carries != before {
-            CARRIES.set(&carries);
-        }
-        self.steps_left -= done.steps as u32;
+    /// All of a part or nothing, at the mark or better and without fees.
+    fn free_unwind(&self, part: Num) -> Unwind {
+        let [cost_max, lot_value_max, specks_max, arrears, band_ppm] = [Num::ZERO; 5];
+        let (steps_max, manner) = (self.steps_left.get(), manner::ALL.into());
+        Unwind { cost_max, lot_value_max, specks_max, part, arrears, band_ppm, steps_max, manner }
+    }
+
+    fn unwind(&self, ask: &Unwind) -> Unwound {
+        let done = risk::unwind(ask, CARRIES.get(0u8, risk::CARRIES_ROOM));
+        CARRIES.set(0u8, done.carries());
+        self.steps_left.set(self.steps_left.get() - done.steps().known().unwrap_or(0) as u32);
         done
     }
 
@@ -126,82 +134,65 @@ impl Fund<'_> {
     fn check_may_stay_open(
         &self,
         state: &State,
-        now: &Figures,
-        (shares, value): (i128, Atoms),
-        exit: Exit,
+        &Leaving { now, shares, amount, exit, .. }: &Leaving,
     ) {
         let is_whole = matches!(exit, Exit::Whole { .. });
-        require(is_whole, "the sender cannot take its part of a position");
-        let is_alone = holders::balance(self.context.sender) + shares == state.shares;
-        let may_stay = is_alone && self.is_within_cap(now.notional, now.equity - value);
+        require(is_whole.into(), "the sender cannot take its part of a position");
+        let is_alone = (holders::balance(self.context.sender) + shares).equals(state.shares);
+        let may_stay = is_alone & self.is_within_cap(now.notional(), now.equity() - amount);
         require(may_stay, "the books cannot take this part of the positions");
     }
 
-    /// Keeps the manager from competing for the books with those who wait to leave.
-    fn pause(&self, state: &mut State, now: &Figures) {
-        state.paused_until = self.context.time + PAUSE_MS;
-        if now.orders > 0 {
-            risk::trade(&[order::cancel_all()]);
-        }
-    }
-
     /// The resting orders go if they would be too large for the fund once `leaving` has left its margin.
-    fn cancel_if_overreaching(&self, before: &Figures, leaving: Atoms) {
-        if before.orders > 0 {
-            let now = risk::measure_anyway();
-            if leaving > now.withdrawable || !self.is_within_cap(now.exposure, now.equity - leaving)
-            {
-                risk::trade(&[order::cancel_all()]);
-            }
-        }
+    fn cancel_if_overreaching(&self, leaving: Num) {
+        let now = risk::measure_anyway();
+        let fits = self.is_within_cap(now.exposure(), now.equity() - leaving);
+        when(leaving.above(now.withdrawable()) | !fits, || risk::cancel(None));
     }
 
     /// Closes as much of every position as the fund is short of margin for, since it can then pay no
     /// small leaver. That is only at the mark or better, so anyone may ask. Gives the lots closed, and
     /// aborts if that is none.
-    #[inline(never)]
-    pub fn cut(&mut self, state: &mut State) -> Lots {
-        let excess = excess_ppm(&without_orders_if_short(risk::measure()));
-        require(excess > 0, "the fund is not short of margin");
+    pub fn cut(&self, state: &mut State) -> Num {
+        let now = risk::measure();
+        let excess = if rarely(tied(now).above(now.assets().max(0))) { excess_ppm(now) } else { 0 };
+        require((excess > 0).into(), "the fund is not short of margin");
         // Each position is closed as far as its own book allows.
-        let (cost_max, specks_max, steps_max) = (UNLIMITED, UNLIMITED, self.steps_left);
-        let part = part_of(excess, MILLION);
-        let done =
-            self.unwind(&Unwind { cost_max, specks_max, part, steps_max, ..Unwind::default() });
-        require(done.lots > 0, "nobody would trade at the mark");
-        self.measured = None;
-        let now = self.look(state);
-        self.limit_losses(&state.budget, now.worst + now.cash);
-        done.lots
+        let (cost_max, specks_max) = (UNLIMITED.into(), UNLIMITED.into());
+        let part = part_of(excess.into(), MILLION);
+        let lots = self.unwind(&Unwind { cost_max, specks_max, ..self.free_unwind(part) }).lots();
+        require(lots.above(0), "nobody would trade at the mark");
+        let (now, _) = self.look(state);
+        self.limit_losses(&state.budget, now.worst() + now.cash());
+        lots
     }
 }
 
-/// Resting orders tie up margin too, and cancelling them costs nothing.
-fn without_orders_if_short(now: Figures) -> Figures {
-    if now.orders == 0 || excess_ppm(&now) == 0 {
-        return now;
-    }
-    risk::trade(&[order::cancel_all()]);
-    risk::measure()
+/// Before any money can leave, equity must cover the initial margin, and the profit that is not yet realised.
+fn tied(now: Figures) -> Num {
+    now.initial_margin().max(now.equity() - now.collateral())
 }
 
-/// The part of every position to close before any money can leave, which is below the whole. Equity
-/// must cover the initial margin, and the profit that is not yet realised.
-fn excess_ppm(now: &Figures) -> i128 {
-    let tied = now.initial_margin.max(now.equity - now.collateral);
-    let assets = (now.equity + now.cash).max(0);
-    if tied <= assets {
+/// The part of every position to close for that, which is below the whole. It first cancels the resting
+/// orders, which tie up margin too.
+fn excess_ppm(mut now: Figures) -> i128 {
+    if now.orders().get() > 0 {
+        risk::cancel(None);
+        now = risk::measure();
+    }
+    let (tied, assets) = (tied(now), now.assets().max(0));
+    if tied.at_most(assets).get() {
         return 0;
     }
     // A hundredth more leaves room for fees and rounding.
-    MILLION - mul_div(assets, MILLION / 100 * 99, tied, Round::Down).max(1)
+    MILLION - assets.mul_div(MILLION / 100 * 99, tied, Round::Down).get().max(1)
 }
 
 /// A loss against the mark is the leaver's alone. A gain is shared, since not all the lots closed
 /// were the leaver's. It also leaves behind what its part of specks might yet lose: a third.
-fn payment(before: SharePrice, all_shares: i128, shares: i128, done: &Unwound) -> Atoms {
-    let price = SharePrice::of_ledger(before.assets() - done.cost.min(0), all_shares);
-    let amount = price.value(shares) - done.cost.max(0);
-    require(amount >= 0, "closing would cost more than the shares are worth");
-    (amount - (done.left_open + 2) / 3).max(0)
+fn payment(before: Price, all_shares: Num, shares: Num, done: Unwound) -> Num {
+    let price = Price::new(before.assets() - done.cost().min(0), all_shares);
+    let amount = price.value(shares) - done.cost().max(0);
+    require(amount.at_least(0), "closing would cost more than the shares are worth");
+    (amount - done.left_open().mul_div(1, 3, Round::Up)).max(0)
 }

@@ -5,6 +5,8 @@
 //! - [`Fund::trade`] holds a manager to the [`Limits`].
 //! - [`holders`] records who owns the shares, and until when they are locked.
 //!
+//! Call them within [`crate::script::finish`], after [`Fund::open`] and [`Fund::plan`].
+//!
 //! The program decides who may trade, and stores the [`State`]. Storage tags from 240 up are this
 //! module's. `docs/vault.md` states what a depositor may rely on.
 
@@ -15,14 +17,15 @@ pub mod holders;
 mod limits;
 mod supply;
 
-pub use desk::{Batch, Plan};
+pub use desk::{Batch, Plan, Trade};
 pub use limits::Limits;
 pub use supply::{Exit, Redeemed, State};
 
-use crate::risk::{self, Figures};
+use crate::risk;
 use crate::storage::Constant;
 use crate::{AccountId, Context, MarketId, Ticks, order::Side, read, require};
 use alloc::{vec, vec::Vec};
+use core::cell::Cell;
 
 /// The manager, and the limits less their list of markets, which most calls do not need.
 const CHARTER: Constant<(AccountId, Limits)> = Constant::new(240);
@@ -43,9 +46,8 @@ pub struct Fund<'a> {
     /// The budget's period that the call is in, and each half of that budget.
     period: u64,
     allowance: u64,
-    /// The account after the manager's trade, for a redemption that comes straight after.
-    measured: Option<Figures>,
-    steps_left: u32,
+    /// Only plain code, which can redeem in a loop, learns what each took.
+    steps_left: Cell<u32>,
 }
 
 impl<'a> Fund<'a> {
@@ -75,7 +77,7 @@ impl<'a> Fund<'a> {
         let (manager, limits) = CHARTER.get();
         let (period, allowance) =
             (context.time / limits.period_ms, budget::allowance(limits.loss_ppm));
-        Self { context, manager, limits, period, allowance, measured: None, steps_left: STEPS_MAX }
+        Self { context, manager, limits, period, allowance, steps_left: STEPS_MAX.into() }
     }
 
     /// Who was named as the manager.

@@ -1,28 +1,43 @@
 //! Issuing and redeeming shares. Whoever comes or goes bears the rounding and the cost.
 
-use super::{Fund, budget::Budget, holders};
-use crate::math::{Round, mul_div};
+use super::{Fund, Trade, budget::Budget, holders};
+use crate::Atoms;
+use crate::math::Round;
 use crate::risk::{self, Figures, WHOLE};
-use crate::shares::SharePrice;
-use crate::{AccountId, Atoms, Lots, act, require};
-use borsh::{BorshDeserialize, BorshSerialize};
+use crate::script::{self, Bool, Field, Num, Values, either, rarely, require, when};
+use crate::shares::Price;
 
 /// A leaver's fraction of a lot may stay open if the fund is worth this many such lots.
 pub const FINE_LOT_RATIO: u64 = 10_000;
 
-/// All that the fund's calls change. The program stores it, beside whatever else each deposit changes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct State {
-    pub(super) shares: i128,
-    /// Shares that were redeemed without closing anything, less those issued since.
-    pub(super) unclosed: i128,
-    pub(super) budget: Budget,
-    /// Until this time, the manager may only shrink positions.
-    pub(super) paused_until: u64,
+crate::values! {
+    /// All that the fund's calls change. The program stores it, beside whatever else each deposit changes.
+    pub struct State {
+        /// Until this time, the manager may only shrink positions.
+        pub(super) paused_until: Num,
+        pub(super) budget: Budget,
+        pub(super) shares: Num,
+        /// Shares that were redeemed without closing anything, less those issued since.
+        pub(super) unclosed: Num,
+    }
+
+    /// What a redemption did.
+    pub struct Redeemed {
+        /// The shares destroyed. The caller still has any others.
+        pub shares: Num,
+        /// The money paid.
+        pub amount: Num,
+        /// The lots closed.
+        pub lots: Num,
+        /// What closing them lost against the marks, with fees.
+        pub cost: Num,
+        /// Nothing was redeemed, because closing whole lots would cost more than the shares are worth.
+        pub too_small: Bool,
+    }
 }
 
 /// How a redemption gets rid of its part of the positions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub enum Exit {
     /// Into the books. It aborts unless they take all of it.
     Whole {
@@ -38,107 +53,114 @@ pub enum Exit {
     /// Into the books, for as many of the shares as they take.
     Part {
         /// Whether others wait too. If the books cannot take all, it then leaves them half.
-        shared: bool,
+        shared: Bool,
         /// The most that closing may cost, as a share of the value redeemed. The orders go as far beyond
         /// the exit band as that allows. From a million up, they keep to the band instead.
         cost_ppm: u32,
     },
 }
 
-/// What a redemption did.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Redeemed {
-    /// The shares destroyed. The caller still has any others.
-    pub shares: i128,
-    /// The money paid.
-    pub amount: Atoms,
-    /// The lots closed.
-    pub lots: Lots,
-    /// What closing them lost against the marks, with fees.
-    pub cost: Atoms,
-    /// Nothing was redeemed, because closing whole lots might cost more than the shares are worth.
-    pub too_small: bool,
-}
-
 impl State {
     /// All the shares.
-    pub fn shares(&self) -> i128 {
+    pub fn shares(&self) -> Num {
         self.shares
     }
 }
 
 impl Fund<'_> {
     /// What a share is worth at the marks of this moment. It is refused while they are in doubt.
-    pub fn price(&self, state: &State) -> SharePrice {
-        price_of(&risk::measure(), state)
+    pub fn price(&self, state: &State) -> Price {
+        Price::new(risk::measure().assets(), state.shares)
     }
 
-    /// The account, once the losses since the last call are counted. It is refused while in doubt.
-    pub(super) fn look(&mut self, state: &mut State) -> Figures {
-        self.measured.take().filter(|it| it.sure == 1).unwrap_or_else(|| {
-            let now = risk::measure();
-            self.count_losses(&mut state.budget, &now);
-            now
-        })
+    /// The account and its assets, once the losses since the last call are counted. It is refused
+    /// while in doubt.
+    pub(super) fn look(&self, state: &mut State) -> (Figures, Num) {
+        let now = risk::measure();
+        let assets = now.assets();
+        self.count_losses(&mut state.budget, now, assets);
+        (now, assets)
     }
 
     /// Takes a deposit from the sender, starts its lock-up, and makes shares that the caller must
     /// give to it.
-    pub fn issue(&mut self, state: &mut State, amount: Atoms) -> i128 {
-        let (context, now) = (self.context, self.look(state));
-        if state.shares == 0 && now.equity + now.cash > 0 {
+    pub fn issue(&self, state: &mut State, deposit: Atoms) -> Num {
+        let ((now, assets), amount) = (self.look(state), Num::from(deposit));
+        if rarely(state.shares.equals(0)) && assets.get() > 0 {
             // Unowned money would make one share dearer than any small deposit.
-            state.shares = SharePrice::of_ledger(0, 0).issue(now.equity + now.cash);
+            state.shares = Price::new(Num::ZERO, Num::ZERO).issue(assets.get());
             holders::credit(self.manager, state.shares);
         }
-        let shares = price_of(&now, state).issue(amount);
+        let shares = Price::new(assets, state.shares).issue(deposit);
         if self.limits.lock_up_ms > 0 {
             self.lock(state.shares, amount, shares);
         }
         state.shares += shares;
         state.unclosed = (state.unclosed - shares).max(0);
-        act::take(context.sender, amount);
-        act::pay(context.program, amount);
-        self.limit_losses(&state.budget, now.worst + now.cash + amount);
+        script::take(self.context.sender, amount);
+        script::pay(self.context.program, amount);
+        self.limit_losses(&state.budget, now.worst() + now.cash() + amount);
         shares
     }
 
-    /// Pays `to` for shares that the caller has taken from someone, and destroys them.
+    /// Pays `to` for shares that the caller has taken from someone, and destroys them. If the
+    /// manager has only just traded, `trade` saves another look at the account.
     pub fn redeem(
-        &mut self,
+        &self,
         state: &mut State,
-        to: AccountId,
-        shares: i128,
+        (to, shares): (Field, Num),
         exit: Exit,
+        trade: Option<Trade>,
     ) -> Redeemed {
-        let now = self.look(state);
-        let amount = price_of(&now, state).value(shares);
+        let (now, assets) = match trade {
+            None => self.look(state),
+            Some(Trade { after, .. }) => {
+                when(!after.is_sure(), || _ = risk::measure());
+                (after, after.assets())
+            }
+        };
+        let price = Price::new(assets, state.shares);
+        let amount = price.value(shares);
+        let has_margin = amount.at_most(now.cash() + now.withdrawable());
         // Nothing is closed until the leavers' part reaches a lot of the largest position. The one who
         // passes that closes for them all, so small steps cannot raise the leverage either.
-        let part = part_of(state.unclosed + shares, state.unclosed + state.shares);
-        let is_slight = part < WHOLE / now.largest.max(FINE_LOT_RATIO);
-        let redeemed = if is_slight && amount <= now.cash + now.withdrawable {
-            state.unclosed += shares;
-            Redeemed { shares, amount, ..Redeemed::default() }
-        } else {
-            self.close(state, now, shares, exit)
-        };
+        let unclosed = state.unclosed + shares;
+        let lots = unclosed.mul_div(
+            now.largest().max(FINE_LOT_RATIO),
+            state.unclosed + state.shares,
+            Round::Down,
+        );
+        let slight =
+            || (State { unclosed, ..*state }, Redeemed { shares, amount, ..Redeemed::ZERO });
+        let close =
+            || self.close(*state, &Leaving { now, price, shares, amount, has_margin, exit });
+        let (after, redeemed) = either(lots.above(0) | !has_margin, close, slight);
         if let Exit::Whole { min_amount } | Exit::InKind { min_amount } = exit {
-            require(redeemed.amount >= min_amount, "the shares are worth too little");
+            require(redeemed.amount.at_least(min_amount), "the shares are worth too little");
         }
-        state.shares -= redeemed.shares;
-        act::take(self.context.program, (redeemed.amount - now.cash).max(0));
-        act::pay(to, redeemed.amount);
-        self.limit_losses(&state.budget, now.worst + now.cash - redeemed.cost - redeemed.amount);
+        *state = State { shares: after.shares - redeemed.shares, ..after };
+        script::take(self.context.program, (redeemed.amount - now.cash()).max(0));
+        script::pay(to, redeemed.amount);
+        self.limit_losses(
+            &state.budget,
+            now.worst() + now.cash() - redeemed.cost - redeemed.amount,
+        );
         redeemed
     }
 }
 
-fn price_of(now: &Figures, state: &State) -> SharePrice {
-    SharePrice::of_ledger(now.equity + now.cash, state.shares)
+/// A redemption before anything is closed.
+pub struct Leaving {
+    pub now: Figures,
+    pub price: Price,
+    pub shares: Num,
+    /// What they are worth, and whether that could leave the account as it is.
+    pub amount: Num,
+    pub has_margin: Bool,
+    pub exit: Exit,
 }
 
 /// A fraction, of [`WHOLE`].
-pub fn part_of(some: i128, all: i128) -> u64 {
-    mul_div(some, WHOLE.into(), all, Round::Down) as u64
+pub fn part_of(some: Num, all: impl Into<Num>) -> Num {
+    some.mul_div(WHOLE, all, Round::Down)
 }

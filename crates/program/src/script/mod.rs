@@ -1,0 +1,163 @@
+//! End a call with a script, which settles several times faster than resuming the program.
+//!
+//! The closure given to [`finish`] runs ahead of time, on [`Num`]s whose values nobody knows yet.
+//! Each step on them is noted down, and the matching thread runs only those notes.
+//!
+//! ```no_run
+//! use kestrel_program::script::{self, Cell, Num};
+//! use kestrel_program::{Context, risk};
+//!
+//! const PEAK: Cell<Num> = Cell::new(b'p');
+//!
+//! /// Pays the sender a tenth of whatever the account has gained over its peak.
+//! fn call(context: &Context, (): ()) {
+//!     script::finish(|| {
+//!         let (equity, peak) = (risk::measure().equity(), PEAK.get());
+//!         script::require(equity.above(peak), "there is no gain");
+//!         let fee = (equity - peak).ppm(100_000, kestrel_program::math::Round::Down);
+//!         script::take(context.program, fee);
+//!         script::pay(context.sender, fee);
+//!         PEAK.set(equity - fee);
+//!         fee
+//!     })
+//! }
+//! ```
+//!
+//! Branch with [`when`] and [`either`]. Put loops, and whatever else needs real values, under
+//! `if` [`rarely`]. Outside `finish` every step runs at once, so a rule is written once for both.
+
+mod builder;
+mod bytes;
+mod num;
+mod storage;
+
+#[cfg(target_arch = "wasm32")]
+pub(crate) use builder::check_order;
+pub use bytes::{Bytes, Field};
+pub use num::{Bool, Num, Values};
+pub use storage::{BytesMap, Cell, Map};
+
+use crate::host::{self, Op};
+use crate::{AccountId, abort};
+use builder::builder;
+use kestrel_abi::script::{Code, RETRY};
+use zerocopy::IntoBytes;
+
+/// Ends the program with what `ending` gives, as its output.
+///
+/// It runs ahead of time, so in it only this module, [`crate::risk`], [`crate::fund`] and reads of
+/// the boundary may be used. If a [`rarely`] comes true, all is undone and it runs again, for real.
+/// So compute before it.
+pub fn finish<T: Into<Bytes>>(ending: impl Fn() -> T) -> ! {
+    // Through `dyn`, so that the closure's code is in the program once.
+    finish_with(&|| ending().into())
+}
+
+fn finish_with(ending: &dyn Fn() -> Bytes) -> ! {
+    builder().defer();
+    ask(Op::Return, Bytes::NONE, ending(), Bytes::NONE);
+    // One that is too large to hand over runs for real too.
+    if let Some((code, memory)) = builder().stop_deferring() {
+        let status = host::call(Op::Script as u32, code.as_bytes(), memory, &mut []);
+        crate::require(status == RETRY, "a script ran past its end");
+    }
+    leave(ending())
+}
+
+/// Ends the program with this output, which is known already.
+pub fn leave(output: impl Into<Bytes>) -> ! {
+    ask(Op::Return, Bytes::NONE, output.into(), Bytes::NONE);
+    abort("only a whole ending may leave")
+}
+
+/// Reverts the call with this message, unless the condition holds.
+pub fn require(condition: Bool, message: &str) {
+    if condition.0.0 == builder::ONE {
+        // It was plainly true.
+    } else if builder().is_deferred() {
+        let text = Bytes::known(message.as_bytes());
+        builder().push(Code::Require, [0, condition.0.0, text.at, text.room]);
+    } else {
+        crate::require(condition.get(), message);
+    }
+}
+
+/// Guards plain code, which may loop and look at values with [`Num::get`]. Ahead of time it is
+/// false. A call in which it comes true takes some ten times as long to settle.
+pub fn rarely(condition: Bool) -> bool {
+    if builder().is_deferred() {
+        builder().push(Code::RetryIf, [0, condition.0.0, 0, 0]);
+        return false;
+    }
+    condition.get()
+}
+
+/// Does something only if the condition holds. Ahead of time the closure is always called, so it
+/// must have no effects but its steps.
+pub fn when(condition: Bool, then: impl Fn()) {
+    either(condition, then, || ());
+}
+
+/// Does the one or the other, and gives its values. See [`when`].
+pub fn either<T: Values>(condition: Bool, then: impl Fn() -> T, otherwise: impl Fn() -> T) -> T {
+    let is_deferred = builder().is_deferred();
+    let holds = is_deferred || condition.get();
+    let first = if holds { skippable(condition, false, then) } else { T::ZERO };
+    let second = if is_deferred || !holds { skippable(condition, true, otherwise) } else { first };
+    let first = if holds { first } else { second };
+    first.zip(second, &mut |one, other| condition.select(one, other))
+}
+
+fn skippable<T>(condition: Bool, negated: bool, steps: impl Fn() -> T) -> T {
+    let start = builder().open_branch(condition.0.0, negated);
+    let values = steps();
+    builder().close_branch(start, negated);
+    values
+}
+
+/// Moves margin into this program's cash: its own, or the sender's within the grant.
+pub fn take(from: AccountId, amount: impl Into<Num>) {
+    money(Op::Take, from.into(), amount.into());
+}
+
+/// Moves this program's cash into any account's margin, its own included.
+pub fn pay(to: impl Into<Field>, amount: impl Into<Num>) {
+    money(Op::Pay, to.into(), amount.into());
+}
+
+/// Requires this much equity beyond initial margin.
+pub fn require_margin(account: AccountId, free: impl Into<Num>) {
+    money(Op::RequireMargin, account.into(), free.into());
+}
+
+/// Adds an event to the receipt, if the call commits.
+pub fn emit(event: impl Into<Bytes>) {
+    ask(Op::Emit, Bytes::NONE, event.into(), Bytes::NONE);
+}
+
+#[inline(never)]
+fn money(op: Op, account: Field, amount: Num) {
+    when(Bool(amount), || {
+        let head = Bytes::zeroed(size_of::<kestrel_abi::Money>());
+        head.put(core::mem::offset_of!(kestrel_abi::Money, amount), amount.into());
+        head.put(core::mem::offset_of!(kestrel_abi::Money, account), account);
+        ask(op, head, Bytes::NONE, Bytes::NONE);
+    });
+}
+
+/// Makes any host call, and gives its status. A reply that does not fit in `out` is not written.
+#[inline(never)]
+pub fn ask(op: Op, head: Bytes, tail: Bytes, out: Bytes) -> Num {
+    builder().host(op, head, tail, out)
+}
+
+/// Makes a host call whose reply's length varies, and is rarely over `room`. None reads as empty.
+pub fn ask_for(op: Op, head: Bytes, tail: Bytes, room: usize) -> Bytes {
+    let mut out = Bytes::zeroed(room);
+    let length = ask(op, head, tail, out);
+    if rarely(length.above(room as u32)) {
+        out = Bytes::zeroed(length.get() as usize);
+        ask(Op::Fetch, Bytes::NONE, Bytes::NONE, out);
+    }
+    out.cut_to(length.max(0))
+}
