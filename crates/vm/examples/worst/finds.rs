@@ -2,8 +2,12 @@
 
 use crate::shapes::Recipe;
 use crate::support::{self, WORKLOADS};
+use kestrel_abi::{Op, script};
 use kestrel_types::Gas;
 use kestrel_vm::gas::LATE_MAX;
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use zerocopy::IntoBytes;
 
 fn body(text: String) -> Vec<u8> {
     support::wasm("", &text)
@@ -77,6 +81,18 @@ pub fn hard_to_run() -> Vec<(String, Vec<u8>, Gas)> {
     for (name, items, body) in WORKLOADS {
         finds.push((name.into(), support::wasm(items, &support::times(body, u32::MAX)), LATE_MAX));
     }
+    use script::Code::*;
+    let mixed = [Add, Sub, Min, Max, Less, AtMost, Equal, Select, Load, LoadSigned, Store, Copy];
+    for (name, codes, operand, op) in [
+        ("mixed steps", &mixed[..], 0, Op::Context),
+        ("divisions", &[MulDivUp], (1 << 63) - 25, Op::Context),
+        ("wide divisions", &[MulDivUp], i128::MAX / 3, Op::Context),
+        ("contexts", &[Host], 0, Op::Context),
+        ("fetches", &[Host], 0, Op::Fetch),
+        ("host divisions", &[Host], (1 << 63) - 25, Op::MulDiv),
+    ] {
+        finds.push((format!("scripts of {name}"), scripts(codes, operand, op), LATE_MAX));
+    }
     for (pieces, length, loops, rounds) in SEARCHED {
         let recipe = Recipe { pieces: pieces.split(' ').collect(), length, loops, rounds };
         finds.push((
@@ -86,6 +102,28 @@ pub fn hard_to_run() -> Vec<(String, Vec<u8>, Gas)> {
         ));
     }
     finds
+}
+
+/// Hands over the longest script of these codes, again and again.
+fn scripts(codes: &[script::Code], operand: i128, op: Op) -> Vec<u8> {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let instruction = |_| {
+        let code = *codes.choose(&mut random).unwrap();
+        let (a, b) = match code {
+            script::Code::Host => (144, 0),
+            script::Code::MulDivUp => (0, 0),
+            _ => (0, 1 << random.random_range(0..4)),
+        };
+        script::Instruction { code: code as u16, to: 64, a, b, c: 0 }
+    };
+    let code: Vec<_> = (0..script::INSTRUCTIONS_MAX).map(instruction).collect();
+    let request = script::Request { op: op as u16, head: [0, 64], tail: [0, 0], out: [80, 64] };
+    let memory = [[operand; 9].as_bytes(), request.as_bytes()].concat();
+    let (head, tail) = (size_of_val(&code[..]), memory.len());
+    let arguments = [Op::Script as usize, 0, head, head, tail, 60_000, tail];
+    let call = arguments.map(|it| format!("(i32.const {it})")).concat();
+    let data = support::data(&[code.as_bytes(), &memory].concat());
+    support::wasm(&data, &format!("(loop (drop (call $host {call})) (br 0))"))
 }
 
 /// The pieces, length, loops and rounds of recipes. Some beat earlier prices.
