@@ -126,14 +126,15 @@ impl<T> Link<T> {
             State::Dialling(_) if self.leaderless => {}
             State::Dialling(_) => self.last_failure = failure.to_string(),
         }
+        if let Failure::Session(SessionError::Bye(Goodbye::Version(version))) = failure
+            && self.session.fall_back_to(version)
+        {
+            self.dial(Duration::ZERO);
+            return Ok(());
+        }
         self.reconnect(matches!(failure, Failure::Session(SessionError::Bye(Goodbye::Stopping))));
         match failure {
             Failure::Io(_) => Ok(()),
-            Failure::Session(SessionError::Bye(Goodbye::Version(version)))
-                if self.session.fall_back_to(version) =>
-            {
-                Ok(())
-            }
             Failure::Session(SessionError::Bye(why)) if why.is_transient() => {
                 self.leaderless |= why == Goodbye::NoMajority;
                 Ok(())

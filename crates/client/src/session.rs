@@ -167,13 +167,17 @@ impl<T> Session<T> {
 
     /// Forgets the connection. Requests made from now on wait for the next logon.
     pub fn disconnected(&mut self) {
-        self.welcome = None;
+        // The next gateway may be upgraded, and an older version leaves out the newer events.
+        if self.welcome.take().is_some() {
+            self.protocol = CLIENT_PROTOCOL_NEWEST;
+        }
         self.input = PartialFrame::default();
         self.output.clear();
     }
 
-    /// Asks for an older version of the protocol from the next logon on. False if it cannot.
-    pub(crate) fn fall_back_to(&mut self, version: u16) -> bool {
+    /// Asks for an older version of the protocol, until a logon has succeeded. False if it cannot.
+    /// Dial the same gateway again, since another may speak the newer one.
+    pub fn fall_back_to(&mut self, version: u16) -> bool {
         let can = (CLIENT_PROTOCOL..self.protocol).contains(&version);
         if can {
             self.protocol = version;
@@ -481,6 +485,18 @@ mod tests {
             other => panic!("{other:?} is not a trade"),
         })?;
         Ok(got)
+    }
+
+    #[test]
+    fn an_older_protocol_lasts_for_one_logon() {
+        let (mut session, mut welcome) = (Session::<()>::guest(), Vec::new());
+        frame::put(&FromGateway::Welcome(None), &mut welcome);
+        assert!(session.fall_back_to(2));
+        session.disconnected();
+        session.receive(&welcome, drop).unwrap();
+        assert_eq!(session.protocol(), 2);
+        session.disconnected();
+        assert_eq!(session.protocol(), CLIENT_PROTOCOL_NEWEST);
     }
 
     #[test]

@@ -271,6 +271,14 @@ impl<T> Swarm<T> {
                             is_stopping = why == Goodbye::Stopping;
                             Heard::Dropped(why.to_string())
                         }
+                        Err(SessionError::Bye(Goodbye::Version(version)))
+                            if client.session.fall_back_to(version) =>
+                        {
+                            self.hang_up(number);
+                            let epoch = self.clients[number].epoch;
+                            self.to_dial.push_front((at, number, epoch));
+                            continue;
+                        }
                         Err(error) => Heard::Broken(error),
                     }
                 }
