@@ -114,7 +114,7 @@ These had native clients only, except the last.
 
 ## What three clean runs over both protocols showed
 
-These runs, made [like the current ones](../docs/checking.md#runs-under-random-faults), broke no rule. The draw at f5d9a23 had no power
+These runs, made [like the later ones](#the-runs-at-eb7d2c3), broke no rule. The draw at f5d9a23 had no power
 loss on all five, so its faults were drawn again from 249 s on, with more weight on that.
 
 | | One machine | Separate machines | Separate machines |
@@ -148,9 +148,42 @@ unanswered. It was probably the oracle's last price, which is not waited for. No
 On one machine, all four gateways reached their limit of open files at times, because clients do not move back to one that has
 restarted. No stream went quiet, as one had before.
 
+## The runs at eb7d2c3
+
+Each run has `chaos.toml`'s peak load, with HTTP clients beside it, at `eb7d2c3`. **Neither had a violation, or a maker's
+operation or call unanswered.**
+
+| | One machine | Separate machines |
+|---|---|---|
+| Length | 20 minutes | 10 minutes |
+| Faults of replicas and gateways; of makers | 227; 26 | 41; 14 |
+| Power losses on one, two and all five replicas | None | 7, 3, 8 |
+| Wiped disks | 14 | 2 |
+| Times without a majority | 39 | 8 |
+| Requests acknowledged; refused | 350 million; 28 million | 181 million; 11 million |
+| Trades; calls settled | 38 million; 16 million | 19 million; 8.6 million |
+| Boundaries whose hashes were compared | 1,178 | 596 |
+| HTTP actions; those answered twice; those left in doubt | 62,988; 9,615; 2 | 28,376; 6,012; 0 |
+| Longest time without an acknowledgement | 7.5 s | 5.8 s |
+| Median wait of a call | 14.1 s | 1.7 s |
+| Calls refused because the queue was full | 653,000 | 0 |
+
+The one machine is a 32-core AMD EPYC that also ran other work, with [`beside.py`](../docs/checking.md#both-protocols-at-peak-load). The separate ones
+are virtual: five replicas of 8 cores with `--archive-mib 3072`, and five gateways and four load machines of 4.
+They ran the scenario's first 610 s with `--no-replica-faults`, under a fault drawn at random about every 14 s.
+Those were power losses that drop unsynced writes, partitions one way and both, pauses and gateway crashes.
+
+On one machine the queue of calls never emptied. A backlog [may shrink by only a sixteenth](../docs/cross-lane.md#the-seal) of what
+arrives, and faults came faster than that. The two actions left in doubt never ran. They were resent
+[after 128 other nonces](../docs/http-api.md#answers), when the archive no longer reached their account's first update.
+
+**Limits.** These runs are too large to replay through the model, so a call's reads and a fill's queue place are
+checked only at lighter loads. On separate machines, the rule about majorities was applied only to the HTTP
+record, afterwards, with the times of the faults.
+
 ## A backlog of calls that never cleared
 
-The [runs at eb7d2c3](../docs/checking.md#runs-under-random-faults) broke no rule either. But that commit
+The [runs at eb7d2c3](#the-runs-at-eb7d2c3) broke no rule either. But that commit
 [stops a trial early](call-backlog.md) once it gains on a backlog, and on one machine calls paid far more for it than in `backlog`.
 These are single runs of `chaos.toml`, with the same faults and 15,000 calls offered a second:
 
@@ -182,7 +215,7 @@ One gateway on separate machines, and all four on one machine, reached the limit
 
 ## Upgrades and a new voter
 
-Earlier runs drew one fault at a time, and never changed members or builds. [These](../docs/checking.md#upgrading-and-replacing-a-voter-on-separate-machines)
+Earlier runs drew one fault at a time, and never changed members or builds. [These](#the-runs-at-6305b8c)
 follow the runbook step by step, and aim the faults at the steps. To cut the power at an exact moment, each replica was frozen as it logged the
 event, and lost power a second or two later. That hit the activation, and a further removal at the end. The power losses meant for `add-observer`
 and the first `remove` came just before the leader had the command. Those after `promote` came within a second and five seconds.
@@ -224,9 +257,53 @@ Two attempts were our own mistakes. The first clean upgrade allowed each replica
 nothing refused in its first 52 s, the part that was read. A trial of the deposits used the load's own operator key. Its commands pushed the load's idle session out of the
 128 that a key remembers, and `kestrel bench` does not open another.
 
+## The runs at 6305b8c
+
+These runs have peak load, on AMD EPYC virtual machines: replicas of 8 cores, and eight gateways and eight load machines of 4.
+In the second and third, the first load machine had 8. A power loss drops unsynced writes and `/dev/shm`. The new build is the same
+commit with a patch that changed its rules. **No run lost or left unanswered a request.** The only rule broken was on hashes, by the replica that was told to go wrong.
+
+**The clean upgrade failed its benchmark.** Its first load machine fell behind from second 23, and sent a fifth of the load up to 162 s late.
+Four watchers there lost their stream of trades to a busy gateway. So that run says nothing about waits at peak load.
+
+| | Clean upgrade | Upgrade with faults | Replacing a voter | From the first release |
+|---|---|---|---|---|
+| Commit | `6305b8c` | `6305b8c` | `6305b8c` | `ae043ac`, then `64ecee4` |
+| Length of the load | 250 s | 300 s | 310 s | 55 s |
+| Power losses on one, two and all replicas | None | 2, 3, 3 | 5, 1, 6 | 0, 0, 1 |
+| Requests acknowledged; refused | 79 million; 1,923 | 87 million; 7.9 million | 76 million; 22 million | 17 million; 163,000 |
+| Trades; calls settled | 9.7 million; 3.8 million | 8.8 million; 3.8 million | 8.0 million; 3.0 million | 1.8 million; 778,000 |
+| Boundaries whose hashes were compared | 450 | 376 | 311 | 37, and the last |
+| Times without a majority | 0 | 4 | 7 | 1 |
+| HTTP actions; deposits under references | 11,273; 394 | 10,781; 339 | 14,952; 314 | None |
+| Longest time without an acknowledgement | 25 s, with the late load | 10 s | 21 s | 19 s |
+
+- **Both upgrades** restart every node, roll one replica back and forward again, and activate. The one with faults adds a leader whose clock
+  is 8 h fast, a voter's that is 3 h slow, and a wrong state, output and replies on three replicas. All gateways lose power once, and all
+  replicas as they execute the activation. Those two losses, and one on two replicas, came after its load had ended.
+- **The replacement** destroys the old voter's machine. It adds four wiped disks, a folder that is left and brought back, and flipped
+  bits in the archives. The last power loss came as the load ended. `kestrel verify` was given time to finish on only one voter, a rebuilt one, and passed.
+- **The first release** is driven and checked by its own `kestrel bench`, through a power loss on all nodes and an activation.
+
+In the upgrades, each load machine's history showed nothing more under `--outage` and `--clocks-within 500`. In the replacement, that check was stopped
+when one of eight had finished, and passed. The HTTP record was checked against all seven outages. Each reference moved money once.
+
+Before its first fault, the second run restarted the eight gateways in turn, which took 79 s:
+
+| | |
+|---|---|
+| Refused | 0 |
+| Each second's order p99: median, worst | 203 ms, 878 ms |
+| Seconds with an order p99 over 300 ms | 20 of 82 |
+| A gateway's sockets: at most, and afterwards | 5,947, and 5,166 to 5,174 |
+
+**Limits.** Some orders waited over 300 ms in every gateway's turn, most of all while its clients came back. With no fault, a replica needed
+4 to 17 s to return on another build. Under faults the backlog of calls grew to 49 s, and 318,000 were refused for it.
+In the replacement it grew to 63 s, and 600,000 were refused. Just after two outages, 59,866 operations were refused as overloaded.
+
 ## The same runs after the fixes
 
-The section above describes runs at `1a2d4ae` and `ca966a4`. They were repeated once each at `6305b8c`, on slower machines: a slow block cost
+["Upgrades and a new voter"](#upgrades-and-a-new-voter) describes runs at `1a2d4ae` and `ca966a4`. They were repeated once each at `6305b8c`, on slower machines: a slow block cost
 1.3 to 1.6 s, and a calm second's order p99 was near 180 ms.
 
 | Finding | Before | Now |
