@@ -1,5 +1,7 @@
 # Who pays for a bankruptcy
 
+This is rules 2. [Losses from the marks](losses-from-marks.md) replaced it.
+
 ## The problem
 
 Rules 1 spread a pool's deficit over its positions by value, as a worse closing price. An account with

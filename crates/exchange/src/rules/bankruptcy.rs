@@ -65,7 +65,7 @@ impl Exchange {
     /// Each failing pool with what the moves added to its deficit, and the sum of all the rest.
     fn new_deficits(&mut self, moves: &Moves) -> (Vec<(Pool, Atoms)>, Atoms) {
         let (mut failing, mut older) = (self.failing_pools(), Atoms::ZERO);
-        for (pool, deficit) in &mut failing {
+        for (pool, deficit) in failing.iter_mut().filter(|it| it.1 > Atoms::ZERO) {
             let gain: Atoms =
                 self.stakes_in(*pool).into_iter().map(|it| self.gain(it, moves)).sum();
             let new = (-gain).clamp(Atoms::ZERO, *deficit);
@@ -182,8 +182,10 @@ impl Exchange {
         for stake in stakes {
             let (pool, gain) = (self.pool_of(stake), self.gain(stake, moves));
             let [spare, gains] = match pool {
-                Pool::Cross(id) => *spares.entry(id).or_insert_with(|| self.spare(pool, moves)),
-                Pool::Isolated(_) => self.spare(pool, moves),
+                Pool::Cross(id) if self.stake_ids(id).nth(1).is_some() => {
+                    *spares.entry(id).or_insert_with(|| self.spare(pool, moves))
+                }
+                _ => self.spare(pool, moves),
             };
             let hedged = math::pro_rata(gain, gains - spare, gains);
             winners.bearable.push((self.stakes.key(stake), gain - hedged));

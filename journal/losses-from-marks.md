@@ -1,0 +1,67 @@
+# Counting losses from the marks
+
+## The problem
+
+Rules 2 counted losses and gains from entry prices, which traders choose.
+
+| Story | Rules 2 | Rules 3 |
+|---|---|---|
+| A pair trades at 80 and 65.1 with the mark at 100, which then falls to 80 | The winner keeps all, and the venue owes 49,000 | The winner pays |
+| A bystander with 70,000 is short from 200, and a fall from 100 to 90 bankrupts others | 56,666 | 72,619 |
+| One lot is bought far above its mark and halted, beside a long that falls | −39,300 | 2,500 |
+| A pair hands margin over and bids for its own liquidation, on one tick | The fund loses over 0.5% of the position | Nothing |
+
+The fairness properties had passed, as all their deals were within five ticks of the mark.
+
+## The rule
+
+Two changes carry the rest. First, nothing but a move of the marks can make a deficit: closing some lots may cost at
+most their share of the equity, whether the owner, a bot or the engine closes them. The fund no longer pays for
+slippage, since whoever bids can take that. The price is more deleveraging, as a bankrupt sells only at the mark.
+
+Second, a deficit is answered at the end of the request that moved the mark. Nobody has traded since, so every lot on
+the other side has gained exactly that move, and all pay alike. Deleveraging then moves no money, and needs no ties.
+
+| Option | Why not |
+|---|---|
+| Remember each bankrupt's last solvent marks, and charge those it is deleveraged against (reasoned) | A winner can pass its position on before the close. Then a newcomer pays, or nobody. Any ranking can be gamed: by entry price, or by splitting a position. |
+| Let marks change only at a close (reasoned) | It closes that gap, but not the one behind a backlog or a doubted hedge, and delays every price. |
+| An index like funding's (reasoned) | Constant time, but it cannot leave a hedger its margin, and would show as funding. |
+| Charge all holders at once (chosen) | A pass over the holders, whenever the fund is short. |
+
+That pass is the cost of the design. `cargo bench -p kestrel-exchange -- --crash`, with `--rules 2` for the old
+figures, in thread CPU time on a busy machine:
+
+| Longest block, 400,000 holders | Rules 2 | Rules 3 |
+|---|---|---|
+| With bids | 28 ms | 55 to 70 ms |
+| No bids, empty fund | 30 ms | 345 to 465 ms |
+
+A fund that covers the deficits skips the pass. If it ever matters, the shares could be fixed at once and collected
+over several closes, with the amounts held back from free margin meanwhile.
+
+## What I got wrong
+
+Charging at once means charging too early at times: the book may pay over the mark, or the price may return. So levies
+can come back. My first version (`e00036c`) returned whatever the fund had spare. It passed my search over 8,000
+seeds, and a second model that tried it without that search's yardstick broke it within minutes.
+
+| Finding | Now |
+|---|---|
+| Older debt swallowed refunds: three corrected prints took a short from 50,000 to 5,000 | What the fund lacked before is kept apart |
+| A deficit that lingered behind a halt kept all levies open. Each tick moved money from new holders to old, and one halted lot mixed unrelated refunds | Only a failing payer is refunded early, and levies are final within 5 s |
+| I excused a deficit that a waiting jump would cure. If the jump was a slip, it became debt | Deficits count at the marks, and the levy comes back |
+| A winner's guessed doubt shielded its gain | Only a jump that really waits does, and only if the pool would survive it |
+| Three accounts routed a gain through a hedger, which kept its margin, and left debt | What a hedger keeps is a claim on its other leg |
+
+My search compares the group with the same positions under the same rules, so it cannot see a fault that both share.
+It now also asserts that a gap leaves no debt.
+
+The last finding weakened a property. A sound trader used to pay only in markets where an unsound one lost. It now also
+pays where one lost that is sound only thanks to gains that owe a levy. It still never pays more than that move gave it.
+
+## What is left
+
+Of that model's searches, over 3,000 seeds each, corrected prints now change nothing once levies are final. A wobble
+over a lingering deficit can leave one swing's levy in the fund (179 seeds). A crash in which some legs jump can still
+leave debt (11 seeds, down from 217), in the two that I read when a hedger's legs moved at different times.
