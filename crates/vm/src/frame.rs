@@ -72,7 +72,7 @@ impl Frame {
     /// The addresses that resuming is sure to use.
     pub fn working_set(&self) -> [Range<usize>; 5] {
         let [a, b, c, d] = match self.script.as_ref().map(Script::working_set) {
-            Some([steps, memory]) => [steps, memory, 0..0, 0..0],
+            Some(memory) => [memory, 0..0, 0..0, 0..0],
             None => self.instance.working_set(),
         };
         [addresses(self), a, b, c, d]

@@ -217,10 +217,20 @@ impl Run {
         loop {
             match stop.and_then(|stop| self.serve(stop)) {
                 Ok(Next::Continue(answer)) => stop = self.answer(answer),
+                Ok(Next::Stop(Step::Done(outcome))) => return self.end(outcome),
                 Ok(Next::Stop(step)) => return step,
-                Err(revert) => return Step::Done(Err(revert)),
+                Err(revert) => return self.end(Err(revert)),
             }
         }
+    }
+
+    /// Frees only what this thread's next script can use at once.
+    fn end(&mut self, outcome: Result<Output, Revert>) -> Step {
+        self.frames
+            .iter_mut()
+            .flat_map(|frame| &mut frame.script)
+            .for_each(|it| _ = it.take_memory());
+        Step::Done(outcome)
     }
 
     fn serve(&mut self, stop: Stop) -> Result<Next, Revert> {
@@ -229,8 +239,10 @@ impl Run {
             Stop::Asked(raw) => raw,
             Stop::Retry => return Ok(self.retry()),
             Stop::Finished => {
-                let Some(script) = self.top().script.take() else { return self.leave(Vec::new()) };
-                return Ok(Next::Continue(Answer::Bytes(script.into_memory().into())));
+                let Some(mut script) = self.top().script.take() else {
+                    return self.leave(Vec::new());
+                };
+                return Ok(Next::Continue(Answer::Bytes(script.take_memory().into())));
             }
         };
         self.meter.charge(Gas(if is_scripted { gas::SCRIPT_HOST_CALL } else { gas::HOST_CALL }))?;

@@ -132,6 +132,9 @@ fn a_wrong_script_is_refused_whole_with_its_cause() {
         let skipped = [step(SkipUnless, [0, 0, 1, 0]), wrong];
         assert_eq!(trap(run(&skipped, &[0, 0])), format!("E23: a script's instruction 1 {cause}"));
     }
+    let last = [step(Add, [16, 0, 0, 0])];
+    assert_eq!(run(&last, &[1, 0]), Ok(vec![1, 2]));
+    assert!(trap(run(&last, &[1])).ends_with("outside its memory"), "it was checked before");
     let long = vec![step(Add, [0; 4]); INSTRUCTIONS_MAX + 1];
     assert_eq!(run(&long[1..], &[0]), Ok(vec![0]));
     assert!(trap(run(&long, &[0])).starts_with("E23: a script may have 4096"));

@@ -1,6 +1,7 @@
 //! Runs a script. To the rest of a run it looks like a program: it stops to ask, and is resumed.
 
 mod check;
+mod memory;
 
 use crate::fault::{Cause, Fault};
 use crate::guest::{RawRequest, Span, Stop, addresses};
@@ -8,7 +9,8 @@ use crate::{Meter, gas, request};
 use kestrel_abi::MulDiv;
 use kestrel_abi::script::{Code, Request};
 use kestrel_types::{Gas, Revert, Rules};
-use std::ops::Range;
+use memory::{Memory, Packed, range};
+use std::{ops::Range, sync::Arc};
 use zerocopy::FromBytes;
 
 /// An instruction whose operands all lie within the memory.
@@ -23,7 +25,9 @@ struct Step {
 
 #[derive(Debug)]
 pub struct Script {
-    steps: Vec<Step>,
+    steps: Arc<[Step]>,
+    at_first: Packed,
+    /// Empty until its first step, and after its last.
     memory: Memory,
     next: usize,
     rules: Rules,
@@ -31,9 +35,6 @@ pub struct Script {
     out: Span,
     status_at: Option<u16>,
 }
-
-#[derive(Debug)]
-struct Memory(Vec<u8>);
 
 /// Why a script leaves its straight way.
 enum Break {
@@ -52,8 +53,8 @@ impl Script {
     ) -> Result<Self, Revert> {
         meter.charge(gas::script(code.len(), memory.len()))?;
         let steps = check::steps(code, memory.len()).map_err(|fault| fault.trapped(rules))?;
-        let (memory, out) = (Memory(memory.to_vec()), Span::default());
-        Ok(Self { steps, memory, next: 0, rules, out, status_at: None })
+        let (at_first, memory, out) = (Packed::new(memory), Memory::default(), Span::default());
+        Ok(Self { steps, at_first, memory, next: 0, rules, out, status_at: None })
     }
 
     pub fn may_retry(&self) -> bool {
@@ -64,8 +65,9 @@ impl Script {
         &self.memory.0
     }
 
-    pub fn into_memory(self) -> Vec<u8> {
-        self.memory.0
+    /// Call it when the script is over.
+    pub fn take_memory(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.memory.0)
     }
 
     /// Writes a reply where the last request asked for it, and says whether it fitted.
@@ -73,21 +75,26 @@ impl Script {
         self.out.write(&mut self.memory.0, reply)
     }
 
-    pub fn working_set(&self) -> [Range<usize>; 2] {
+    /// Its steps are shared with the calls before it, and so are near already.
+    pub fn working_set(&self) -> Range<usize> {
         // Past this it is as a rule room for a long reply.
         const MEMORY_BYTES: usize = 8 << 10;
         let memory = self.memory();
-        [addresses(&self.steps[self.next..]), addresses(&memory[..memory.len().min(MEMORY_BYTES)])]
+        match self.next {
+            0 => addresses(self.at_first.chunks()),
+            _ => addresses(&memory[..memory.len().min(MEMORY_BYTES)]),
+        }
     }
 
     pub fn size(&self) -> usize {
-        size_of_val(&self.steps[..]) + self.memory().len()
+        size_of_val(&self.steps[..]) + size_of_val(self.at_first.chunks()) + self.memory().len()
     }
 
     /// Runs to the next stop, given the status of the last host call if there was one.
     pub fn resume(&mut self, status: i32, meter: &mut Meter) -> Result<Stop, Revert> {
-        if let Some(at) = self.status_at.take() {
-            self.memory.set(at, status.into());
+        match self.status_at {
+            Some(at) => self.memory.set(at, status.into()),
+            None => self.memory = self.at_first.unpack(),
         }
         // There are few steps, so they can all be paid for at the stop.
         let mut taken = 0;
@@ -135,7 +142,8 @@ impl Script {
             Code::Select => memory.get(if memory.get(a) != 0 { b } else { c }),
             Code::Load | Code::LoadSigned => memory.load(a, b, code == Code::LoadSigned),
             Code::Store | Code::StoreSigned => {
-                return memory.store(to, b, code == Code::StoreSigned, memory.get(a));
+                let signed = code == Code::StoreSigned;
+                return memory.store(to, b, signed, memory.get(a)).ok_or(Break::OutOfRange);
             }
             Code::Copy => {
                 meter.charge(gas::copy(b.into())).map_err(Break::Revert)?;
@@ -167,60 +175,4 @@ impl Script {
         (self.out, self.status_at) = (out, Some(status_at));
         Stop::Asked(RawRequest { op: op.into(), head, tail })
     }
-}
-
-fn range(at: u16, length: u16) -> Range<usize> {
-    usize::from(at)..usize::from(at) + usize::from(length)
-}
-
-impl Memory {
-    #[inline(always)]
-    fn bytes<const N: usize>(&self, at: u16) -> [u8; N] {
-        self.0[range(at, N as u16)].try_into().expect("the range has that length")
-    }
-
-    #[inline(always)]
-    fn put<const N: usize>(&mut self, at: u16, bytes: [u8; N]) {
-        self.0[range(at, N as u16)].copy_from_slice(&bytes);
-    }
-
-    #[inline(always)]
-    fn get(&self, at: u16) -> i128 {
-        i128::from_le_bytes(self.bytes(at))
-    }
-
-    #[inline(always)]
-    fn set(&mut self, at: u16, value: i128) {
-        self.put(at, value.to_le_bytes());
-    }
-
-    #[inline(always)]
-    fn load(&self, at: u16, width: u16, signed: bool) -> i128 {
-        let bits = match width {
-            1 => u8::from_le_bytes(self.bytes(at)).into(),
-            2 => u16::from_le_bytes(self.bytes(at)).into(),
-            4 => u32::from_le_bytes(self.bytes(at)).into(),
-            _ => u64::from_le_bytes(self.bytes(at)),
-        };
-        extend(bits, width, signed)
-    }
-
-    #[inline(always)]
-    fn store(&mut self, at: u16, width: u16, signed: bool, value: i128) -> Result<(), Break> {
-        let bits = value as u64;
-        match width {
-            1 => self.put(at, (bits as u8).to_le_bytes()),
-            2 => self.put(at, (bits as u16).to_le_bytes()),
-            4 => self.put(at, (bits as u32).to_le_bytes()),
-            _ => self.put(at, bits.to_le_bytes()),
-        }
-        if extend(bits, width, signed) == value { Ok(()) } else { Err(Break::OutOfRange) }
-    }
-}
-
-/// The number in the lowest `width` bytes of `bits`.
-#[inline(always)]
-fn extend(bits: u64, width: u16, signed: bool) -> i128 {
-    let spare = 64 - 8 * u32::from(width);
-    if signed { ((bits << spare) as i64 >> spare).into() } else { (bits << spare >> spare).into() }
 }
