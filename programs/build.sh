@@ -9,6 +9,6 @@ remap="\"--remap-path-prefix=$(cd .. && pwd)=.\", \"--remap-path-prefix=${CARGO_
 cargo build --release --locked --target-dir target \
     --config "target.wasm32-unknown-unknown.rustflags=[$remap]"
 
-for name in compute lender liquidator probe vault; do
+for name in compute lender liquidator probe reckoner vault; do
     install -m 644 "target/wasm32-unknown-unknown/release/$name.wasm" ../crates/examples/wasm/
 done

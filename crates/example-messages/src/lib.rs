@@ -20,6 +20,7 @@ macro_rules! messages {
 pub mod lender;
 pub mod liquidator;
 pub mod probe;
+pub mod reckoner;
 pub mod vault;
 
 messages! {

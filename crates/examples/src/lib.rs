@@ -213,6 +213,14 @@ pub mod liquidator {
     }
 }
 
+/// A program for tests of the script library.
+pub mod reckoner {
+    pub use kestrel_example_messages::reckoner::*;
+
+    /// The program.
+    pub const WASM: &[u8] = include_bytes!("../wasm/reckoner.wasm");
+}
+
 /// A program that only computes.
 pub mod compute {
     use super::*;

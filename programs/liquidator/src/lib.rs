@@ -15,9 +15,11 @@ use kestrel_program::order::{self, Side};
 use kestrel_program::storage::Constant;
 use kestrel_program::{
     AccountId, Atoms, Context, Grant, Lots, MarketId, Position, Ticks, abort, act, read, require,
+    risk, script,
 };
 
 const OWNER: Constant<AccountId> = Constant::new(b'o');
+const ASKED_TO_ABORT: &str = "asked to abort";
 const QUOTE_ID: u64 = 1;
 const EXIT_ID: u64 = 2;
 
@@ -32,7 +34,7 @@ fn call(context: &Context, Input { command, load }: Input<Command>) -> Outcome {
     let for_everyone = matches!(command, Command::Liquidate { .. });
     require(for_everyone || context.sender == OWNER.get(), "only the owner may do that");
     let outcome = match command {
-        Command::Liquidate { holder } => liquidate(bot, holder, open_positions(holder, load)),
+        Command::Liquidate { holder } => liquidate(bot, holder, open_positions(holder, load), load),
         Command::Backstop { holder, lender, loan, price, exit_price, min_profit } => {
             let positions = open_positions(holder, load);
             let before = equity(bot);
@@ -49,7 +51,7 @@ fn call(context: &Context, Input { command, load }: Input<Command>) -> Outcome {
             Outcome::default()
         }
     };
-    require(!load.abort, "asked to abort");
+    require(!load.abort, ASKED_TO_ABORT);
     outcome
 }
 
@@ -75,14 +77,19 @@ fn open_positions(holder: AccountId, load: Load) -> Vec<Position> {
 }
 
 /// Tries the positions from the last, which is the largest, until one pays.
-fn liquidate(bot: AccountId, holder: AccountId, mut positions: Vec<Position>) -> Outcome {
-    let before = equity(bot);
+fn liquidate(
+    bot: AccountId,
+    holder: AccountId,
+    mut positions: Vec<Position>,
+    load: Load,
+) -> Outcome {
     let mut failing = None;
     while let Some(Position { market, .. }) = positions.pop() {
         if positions.is_empty() && failing.is_none() {
-            // The venue's own refusal tells the caller most.
-            act::liquidate(holder, market);
-        } else if act::try_liquidate(holder, market).is_err() {
+            liquidate_last(holder, market, load);
+        }
+        let before = equity(bot);
+        if act::try_liquidate(holder, market).is_err() {
             continue;
         }
         // With an empty book, a failing position closes nothing, and must not hide the next.
@@ -93,6 +100,17 @@ fn liquidate(bot: AccountId, holder: AccountId, mut positions: Vec<Position>) ->
         failing.get_or_insert(outcome);
     }
     failing.unwrap_or_default()
+}
+
+/// Most holders have one position, so this ends in a script. The venue's own refusal tells the caller most.
+fn liquidate_last(holder: AccountId, market: MarketId, load: Load) -> ! {
+    script::finish(|| {
+        let before = risk::measure().equity();
+        script::liquidate(holder, market);
+        let profit = risk::measure().equity() - before;
+        script::require((!load.abort).into(), ASKED_TO_ABORT);
+        [market.into(), profit.into()]
+    })
 }
 
 fn with_loan<T>(pool: AccountId, amount: Atoms, work: impl FnOnce() -> T) -> T {

@@ -173,23 +173,19 @@ impl Builder {
         self.memory.copy_within(from as usize..(from + bytes) as usize, to as usize);
     }
 
-    /// Starts steps that are skipped unless a number is nonzero, or if `negated` zero.
+    /// Starts steps that are skipped if a number is zero.
     #[inline(never)]
-    pub fn open_branch(&mut self, condition: u32, negated: bool) -> usize {
+    pub fn open_branch(&mut self, condition: u32) -> usize {
         if self.is_deferred {
-            let holds =
-                if negated { self.compute(Code::Equal, condition, ZERO, 0).0 } else { condition };
-            self.push(Code::SkipUnless, [0, holds, 0, 0]);
+            self.push(Code::SkipUnless, [0, condition, 0, 0]);
         }
         self.code.len()
     }
 
     #[inline(never)]
-    pub fn close_branch(&mut self, start: usize, negated: bool) {
-        match self.code.len() - start {
-            _ if !self.is_deferred => {}
-            0 => self.code.truncate(start - 1 - usize::from(negated)),
-            steps => self.code[start - 1].b = steps as u16,
+    pub fn close_branch(&mut self, start: usize) {
+        if self.is_deferred {
+            self.code[start - 1].b = (self.code.len() - start) as u16;
         }
     }
 

@@ -38,7 +38,7 @@ pub use num::{Bool, Num, Values};
 pub use storage::{BytesMap, Cell, Map};
 
 use crate::host::{self, Op};
-use crate::{AccountId, abort};
+use crate::{AccountId, MarketId, abort};
 use builder::builder;
 use kestrel_abi::script::{Code, RETRY};
 use zerocopy::IntoBytes;
@@ -95,23 +95,26 @@ pub fn rarely(condition: Bool) -> bool {
 /// Does something only if the condition holds. Ahead of time the closure is always called, so it
 /// must have no effects but its steps.
 pub fn when(condition: Bool, then: impl Fn()) {
-    either(condition, then, || ());
+    if builder().is_deferred() || condition.get() {
+        skippable(condition, then);
+    }
 }
 
 /// Does the one or the other, and gives its values. See [`when`].
 pub fn either<T: Values>(condition: Bool, then: impl Fn() -> T, otherwise: impl Fn() -> T) -> T {
-    let is_deferred = builder().is_deferred();
-    let holds = is_deferred || condition.get();
-    let first = if holds { skippable(condition, false, then) } else { T::ZERO };
-    let second = if is_deferred || !holds { skippable(condition, true, otherwise) } else { first };
-    let first = if holds { first } else { second };
+    // Through `dyn`, so that each closure's code is in the program once.
+    let [then, otherwise]: [&dyn Fn() -> T; 2] = core::hint::black_box([&then, &otherwise]);
+    if !builder().is_deferred() {
+        return if condition.get() { then() } else { otherwise() };
+    }
+    let (first, second) = (skippable(condition, then), skippable(!condition, otherwise));
     first.zip(second, &mut |one, other| condition.select(one, other))
 }
 
-fn skippable<T>(condition: Bool, negated: bool, steps: impl Fn() -> T) -> T {
-    let start = builder().open_branch(condition.0.0, negated);
+fn skippable<T>(condition: Bool, steps: impl Fn() -> T) -> T {
+    let start = builder().open_branch(condition.0.0);
     let values = steps();
-    builder().close_branch(start, negated);
+    builder().close_branch(start);
     values
 }
 
@@ -128,6 +131,12 @@ pub fn pay(to: impl Into<Field>, amount: impl Into<Num>) {
 /// Requires this much equity beyond initial margin.
 pub fn require_margin(account: AccountId, free: impl Into<Num>) {
     money(Op::RequireMargin, account.into(), free.into());
+}
+
+/// Closes a position that is below maintenance margin into the book, for the fee.
+pub fn liquidate(account: AccountId, market: MarketId) {
+    let head = kestrel_abi::Liquidate { account, market, reserved: 0 };
+    ask(Op::Liquidate, Bytes::known(head.as_bytes()), Bytes::NONE, Bytes::NONE);
 }
 
 /// Adds an event to the receipt, if the call commits.
