@@ -195,8 +195,9 @@ fn send(wiring: &Wiring, to: NodeId, message: &Message) {
 }
 
 impl Recording for Keeper {
-    fn offer(&self, archive: ArchiveReader, confirmed: Blocks, Members { peers, voters }: Members) {
-        self.state.lock().source = Some(Source { archive, confirmed, peers, voters });
+    fn offer(&self, archive: ArchiveReader, confirmed: Blocks, members: Members) {
+        let Members { peers, voters, alive } = members;
+        self.state.lock().source = Some(Source { archive, confirmed, peers, voters, alive });
     }
 
     fn safe(&self) -> Blocks {

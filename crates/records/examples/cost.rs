@@ -18,8 +18,8 @@ fn main() -> Result<()> {
     let store = Store::new(&Location::Folder(folder.path().into()), "venue")?;
     let records = Arc::new(Records::new(store, Lineage::default()));
     let mut recorder = Recorder::new(records.clone(), NodeId(1), 0);
-    let source =
-        Source { confirmed: archive.held(), archive, peers: Vec::new(), voters: Vec::new() };
+    let (confirmed, [peers, voters, alive]) = (archive.held(), <[Vec<NodeId>; 3]>::default());
+    let source = Source { archive, confirmed, peers, voters, alive };
 
     let started = Instant::now();
     while recorder.work(&source, Duration::ZERO)? {}

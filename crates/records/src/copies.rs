@@ -17,8 +17,8 @@ const PIECE_BYTES: u64 = 256 << 10;
 /// How many of its latest files a replica vouches for.
 const MADE_KEPT: usize = 16;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
-/// A peer that has been silent for this long no longer counts.
-const SILENCE_MAX: Duration = Duration::from_secs(5);
+/// A peer that has been silent for this long no longer counts. It is silent while it makes a part.
+const SILENCE_MAX: Duration = Duration::from_secs(20);
 
 /// What recorders say to each other. Any message may be lost.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -20,8 +20,8 @@ const UNSTORED_MAX: usize = 1 << 20;
 /// Nobody waits for a page any longer.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Files are read in waves, which double up to this, since the first may fill the page.
-const WAVE_FILES_MAX: usize = 128;
-const FOLDER_THREADS: usize = 4;
+const WAVE_FILES_MAX: usize = 256;
+const FOLDER_THREADS: usize = 8;
 const BUCKET_THREADS: usize = 32;
 
 /// One query's search.

@@ -13,13 +13,14 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 /// Replicas take turns to make each part. This many do so at once, and the others copy it.
 const MAKERS: u64 = 2;
-/// How long those others wait for that, before they make it themselves.
-const MAKERS_PATIENCE: Duration = Duration::from_secs(6);
+/// How long those others wait for that, before they make it themselves. A maker is slow when
+/// the processor is scarce, which is the worst time for all to join in.
+const MAKERS_PATIENCE: Duration = Duration::from_secs(20);
 /// Between one's turn and the next. In a bucket that they share, the first spares the second.
 const TURN: Duration = Duration::from_secs(1);
 const TELL_EVERY: Duration = Duration::from_secs(1);
 /// For this long nobody must have a part, or its missing blocks, before it is written without them.
-const LOSS_PATIENCE: Duration = Duration::from_secs(10);
+const LOSS_PATIENCE: Duration = Duration::from_secs(30);
 /// Names the replica that a folder belongs to.
 const OWNER: &str = "owner";
 const READ_BYTES: u64 = 1 << 20;
@@ -35,6 +36,8 @@ pub struct Source {
     pub peers: Vec<NodeId>,
     /// Those of them that vote.
     pub voters: Vec<NodeId>,
+    /// Those of them that are running.
+    pub alive: Vec<NodeId>,
 }
 
 /// One replica's recorder. It owns no thread or clock, and blocks on its store.
@@ -215,7 +218,7 @@ impl Recorder {
             self.ready_since = None;
             return Ok(false);
         };
-        let is_due = now >= *self.ready_since.get_or_insert(now) + self.turn(part, now);
+        let is_due = now >= *self.ready_since.get_or_insert(now) + self.turn(part, source, now);
         if (is_due || self.copies.offered(now).contains(&part.first)) && self.find(part)? {
             return Ok(true);
         }
@@ -228,8 +231,9 @@ impl Recorder {
     }
 
     /// How long it leaves a part to the replicas that it hears.
-    fn turn(&self, part: Part, now: Duration) -> Duration {
-        let peers = self.copies.heard(now);
+    fn turn(&self, part: Part, source: &Source, now: Duration) -> Duration {
+        let mut peers = self.copies.heard(now);
+        peers.retain(|peer| source.alive.contains(peer));
         let place = peers.partition_point(|peer| *peer < self.id) as u64;
         let rank = (place + Span::of(part.first).0) % (peers.len() as u64 + 1);
         TURN * rank as u32 + if rank < MAKERS { Duration::ZERO } else { MAKERS_PATIENCE }

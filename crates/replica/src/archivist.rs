@@ -240,7 +240,7 @@ impl Logic for Archivist {
         self.scrub(now)?;
         let holes = self.report(now);
         if let Some(records) = &self.room.records {
-            crate::recording::offer(records, self.id, self.archive.reader(), &self.board);
+            crate::recording::offer(records, self.id, self.archive.reader(), &self.board, now);
         }
         self.give_up(&holes, now)?;
         self.sync(&holes, world)?;

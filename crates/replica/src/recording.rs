@@ -6,7 +6,7 @@
 use crate::{LinkId, board::Board};
 use kestrel_archive::{ArchiveReader, Blocks};
 use kestrel_types::{BlockHead, NodeId, RecordsQuery};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 /// A replica's records. No method blocks, but for [`Recording::stored_now`].
 pub trait Recording: Send + Sync {
@@ -30,6 +30,8 @@ pub struct Members {
     pub peers: Vec<NodeId>,
     /// Those that vote.
     pub voters: Vec<NodeId>,
+    /// Those that are running, and have not diverged.
+    pub alive: Vec<NodeId>,
 }
 
 pub(crate) fn offer(
@@ -37,12 +39,14 @@ pub(crate) fn offer(
     id: NodeId,
     archive: ArchiveReader,
     board: &Board,
+    now: Duration,
 ) {
     let facts = board.lock();
     let peers = facts.membership.members().filter(|peer| *peer != id).collect();
     let voters = facts.membership.voters.iter().copied().filter(|peer| *peer != id).collect();
+    let alive = facts.sound_peers(now).map(|(peer, _)| peer).collect();
     // What a replica that has diverged thought confirmed is its peers' to record.
     let confirmed = if facts.diverged { Blocks::new() } else { facts.archive.clone() };
     drop(facts);
-    records.offer(archive, confirmed, Members { peers, voters });
+    records.offer(archive, confirmed, Members { peers, voters, alive });
 }

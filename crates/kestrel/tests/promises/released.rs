@@ -96,6 +96,13 @@ async fn opens_whole_and_activates(release: u32) {
     let call = r#"program call 13 --example lender --spend 100 {"supply":{"amount":100000000}}"#;
     run(&format!("{call} --key {}", cluster.config().account_key(key.account).display())).await;
     assert_eq!(cash(&client).await, supplied(4));
+    let own = format!("--key {}", cluster.config().account_key(key.account).display());
+    let deposits = run(&format!("records show --kind deposit {own}")).await;
+    assert!(deposits.contains("deposit"), "what the release archived is in the records");
+    let statement = run(&format!("statement --json {own}")).await;
+    let closing =
+        format!("\"equity\":\"{}\"}}\n", client.account(key.account).await.unwrap().equity);
+    assert!(statement.ends_with(&closing), "{statement}");
     let after = client.query(Query::Venue).await.unwrap().0.id.number;
     let agreed = cluster.wait_for("five hashes of a later boundary", PATIENCE, |statuses| {
         let later = |it: &node_wire::ReplicaStatus| {

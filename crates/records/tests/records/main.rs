@@ -192,7 +192,7 @@ fn blocks_that_no_voter_has_cost_no_others_and_every_page_says_so() {
     }
     assert!(!one.safe().contains(&fast(101)), "a voter that is away may have the part");
 
-    run(&mut [&mut one, &mut other], 60..75);
+    run(&mut [&mut one, &mut other], 60..95);
     assert_eq!(one.safe(), [BlockId::FIRST..fast(401)].into());
     let mut left = venue.answer(&all_of(1));
     left.retain(|record| !lost.contains(&record.place.block));
@@ -239,7 +239,7 @@ fn replicas_copy_a_part_that_two_have_made_alike_and_no_other() {
             .iter_mut()
             .zip(archives)
             .for_each(|(replica, venue)| replica.append(&venue.blocks));
-        run(&mut replicas.each_mut(), 1..12);
+        run(&mut replicas.each_mut(), 1..25);
         assert_eq!(replicas[2].stored_rows(), right.rows);
     }
 }

@@ -251,7 +251,13 @@ impl Replica {
     pub fn source(&self, others: &[NodeId]) -> Source {
         let peers: Vec<_> = others.iter().copied().filter(|id| *id != self.id).collect();
         let archive = self.archive.reader();
-        Source { confirmed: archive.held(), archive, voters: peers.clone(), peers }
+        Source {
+            confirmed: archive.held(),
+            archive,
+            voters: peers.clone(),
+            alive: peers.clone(),
+            peers,
+        }
     }
 
     pub fn safe(&self) -> Blocks {

@@ -180,9 +180,11 @@ fn history_that_the_records_lack_outlasts_a_full_disk_and_new_risk_is_refused_lo
     let mut tenant = Tenant::start(&SimDisk::new(0), Some(1));
     tenant.room.records = Some(stored.clone());
     tenant.leave_free(40 * MIB);
-    while !tenant.alarms().contains(&RECORDS_FULL) {
+    let is_full = |_: &u32| {
         tenant.add_block();
-    }
+        tenant.alarms().contains(&RECORDS_FULL)
+    };
+    assert!((0..300).find(is_full).is_some());
     assert!((15..25).contains(&(tenant.disk.free_bytes().unwrap() / MIB)));
 
     tenant.disk.remove(BALLAST).unwrap();

@@ -47,7 +47,7 @@ pub async fn run(args: ExplainArgs) -> Result<()> {
         args.records.unwrap_or_else(|| Location::Folder(cluster.dir.join("replica-1.records")));
     let find = move || {
         let records = Records::of_latest_history(Store::new(&place, &hex::encode(cluster.id))?)?;
-        let missing = "the store has no such trade; one takes up to 20 s to get there";
+        let missing = "the store has no such trade; one takes about 15 s to get there";
         let block = records.block_of_trade(market, trade)?.context(missing)?;
         records.rows_in(block..block.next())
     };

@@ -204,6 +204,17 @@ impl Walk<'_> {
         }
     }
 
+    /// Whether the records are whole from a day's first close, which repeats every listing.
+    async fn has_the_round_of(&self, day: Millis) -> Result<bool> {
+        let all = RecordsQuery::new(Subject::Market(MarketId(0)), RecordKinds::ALL);
+        let query = RecordsQuery { from: day, to: day + Millis(DAY_MS - 1), limit: 1, ..all };
+        let RecordsPage { records, whole_since, .. } = page(self.client, &query).await?;
+        Ok(records.first().is_some_and(|first| {
+            let is_listing = matches!(&first.event, Event::Marked(it) if it[0].spec.is_some());
+            is_listing && whole_since.is_none_or(|since| since <= first.time)
+        }))
+    }
+
     /// Goes to a day's start, from the balance before it or from the account's opening. Where the
     /// records do not reach that, it goes to the day's own balance. Gives the time reached.
     async fn open(&mut self, day: Millis) -> Result<(Millis, Unsettled)> {
@@ -226,10 +237,10 @@ impl Walk<'_> {
         }
         let own = RecordsQuery { from: day, to: day + Millis(DAY_MS - 1), limit: 1, ..all };
         let Some(first) = page(self.client, &own).await?.records.pop() else {
-            // An account that is younger than the records has had nothing before its first one.
+            ensure!(self.has_the_round_of(day).await?, NO_MARKS);
+            // That round passed the account by, so it was opened later.
             (self.holdings, self.past) = (Holdings::default(), None);
-            self.until(day, |_| Ok(())).await?;
-            return Ok((day, self.unsettled(eve).await?.context(NO_MARKS)?));
+            return Ok((day, Unsettled::default()));
         };
         eprintln!(
             "The statement begins at {}, with the first balance in the records.",
@@ -240,8 +251,8 @@ impl Walk<'_> {
     }
 }
 
-const NO_MARKS: &str = "the records have no marks or balances from before rules 3 were activated; \
-                        `kestrel records show` lists that day's fills and payments";
+const NO_MARKS: &str = "that day is from before the records had marks and balances, which begin with \
+                        rules 3; `kestrel records show` lists what they have of it";
 
 pub async fn run(args: StatementArgs) -> Result<()> {
     let client = args.common.connect.connect().await?;
