@@ -1,10 +1,9 @@
 //! Actions: a program's messages to the fast lane, and additions to its counters.
 
 use crate::{block::Block, host::Host, storage::StorageKey};
-use bytes::Bytes;
 use kestrel_exchange::HINT_DISTANCE;
 use kestrel_types::*;
-use kestrel_vm::{OpResult, Traded, gas};
+use kestrel_vm::{OpResult, Traded, draft_value, gas, limits::COUNTERS_MAX};
 
 /// What the exchange counts for an operation itself, which the host call's fixed gas has paid for.
 pub const OWN_WORK: u64 = 1;
@@ -85,18 +84,21 @@ impl Host<'_> {
     pub fn add(&mut self, key: &StorageKey, amounts: &[i128]) -> Result<(), Reject> {
         let storage = &self.snapshot.storage;
         self.block.storage.update(key, |written| {
-            let copy = |old: &Option<Bytes>| old.as_deref().map(<[u8]>::to_vec);
-            let old = written.map_or_else(|| copy(&storage.get(key)), copy);
-            let mut value = old.unwrap_or_else(|| vec![0; size_of_val(amounts)]);
-            if value.len() != size_of_val(amounts) {
+            let at_boundary = written.is_none().then(|| storage.get(key)).flatten();
+            let zeroes = &[0; COUNTERS_MAX * size_of::<i128>()][..size_of_val(amounts)];
+            let old = written.unwrap_or(&at_boundary).as_deref().unwrap_or(zeroes);
+            if old.len() != zeroes.len() {
                 return Err(Reject::AmountOutOfRange);
             }
-            for (counter, amount) in value.as_chunks_mut().0.iter_mut().zip(amounts) {
-                let sum =
-                    i128::from_le_bytes(*counter).checked_add(*amount).filter(|sum| *sum >= 0);
-                *counter = sum.ok_or(Reject::AmountOutOfRange)?.to_le_bytes();
-            }
-            Ok(Some(value.into()))
+            let add = |value: &mut [u8]| {
+                for (counter, amount) in value.as_chunks_mut().0.iter_mut().zip(amounts) {
+                    let sum = i128::from_le_bytes(*counter).checked_add(*amount);
+                    let sum = sum.filter(|sum| *sum >= 0).ok_or(Reject::AmountOutOfRange)?;
+                    *counter = sum.to_le_bytes();
+                }
+                Ok(())
+            };
+            draft_value(old, add).map(Some)
         })
     }
 

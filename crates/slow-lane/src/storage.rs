@@ -154,6 +154,8 @@ impl Storage {
             let mut edits = self.commit.edits.lock();
             for (key, written) in std::mem::take(&mut *self.commit.writes.lock()) {
                 if let Some(new) = written.value {
+                    // As written, it shares a chunk with many others.
+                    let new = new.as_deref().map(Bytes::copy_from_slice);
                     let old = self.values.put(&key, new.clone());
                     edits.note(key, old.map(StorageRow), new.map(StorageRow));
                 }

@@ -23,6 +23,7 @@ mod request;
 mod risk;
 mod run;
 mod script;
+mod values;
 
 pub use code::Code;
 pub use fault::BadCode;
@@ -30,6 +31,7 @@ pub use host::*;
 pub use meter::Meter;
 pub use risk::{RiskAction, RiskReply};
 pub use run::{Context, Entry, Output, Run, Step};
+pub use values::draft_value;
 
 /// Every size and depth that a program must stay within.
 pub mod limits {

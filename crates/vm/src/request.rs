@@ -55,10 +55,7 @@ pub fn decode(
         abi::Op::Call => return program_call(read(head)?, tail),
         abi::Op::Get => HostCall::Get(key()?),
         abi::Op::GetAtBoundary => HostCall::GetAtBoundary(key()?),
-        abi::Op::Set => HostCall::Set {
-            key: key()?,
-            value: Some(bounded::<Vec<u8>>("a value", tail, VALUE_MAX)?.into()),
-        },
+        abi::Op::Set => HostCall::Set { key: key()?, value: Some(value(tail)?) },
         abi::Op::Delete => HostCall::Set { key: key()?, value: None },
         abi::Op::Cash => HostCall::Cash,
         abi::Op::Market => {
@@ -130,6 +127,13 @@ fn bounded<T: for<'a> From<&'a [u8]>>(what: &str, bytes: &[u8], limit: usize) ->
         return Err(too_large(what, limit));
     }
     Ok(bytes.into())
+}
+
+fn value(bytes: &[u8]) -> Result<Bytes, Revert> {
+    if bytes.len() > VALUE_MAX {
+        return Err(too_large("a value", VALUE_MAX));
+    }
+    crate::draft_value(bytes, |_| Ok(()))
 }
 
 fn read<T: FromBytes>(bytes: &[u8]) -> Result<T, Revert> {
