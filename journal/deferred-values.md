@@ -30,9 +30,9 @@ Gas of a vault that quotes in 250 markets (`tests/vault/gas.rs`), of which `Meas
 | | Deposit | Redemption with a take | Rebalance of 200 orders |
 |---|---|---|---|
 | Late, the first release's vault, which has no limits | 22,979 | 27,840 | 242,583 |
-| Late, with scripts | 22,794 | 25,994 | 246,108 |
+| Late, with scripts | 22,418 | 25,994 | 246,108 |
 | Early, the first release's | 10,200 | 12,900 | 67,900 |
-| Early, with scripts | 47,200 | 131,800 | 121,700 |
+| Early, with scripts | 56,800 | 132,100 | 122,000 |
 
 Early gas is the price. A redemption builds all its branches: closing, a thin book, and the deposit that an empty
 queue turns it into. Leaving one out on the boundary's word was rejected by reasoning: when a queue drains within a block,
@@ -47,3 +47,4 @@ Settling in the `speed` example went from 85–94 ms at 0.2.0 to 57–72 ms in t
   orders twice and ran out of gas. Nothing after an `Unwind` is now left to `rarely`, unless over 64 positions carry a fraction.
 - **That a reply's room could be guessed,** for the same reason. `Trade` is now told how many fills to give.
 - **That noting an instruction in three stores, and not five, would save early gas.** It cost 2% more.
+- **That a vault's first deposit could be retried.** It then took 98,000 late gas, and clients' limits of 150,000 in all failed.

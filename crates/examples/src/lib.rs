@@ -78,7 +78,7 @@ pub mod vault {
     pub const WASM_0_2: &[u8] = include_bytes!("../wasm/vault-0.2.wasm");
 
     /// Enough for one that sends no orders, even if its script is retried.
-    const DEPOSIT_GAS: u64 = 400_000;
+    const RETRIED_GAS: u64 = 400_000;
 
     /// Terms with a band of 5% and the default limits, under which only the manager trades.
     pub fn terms(manager: AccountId) -> Terms {
@@ -119,7 +119,7 @@ pub mod vault {
         let orders = |count: usize| TRADING_GAS + count as u64 * (gas::ORDER + gas::WORK);
         let (gas, spend) = match &what {
             Command::Deposit { amount, .. } | Command::DepositAndQueue { amount } => {
-                (DEPOSIT_GAS, *amount)
+                (PLAIN_GAS, *amount)
             }
             Command::Serve { take: None, otherwise_deposit } => {
                 (gas::LATE_MAX.0, *otherwise_deposit)
@@ -139,7 +139,7 @@ pub mod vault {
             | Command::Pass
             | Command::Cut
             | Command::Report { .. } => (gas::LATE_MAX.0, 0),
-            _ => (DEPOSIT_GAS, 0),
+            _ => (RETRIED_GAS, 0),
         };
         let trade = matches!(what, Command::RedeemInKind { .. });
         let mut call = command(vault, what, load, gas, spend);

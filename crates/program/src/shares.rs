@@ -4,7 +4,7 @@
 //! one virtual atom, so that a gift to an empty pool cannot make the next deposit round to nothing.
 
 use crate::math::{MILLION, Round};
-use crate::script::{Num, rarely, require};
+use crate::script::{Num, require, when};
 use crate::{Atoms, Context, act, read};
 
 const VIRTUAL_SHARES: i128 = 1_000_000;
@@ -38,12 +38,12 @@ impl Price {
         require(self.assets.above(0) | is_empty, "the pool is insolvent");
         let shares = self.shares_worth(deposit, Round::Down);
         // Rounding loses less than one share, which matters only if the deposit buys few.
-        if rarely(shares.below(MILLION)) {
+        when(shares.below(MILLION), || {
             let after = Self::new(self.assets + deposit, self.shares + shares);
             let fair =
                 shares.above(0) & after.value(shares).at_least(deposit - 1 - deposit / MILLION);
             require(fair, "the deposit is too small for the price of a share");
-        }
+        });
         shares
     }
 

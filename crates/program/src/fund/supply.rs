@@ -4,7 +4,7 @@ use super::{Fund, Trade, budget::Budget, holders};
 use crate::Atoms;
 use crate::math::Round;
 use crate::risk::{self, Figures, WHOLE};
-use crate::script::{self, Bool, Field, Num, Values, either, rarely, require, when};
+use crate::script::{self, Bool, Field, Num, Values, either, require, when};
 use crate::shares::Price;
 
 /// A leaver's fraction of a lot may stay open if the fund is worth this many such lots.
@@ -86,11 +86,14 @@ impl Fund<'_> {
     /// give to it.
     pub fn issue(&self, state: &mut State, deposit: Atoms) -> Num {
         let ((now, assets), amount) = (self.look(state), Num::from(deposit));
-        if rarely(state.shares.equals(0)) && assets.get() > 0 {
-            // Unowned money would make one share dearer than any small deposit.
-            state.shares = Price::new(Num::ZERO, Num::ZERO).issue(assets.get());
-            holders::credit(self.manager, state.shares);
-        }
+        // Unowned money would make one share dearer than any small deposit.
+        let to_the_manager = || {
+            let shares = Price::new(Num::ZERO, Num::ZERO).shares_worth(assets, Round::Down);
+            holders::credit(self.manager, shares);
+            shares
+        };
+        let is_unowned = state.shares.equals(0) & assets.above(0);
+        state.shares = either(is_unowned, to_the_manager, || state.shares);
         let shares = Price::new(assets, state.shares).issue(deposit);
         if self.limits.lock_up_ms > 0 {
             self.lock(state.shares, amount, shares);
