@@ -149,19 +149,17 @@ impl Leading {
         }
         let index = engine.store().last().index + 1;
         let members = change.clone().apply(engine.members(), index)?;
+        let (own, voters, majority) = (engine.id(), &members.voters, members.majority());
         let is_level = |id| self.lag(engine, id, now).is_some_and(|lag| lag <= self.timing.level);
-        let is_up = |id| id == engine.id() || self.is_reachable(id, now);
-        let lag =
-            |id| if id == engine.id() { engine.health.lag } else { self.lag(engine, id, now) };
-        let are_most = |test: &dyn Fn(NodeId) -> bool| {
-            members.voters.iter().filter(|id| test(**id)).count() >= members.majority()
-        };
+        let is_up = |id| id == own || self.is_reachable(id, now);
+        let lag = |id| if id == own { engine.health.lag } else { self.lag(engine, id, now) };
+        let count = |test: &dyn Fn(NodeId) -> bool| voters.iter().filter(|id| test(**id)).count();
         match change {
             Change::Promote(id) if !is_level(id) => return Err(ChangeError::NotLevel(id)),
-            Change::Remove(id) if id == engine.id() => return Err(ChangeError::Leads(id)),
-            _ if !are_most(&is_up) => return Err(ChangeError::NoMajority),
+            Change::Remove(id) if id == own => return Err(ChangeError::Leads(id)),
+            _ if count(&is_up) < majority => return Err(ChangeError::NoMajority),
             // The member that goes may have the last copy of what they lack.
-            Change::Remove(_) if !are_most(&|id| lag(id).is_some()) => {
+            Change::Remove(_) if count(&|id| lag(id).is_some()) < majority => {
                 return Err(ChangeError::NotWhole);
             }
             _ => {}

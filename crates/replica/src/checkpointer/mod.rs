@@ -146,7 +146,9 @@ impl Logic for Checkpointer {
     fn handle(&mut self, mail: ToCheckpointer, world: &mut dyn World) -> Result<()> {
         match mail {
             ToCheckpointer::Sealed(sealed, position) => self.save(sealed, &position, world)?,
-            ToCheckpointer::Handback(handback) => self.recovering = Some(handback.into()),
+            ToCheckpointer::Handback(Handback(machine)) => {
+                self.recovering = Some(Recovering { machine, ..Default::default() })
+            }
             ToCheckpointer::Archived(boundary) => {
                 if self.syncing.take_if(|asked| *asked == boundary).is_some() {
                     self.archived = Some(boundary);
@@ -164,7 +166,7 @@ impl Logic for Checkpointer {
         let agreed = self.board.lock().agreed;
         // Committing clears out unknown files, which a fetch is busy making.
         // It also replaces a damaged checkpoint, which must wait until the log joins on.
-        if !self.recovering.as_ref().is_some_and(|it| it.is_fetching() || self.damaged.is_some())
+        if !self.recovering.as_ref().is_some_and(|it| it.fetch.is_some() || self.damaged.is_some())
             && let Some(boundary) = self.archived.take_if(|boundary| *boundary <= agreed)
         {
             self.commit(boundary, world)?;

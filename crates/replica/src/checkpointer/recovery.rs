@@ -66,21 +66,9 @@ pub(super) struct Recovering {
     pub machine: Option<Box<Machine>>,
     pub fetch: Option<Fetch>,
     /// Failed tries at the next run.
-    setbacks: u32,
+    pub setbacks: u32,
     /// Where the archive ends, and since when it has been awaited there.
-    archive_wait: Option<(BlockId, Duration)>,
-}
-
-impl From<Handback> for Recovering {
-    fn from(Handback(machine): Handback) -> Self {
-        Self { machine, ..Self::default() }
-    }
-}
-
-impl Recovering {
-    pub fn is_fetching(&self) -> bool {
-        self.fetch.is_some()
-    }
+    pub archive_wait: Option<(BlockId, Duration)>,
 }
 
 /// Builds the machine that a checkpoint holds, and checks its hash.
