@@ -82,6 +82,9 @@ pub(crate) struct Host {
     pub wild_error_ms: Option<i64>,
     /// It is started as a founder until it has been seen to work.
     pub founds: bool,
+    /// Whether it was removed before a restore emptied it. Founders like that, all with their old
+    /// cluster file and `--create`, would found another venue.
+    pub is_retired: bool,
     /// Unset on a machine that was never used.
     pub starts_at: Option<Duration>,
 }
@@ -112,6 +115,7 @@ impl Host {
             errs: false,
             wild_error_ms: None,
             founds,
+            is_retired: false,
             starts_at: None,
         }
     }
@@ -165,7 +169,7 @@ impl Host {
         let is_listed = peers.contains(&id);
         let mut consensus = kestrel_consensus::Config::new(id, seed, peers, workload::genesis());
         // Operators leave the flag on, too.
-        if self.founds || (is_listed && env.chance(0.2)) {
+        if self.founds || (is_listed && env.chance(0.2) && !self.is_retired) {
             consensus.start = Start::Create;
         }
         consensus.rules = self.build;

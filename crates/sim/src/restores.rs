@@ -29,7 +29,7 @@ impl Simulation {
             return;
         }
         let Some((backup, verified)) = copy(&best.disk, best.id, &mut self.env) else { return };
-        let (origin, voters) = (Origin::of(&verified), verified.end.membership.voters);
+        let (origin, voters) = (Origin::of(&verified), &verified.end.membership.voters);
         if verified.end.cursor.block.0 == 0 {
             return;
         }
@@ -39,6 +39,7 @@ impl Simulation {
         tracing::info!(%origin, ?without, "restores");
         for host in self.hosts.values_mut().filter(|host| host.starts_at.is_some()) {
             host.die(Death { power: false, down_for: env.millis(1..600) }, env);
+            host.is_retired = verified.end.membership.removed.contains(&host.id);
             if voters.contains(&host.id) && !without.contains(&host.id) {
                 let (folder, _) = copy(&backup, host.id, env).expect("a whole backup restores");
                 let ticket = Ticket { number: env.random.random(), time: host.wall(env) };
