@@ -81,5 +81,7 @@ which now waits for the second.
 New variants of `Revert` would have been cleaner, but clients of both releases could not decode their own
 receipts. So the number leads the old variants' text, and all the words are ours.
 
-**Left open.** The bound is measured, on one kind of processor, and not proved. After a restart or an
+**Left open.** The bound is measured, on one kind of processor, and not proved. An account's margin is added up anew at
+its first use after prices move, which a take, an order or `RequireMargin` does not pay for: 2.9 with 250 halted positions,
+and more with more. After a restart or an
 activation, the first call of each program compiles it again for no gas.

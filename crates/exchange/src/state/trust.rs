@@ -187,7 +187,8 @@ impl Exchange {
         };
         let (markets, stakes) = match self.stakes_of[account.0 as usize].entries() {
             _ if alone.is_some() => (&[][..], &[][..]),
-            stakes if stakes.len() <= self.doubted.len() => (&[][..], stakes),
+            // Searching for a stake takes several times as long as passing one.
+            stakes if stakes.len() <= 4 * self.doubted.len() => (&[][..], stakes),
             _ => (&self.doubted[..], &[][..]),
         };
         let found =
