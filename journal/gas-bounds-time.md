@@ -12,10 +12,10 @@ CPU time on a shared 32-core EPYC under heavy load.
 | Module | Rules 2 | Rules 3 | Cause |
 |---|---|---|---|
 | Copies of pending locals | 17,000 | 0.2 | Free steps |
-| Chasing pointers through 2 MiB | 11 | 1.7 | Each load waits for the third cache |
+| Chasing pointers through 2 MiB | 11 | 1.9 | Each load waits for the third cache |
 | Starting with 4,000 exports | 10 | 0.9 | Each start files their names |
 | Deploying 4,000 functions of 1,024 locals | refused | 0.6 | Few bytes declare much: 9.4 when priced by size |
-| A store across two pages | 9 | 1.8 | |
+| A store across two pages | 9 | 1.9 | |
 | 50,000 random steps in a row | 4.3 | 1.1 | The processor misses the jump after every step |
 | 200 loops of 240 random steps, 20 rounds each | 3.8 | 1.4 | It learns each loop slowly |
 

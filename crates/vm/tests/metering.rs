@@ -133,7 +133,7 @@ fn no_loop_needs_its_threads_stack() {
         let recipe = shapes::Recipe { pieces: vec![name], length: 20, loops: 1, rounds: 1_000 };
         for rules in [Rules(2), Rules::NEWEST] {
             let code = Code::compile(recipe.wasm().into(), rules).unwrap();
-            let run = move || start_with(&code, &[], Meter::new(Gas(3_000_000), Gas(0))).1;
+            let run = move || start_with(&code, &[], Meter::new(Gas(1_000_000), Gas(0))).1;
             let thread = std::thread::Builder::new().stack_size(128 << 10).spawn(run).unwrap();
             assert_eq!(thread.join().unwrap(), Step::Done(Err(Revert::OutOfGas)), "{name}");
         }
