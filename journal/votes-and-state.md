@@ -4,7 +4,7 @@
 
 At d5e6dfa a replica in doubt voted only once it had the log, the state and the archive. State and archive come from
 peers, which offer only what two have computed, and computing more takes a leader. Three exceptions cut that circle where we
-had seen it. Of 200,000 seeds, 17 still failed, 9 of them by waiting for ever. The simulator left out one more deadlock
+had seen it. Of 200,000 seeds, 17 still failed, most of them by never recovering. The simulator left out one more deadlock
 on purpose. And with a full archive, a rebuilt replica had no vote for an estimated 20 to 40 minutes.
 
 ## Options
@@ -38,7 +38,7 @@ their narration, since the new rule reshuffles every seed.
 | 7213386 | The simulator's own: it remembered a block that an earlier power loss had rightly torn |
 | 1072580, 7273020 | The checker guessed an unseen block's time |
 
-Our wrong guess was that the last three losses of blocks came from installing a checkpoint before the archive was durable. None did. That
+Our wrong guess was that the three losses of intact blocks came from installing a checkpoint before the archive was durable. None did. That
 race was real all the same, and a script shows it within three seeds.
 
 ## One replica with a state
