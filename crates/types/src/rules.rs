@@ -178,6 +178,12 @@ impl Rules {
         self >= Self(3)
     }
 
+    /// What a close cannot finish is shared in turn among markets and accounts. Before, the lowest
+    /// numbers went first, however much they had.
+    pub fn takes_turns(self) -> bool {
+        self >= Self(3)
+    }
+
     /// A position's reduce-only orders and isolated collateral end with it. Under version 1 they
     /// stayed.
     pub fn clears_leftovers(self) -> bool {

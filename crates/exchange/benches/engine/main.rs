@@ -4,6 +4,7 @@
 //! Times are the thread's CPU time, page faults included.
 
 mod crash;
+mod crowds;
 mod flow;
 mod rebalance;
 mod rivals;
@@ -61,7 +62,10 @@ struct Args {
     /// Time orders beside doubted marks, a flood of exits and a wide bankruptcy instead.
     #[arg(long)]
     stalls: bool,
-    /// The rules for `--crash` and `--stalls`.
+    /// Time a bystander among crowds of failing accounts, healthy ones, stops and cancels instead.
+    #[arg(long)]
+    crowds: bool,
+    /// The rules for `--crash`, `--stalls` and `--crowds`.
     #[arg(long, default_value_t = Rules::NEWEST.0)]
     rules: u32,
     /// Time programs' rebalances between the blocks instead.
@@ -82,6 +86,8 @@ fn main() {
         return [true, false].into_iter().for_each(crash);
     } else if args.stalls {
         return stalls::stalls(Rules(args.rules));
+    } else if args.crowds {
+        return crowds::crowds(Rules(args.rules));
     }
     let mut flow = Flow::new(args.markets, args.makers, args.depth);
     let mut venue = Venue::new(args.markets, args.makers + 2);

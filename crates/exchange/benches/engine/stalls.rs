@@ -9,10 +9,10 @@ use kestrel_types::*;
 use std::time::Duration;
 
 const HOLDERS: u32 = 100_000;
-const LOT: i128 = (PRICE * TICK_VALUE) as i128;
-const RICH: AccountId = AccountId(1);
+pub const LOT: i128 = (PRICE * TICK_VALUE) as i128;
+pub const RICH: AccountId = AccountId(1);
 
-fn venue(markets: u16, rules: Rules) -> Exchange {
+pub fn venue(markets: u16, rules: Rules) -> Exchange {
     let mut exchange = Venue::new(markets, 2).exchange;
     exchange.set_rules(rules);
     let limits = Limits { price_age_max: Millis(u64::MAX), ..exchange.venue().limits };
@@ -20,13 +20,13 @@ fn venue(markets: u16, rules: Rules) -> Exchange {
     exchange
 }
 
-fn trade(exchange: &mut Exchange, [buyer, seller]: [AccountId; 2], market: u16, lots: u64) {
+pub fn trade(exchange: &mut Exchange, [buyer, seller]: [AccountId; 2], market: u16, lots: u64) {
     run(exchange, seller, order(MarketId(market), Side::Sell, PRICE, lots));
     run(exchange, buyer, order(MarketId(market), Side::Buy, PRICE, lots));
 }
 
 /// Ends the set-up with a boundary, so that nothing of it is timed.
-fn settle(exchange: &mut Exchange) {
+pub fn settle(exchange: &mut Exchange) {
     timed_block(exchange, |_, _| {});
     exchange.take_changes();
 }

@@ -80,9 +80,13 @@ impl Exchange {
     ) -> Option<()> {
         match key {
             Key::Venue => {
-                self.venue = Venue { for_programs: self.venue.for_programs, ..read_venue(value?)? };
+                let Venue { for_programs, turns, .. } = self.venue;
+                self.venue = Venue { for_programs, turns, ..read_venue(value?)? };
             }
             Key::ForPrograms => self.venue.for_programs = decode(value?).ok()?,
+            Key::Turns => {
+                self.venue.turns = value.map(decode).transpose().ok()?.unwrap_or_default()
+            }
             Key::Levying => self.levying = value.map(decode).transpose().ok()?.unwrap_or_default(),
             Key::Meter(id) => {
                 self.check_account(id).ok()?;

@@ -62,9 +62,9 @@ impl Changes {
         let mut writer = Writer { sink, buffers: Default::default() };
         writer.put(Key::Venue, self.before.venue.as_ref(), self.after.venue.as_ref());
         writer.put(Key::Guards, stored(&self.before.guards), stored(&self.after.guards));
-        let [was, is] =
-            [&self.before, &self.after].map(|it| it.venue.unwrap_or_default().for_programs);
-        writer.put(Key::ForPrograms, stored(&was), stored(&is));
+        let [was, is] = [&self.before, &self.after].map(|it| it.venue.unwrap_or_default());
+        writer.put(Key::ForPrograms, stored(&was.for_programs), stored(&is.for_programs));
+        writer.put(Key::Turns, stored(&was.turns), stored(&is.turns));
         writer.put(Key::Levying, stored(&self.before.levying), stored(&self.after.levying));
         for (at, market) in self.after.markets.iter().enumerate() {
             writer.put(Key::Market(MarketId(at as u16)), self.before.markets.get(at), Some(market));

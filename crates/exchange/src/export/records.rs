@@ -5,6 +5,7 @@
 //! | `0x10` | | version, [`Venue`]; [`SteppedBack`] and then [`Round`], up to the last that is not the default |
 //! | `0x10` | `g` | [`Guards`], unless they are the default |
 //! | `0x10` | `p` | [`ForPrograms`], unless it is the default |
+//! | `0x10` | `t` | [`Turns`], unless they are the default |
 //! | `0x10` | `u` | [`Levying`], unless it is the default |
 //! | `0x11` | market | [`Market`]; [`Feed`] unless it is empty |
 //! | `0x12` | account | [`AccountRow`] |
@@ -22,7 +23,7 @@
 use crate::Exchange;
 use crate::state::{
     AccountRow, Doom, ExitDoom, Feed, ForPrograms, Levying, Market, Meter, Position, Round,
-    SteppedBack, Venue,
+    SteppedBack, Turns, Venue,
 };
 use kestrel_book::{Flags, Resting};
 use kestrel_types::codec::{decode, decode_prefix, encode_into};
@@ -36,6 +37,7 @@ const VERSION: u8 = 1;
 const VENUE: u8 = 0x10;
 const GUARDS: u8 = b'g';
 const FOR_PROGRAMS: u8 = b'p';
+const TURNS: u8 = b't';
 const LEVYING: u8 = b'u';
 /// No account's number starts with it, so meters come after the dooms and before the orders.
 const METER: u8 = 0xff;
@@ -56,6 +58,7 @@ pub enum Key {
     Venue,
     Guards,
     ForPrograms,
+    Turns,
     Levying,
     Market(MarketId),
     Account(AccountId),
@@ -81,6 +84,7 @@ impl Key {
             Self::Venue => out.push(VENUE),
             Self::Guards => out.extend([VENUE, GUARDS]),
             Self::ForPrograms => out.extend([VENUE, FOR_PROGRAMS]),
+            Self::Turns => out.extend([VENUE, TURNS]),
             Self::Levying => out.extend([VENUE, LEVYING]),
             Self::Market(market) => encode_into(&(MARKET, market.0.to_be_bytes()), out),
             Self::Account(account) => encode_into(&(ACCOUNT, account.0.to_be_bytes()), out),
@@ -107,6 +111,7 @@ impl Key {
             VENUE if rest.is_empty() => Some(Self::Venue),
             VENUE if rest == [GUARDS] => Some(Self::Guards),
             VENUE if rest == [FOR_PROGRAMS] => Some(Self::ForPrograms),
+            VENUE if rest == [TURNS] => Some(Self::Turns),
             VENUE if rest == [LEVYING] => Some(Self::Levying),
             MARKET => market(rest).map(Self::Market),
             ACCOUNT => account(rest).map(Self::Account),
@@ -148,6 +153,7 @@ impl Plain for Doom {}
 impl Plain for ExitDoom {}
 impl Plain for Atoms {}
 impl Plain for Levying {}
+impl Plain for Turns {}
 
 impl<T: Plain> Value for T {
     fn write(&self, out: &mut Vec<u8>) {
@@ -243,6 +249,7 @@ impl Exchange {
         put(Key::Venue, &self.venue);
         stored(&self.guards).into_iter().for_each(|guards| put(Key::Guards, guards));
         stored(&self.venue.for_programs).into_iter().for_each(|it| put(Key::ForPrograms, it));
+        stored(&self.venue.turns).into_iter().for_each(|it| put(Key::Turns, it));
         stored(&self.levying).into_iter().for_each(|it| put(Key::Levying, it));
         self.market_ids().for_each(|id| put(Key::Market(id), self.market_row(id)));
         accounts().for_each(|id| put(Key::Account(id), self.account_row(id)));

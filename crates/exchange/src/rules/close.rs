@@ -1,11 +1,8 @@
 //! The close of a block: time passes, and everything that waits for it gets its bounded turn.
 
 use super::earlier::Losses;
-use super::orders::Incoming;
-use crate::limits::*;
-use crate::state::{BlockUse, StakeId};
+use crate::state::BlockUse;
 use crate::{Exchange, Output};
-use kestrel_book::{Resting, Slot};
 use kestrel_types::*;
 
 impl Exchange {
@@ -76,43 +73,5 @@ impl Exchange {
     pub(super) fn live_mark(&self, id: MarketId) -> Option<Ticks> {
         let market = self.market_row(id);
         (market.status == MarketStatus::Open && self.is_trusted(id)).then_some(market.mark)
-    }
-
-    fn fire_triggers(&mut self, out: &mut Output) {
-        let (steps_before, mut fired) = (self.block.steps, 0);
-        for market in self.market_ids() {
-            let Some(mark) = self.live_mark(market) else { continue };
-            while let Some(slot) = self.first_waiting(market, Some(mark)) {
-                if fired + self.block.steps - steps_before >= CLOSE_TRIGGER_WORK {
-                    return;
-                }
-                fired += 1;
-                if let Err(reason) = self.fire(slot, out) {
-                    self.evict(slot, reason, out);
-                }
-                self.return_vacated();
-            }
-        }
-    }
-
-    fn fire(&mut self, slot: Slot, out: &mut Output) -> Result<(), RemoveReason> {
-        let waiting @ Resting { account, client_id, market, .. } = self.books.get(slot);
-        self.doom_of(&waiting).map_or(Ok(()), Err)?;
-        let incoming = Incoming {
-            account,
-            stake: StakeId(waiting.group),
-            order: &waiting.order(),
-            extras: &OrderExtras { trigger: None, ..self.extras_of(slot) },
-            replaces: Some(slot),
-        };
-        let triggered = |order_id| Event::Triggered { client_id, market, order_id };
-        self.enter(&incoming, triggered, out).map_err(|reject| match reject {
-            Reject::WouldIncrease => RemoveReason::ReduceOnly,
-            Reject::StalePrice if self.rules.doubts_marks() => RemoveReason::StalePrice,
-            Reject::MarginShort | Reject::PositionLimit | Reject::StalePrice => {
-                RemoveReason::MarginShort
-            }
-            _ => RemoveReason::Unfilled,
-        })
     }
 }

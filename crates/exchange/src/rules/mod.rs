@@ -23,6 +23,7 @@ mod settlement;
 mod step_back;
 mod sweep;
 mod trade;
+mod triggers;
 mod unwind;
 
 pub use actions::{Liquidated, OutOfWork};

@@ -16,6 +16,7 @@ mod stake;
 mod stake_list;
 mod stakes;
 mod trust;
+mod waiting;
 mod watch;
 
 pub use accounts::{AccountRow, Pool, StakeId};
@@ -30,6 +31,7 @@ pub use stake::{Position, Reach, Stake, Standing};
 pub use stake_list::StakeList;
 pub use stakes::Stakes;
 pub use trust::TrustRule;
+pub use waiting::Firing;
 
 use crate::limits::ACCOUNTS_MAX;
 use accounts::Account;
@@ -64,6 +66,18 @@ pub struct Venue {
     /// Stored last, and only while there is one.
     #[serde(skip)]
     pub round: Round,
+    /// In a record of its own.
+    #[serde(skip)]
+    pub turns: Turns,
+}
+
+/// Who is next, where a close ran out of work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Turns {
+    pub triggers: MarketId,
+    pub doomed: StakeKey,
+    /// The liquidation cursor for accounts in many markets.
+    pub wide: AccountId,
 }
 
 /// The walk through all accounts, a few at each close, that pays out their funding.
@@ -167,8 +181,7 @@ pub struct Exchange {
     pub(crate) tags: BTreeMap<(AccountId, OrderTag), Slot>,
     /// By stake and order id.
     bookmarks: BTreeMap<(u32, OrderId), Slot>,
-    /// Waiting orders, in firing order.
-    waiting: BTreeMap<orders::WaitingKey, Slot>,
+    pub(crate) waiting: waiting::Triggers,
     /// Reduce-only orders, by stake, side and order id.
     reducing: BTreeMap<orders::ReducingKey, Slot>,
     /// The stakes with a chosen leverage, as every isolated one has.
@@ -221,7 +234,7 @@ impl Exchange {
             stakes_of: Vec::new(),
             tags: BTreeMap::new(),
             bookmarks: BTreeMap::new(),
-            waiting: BTreeMap::new(),
+            waiting: waiting::Triggers::default(),
             reducing: BTreeMap::new(),
             chosen: BTreeSet::new(),
             ended: Vec::new(),
@@ -273,7 +286,7 @@ impl Exchange {
         const TREE_ENTRY: usize = 64;
         let trees = self.extras.len()
             + self.tags.len()
-            + self.waiting.len()
+            + self.waiting.entries()
             + self.dooms.len()
             + self.funded.len();
         let bytes = self.books.bytes()

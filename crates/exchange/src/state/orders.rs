@@ -2,7 +2,7 @@
 //!
 //! Each journals and then calls its unjournalled half, which undoing calls directly.
 
-use super::{Effect, Exchange, OrderChange, OrderStep, StakeId};
+use super::{Effect, Exchange, Firing, OrderChange, OrderStep, StakeId};
 use kestrel_book::bulk::Draft;
 use kestrel_book::{HINT_DISTANCE, Place, Resting, Slot};
 use kestrel_types::*;
@@ -14,32 +14,6 @@ pub struct Doom {
     /// The last order id that it covers.
     pub through: OrderId,
     pub reason: RemoveReason,
-}
-
-/// Which way the mark must go to fire an order.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Direction {
-    Up,
-    Down,
-}
-
-impl Direction {
-    /// Orders prices so that those which the mark reaches first are lowest.
-    fn rank(self, price: Ticks) -> u32 {
-        if self == Self::Up { price.0 } else { !price.0 }
-    }
-}
-
-pub type WaitingKey = (MarketId, Direction, u32, OrderId);
-
-fn waiting_key(order: &Resting, trigger: Trigger) -> WaitingKey {
-    let (direction, level) = match (trigger, order.side) {
-        (Trigger::Stop(at), Side::Buy) | (Trigger::TakeProfit(at), Side::Sell) => {
-            (Direction::Up, at)
-        }
-        (Trigger::Stop(at) | Trigger::TakeProfit(at), _) => (Direction::Down, at),
-    };
-    (order.market, direction, direction.rank(level), order.id)
 }
 
 pub type ReducingKey = (u32, u8, OrderId);
@@ -74,12 +48,7 @@ impl Exchange {
 
     /// A market's first waiting order in firing order: of those that `mark` fires, or of all.
     pub(crate) fn first_waiting(&self, market: MarketId, mark: Option<Ticks>) -> Option<Slot> {
-        [Direction::Up, Direction::Down].into_iter().find_map(|direction| {
-            let last = mark.map_or(u32::MAX, |mark| direction.rank(mark));
-            let from = (market, direction, 0, OrderId(0));
-            let to = (market, direction, last, OrderId(u64::MAX));
-            self.waiting.range(from..=to).next().map(|(_, &slot)| slot)
-        })
+        self.waiting.first(market, Firing::START, mark).map(|(_, slot)| slot)
     }
 
     /// A stake's reduce-only orders on a side, resting or waiting, oldest first.
@@ -232,7 +201,7 @@ impl Exchange {
         let order = &self.books.get(slot);
         self.extras.insert(slot, *extras);
         self.tags.extend(extras.tag.map(|tag| ((order.account, tag), slot)));
-        self.waiting.extend(extras.trigger.map(|trigger| (waiting_key(order, trigger), slot)));
+        extras.trigger.inspect(|&trigger| self.waiting.insert(order, trigger, slot));
     }
 
     #[inline(never)]
@@ -243,7 +212,7 @@ impl Exchange {
             self.tags.remove(&(order.account, tag));
         }
         if let Some(trigger) = extras.trigger {
-            self.waiting.remove(&waiting_key(order, trigger));
+            self.waiting.remove(order, trigger);
         }
     }
 }

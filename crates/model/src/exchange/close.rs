@@ -2,11 +2,15 @@
 
 use super::matching::{Deal, Party};
 use super::*;
+use std::collections::VecDeque;
 
 const SWITCHES_MAX: usize = 1_000;
 const DOOMED_MAX: usize = 20_000;
 const WIND_DOWN_MAX: usize = 5_000;
 const TRIGGER_WORK: u64 = 5_000;
+
+/// In one market, how often each account has fired, and its orders that are due with their places.
+type Due = BTreeMap<AccountId, (u32, VecDeque<(usize, Live)>)>;
 
 /// Whether an order fires as the mark rises to a level, and that level.
 fn firing(live: &Live) -> Option<(bool, i64)> {
@@ -171,23 +175,45 @@ impl Exchange {
     }
 
     fn fire_triggers(&mut self) {
+        let first = std::mem::take(&mut self.next_to_trigger);
+        let mut markets = self.market_ids();
+        markets.retain(|&market| self.is_live(market));
+        markets.sort_by_key(|&market| market < first);
+        let mut turns: VecDeque<_> = markets.into_iter().map(|id| self.due(id)).collect();
         let mut spent = 0;
-        for market in self.market_ids() {
-            let mark = i64::from(self.market(market).mark.0);
-            for live in self.waiting(market) {
-                // An earlier one's fills may have removed or doomed it.
-                let name = OrderRef::Id(live.order.client_id);
-                let Some(live) = self.find(live.owner, &name) else { continue };
-                let due = firing(&live)
-                    .is_some_and(|(up, level)| if up { mark >= level } else { mark <= level });
-                if due && self.is_live(market) && spent < TRIGGER_WORK {
-                    let steps = self.steps;
-                    self.fire(live);
-                    self.clear_leftovers();
-                    spent += 1 + self.steps - steps;
-                }
+        while let Some(mut due) = turns.pop_front() {
+            // An earlier one's fills may have removed or doomed any of them.
+            let now = |live: &Live| self.find(live.owner, &OrderRef::Id(live.order.client_id));
+            for (_, orders) in due.values_mut() {
+                while orders.pop_front_if(|it| now(&it.1).is_none()).is_some() {}
+            }
+            let next = due.values_mut().filter(|(_, orders)| !orders.is_empty());
+            let Some((fired, orders)) = next.min_by_key(|(fired, orders)| (*fired, orders[0].0))
+            else {
+                continue;
+            };
+            let live = orders.pop_front().and_then(|it| now(&it.1)).expect("it is live");
+            if spent >= TRIGGER_WORK {
+                self.next_to_trigger = live.order.market;
+                return;
+            }
+            let steps = self.steps;
+            self.fire(live);
+            self.clear_leftovers();
+            spent += 1 + self.steps - steps;
+            *fired += 1;
+            turns.push_back(due);
+        }
+    }
+
+    fn due(&self, market: MarketId) -> Due {
+        let (mark, mut due) = (i64::from(self.market(market).mark.0), Due::new());
+        for (place, live) in self.waiting(market).into_iter().enumerate() {
+            if firing(&live).is_some_and(|(up, at)| if up { mark >= at } else { mark <= at }) {
+                due.entry(live.owner).or_default().1.push_back((place, live));
             }
         }
+        due
     }
 
     fn fire(&mut self, live: Live) {

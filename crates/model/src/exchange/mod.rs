@@ -42,6 +42,8 @@ pub struct Exchange {
     last_order: u64,
     /// The account at which the liquidation engine starts.
     cursor: usize,
+    /// The market at which the last close ran out of work for triggers.
+    next_to_trigger: MarketId,
     /// The account at which the review of loss limits starts.
     review_cursor: AccountId,
     /// Matching steps and cancel-all removals that the open block has used.

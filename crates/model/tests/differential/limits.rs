@@ -106,6 +106,26 @@ fn triggers_and_the_winding_down_of_a_market() {
 }
 
 #[test]
+fn triggers_take_turns_by_market_and_account() {
+    let mut log = venue(4);
+    for name in ["A", "B"] {
+        let terms = MarketTerms::default();
+        let spec = MarketSpec { name: name.into(), tick_value: 100, lot_decimals: 0, terms };
+        log.admin(Admin::ListMarket { spec, mark: Ticks(1_000) });
+    }
+    for (account, count) in [(1, 9_000), (2, 3_000), (3, 40), (4, 2)] {
+        let stop = |id: u64| {
+            let (side, level) = [(Side::Buy, 960), (Side::Sell, 995)][id as usize / 3 % 2];
+            let trigger = Some(Trigger::Stop(Ticks(level + (id as u32 * 7 + account) % 43)));
+            let order = Order { market: MarketId(id as u16 % 3), ..order(id, side, 1_000, 1) };
+            Op::Place { order, extras: Some(Box::new(OrderExtras { tag: None, trigger })) }
+        };
+        log.ops(account, (0..count).map(stop));
+    }
+    assert!(log.agree()["Triggered"] > 10_000);
+}
+
+#[test]
 fn more_failing_accounts_and_switches_than_one_close_takes() {
     let mut log = venue(1);
     log.ops(1, [Op::place(order(0, Side::Sell, 1_000, 6_000))]);
