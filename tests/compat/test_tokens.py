@@ -11,6 +11,7 @@ import tomllib
 from collections.abc import Iterator
 from contextlib import ExitStack, closing
 from dataclasses import dataclass
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
@@ -24,10 +25,11 @@ from eth_account import Account
 from hyperliquid.exchange import Exchange
 from hyperliquid.info import Info
 from hyperliquid.utils.error import ClientError
+from reconcile import await_funding, by_ccxt, by_the_sdk
+from trading import GTC, IOC, cancel, rest
 
 # A gateway serves this spelling of loopback with TLS, as it does any outside address.
 HOST = "[::ffff:127.0.0.1]"
-GTC = {"limit": {"tif": "Gtc"}}
 BTC = "BTC/USDC:USDC"
 
 
@@ -233,3 +235,29 @@ def test_revoking_ends_a_token_on_every_gateway_and_no_file_holds_it(deployed: D
         assert not any(it.encode() in content or bytes.fromhex(it) in content for it in secrets), (
             file
         )
+
+
+def test_both_clients_reconcile_a_run_with_funding_through_a_token(deployed: Deployment) -> None:
+    deployed.run("admin", "list", "ETH", "--lot-decimals", "4", "--tick", "0.01", "--mark", "2500")
+    deployed.run("admin", "limits", "--funding-interval-ms", "1000")
+    bots = [Bot(deployed, name) for name in ("funded", "funding")]
+    maker, long = (Exchange(it.wallet, it.url) for it in bots)
+    # Deep bids above the mark make longs pay.
+    bids = rest(maker, "ETH", True, 50, [2513.3])
+    for step in range(2):
+        rest(maker, "ETH", False, 1.3337, [2520.1 + step])
+        long.order("ETH", True, 1.3337, 2530, IOC)
+        await_funding(long.info, long.wallet.address)
+    long.order("ETH", False, 0.7771, 2500, IOC)
+    bots[1].run("withdraw", "12.345678")
+    cancel(maker, "ETH", bids)
+    eventually(lambda: long.info.meta_and_asset_ctxs()[1][1]["funding"] == "0.0")
+
+    for bot, info in zip(bots, (maker.info, long.info), strict=True):
+        user = bot.wallet.address
+        client = ccxt.hyperliquid({"walletAddress": user, "validateServerSsl": deployed.authority})
+        client.urls["api"] = {"public": bot.url, "private": bot.url}
+        client.enableRateLimit = False
+        equity = Decimal(info.user_state(user)["marginSummary"]["accountValue"])
+        assert by_the_sdk(info, user) == by_ccxt(client) == equity
+        assert len(info.user_funding_history(user, 0)) >= 2
