@@ -68,7 +68,7 @@ impl Venue {
         self.machine.apply(&Entry::Close { block, time: self.time });
         if let Some(boundary) = self.machine.open_boundary() {
             self.machine.plan().step();
-            while self.machine.try_settle(std::time::Duration::MAX)
+            while self.machine.try_settle(kestrel_machine::Allowance::Trial(Gas(u64::MAX)))
                 == kestrel_machine::Trial::Settled
             {}
             let seal = Entry::Seal { boundary, calls: self.machine.settled() };

@@ -182,10 +182,9 @@ impl Leading {
             engine.append(Body::Venue(entry));
         }
         let (committed, executed) = (engine.committed().cursor.block, engine.executed);
-        if let Some((boundary, deadline)) =
-            self.sequencer.open_trial(now.elapsed, committed, executed)
+        if let Some((boundary, offer)) = self.sequencer.open_trial(now.elapsed, committed, executed)
         {
-            engine.outbox.effects.push_back(Effect::Trial { term: self.term, boundary, deadline });
+            engine.outbox.effects.push_back(Effect::Trial { term: self.term, boundary, offer });
         }
         engine.broadcast();
         self.read_for_laggards(engine);

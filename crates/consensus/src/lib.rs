@@ -20,14 +20,15 @@ mod outbox;
 mod rejoin;
 mod sequencer;
 mod store;
-mod window;
 
 pub use config::{Config, Limits, Start, Timing};
 pub use members::{Change, ChangeError};
 pub use message::PeerMessage;
 pub use node::Consensus;
+pub use sequencer::Sequencer;
 
 use kestrel_log::{LogEntry, Write};
+use kestrel_seal::Offer;
 use kestrel_types::{Boundary, Millis, NodeId, node_wire::ReplicaRole};
 use std::time::Duration;
 
@@ -56,9 +57,9 @@ pub enum Effect {
     Write(Write),
     /// Reads old entries for a lagging peer. Answer with [`Consensus::fetched`].
     Read { peer: NodeId, from: u64, through: u64, max_bytes: u64 },
-    /// Once this boundary's block is executed, settles calls as a trial until `deadline`.
+    /// Once this boundary's block is executed, settles calls as a trial.
     /// Report with [`Consensus::settled`]; without reports the boundary is sealed all the same.
-    Trial { term: u64, boundary: Boundary, deadline: Duration },
+    Trial { term: u64, boundary: Boundary, offer: Offer },
 }
 
 /// Committed entries, or where else to get them.

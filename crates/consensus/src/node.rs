@@ -279,10 +279,16 @@ impl Consensus {
         self.leading.as_ref().is_none_or(|leading| leading.sequencer.has_room())
     }
 
-    /// Reports that an [`Effect::Trial`] has settled `calls` in all, and whether it is `done`.
-    pub fn settled(&mut self, now: Now, term: u64, boundary: Boundary, calls: u32, done: bool) {
+    /// Reports how far an [`Effect::Trial`] has got.
+    pub fn settled(
+        &mut self,
+        now: Now,
+        term: u64,
+        boundary: Boundary,
+        report: kestrel_seal::Report,
+    ) {
         if let Some(leading) = self.leading.as_mut().filter(|leading| leading.term == term) {
-            leading.sequencer.settled(now.elapsed, boundary, calls, done);
+            leading.sequencer.settled(now.elapsed, boundary, report);
         }
     }
 

@@ -3,8 +3,9 @@
 //! Forwards are logged whole, in their order of arrival, and only ever dropped all together when
 //! leadership ends. Blocks close on a fixed grid, and a stuck executor does not stop them.
 
-use crate::{Config, Limits, Now, Overflow, Timing, window::Window};
+use crate::{Config, Limits, Now, Overflow, Timing};
 use kestrel_log::Cursor;
+use kestrel_seal::{Offer, Report, Window};
 use kestrel_types::{
     BLOCK_MS, BlockNumber, Boundary, Entry, Genesis, Millis, Request, STEP_BACK_MIN,
     codec::{Packed, Packer},
@@ -18,7 +19,8 @@ const CLOSE_AGE_MAX: Millis = Millis(1_000);
 /// How long the venue's time must stay ahead before it steps back, so that no blip moves it.
 const STEP_BACK_AFTER: Duration = Duration::from_secs(1);
 
-pub(crate) struct Sequencer {
+/// A leader's choice of entries, apart from their replication.
+pub struct Sequencer {
     timing: Timing,
     limits: Limits,
     genesis: Genesis,
@@ -50,14 +52,14 @@ impl Sequencer {
             waiting_bytes: 0,
             piece_at: now,
             close_at: now,
-            window: Window::new(&config.timing, executed),
+            window: Window::new(config.timing.settle_window, config.timing.seal_grace, executed),
             tried: 0,
             awaits_time: false,
             ahead_since: None,
         }
     }
 
-    pub fn cursor(&self) -> Cursor {
+    pub(crate) fn cursor(&self) -> Cursor {
         self.cursor
     }
 
@@ -69,10 +71,11 @@ impl Sequencer {
         entry
     }
 
-    pub fn has_room(&self) -> bool {
+    pub(crate) fn has_room(&self) -> bool {
         self.waiting_bytes < self.limits.backlog_bytes / 2
     }
 
+    /// Queues requests to be logged.
     pub fn forward(&mut self, requests: Packed<Request>) -> Result<(), Overflow> {
         if self.waiting_bytes >= self.limits.backlog_bytes {
             return Err(Overflow);
@@ -84,22 +87,23 @@ impl Sequencer {
         Ok(())
     }
 
-    /// The open boundary and the end of its trial, if that starts now.
+    /// The open boundary and the terms of its trial, if that starts now.
     pub fn open_trial(
         &mut self,
         now: Duration,
         committed: BlockNumber,
         executed: BlockNumber,
-    ) -> Option<(Boundary, Duration)> {
+    ) -> Option<(Boundary, Offer)> {
         self.window.executed(now, executed);
         let (boundary, _) = self.cursor.settling.filter(|_| committed == self.cursor.block)?;
         Some((boundary, self.window.open(now, committed)?))
     }
 
-    pub fn settled(&mut self, now: Duration, boundary: Boundary, calls: u32, done: bool) {
+    /// Hears how far the trial has got.
+    pub fn settled(&mut self, now: Duration, boundary: Boundary, report: Report) {
         if self.cursor.settling.is_some_and(|(open, _)| open == boundary) {
-            self.tried = self.tried.max(calls);
-            self.window.heard(now, done);
+            self.tried = self.tried.max(report.calls);
+            self.window.heard(now, report);
         }
     }
 

@@ -4,6 +4,7 @@ mod cluster;
 
 use cluster::Cluster;
 use kestrel_consensus::{Effect, Overflow};
+use kestrel_seal::{Report, State};
 use kestrel_types::{BlockNumber, Boundary, Entry, codec::Packer};
 use std::collections::VecDeque;
 
@@ -17,7 +18,8 @@ fn until_trial(cluster: &mut Cluster) -> (u64, u64) {
 
 fn report(cluster: &mut Cluster, (leader, term): (u64, u64), calls: u32, done: bool) {
     let now = cluster.now();
-    cluster.process(leader).consensus.settled(now, term, Boundary(1), calls, done);
+    let state = if done { State::Done } else { State::Settling };
+    cluster.process(leader).consensus.settled(now, term, Boundary(1), Report { calls, state });
     cluster.run(10);
 }
 
@@ -85,12 +87,12 @@ fn an_executor_that_matching_keeps_behind_gets_every_third_window_whole() {
         commits.push_back(process.executed.cursor.block);
         let executed = commits.pop_front().unwrap();
         process.consensus.set_executed(executed);
-        if let Some(&Effect::Trial { term, boundary, deadline }) = process.trials.last()
+        if let Some(&Effect::Trial { term, boundary, offer }) = process.trials.last()
             && executed >= boundary.block()
         {
             process.trials.clear();
-            trials.push(deadline.saturating_sub(now.elapsed).as_millis());
-            process.consensus.settled(now, term, boundary, 0, true);
+            trials.push(offer.deadline.saturating_sub(now.elapsed).as_millis());
+            process.consensus.settled(now, term, boundary, Report { calls: 0, state: State::Done });
         }
     }
     assert_eq!(trials, [0, 0, 85, 0, 0, 85]);

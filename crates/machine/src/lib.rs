@@ -27,7 +27,7 @@ mod vitals;
 pub use fingerprint::{digest_of, fingerprint, released_fingerprint};
 pub use forks::Span;
 pub use keeper::{BoundaryJob, Sealed, record_hash};
-pub use kestrel_slow_lane::{DryRun, Plan, Stopwatch};
+pub use kestrel_slow_lane::{Allowance, DryRun, Plan, Stopwatch};
 pub use machine::{Machine, Trial};
 pub use output::Output;
 pub use records::BadRecord;

@@ -16,7 +16,6 @@ use crate::{
 use kestrel_exchange::Exchange;
 use kestrel_slow_lane::{Allowance, SealedBlock, SlowLane};
 use kestrel_types::{node_wire::SlowBlockCost, *};
-use kestrel_vm::gas;
 use std::{sync::Arc, time::Duration};
 
 /// The whole replicated state, and the rules that change it.
@@ -210,26 +209,15 @@ impl Machine {
     /// Leader only: settles one more call of the open boundary as a trial, if it fits.
     ///
     /// Nothing of a trial is put out. The seal confirms it, or undoes what goes beyond its count.
-    /// A call may overrun `time_left` by the late gas limit, and a block's first call by whatever
-    /// planning has left of it, so that no call can block the queue.
-    pub fn try_settle(&mut self, time_left: Duration) -> Trial {
-        if time_left.is_zero() || self.open_boundary().is_none() || !self.slow.has_room() {
-            return Trial::Stopped;
-        }
-        let allowance = if self.slow.settled() == 0 {
-            Allowance::Unlimited
-        } else {
-            // One gas is about a nanosecond.
-            let window = u64::try_from(time_left.as_nanos()).unwrap_or(u64::MAX);
-            Allowance::Trial(Gas(window.saturating_add(gas::LATE_MAX.0)))
-        };
-        let fitted = self.slow.settle_next(&mut self.exchange, allowance);
+    pub fn try_settle(&mut self, allowance: Allowance) -> Trial {
+        let fitted =
+            self.next_gas_limit().is_some() && self.slow.settle_next(&mut self.exchange, allowance);
         if fitted { Trial::Settled } else { Trial::Stopped }
     }
 
-    /// Whether calls have slipped, and the trial has settled clearly more than has arrived since.
-    pub fn gains_on_backlog(&self) -> bool {
-        self.slow.gains_on_backlog()
+    /// The gas limit of the call that a trial would settle next, if there is one.
+    pub fn next_gas_limit(&self) -> Option<Gas> {
+        self.open_boundary().and_then(|_| self.slow.next_gas_limit())
     }
 
     /// The calls settled at the open boundary so far, on trial or for good.

@@ -18,8 +18,6 @@ use kestrel_types::{node_wire::*, *};
 use std::time::Duration;
 use timekeeper::Timekeeper;
 
-/// While no follower is within this of taking over, slow blocks shrink.
-const FAILOVER_LAG_MAX: Duration = Duration::from_secs(5);
 const CONTROL_PATIENCE: Duration = Duration::from_secs(5);
 
 pub(crate) enum ToOrderer {
@@ -38,7 +36,11 @@ pub(crate) enum ToOrderer {
     Want(u64),
     /// The executor has taken on this many more bytes of requests, or `None` if it has skipped some.
     Executed(Option<u64>),
-    Tried(TrialReport),
+    Tried {
+        term: u64,
+        boundary: Boundary,
+        report: kestrel_seal::Report,
+    },
     HandOver(Caller, Option<NodeId>),
     Change(Caller, Change),
     Activate(Caller, Rules),
@@ -97,10 +99,9 @@ impl Orderer {
             Effect::Read { peer, from, through, max_bytes } => {
                 world.send(FetchEntries { peer, from, through, max_bytes });
             }
-            Effect::Trial { term, boundary, deadline } => {
-                let shrink =
-                    self.consensus.failover_lag().is_some_and(|lag| lag > FAILOVER_LAG_MAX);
-                world.send(ToExecutor::Trial(TrialOrder { term, boundary, deadline, shrink }));
+            Effect::Trial { term, boundary, offer } => {
+                let trial = kestrel_seal::Trial::new(offer, self.consensus.failover_lag());
+                world.send(ToExecutor::Trial(TrialOrder { term, boundary, trial }));
             }
         }
     }
@@ -242,8 +243,8 @@ impl Logic for Orderer {
             ToOrderer::Want(from) => self.wanted = Some(from),
             ToOrderer::Executed(Some(bytes)) => self.admission.executed(bytes),
             ToOrderer::Executed(None) => self.admission.forget_unexecuted(),
-            ToOrderer::Tried(TrialReport { term, boundary, calls, done }) => {
-                self.consensus.settled(now, term, boundary, calls, done);
+            ToOrderer::Tried { term, boundary, report } => {
+                self.consensus.settled(now, term, boundary, report);
             }
             ToOrderer::HandOver(caller, to) => {
                 let begun = self.consensus.hand_over(now, to).map(|()| Outcome::Leader(to));

@@ -19,9 +19,16 @@ pub(crate) struct Assignment {
     pub plan: Plan,
     /// When its boundary was sealed, or none if the replica is behind and needs it at once.
     pub sealed_at: Option<Duration>,
+    /// Set after an empty slow block. Its first call may have lacked a core, so no other starts
+    /// beside it.
+    pub head_alone: bool,
 }
 
 impl Assignment {
+    pub fn urgent(plan: Plan) -> Self {
+        Self { plan, sealed_at: None, head_alone: false }
+    }
+
     fn can_spare(&self, planner: u32, now: Duration) -> bool {
         self.sealed_at.is_some_and(|sealed_at| {
             let spent = now.saturating_sub(sealed_at + PACE.start + STAGGER * planner);
@@ -55,7 +62,9 @@ impl Logic for Planner {
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
         let Some(assignment) = &self.assignment else { return Ok(None) };
         let now = world.elapsed();
-        if (self.number == 0 || !assignment.can_spare(self.number, now)) && assignment.plan.step() {
+        let makes_way = assignment.head_alone && assignment.plan.is_at_head();
+        let is_needed = self.number == 0 || !assignment.can_spare(self.number, now);
+        if is_needed && !makes_way && assignment.plan.step() {
             return Ok(AGAIN);
         }
         self.assignment.take_if(|it| it.plan.progress() >= 1.0);

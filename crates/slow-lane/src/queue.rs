@@ -45,7 +45,7 @@ impl Queued {
         BYTES_PER_CALL + (self.call.input.len() + code_bytes(&self.call)) as u64
     }
 
-    pub fn weight(&self) -> u64 {
+    fn weight(&self) -> u64 {
         self.call.gas_limit.0 + WEIGHT_PER_BYTE * self.bytes()
     }
 
@@ -126,10 +126,6 @@ impl Queue {
 
     pub fn bytes(&self) -> u64 {
         self.bytes
-    }
-
-    pub fn weight(&self) -> u64 {
-        self.load.weight
     }
 
     /// The price for the next call.

@@ -1,9 +1,7 @@
 //! A call is all or nothing, reads its boundary, and does not hold up matching.
 
-use crate::user::*;
 use crate::venue::*;
 use futures_util::future::join_all;
-use kestrel_check::Record;
 use kestrel_examples::probe::{self, Seen, abi};
 use kestrel_net::NodeName;
 use kestrel_types::node_wire::Fault;
@@ -104,34 +102,20 @@ async fn a_call_reads_its_boundary_and_not_what_matched_since() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn blocks_keep_closing_during_a_900_ms_slow_block() {
+async fn calls_that_outlast_the_window_all_settle_and_orders_run_between_them() {
     let mut venue = Venue::open(&[RICH]).await;
     let program = venue.deploy_probe().await;
     let sender = venue.traders[0].clone();
-    // Each call computes for 25 ms from the one before, so more cores do not shorten the block.
-    let rounds = (kestrel_examples::spins_per_microsecond() * 25_000.0) as u32;
-    let script = [probe::get(b"k"), probe::spin(rounds), probe::store_digest(b"k")];
-    let call =
-        Call { gas_limit: Gas(250_000_000), ..probe::call(program, &script, Grant::default()) };
-    // Computing in the fast lane would stall it every time. A busy machine stalls it only at times.
-    until("a slow block that leaves the blocks running", async || {
-        let events = sender.run(vec![Op::Call(call.clone().into()); 36]).await;
-        let start = now();
-        for event in events {
-            if let Event::Queued { call, .. } = event {
-                sender.receipt(call).await;
-            }
+    let call = probe::call(program, &[probe::spin(u32::MAX)], Grant::default());
+    let call = Call { gas_limit: Gas(250_000_000), ..call };
+    for event in sender.run(vec![Op::Call(call.into()); 8]).await {
+        if let Event::Queued { call, .. } = event {
+            sender.run(vec![place(call.0, Side::Sell, MARK, 10_000)]).await;
+            assert_eq!(sender.receipt(call).await.outcome, Err(Revert::OutOfGas));
         }
-        let arrivals = venue.history.read(|all| {
-            let blocks =
-                all.iter().filter(|(at, it)| *at >= start && matches!(it, Record::Block(_)));
-            blocks.map(|(at, _)| at.0).collect::<Vec<_>>()
-        });
-        let mut gaps = arrivals.windows(2).map(|pair| pair[1].saturating_sub(pair[0]));
-        (arrivals.len() >= 10 && gaps.all(|gap| gap < 800)).then_some(())
-    })
-    .await;
-    assert_eq!(venue.audit().await.calls_reverted, 0);
+    }
+    assert_eq!(venue.operator.orders(sender.account).await.len(), 8);
+    assert_eq!(venue.audit().await.calls_reverted, 8);
 }
 
 /// Rules 2 priced its 84,000 copies a round at 2 gas, and these calls took them hours.

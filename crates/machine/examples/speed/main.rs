@@ -6,7 +6,7 @@
 mod traffic;
 
 use clap::Parser;
-use kestrel_machine::{Machine, Trial};
+use kestrel_machine::{Allowance, Machine, Trial};
 use kestrel_types::*;
 use std::{
     sync::LazyLock,
@@ -78,7 +78,9 @@ fn second(machine: &mut Machine, traffic: &mut Traffic, args: &Args) {
         }
         timed(&mut encode, || while machine.take_output().map(|it| it.encode()).is_some() {});
     }
-    timed(&mut settle, || while machine.try_settle(Duration::from_secs(1)) == Trial::Settled {});
+    timed(&mut settle, || {
+        while machine.try_settle(Allowance::Trial(Gas(1 << 30))) == Trial::Settled {}
+    });
     let entry =
         Entry::Seal { boundary: machine.open_boundary().unwrap(), calls: machine.settled() };
     let job = timed(&mut seal, || machine.apply(&entry)).unwrap();

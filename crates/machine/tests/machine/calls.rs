@@ -5,9 +5,8 @@ use kestrel_examples::{
     output,
     probe::{self, *},
 };
-use kestrel_machine::Trial;
+use kestrel_machine::{Allowance, Trial};
 use kestrel_types::*;
-use std::time::Duration;
 
 fn with_probe() -> (Venue, AccountId) {
     let mut venue = Venue::new(3);
@@ -71,7 +70,7 @@ fn a_call_that_fails_after_199_orders_leaves_only_its_receipt_and_fee() {
         venue.seal_all();
         // A leader that dies during its trial, and a successor that settles the call later.
         venue.reach_boundary();
-        while venue.machine.try_settle(Duration::from_secs(1)) == Trial::Settled {}
+        while venue.machine.try_settle(Allowance::Unlimited) == Trial::Settled {}
         venue.seal(0);
         let outcomes: Vec<_> =
             venue.seal_all().into_iter().map(|receipt| receipt.outcome).collect();
@@ -128,26 +127,6 @@ fn a_call_that_slips_keeps_its_place_and_reads_the_next_boundary() {
     let slipped = venue.seal_all().remove(0);
     assert_eq!((slipped.call.0, slipped.read), (first.call.0 + 1, first.settled));
     assert_eq!(seen(&slipped)[0].reply, b"first");
-}
-
-#[test]
-fn a_trial_gains_only_on_calls_that_slipped_and_once_it_has_outrun_the_new_ones() {
-    let (mut venue, program) = with_probe();
-    let gains_after = |venue: &mut Venue, arrivals: u32, sealed: u32| {
-        (0..arrivals).for_each(|_| venue.queue_script(ALICE, program, &[]));
-        venue.reach_boundary();
-        let settled = (0..sealed).find(|_| {
-            assert_eq!(venue.machine.try_settle(Duration::from_secs(1)), Trial::Settled);
-            venue.machine.gains_on_backlog()
-        });
-        venue.seal(sealed);
-        settled.map(|index| index + 1)
-    };
-    assert_eq!(gains_after(&mut venue, 100, 0), None);
-    assert_eq!(gains_after(&mut venue, 0, 10), None, "nothing has slipped yet");
-    assert_eq!(gains_after(&mut venue, 32, 40), Some(35));
-    assert_eq!(gains_after(&mut venue, 90, 82), None, "more arrived than settled");
-    assert_eq!(gains_after(&mut venue, 0, 90), None, "the queue has caught up");
 }
 
 #[test]

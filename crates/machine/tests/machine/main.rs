@@ -12,4 +12,5 @@ mod planning;
 mod privacy;
 mod requests;
 mod schedules;
+mod sealing;
 mod venue;

@@ -2,9 +2,9 @@
 
 use crate::venue::*;
 use kestrel_examples::probe::*;
-use kestrel_machine::Trial;
+use kestrel_machine::{Allowance, Trial};
 use kestrel_types::*;
-use std::time::Duration;
+use kestrel_vm::gas;
 
 /// Far more gas than a trial with no time left will compute.
 const HEAVY: u32 = 2_500_000;
@@ -19,7 +19,7 @@ fn plan_next_block_then(venue: &mut Venue, meanwhile: impl FnOnce(&mut Venue)) {
 }
 
 fn try_all(venue: &mut Venue) -> u32 {
-    while venue.machine.try_settle(Duration::from_nanos(1)) == Trial::Settled {}
+    while venue.machine.try_settle(Allowance::Trial(gas::LATE_MAX)) == Trial::Settled {}
     venue.machine.settled()
 }
 
@@ -62,7 +62,7 @@ fn a_failure_at_settling_does_not_cost_the_computing_before_it() {
 }
 
 #[test]
-fn a_heavy_call_that_is_not_planned_slips_but_cannot_block_the_queue() {
+fn a_heavy_call_that_is_not_planned_slips_unless_it_is_owed() {
     let mut venue = Venue::new(2);
     let program = venue.deploy(deploy(&[]));
     for script in [&[spin(HEAVY)][..], &[], &[set(b"k", b"v"), spin(HEAVY)], &[]] {
@@ -72,7 +72,8 @@ fn a_heavy_call_that_is_not_planned_slips_but_cannot_block_the_queue() {
     for _ in 0..2 {
         assert_eq!(venue.storage(program, b"k"), None);
         venue.reach_boundary();
-        assert_eq!(venue.machine.try_settle(Duration::ZERO), Trial::Stopped);
+        assert_eq!(try_all(&mut venue), 0);
+        assert_eq!(venue.machine.try_settle(Allowance::Unlimited), Trial::Settled);
         assert_eq!(try_all(&mut venue), 2);
         assert!(venue.seal(2).iter().all(|receipt| receipt.outcome.is_ok()));
     }

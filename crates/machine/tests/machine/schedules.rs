@@ -1,11 +1,11 @@
 //! One log gives one result, however it is planned, tried, hashed or loaded.
 
 use crate::{history::random_history, venue::*};
-use kestrel_machine::{Machine, Sealed, Trial};
+use kestrel_machine::{Allowance, Machine, Sealed, Trial};
 use kestrel_types::{record::Records, *};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::{thread, time::Duration};
+use std::thread;
 
 /// Set `KESTREL_SEED_COUNT` for a longer search.
 fn for_each_history(check: impl Fn(u64, &Venue)) {
@@ -90,8 +90,9 @@ fn trials_and_dry_runs_leave_no_trace() {
             _ = last_call.as_ref().map(|query| machine.query(query));
             while random.random() && machine.plan().step() {}
             while random.random_ratio(29, 30)
-                && machine.try_settle(Duration::from_micros(1)) == Trial::Settled
-            {}
+                && machine.try_settle(Allowance::Trial(kestrel_vm::gas::LATE_MAX)) == Trial::Settled
+            {
+            }
         });
     });
 }

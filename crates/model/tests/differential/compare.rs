@@ -7,7 +7,7 @@
 
 use crate::script::{self, Step};
 use kestrel_check::{Reference, output_of};
-use kestrel_machine::{Machine, Trial};
+use kestrel_machine::{Allowance, Machine, Trial};
 use kestrel_model::Block;
 use kestrel_types::*;
 use rand::{Rng, SeedableRng};
@@ -155,7 +155,7 @@ impl Comparison {
         let ready = self.model.calls_ready();
         let calls = calls.min(ready);
         for _ in 0..self.random.random_range(0..=ready + 1) {
-            if self.busy.try_settle(Duration::from_secs(60)) == Trial::Stopped {
+            if self.busy.try_settle(Allowance::Trial(Gas(u64::MAX))) == Trial::Stopped {
                 break;
             }
         }

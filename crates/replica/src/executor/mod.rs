@@ -10,7 +10,7 @@ mod queries;
 mod trial;
 mod vitals;
 
-pub(crate) use trial::{TrialOrder, TrialReport};
+pub(crate) use trial::TrialOrder;
 
 use crate::{
     Config, Result, board::*, checkpointer::Handback, decoder::*, helpers::*, planner::*,
@@ -19,10 +19,10 @@ use crate::{
 use intake::Intake;
 use kestrel_log::{Body, Position};
 use kestrel_machine::{BoundaryJob, DryRun, Machine};
+use kestrel_seal::State;
 use kestrel_types::{node_wire::*, *};
 use queries::Queries;
 use std::{sync::Arc, time::Duration};
-use trial::Trying;
 
 /// Execution pauses while more boundaries than this wait to be hashed and saved.
 const UNSAVED_BOUNDARIES_MAX: u64 = 8;
@@ -66,7 +66,7 @@ pub(crate) struct Executor {
     config: Arc<Config>,
     board: Board,
     running: Option<Running>,
-    trial: Option<Trying>,
+    trial: Option<TrialOrder>,
     queries: Queries,
     faults: Faults,
     vitals: vitals::VitalsTaker,
@@ -88,7 +88,7 @@ impl Executor {
         facts.state_bytes = machine.state_bytes();
         drop(facts);
         world.send(ToPublisher::Resume(machine.head().id));
-        self.plan(Some(Assignment { plan: machine.plan(), sealed_at: None }), world);
+        self.plan(Some(Assignment::urgent(machine.plan())), world);
         let (intake, matching) = (Intake::after(position.index, world), Duration::ZERO);
         self.running = Some(Running { machine, position, intake, at_seal: true, matching });
     }
@@ -149,7 +149,7 @@ impl Executor {
             Entry::Activate(rules) => {
                 tracing::info!(%rules, "activated rules");
                 let plan = running.machine.plan();
-                self.plan(Some(Assignment { plan, sealed_at: None }), world);
+                self.plan(Some(Assignment::urgent(plan)), world);
             }
             Entry::Genesis(_) | Entry::Fork(_) | Entry::Settle { .. } => {}
         }
@@ -176,7 +176,8 @@ impl Executor {
         if catch_up {
             return self.hand_back(world);
         }
-        self.plan(Some(Assignment { plan: machine.plan(), sealed_at }), world);
+        let head_alone = machine.last_slow_block().calls == 0;
+        self.plan(Some(Assignment { plan: machine.plan(), sealed_at, head_alone }), world);
     }
 
     /// Whether the stages behind this one have all the work that they may hold.
@@ -222,7 +223,7 @@ impl Logic for Executor {
                     self.hand_back(world);
                 }
             }
-            ToExecutor::Trial(order) => self.trial = Some(Trying::new(order)),
+            ToExecutor::Trial(order) => self.trial = Some(order),
             ToExecutor::Query(caller, at_least, mut query) => {
                 if world.elapsed() < self.faults.mishears_until {
                     query.0 = crate::wrong::mishear(query.0);
@@ -276,10 +277,12 @@ impl Logic for Executor {
         if let Some(entry) = intake.next(world) {
             self.execute(&entry, world)?;
         } else if let Some(trial) = &mut self.trial
-            && machine.open_boundary() == Some(trial.order.boundary)
+            && machine.open_boundary() == Some(trial.boundary)
         {
-            if trial.step(machine, world).done {
-                self.trial = None;
+            match trial.step(machine, world) {
+                State::Waiting => return Ok(or_expiry(now + PAUSE)),
+                State::Blocked | State::Done => self.trial = None,
+                State::Settling | State::Computing => {}
             }
         } else {
             return Ok(expiry);

@@ -1,11 +1,9 @@
 //! The slow lane as the state machine drives it: admit, settle, seal.
 
-mod backlog;
 mod dry_run;
 mod records;
 
 use crate::{block::*, host::Host, output::*, queue::*, settle::*, snapshot::*, storage::*, *};
-use backlog::Backlog;
 use bytes::Bytes;
 use kestrel_exchange::{Exchange, Output};
 use kestrel_types::*;
@@ -49,7 +47,6 @@ pub struct SlowLane {
     plan: Plan,
     /// Present from a slow block's first call until its seal.
     block: Option<Block>,
-    backlog: Backlog,
     work: BlockWork,
     stopwatch: Stopwatch,
 }
@@ -74,7 +71,6 @@ impl SlowLane {
             plan: Plan::new(snapshot.clone(), Vec::new(), Arc::default(), stopwatch),
             snapshot,
             block: None,
-            backlog: Backlog::default(),
             work: BlockWork::default(),
             stopwatch,
         }
@@ -139,15 +135,10 @@ impl SlowLane {
         self.block.as_ref().map_or(0, |block| block.calls.len())
     }
 
-    /// Whether a leader may try another call.
-    pub fn has_room(&self) -> bool {
-        self.settled() < self.plan.calls().len()
-            && self.block.as_ref().is_none_or(|block| block.gas < BLOCK_GAS_MAX)
-    }
-
-    /// Whether calls have slipped, and the queue would be shorter for a seal now.
-    pub fn gains_on_backlog(&self) -> bool {
-        self.backlog.shrinks(self.queue.weight())
+    /// The gas limit of the next call, if a leader may try another.
+    pub fn next_gas_limit(&self) -> Option<Gas> {
+        let has_room = self.block.as_ref().is_none_or(|block| block.gas < BLOCK_GAS_MAX);
+        self.plan.calls().get(self.settled()).filter(|_| has_room).map(|it| it.call.gas_limit)
     }
 
     /// Settles the next call, or gives false and changes nothing if the allowance is too small.
@@ -160,15 +151,14 @@ impl SlowLane {
         self.plan.prefetch_after(index, exchange);
         let (mut planned, mut unplanned) = (self.plan.claim(index), Default::default());
         let (trace, planning) = planned.as_deref_mut().unwrap_or(&mut unplanned);
-        let host = Host::new(&self.snapshot, exchange, block, allowance == Allowance::Unlimited);
+        // Without its view, a block could settle nothing.
+        let waits = index == 0 || allowance == Allowance::Unlimited;
+        let host = Host::new(&self.snapshot, exchange, block, waits);
         let mut attempt = Attempt::new(host, &self.plan.calls()[index], allowance);
         let settled = attempt.settle(trace);
         if let Some(stop) = attempt.missed {
             self.plan.missed(index, &trace.stops[stop]);
             self.work.reruns += 1;
-        }
-        if settled {
-            self.backlog.settled += self.plan.calls()[index].weight();
         }
         self.work.cpu += std::mem::take(planning);
         settled
@@ -193,7 +183,6 @@ impl SlowLane {
         self.settle_at_least(exchange, count);
         self.plan.close();
         self.plan.teach(|lessons| lessons.sealed(count, self.plan.calls().len()));
-        self.backlog.exists = count < self.plan.calls().len();
         let mut block = self.block.take().unwrap_or_else(|| Block::new(exchange, 0));
         block.truncate(exchange, count);
 
@@ -242,7 +231,6 @@ impl SlowLane {
         self.plan.close();
         (self.snapshot.boundary, self.snapshot.time) = (boundary, time);
         self.snapshot.rules = self.row.rules;
-        (self.backlog.queued_at_boundary, self.backlog.settled) = (self.queue.weight(), 0);
         let calls = self.queue.calls().iter().take(BLOCK_CALLS_MAX).cloned().collect();
         self.plan =
             Plan::new(self.snapshot.clone(), calls, self.plan.lessons().clone(), self.stopwatch);

@@ -77,7 +77,7 @@ impl Lessons {
     /// to its end would burn cores each second for nothing.
     pub(super) fn horizon(&self) -> usize {
         let most = self.settled.into_iter().fold(0, usize::max);
-        if self.slipped { HORIZON_MIN.max(most + most / 2) } else { usize::MAX }
+        if self.slipped { HORIZON_MIN.max(2 * most) } else { usize::MAX }
     }
 
     /// Notes that an account's margin may be gone by the time that a call settles.

@@ -39,6 +39,8 @@ struct Shared {
     claimed: AtomicUsize,
     /// Whether any thread has come to plan.
     attended: AtomicBool,
+    /// Whether one is running the first call.
+    at_head: AtomicBool,
     /// Made by the first thread that plans.
     work: OnceLock<Work>,
     lessons: Arc<RwLock<Lessons>>,
@@ -64,6 +66,7 @@ impl Plan {
             calls,
             claimed,
             attended: false.into(),
+            at_head: false.into(),
             work,
             lessons,
             stopwatch,
@@ -155,6 +158,11 @@ impl Plan {
         self.0.claimed.store(usize::MAX, Relaxed);
     }
 
+    /// Whether a thread is partway through the first call.
+    pub fn is_at_head(&self) -> bool {
+        self.0.at_head.load(Relaxed)
+    }
+
     /// Roughly the share of it that is done. It is 1 once no step will ever find work again.
     pub fn progress(&self) -> f64 {
         if self.0.claimed.load(Relaxed) >= self.calls().len() {
@@ -173,6 +181,9 @@ impl Plan {
         self.0.attended.store(true, Relaxed);
         let work = self.work();
         let Some(index) = work.schedule.lock().take() else { return false };
+        if index == 0 {
+            self.0.at_head.store(true, Relaxed);
+        }
         let started = stopwatch();
         let mut planned =
             ahead::run(Basis { snapshot, forecast: &work.forecast, lessons }, &calls[index], index);
@@ -186,6 +197,9 @@ impl Plan {
             }
             verdict
         });
+        if index == 0 {
+            self.0.at_head.store(false, Relaxed);
+        }
         true
     }
 }

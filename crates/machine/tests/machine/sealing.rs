@@ -1,0 +1,238 @@
+//! The seal's policy with the real sequencer and machine, on a clock that charges for gas.
+
+use crate::venue::*;
+use kestrel_consensus::{Config, Now, Sequencer};
+use kestrel_examples::probe::{self, *};
+use kestrel_log::Cursor;
+use kestrel_machine::Allowance;
+use kestrel_seal::{HEAD_BOUNDARIES_MAX, Lane, Report, State, Trial};
+use kestrel_types::*;
+use std::{collections::VecDeque, time::Duration};
+
+const TICK: Duration = Duration::from_micros(25);
+const COMMIT: Duration = Duration::from_millis(5);
+/// More than a window allows, and quick enough to run for real.
+const HEAVY: Gas = Gas(60_000_000);
+
+/// A leader with one planner. Its calls must use all of their gas, so that their cost is known.
+struct Leader {
+    venue: Venue,
+    sequencer: Sequencer,
+    nanos_per_gas: u64,
+    /// What settling a planned call takes.
+    confirming: Duration,
+    /// What planning a call takes.
+    planning: Duration,
+    time: Duration,
+    /// The matching thread's own time, which work puts ahead.
+    busy_until: Duration,
+    uncommitted: VecDeque<(Duration, Entry)>,
+    committed: VecDeque<Entry>,
+    committed_block: BlockNumber,
+    reports: VecDeque<(Duration, Boundary, Report)>,
+    trial: Option<(Boundary, Trial)>,
+    planned: u32,
+    planner_done_at: Duration,
+    closed_at: Duration,
+    /// Each seal's count, and how long orders waited for it.
+    seals: Vec<(u32, Duration)>,
+    /// Gas that the matching thread computed for calls that then settled.
+    computed: Gas,
+}
+
+impl Leader {
+    /// Takes over a venue whose queued calls are all due at the next boundary.
+    fn new(mut venue: Venue, nanos_per_gas: u64, planning: Duration) -> Self {
+        venue.seal(0);
+        let mut cursor = Cursor::default();
+        venue.log.iter().for_each(|entry| cursor.advance(entry));
+        let genesis = Genesis { keys: Vec::new(), time: START };
+        let config = Config::new(NodeId(1), 0, vec![NodeId(1)], genesis);
+        let zero = Duration::ZERO;
+        Self {
+            sequencer: Sequencer::new(&config, cursor, cursor.block, zero),
+            venue,
+            nanos_per_gas,
+            confirming: Duration::from_micros(10),
+            planning,
+            time: zero,
+            busy_until: zero,
+            uncommitted: VecDeque::new(),
+            committed: VecDeque::new(),
+            committed_block: cursor.block,
+            reports: VecDeque::new(),
+            trial: None,
+            planned: 0,
+            planner_done_at: planning,
+            closed_at: zero,
+            seals: Vec::new(),
+            computed: Gas::ZERO,
+        }
+    }
+
+    fn run_until_sealed(&mut self, boundaries: usize) {
+        while self.seals.len() < boundaries || !self.uncommitted.is_empty() {
+            self.order();
+            while self.planner_done_at <= self.time && self.venue.machine.plan().step() {
+                self.planned += 1;
+                self.planner_done_at += self.planning;
+            }
+            while self.busy_until <= self.time && self.execute() {}
+            self.time += TICK;
+        }
+    }
+
+    fn order(&mut self) {
+        let now = self.time;
+        while let Some((_, boundary, report)) = self.reports.pop_front_if(|it| it.0 <= now) {
+            self.sequencer.settled(now, boundary, report);
+        }
+        let wall = START + Millis(60_000 + now.as_millis() as u64);
+        while let Some(entry) = self.sequencer.next(Now { elapsed: now, wall }, true) {
+            match entry {
+                Entry::Close { .. } => self.closed_at = now,
+                Entry::Seal { calls, .. } => self.seals.push((calls, now - self.closed_at)),
+                _ => {}
+            }
+            self.uncommitted.push_back((now + COMMIT, entry));
+        }
+        while let Some((_, entry)) = self.uncommitted.pop_front_if(|it| it.0 <= now) {
+            if let Entry::Close { block, .. } = entry {
+                self.committed_block = block;
+            }
+            self.committed.push_back(entry);
+        }
+        let executed = self.venue.machine.head().id.number;
+        if let Some((boundary, offer)) =
+            self.sequencer.open_trial(now, self.committed_block, executed)
+        {
+            self.trial = Some((boundary, Trial::new(offer, None)));
+        }
+    }
+
+    /// Does one piece of the matching thread's work, if there is any.
+    fn execute(&mut self) -> bool {
+        self.busy_until = self.time;
+        if let Some(entry) = self.committed.pop_front() {
+            if matches!(entry, Entry::Seal { .. }) {
+                (self.planned, self.planner_done_at) = (0, self.time + self.planning);
+            }
+            self.venue.apply(entry);
+            return true;
+        }
+        let open = self.venue.machine.open_boundary();
+        let Some((boundary, mut trial)) = self.trial.take_if(|it| Some(it.0) == open) else {
+            return false;
+        };
+        let state = trial.step(self);
+        if !matches!(state, State::Blocked | State::Done) {
+            self.trial = Some((boundary, trial));
+        }
+        state != State::Waiting
+    }
+
+    fn counts(&self) -> Vec<u32> {
+        self.seals.iter().map(|(calls, _)| *calls).collect()
+    }
+
+    fn longest_wait(&self) -> Duration {
+        self.seals.iter().map(|(_, wait)| *wait).max().unwrap()
+    }
+}
+
+impl Lane for Leader {
+    fn now(&self) -> Duration {
+        self.busy_until
+    }
+
+    fn queued(&self) -> u32 {
+        self.venue.machine.queued_calls()
+    }
+
+    fn settled(&self) -> u32 {
+        self.venue.machine.settled()
+    }
+
+    fn next_limit(&self) -> Option<Gas> {
+        self.venue.machine.next_gas_limit()
+    }
+
+    fn is_planning_head(&self) -> bool {
+        self.planned == 0
+    }
+
+    fn settle(&mut self, allowance: Option<Gas>) -> bool {
+        let (index, limit) = (self.settled(), self.next_limit().unwrap());
+        let gas =
+            if index < self.planned { Gas::ZERO } else { limit.min(allowance.unwrap_or(limit)) };
+        self.busy_until += self.confirming + Duration::from_nanos(gas.0 * self.nanos_per_gas);
+        self.venue.machine.try_settle(allowance.map_or(Allowance::Unlimited, Allowance::Trial));
+        let fitted = self.settled() > index;
+        self.computed += if fitted { gas } else { Gas::ZERO };
+        fitted
+    }
+
+    fn report(&mut self, report: Report) {
+        let boundary = self.venue.machine.open_boundary().unwrap();
+        self.reports.push_back((self.busy_until, boundary, report));
+    }
+}
+
+fn with_calls(calls: u32, gas_limit: Gas) -> Venue {
+    let mut venue = Venue::new(2);
+    let program = venue.deploy(deploy(&[]));
+    let call = probe::call(program, &[spin(u32::MAX)], Grant::default());
+    for _ in 0..calls {
+        venue.queue(BOB, Call { gas_limit, late_gas_limit: Gas::ZERO, ..call.clone() });
+    }
+    venue
+}
+
+/// A leader that takes this long for a heavy call, on any thread.
+fn with_heavy_calls(calls: u32, millis: u64) -> Leader {
+    let nanos_per_gas = millis * 1_000_000 / HEAVY.0;
+    Leader::new(with_calls(calls, HEAVY), nanos_per_gas, Duration::from_millis(millis))
+}
+
+#[test]
+fn the_call_at_the_head_settles_within_three_boundaries_however_slow_the_machine() {
+    for millis in [1_500, 60_000] {
+        let mut leader = with_heavy_calls(2, millis);
+        // Its planner never gets a core.
+        leader.planning = Duration::from_secs(3_600);
+        leader.planner_done_at = leader.planning;
+        leader.run_until_sealed(2 * HEAD_BOUNDARIES_MAX as usize);
+        assert_eq!(leader.counts(), [0, 0, 1, 0, 0, 1], "at {millis} ms a call");
+    }
+}
+
+#[test]
+fn a_plan_that_is_late_for_an_owed_window_is_waited_for_and_used() {
+    let mut leader = Leader::new(with_calls(1, HEAVY), 1, Duration::from_millis(1_100));
+    leader.run_until_sealed(3);
+    assert_eq!((leader.counts(), leader.computed), (vec![0, 0, 1], Gas::ZERO));
+}
+
+#[test]
+fn calls_that_compute_all_the_time_keep_no_block_from_closing_on_time() {
+    // The third call of each second is still being planned when its window ends.
+    let mut leader = Leader::new(with_calls(6, HEAVY), 1, Duration::from_millis(400));
+    leader.run_until_sealed(3);
+    assert_eq!((leader.counts(), leader.computed), (vec![2, 2, 2], Gas::ZERO));
+    assert!(leader.longest_wait() < Duration::from_millis(BLOCK_MS), "{:?}", leader.seals);
+}
+
+#[test]
+fn eight_seconds_of_backlog_drain_in_ten_when_keeping_up_takes_half_of_the_window() {
+    const A_SECOND: u32 = 100;
+    let mut leader = Leader::new(with_calls(8 * A_SECOND, Gas(50_000)), 1, Duration::ZERO);
+    leader.confirming = Duration::from_micros(425);
+    let call = probe::call(AccountId(3), &[spin(u32::MAX)], Grant::default());
+    let call = Call { gas_limit: Gas(50_000), late_gas_limit: Gas::ZERO, ..call };
+    for second in 1..=10 {
+        (0..A_SECOND).for_each(|_| leader.venue.queue(BOB, call.clone()));
+        leader.run_until_sealed(second);
+    }
+    assert_eq!(leader.queued(), A_SECOND, "{:?}", leader.seals);
+    assert!(leader.longest_wait() <= Duration::from_millis(87), "{:?}", leader.seals);
+}

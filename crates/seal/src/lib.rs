@@ -1,0 +1,66 @@
+//! The seal's policy: how long orders wait at a boundary, and which calls settle meanwhile.
+//!
+//! The log's count of calls decides every result, so nothing here can change one. It owns no
+//! clock, thread or state of the venue. The sequencer keeps a [`Window`], which gives the executor
+//! an [`Offer`]. The executor runs a [`Trial`] on that, and sends back [`Report`]s.
+//!
+//! 1. **The window** ends at a fixed time after the close, which leaves the orders that waited
+//!    enough of their block to be matched in. A slow commit still leaves calls a third of it.
+//! 2. **Calls take all of it** if they need it, with or without a backlog. Only followers that
+//!    are too far behind to take over make them take less.
+//! 3. **A call may compute only what fits** in the time left. Otherwise it slips.
+//! 4. **The seal cuts off no long call.** It waits for a block's first call, and for any that may
+//!    compute much, once they have begun. It does not wait for an executor that is merely silent.
+//! 5. **After two lost windows the third is owed.** The log waits for the executor to get there,
+//!    and the first call settles whatever that takes.
+//!
+//! So the call at the head settles within [`HEAD_BOUNDARIES_MAX`] boundaries of one leader, however
+//! long it computes, unless that leader's executor is stuck.
+
+mod trial;
+mod window;
+
+pub use trial::{Lane, Trial};
+pub use window::Window;
+
+use std::time::Duration;
+
+/// The boundaries at which a call can be first in the queue, with the one at which it settles.
+pub const HEAD_BOUNDARIES_MAX: u32 = 3;
+
+/// How long an owed call's planner is waited for. The longest call takes about this long, so
+/// waiting at worst doubles the delay, if the planner has lost its core.
+const PLANNER_PATIENCE: Duration = Duration::from_millis(250);
+
+/// The time that a trial is given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Offer {
+    /// No call starts from then on, unless it is owed.
+    pub deadline: Duration,
+    /// Whether the first call must settle.
+    pub owed: bool,
+}
+
+/// How far a trial has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// The calls settled in all.
+    pub calls: u32,
+    /// What it does next.
+    pub state: State,
+}
+
+/// What a trial is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    /// It settles calls, and can be sealed at any time.
+    Settling,
+    /// It waits for a planner to finish the owed call.
+    Waiting,
+    /// It has begun work that gas bounds, and is sure to report at its end.
+    Computing,
+    /// It has ended at a call that did not fit.
+    Blocked,
+    /// It has ended, for lack of calls or of time.
+    Done,
+}

@@ -1,0 +1,105 @@
+//! The executor's side: which calls it starts, and how much each may compute.
+
+use crate::{Offer, PLANNER_PATIENCE, Report, State};
+use kestrel_types::Gas;
+use std::time::Duration;
+
+/// A step ends after this long, or this many calls, to report progress and look at the log.
+const STEP: Duration = Duration::from_millis(1);
+const STEP_CALLS_MAX: u32 = 512;
+/// What any call may compute past the window's end: the most late gas, which no plan can spare it.
+const OVERRUN: Gas = Gas(10_000_000);
+/// No program is slower than this.
+const NANOS_PER_GAS: u128 = 2;
+/// While no follower is within this of taking over, a block takes only a share of the queue.
+const FAILOVER_LAG_MAX: Duration = Duration::from_secs(5);
+const SHRUNKEN_DIVISOR: u32 = 4;
+
+/// What a trial works on.
+pub trait Lane {
+    /// The time.
+    fn now(&self) -> Duration;
+    /// The calls in the queue.
+    fn queued(&self) -> u32;
+    /// The calls settled at this boundary.
+    fn settled(&self) -> u32;
+    /// The gas limit of the next call, if the block can take another.
+    fn next_limit(&self) -> Option<Gas>;
+    /// Whether a planner is partway through the block's first call.
+    fn is_planning_head(&self) -> bool;
+    /// Settles the next call, unless that takes more computing than `allowance`.
+    fn settle(&mut self, allowance: Option<Gas>) -> bool;
+    /// Tells the sequencer, at once.
+    fn report(&mut self, report: Report);
+}
+
+/// The leader's settling of one slow block, ahead of its seal.
+pub struct Trial {
+    offer: Offer,
+    shrinks: bool,
+    awaits_planner_until: Option<Duration>,
+}
+
+impl Trial {
+    /// `failover_lag` is how far the most level follower is behind.
+    pub fn new(offer: Offer, failover_lag: Option<Duration>) -> Self {
+        let shrinks = failover_lag.is_some_and(|lag| lag > FAILOVER_LAG_MAX);
+        Self { offer, shrinks, awaits_planner_until: None }
+    }
+
+    /// Settles some more calls, and reports.
+    pub fn step(&mut self, lane: &mut impl Lane) -> State {
+        let state = if lane.settled() == 0 { self.head(lane) } else { self.others(lane) };
+        report(lane, state);
+        state
+    }
+
+    /// The first call has a step to itself, so that no later one keeps it from being reported.
+    fn head(&mut self, lane: &mut impl Lane) -> State {
+        let (now, Offer { deadline, owed }) = (lane.now(), self.offer);
+        if lane.next_limit().is_none() {
+            return State::Done;
+        }
+        if now >= deadline && self.awaits_planner_until.is_none() {
+            return State::Blocked;
+        }
+        if owed
+            && lane.is_planning_head()
+            && now < *self.awaits_planner_until.get_or_insert(now + PLANNER_PATIENCE)
+        {
+            return State::Waiting;
+        }
+        report(lane, State::Computing);
+        let fitted = lane.settle((!owed).then(|| self.allowance(now)));
+        if fitted { State::Settling } else { State::Blocked }
+    }
+
+    fn others(&self, lane: &mut impl Lane) -> State {
+        let calls_max = if self.shrinks { lane.queued() / SHRUNKEN_DIVISOR + 1 } else { u32::MAX };
+        let (started, mut holds_seal) = (lane.now(), false);
+        for _ in 0..STEP_CALLS_MAX {
+            let now = lane.now();
+            let goes_on = now < self.offer.deadline && lane.settled() < calls_max;
+            let Some(limit) = lane.next_limit().filter(|_| goes_on) else { return State::Done };
+            if now >= started + STEP {
+                break;
+            }
+            if limit > OVERRUN && !std::mem::replace(&mut holds_seal, true) {
+                report(lane, State::Computing);
+            }
+            if !lane.settle(Some(self.allowance(now))) {
+                return State::Blocked;
+            }
+        }
+        State::Settling
+    }
+
+    fn allowance(&self, now: Duration) -> Gas {
+        let fits = self.offer.deadline.saturating_sub(now).as_nanos() / NANOS_PER_GAS;
+        Gas(fits as u64) + OVERRUN
+    }
+}
+
+fn report(lane: &mut impl Lane, state: State) {
+    lane.report(Report { calls: lane.settled(), state });
+}
