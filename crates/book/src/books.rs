@@ -5,6 +5,7 @@
 
 pub mod bulk;
 mod hints;
+mod passed;
 
 use crate::levels::{Key, Levels, Queue};
 use crate::nodes::{GROUP, Node, Nodes, QUEUE};
@@ -22,6 +23,8 @@ pub struct Books {
     len: usize,
     by_client_id: Index,
     levels: Levels,
+    /// By market and side. It is empty in calm times.
+    passed: Vec<passed::Passed>,
     hints: hints::Hints,
 }
 
@@ -36,6 +39,7 @@ impl Default for Books {
             len: 0,
             by_client_id,
             levels,
+            passed: Vec::new(),
             hints: Default::default(),
         }
     }
@@ -80,12 +84,18 @@ impl Books {
         self.nodes.link(GROUP, group, slot, place.map(|place| place.in_group));
         let queue = self.levels.add(level, order.lots);
         self.nodes.link(QUEUE, queue, slot, place.map(|place| place.in_queue));
+        if !self.passed.is_empty() {
+            self.note_arrival(slot);
+        }
         slot
     }
 
     /// Removes an order from the books and from its group.
     #[inline(always)]
     pub fn remove(&mut self, slot: Slot, group: &mut Chain) -> Place {
+        if !self.passed.is_empty() {
+            self.note_departure(slot);
+        }
         let node = &self.nodes[slot];
         let (level, lots) = (node.level, node.lots());
         let hash = client_hash(&self.by_client_id, node.account(), node.client_id);

@@ -46,7 +46,20 @@ impl Ladder {
 
     /// The prices, best first.
     pub fn iter(&self) -> impl Iterator<Item = Ticks> {
-        self.words.iter().flat_map(move |(&high, &word)| {
+        self.prices_of(self.words.iter())
+    }
+
+    /// The prices that are worse than this one, best first.
+    pub fn after(&self, price: Ticks) -> impl Iterator<Item = Ticks> {
+        let rank = price.0 ^ self.flip;
+        self.prices_of(self.words.range(rank / 64..)).skip_while(move |it| it.0 ^ self.flip <= rank)
+    }
+
+    fn prices_of<'a>(
+        &self,
+        words: impl Iterator<Item = (&'a u32, &'a u64)>,
+    ) -> impl Iterator<Item = Ticks> {
+        words.flat_map(move |(&high, &word)| {
             let remaining = std::iter::successors(Some(word), |&bits| {
                 Some(bits & (bits - 1)).filter(|&rest| rest != 0)
             });

@@ -9,7 +9,7 @@ use crate::{Arena, Hash, Index, ORDERS_MAX};
 use kestrel_types::*;
 
 /// Names a level. Keys sort by market, then bids before asks, then best price first.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Key(u64);
 
 impl Key {
@@ -42,7 +42,7 @@ impl Key {
 }
 
 #[inline]
-fn ladder_of(market: MarketId, side: Side) -> usize {
+pub(crate) fn ladder_of(market: MarketId, side: Side) -> usize {
     usize::from(market.0) * 2 + side as usize
 }
 

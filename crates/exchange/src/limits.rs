@@ -45,6 +45,8 @@ pub const BLOCK_STEPS: u64 = 100_000;
 pub const BLOCK_REMOVALS: u32 = 50_000;
 pub const CLOSE_DEAD_MEN: usize = 1_000;
 pub const CLOSE_DOOMED: u32 = 20_000;
+/// How many of those one stake takes before it is the turn of the next.
+pub const DOOMED_TURN: u32 = 250;
 /// Accounts and positions whose funding or balance one close tells.
 pub const CLOSE_ROUND_WORK: usize = 2_000;
 pub const CLOSE_WIND_DOWN: u32 = 5_000;

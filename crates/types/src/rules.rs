@@ -184,6 +184,12 @@ impl Rules {
         self >= Self(3)
     }
 
+    /// A taker reaches the live orders behind a cancel-all that is still under way. Before, it spent
+    /// its steps on removing the cancelled ones.
+    pub fn passes_doomed_orders(self) -> bool {
+        self >= Self(3)
+    }
+
     /// A position's reduce-only orders and isolated collateral end with it. Under version 1 they
     /// stayed.
     pub fn clears_leftovers(self) -> bool {

@@ -103,8 +103,16 @@ impl Exchange {
         let ticks = math::floor(math::floor(cushion, lots.0 as i64), market.spec.tick_value.into());
         let limit = i128::from(market.mark.0) + ticks * i128::from(math::sign(side));
         let limit = Ticks(limit.clamp(1, market.price_max().0.into()) as u32);
-        let taker =
-            Taker { stake, market: id, side, limit, lots, client_id: None, reduce_only: true };
+        let taker = Taker {
+            stake,
+            market: id,
+            side,
+            limit,
+            lots,
+            client_id: None,
+            reduce_only: true,
+            rests: false,
+        };
         let matched = self.take_within(&taker, steps_max, out);
 
         let (market, closed) = (self.market_row(id), lots - matched.left);

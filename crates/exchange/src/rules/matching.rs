@@ -17,12 +17,15 @@ pub(super) struct Taker {
     /// None for a liquidation, which pays no taker fee and need not afford its fills.
     pub client_id: Option<ClientOrderId>,
     pub reduce_only: bool,
+    /// Whether what is left of it is to rest, and so must cross nothing.
+    pub rests: bool,
 }
 
 impl Taker {
     pub fn of_order(stake: StakeId, order: &Order) -> Self {
         let Order { market, side, price, lots, client_id, reduce_only, .. } = *order;
-        Self { stake, market, side, limit: price, lots, client_id: Some(client_id), reduce_only }
+        let (client_id, rests) = (Some(client_id), !order.tif.is_immediate());
+        Self { stake, market, side, limit: price, lots, client_id, reduce_only, rests }
     }
 }
 
@@ -55,7 +58,7 @@ impl Exchange {
                 matched.stop = Some(RemoveReason::ReduceOnly);
                 break;
             }
-            let Some(slot) = self.books.facing(taker.market, taker.side, taker.limit) else {
+            let Some(slot) = self.next_to_meet(taker) else {
                 break;
             };
             if matched.steps == steps_max || !self.spend_work() {
@@ -71,6 +74,31 @@ impl Exchange {
             Some(action) => action.steps = action.steps.map(|it| it - u64::from(matched.steps)),
         }
         matched
+    }
+
+    #[inline(always)]
+    fn next_to_meet(&mut self, taker: &Taker) -> Option<Slot> {
+        let first = self.books.facing(taker.market, taker.side, taker.limit)?;
+        if self.dooms.is_empty() { Some(first) } else { self.first_past_doomed(taker, first) }
+    }
+
+    /// Doomed orders cost a taker no steps while a live one is within its limit.
+    #[inline(never)]
+    fn first_past_doomed(&mut self, taker: &Taker, first: Slot) -> Option<Slot> {
+        let Resting { account, market, id, .. } = self.books.get(first);
+        let through = |account| self.dooms.get(&(account, market)).map(|doom| doom.through);
+        let mut known = (account, through(account));
+        if known.1 < Some(id) || !self.rules.passes_doomed_orders() {
+            return Some(first);
+        }
+        let is_doomed = |account, id| {
+            if known.0 != account {
+                known = (account, through(account));
+            }
+            Some(id) <= known.1
+        };
+        let alive = self.books.facing_alive(market, taker.side, taker.limit, is_doomed);
+        alive.or(taker.rests.then_some(first))
     }
 
     /// How much of an order its position lets it trade.

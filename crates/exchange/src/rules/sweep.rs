@@ -63,21 +63,40 @@ impl Exchange {
         }
     }
 
+    /// Stakes take turns, so that a small cancel-all does not wait for the end of a huge one.
     pub(super) fn remove_doomed(&mut self, out: &mut Output) {
-        let mut left = CLOSE_DOOMED;
-        while let Some((&(account, market), &doom)) = self.dooms.first_key_value() {
-            let stake = self.stake_id(account, market);
-            while let Some(slot) = self.stakes.orders(stake).first()
-                && self.books.get(slot).id <= doom.through
-            {
-                if left == 0 {
-                    return;
+        let turn = if self.rules.takes_turns() { DOOMED_TURN } else { CLOSE_DOOMED };
+        let (mut left, mut from) = (CLOSE_DOOMED, std::mem::take(&mut self.venue.turns.doomed));
+        while let Some((&key, &doom)) =
+            self.dooms.range(from..).next().or(self.dooms.first_key_value())
+        {
+            let (stake, left_after) = (self.stake_id(key.0, key.1), left.saturating_sub(turn));
+            let first = |it: &Self| {
+                it.stakes
+                    .orders(stake)
+                    .first()
+                    .filter(|&slot| it.books.get(slot).id <= doom.through)
+            };
+            if left == 0 && first(self).is_some() {
+                if self.rules.takes_turns() {
+                    self.venue.turns.doomed = key;
                 }
+                return;
+            }
+            while left > left_after
+                && let Some(slot) = first(self)
+            {
                 left -= 1;
                 self.evict(slot, doom.reason, out);
             }
-            self.set_doom((account, market), None);
+            if first(self).is_none() {
+                self.set_doom(key, None);
+            }
+            if self.rules.takes_turns() {
+                from = (key.0, MarketId(key.1.0 + 1));
+            }
         }
+        self.books.forget_passed();
     }
 
     pub(super) fn set_dead_man(

@@ -1,6 +1,7 @@
 //! A bystander does not wait for others' work, however much of it there is.
 
 use crate::desk::*;
+use kestrel_types::*;
 
 /// How many closes it takes until one tells this.
 fn closes_until(desk: &mut Desk, told: &str) -> usize {
@@ -32,4 +33,31 @@ fn a_market_that_got_no_turn_to_trigger_is_first_at_the_next_close() {
     }
     desk.script("1 buy 1@91 m6 #99999\n3 sell 1@91 ioc stop=100 m6");
     assert_eq!(closes_until(&mut desk, "3 Taker 1@91"), 2);
+}
+
+/// Account 1 has cancelled 100,000 bids, of which half are left.
+fn after_a_huge_cancel_all(rules: Rules) -> Desk {
+    let mut desk = Desk::new(FREE, &[100], &[RICH; 3]).under(rules);
+    desk.bulk((0..100_000).map(|id| (1, format!("buy 1@{} #{id}", 91 + id % 9))));
+    desk.script("2 buy 1@91\n1 cancel-all");
+    desk
+}
+
+#[test]
+fn a_taker_reaches_the_live_bid_behind_a_huge_cancel_all() {
+    for order in ["sell 1@91 ioc", "sell 1@91 fok", "sell 1@91"] {
+        let told = since_2(|rules| after_a_huge_cancel_all(rules).apply(3, op(order)));
+        assert!(!told[0].contains("Taker"), "{order}");
+        assert_eq!(told[1], "3 placed 100002, 2 Maker 1@91, 3 Taker 1@91", "{order}");
+    }
+}
+
+#[test]
+fn a_small_cancel_all_does_not_wait_for_the_end_of_a_huge_one() {
+    let closes = since_2(|rules| {
+        let mut desk = after_a_huge_cancel_all(rules);
+        desk.script("2 cancel-all => 2 Done");
+        closes_until(&mut desk, "2 removed 1 CancelAll")
+    });
+    assert_eq!(closes, [3, 1]);
 }

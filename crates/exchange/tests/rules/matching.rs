@@ -157,7 +157,10 @@ fn a_huge_cancel_all_carries_over_and_what_it_dooms_never_trades() {
     assert_eq!(desk.account(1).open_orders, 25_000);
     desk.script(
         "1 sell 1@25001 #0
-         2 buy 1@25001 ioc => 2 placed 75002, 1 removed 1 CancelAll, 1 Maker 1@25001, 2 Taker 1@25001
+         2 buy 1@25001 ioc => 2 placed 75002, 1 Maker 1@25001, 2 Taker 1@25001
+         2 buy 1@25001 ioc => 2 placed 75003, 2 removed 1 Unfilled
+         2 buy 1@25001 => 2 placed 75004, 1 removed 1 CancelAll
+         2 cancel #0
          1 sell 1@200 #0
          close",
     );

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 
 const SWITCHES_MAX: usize = 1_000;
 const DOOMED_MAX: usize = 20_000;
+const DOOMED_TURN: usize = 250;
 const WIND_DOWN_MAX: usize = 5_000;
 const TRIGGER_WORK: u64 = 5_000;
 
@@ -101,9 +102,22 @@ impl Exchange {
     }
 
     fn remove_doomed(&mut self) {
+        let first = std::mem::take(&mut self.next_doomed);
+        let stake = |live: &Live| (live.owner, live.order.market);
         let mut doomed: Vec<_> = self.all_orders().filter_map(|l| Some((*l, l.doom?))).collect();
-        doomed.sort_by_key(|(live, _)| (live.owner, live.order.market, live.id));
-        doomed.into_iter().take(DOOMED_MAX).for_each(|(live, reason)| self.remove(live, reason));
+        doomed.sort_by_key(|(live, _)| (stake(live) < first, stake(live), live.id));
+        let mut turns: VecDeque<_> = doomed.chunk_by(|a, b| stake(&a.0) == stake(&b.0)).collect();
+        let mut left = DOOMED_MAX;
+        while let Some(orders) = turns.pop_front() {
+            if left == 0 {
+                self.next_doomed = stake(&orders[0].0);
+                return;
+            }
+            let (now, later) = orders.split_at(orders.len().min(DOOMED_TURN).min(left));
+            now.iter().for_each(|&(live, reason)| self.remove(live, reason));
+            left -= now.len();
+            turns.extend((!later.is_empty()).then_some(later));
+        }
     }
 
     /// Returns how many items it could still have done.

@@ -61,9 +61,13 @@ impl Party {
 impl Exchange {
     /// The first order that an order on `side` would meet at this limit price.
     pub(super) fn best_within(&self, market: MarketId, side: Side, limit: Ticks) -> Option<Live> {
-        self.queue(market, side.opposite()).next().filter(|best| match side {
-            Side::Buy => best.order.price <= limit,
-            Side::Sell => best.order.price >= limit,
+        self.within(market, side, limit).next()
+    }
+
+    fn within(&self, market: MarketId, side: Side, limit: Ticks) -> impl Iterator<Item = Live> {
+        self.queue(market, side.opposite()).take_while(move |it| match side {
+            Side::Buy => it.order.price <= limit,
+            Side::Sell => it.order.price >= limit,
         })
     }
 
@@ -89,7 +93,10 @@ impl Exchange {
             if self.room(taker, market) == 0 {
                 break Some(RemoveReason::ReduceOnly);
             }
-            let Some(resting) = self.best_within(market, side, limit) else { break None };
+            let rests = taker.order.is_some_and(|live| !orders::is_immediate(&live.order));
+            let alive = self.within(market, side, limit).find(|it| it.doom.is_none());
+            let in_the_way = self.best_within(market, side, limit).filter(|_| rests);
+            let Some(resting) = alive.or(in_the_way) else { break None };
             let maker = Party::with_order(resting, FillKind::Maker);
             if self.steps == last_step {
                 break Some(RemoveReason::WorkLimit);

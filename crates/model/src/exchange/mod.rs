@@ -44,6 +44,8 @@ pub struct Exchange {
     cursor: usize,
     /// The market at which the last close ran out of work for triggers.
     next_to_trigger: MarketId,
+    /// The same for doomed orders.
+    next_doomed: (AccountId, MarketId),
     /// The account at which the review of loss limits starts.
     review_cursor: AccountId,
     /// Matching steps and cancel-all removals that the open block has used.

@@ -25,7 +25,7 @@ impl Live {
     }
 }
 
-fn is_immediate(order: &Order) -> bool {
+pub(super) fn is_immediate(order: &Order) -> bool {
     matches!(order.tif, TimeInForce::ImmediateOrCancel | TimeInForce::FillOrKill)
 }
 

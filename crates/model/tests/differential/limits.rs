@@ -89,6 +89,24 @@ fn doomed_orders_never_trade_and_go_in_later_blocks() {
 }
 
 #[test]
+fn takers_pass_doomed_orders_whose_stakes_go_in_turn() {
+    let mut log = venue(5);
+    for (account, orders) in [(1, 80_000), (2, 30), (3, 15_100), (4, 300)] {
+        log.offer(account, orders);
+    }
+    [1, 3, 4].into_iter().for_each(|id| log.ops(id, [Op::CancelAll { market: None }]));
+    for id in 100..104 {
+        let buy = |tif, lots| Op::place(Order { tif, ..order(id, Side::Buy, 1_005, lots) });
+        log.ops(5, [buy(TimeInForce::FillOrKill, 30), buy(TimeInForce::ImmediateOrCancel, 3)]);
+        log.ops(2, [Op::place(order(id, Side::Sell, 1_001, 1))]);
+        log.ops(5, [buy(TimeInForce::GoodTillCancel, 2)]);
+        log.close(100, 0);
+    }
+    let seen = log.agree();
+    assert_eq!(["Maker", "CannotFill", "Removed:CancelAll"].map(|it| seen[it]), [20, 4, 95_400]);
+}
+
+#[test]
 fn triggers_and_the_winding_down_of_a_market() {
     let mut log = venue(2);
     let stop = |id| {

@@ -118,6 +118,7 @@ impl Exchange {
             limit: self.book_limit(closing, cover),
             lots: slot.stake.position.size(),
             client_id: None,
+            rests: false,
             reduce_only: true,
         };
         let matched = self.take(&taker, out);

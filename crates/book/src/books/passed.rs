@@ -1,0 +1,176 @@
+//! Finds the best order behind those that wait for their removal, and passes each of them only once.
+//!
+//! A side that has been searched keeps how far the search got, and the orders that have come in ahead
+//! of that since. That only saves time: the answer is always that of a walk from the best order.
+
+use super::Books;
+use crate::levels::{Key, ladder_of};
+use crate::nodes::QUEUE;
+use crate::order::*;
+use kestrel_types::*;
+use std::collections::BTreeMap;
+
+/// The levels that are walked side by side, so that their cache misses overlap.
+const LANES: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Passed {
+    /// A level, and the last order that was passed there, if any.
+    reached: (Key, Slot),
+    /// Of the orders up to that, all that may be alive.
+    ahead: BTreeMap<(Key, OrderId), Slot>,
+}
+
+#[derive(Clone, Copy)]
+struct Lane {
+    key: Key,
+    last: Slot,
+    next: Slot,
+}
+
+impl Books {
+    /// As [`Self::facing`], among the orders that are not dead. One that has been called dead must
+    /// stay so until it is removed, or until [`Self::forget_passed`].
+    pub fn facing_alive(
+        &mut self,
+        market: MarketId,
+        incoming: Side,
+        limit: Ticks,
+        mut is_dead: impl FnMut(AccountId, OrderId) -> bool,
+    ) -> Option<Slot> {
+        let (side, best) = (incoming.opposite(), self.crossed(market, incoming, limit)?);
+        let (at, limit) = (ladder_of(market, side), Key::new(market, side, limit));
+        self.passed.resize_with(self.passed.len().max(at + 1), Passed::default);
+        let mut is_dead = |slot| is_dead(self.nodes[slot].account(), self.nodes[slot].id);
+        let Passed { reached, ahead } = &mut self.passed[at];
+        while let Some(first) = ahead.first_entry() {
+            if !is_dead(*first.get()) {
+                return (first.key().0 <= limit).then_some(*first.get());
+            }
+            first.remove();
+        }
+        let best = Key::new(market, side, best);
+        let (key, last) = if reached.0 < best { (best, Slot::NONE) } else { *reached };
+        let end = (key <= limit).then(|| self.pass(self.lane(key, last), limit, is_dead))?;
+        self.passed[at].reached = (end.key, end.last);
+        end.next.some()
+    }
+
+    /// Call it once no order is dead, as adding and removing are slower until then.
+    pub fn forget_passed(&mut self) {
+        self.passed.clear();
+    }
+
+    fn lane(&self, key: Key, last: Slot) -> Lane {
+        let next = match last.some() {
+            Some(last) => self.nodes[last].links[QUEUE].next,
+            None => self.levels.find(key).map_or(Slot::NONE, |id| self.levels[id].chain.head),
+        };
+        Lane { key, last, next }
+    }
+
+    /// Goes on to just before the first living order, or to the end of the last level within `limit`.
+    fn pass(&self, from: Lane, limit: Key, mut is_dead: impl FnMut(Slot) -> bool) -> Lane {
+        let (market, side, price) = from.key.parts();
+        let later = self.levels.ladder(market, side).after(price);
+        let mut later = later.map(|it| Key::new(market, side, it)).take_while(|&it| it <= limit);
+        let mut lanes = vec![from];
+        loop {
+            let mut found = None;
+            for (at, lane) in lanes.iter_mut().enumerate().filter(|it| it.1.next != Slot::NONE) {
+                if !is_dead(lane.next) {
+                    found = Some(at);
+                    break;
+                }
+                (lane.last, lane.next) = (lane.next, self.nodes[lane.next].links[QUEUE].next);
+                self.nodes.0.prefetch_whole(lane.next.0 as usize);
+            }
+            lanes.truncate(found.map_or(LANES, |at| at + 1));
+            let end = lanes[lanes.len() - 1];
+            lanes.retain(|lane| lane.next != Slot::NONE || lane.key == end.key);
+            if found.is_none()
+                && lanes.len() < LANES
+                && let Some(key) = later.next()
+            {
+                lanes.push(self.lane(key, Slot::NONE));
+            } else if lanes.len() == 1 && (found.is_some() || end.next == Slot::NONE) {
+                return end;
+            }
+        }
+    }
+
+    #[cold]
+    pub(super) fn note_arrival(&mut self, slot: Slot) {
+        let Resting { market, side, id, .. } = self.get(slot);
+        let key = self.levels[self.nodes[slot].level].key;
+        if let Some(Passed { reached, ahead }) = self.passed.get_mut(ladder_of(market, side))
+            && (key, id) <= (reached.0, self.nodes[reached.1].id)
+        {
+            ahead.insert((key, id), slot);
+        }
+    }
+
+    /// Call it while the order is still in its queue.
+    #[cold]
+    pub(super) fn note_departure(&mut self, slot: Slot) {
+        let Resting { market, side, id, .. } = self.get(slot);
+        if let Some(Passed { reached, ahead }) = self.passed.get_mut(ladder_of(market, side)) {
+            ahead.remove(&(self.levels[self.nodes[slot].level].key, id));
+            if reached.1 == slot {
+                reached.1 = self.nodes[slot].links[QUEUE].prev;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::prelude::*;
+
+    const MARKET: MarketId = MarketId(0);
+
+    fn order(id: u64, side: Side, rng: &mut SmallRng) -> Resting {
+        let (client_id, lots, tif) = (ClientOrderId(id), Lots(1), TimeInForce::GoodTillCancel);
+        let price = Ticks(rng.random_range(40..140));
+        let order = Order { client_id, market: MARKET, side, price, lots, tif, reduce_only: false };
+        let account = AccountId(rng.random_range(0..50) / 46);
+        Resting::new(OrderId(id), account, 0, &order, Flags(0))
+    }
+
+    #[test]
+    fn it_finds_what_a_walk_from_the_best_order_finds() {
+        for (seed, side) in (0..100).zip([Side::Buy, Side::Sell].into_iter().cycle()) {
+            let (mut books, mut group) = (Books::default(), Chain::default());
+            let (mut rng, mut dead_through) = (SmallRng::seed_from_u64(seed), [0; 2]);
+            books.add_market();
+            let mut removed = Vec::new();
+            for id in 1..2_000 {
+                let limit = Ticks(rng.random_range(30..150));
+                let is_dead = |who: AccountId, id: OrderId| id.0 <= dead_through[who.0 as usize];
+                let within = |it: &Resting| Key::of(it) <= Key::new(MARKET, side, limit);
+                let walked = books.orders(MARKET, side).find(|it| !is_dead(it.account, it.id));
+                let found = books.facing_alive(MARKET, side.opposite(), limit, is_dead);
+                assert_eq!(found.map(|it| books.get(it)), walked.filter(within), "seed {seed}");
+                match rng.random_range(0..100) {
+                    0..8 => dead_through[usize::from(rng.random_ratio(1, 8))] = id,
+                    8..50 => {
+                        let any = books.slots().choose(&mut rng);
+                        let slot = found.filter(|_| rng.random()).or(any);
+                        removed
+                            .extend(slot.map(|it| (books.get(it), books.remove(it, &mut group))));
+                    }
+                    50..60 => {
+                        for (order, place) in removed.drain(..).rev() {
+                            books.insert(order, &mut group, Some(place));
+                        }
+                    }
+                    _ => {
+                        removed.clear();
+                        books.insert(order(id, side, &mut rng), &mut group, None);
+                    }
+                }
+            }
+        }
+    }
+}
