@@ -107,9 +107,16 @@ impl Exchange {
         let is_held =
             self.stakes.orders(id).first().is_some() || *self.position(id) != Position::default();
         if is_held != self.stakes.is_held(id) {
-            let account = self.stakes.key(id).0;
-            self.stakes_of[account.0 as usize].refile(&mut self.stakes, id, is_held);
+            self.set_held(id, is_held);
         }
+    }
+
+    #[inline(never)]
+    fn set_held(&mut self, id: StakeId, is_held: bool) {
+        let (account, market) = self.stakes.key(id);
+        self.stakes_of[account.0 as usize].refile(&mut self.stakes, id, is_held);
+        self.users[usize::from(market.0)].refile(&mut self.stakes, id, is_held);
+        self.held_stakes = if is_held { self.held_stakes + 1 } else { self.held_stakes - 1 };
     }
 
     /// The markets in which an account has an order, a position or a setting. A look at all of the

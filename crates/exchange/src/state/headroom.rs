@@ -1,11 +1,12 @@
 //! Margin checks in constant time, although every mark moves every second.
 //!
-//! *Drift* adds up, over all revaluations, the largest relative move of any market. An account
+//! *Drift* adds up, over all revaluations, the largest relative move of any market that did not
+//! tell its own users. An account
 //! keeps a lower bound on its cross pool's free margin and an upper bound on the value of its
 //! exposure. Its own changes adjust both exactly; drift widens both. A check that the bound passes
 //! is right, and one that it fails is made again from scratch. So answers are always exact.
 
-use super::{Exchange, Market, Pool, StakeId, market::Valuation};
+use super::{Exchange, Market, Pool, Stake, StakeId, market::Valuation};
 use crate::math::{self, MILLION};
 use kestrel_types::*;
 
@@ -20,10 +21,11 @@ impl Drift {
     /// The most that an account is trusted to survive without another look.
     pub const HORIZON: Self = Self(Self::WHOLE.0 / 2);
 
-    /// The most that a revaluation changed any stake's equity or any of its margins, as a share of
+    /// The most that a revaluation changed any stake's equity or its initial or backstop margin, as a share of
     /// the value of its exposure.
     pub fn between(old: &Valuation, new: &Market) -> Self {
-        if old.terms != *new.terms() {
+        let margins = |it: &MarketTerms| (it.leverage_max, it.backstop);
+        if margins(&old.terms) != margins(new.terms()) {
             return Self::WHOLE;
         }
         let funding = math::ceil((new.funding_index - old.funding_index).abs(), MILLION);
@@ -34,6 +36,12 @@ impl Drift {
 
     pub fn then(self, more: Self) -> Self {
         Self(self.0 + more.0)
+    }
+
+    /// Roughly what it costs in later looks at so many stakes, in units of telling one. A look
+    /// costs half as much, and an account is taken to survive a quarter of a whole.
+    pub fn cost(self, stakes: u64) -> u64 {
+        (self.0 * stakes * 2).div_ceil(Self::WHOLE.0)
     }
 
     /// The most that this drift, below a whole, changes a value. Moves compound, and
@@ -61,6 +69,27 @@ pub struct Headroom {
     exact: bool,
 }
 
+impl Headroom {
+    /// The drift that the pool survives, if the bounds show that it has its initial margin.
+    pub fn safe_for(&self) -> Option<Drift> {
+        let (free, exposed) = (self.free_at_least, self.exposed_at_most);
+        (free >= Atoms::ZERO).then(|| Drift::within(free, exposed + exposed))
+    }
+
+    /// The bounds at a later drift, unless too much has happened to tell.
+    fn widened(self, now: Drift) -> Option<Self> {
+        let drift = Drift(now.0 - self.as_of.0);
+        if self.exposed_at_most == Atoms::ZERO || drift == Drift::default() {
+            return Some(Self { as_of: now, ..self });
+        }
+        let moved = (drift < Drift::WHOLE).then(|| drift.of(self.exposed_at_most))?;
+        // Once for equity, and once for initial margin at a leverage of 1.
+        let free_at_least = self.free_at_least - moved - moved;
+        let exposed_at_most = self.exposed_at_most + moved;
+        Some(Self { free_at_least, exposed_at_most, as_of: now, exact: false })
+    }
+}
+
 impl Exchange {
     /// The bounds at present marks. Call it before a change, and then adjust them for the change.
     #[inline]
@@ -74,19 +103,27 @@ impl Exchange {
     #[inline(never)]
     fn widen_headroom(&mut self, account: AccountId) {
         let headroom = &mut self.accounts[account.0 as usize].headroom;
-        let drift = Drift(self.drift.0 - headroom.as_of.0);
-        headroom.as_of = self.drift;
-        if headroom.exposed_at_most == Atoms::ZERO {
-            return;
+        match headroom.widened(self.drift).filter(|it| it.exact || it.free_at_least >= Atoms::ZERO)
+        {
+            Some(widened) => *headroom = widened,
+            None => self.measure_headroom(account),
         }
-        let moved = drift.min(Drift::WHOLE).of(headroom.exposed_at_most);
-        // Once for equity, and once for initial margin at a leverage of 1.
-        headroom.free_at_least -= moved + moved;
-        headroom.exposed_at_most += moved;
-        headroom.exact = false;
-        if drift >= Drift::WHOLE || headroom.free_at_least < Atoms::ZERO {
-            self.measure_headroom(account);
-        }
+    }
+
+    /// Adjusts the bounds for a change in the market of one cross stake. It must not measure them, as
+    /// other markets may have changed that are yet to be allowed for.
+    pub(super) fn revalue_headroom(
+        &mut self,
+        account: AccountId,
+        stake: &Stake,
+        [was, is]: [&Market; 2],
+    ) -> Option<Headroom> {
+        let headroom = &mut self.accounts[account.0 as usize].headroom;
+        *headroom = headroom.widened(self.drift)?;
+        let exposed = |market: &Market| market.value(stake.exposure(), market.mark);
+        headroom.free_at_least += stake.free(is) - stake.free(was);
+        headroom.exposed_at_most += exposed(is) - exposed(was);
+        Some(*headroom)
     }
 
     #[cold]

@@ -1,6 +1,6 @@
 //! A market's replicated state, and what follows from it alone.
 
-use super::{Exchange, Feed, headroom::Drift};
+use super::{Exchange, Feed};
 use crate::limits::{LOT_VALUE_MAX, check};
 use crate::math::MILLION;
 use kestrel_types::*;
@@ -144,6 +144,7 @@ impl Exchange {
         self.markets.push(market);
         self.books.add_market();
         self.rankings.push(Default::default());
+        self.users.push(Default::default());
         MarketId(self.markets.len() as u16 - 1)
     }
 
@@ -171,18 +172,26 @@ impl Exchange {
                 self.block.lot_values.entry(*id).or_insert(old.lot_value);
             }
         }
-        let moves = before.iter().map(|(id, old)| Drift::between(old, self.market_row(*id)));
-        self.drift = self.drift.then(moves.max().unwrap_or_default());
+        self.spread_moves(&before);
         before
     }
 }
 
 /// What margin depends on in a market.
 pub struct Valuation {
+    mark: Ticks,
     pub lot_value: u64,
     pub funding_index: i128,
     pub terms: MarketTerms,
     long_worth: i128,
+}
+
+impl Valuation {
+    /// The market as margin saw it.
+    pub fn of(&self, market: Market) -> Market {
+        let spec = MarketSpec { terms: self.terms, ..market.spec };
+        Market { spec, mark: self.mark, funding_index: self.funding_index, ..market }
+    }
 }
 
 /// Markets that change together, so that only the largest move counts.
@@ -195,8 +204,8 @@ impl Revaluation<'_> {
     pub fn market(&mut self, id: MarketId) -> &mut Market {
         let market = &mut self.markets[usize::from(id.0)];
         let (lot_value, funding_index) = (market.lot_value(market.mark), market.funding_index);
-        let (terms, long_worth) = (*market.terms(), market.long_worth());
-        self.before.push((id, Valuation { lot_value, funding_index, terms, long_worth }));
+        let (mark, terms, long_worth) = (market.mark, *market.terms(), market.long_worth());
+        self.before.push((id, Valuation { mark, lot_value, funding_index, terms, long_worth }));
         market
     }
 }

@@ -9,6 +9,7 @@ mod hints;
 mod journal;
 mod market;
 mod meters;
+mod moves;
 mod notes;
 mod orders;
 mod ranking;
@@ -201,6 +202,8 @@ pub struct Exchange {
     pub(crate) watch: watch::Watch,
     /// By market.
     rankings: Vec<ranking::Ranking>,
+    users: Vec<moves::Users>,
+    held_stakes: u64,
     hints: hints::Hints,
 
     pub(crate) block: BlockUse,
@@ -246,6 +249,8 @@ impl Exchange {
             doubt_version: 1,
             watch: watch::Watch::default(),
             rankings: Vec::new(),
+            users: Vec::new(),
+            held_stakes: 0,
             hints: hints::Hints::default(),
             block: BlockUse::default(),
             action: None,
@@ -294,7 +299,7 @@ impl Exchange {
             + self.stakes.bytes()
             + self.stake_index.bytes()
             + size_of_val(&self.stakes_of[..])
-            + self.stakes.len() * size_of::<(MarketId, StakeId)>()
+            + self.stakes.len() * (size_of::<(MarketId, StakeId)>() + size_of::<StakeId>())
             + size_of_val(&self.markets[..])
             + self.rankings.iter().map(ranking::Ranking::bytes).sum::<usize>()
             + (self.reducing.len() + self.chosen.len()) * TREE_ENTRY

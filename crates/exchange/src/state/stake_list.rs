@@ -24,7 +24,7 @@ impl StakeList {
     }
 
     /// Notes that one of the account's stakes has come to be held, or has ceased to be.
-    #[inline(never)]
+    #[inline]
     pub fn refile(&mut self, stakes: &mut Stakes, id: StakeId, is_held: bool) {
         stakes.set_held(id, is_held);
         if is_held {

@@ -20,7 +20,7 @@ pub struct StakeSlot {
 }
 
 /// Sizes are below 2⁴³, which leaves the low bits of their words for small fields.
-const SIZE_UNIT: i64 = 1 << 16;
+const SIZE_UNIT: i64 = 1 << 17;
 const MARKET_MASK: i64 = MARKETS_MAX as i64 - 1;
 const ISOLATED: i64 = MARKETS_MAX as i64;
 /// Whether it is among its market's holders, for ranking.
@@ -28,8 +28,10 @@ const HOLDER: i64 = 2 * ISOLATED;
 /// Whether its account's list counts it as held, and whether it is in that list at all.
 const HELD: i64 = 2 * HOLDER;
 const LISTED: i64 = 2 * HELD;
+/// Whether it is among its market's users.
+const USER: i64 = 2 * LISTED;
 
-const _: () = assert!(MARKETS_MAX.is_power_of_two() && LISTED < SIZE_UNIT);
+const _: () = assert!(MARKETS_MAX.is_power_of_two() && USER < SIZE_UNIT);
 
 #[derive(Clone, Copy)]
 #[repr(align(32))]
@@ -152,6 +154,11 @@ impl Stakes {
     /// Returns whether it was.
     pub(super) fn set_listed(&mut self, id: StakeId, listed: bool) -> bool {
         self.set_flag(id, LISTED, listed)
+    }
+
+    /// Returns whether it was.
+    pub(super) fn set_user(&mut self, id: StakeId, user: bool) -> bool {
+        self.set_flag(id, USER, user)
     }
 
     #[inline]

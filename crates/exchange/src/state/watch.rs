@@ -29,6 +29,8 @@ pub struct Watch {
     rung_at: Drift,
     /// The accounts that the last block left failing.
     pub pending: u32,
+    /// How many stakes examinations have gone through.
+    pub examined: u64,
 }
 
 impl Watch {
@@ -48,6 +50,12 @@ impl Watch {
     pub fn doubt_if_failing(&mut self, account: AccountId) {
         let word = account.0 as usize / 64;
         self.doubted[word] |= self.failing[word] & 1 << (account.0 % 64);
+    }
+
+    /// Notes that prices have changed an account, whose cross pool is safe up to this drift.
+    pub fn recheck_by(&mut self, account: AccountId, safe_until: Drift) {
+        self.doubt_if_failing(account);
+        self.set_alarm(account, safe_until);
     }
 
     pub fn acquit(&mut self, account: AccountId) {
@@ -100,6 +108,11 @@ impl Watch {
 }
 
 impl Exchange {
+    /// How many stakes the search for failing accounts has gone through. It differs between replicas.
+    pub fn stakes_examined(&self) -> u64 {
+        self.watch.examined
+    }
+
     /// Makes suspects of the accounts that prices may have hurt.
     pub(crate) fn ring_alarms(&mut self) {
         self.watch.ring(self.drift);
@@ -167,14 +180,16 @@ impl Exchange {
         if self.accounts[account.0 as usize].isolated_stakes > 0 {
             return None;
         }
-        let headroom = self.headroom(account);
-        let (free, exposed) = (headroom.free_at_least, headroom.exposed_at_most);
+        // This renews bounds that have worn out, so that the next move finds them of use.
+        self.has_free(Pool::Cross(account), Atoms::ZERO);
+        let bounds = *self.headroom(account);
         // A tighter account gets a later alarm from an exact look, which is worth its cost.
-        (free + free >= exposed).then(|| Drift::within(free, exposed + exposed))
+        bounds.safe_for().filter(|_| 2 * bounds.free_at_least.0 >= bounds.exposed_at_most.0)
     }
 
     /// The drift that every pool survives, or else the drift through which one stays failing.
-    fn safe_by_pools(&self, account: AccountId) -> Result<Drift, Drift> {
+    fn safe_by_pools(&mut self, account: AccountId) -> Result<Drift, Drift> {
+        self.watch.examined += self.stake_count(account) as u64;
         let safe = |pool: Pool| {
             let standing = self.standing(pool);
             let buffer = standing.equity - standing.backstop;

@@ -61,3 +61,27 @@ fn a_small_cancel_all_does_not_wait_for_the_end_of_a_huge_one() {
     });
     assert_eq!(closes, [3, 1]);
 }
+
+/// Accounts from 2 on buy one lot at 1,000 from account 1, in each of some markets.
+fn buy_everywhere(desk: &mut Desk, holders: u32, markets: std::ops::Range<u16>) {
+    desk.bulk(markets.flat_map(|market| {
+        let buys = (2..2 + holders).map(move |id| (id, format!("buy 1@1000 m{market}")));
+        [(1, format!("sell {holders}@1000 m{market}"))].into_iter().chain(buys)
+    }));
+}
+
+#[test]
+fn a_change_in_one_market_has_only_those_examined_whom_it_endangers() {
+    let mut desk = Desk::new(FREE, &[1_000; 12], &[vec![RICH], vec![2_000; 500]].concat());
+    buy_everywhere(&mut desk, 500, 0..10);
+    desk.script("1 sell 20@1000 m11\n2 buy 20@1000 m11\nclose");
+    let before = desk.exchange.stakes_examined();
+    for (market, step) in [0, 10, 11].into_iter().flat_map(|it| (0..10).map(move |at| (it, at))) {
+        desk.script(&format!("mark {market} {}\nclose", [1_100, 1_000][step % 2]));
+        let terms = MarketTerms { leverage_max: [19, 20][step % 2], ..FREE };
+        desk.admin(Admin::SetTerms { market: MarketId(market), terms });
+    }
+    desk.script("mark 11 925\nclose");
+    assert_eq!(desk.exchange.venue().liquidations_pending, 1);
+    assert!(desk.exchange.stakes_examined() - before < 100);
+}

@@ -1,0 +1,88 @@
+//! Who has to hear that a market has changed.
+//!
+//! Drift tells every account at once and for nothing, but brings the next look at each one nearer. A
+//! market that has moved far, or that few use, tells its own users instead. Either keeps every bound
+//! true, so the choice changes no result.
+
+use super::headroom::Drift;
+use super::market::Valuation;
+use super::{Exchange, Market, StakeId, Stakes};
+use crate::HINT_DISTANCE;
+use kestrel_types::*;
+
+/// The stakes with an order, a position or a setting in one market.
+#[derive(Default)]
+pub struct Users {
+    /// All of them, and some that were.
+    stakes: Vec<StakeId>,
+    held: usize,
+}
+
+impl Users {
+    /// Notes that a stake has come to be held, or has ceased to be.
+    #[inline]
+    pub fn refile(&mut self, stakes: &mut Stakes, id: StakeId, is_held: bool) {
+        self.held = if is_held { self.held + 1 } else { self.held - 1 };
+        if is_held && !stakes.set_user(id, true) {
+            self.stakes.push(id);
+        }
+    }
+}
+
+impl Exchange {
+    /// Brings every bound and alarm up to date, given what the changed markets were before.
+    pub(super) fn spread_moves(&mut self, before: &[(MarketId, Valuation)]) {
+        let moved = |(id, old): &(MarketId, Valuation)| Drift::between(old, self.market_row(*id));
+        let mut moves: Vec<_> = before.iter().map(|it| (it.0, &it.1, moved(it))).collect();
+        // Of a market that changed twice, only the first state is in any bound.
+        moves.sort_by_key(|it| it.0);
+        moves.dedup_by_key(|it| it.0);
+        moves.retain(|it| it.2 > Drift::default());
+        moves.sort_by_key(|it| std::cmp::Reverse(it.2));
+
+        // What it costs to tell the users of the furthest few, and leave the rest to drift.
+        let drift = |told: usize| moves.get(told).map_or(Drift::default(), |it| it.2);
+        let users = moves.iter().scan(0, |sum, it| {
+            *sum += self.users[usize::from(it.0.0)].held as u64;
+            Some(*sum)
+        });
+        let costs = std::iter::once(0).chain(users).enumerate();
+        let cheapest =
+            costs.min_by_key(|&(told, users)| users + drift(told).cost(self.held_stakes));
+        let told = cheapest.map_or(0, |it| it.0);
+        moves[..told].iter().for_each(|&(id, old, _)| self.tell_users(id, old));
+        self.drift = self.drift.then(drift(told));
+    }
+
+    fn tell_users(&mut self, id: MarketId, old: &Valuation) {
+        let mut users = std::mem::take(&mut self.users[usize::from(id.0)].stakes);
+        users.retain(|&stake| {
+            let is_held = self.stakes.is_held(stake);
+            self.stakes.set_user(stake, is_held);
+            is_held
+        });
+        let is = self.market_row(id).clone();
+        let was = old.of(is.clone());
+        for group in users.chunks(2 * HINT_DISTANCE) {
+            self.stakes.prefetch_all(group.iter().copied());
+            group.iter().for_each(|&stake| self.prefetch_account(self.stakes.key(stake).0));
+            group.iter().for_each(|&stake| self.tell_user(stake, &was, &is));
+        }
+        self.users[usize::from(id.0)].stakes = users;
+    }
+
+    fn tell_user(&mut self, id: StakeId, was: &Market, is: &Market) {
+        let slot = self.slot(id);
+        let bounds = match slot.stake.position.isolated {
+            true => None,
+            false => self.revalue_headroom(slot.account, &slot.stake, [was, is]),
+        };
+        if slot.stake.position.lots == 0 {
+            return;
+        }
+        match bounds.and_then(|it| it.safe_for()) {
+            Some(drift) => self.watch.recheck_by(slot.account, self.drift.then(drift)),
+            None => self.watch.suspect(slot.account),
+        }
+    }
+}
