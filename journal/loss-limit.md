@@ -29,9 +29,19 @@ What made it simple is that a position pays only while its book is through the m
 someone to close into, at a gain, at the moment that matters. The review comes before the sample, so a manager who
 renews a thin bid at every block is hit every time and sets no premium.
 
-A gaining fill takes nothing off the total. Otherwise a manager could give, let others deposit, and take back.
-Funding received does, since it is kept by one index a market; each deposit resets the limit, so that only the
-holders who received it can lose it again.
+No gain takes anything off the total. Otherwise a manager could give, let others deposit, and take back.
+
+An independent audit broke the first build three times:
+
+| Way | Cost a holder | Now |
+|---|---|---|
+| Funding received did count, and one resting fill spent it | 8.5% | It does not |
+| Bids that cannot fill made a premium, and used up the closing order's steps | 13.4% | Such a book shows no premium |
+| 127 idle programs made the round of reviews skip closes, and the bid stood only in those | 6.3% | The 64 largest accounts past their limit are reviewed at every close |
+
+The last is a price and no proof: 64 programs with larger positions than the vault's, all past their limits, still hide it.
+Showing no premium wherever such an account waits for its turn would be proof. But one lot and many idle programs
+could then switch off a market's funding.
 
 ## Closing a leaver's part
 

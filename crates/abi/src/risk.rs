@@ -34,7 +34,7 @@ messages! {
         /// The same, if in each market the worse side's orders all filled.
         pub exposure: Atoms,
         /// A running total: what each fill lost against the mark of its moment, with its fee, plus
-        /// funding paid, less funding received. It counts from the first [`crate::Op::LimitLoss`].
+        /// funding paid. No gain takes anything off. It counts from the first [`crate::Op::LimitLoss`].
         pub lost: Atoms,
         /// What the next funding would cost it, by the interval's samples so far.
         pub funding_due: Atoms,

@@ -52,7 +52,8 @@ pub const CLOSE_ROUND_WORK: usize = 2_000;
 pub const CLOSE_WIND_DOWN: u32 = 5_000;
 pub const CLOSE_LIQUIDATION_WORK: u64 = 10_000;
 pub const CLOSE_TRIGGER_WORK: u64 = 5_000;
-/// Accounts with a loss limit that one close reviews, and the positions and steps that it spends on them.
+/// Accounts with a loss limit that one close reviews, in turn and again of those past it, and the
+/// positions of the former.
 pub const CLOSE_REVIEWS: usize = 64;
 pub const CLOSE_REVIEW_WORK: u64 = 500;
 /// Beyond any running total, and yet safe to subtract one from.

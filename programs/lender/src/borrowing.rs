@@ -35,17 +35,16 @@ impl Lender<'_> {
 
     /// Asks the vault nothing, so that a borrower can repay during a halt.
     pub fn repay(&self, debt: &Debt) -> Outcome {
-        let owed = defaults::all_owed(debt);
-        let amount = owed.min(self.context.spend);
+        let unpaid = defaults::unpaid(debt);
+        let amount = (debt.owed + unpaid).min(self.context.spend);
         require(amount > 0, "nothing is owed, or the call grants nothing");
-        let collect = || act::take(debt.account, amount);
-        if debt.owed == 0 {
-            defaults::recover(debt.account, amount);
-            collect();
-            return Outcome { shares: 0, amount, debt: owed - amount };
-        }
-        let loan = Loan { units: self.pool.units_after(debt, amount), ..debt.loan };
-        Outcome { shares: 0, amount, debt: self.pool.book(debt, loan, amount, collect).owed }
+        // What was written off comes first, so that the collateral stands behind all that is left.
+        let recovered = amount.min(unpaid);
+        defaults::recover(debt.account, recovered);
+        let loan = Loan { units: self.pool.units_after(debt, amount - recovered), ..debt.loan };
+        let left =
+            self.pool.book(debt, loan, amount - recovered, || act::take(debt.account, amount));
+        Outcome { shares: 0, amount, debt: left.owed + unpaid - recovered }
     }
 
     pub fn release(&self) -> Outcome {

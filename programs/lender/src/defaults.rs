@@ -11,7 +11,7 @@ use kestrel_program::math::{Round, mul_div};
 use kestrel_program::storage::Cell;
 use kestrel_program::{AccountId, Atoms, require};
 
-/// Oldest first. A line defaults only once, which bounds the list.
+/// Oldest first. A line defaults only once, and later loses what its collateral stood for, which bounds the list.
 const DEFAULTS: Cell<Vec<Unpaid>> = Cell::new(b'w');
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -48,25 +48,37 @@ impl Claims {
 pub fn record(borrower: AccountId, amount: Atoms, shares: i128) {
     DEFAULTS.update(|defaults| {
         // Only a pool that lends to everyone can get this far.
-        require(defaults.len() < CREDIT_LINES_MAX, "64 credit lines are written off already");
+        require(
+            defaults.len() < 2 * CREDIT_LINES_MAX,
+            "too many credit lines are written off already",
+        );
         defaults.push(Unpaid { borrower, amount, recovered: 0, shares: shares.max(1) });
     });
 }
 
-pub fn recover(borrower: AccountId, amount: Atoms) {
-    DEFAULTS.update(|defaults| {
-        for unpaid in defaults.iter_mut().filter(|it| it.borrower == borrower) {
-            unpaid.recovered += amount;
-        }
-    });
+/// Takes a repayment of up to what is [`unpaid`], for the oldest write-off first.
+pub fn recover(borrower: AccountId, mut amount: Atoms) {
+    if amount > 0 {
+        DEFAULTS.update(|defaults| {
+            for unpaid in defaults.iter_mut().filter(|it| it.borrower == borrower) {
+                let part = amount.min(unpaid.amount - unpaid.recovered);
+                (unpaid.recovered, amount) = (unpaid.recovered + part, amount - part);
+            }
+        });
+    }
 }
 
-/// A borrower's debt, on the books or written off. It is never both.
-pub fn all_owed(debt: &Debt) -> Atoms {
-    if debt.owed > 0 || !debt.loan.defaulted {
-        return debt.owed;
+/// What a borrower still owes of what was written off.
+pub fn unpaid(debt: &Debt) -> Atoms {
+    if !debt.loan.defaulted {
+        return 0;
     }
     let defaults = DEFAULTS.get().unwrap_or_default();
-    let unpaid = defaults.iter().find(|it| it.borrower == debt.account);
-    unpaid.map_or(0, |it| it.amount - it.recovered)
+    let own = defaults.iter().filter(|it| it.borrower == debt.account);
+    own.map(|it| it.amount - it.recovered).sum()
+}
+
+/// A borrower's debt, on the books and written off.
+pub fn all_owed(debt: &Debt) -> Atoms {
+    debt.owed + unpaid(debt)
 }

@@ -17,11 +17,12 @@ const SPECKS_PPM: u32 = 700;
 impl Lender<'_> {
     pub fn enforce(&self, borrower: AccountId) -> Outcome {
         let found = self.pool.debt(borrower);
-        require(found.owed > 0, "the pool's books hold no loan to this account");
+        let can_recover = || defaults::unpaid(&found) > 0 && self.pledge(borrower).shares > 0;
+        require(found.owed > 0 || can_recover(), "the pool's books hold no loan to this account");
         let mut debt = self.review_credit(&found).unwrap_or_else(|| abort(UNPRICED));
         let (pledge, credit) = (self.pledge(borrower), self.credit(&debt));
         let mut recovered = 0;
-        if debt.owed > pledge.cover + credit && pledge.shares > 0 {
+        if defaults::all_owed(&debt) > pledge.cover + credit && pledge.shares > 0 {
             (debt, recovered) = self.foreclose(&debt, &pledge);
         } else if debt.owed > 0 && credit == 0 && pledge.shares != debt.loan.pledged {
             // The vault does not tell a lender of a new pledge.
@@ -49,31 +50,35 @@ impl Lender<'_> {
         if !dead {
             return Some(*debt);
         }
+        // What the collateral does not cover is written off now, so that whatever is repaid of it
+        // belongs to those who bear it.
         let loan = Loan { pledged: pledge.shares, defaulted: true, ..debt.loan };
-        let debt = self.pool.book(debt, loan, 0, || ());
-        Some(if pledge.value == 0 { self.write_off(&debt) } else { debt })
+        Some(self.write_off(debt, loan, (debt.owed - after_sale(pledge.value)).max(0)))
     }
 
     /// Sells what the vault can of a pledge. Gives the debt afterwards, and what suppliers got.
     fn foreclose(&self, debt: &Debt, pledge: &Pledge) -> (Debt, Atoms) {
         let reward_ppm = self.collateral().reward_ppm;
-        let sold = self.sell(debt, pledge, debt.owed + ppm(debt.owed, reward_ppm, Round::Down));
+        let owed = defaults::all_owed(debt);
+        let sold = self.sell(debt, pledge, owed, owed + ppm(owed, reward_ppm, Round::Down));
         // The shares sold first pay their own part of the debt. So a reward never thins the cover
         // of the rest, and there is none while suppliers lose, whoever calls.
-        let their_part = mul_div(debt.owed, sold.shares, pledge.shares, Round::Up);
+        let their_part = mul_div(owed, sold.shares, pledge.shares, Round::Up);
         let with_reward = MILLION + i128::from(reward_ppm);
         let earned = mul_div(sold.amount, reward_ppm.into(), with_reward, Round::Down).min(ppm(
-            debt.owed,
+            owed,
             reward_ppm,
             Round::Down,
         ));
         let reward = earned.min(sold.amount - their_part).max(0);
-        let recovered = (sold.amount - reward).min(debt.owed);
+        let recovered = (sold.amount - reward).min(owed);
+        let booked = recovered.min(debt.owed);
+        defaults::recover(debt.account, recovered - booked);
 
         let (left, on_credit) = (pledge.shares - sold.shares, self.credit(debt) > 0);
-        let units = self.pool.units_after(debt, recovered);
+        let units = self.pool.units_after(debt, booked);
         let loan = Loan { units, pledged: if on_credit { 0 } else { left }, ..debt.loan };
-        let debt = self.pool.book(debt, loan, recovered, || {
+        let debt = self.pool.book(debt, loan, booked, || {
             act::take(self.context.program, sold.amount);
             act::pay(self.context.sender, reward);
             act::pay(debt.account, sold.amount - reward - recovered);
@@ -81,16 +86,19 @@ impl Lender<'_> {
         // While any collateral is left, it may yet recover. Forgiving sooner would pay a borrower
         // for enforcing itself in a dip.
         let bare = !on_credit && mul_div(pledge.value, left, pledge.shares, Round::Down) == 0;
-        (if bare && debt.owed > 0 { self.write_off(&debt) } else { debt }, recovered)
+        (
+            if bare && debt.owed > 0 { self.write_off(&debt, debt.loan, debt.owed) } else { debt },
+            recovered,
+        )
     }
 
     /// Raises up to about `wanted`, and sells no share for less than the books count it as.
     /// Otherwise a borrower could bid low for the vault's positions, and then enforce itself.
-    fn sell(&self, debt: &Debt, pledge: &Pledge, wanted: Atoms) -> vault::Outcome {
+    fn sell(&self, debt: &Debt, pledge: &Pledge, owed: Atoms, wanted: Atoms) -> vault::Outcome {
         if pledge.value == 0 {
             return vault::Outcome::default();
         }
-        let spare = (pledge.value - debt.owed).max(0);
+        let spare = (pledge.value - owed).max(0);
         let spare_ppm = mul_div(spare, MILLION, pledge.value, Round::Down) as u32;
         // The vault may also keep a little back for specks that it cannot close.
         let cost_ppm = spare_ppm.max(SALE_COST_PPM) - SPECKS_PPM;
@@ -103,12 +111,15 @@ impl Lender<'_> {
         sold
     }
 
-    fn write_off(&self, debt: &Debt) -> Debt {
-        if debt.loan.defaulted {
-            defaults::record(debt.account, debt.owed, self.pool.totals().shares);
+    /// Takes an amount off a debt, whose loan is otherwise to be `loan`.
+    fn write_off(&self, debt: &Debt, loan: Loan, amount: Atoms) -> Debt {
+        if amount > 0 {
+            if loan.defaulted {
+                defaults::record(debt.account, amount, self.pool.totals().shares);
+            }
+            emit(&WrittenOff { borrower: debt.account, amount });
         }
-        emit(&WrittenOff { borrower: debt.account, amount: debt.owed });
-        self.pool.book(debt, Loan { units: 0, ..debt.loan }, 0, || ())
+        self.pool.book(debt, Loan { units: self.pool.units_after(debt, amount), ..loan }, 0, || ())
     }
 }
 

@@ -80,8 +80,11 @@ impl Ledger {
         fund.debit(&self.fund, shares);
         // Otherwise one holder could put any number of turns ahead of the next.
         let is_large = self.fund.shares().mul_div(1, REQUESTS_MAX, Round::Down).at_most(shares);
-        let is_all = holders::balance(context.sender).equals(0);
-        require(is_large | is_all, "queue all your shares, or more");
+        when(!is_large, || {
+            let is_all = holders::balance(context.sender).equals(0);
+            require(is_all, "queue all your shares, or more");
+            self.queue.admit_small(context.sender);
+        });
         self.queue
             .push(Request { holder: context.sender.into(), shares: shares.into() }, context.time);
         Outcome::of_shares(shares)

@@ -1,12 +1,15 @@
 //! The queue of redemptions: numbered places, of which those that were given up stay empty.
 
 use core::ops::Range;
-use kestrel_program::script::{Map, Num, rarely};
+use kestrel_program::script::{Map, Num, rarely, require};
 use kestrel_program::{AccountId, storage, values};
 
 const PLACES: Map<Request> = Map::new(b'q');
 /// The same, for the loops that look through it.
 const PLAIN_PLACES: storage::Map<u64, (i128, i128)> = storage::Map::new(b'q');
+
+/// The place after each holder's last small request.
+const AFTER_SMALL: Map<Num> = Map::new(b'c');
 
 /// How many places one call looks at.
 const PLACES_SEEN_MAX: u64 = 2_000;
@@ -35,6 +38,13 @@ impl Queue {
         PLACES.set(self.back.u64(), request);
         self.back += 1;
         self.waiting += 1;
+    }
+
+    /// Call it before pushing a small request. A holder gets one at a time.
+    pub fn admit_small(&self, holder: AccountId) {
+        let is_past = self.waiting.equals(0) | AFTER_SMALL.get(holder).at_most(self.front);
+        require(is_past, "a small request of the sender's has yet to have its turn");
+        AFTER_SMALL.set(holder, self.back + 1);
     }
 
     /// The front request. After a long run of empty places it gives none, having moved past them.

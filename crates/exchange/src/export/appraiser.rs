@@ -17,7 +17,7 @@ const ACCOUNTS_MAX: usize = 1_024;
 struct Part {
     standing: Standing,
     exposure: Atoms,
-    /// Funding that has yet to reach the collateral, and what the next would cost.
+    /// Funding that has yet to leave the collateral, which is negative, and what the next would cost.
     funding: Atoms,
     funding_due: Atoms,
     /// In the sum, the largest.
@@ -172,7 +172,7 @@ fn part(exchange: &Exchange, id: StakeId) -> Option<Part> {
     (stake != Stake::default()).then(|| Part {
         standing: stake.cross_standing(market),
         exposure: market.value(stake.exposure(), market.mark),
-        funding: position.funding(market),
+        funding: position.funding(market).min(Atoms::ZERO),
         funding_due: market.funding_due(position.lots, None),
         size: position.size(),
     })

@@ -7,11 +7,12 @@ use crate::state::counted_lots;
 use kestrel_types::*;
 
 impl Exchange {
-    pub(super) fn sample_premiums(&mut self) {
+    /// A `crowded` book shows no premium, as the orders that make it may be unable to trade.
+    pub(super) fn sample_premiums(&mut self, crowded: &[MarketId]) {
         for id in self.market_ids() {
             let Some(premium) = self.premium(id) else { continue };
             let market = self.market_mut(id);
-            market.premium_sum += premium;
+            market.premium_sum += if crowded.contains(&id) { 0 } else { premium };
             market.premium_samples += 1;
         }
     }

@@ -81,10 +81,10 @@ impl Exchange {
         }
     }
 
-    /// Counts funding that moves into an account's collateral, or out of it if negative.
+    /// Counts funding that moves out of an account's collateral, when `amount` is negative.
     #[inline(always)]
     pub(super) fn meter_funding(&mut self, account: AccountId, amount: Atoms) {
-        if amount != Atoms::ZERO
+        if amount < Atoms::ZERO
             && let Some(meter) = self.meter(account)
         {
             let (lost, owed) = (meter.lost - amount, meter.owed + amount);
@@ -100,42 +100,60 @@ impl Exchange {
         (loss(market, bought, deal.price, fee), due.max(Atoms::ZERO))
     }
 
-    /// Gives the next few accounts their turn. Call it before the close samples the premiums.
-    pub(super) fn review_loss_limits(&mut self, out: &mut Output) {
-        let (cursor, mut work) = (self.venue.for_programs.review_cursor, 0);
+    /// Gives the next few accounts their turn. The largest that are past their limit have one at every
+    /// close, or a premium could be shown only between their turns. Call it before the close samples
+    /// the premiums. Gives the markets in which an account was left paying, for want of steps.
+    pub(super) fn review_loss_limits(&mut self, out: &mut Output) -> Vec<MarketId> {
+        let (cursor, mut work, mut crowded) =
+            (self.venue.for_programs.review_cursor, 0, Vec::new());
+        let past = self.past_limits.iter().take(CLOSE_REVIEWS);
+        let past: Vec<AccountId> = past.map(|(_, id)| *id).collect();
         let round = self.meters.range(cursor..).chain(self.meters.range(..cursor));
-        let due: Vec<AccountId> = round.map(|(id, _)| *id).take(CLOSE_REVIEWS).collect();
-        for account in due {
+        let round: Vec<AccountId> = round.map(|(id, _)| *id).take(CLOSE_REVIEWS).collect();
+        for &account in &past {
+            self.review(account, &mut crowded, out);
+        }
+        for account in round {
             if work >= CLOSE_REVIEW_WORK {
-                return;
+                break;
             }
             self.venue.for_programs.review_cursor = AccountId(account.0 + 1);
-            work += self.review(account, out);
+            if !past.contains(&account) {
+                work += self.review(account, &mut crowded, out);
+            }
         }
+        crowded
     }
 
     /// A position pays funding only while its book is through the mark in its favour. So one that
-    /// cannot afford to is closed into that book, at a gain, before the premium is sampled.
-    fn review(&mut self, account: AccountId, out: &mut Output) -> u64 {
-        let (mut owed, mut paying, mut work) = (Atoms::ZERO, Vec::new(), 0);
+    /// cannot afford to is closed into that book, at a gain. Gives the number of positions.
+    fn review(&mut self, account: AccountId, crowded: &mut Vec<MarketId>, out: &mut Output) -> u64 {
+        let (mut owed, mut notional, mut paying, mut count) =
+            (Atoms::ZERO, Atoms::ZERO, Vec::new(), 0);
         for stake in self.stake_ids(account).filter(|&id| self.position(id).lots != 0) {
             let (id, position) = (self.stakes.key(stake).1, self.position(stake));
             let (market, premium) = (self.market_row(id), self.premium(id));
-            owed += market.funding_due(position.lots, premium) - position.funding(market);
+            owed += market.funding_due(position.lots, premium)
+                - position.funding(market).min(Atoms::ZERO);
+            notional += market.value(position.lots.abs(), market.mark);
             if premium.is_some_and(|premium| premium.signum() == position.lots.signum()) {
                 paying.push((stake, id));
             }
-            work += 1;
+            count += 1;
         }
-        let meter = Meter { owed, ..self.meters[&account] };
+        let mut meter = Meter { owed, ..self.meters[&account] };
+        meter.notional_past = if meter.room() < Atoms::ZERO { notional } else { Atoms::ZERO };
         self.set_meter(account, meter);
-        let steps = self.block.steps;
         for (stake, id) in paying.into_iter().filter(|_| meter.room() < Atoms::ZERO) {
-            let position = self.position(stake);
+            let (position, first) = (self.position(stake), out.events.len());
             let better =
                 self.market_row(id).mark.0.saturating_add_signed(position.lots.signum() as i32);
             self.close_some(stake, position.size(), Ticks(better), out);
+            let ran_out = |(_, event): &(_, Event)| {
+                matches!(event, Event::Removed { reason: RemoveReason::WorkLimit, .. })
+            };
+            crowded.extend(out.events[first..].iter().any(ran_out).then_some(id));
         }
-        work + self.block.steps - steps
+        count
     }
 }

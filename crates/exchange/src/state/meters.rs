@@ -3,16 +3,19 @@
 use super::Exchange;
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
 
 /// One account's losses against the marks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Meter {
-    /// By fills, and by funding that has reached its collateral.
+    /// By fills, and by funding that has left its collateral.
     pub lost: Atoms,
     /// By funding that has not, or that is about to be paid, as last reviewed.
     pub owed: Atoms,
     /// The most that both may come to.
     pub limit: Atoms,
+    /// The value of its positions, if its last review found it past that.
+    pub notional_past: Atoms,
 }
 
 impl Meter {
@@ -37,9 +40,19 @@ impl Exchange {
 
     pub(super) fn put_meter(&mut self, account: AccountId, new: Option<Meter>) -> Option<Meter> {
         self.accounts[account.0 as usize].is_metered = new.is_some();
-        match new {
+        let old = match new {
             Some(new) => self.meters.insert(account, new),
             None => self.meters.remove(&account),
+        };
+        let rank = |meter: Option<Meter>| {
+            meter
+                .filter(|it| it.notional_past > Atoms::ZERO)
+                .map(|it| (Reverse(it.notional_past), account))
+        };
+        if let Some(rank) = rank(old) {
+            self.past_limits.remove(&rank);
         }
+        self.past_limits.extend(rank(new));
+        old
     }
 }

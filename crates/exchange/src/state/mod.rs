@@ -171,6 +171,8 @@ pub struct Exchange {
     pub(crate) extras: BTreeMap<Slot, OrderExtras>,
     pub(crate) funded: BTreeMap<(AccountId, MarketId), Funded>,
     pub(crate) meters: BTreeMap<AccountId, Meter>,
+    /// The accounts that were found past their loss limit, largest first.
+    pub(crate) past_limits: BTreeSet<(std::cmp::Reverse<Atoms>, AccountId)>,
     pub(crate) dooms: BTreeMap<StakeKey, Doom>,
     pub(crate) exit_dooms: BTreeMap<StakeKey, ExitDoom>,
     /// What gains have paid into the fund, and may yet get back.
@@ -230,6 +232,7 @@ impl Exchange {
             dooms: BTreeMap::new(),
             funded: BTreeMap::new(),
             meters: BTreeMap::new(),
+            past_limits: BTreeSet::new(),
             exit_dooms: BTreeMap::new(),
             levies: BTreeMap::new(),
             levying: Levying::default(),

@@ -39,8 +39,8 @@ impl Exchange {
         self.remove_left_over();
         let items_left = self.wind_down();
         self.clear_leftovers();
-        self.review_loss_limits();
-        self.sample_funding();
+        let crowded = self.review_loss_limits();
+        self.sample_funding(&crowded);
         let interval = self.limits.funding_interval.0;
         if time.0 / interval > before.0 / interval {
             self.markets.iter_mut().for_each(|it| it.funding_is_due |= !self.funding_is_prepaid);
@@ -170,9 +170,10 @@ impl Exchange {
         self.is_live(market).then_some(premium.clamp(-40_000, 40_000))
     }
 
-    fn sample_funding(&mut self) {
+    fn sample_funding(&mut self, crowded: &[MarketId]) {
         for market in self.market_ids() {
-            let premium = self.premium(market);
+            let premium =
+                self.premium(market).map(|it| if crowded.contains(&market) { 0 } else { it });
             self.market_mut(market).samples.extend(premium);
         }
     }

@@ -12,6 +12,7 @@ pub struct Meter {
     lost: i128,
     owed: i128,
     limit: i128,
+    notional_past: i128,
 }
 
 impl Market {
@@ -43,7 +44,7 @@ impl Exchange {
         let worth = self.worth(&info);
         let stakes =
             || self.account(who).wallet.stakes.iter().map(|(id, it)| (self.market(*id), it));
-        let unpaid: i128 = stakes().map(|(market, it)| it.funding(market)).sum();
+        let unpaid: i128 = stakes().map(|(market, it)| it.funding(market).min(0)).sum();
         Figures {
             cash: 0,
             collateral: info.collateral.0,
@@ -101,36 +102,49 @@ impl Exchange {
 
     pub(super) fn meter_funding(&mut self, who: AccountId, collected: i128) {
         if let Some(meter) = &mut self.account_mut(who).meter {
-            meter.lost -= collected;
-            meter.owed += collected;
+            meter.lost -= collected.min(0);
+            meter.owed += collected.min(0);
         }
     }
 
-    pub(super) fn review_loss_limits(&mut self) {
+    /// Gives the markets in which a closing order ran out of steps.
+    pub(super) fn review_loss_limits(&mut self) -> Vec<MarketId> {
+        let first = self.events.len();
         let mut round = self.account_ids();
         round.retain(|who| self.account(*who).meter.is_some());
+        let size = |who: &AccountId| self.account(*who).meter.map_or(0, |it| it.notional_past);
+        let mut past: Vec<AccountId> = round.iter().copied().filter(|who| size(who) > 0).collect();
+        past.sort_by_key(|who| -size(who));
+        past.truncate(REVIEWS_MAX);
+        past.iter().for_each(|who| self.review(*who));
         round.sort_by_key(|who| *who < self.review_cursor);
         let mut work = 0;
         for who in round.into_iter().take(REVIEWS_MAX) {
             if work < REVIEW_WORK {
                 self.review_cursor = AccountId(who.0 + 1);
-                let (steps, positions) = (self.steps, self.positions_of(who).len());
-                self.review(who);
-                work += positions as u64 + self.steps - steps;
+                if !past.contains(&who) {
+                    work += self.positions_of(who).len() as u64;
+                    self.review(who);
+                }
             }
         }
+        let ran_out = |(_, event): &(_, Event)| match event {
+            Event::Removed { market, reason: RemoveReason::WorkLimit, .. } => Some(*market),
+            _ => None,
+        };
+        self.events[first..].iter().filter_map(ran_out).collect()
     }
 
     fn review(&mut self, who: AccountId) {
         let mut markets = self.positions_of(who);
         let owes = |id: &MarketId| {
             let (market, stake) = (self.market(*id), self.stake(who, *id));
-            market.funding_due(stake.lots, self.premium(*id)) - stake.funding(market)
+            market.funding_due(stake.lots, self.premium(*id)) - stake.funding(market).min(0)
         };
-        let owed = markets.iter().map(owes).sum();
+        let (owed, notional) = (markets.iter().map(owes).sum(), self.figures(who).notional);
         let meter = self.account_mut(who).meter.get_or_insert_default();
-        meter.owed = owed;
         let is_past = meter.lost + owed > meter.limit;
+        (meter.owed, meter.notional_past) = (owed, if is_past { notional } else { 0 });
         markets
             .retain(|id| is_past && self.premium(*id).unwrap_or(0) * self.stake(who, *id).lots > 0);
         for id in markets {

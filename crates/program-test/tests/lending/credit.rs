@@ -36,6 +36,26 @@ fn a_borrower_who_hides_its_account_stops_no_supplier_and_still_owes_them() {
 }
 
 #[test]
+fn whatever_is_pledged_a_dead_lines_repayment_goes_to_those_who_bore_its_loss() {
+    for (pledge, is_enforced) in [(10, false), (100_000, false), (100_000, true)] {
+        let mut world = World::new();
+        world.open_secured_pool(&[world.alice]);
+        let accomplice = world.new_supplier(1_000_000);
+        world.pledge(world.alice, pledge);
+        world.run(world.alice, Command::Borrow { amount: 600_000 });
+        world.venue.send(world.alice, Op::SetViewer { viewer: world.pool, sees: false });
+        let paid = world.withdraw_all(world.supplier);
+        if is_enforced {
+            world.enforce(accomplice, world.alice);
+        }
+        world.run(world.alice, Command::Repay);
+        let gains =
+            [paid + world.value(world.supplier), world.value(accomplice)].map(|it| it - 1_000_000);
+        assert!(gains.iter().all(|gain| gain.abs() < 10), "{gains:?} with a pledge of {pledge}");
+    }
+}
+
+#[test]
 fn playing_dead_to_buy_shares_cheaply_earns_nothing() {
     let (mut world, leaver) = lent();
     world.drain(world.alice, 0);

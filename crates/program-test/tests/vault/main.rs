@@ -4,6 +4,7 @@ mod basics;
 mod clocks;
 mod dust;
 mod fairness;
+mod funding;
 mod gas;
 mod leaving;
 mod manager;

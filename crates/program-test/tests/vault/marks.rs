@@ -2,7 +2,7 @@
 
 use crate::leaving::two_holders;
 use crate::world::*;
-use kestrel_examples::vault::Command;
+use kestrel_examples::vault::{Command, Rebalance};
 use kestrel_program_test::*;
 
 fn set_status(world: &mut World, status: MarketStatus) {
@@ -64,4 +64,27 @@ fn the_manager_cannot_trade_on_a_stale_mark_even_to_get_out() {
     world.quote(0, 200, 1_000);
     world.venue.admin(Admin::SetLimits(Limits { price_age_max: Millis(1), ..Limits::default() }));
     world.refused(world.manager, trade(0, -200, 1_000, true), "a mark is in doubt");
+}
+
+#[test]
+fn the_manager_cannot_make_a_halted_speck_count_by_setting_the_margin_aside() {
+    let mut world = World::new();
+    let shares = world.deposit(world.alice, 100_000_000);
+    world.take(0, 1);
+    let set_aside = |reserve_lots| {
+        let (depth_ticks, take_lots, sell_ppm, seed) = (1, 1, 0, 1);
+        Command::Rebalance(Rebalance {
+            market: 1,
+            orders: 0,
+            depth_ticks,
+            take_lots,
+            sell_ppm,
+            reserve_lots,
+            seed,
+        })
+    };
+    world.refused(world.manager, set_aside(99_900), "at most half of the fund may be cash");
+    world.run(world.manager, set_aside(50_000));
+    set_status(&mut world, MarketStatus::Halted);
+    world.redeem(world.alice, shares / 2);
 }

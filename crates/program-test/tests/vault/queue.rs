@@ -96,3 +96,20 @@ fn a_request_that_has_not_moved_for_a_minute_can_be_passed() {
     world.quote(0, 2, 1_000);
     assert_eq!(world.serve().amount, 1_000);
 }
+
+#[test]
+fn one_holder_cannot_put_any_number_of_turns_ahead() {
+    let mut world = World::new();
+    let shares = world.deposit(world.alice, 100_000_000);
+    world.deposit(world.bob, 1_000);
+    world.wait(DAY);
+    // With the rest pledged, one share is all that it has.
+    for _ in 0..20 {
+        let shares = world.report(world.bob).shares - 1;
+        world.run(world.bob, Command::Pledge { lender: world.bob.0, shares });
+        world.try_run(world.bob, Command::Queue { shares: 1 });
+        world.run(world.bob, Command::Release { holder: world.bob.0 });
+    }
+    assert_eq!(world.report(world.bob).waiting, 1);
+    world.redeem(world.alice, shares);
+}

@@ -90,6 +90,8 @@ impl Fund<'_> {
             self.is_within_cap(now.exposure(), now.equity()),
             "the leverage would pass its cap",
         );
+        // Doubt is judged against the equity alone.
+        require(now.cash().at_most(now.equity()), "at most half of the fund may be cash");
     }
 
     /// Cash is no part of `equity` here, as it does not keep the account from being liquidated.
