@@ -51,7 +51,7 @@ seeds, and a second model that tried it without that search's yardstick broke it
 | Older debt swallowed refunds: three corrected prints took a short from 50,000 to 5,000 | What the fund lacked before is kept apart |
 | A deficit that lingered behind a halt kept all levies open. Each tick moved money from new holders to old, and one halted lot mixed unrelated refunds | Only a failing payer is refunded early, and levies are final within 5 s |
 | I excused a deficit that a waiting jump would cure. If the jump was a slip, it became debt | Deficits count at the marks, and the levy comes back |
-| A winner's guessed doubt shielded its gain | Only a jump that really waits does, and only if the pool would survive it |
+| A winner's guessed doubt shielded its gain | No doubt does |
 | Three accounts routed a gain through a hedger, which kept its margin, and left debt | What a hedger keeps is a claim on its other leg |
 
 My search compares the group with the same positions under the same rules, so it cannot see a fault that both share.
@@ -60,8 +60,22 @@ It now also asserts that a gap leaves no debt.
 The last finding weakened a property. A sound trader used to pay only in markets where an unsound one lost. It now also
 pays where one lost that is sound only thanks to gains that owe a levy. It still never pays more than that move gave it.
 
+## Legs that move at different times
+
+A hedger's legs need not move together, as a jump waits. At first a winner kept what a waiting jump would cost it, and the
+jump's gains were to pay instead. A price that never stood then left debt, and so did 11 of 3,000 seeds of
+`one_crash_leaves_no_debt`.
+
+| Option | Result |
+|---|---|
+| Charge the winner once the jump is taken back (reasoned) | A price that nobody confirms or corrects waits for good |
+| Ignore waiting jumps (reasoned) | No debt, but the levy fails a hedger that the whole crash leaves sound |
+| Charge at the marks, and refund if the jump stands; a hedger's margin goes before debt (chosen) | 3 of 3,000 |
+| Also: never charge a refund again to a bankrupt, and keep a claim's unmet part for the next round | None of 20,000 |
+
+I had taken all 11 for late legs. The last row's faults were not about time.
+
 ## What is left
 
-Of that model's searches, over 3,000 seeds each, corrected prints now change nothing once levies are final. A wobble
-over a lingering deficit can leave one swing's levy in the fund (179 seeds). A crash in which some legs jump can still
-leave debt (11 seeds, down from 217), in the two that I read when a hedger's legs moved at different times.
+A wobble over a deficit that lingers behind a halt can leave one swing's levy in the fund. A hedger whose losing leg came
+first can lose its maintenance margin to the levy, as that leg's winners may have traded since.

@@ -7,17 +7,25 @@
 
 use crate::limits::LEVIES_OPEN;
 use crate::math::{self, MILLION, Split};
-use crate::state::{Market, Pool, StakeId, StakeKey, Waiting};
+use crate::state::{Pool, StakeId, StakeKey};
 use crate::{Exchange, HINT_DISTANCE, Output};
 use kestrel_types::*;
 use std::collections::BTreeMap;
 
-/// What one long lot has just gained, by market, in millionths of an atom.
-type Moves = [i128];
+/// What a move has given a position.
+pub(super) trait Gain: Fn(&Exchange, StakeId) -> Atoms + Copy {}
+impl<T: Fn(&Exchange, StakeId) -> Atoms + Copy> Gain for T {}
+
+/// `moves` has what one long lot has gained, by market, in millionths of an atom.
+fn gain_of(moves: &[i128]) -> impl Gain {
+    move |it: &Exchange, stake: StakeId| {
+        let per_lot = moves.get(usize::from(it.stakes.key(stake).1.0)).unwrap_or(&0);
+        Atoms(math::floor(per_lot * i128::from(it.position(stake).lots), MILLION))
+    }
+}
 
 type Payments = Vec<(StakeKey, Atoms)>;
-/// Pools, and what each cannot pay.
-type Owing = [(Pool, Atoms)];
+type Claims = BTreeMap<MarketId, Atoms>;
 
 /// The positions in one market that a move has paid.
 #[derive(Default)]
@@ -27,8 +35,8 @@ struct Winners {
     /// What is left of their sum, and what they are to pay.
     left: Atoms,
     due: Atoms,
-    /// The rest of their gains, which backs what the same move cost them elsewhere.
-    hedged: Vec<(Pool, Atoms)>,
+    /// The rest of their gains, which backs what they have lost elsewhere.
+    hedged: Payments,
 }
 
 impl Exchange {
@@ -43,118 +51,129 @@ impl Exchange {
         for (id, was) in std::mem::take(&mut self.unanswered) {
             moves[usize::from(id.0)] = self.market_row(id).long_worth() - was;
         }
-        let is_over =
-            |it: &mut Waiting| self.markets[usize::from(it.market.0)].feed.jump().is_none();
-        let mut claims = BTreeMap::new();
-        for it in self.levying.waiting.extract_if(.., is_over) {
-            if moves[usize::from(it.market.0)].signum() == it.direction.into() {
-                *claims.entry(it.market).or_default() += it.amount;
-            }
-        }
         if moves.iter().any(|&gain| gain != 0) {
             // A mark that comes back takes the gain away again, so its levy must be back first.
-            let mut returned = self.return_levies(&moves, out);
-            let lack = self.levy(&moves, claims, out);
+            let (mut returned, claims) = self.return_levies(&moves, out);
+            let (mut lack, hedged) = self.levy(gain_of(&moves), claims, out);
             // The move may have rescued a hedger with a gain that it now cannot give up.
             returned.retain(|(key, _)| moves[usize::from(key.1.0)] == 0);
-            let again = self.charge_by_shares(lack, 1, &returned, out);
-            self.levying.uncovered -= again.iter().map(|it| it.1).sum();
+            // Only then does a hedger's margin go, which still comes before debt.
+            for payers in [returned, hedged] {
+                if lack == Atoms::ZERO {
+                    break;
+                }
+                let payers = self.within_equity(payers);
+                let paid = self.charge_by_shares(lack, 1, &payers, out).iter().map(|it| it.1).sum();
+                (lack, self.levying.uncovered) = (lack - paid, self.levying.uncovered - paid);
+            }
         }
     }
 
+    /// Lowers what each is to pay, so that no pool is left with a deficit.
+    fn within_equity(&self, mut payers: Payments) -> Payments {
+        let mut left = BTreeMap::new();
+        for (key, most) in &mut payers {
+            let pool = self.payer(*key);
+            let name = (key.0, (pool != Pool::Cross(key.0)).then_some(key.1));
+            let equity = left.entry(name).or_insert_with(|| self.standing(pool).equity);
+            *most = (*most).min(*equity).max(Atoms::ZERO);
+            *equity -= *most;
+        }
+        payers
+    }
+
     /// Each failing pool with what the moves added to its deficit, and the sum of all the rest.
-    fn new_deficits(&mut self, moves: &Moves) -> (Vec<(Pool, Atoms)>, Atoms) {
+    fn new_deficits(&mut self, gain: impl Gain) -> (Vec<(Pool, Atoms)>, Atoms) {
         let (mut failing, mut older) = (self.failing_pools(), Atoms::ZERO);
         for (pool, deficit) in failing.iter_mut().filter(|it| it.1 > Atoms::ZERO) {
-            let gain: Atoms =
-                self.stakes_in(*pool).into_iter().map(|it| self.gain(it, moves)).sum();
-            let new = (-gain).clamp(Atoms::ZERO, *deficit);
+            let new = self.net_loss(*pool, gain).min(*deficit);
             older += std::mem::replace(deficit, new) - new;
         }
         (failing, older)
     }
 
-    /// Starts from the claims that waited for these moves. Tells what nobody is left to pay.
-    fn levy(
+    fn net_loss(&self, pool: Pool, gain: impl Gain) -> Atoms {
+        let net: Atoms = self.stakes_in(pool).into_iter().map(|it| gain(self, it)).sum();
+        (-net).max(Atoms::ZERO)
+    }
+
+    /// Starts from the claims for levies that hedgers got back. Tells what is still lacking, and the
+    /// gains that hedgers have kept.
+    pub(super) fn levy(
         &mut self,
-        moves: &Moves,
-        mut claims: BTreeMap<MarketId, Atoms>,
+        gain: impl Gain,
+        mut claims: Claims,
         out: &mut Output,
-    ) -> Atoms {
-        let ((new, older), fund) = (self.new_deficits(moves), self.venue.insurance);
+    ) -> (Atoms, Payments) {
+        let ((new, older), fund) = (self.new_deficits(gain), self.venue.insurance);
         let caused: Atoms = new.iter().map(|it| it.1).sum();
         if self.levies.is_empty() {
             // Income repays older debt, but what a lingering deficit may need again is not income.
             let uncovered = self.levying.uncovered.clamp(older - fund, older + older - fund);
             self.levying.uncovered = uncovered.max(Atoms::ZERO);
         }
-        let waited = self.levying.uncovered.min(claims.values().copied().sum());
-        self.levying.uncovered -= waited;
-        let mut lack = (older + caused - fund - self.levying.uncovered).min(caused + waited);
+        let passed_on = self.levying.uncovered.min(claims.values().copied().sum());
+        self.levying.uncovered -= passed_on;
+        let mut lack = (older + caused - fund - self.levying.uncovered).min(caused + passed_on);
         if lack <= Atoms::ZERO {
-            return Atoms::ZERO;
+            return Default::default();
         }
         if self.levies.is_empty() {
             (self.levying.since, self.levying.lingering) = (Some(self.venue.time), older);
         }
-        self.claims(&new, moves)
-            .into_iter()
-            .for_each(|(id, it)| *claims.entry(id).or_default() += it);
+        self.add_claims(&mut claims, new, gain);
         // A halted mark may be corrected at any time.
         if claims.keys().any(|&id| self.market_row(id).status == MarketStatus::Halted) {
             self.levying.since = None;
         }
-        let hedged = self.share_out(&mut lack, claims, moves, out);
+        let is_jumping = |id: &MarketId| self.market_row(*id).feed.jump().is_some();
+        self.levying.jumping = self.market_ids().filter(is_jumping).collect();
+        let hedged = self.share_out(&mut lack, claims, gain, out);
         self.levying.uncovered = self.levying.uncovered.max(older + caused - self.venue.insurance);
-        // Nothing trades during a jump, so those who hold its market now are those whom it will pay.
-        let jumps: Vec<i128> = self.markets.iter().map(Market::waiting_move).collect();
-        let claims = self.claims(&hedged, &jumps);
-        let whole = claims.values().copied().sum();
-        let mut rest = Split { amount: lack.min(whole), whole };
-        for (market, claim) in claims {
-            let (direction, amount) =
-                (jumps[usize::from(market.0)].signum() as i8, rest.share(claim));
-            self.levying.waiting.extend((amount > Atoms::ZERO).then_some(Waiting {
-                market,
-                direction,
-                amount,
-            }));
-        }
-        lack - lack.min(whole)
+        (lack, hedged)
     }
 
-    /// Levies as much of a lack as gains can bear, and tells what hedgers have kept from it.
+    /// Levies as much of a lack as gains can spare, and tells what hedgers have kept from it.
     fn share_out(
         &mut self,
         lack: &mut Atoms,
-        mut claims: BTreeMap<MarketId, Atoms>,
-        moves: &Moves,
+        mut claims: Claims,
+        gain: impl Gain,
         out: &mut Output,
-    ) -> Vec<(Pool, Atoms)> {
-        let mut hedged = Vec::new();
-        let (mut markets, mut spares) = (BTreeMap::new(), BTreeMap::new());
+    ) -> Payments {
+        let (mut markets, mut spares, mut hedged) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
         while *lack > Atoms::ZERO && !claims.is_empty() {
             let whole: Atoms = claims.values().copied().sum();
-            let (mut split, known) = (Split { amount: whole.min(*lack), whole }, hedged.len());
-            for (id, claim) in claims {
-                let it = markets.entry(id).or_insert_with(|| self.winners(id, moves, &mut spares));
+            let mut split = Split { amount: whole.min(*lack), whole };
+            for (id, claim) in std::mem::take(&mut claims) {
+                let it = markets.entry(id).or_insert_with(|| self.winners(id, gain, &mut spares));
                 let due = split.share(claim).min(it.left);
                 (it.left, it.due, *lack) = (it.left - due, it.due + due, *lack - due);
                 if it.left == Atoms::ZERO {
+                    self.add_claims(
+                        &mut claims,
+                        it.hedged.iter().map(|it| (self.payer(it.0), it.1)),
+                        gain,
+                    );
                     hedged.append(&mut it.hedged);
+                } else if due < claim {
+                    *claims.entry(id).or_default() += claim - due;
                 }
             }
-            claims = self.claims(&hedged[known..], moves);
         }
         markets.values().for_each(|it| _ = self.charge_by_shares(it.due, 1, &it.bearable, out));
         hedged
     }
 
     /// Puts what each pool cannot pay down to the markets in which it has just lost.
-    fn claims(&self, owing: &Owing, moves: &Moves) -> BTreeMap<MarketId, Atoms> {
-        let mut claims = BTreeMap::new();
-        for &(pool, amount) in owing.iter().filter(|it| it.1 > Atoms::ZERO) {
-            let losses = self.stakes_in(pool).into_iter().map(|it| (it, -self.gain(it, moves)));
+    fn add_claims(
+        &self,
+        claims: &mut Claims,
+        owing: impl IntoIterator<Item = (Pool, Atoms)>,
+        gain: impl Gain,
+    ) {
+        for (pool, amount) in owing.into_iter().filter(|it| it.1 > Atoms::ZERO) {
+            let losses = self.stakes_in(pool).into_iter().map(|it| (it, -gain(self, it)));
             let losses: Vec<_> = losses.filter(|(_, loss)| *loss > Atoms::ZERO).collect();
             let whole: Atoms = losses.iter().map(|it| it.1).sum();
             let mut caused = Split { amount: amount.min(whole), whole };
@@ -163,57 +182,52 @@ impl Exchange {
             }
         }
         claims.retain(|_, claim| *claim > Atoms::ZERO);
-        claims
     }
 
     /// `spares` remembers, by account, how much a cross pool can spare of how much gain.
     fn winners(
         &self,
         market: MarketId,
-        moves: &Moves,
+        gain: impl Gain,
         spares: &mut BTreeMap<AccountId, [Atoms; 2]>,
     ) -> Winners {
         let (mut stakes, mut winners) = (Vec::new(), Winners::default());
         for holders in self.holders(market).chunks(HINT_DISTANCE) {
             self.stakes.prefetch_all(holders.iter().copied());
-            stakes.extend(holders.iter().filter(|&&it| self.gain(it, moves) > Atoms::ZERO));
+            stakes.extend(holders.iter().filter(|&&it| gain(self, it) > Atoms::ZERO));
         }
         stakes.sort_by_cached_key(|&stake| self.stakes.key(stake).0);
         for stake in stakes {
-            let (pool, gain) = (self.pool_of(stake), self.gain(stake, moves));
+            let (pool, key, own) = (self.pool_of(stake), self.stakes.key(stake), gain(self, stake));
             let [spare, gains] = match pool {
                 Pool::Cross(id) if self.stake_ids(id).nth(1).is_some() => {
-                    *spares.entry(id).or_insert_with(|| self.spare(pool, moves))
+                    *spares.entry(id).or_insert_with(|| self.spare(pool, gain))
                 }
-                _ => self.spare(pool, moves),
+                _ => self.spare(pool, gain),
             };
-            let hedged = math::pro_rata(gain, gains - spare, gains);
-            winners.bearable.push((self.stakes.key(stake), gain - hedged));
-            winners.left += gain - hedged;
-            winners.hedged.extend((hedged > Atoms::ZERO).then_some((pool, hedged)));
+            let hedged = math::pro_rata(own, gains - spare, gains);
+            winners.bearable.push((key, own - hedged));
+            winners.left += own - hedged;
+            winners.hedged.extend((hedged > Atoms::ZERO).then_some((key, hedged)));
         }
         winners
     }
 
-    /// How much of its gains a pool can give up without failing, and those gains.
-    fn spare(&self, pool: Pool, moves: &Moves) -> [Atoms; 2] {
-        let gains =
-            self.stakes_in(pool).into_iter().map(|it| self.gain(it, moves).max(Atoms::ZERO));
-        let above = self.standing(pool).above_maintenance();
-        // A jump that it cannot survive anyway is no reason to let it keep anything.
-        let spare = Some(above - self.waiting_loss(pool)).filter(|it| it.0 >= 0).unwrap_or(above);
+    /// How much of its gains a pool can give up and keep its maintenance margin, and those gains.
+    fn spare(&self, pool: Pool, gain: impl Gain) -> [Atoms; 2] {
+        let gains = self.stakes_in(pool).into_iter().map(|it| gain(self, it).max(Atoms::ZERO));
         let gains: Atoms = gains.sum();
-        [spare.clamp(Atoms::ZERO, gains), gains]
+        [self.standing(pool).above_maintenance().clamp(Atoms::ZERO, gains), gains]
     }
 
     /// Gives back what the fund turns out not to need of the levies: the book may have paid more than
     /// the mark, or a price may have returned. Until they are final only those who would fail without
     /// it get theirs. Else each wobble of the mark would move it from new holders to old.
-    pub(super) fn return_levies(&mut self, moves: &Moves, out: &mut Output) -> Payments {
+    pub(super) fn return_levies(&mut self, moves: &[i128], out: &mut Output) -> (Payments, Claims) {
         if self.levies.is_empty() {
-            return Vec::new();
+            return Default::default();
         }
-        let ((failing, older), now) = (self.new_deficits(moves), self.venue.time);
+        let ((failing, older), now) = (self.new_deficits(gain_of(moves)), self.venue.time);
         // A deficit can linger behind a halt for days, and must not mix these with later ones.
         let is_old = self.levying.since.is_some_and(|it| now.0.abs_diff(it.0) >= LEVIES_OPEN.0);
         let remaining = older - self.levying.lingering;
@@ -228,10 +242,41 @@ impl Exchange {
             .filter_map(|key| Some((key, *self.levies.get(&key)?)));
         let payers = if is_final { self.levies.clone() } else { needy.collect() };
         let returned = self.charge_by_shares(spare, -1, &Vec::from_iter(payers), out);
-        if is_final {
+        let claims = self.restore_hedgers(moves, out);
+        if is_old || is_final && self.levying.jumping.is_empty() {
             self.forget_levies();
         }
-        returned
+        (returned, claims)
+    }
+
+    /// A jump that waited at a levy is a late part of the same crash. Whoever it takes below
+    /// maintenance gets back what it would have kept, had both come at once, and that jump's gains pay.
+    fn restore_hedgers(&mut self, moves: &[i128], out: &mut Output) -> Claims {
+        let (mut jumps, mut claims) = (vec![0; moves.len()], Claims::new());
+        let is_over = |id: &mut MarketId| self.markets[usize::from(id.0)].feed.jump().is_none();
+        for at in self.levying.jumping.extract_if(.., is_over).map(|id| usize::from(id.0)) {
+            jumps.get_mut(at).into_iter().for_each(|it| *it = moves[at]);
+        }
+        if jumps.iter().all(|&it| it == 0) {
+            return claims;
+        }
+        let is_cross = |(key, _): &(StakeKey, _)| self.payer(*key) == Pool::Cross(key.0);
+        let levies: Payments = self.levies.clone().into_iter().filter(is_cross).collect();
+        for paid in levies.chunk_by(|a, b| a.0.0 == b.0.0) {
+            let pool = Pool::Cross(paid[0].0.0);
+            let due =
+                self.net_loss(pool, gain_of(&jumps)).min(-self.standing(pool).above_maintenance());
+            let back = self.charge_by_shares(due, -1, paid, out).iter().map(|it| it.1).sum();
+            self.levying.uncovered += back;
+            self.add_claims(&mut claims, [(pool, back)], gain_of(&jumps));
+        }
+        claims
+    }
+
+    /// The pool that pays a position's levy, or gets it back.
+    fn payer(&self, (account, market): StakeKey) -> Pool {
+        let held = self.find_stake(account, market).filter(|&it| self.position(it).lots != 0);
+        held.map_or(Pool::Cross(account), |it| self.pool_of(it))
     }
 
     /// Splits an amount among positions, up to the most of each, and levies it or gives it back.
@@ -239,7 +284,7 @@ impl Exchange {
         &mut self,
         amount: Atoms,
         sign: i128,
-        most: &Payments,
+        most: &[(StakeKey, Atoms)],
         out: &mut Output,
     ) -> Payments {
         let whole = most.iter().map(|it| it.1).sum();
@@ -247,13 +292,8 @@ impl Exchange {
         let shares = most.iter().map(|&(key, most)| (key, split.share(most)));
         let shares: Payments = shares.filter(|it| it.1 > Atoms::ZERO).collect();
         for &(key, share) in &shares {
-            let held = self.find_stake(key.0, key.1).filter(|&it| self.position(it).lots != 0);
             self.add_levy(key, Atoms(sign * share.0));
-            self.insure(
-                held.map_or(Pool::Cross(key.0), |it| self.pool_of(it)),
-                Atoms(-sign * share.0),
-                out,
-            );
+            self.insure(self.payer(key), Atoms(-sign * share.0), out);
         }
         shares
     }
@@ -263,11 +303,5 @@ impl Exchange {
         self.add_collateral(pool, amount);
         self.venue.insurance -= amount;
         out.transfer(self.owner(pool), amount, TransferReason::Insurance);
-    }
-
-    /// What the moves gave a position.
-    fn gain(&self, stake: StakeId, moves: &Moves) -> Atoms {
-        let per_lot = moves.get(usize::from(self.stakes.key(stake).1.0)).unwrap_or(&0);
-        Atoms(math::floor(per_lot * i128::from(self.position(stake).lots), MILLION))
     }
 }

@@ -74,12 +74,6 @@ impl Market {
         i128::from(self.lot_value(self.mark)) * i128::from(MILLION) - self.funding_index
     }
 
-    /// What the jump that waits, if any, would add to that.
-    pub fn waiting_move(&self) -> i128 {
-        let price = self.feed.jump().unwrap_or(self.mark);
-        (self.value(1, price) - self.value(1, self.mark)).0 * i128::from(MILLION)
-    }
-
     pub fn price_max(&self) -> Ticks {
         Ticks((LOT_VALUE_MAX / u64::from(self.spec.tick_value)).try_into().unwrap_or(u32::MAX))
     }

@@ -26,7 +26,7 @@ pub use funded::Counting;
 pub use journal::{Effect, Journal, OrderChange, OrderStep, Savepoint, Spares, StakeChange};
 pub use market::Market;
 pub use meters::Meter;
-pub use notes::{ExitDoom, Levying, NoteChange, StakeKey, Waiting};
+pub use notes::{ExitDoom, Levying, NoteChange, StakeKey};
 pub use orders::{Doom, counted_lots};
 pub use stake::{Position, Reach, Stake, Standing};
 pub use stake_list::StakeList;

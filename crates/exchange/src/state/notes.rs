@@ -20,16 +20,8 @@ pub struct Levying {
     pub lingering: Atoms,
     /// What the fund lacks for earlier moves. No levy is made or kept for that.
     pub uncovered: Atoms,
-    pub waiting: Vec<Waiting>,
-}
-
-/// A part of that which is a claim on a jump's gains, if it stands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Waiting {
-    pub market: MarketId,
-    /// 1 if the jump is upwards, else −1.
-    pub direction: i8,
-    pub amount: Atoms,
+    /// The markets whose jumps have waited since the last of them.
+    pub jumping: Vec<MarketId>,
 }
 
 pub(super) fn set<T: Copy>(
@@ -68,6 +60,7 @@ impl Exchange {
     }
 
     pub(crate) fn forget_levies(&mut self) {
+        self.levying.jumping.clear();
         let levies = std::mem::take(&mut self.levies).into_iter();
         self.journal.levies.extend(levies.map(|(key, paid)| (key, Some(paid), None)));
     }

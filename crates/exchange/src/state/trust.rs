@@ -248,17 +248,6 @@ impl Exchange {
         })
     }
 
-    /// How much nearer to its maintenance margin a pool would be if the jumps against it stood.
-    pub(crate) fn waiting_loss(&self, pool: Pool) -> Atoms {
-        let loss = |(id, market): (StakeId, &Market)| {
-            let (lots, rate) = (self.position(id).lots, market.terms().maintenance);
-            let above =
-                |at| market.value(lots, at) - math::share(market.value(lots.abs(), at), rate);
-            Some((above(market.mark) - above(market.feed.jump()?)).max(Atoms::ZERO))
-        };
-        self.doubted_positions(pool).filter_map(loss).sum()
-    }
-
     /// Whether a pool's free margin is at least `amount`, even at its worst.
     #[inline]
     pub(crate) fn surely_has_free(&mut self, pool: Pool, amount: Atoms) -> bool {

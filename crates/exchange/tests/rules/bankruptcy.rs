@@ -147,13 +147,24 @@ fn a_winner_keeps_nothing_for_a_jump_that_it_cannot_survive() {
 
 #[test]
 fn a_hedger_passes_its_share_on_whichever_leg_waits_to_jump() {
-    for (marks, jumping, deposit) in [("mark 0 80 1 70", 1, 200), ("mark 0 70 1 80", 0, 100)] {
+    // It keeps the margin of what it holds when the jump stands. The first story has closed one leg.
+    let stories = [("mark 0 80 1 70", 1, 200, 21), ("mark 0 70 1 80", 0, 100, 45)];
+    for (marks, jumping, deposit, kept) in stories {
         let mut desk = Desk::guarded(Rules::NEWEST, &[100, 100], &[50, deposit, 50]);
         desk.script("2 sell 10@100\n 1 buy 10@100\n 3 sell 10@100 m1\n 2 buy 10@100 m1");
         desk.script(marks);
         desk.jump_to(jumping, 70);
-        assert_eq!(closed(desk), [0, 45, deposit + 55, 0]);
+        assert_eq!(closed(desk), [0, kept, deposit + 100 - kept, 0]);
     }
+}
+
+#[test]
+fn a_wild_price_against_a_winner_does_not_excuse_it() {
+    let mut desk = Desk::guarded(Rules::NEWEST, &[100, 100], &[50, 200, 50]);
+    desk.script("2 sell 10@100\n 1 buy 10@100\n 3 sell 10@100 m1\n 2 buy 10@100 m1");
+    desk.script("mark 0 80 1 70\n close");
+    assert_eq!(worth(&desk), [0, 250, 50, 0]);
+    assert_eq!(after(desk, "mark 1 100"), [0, 250, 50, 0]);
 }
 
 /// The venue owes 400 from rules 2, and account 1 is long 10 of X against account 2.

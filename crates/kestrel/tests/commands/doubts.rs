@@ -218,16 +218,7 @@ fn orders_calls_and_listings_in_doubt_happen_once_and_a_cancel_is_never_taken_fo
 #[test]
 fn a_venue_on_the_first_rules_takes_money_once_and_settles_a_doubt_across_its_activation() {
     let dir = tempfile::tempdir().unwrap();
-    let mut options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel"));
-    options.dir = Some(dir.path().join("kestrel-data"));
-    options.replica_args = vec!["--rules".into(), "1".into()];
-    let mut founded = kestrel_local::LocalCluster::start(options).unwrap();
-    tokio::runtime::Runtime::new().unwrap().block_on(founded.leader()).unwrap();
-    // It is kept, with no node running, so that its ports stay ours.
-    let config = founded.config().clone();
-    config.replicas.iter().for_each(|it| founded.kill(kestrel_net::NodeName::Replica(it.id)));
-    config.gateways.iter().for_each(|it| founded.kill(kestrel_net::NodeName::Gateway(it.id)));
-
+    let _founded = crate::found_under(dir.path(), 1);
     let up = Up::start(dir.path());
     let open = "admin open-account --new-key ann.key --deposit 60";
     up.moves(1_000 + 60 - 5, || {

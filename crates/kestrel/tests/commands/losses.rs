@@ -15,11 +15,8 @@ fn set_up(up: &Up, markets: &[&str], deposits: &[u32]) {
     }
 }
 
-#[test]
-fn a_bankruptcy_falls_on_the_fund_then_on_its_gains_and_then_shows_as_debt() {
-    let dir = tempfile::tempdir().unwrap();
-    let up = Up::start(dir.path());
-    set_up(&up, &["X", "Y"], &[1_100_000, 1_000_000, 10_000_000, 1_000_000, 10_000_000]);
+fn a_crash_empties_the_fund(up: &Up) {
+    set_up(up, &["X", "Y"], &[1_100_000, 1_000_000, 10_000_000, 1_000_000, 10_000_000]);
     // The fund starts with a million, so 3 of the missing 4 fall on the gains of the fall.
     up.play(
         "order sell 100000 X 100 --key b => accepted
@@ -30,11 +27,12 @@ fn a_bankruptcy_falls_on_the_fund_then_on_its_gains_and_then_shows_as_debt() {
          admin price Y 50 => done
          admin price Y 50 => done
          fills --key c ~> bought 100000 Y at 50 (order -, deleveraged
-         account --key b => equity 1100000
-         account --key c => equity 12000000
          venue => insurance fund 0 debt 0",
     );
-    // The only short needs nearly all its gain for a jump that waits against it, and never stands.
+}
+
+/// The only winner has a wild price against it, which never stands.
+fn another_follows(up: &Up) {
     up.play(
         "order sell 100000 X 99 --key b => accepted
          order buy 100000 X 99 --key d => bought
@@ -43,10 +41,40 @@ fn a_bankruptcy_falls_on_the_fund_then_on_its_gains_and_then_shows_as_debt() {
          admin guards --jump-wait-ms 60000 => done
          admin price Y 37 => a jump must be sent again
          admin price X 79 => done
-         venue ~> insurance fund 0 debt 959000
+         fills --key d ~> sold 100000 X at 79",
+    );
+}
+
+#[test]
+fn a_bankruptcy_falls_on_the_fund_and_then_on_its_gains() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    a_crash_empties_the_fund(&up);
+    up.play(
+        "account --key b => equity 1100000
+         account --key c => equity 12000000",
+    );
+    another_follows(&up);
+    up.play(
+        "venue => insurance fund 0 debt 0
+         account --key b => equity 2100000
+         account --key e => equity 10000000",
+    );
+}
+
+#[test]
+fn debt_from_earlier_rules_shows_until_it_is_repaid() {
+    let dir = tempfile::tempdir().unwrap();
+    let _founded = crate::found_under(dir.path(), 2);
+    let up = Up::start(dir.path());
+    a_crash_empties_the_fund(&up);
+    another_follows(&up);
+    up.play(
+        "cluster activate => rules 3
+         venue => insurance fund 0 debt 1000000
          status ~> the venue is in debt
          account --key e => equity 10000000
-         admin insure 959005 => done
+         admin insure 1000005 => done
          venue => insurance fund 5 debt 0",
     );
 }

@@ -89,6 +89,19 @@ impl<'a> Up<'a> {
     }
 }
 
+/// Founds a venue under earlier rules. Keep it, with no node running, so that its ports stay ours.
+fn found_under(dir: &Path, rules: u32) -> kestrel_local::LocalCluster {
+    let mut options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel"));
+    options.dir = Some(dir.join("kestrel-data"));
+    options.replica_args = vec!["--rules".into(), rules.to_string()];
+    let mut founded = kestrel_local::LocalCluster::start(options).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(founded.leader()).unwrap();
+    let config = founded.config().clone();
+    config.replicas.iter().for_each(|it| founded.kill(kestrel_net::NodeName::Replica(it.id)));
+    config.gateways.iter().for_each(|it| founded.kill(kestrel_net::NodeName::Gateway(it.id)));
+    founded
+}
+
 impl Drop for Up<'_> {
     fn drop(&mut self) {
         kill_process(Pid::from_child(&self.child), Signal::INT).unwrap();

@@ -11,5 +11,6 @@ mod losses;
 mod prices;
 #[path = "../../../program-test/tests/fairness/property.rs"]
 mod property;
+mod searches;
 mod story;
 mod world;

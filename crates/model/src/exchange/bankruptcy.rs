@@ -2,6 +2,8 @@
 
 use super::*;
 
+type Payments = Vec<((AccountId, MarketId), i128)>;
+
 impl Exchange {
     /// The fund pays a pool, or is paid if the amount is negative.
     pub(super) fn insure(&mut self, who: AccountId, pool: Pool, amount: i128) {
@@ -30,25 +32,23 @@ impl Exchange {
 
     /// Follows whatever may have moved marks or funding.
     pub fn answer_moves(&mut self) {
-        let mut waited = vec![0; self.markets.len()];
-        for claim @ (id, sign, amount) in std::mem::take(&mut self.waiting_claims) {
-            if self.market(id).oracle.jump().is_some() {
-                self.waiting_claims.push(claim);
-            } else if self.moved(id).signum() == sign {
-                waited[usize::from(id.0)] += amount;
-            }
-        }
         if self.market_ids().into_iter().any(|id| self.moved(id) != 0) {
-            let mut returned = self.return_levies();
-            let lack = self.levy(&waited);
+            let (mut returned, passed_on) = self.return_levies();
+            let (mut lack, hedged) = self.levy(&passed_on);
             returned.retain(|((_, id), _)| self.moved(*id) == 0);
-            let (payers, most): (Vec<_>, Vec<_>) = returned.into_iter().unzip();
-            let again = lack.min(most.iter().sum());
-            payers
-                .into_iter()
-                .zip(divide(again, &most))
-                .for_each(|((who, id), it)| self.charge(who, id, it));
-            self.uncovered -= again;
+            for mut payers in [returned, hedged] {
+                let mut taken = Vec::new();
+                for ((who, id), most) in &mut payers {
+                    let pool = (*who, self.payer(*who, *id));
+                    let gone = taken.iter().filter(|(it, _)| *it == pool).map(|(_, it)| it);
+                    *most =
+                        (*most).min(self.health(pool.0, pool.1).equity - gone.sum::<i128>()).max(0);
+                    taken.push((pool, *most));
+                }
+                let paid: i128 = self.charge_all(lack, 1, payers).iter().map(|it| it.1).sum();
+                lack -= paid;
+                self.uncovered -= paid;
+            }
             self.levies.retain(|_, paid| *paid > 0);
         }
         self.markets.iter_mut().for_each(|it| it.answered = (it.mark, it.funding_index));
@@ -78,34 +78,18 @@ impl Exchange {
         claims
     }
 
-    /// Equity above maintenance, with each jumping position at the worse of its two prices.
-    fn spare(&self, who: AccountId, pool: Pool) -> i128 {
-        let health = self.health(who, pool);
-        let mut spare = health.equity - health.maintenance;
-        for id in self.account(who).wallet.positions(pool) {
-            let (market, lots) = (self.market(id), self.stake(who, id).lots);
-            let [now, then] =
-                [market.mark, market.oracle.jump().unwrap_or(market.mark)].map(|at| {
-                    market.value(lots, at)
-                        - share(market.value(lots.abs(), at), market.spec.terms.maintenance)
-                });
-            spare += (then - now).min(0);
-        }
-        if spare < 0 { health.equity - health.maintenance } else { spare }
-    }
-
-    /// Returns what nobody is left to pay.
-    fn levy(&mut self, waited: &[i128]) -> i128 {
+    /// Returns what is still lacking, and the gains that hedgers have kept.
+    fn levy(&mut self, passed_on: &[i128]) -> (i128, Payments) {
         let count = self.markets.len();
         let (mut bearable, mut hedged) = (vec![Vec::new(); count], vec![Vec::new(); count]);
         for (who, pool) in self.all_pools() {
-            let (markets, gains) = self.gains(who, pool);
+            let ((markets, gains), health) = (self.gains(who, pool), self.health(who, pool));
             let all: i128 = gains.iter().map(|&gain| gain.max(0)).sum();
-            let needed = all - self.spare(who, pool).clamp(0, all);
             for (id, gain) in markets.into_iter().zip(gains).filter(|it| it.1 > 0) {
-                let kept = pro_rata(gain, needed, all);
-                bearable[usize::from(id.0)].push((who, gain - kept));
-                hedged[usize::from(id.0)].push((who, pool, kept));
+                let spare = (health.equity - health.maintenance).clamp(0, all);
+                let kept = pro_rata(gain, all - spare, all);
+                bearable[usize::from(id.0)].push(((who, id), gain - kept));
+                hedged[usize::from(id.0)].push(((who, id), kept));
             }
         }
         let (deficits, mut owing) = self.deficits();
@@ -115,11 +99,11 @@ impl Exchange {
             self.uncovered = self.uncovered.min(lacked + deficits - caused).max(lacked).max(0);
             (self.levied_at, self.lingering) = (Some(self.now), deficits - caused);
         }
-        let late = self.uncovered.min(waited.iter().sum());
+        let late = self.uncovered.min(passed_on.iter().sum());
         self.uncovered -= late;
         let lack = (deficits - self.insurance - self.uncovered).clamp(0, caused + late);
         let mut claims: Vec<i128> =
-            self.claims(&owing).iter().zip(waited).map(|(a, b)| a + b).collect();
+            self.claims(&owing).iter().zip(passed_on).map(|(a, b)| a + b).collect();
         let is_halted =
             |(market, claim): (&Market, i128)| market.status == MarketStatus::Halted && claim > 0;
         if lack > 0 && self.markets.iter().zip(claims.clone()).any(is_halted) {
@@ -127,52 +111,41 @@ impl Exchange {
         }
         let mut dues = vec![0; count];
         let mut kept = Vec::new();
-        while claims.iter().any(|&it| it > 0) {
+        while claims.iter().any(|&it| it > 0) && dues.iter().sum::<i128>() < lack {
             let shares =
                 divide((lack - dues.iter().sum::<i128>()).min(claims.iter().sum()), &claims);
             owing.clear();
-            for at in (0..count).filter(|&at| claims[at] > 0) {
+            for at in 0..count {
                 let most = bearable[at].iter().map(|it| it.1).sum();
                 dues[at] = (dues[at] + shares[at]).min(most);
-                if dues[at] == most {
-                    owing.append(&mut hedged[at]);
+                if dues[at] == most && claims[at] > 0 {
+                    owing.extend(
+                        hedged[at].iter().map(|&((who, id), it)| (who, self.payer(who, id), it)),
+                    );
+                    kept.append(&mut hedged[at]);
                 }
+                claims[at] = if dues[at] == most { 0 } else { claims[at] - shares[at] };
             }
-            claims = self.claims(&owing);
-            kept.append(&mut owing);
+            claims.iter_mut().zip(self.claims(&owing)).for_each(|(claim, more)| *claim += more);
         }
-        let mut unpaid = lack - dues.iter().sum::<i128>();
-        if unpaid > 0 {
-            unpaid -= self.claim_on_jumps(unpaid, &kept);
-        }
-        for ((market, due), payers) in self.market_ids().into_iter().zip(dues).zip(bearable) {
-            let (payers, most): (Vec<_>, Vec<_>) = payers.into_iter().unzip();
-            payers
-                .into_iter()
-                .zip(divide(due, &most))
-                .for_each(|(who, it)| self.charge(who, market, it));
+        let unpaid = lack - dues.iter().sum::<i128>();
+        for (due, payers) in dues.into_iter().zip(bearable) {
+            self.charge_all(due, 1, payers);
         }
         if lack > 0 {
             self.uncovered = self.uncovered.max(deficits - self.insurance);
+            self.jumping =
+                self.market_ids().into_iter().filter(|&it| self.is_jumping(it)).collect();
         }
-        unpaid
+        (unpaid, kept)
     }
 
-    fn claim_on_jumps(&mut self, lack: i128, kept: &[(AccountId, Pool, i128)]) -> i128 {
-        let mut later = self.clone();
-        for market in &mut later.markets {
-            market.answered = (market.mark, market.funding_index);
-            market.mark = market.oracle.jump().unwrap_or(market.mark);
-        }
-        let claims = later.claims(kept);
-        let amounts =
-            self.market_ids().into_iter().zip(divide(lack.min(claims.iter().sum()), &claims));
-        let claim = |(id, amount)| (id, later.moved(id).signum(), amount);
-        self.waiting_claims.extend(amounts.filter(|it| it.1 > 0).map(claim));
-        lack.min(claims.iter().sum())
+    fn is_jumping(&self, id: MarketId) -> bool {
+        self.market(id).oracle.jump().is_some()
     }
 
-    pub(super) fn return_levies(&mut self) -> Vec<((AccountId, MarketId), i128)> {
+    /// Also gives, by market, the claims for what hedgers got back.
+    pub(super) fn return_levies(&mut self) -> (Payments, Vec<i128>) {
         let (deficits, new) = self.deficits();
         let older = deficits - new.iter().map(|it| it.2).sum::<i128>();
         let may_wait = self.levied_at.is_none_or(|at| self.now.0.abs_diff(at.0) < 5_000);
@@ -181,19 +154,54 @@ impl Exchange {
             let pool = self.account(*who).wallet.pool_of(*id);
             is_final || self.stake(*who, *id).lots != 0 && self.is_failing(*who, pool)
         };
-        let (payers, paid): (Vec<_>, Vec<_>) =
-            self.levies.clone().into_iter().filter(is_due).unzip();
-        let spare = (self.insurance + self.uncovered - older).clamp(0, paid.iter().sum());
-        let returned: Vec<_> = payers.into_iter().zip(divide(spare, &paid)).collect();
-        returned.iter().for_each(|&((who, id), it)| self.charge(who, id, -it));
-        self.levies.retain(|_, paid| !is_final && *paid > 0);
-        returned
+        let payers = self.levies.clone().into_iter().filter(is_due).collect();
+        let returned = self.charge_all(self.insurance + self.uncovered - older, -1, payers);
+        let claims = self.restore_hedgers();
+        let stay = may_wait && !(is_final && self.jumping.is_empty());
+        self.levies.retain(|_, paid| stay && *paid > 0);
+        (returned, claims)
     }
 
-    fn charge(&mut self, who: AccountId, market: MarketId, amount: i128) {
-        *self.levies.entry((who, market)).or_default() += amount;
+    fn restore_hedgers(&mut self) -> Vec<i128> {
+        let (waiting, over): (Vec<_>, _) =
+            self.jumping.iter().partition(|&&id| self.is_jumping(id));
+        self.jumping = waiting;
+        if over.is_empty() {
+            return vec![0; self.markets.len()];
+        }
+        // The venue as if only those jumps had moved.
+        let mut jumps = self.clone();
+        for id in self.market_ids().into_iter().filter(|id| !over.contains(id)) {
+            let market = jumps.market_mut(id);
+            market.answered = (market.mark, market.funding_index);
+        }
+        let mut owing = Vec::new();
+        for who in self.account_ids() {
+            let health = self.health(who, Pool::Cross);
+            let lost = -jumps.gains(who, Pool::Cross).1.iter().sum::<i128>();
+            let mut paid: Payments = self.levies.clone().into_iter().collect();
+            paid.retain(|&((payer, id), _)| payer == who && self.payer(who, id) == Pool::Cross);
+            let back = self.charge_all(lost.min(health.maintenance - health.equity), -1, paid);
+            owing.push((who, Pool::Cross, back.iter().map(|it| it.1).sum()));
+        }
+        self.uncovered += owing.iter().map(|it| it.2).sum::<i128>();
+        jumps.claims(&owing)
+    }
+
+    /// Levies an amount or gives it back, up to the most of each payer.
+    fn charge_all(&mut self, amount: i128, sign: i128, most: Payments) -> Payments {
+        let (payers, most): (Vec<_>, Vec<_>) = most.into_iter().unzip();
+        let shares = divide(amount.clamp(0, most.iter().sum()), &most);
+        let shares: Payments = payers.into_iter().zip(shares).collect();
+        for &((who, market), share) in &shares {
+            *self.levies.entry((who, market)).or_default() += sign * share;
+            self.insure(who, self.payer(who, market), -sign * share);
+        }
+        shares
+    }
+
+    fn payer(&self, who: AccountId, market: MarketId) -> Pool {
         let is_held = self.stake(who, market).lots != 0;
-        let pool = if is_held { self.account(who).wallet.pool_of(market) } else { Pool::Cross };
-        self.insure(who, pool, -amount);
+        if is_held { self.account(who).wallet.pool_of(market) } else { Pool::Cross }
     }
 }

@@ -65,8 +65,8 @@ pub struct Exchange {
     /// When the first of them was made, the deficits before it, and what the fund lacks for earlier moves.
     levied_at: Option<Millis>,
     lingering: i128,
-    /// Claims on the gains of jumps that wait: the market, the sign of its move, and the amount.
-    waiting_claims: Vec<(MarketId, i128, i128)>,
+    /// The markets whose jumps have waited since the last levy.
+    jumping: Vec<MarketId>,
     uncovered: i128,
     pub net_deposits: i128,
     pub insurance: i128,

@@ -1,0 +1,245 @@
+//! Random venues with hedges, isolated pools, old debt, lingering bankrupts and halts. These searches
+//! need no yardstick, so they also see a fault that every way of trading shares.
+
+use crate::property::*;
+use crate::world::*;
+use kestrel_types::*;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+const MARKETS: usize = 3;
+/// Longer than any levy stays open.
+const CALM_MS: u64 = 6_000;
+
+struct Venue {
+    world: World,
+    accounts: Vec<AccountId>,
+    marks: [u32; MARKETS],
+    halted: [bool; MARKETS],
+    /// What has happened, for the message of a failure.
+    story: Vec<String>,
+}
+
+impl Venue {
+    fn draw(random: &mut Random) -> Self {
+        let mut world = World::new(Rules::NEWEST, MARKETS, 1);
+        if random.random_ratio(1, 3) {
+            world.admin(Admin::FundInsurance(Atoms(random.random_range(1..9_000) * UNIT)));
+        }
+        let (marks, halted) = ([PAR; MARKETS], [false; MARKETS]);
+        let mut venue = Self { world, accounts: vec![], marks, halted, story: vec![] };
+        venue.populate(random);
+        venue
+    }
+
+    /// Adds traders who deal with each other at the marks. Most withdraw nearly all that they can.
+    fn populate(&mut self, random: &mut Random) {
+        let world = &mut self.world;
+        let new: Vec<_> =
+            (0..random.random_range(3..7)).map(|_| world.open(1_000_000 * UNIT)).collect();
+        for &account in &new {
+            if random.random_ratio(1, 6) {
+                let market = random.random_range(0..MARKETS);
+                world.isolate(account, market, UNIT);
+                self.story.push(format!("{account} isolates M{market}"));
+            }
+        }
+        for _ in 0..random.random_range(2..8) {
+            let [long, short] = two_of(&new, random);
+            let market = random.random_range(0..MARKETS);
+            let lots = *[30, 20_000, 50_000, 100_000].choose(random).unwrap();
+            world.rest(short, market, -lots, self.marks[market]);
+            world.take(long, market, lots, self.marks[market]);
+            world.send(short, Op::CancelAll { market: None });
+            self.story.push(format!("{long} bids for {lots} M{market} from {short}"));
+        }
+        for &account in &new {
+            let free = world.account(account).withdrawable.0;
+            if random.random_ratio(3, 4) {
+                world.withdraw(account, free - random.random_range(0..2_000) * UNIT);
+            }
+            self.story.push(format!("{account} has {}", world.worth(account) / UNIT));
+        }
+        self.accounts.extend(new);
+    }
+
+    fn feed(&mut self, marks: [u32; MARKETS]) {
+        (0..MARKETS).for_each(|market| self.world.feed(market, Some(marks[market])));
+    }
+
+    fn set_halted(&mut self, market: usize, is_halted: bool) {
+        self.halted[market] = is_halted;
+        let status = if is_halted { MarketStatus::Halted } else { MarketStatus::Open };
+        self.world.admin(Admin::SetStatus { market: MarketId(market as u16), status });
+        self.story.push(format!("M{market} is {status:?}"));
+    }
+
+    /// Prices up to so many percent from the marks. Some markets move alike, and some not at all.
+    fn prices(&self, random: &mut Random, most: u32) -> [u32; MARKETS] {
+        let common = random.random_range(100 - most..=100 + most);
+        std::array::from_fn(|market| {
+            let percent = match random.random_range(0..3) {
+                _ if self.halted[market] => 100,
+                0 => 100,
+                1 => common,
+                _ => random.random_range(100 - most..=100 + most),
+            };
+            self.marks[market] * percent / 100
+        })
+    }
+
+    fn crash(&mut self, random: &mut Random, most: u32) {
+        self.marks = self.prices(random, most);
+        self.feed(self.marks);
+        self.world.run_ms(4_000);
+        self.story.push(format!("marks {:?}, fund {}", self.marks, self.world.fund() / UNIT));
+    }
+
+    /// Goes through a few halts and crashes.
+    fn with_past(mut self, random: &mut Random) -> Self {
+        for _ in 0..random.random_range(0..3) {
+            if random.random() {
+                self.set_halted(random.random_range(0..MARKETS), true);
+            }
+            self.crash(random, 45);
+            self.populate(random);
+        }
+        self
+    }
+
+    /// Of each account, and last of the fund.
+    fn worths(&mut self) -> Vec<i128> {
+        let mut worths: Vec<_> = self.accounts.iter().map(|&it| self.world.worth(it)).collect();
+        worths.push(self.world.fund());
+        worths
+    }
+
+    /// What the fund would have after paying every deficit.
+    fn cover(&mut self) -> i128 {
+        let mut cover = self.world.fund();
+        for &account in &self.accounts {
+            let info = self.world.account(account);
+            let isolated = |it: &PositionInfo| Some(it.isolated? + it.unrealised + it.funding);
+            let pools = info.positions.iter().filter_map(isolated).chain([info.equity]);
+            cover += pools.map(|equity| equity.0.min(0)).sum::<i128>();
+        }
+        cover
+    }
+
+    /// Brings the prices back, and checks that everybody has what it had.
+    fn returns_to(&mut self, before: &[i128]) -> Result<(), String> {
+        self.feed(self.marks);
+        self.world.run_ms(CALM_MS);
+        let changes: Vec<_> = self.worths().iter().zip(before).map(|(a, b)| a - b).collect();
+        ensure!(changes.iter().all(|it| it.abs() <= UNIT), "{changes:?} after {:?}", self.story);
+        Ok(())
+    }
+}
+
+fn two_of(accounts: &[AccountId], random: &mut Random) -> [AccountId; 2] {
+    let mut two = accounts.choose_multiple(random, 2).copied();
+    [(); 2].map(|()| two.next().expect("there are several"))
+}
+
+#[test]
+fn prices_that_are_corrected_in_their_block_change_nothing() {
+    holds(150, 100, |random| {
+        let mut venue = Venue::draw(random).with_past(random);
+        venue.world.run_ms(CALM_MS);
+        let before = venue.worths();
+        for _ in 0..random.random_range(1..3) {
+            let wrong = venue.prices(random, 19);
+            venue.story.push(format!("wrong prices {wrong:?}"));
+            venue.feed(wrong);
+            venue.world.publish();
+        }
+        venue.returns_to(&before).map(|()| true)
+    });
+}
+
+/// Over a deficit that lingers behind a halt, one swing's levy can stay in the fund.
+#[test]
+fn a_wobble_without_fills_or_deficits_changes_nothing() {
+    holds(150, 50, |random| {
+        let mut venue = Venue::draw(random).with_past(random);
+        venue.world.run_ms(CALM_MS);
+        let (before, fills) = (venue.worths(), venue.world.fills.len());
+        let lingers = venue.cover() != venue.world.fund();
+        for _ in 0..30 {
+            venue.feed(venue.marks.map(|it| it + random.random_range(0..=20) - 10));
+            venue.world.run_ms(BLOCK_MS);
+        }
+        let verdict = venue.returns_to(&before).map(|()| true);
+        if lingers || venue.world.fills.len() > fills { Ok(false) } else { verdict }
+    });
+}
+
+/// Every loss is somebody's gain, and everybody begins with its margin. Some legs are jumps, and wait.
+#[test]
+fn one_crash_leaves_no_debt() {
+    holds(1_000, 30, |random| {
+        let mut venue = Venue::draw(random);
+        if random.random_ratio(1, 3) {
+            venue.set_halted(random.random_range(0..MARKETS), true);
+        }
+        venue.crash(random, 45);
+        (0..MARKETS).for_each(|market| venue.set_halted(market, false));
+        venue.world.run_ms(CALM_MS);
+        let cover = venue.cover();
+        ensure!(cover >= -UNIT, "the venue owes {}: {:?}", -cover, venue.story);
+        Ok(venue.accounts.iter().any(|&it| venue.world.had_fill(it, FillKind::Deleveraged)))
+    });
+}
+
+#[test]
+fn whoever_no_market_moves_against_is_no_worse_off_whatever_went_before() {
+    holds(150, 50, |random| {
+        let mut venue = Venue::draw(random).with_past(random);
+        let (before, from) = (venue.worths(), venue.marks);
+        let held = |&account: &AccountId| std::array::from_fn(|at| venue.world.lots(account, at));
+        let lots: Vec<[i64; MARKETS]> = venue.accounts.iter().map(held).collect();
+        venue.crash(random, 45);
+        let (after, to) = (venue.worths(), venue.marks);
+        let rise = |market: usize| i64::from(to[market]) - i64::from(from[market]);
+        let is_favoured = |at: &usize| (0..MARKETS).all(|it| lots[*at][it] * rise(it) >= 0);
+        let losses = (0..lots.len()).filter(is_favoured).map(|at| (before[at] - after[at], at));
+        let Some((lost, at)) = losses.max() else { return Ok(false) };
+        ensure!(lost <= UNIT, "{} lost {lost}: {:?}", venue.accounts[at], venue.story);
+        Ok(true)
+    });
+}
+
+#[test]
+fn with_the_marks_still_nothing_that_traders_do_costs_the_fund() {
+    holds(150, 50, |random| {
+        let mut venue = Venue::draw(random);
+        venue.world.admin(Admin::FundInsurance(Atoms(RICH)));
+        let mut venue = venue.with_past(random);
+        venue.crash(random, 4);
+        if random.random() {
+            venue.world.trouble(0, Trouble::Stale);
+        }
+        let (before, fills) = (venue.cover(), venue.world.fills.len());
+        for _ in 0..60 {
+            let (world, [one, other]) = (&mut venue.world, two_of(&venue.accounts, random));
+            let market = random.random_range(0..MARKETS);
+            let held = world.lots(one, market);
+            let sizes = [-held, -held / 2, -held * 2, -held / 50, 20_000, -20_000];
+            let lots = *sizes.choose(random).unwrap();
+            let off = lots.signum() * [0, 90, 300, 490, 3_000].choose(random).unwrap();
+            let price = (i64::from(venue.marks[market]) * (10_000 + off) / 10_000) as u32;
+            let free = world.account(one).withdrawable.0;
+            _ = match random.random_range(0..6) {
+                0 => world.withdraw(one, free),
+                1 => world.isolate(one, market, UNIT),
+                2 => world.rest(one, market, lots, price),
+                3 => world.rest(one, market, lots, price) | world.take(other, market, -lots, price),
+                _ => world.rest(other, market, -lots, price) | world.take(one, market, lots, price),
+            };
+        }
+        venue.world.run_ms(1_000);
+        let lost = before - venue.cover();
+        ensure!(lost < UNIT, "the fund lost {lost}: {:?}", venue.story);
+        Ok(venue.world.fills.len() > fills)
+    });
+}
