@@ -75,6 +75,12 @@ jump's gains were to pay instead. A price that never stood then left debt, and s
 
 I had taken all 11 for late legs. The last row's faults were not about time.
 
+## Deficits from rules 2
+
+One that is open at the activation belongs to no move, and at first became debt. Making the activation wait (reasoned) lets
+one halted market hold up an upgrade for days. So the activation is itself a move, whose gains are the other side's profits
+since entry. Rules 2 would have charged only the most profitable of them; this charges all.
+
 ## What is left
 
 A wobble over a deficit that lingers behind a halt can leave one swing's levy in the fund. A hedger whose losing leg came

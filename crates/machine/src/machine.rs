@@ -166,7 +166,8 @@ impl Machine {
         if rules.keeps_ledger() && !self.rules().keeps_ledger() {
             self.exchange.open_ledger();
         }
-        self.exchange.activate(rules);
+        self.exchange.activate(rules, &mut self.outbox.open.raw);
+        self.outbox.number_all_but(None, &mut self.streams);
         self.slow.activate(rules);
         self.is_between_rules = self.head.id >= BlockId::FIRST;
     }

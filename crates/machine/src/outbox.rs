@@ -37,7 +37,8 @@ impl Outbox {
         self.number_all_but(Some(account), streams);
     }
 
-    fn number_all_but(&mut self, answered: Option<AccountId>, streams: &mut Streams) {
+    /// Makes an update of each new event but one account's.
+    pub fn number_all_but(&mut self, answered: Option<AccountId>, streams: &mut Streams) {
         let Output { raw, numbers, .. } = &mut self.open;
         for event in raw.events[self.numbered..].iter().filter(|it| Some(it.0) != answered) {
             numbers.push(streams.advance(event.0));

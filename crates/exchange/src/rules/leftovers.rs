@@ -69,7 +69,7 @@ impl Exchange {
     ///
     /// Rules 1 let exits outlive their position. Those look like exits that wait for one, so all go
     /// that have neither a position nor an older order that could open it.
-    pub fn activate(&mut self, rules: Rules) {
+    pub fn activate(&mut self, rules: Rules, out: &mut Output) {
         if rules.bounds_leftovers() && !self.rules.bounds_leftovers() {
             for (stake, side) in self.sides_with_exits() {
                 let first = self.stakes.orders(stake).first();
@@ -81,7 +81,11 @@ impl Exchange {
                 }
             }
         }
+        let inherits = rules.counts_losses_from_marks() && !self.rules.counts_losses_from_marks();
         self.set_rules(rules);
+        if inherits {
+            self.answer_open_deficits(out);
+        }
     }
 
     /// Removes an order that has not been filled.

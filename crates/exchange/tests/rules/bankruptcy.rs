@@ -375,3 +375,26 @@ fn gains_get_back_what_they_paid_for_a_hedge_whose_other_leg_was_stale() {
     );
     assert_eq!(closed(desk), [110, 1_200, 800, 0]);
 }
+
+#[test]
+fn a_deficit_that_rules_2_left_open_falls_on_its_winners_whichever_rules_close_it() {
+    let fates = |rules, ending| {
+        let mut desk =
+            Desk::new(FREE, &[100, 100], &[100, 1_000, 1_000, 1_000, 1_000]).under(Rules(2));
+        desk.script("2 sell 10@100\n 1 buy 10@100\n 3 sell 10@100 m1\n 1 buy 10@100 m1");
+        // Account 4 has gained too, but on the bankrupt's side. Its counterparty has lost.
+        desk.script("5 sell 10@70\n 4 buy 10@70");
+        let status = |status| Admin::SetStatus { market: MarketId(1), status };
+        desk.admin(status(MarketStatus::Halted));
+        desk.script("mark 0 80\n close");
+        assert_eq!(desk.account(1).equity.0, -100);
+        let mut desk = desk.under(rules);
+        desk.script("close");
+        desk.admin(status(MarketStatus::Open));
+        after(desk, ending)
+    };
+    for rules in [Rules(2), Rules::NEWEST] {
+        assert_eq!(fates(rules, "mark 0 80"), [0, 1_100, 1_000, 1_100, 900, 0]);
+        assert_eq!(fates(rules, "mark 0 100"), [100, 1_000, 1_000, 1_300, 700, 0]);
+    }
+}

@@ -100,7 +100,7 @@ impl Desk {
 
     /// The same desk, from now on under these rules.
     pub fn under(mut self, rules: Rules) -> Self {
-        self.exchange.activate(rules);
+        self.exchange.activate(rules, &mut Output::default());
         self
     }
 

@@ -80,6 +80,27 @@ fn debt_from_earlier_rules_shows_until_it_is_repaid() {
 }
 
 #[test]
+fn a_deficit_that_is_open_at_the_activation_falls_on_its_winner() {
+    let dir = tempfile::tempdir().unwrap();
+    let _founded = crate::found_under(dir.path(), 2);
+    let up = Up::start(dir.path());
+    set_up(&up, &["X"], &[600_000, 1_000_000]);
+    up.play(
+        "order sell 100000 X 100 --key b => accepted
+         order buy 100000 X 100 --key a => bought
+         admin halt X => done
+         admin price X 80 => done
+         account --key b => equity 3000000
+         cluster activate => rules 3
+         account --key b ~> equity 2600000
+         admin open X => done
+         admin price X 80 => done
+         fills --key a ~> sold 100000 X at 80
+         venue => insurance fund 0 debt 0",
+    );
+}
+
+#[test]
 fn exits_and_isolated_collateral_go_with_their_position() {
     let dir = tempfile::tempdir().unwrap();
     let up = Up::start(dir.path());

@@ -5,7 +5,7 @@ use crate::rules::trade::Deal;
 use crate::state::{Pool, StakeId};
 use crate::{Exchange, Output};
 use kestrel_types::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const CLOSE_DELEVERAGE_TRADES: u32 = 10_000;
 /// Equally ranked positions that may share a deleveraging, over all the markets of one close.
@@ -76,6 +76,24 @@ impl Exchange {
         self.charge_gains(&losses, out);
         self.ended.append(&mut losses.ended);
         self.clear_leftovers(out);
+    }
+
+    /// Deficits that are open when rules 3 begin belong to no move, and so would become debt. They are
+    /// levied as these rules counted: from entry prices, on the camps against which they were lost.
+    pub(in crate::rules) fn answer_open_deficits(&mut self, out: &mut Output) {
+        let profit = |it: &Self, stake: StakeId| {
+            let (position, market) = (it.position(stake), it.market_row(it.stakes.key(stake).1));
+            position.unrealised(market) + position.funding(market)
+        };
+        let bankrupts = self.failing_pools().into_iter().filter(|it| it.1 > Atoms::ZERO);
+        let stakes = bankrupts.flat_map(|(pool, _)| self.stakes_in(pool));
+        let lost = stakes.filter(|&it| profit(self, it) < Atoms::ZERO).map(|it| self.camp(it));
+        let won: BTreeSet<Camp> = lost.map(|(market, long)| (market, !long)).collect();
+        let gain = |it: &Self, stake| match profit(it, stake) {
+            profit if won.contains(&it.camp(stake)) => profit,
+            profit => profit.min(Atoms::ZERO),
+        };
+        self.levy(gain, BTreeMap::new(), out);
     }
 
     /// Closes one camp's bankrupt positions against the first-ranked of the other camp.
