@@ -50,7 +50,11 @@ pub const DOOMED_TURN: u32 = 250;
 /// Accounts and positions whose funding or balance one close tells.
 pub const CLOSE_ROUND_WORK: usize = 2_000;
 pub const CLOSE_WIND_DOWN: u32 = 5_000;
+/// For each of the two rounds: that of accounts with fewer than [`WIDE_STAKES`], and that of the rest.
 pub const CLOSE_LIQUIDATION_WORK: u64 = 10_000;
+pub const WIDE_STAKES: usize = 32;
+/// Looking at this many stakes of a failing account takes about as long as a trade.
+pub const STAKES_PER_WORK: usize = 8;
 pub const CLOSE_TRIGGER_WORK: u64 = 5_000;
 /// Accounts with a loss limit that one close reviews, in turn and again of those past it, and the
 /// positions of the former.

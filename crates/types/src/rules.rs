@@ -179,7 +179,7 @@ impl Rules {
     }
 
     /// What a close cannot finish is shared in turn among markets and accounts. Before, the lowest
-    /// numbers went first, however much they had.
+    /// numbers went first, however much they had, and a failing account's size cost no work.
     pub fn takes_turns(self) -> bool {
         self >= Self(3)
     }

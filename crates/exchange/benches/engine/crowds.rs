@@ -48,8 +48,9 @@ fn wait(what: &str, exchange: &mut Exchange, ops: impl Fn(u32) -> Vec<(AccountId
     }
 }
 
-/// Accounts with 1,000 positions fail, and one of those is halted and might save them.
-fn failing(accounts: u32, rules: Rules) {
+/// Accounts with 1,000 positions fail, and one of those is halted and might save them. With
+/// marks at 930 of 1,000 they have deficits too.
+fn failing(accounts: u32, per_mille: u32, rules: Rules) {
     let mut exchange = venue(1_000, rules);
     for _ in 0..accounts {
         let holder = open(&mut exchange, 1_100 * LOT * 6 / 100);
@@ -61,15 +62,15 @@ fn failing(accounts: u32, rules: Rules) {
         }
     }
     let status = |status| admin(Admin::SetStatus { market: MarketId(0), status });
-    let low = PRICE / 1_000 * 950;
+    let low = PRICE / 1_000 * per_mille;
     run(&mut exchange, AccountId::VENUE, status(MarketStatus::Halted));
     run(&mut exchange, AccountId::VENUE, prices(1..1_000, low));
     settle(&mut exchange);
     assert_eq!(exchange.venue().liquidations_pending, accounts);
     let each_second = |at: u32| at.is_multiple_of(10).then(|| prices(1..1_000, low + at + 10));
-    blocks(&format!("{accounts} failing, in doubt"), &mut exchange, each_second);
+    blocks(&format!("{accounts} failing at {per_mille}, in doubt"), &mut exchange, each_second);
     run(&mut exchange, AccountId::VENUE, status(MarketStatus::Open));
-    blocks(&format!("{accounts} failing, reopened"), &mut exchange, each_second);
+    blocks(&format!("{accounts} failing at {per_mille}, reopened"), &mut exchange, each_second);
 }
 
 /// Healthy accounts have ten positions each. Of three other markets, 0, 1 and 1 in 100 hold one.
@@ -148,5 +149,7 @@ pub fn crowds(rules: Rules) {
         [1, 2_000].into_iter().for_each(|levels| cancelled(count, levels, rules));
     }
     healthy(400_000, rules);
-    [3_000, 10_000].into_iter().for_each(|accounts| failing(accounts, rules));
+    for accounts in [3_000, 10_000] {
+        [950, 930].into_iter().for_each(|per_mille| failing(accounts, per_mille, rules));
+    }
 }

@@ -12,38 +12,54 @@ use crate::{Exchange, Output};
 use kestrel_types::*;
 
 impl Exchange {
-    /// Goes once round the suspects from the cursor, or as far as the close's work allows.
+    /// Accounts in many markets cost far more to look at, so they have a round of their own.
     pub(super) fn liquidate_failing(
         &mut self,
         mut liquidate: impl FnMut(&mut Self, Pool, &mut u64),
     ) {
         self.ring_alarms();
+        let (cursor, wide) = (self.venue.liquidation_cursor, self.venue.turns.wide);
+        self.venue.liquidation_cursor = self.go_round(cursor, false, &mut liquidate);
+        self.venue.turns.wide = self.go_round(wide, true, &mut liquidate);
+        // Any sooner, the order of the round would decide whether it pays for its owner's cross pool.
+        self.return_vacated();
+    }
+
+    /// Goes once round the suspects from a cursor, or as far as its work allows. Gives the next cursor.
+    fn go_round(
+        &mut self,
+        cursor: AccountId,
+        is_wide: bool,
+        liquidate: &mut impl FnMut(&mut Self, Pool, &mut u64),
+    ) -> AccountId {
         let count = self.account_count();
-        if self.venue.liquidation_cursor.0 >= count {
-            self.venue.liquidation_cursor = AccountId(0);
-        }
-        let (start, mut work) = (self.venue.liquidation_cursor.0, 0);
+        let start = if cursor.0 < count { cursor.0 } else { 0 };
+        let (mut cursor, mut work) = (AccountId(start), 0);
         for mut range in [start..count, 0..start] {
             let mut expected = 0;
             while work < CLOSE_LIQUIDATION_WORK
                 && let Some(account) = self.watch.first_suspect(range.clone())
             {
-                if account.0 >= expected {
-                    expected = self.expect_suspects(range.clone());
-                }
                 range.start = account.0 + 1;
+                let stakes = if self.rules.takes_turns() { self.stake_count(account) } else { 0 };
+                if (stakes >= WIDE_STAKES) != is_wide {
+                    continue;
+                }
+                if account.0 >= expected {
+                    expected = self.expect_suspects(account.0..range.end);
+                }
                 if self.acquit_if_healthy(account) {
                     continue;
                 }
-                self.venue.liquidation_cursor = AccountId(account.0 + 1);
+                cursor = AccountId(account.0 + 1);
                 let isolated: Vec<Pool> = self.isolated_pools(account).collect();
                 for pool in std::iter::once(Pool::Cross(account)).chain(isolated) {
                     liquidate(self, pool, &mut work);
                 }
+                work += (stakes / STAKES_PER_WORK) as u64;
             }
         }
-        // Any sooner, the order of the round would decide whether it pays for its owner's cross pool.
-        self.return_vacated();
+        cursor
     }
 
     pub(super) fn liquidate_pool(&mut self, pool: Pool, work: &mut u64, out: &mut Output) {

@@ -188,14 +188,21 @@ impl Exchange {
 
     /// A pool's exact totals, from all its stakes.
     pub(crate) fn standing(&self, pool: Pool) -> Standing {
+        self.total_of(pool, Stake::standing)
+    }
+
+    #[inline]
+    pub(super) fn total_of(
+        &self,
+        pool: Pool,
+        part: impl Fn(&Stake, &Market) -> Standing,
+    ) -> Standing {
         match pool {
-            Pool::Isolated(id) => {
-                self.slot(id).stake.standing(self.market_row(self.slot(id).market))
-            }
+            Pool::Isolated(id) => part(&self.slot(id).stake, self.market_row(self.slot(id).market)),
             Pool::Cross(account) => self
                 .cross_stakes(account)
                 .fold(Standing::of_collateral(self.collateral(pool)), |sum, (stake, market)| {
-                    sum + stake.standing(market)
+                    sum + part(&stake, market)
                 }),
         }
     }

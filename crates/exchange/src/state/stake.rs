@@ -168,14 +168,17 @@ impl Stake {
 
     /// What it adds to its pool, isolated collateral included.
     pub fn standing(&self, market: &Market) -> Standing {
+        let solvency = self.solvency(market);
+        let maintenance = math::share(solvency.notional, market.terms().maintenance);
+        Standing { initial: self.initial(market), maintenance, ..solvency }
+    }
+
+    /// As much of that as decides whether the pool is failing.
+    #[inline(always)]
+    pub fn solvency(&self, market: &Market) -> Standing {
         let notional = market.value(self.position.lots.abs(), market.mark);
-        Standing {
-            equity: self.equity(market),
-            initial: self.initial(market),
-            maintenance: math::share(notional, market.terms().maintenance),
-            backstop: math::share(notional, market.terms().backstop),
-            notional,
-        }
+        let backstop = math::share(notional, market.terms().backstop);
+        Standing { backstop, notional, ..Standing::of_collateral(self.equity(market)) }
     }
 }
 

@@ -5,9 +5,10 @@
 //! showed it safe. Suspects may be healthy; the rules judge each one exactly.
 //!
 //! The same watch runs the other way, to count the failing accounts exactly: one that was found
-//! failing is *in doubt* again only once it changes, or drift may have saved it.
+//! failing is *in doubt* again only once it changes, or drift may have saved it or changed its
+//! deficit. Until then nobody needs to look at its stakes.
 
-use super::{Exchange, Pool, headroom::Drift};
+use super::{Exchange, Pool, Stake, headroom::Drift};
 use kestrel_book::prefetch;
 use kestrel_types::*;
 use smallvec::SmallVec;
@@ -17,12 +18,16 @@ use std::collections::BTreeMap;
 const BUCKET: u64 = 1 << 14;
 const NEVER: Drift = Drift(u64::MAX);
 
+/// An account's failing pools, and their deficits.
+type Failing = SmallVec<[(Pool, Atoms); 1]>;
+
 #[derive(Default)]
 pub struct Watch {
     /// One bit an account: the suspects that need a new examination.
     doubted: Vec<u64>,
     /// And those that were failing at their last one.
     failing: Vec<u64>,
+    findings: BTreeMap<AccountId, Failing>,
     /// Each account's earliest alarm. Its entries in other buckets are void.
     alarm_of: Vec<Drift>,
     alarms: BTreeMap<Drift, Vec<AccountId>>,
@@ -31,6 +36,10 @@ pub struct Watch {
     pub pending: u32,
     /// How many stakes examinations have gone through.
     pub examined: u64,
+}
+
+fn has(bits: &[u64], account: AccountId) -> bool {
+    bits[account.0 as usize / 64] >> (account.0 % 64) & 1 != 0
 }
 
 impl Watch {
@@ -59,13 +68,19 @@ impl Watch {
     }
 
     pub fn acquit(&mut self, account: AccountId) {
-        self.judge(account, false);
+        self.judge(account, Failing::new());
     }
 
-    fn judge(&mut self, account: AccountId, is_failing: bool) {
+    fn judge(&mut self, account: AccountId, found: Failing) {
         let (word, bit) = (account.0 as usize / 64, 1 << (account.0 % 64));
         self.doubted[word] &= !bit;
-        self.failing[word] = self.failing[word] & !bit | if is_failing { bit } else { 0 };
+        if !found.is_empty() {
+            self.failing[word] |= bit;
+            self.findings.insert(account, found);
+        } else if has(&self.failing, account) {
+            self.failing[word] &= !bit;
+            self.findings.remove(&account);
+        }
     }
 
     /// The first suspect in a range of account numbers.
@@ -136,29 +151,26 @@ impl Exchange {
 
     /// Whether no pool of a suspect is failing. If so, it is a suspect no more.
     pub(crate) fn acquit_if_healthy(&mut self, account: AccountId) -> bool {
-        let verdict = self.safe_by_bounds(account).map_or_else(|| self.safe_by_pools(account), Ok);
-        let (Ok(holds_for) | Err(holds_for)) = verdict;
-        self.watch.judge(account, verdict.is_err());
-        self.watch.set_alarm(account, self.drift.then(holds_for));
-        verdict.is_ok()
+        if has(&self.watch.doubted, account) {
+            let by_bounds = self.safe_by_bounds(account).map(|drift| (drift, Failing::new()));
+            let (holds_for, found) = by_bounds.unwrap_or_else(|| self.examine_pools(account));
+            self.watch.judge(account, found);
+            self.watch.set_alarm(account, self.drift.then(holds_for));
+        }
+        !has(&self.watch.failing, account)
     }
 
     /// Examines the suspects that are in doubt, and counts the failing. It only brings forward
     /// work of the next close.
     pub(crate) fn count_pending(&mut self) {
         self.examine_suspects();
-        self.watch.pending = self.watch.failing.iter().map(|word| word.count_ones()).sum();
+        self.watch.pending = self.watch.findings.len() as u32;
     }
 
     /// Each failing pool, and its deficit.
     pub(crate) fn failing_pools(&mut self) -> Vec<(Pool, Atoms)> {
         self.examine_suspects();
-        let next = |from: u32| self.watch.first_suspect(from..self.account_count());
-        let failing = std::iter::successors(next(0), |account| next(account.0 + 1));
-        (failing.flat_map(|it| std::iter::once(Pool::Cross(it)).chain(self.isolated_pools(it))))
-            .map(|pool| (pool, self.standing(pool)))
-            .filter_map(|(pool, it)| it.is_failing().then_some((pool, it.deficit())))
-            .collect()
+        self.watch.findings.values().flatten().copied().collect()
     }
 
     fn examine_suspects(&mut self) {
@@ -177,7 +189,9 @@ impl Exchange {
 
     /// The drift that an account with plenty of free margin survives, without a look at its stakes.
     fn safe_by_bounds(&mut self, account: AccountId) -> Option<Drift> {
-        if self.accounts[account.0 as usize].isolated_stakes > 0 {
+        if self.accounts[account.0 as usize].isolated_stakes > 0
+            || has(&self.watch.failing, account)
+        {
             return None;
         }
         // This renews bounds that have worn out, so that the next move finds them of use.
@@ -187,22 +201,22 @@ impl Exchange {
         bounds.safe_for().filter(|_| 2 * bounds.free_at_least.0 >= bounds.exposed_at_most.0)
     }
 
-    /// The drift that every pool survives, or else the drift through which one stays failing.
-    fn safe_by_pools(&mut self, account: AccountId) -> Result<Drift, Drift> {
+    /// The failing pools, and the drift through which they and their deficits stay the same.
+    fn examine_pools(&mut self, account: AccountId) -> (Drift, Failing) {
         self.watch.examined += self.stake_count(account) as u64;
-        let safe = |pool: Pool| {
-            let standing = self.standing(pool);
-            let buffer = standing.equity - standing.backstop;
-            // Each position's backstop is rounded up, and so can move one atom more than its share.
-            let rounding = Atoms(self.stake_count(account) as i128);
+        let (mut holds_for, mut found) = (Drift::HORIZON, Failing::new());
+        // Each position's backstop is rounded up, and so can move one atom more than its share.
+        let rounding = Atoms(self.stake_count(account) as i128);
+        for pool in std::iter::once(Pool::Cross(account)).chain(self.isolated_pools(account)) {
+            let standing = self.total_of(pool, Stake::solvency);
+            let mut gap = standing.equity - standing.backstop;
+            if standing.is_failing() {
+                found.push((pool, standing.deficit()));
+                gap = (-gap - Atoms(1)).min(standing.equity);
+            }
             let moving = standing.notional + standing.backstop;
-            let within = |gap: Atoms| Drift::within((gap - rounding).max(Atoms::ZERO), moving);
-            if buffer >= Atoms::ZERO { Ok(within(buffer)) } else { Err(within(-buffer - Atoms(1))) }
-        };
-        let mut least = safe(Pool::Cross(account))?;
-        for pool in self.isolated_pools(account) {
-            least = least.min(safe(pool)?);
+            holds_for = holds_for.min(Drift::within((gap - rounding).max(Atoms::ZERO), moving));
         }
-        Ok(least)
+        (holds_for, found)
     }
 }

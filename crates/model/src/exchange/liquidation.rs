@@ -8,33 +8,45 @@ const ENGINE_WORK: i64 = 10_000;
 
 impl Exchange {
     pub(super) fn liquidate_failing(&mut self) {
-        let mut round = self.account_ids();
-        if self.cursor >= round.len() {
-            self.cursor = 0;
+        [false, true].into_iter().for_each(|is_wide| self.go_round(is_wide));
+        self.clear_leftovers();
+    }
+
+    fn go_round(&mut self, is_wide: bool) {
+        let (mut round, at) = (self.account_ids(), usize::from(is_wide));
+        if self.cursors[at] >= round.len() {
+            self.cursors[at] = 0;
         }
-        round.rotate_left(self.cursor);
+        round.rotate_left(self.cursors[at]);
         let mut work = ENGINE_WORK;
         for who in round {
-            if work <= 0 {
-                break;
+            if work <= 0 || !self.has_failing_pool(who) {
+                continue;
             }
+            let stakes = self.stake_count(who) as i64;
+            if (stakes >= 32) != is_wide {
+                continue;
+            }
+            self.cursors[at] = who.0 as usize + 1;
             for pool in self.pools(who) {
                 if self.is_failing(who, pool) {
                     work -= 1;
-                    self.cursor = who.0 as usize + 1;
                     let Health { equity, backstop, .. } = self.standing_at_best(who, pool);
                     if equity < backstop {
                         self.liquidate_pool(who, pool, &mut work);
                     }
                 }
             }
+            work -= stakes / 8;
         }
-        self.clear_leftovers();
+    }
+
+    fn has_failing_pool(&self, who: AccountId) -> bool {
+        self.pools(who).into_iter().any(|pool| self.is_failing(who, pool))
     }
 
     pub fn failing_accounts(&self) -> u32 {
-        let fails = |who: &_| self.pools(*who).into_iter().any(|pool| self.is_failing(*who, pool));
-        self.account_ids().into_iter().filter(fails).count() as u32
+        self.account_ids().into_iter().filter(|&who| self.has_failing_pool(who)).count() as u32
     }
 
     pub(super) fn pools(&self, who: AccountId) -> Vec<Pool> {

@@ -40,8 +40,8 @@ pub struct Exchange {
     accounts: Vec<Account>,
     markets: Vec<Market>,
     last_order: u64,
-    /// The account at which the liquidation engine starts.
-    cursor: usize,
+    /// Where the liquidation engine starts among the accounts in few markets, and in many.
+    cursors: [usize; 2],
     /// The market at which the last close ran out of work for triggers.
     next_to_trigger: MarketId,
     /// The same for doomed orders.

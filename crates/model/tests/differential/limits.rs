@@ -241,6 +241,34 @@ fn the_engine_stops_when_its_work_is_spent_even_on_accounts_that_it_cannot_price
 }
 
 #[test]
+fn failing_accounts_in_many_markets_have_their_own_round() {
+    let mut log = venue(1);
+    let buy = |market: u16| Order {
+        market: MarketId(market),
+        ..order(market.into(), Side::Buy, 1_000, 1)
+    };
+    for market in 0..40 {
+        let (name, terms) = (format!("M{market}"), MarketTerms::default());
+        let spec = MarketSpec { name, tick_value: 100, lot_decimals: 0, terms };
+        log.admin(Admin::ListMarket { spec, mark: Ticks(1_000) });
+        log.ops(1, [Op::place(Order { side: Side::Sell, lots: Lots(800), ..buy(market) })]);
+    }
+    for (account, markets) in (2..800).zip([40, 31, 32, 9].into_iter().cycle()) {
+        log.open_account(i128::from(markets) * 5_100);
+        log.ops(account, (0..markets).map(|market| Op::place(buy(market))));
+    }
+    let fall = (0..40).map(|market| (MarketId(market), Ticks(960))).collect();
+    log.send(AccountId::VENUE, ORACLE, vec![Op::SetPrices(fall)]);
+    // The cursors decide who gets each close's bid.
+    for id in 100..105 {
+        log.ops(1, [Op::place(order(id, Side::Buy, 960, 1))]);
+        log.ops(1, [Op::place(Order { market: MarketId(35), ..order(id + 9, Side::Buy, 960, 1) })]);
+        log.close(100, 0);
+    }
+    assert_eq!(log.agree()["Liquidated"], 10);
+}
+
+#[test]
 fn a_halted_position_counts_at_its_best_and_never_as_a_loss_when_the_rest_is_liquidated() {
     let halted = MarketId(1);
     for (mark, liquidated) in [(1, 1), (1_000, 1), (1_010, 0), (2_000, 0)] {
