@@ -145,6 +145,8 @@ impl Exchange {
         meter.notional_past = if meter.room() < Atoms::ZERO { notional } else { Atoms::ZERO };
         self.set_meter(account, meter);
         for (stake, id) in paying.into_iter().filter(|_| meter.room() < Atoms::ZERO) {
+            // The position may have offset them.
+            self.sweep_stake(stake, RemoveReason::LossLimit, out);
             let (position, first) = (self.position(stake), out.events.len());
             let better =
                 self.market_row(id).mark.0.saturating_add_signed(position.lots.signum() as i32);

@@ -148,6 +148,7 @@ impl Exchange {
         markets
             .retain(|id| is_past && self.premium(*id).unwrap_or(0) * self.stake(who, *id).lots > 0);
         for id in markets {
+            self.cancel_all(who, RemoveReason::LossLimit, |market| market == id);
             let lots = self.stake(who, id).lots;
             let better = i128::from(self.market(id).mark.0) + lots.signum();
             self.close_some(who, id, lots.abs(), Ticks(better as u32));

@@ -1,8 +1,8 @@
 //! Credit lines that die, and what is repaid on them afterwards.
 
 use crate::world::*;
-use kestrel_examples::Load;
 use kestrel_examples::lender::{self, CREDIT_LINES_MAX, Command};
+use kestrel_examples::{Load, vault};
 use kestrel_program_test::*;
 
 /// Two suppliers of 1,000,000 each, and a loan of 500,000 to Alice.
@@ -53,6 +53,19 @@ fn whatever_is_pledged_a_dead_lines_repayment_goes_to_those_who_bore_its_loss() 
             [paid + world.value(world.supplier), world.value(accomplice)].map(|it| it - 1_000_000);
         assert!(gains.iter().all(|gain| gain.abs() < 10), "{gains:?} with a pledge of {pledge}");
     }
+}
+
+#[test]
+fn a_dead_lines_crumb_of_a_pledge_that_no_sale_takes_does_not_close_the_pool() {
+    let mut world = World::new();
+    world.open_secured_pool(&[world.alice]);
+    world.ask_vault(world.maker, vault::Command::Deposit { amount: 1_000_000, min_shares: 0 });
+    world.vault_buys(2_000);
+    world.pledge(world.alice, 200);
+    world.run(world.alice, Command::Borrow { amount: 600_000 });
+    world.drain(world.alice, 0);
+    let newcomer = world.new_supplier(1_000);
+    assert_about(world.value(newcomer), 1_000);
 }
 
 #[test]

@@ -266,3 +266,20 @@ fn no_move_of_the_mark_lets_a_resting_order_pass_the_budget() {
     world.quote(0, -18_000, 1_000);
     assert_eq!((world.worth(world.alice), world.venue.orders(world.vault)), (DEPOSIT, vec![]));
 }
+
+#[test]
+fn an_order_that_a_position_offset_goes_when_the_manager_or_funding_closes_that() {
+    for by_funding in [false, true] {
+        let mut world = funded();
+        world.take(0, 290_000);
+        world.run(world.manager, trade(0, -580_000, 1_045, false));
+        if by_funding {
+            world.quote(0, 290_000, 1_040);
+            (0..20).for_each(|_| world.venue.next_boundary());
+        } else {
+            world.take(0, -290_000);
+        }
+        world.quote(0, 580_000, 1_045);
+        assert_eq!(world.lots(world.vault, 0), 0, "by funding: {by_funding}");
+    }
+}

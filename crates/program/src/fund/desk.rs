@@ -3,7 +3,7 @@
 use super::{Fund, MARKETS, State, is_set};
 use crate::math::Round;
 use crate::risk::{self, Figures, Traded};
-use crate::script::{self, Bool, Num, require, when};
+use crate::script::{self, Bool, Num, either, require, when};
 use crate::{Atoms, MarketId, Order};
 use kestrel_abi::kind;
 
@@ -74,7 +74,11 @@ impl Fund<'_> {
         budget.closing.add(closing_loss, value);
         require(closing_loss.equals(0) | budget.closing.total.at_most(self.allowance), SPENT);
         let room = self.limit_losses(budget, value);
-        when(opens | plan.adds_risk, || self.check_new_risk(state, now, room));
+        // A position that has shrunk no longer offsets the orders on its other side.
+        let shrunk =
+            || when(!self.is_within_cap(now.exposure(), now.equity()), || risk::cancel(None));
+        let has_traded = || when(traded.lots().above(0), shrunk);
+        either(opens | plan.adds_risk, || self.check_new_risk(state, now, room), has_traded);
         Trade { traded, after: now }
     }
 
