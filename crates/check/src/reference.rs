@@ -82,11 +82,14 @@ impl Reference {
     }
 
     /// Settles the first `calls` calls, and seals the open boundary.
-    pub fn seal(&mut self, calls: u32) -> Block {
+    pub fn seal(&mut self, calls: u32, overrun: Option<Overrun>) -> Block {
         match self {
-            Self::Model(model) => model.seal(calls),
+            Self::Model(model) => model.seal(calls, overrun),
             Self::Engine(machine, ready) => {
                 let boundary = machine.head().id.number.boundary().expect("a boundary is open");
+                if let Some(overrun) = overrun.filter(|_| machine.rules().charges_overruns()) {
+                    machine.apply(&Entry::Overran { boundary, overrun });
+                }
                 end_block(machine, ready, &Entry::Seal { boundary, calls })
             }
         }

@@ -12,6 +12,8 @@ use kestrel_model::Block;
 use kestrel_types::*;
 use std::collections::{BTreeMap, HashMap};
 
+const OVERRUN_MIN: Gas = Gas(10_000_000);
+
 /// Gathers a history for replaying. It keeps all of it in memory, and the model is slow, so this
 /// is for runs of up to about a million operations.
 #[derive(Debug, Default)]
@@ -105,7 +107,11 @@ impl Replay {
             restore.into_iter().for_each(|history| model.fork(history));
             let block = match id.lane {
                 Lane::Fast => model.close(time),
-                Lane::Slow => model.seal(count.min(model.calls_ready())),
+                Lane::Slow => {
+                    let calls = count.min(model.calls_ready());
+                    let slips = calls < model.calls_ready();
+                    model.seal(calls, slips.then(|| self.overrun_after(id)).flatten())
+                }
             };
             seen.compare(block, &mut model, verdict);
             if verdict.broke(Rule::Model) {
@@ -117,6 +123,15 @@ impl Replay {
             }
         }
         Ok(())
+    }
+
+    /// Clients see an overrun only in the receipt of the call that slipped, as gas that it may not have
+    /// used. No trial gives up a call below the most late gas.
+    fn overrun_after(&self, block: BlockId) -> Option<Overrun> {
+        let mut later = self.blocks.range(block.next()..).map(|(_, seen)| seen);
+        let next = later.find(|seen| seen.head.id.lane == Lane::Slow && seen.head.count > 0)?;
+        let first = next.receipts().min_by_key(|receipt| receipt.call)?;
+        (first.gas >= OVERRUN_MIN).then_some(Overrun { call: first.call, gas: first.gas })
     }
 
     fn seen(&mut self, head: BlockHead) -> &mut Seen {
@@ -147,13 +162,21 @@ fn pass_unseen_blocks(
             Lane::Fast => {
                 model.close(Millis(until.time.0.saturating_sub(early)).max(model.head().time))
             }
-            Lane::Slow => model.seal(0),
+            Lane::Slow => model.seal(0, None),
         };
         guessed = (id.lane == Lane::Fast).then_some(id.number).or(guessed);
     }
 }
 
 impl Seen {
+    fn receipts(&self) -> impl Iterator<Item = &Receipt> {
+        let events = self.items.iter().flat_map(|item| match item {
+            StreamItem::Update(update) => &update.events[..],
+            _ => &[],
+        });
+        events.filter_map(|event| if let Event::Receipt(it) = event { Some(&**it) } else { None })
+    }
+
     fn compare(&self, block: Block, model: &mut Reference, verdict: &mut Verdict) {
         let (head, due) = (self.head, block.head);
         require!(verdict, Model, head == due, "clients saw {head:?}; the model gives {due:?}");

@@ -5,9 +5,9 @@
 
 use crate::{Config, Limits, Now, Overflow, Timing};
 use kestrel_log::Cursor;
-use kestrel_seal::{Offer, Report, Window};
+use kestrel_seal::{Offer, Report, State, Window};
 use kestrel_types::{
-    BLOCK_MS, BlockNumber, Boundary, Entry, Genesis, Millis, Request, STEP_BACK_MIN,
+    BLOCK_MS, BlockNumber, Boundary, Entry, Genesis, Millis, Overrun, Request, STEP_BACK_MIN,
     codec::{Packed, Packer},
 };
 use std::{collections::VecDeque, time::Duration};
@@ -34,6 +34,8 @@ pub struct Sequencer {
     window: Window,
     /// The calls that the executor has settled in its trial of the open boundary.
     tried: u32,
+    /// What ended that trial, until it is logged.
+    overrun: Option<Overrun>,
     awaits_time: bool,
     /// Since when the venue's time has been more than [`STEP_BACK_MIN`] ahead.
     ahead_since: Option<Duration>,
@@ -54,6 +56,7 @@ impl Sequencer {
             close_at: now,
             window: Window::new(config.timing.settle_window, config.timing.seal_grace, executed),
             tried: 0,
+            overrun: None,
             awaits_time: false,
             ahead_since: None,
         }
@@ -103,6 +106,9 @@ impl Sequencer {
     pub fn settled(&mut self, now: Duration, boundary: Boundary, report: Report) {
         if self.cursor.settling.is_some_and(|(open, _)| open == boundary) {
             self.tried = self.tried.max(report.calls);
+            if let State::Blocked(overrun) = report.state {
+                self.overrun = overrun.filter(|_| self.cursor.rules.charges_overruns());
+            }
             self.window.heard(now, report);
         }
     }
@@ -130,7 +136,9 @@ impl Sequencer {
             Entry::Genesis(Genesis { time: now.wall, ..self.genesis.clone() })
         } else if let Some((boundary, logged)) = self.cursor.settling {
             let calls = self.tried.max(logged);
-            if self.window.is_over(now.elapsed) {
+            if let Some(overrun) = self.overrun.take() {
+                Entry::Overran { boundary, overrun }
+            } else if self.window.is_over(now.elapsed) {
                 Entry::Seal { boundary, calls }
             } else if calls > logged && due(self.piece_at) {
                 self.piece_at = now.elapsed + self.timing.piece_min;

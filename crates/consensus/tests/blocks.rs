@@ -31,6 +31,7 @@ fn after_tenth_close(cluster: &Cluster) -> Vec<String> {
         Entry::Close { block, .. } => format!("close {block}"),
         Entry::Settle { calls, .. } => format!("settle {calls}"),
         Entry::Seal { calls, .. } => format!("seal {calls}"),
+        Entry::Overran { overrun, .. } => format!("overran {}", overrun.gas),
         Entry::Fork(history) => history.to_string(),
         Entry::Activate(rules) => format!("rules {rules}"),
     });

@@ -49,8 +49,9 @@ pub struct Machine {
 pub enum Trial {
     /// One more call settled.
     Settled,
-    /// No further call can: the slow block has none left, or the next does not fit. Seal.
-    Stopped,
+    /// No further call can: the slow block has none left, or the next does not fit, perhaps for its
+    /// gas. Seal.
+    Stopped(Option<Overrun>),
 }
 
 /// Every log begins under the first rules. A new cluster's second entry activates the newest.
@@ -110,7 +111,9 @@ impl Machine {
     pub fn try_apply(&mut self, entry: &Entry) -> Result<Option<BoundaryJob>, Unsupported> {
         assert_eq!(self.started, !matches!(entry, Entry::Genesis(_)), "genesis comes first, once");
         let for_boundary = match entry {
-            Entry::Settle { boundary, .. } | Entry::Seal { boundary, .. } => Some(*boundary),
+            Entry::Settle { boundary, .. }
+            | Entry::Overran { boundary, .. }
+            | Entry::Seal { boundary, .. } => Some(*boundary),
             Entry::Fork(_) => self.open_boundary(),
             _ => None,
         };
@@ -119,6 +122,7 @@ impl Machine {
             Entry::Genesis(genesis) => self.found(genesis),
             Entry::Requests(requests) => self.run(&Requests::decode(requests))?,
             Entry::Close { block, time } => self.close(*block, *time),
+            Entry::Overran { overrun, .. } => self.slow.note_overrun(*overrun),
             Entry::Fork(history) => self.fork(*history),
             Entry::Activate(rules) => self.activate(rules.check()?),
             Entry::Settle { calls, .. } => self.timed(|machine| {
@@ -211,9 +215,12 @@ impl Machine {
     ///
     /// Nothing of a trial is put out. The seal confirms it, or undoes what goes beyond its count.
     pub fn try_settle(&mut self, allowance: Allowance) -> Trial {
-        let fitted =
-            self.next_gas_limit().is_some() && self.slow.settle_next(&mut self.exchange, allowance);
-        if fitted { Trial::Settled } else { Trial::Stopped }
+        if self.next_gas_limit().is_none() {
+            return Trial::Stopped(None);
+        }
+        self.slow
+            .settle_next(&mut self.exchange, allowance)
+            .map_or_else(Trial::Stopped, |()| Trial::Settled)
     }
 
     /// The gas limit of the call that a trial would settle next, if there is one.

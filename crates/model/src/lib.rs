@@ -130,11 +130,13 @@ impl Model {
         self.slow.ready()
     }
 
-    /// Settles the first `calls` calls, and seals the open boundary.
-    pub fn seal(&mut self, calls: u32) -> Block {
+    /// Settles the first `calls` calls, and seals the open boundary. `overrun` is what the leader
+    /// logged before the seal.
+    pub fn seal(&mut self, calls: u32, overrun: Option<Overrun>) -> Block {
         assert_eq!(self.last.id.next().lane, Lane::Slow, "no boundary is open");
         assert!(calls <= self.calls_ready(), "the slow block has fewer calls");
         self.slow.settle(&mut self.now, calls);
+        overrun.into_iter().for_each(|overrun| self.slow.overran(overrun));
         self.open.head.count = calls;
         let block = self.end_block();
         self.slow.seal(&self.now);

@@ -36,6 +36,8 @@ pub struct Queued {
     pub sender: AccountId,
     pub call: Call,
     price: u64,
+    /// The most gas that it has been given up at.
+    overran: Gas,
 }
 
 #[derive(Clone)]
@@ -93,7 +95,8 @@ impl SlowLane {
             need(now.programs.contains_key(program), Reject::UnknownProgram)?;
         }
         let price = 1 + load(self.queue.iter()).0 / WEIGHT_PER_PRICE_STEP;
-        let new = Queued { id: CallId(self.last_call + 1), sender, call: call.clone(), price };
+        let id = CallId(self.last_call + 1);
+        let new = Queued { id, sender, call: call.clone(), price, overran: Gas::ZERO };
         let all = || self.queue.iter().chain([&new]);
         let fits = |load: (u64, u64), max: (u64, u64)| load.0 <= max.0 && load.1 <= max.1;
         let own = load(all().filter(|queued| queued.sender == sender));
@@ -137,17 +140,25 @@ impl SlowLane {
             program = program.filter(|program| now.programs.contains_key(program));
         }
         late.accounts.extend(now.exchange.events.iter().map(|(who, _)| *who));
+        let gas = meter.used().max(queued.overran);
         Receipt {
             call: queued.id,
             program,
             read: self.boundary,
             settled: Boundary(self.boundary.0 + 1),
-            gas: meter.used(),
+            gas,
             late_gas: meter.late(),
-            fee: Atoms(fee(queued.price, meter.used(), meter.late())),
+            fee: Atoms(fee(queued.price, gas, meter.late())),
             events: outcome.as_ref().map_or(Vec::new(), |output| output.events.clone()),
             outcome: outcome.map(|output| output.output),
             fills,
+        }
+    }
+
+    /// Has a call pay for an overrun, if it is at the head.
+    pub fn overran(&mut self, Overrun { call, gas }: Overrun) {
+        if let Some(head) = self.queue.front_mut().filter(|head| head.id == call) {
+            head.overran = head.overran.max(gas).min(head.call.gas_limit);
         }
     }
 

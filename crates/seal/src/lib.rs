@@ -1,6 +1,6 @@
 //! The seal's policy: how long orders wait at a boundary, and which calls settle meanwhile.
 //!
-//! The log's count of calls decides every result, so nothing here can change one. It owns no
+//! What it decides goes into the log, and the log alone fixes every result. It owns no
 //! clock, thread or state of the venue. The sequencer keeps a [`Window`], which gives the executor
 //! an [`Offer`]. The executor runs a [`Trial`] on that, and sends back [`Report`]s.
 //!
@@ -8,7 +8,8 @@
 //!    enough of their block to be matched in. A slow commit still leaves calls a third of it.
 //! 2. **Calls take all of it** if they need it, with or without a backlog. Only followers that
 //!    are too far behind to take over make them take less.
-//! 3. **A call may compute only what fits** in the time left. Otherwise it slips.
+//! 3. **A call may compute only what fits** in the time left. Otherwise it slips, and the log
+//!    says how much it had used, which it pays for however little it then needs.
 //! 4. **The seal cuts off no long call.** It waits for a block's first call, and for any that may
 //!    compute much, once they have begun. It does not wait for an executor that is merely silent.
 //! 5. **After two lost windows the third is owed.** The log waits for the executor to get there,
@@ -23,6 +24,7 @@ mod window;
 pub use trial::{Lane, Trial};
 pub use window::Window;
 
+use kestrel_types::Overrun;
 use std::time::Duration;
 
 /// The boundaries at which a call can be first in the queue, with the one at which it settles.
@@ -59,8 +61,8 @@ pub enum State {
     Waiting,
     /// It has begun work that gas bounds, and is sure to report at its end.
     Computing,
-    /// It has ended at a call that did not fit.
-    Blocked,
+    /// It has ended at a call that did not fit, and which has used this if it is to blame.
+    Blocked(Option<Overrun>),
     /// It has ended, for lack of calls or of time.
     Done,
 }

@@ -1,7 +1,7 @@
 //! The executor's side: which calls it starts, and how much each may compute.
 
 use crate::{Offer, PLANNER_PATIENCE, Report, State};
-use kestrel_types::Gas;
+use kestrel_types::{Gas, Overrun};
 use std::time::Duration;
 
 /// A step ends after this long, or this many calls, to report progress and look at the log.
@@ -28,7 +28,7 @@ pub trait Lane {
     /// Whether a planner is partway through the block's first call.
     fn is_planning_head(&self) -> bool;
     /// Settles the next call, unless that takes more computing than `allowance`.
-    fn settle(&mut self, allowance: Option<Gas>) -> bool;
+    fn settle(&mut self, allowance: Option<Gas>) -> Result<(), Option<Overrun>>;
     /// Tells the sequencer, at once.
     fn report(&mut self, report: Report);
 }
@@ -61,7 +61,7 @@ impl Trial {
             return State::Done;
         }
         if now >= deadline && self.awaits_planner_until.is_none() {
-            return State::Blocked;
+            return State::Blocked(None);
         }
         if owed
             && lane.is_planning_head()
@@ -70,8 +70,8 @@ impl Trial {
             return State::Waiting;
         }
         report(lane, State::Computing);
-        let fitted = lane.settle((!owed).then(|| self.allowance(now)));
-        if fitted { State::Settling } else { State::Blocked }
+        let allowance = (!owed).then(|| self.allowance(now));
+        lane.settle(allowance).map_or_else(State::Blocked, |()| State::Settling)
     }
 
     fn others(&self, lane: &mut impl Lane) -> State {
@@ -87,8 +87,8 @@ impl Trial {
             if limit > OVERRUN && !std::mem::replace(&mut holds_seal, true) {
                 report(lane, State::Computing);
             }
-            if !lane.settle(Some(self.allowance(now))) {
-                return State::Blocked;
+            if let Err(overrun) = lane.settle(Some(self.allowance(now))) {
+                return State::Blocked(overrun);
             }
         }
         State::Settling

@@ -86,7 +86,7 @@ impl Window {
             State::Settling => Phase::Open { offer, seal_at: offer.deadline + self.grace },
             State::Waiting => Phase::Open { offer, seal_at: now + PLANNER_PATIENCE },
             State::Computing => Phase::Open { offer, seal_at: Duration::MAX },
-            State::Blocked | State::Done => Phase::Over,
+            State::Blocked(_) | State::Done => Phase::Over,
         };
     }
 

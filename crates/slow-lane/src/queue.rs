@@ -22,12 +22,15 @@ const LATE_PRICE_FACTOR: u64 = 10;
 const SPEND_MAX: i128 = 1 << 96;
 
 /// An admitted call.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Queued {
     pub id: CallId,
     pub sender: AccountId,
     pub price: u64,
     pub call: Call,
+    /// The least that it pays for. Only a plan's copy of the head has any.
+    #[serde(skip)]
+    pub gas_min: Gas,
 }
 
 impl Queued {

@@ -23,11 +23,13 @@ pub(crate) struct Attempt<'a> {
     allowance: Allowance,
     /// The stop at which the plan was wrong, so that the call had to run again.
     pub missed: Option<usize>,
+    /// The gas that it had used, if it was given up for that.
+    pub overran: Option<Gas>,
 }
 
 impl<'a> Attempt<'a> {
     pub fn new(host: Host<'a>, queued: &'a Queued, allowance: Allowance) -> Self {
-        Self { host, queued, allowance, missed: None }
+        Self { host, queued, allowance, missed: None, overran: None }
     }
 
     /// Settles the call, or gives false and leaves no trace of it if the allowance is too small.
@@ -52,6 +54,7 @@ impl<'a> Attempt<'a> {
         if let Allowance::Trial(more) = self.allowance
             && trace.stops.len() as u64 * GAS_PER_STOP > more.0
         {
+            self.overran = Some(more);
             return None;
         }
         let Some(standing) = trace.standing.take() else { return self.run_afresh() };
@@ -83,8 +86,10 @@ impl<'a> Attempt<'a> {
     }
 
     /// A program cannot see its limit, so a run that stayed below a lowered one is the real run.
-    fn within(&self, cap: Gas, ended: Ended) -> Option<Ended> {
-        (cap == self.queued.call.gas_limit || ended.meter.used() < cap).then_some(ended)
+    fn within(&mut self, cap: Gas, ended: Ended) -> Option<Ended> {
+        let is_real = cap == self.queued.call.gas_limit || ended.meter.used() < cap;
+        self.overran = (!is_real).then_some(cap);
+        is_real.then_some(ended)
     }
 
     fn run_afresh(&mut self) -> Option<Ended> {

@@ -97,7 +97,8 @@ impl Ended {
         deployed: Option<AccountId>,
         fills: Vec<u32>,
     ) -> Self {
-        let (committed, fee) = (outcome.is_ok(), queued.fee(meter.used(), meter.late()));
+        let gas = meter.used().max(queued.gas_min);
+        let (committed, fee) = (outcome.is_ok(), queued.fee(gas, meter.late()));
         let (outcome, events, fills, deployed) = match outcome {
             Ok(output) => (Ok(output.output), output.events, fills, deployed),
             Err(revert) => (Err(revert), Vec::new(), Vec::new(), None),
@@ -109,7 +110,7 @@ impl Ended {
             program: called.or(deployed),
             read,
             settled: Boundary(read.0 + 1),
-            gas: meter.used(),
+            gas,
             late_gas: meter.late(),
             fee,
             outcome,

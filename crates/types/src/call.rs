@@ -74,7 +74,7 @@ pub struct Receipt {
     pub read: Boundary,
     /// The boundary as of which it took effect.
     pub settled: Boundary,
-    /// All gas used, late gas included.
+    /// All gas used, late gas included. If it slipped for using more, it is that.
     pub gas: Gas,
     /// The late part of it.
     pub late_gas: Gas,

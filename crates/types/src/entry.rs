@@ -34,4 +34,15 @@ pub enum Entry {
     Activate(Rules),
     /// A restore ended the log here, at any place, and this history begins.
     Fork(crate::HistoryId),
+    /// The leader's trial ended at a call that needed more computing than fitted. The seal follows.
+    Overran { boundary: Boundary, overrun: Overrun },
+}
+
+/// What a call had used when a trial gave it up. It pays for that much, whatever it then does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overrun {
+    /// The call.
+    pub call: crate::CallId,
+    /// Its gas until then.
+    pub gas: crate::Gas,
 }

@@ -137,6 +137,11 @@ impl Rules {
         self >= Self(3)
     }
 
+    /// A leader logs [`crate::Entry::Overran`]. Before, a call that ended a slow block slipped for free.
+    pub fn charges_overruns(self) -> bool {
+        self >= Self(3)
+    }
+
     /// A trap or a refused deployment gives a number and our own words. Before, it quoted the
     /// interpreter.
     pub fn numbers_faults(self) -> bool {

@@ -118,6 +118,24 @@ async fn calls_that_outlast_the_window_all_settle_and_orders_run_between_them() 
     assert_eq!(venue.audit().await.calls_reverted, 8);
 }
 
+/// Each heavy call computes only in the block of the action before it, so one that slips gets cheap.
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_that_are_heavy_only_behind_others_settle_in_order() {
+    let mut venue = Venue::open(&[RICH; 2]).await;
+    let program = venue.deploy_probe().await;
+    let [sender, bystander] = [0, 1].map(|at| venue.traders[at].clone());
+    let call = |script: &[probe::Step]| probe::call(program, script, Grant::default());
+    let pairs = (0..6).flat_map(|pair| {
+        let action = [probe::get(b"k"), probe::set(&[pair], &[0]), probe::orders(program, &[])];
+        let is_first = [probe::get_at_boundary(&[pair]), probe::skip_if_odd(1), probe::abort("")];
+        let heavy = [probe::spin(10_000), probe::get(b"k"), probe::spin(u32::MAX)];
+        [call(&action), Call { gas_limit: Gas(100_000_000), ..call(&[is_first, heavy].concat()) }]
+    });
+    sender.run(pairs.map(|call| Op::Call(call.into())).collect()).await;
+    assert!(bystander.call(call(&[])).await.outcome.is_ok());
+    assert_eq!(venue.audit().await.calls_reverted, 6);
+}
+
 /// Rules 2 priced its 84,000 copies a round at 2 gas, and these calls took them hours.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_loop_that_only_copies_operands_runs_out_of_gas_and_holds_up_nobody() {

@@ -14,7 +14,7 @@ const COMMIT: Duration = Duration::from_millis(5);
 /// More than a window allows, and quick enough to run for real.
 const HEAVY: Gas = Gas(60_000_000);
 
-/// A leader with one planner. Its calls must use all of their gas, so that their cost is known.
+/// A leader with one planner. A call that settles unplanned is taken to use all of its gas.
 struct Leader {
     venue: Venue,
     sequencer: Sequencer,
@@ -125,7 +125,7 @@ impl Leader {
             return false;
         };
         let state = trial.step(self);
-        if !matches!(state, State::Blocked | State::Done) {
+        if !matches!(state, State::Blocked(_) | State::Done) {
             self.trial = Some((boundary, trial));
         }
         state != State::Waiting
@@ -161,15 +161,20 @@ impl Lane for Leader {
         self.planned == 0
     }
 
-    fn settle(&mut self, allowance: Option<Gas>) -> bool {
+    fn settle(&mut self, allowance: Option<Gas>) -> Result<(), Option<Overrun>> {
         let (index, limit) = (self.settled(), self.next_limit().unwrap());
-        let gas =
-            if index < self.planned { Gas::ZERO } else { limit.min(allowance.unwrap_or(limit)) };
+        let trial =
+            self.venue.machine.try_settle(allowance.map_or(Allowance::Unlimited, Allowance::Trial));
+        let (gas, result) = match trial {
+            kestrel_machine::Trial::Stopped(overrun) => (overrun.unwrap().gas, Err(overrun)),
+            kestrel_machine::Trial::Settled if index < self.planned => (Gas::ZERO, Ok(())),
+            kestrel_machine::Trial::Settled => {
+                self.computed += limit;
+                (limit, Ok(()))
+            }
+        };
         self.busy_until += self.confirming + Duration::from_nanos(gas.0 * self.nanos_per_gas);
-        self.venue.machine.try_settle(allowance.map_or(Allowance::Unlimited, Allowance::Trial));
-        let fitted = self.settled() > index;
-        self.computed += if fitted { gas } else { Gas::ZERO };
-        fitted
+        result
     }
 
     fn report(&mut self, report: Report) {
@@ -235,4 +240,75 @@ fn eight_seconds_of_backlog_drain_in_ten_when_keeping_up_takes_half_of_the_windo
     }
     assert_eq!(leader.queued(), A_SECOND, "{:?}", leader.seals);
     assert!(leader.longest_wait() <= Duration::from_millis(87), "{:?}", leader.seals);
+}
+
+/// Pairs of a tiny action and a call that is heavy only in that action's block, and then a bystander's.
+/// The heavy part follows a read that the action puts in doubt.
+fn with_pairs(pairs: u8) -> Venue {
+    let mut venue = Venue::new(3);
+    let program = venue.deploy(deploy(&[]));
+    for pair in 0..pairs {
+        venue.queue_script(
+            BOB,
+            program,
+            &[get(b"doubted"), set(&[pair], &[0]), orders(program, &[])],
+        );
+        let script = [
+            get_at_boundary(&[pair]),
+            skip_if_odd(1),
+            abort("it is first"),
+            spin(10_000),
+            get(b"doubted"),
+            spin(u32::MAX),
+        ];
+        venue.queue(BOB, Call { gas_limit: HEAVY, ..call(program, &script, Grant::default()) });
+    }
+    venue.queue_script(CAROL, program, &[]);
+    venue
+}
+
+fn heavy_receipts(leader: &Leader) -> Vec<&Receipt> {
+    leader.venue.feed.receipts().skip(2).step_by(2).collect()
+}
+
+#[test]
+fn a_call_that_ends_a_block_pays_for_what_it_had_used_although_it_then_needs_less() {
+    let mut leader = Leader::new(with_pairs(1), 1, Duration::ZERO);
+    leader.run_until_sealed(2);
+    assert_eq!(leader.counts(), [1, 2]);
+    let [receipt] = heavy_receipts(&leader)[..] else { panic!() };
+    assert!(receipt.gas > Gas(45_000_000), "{receipt:?}");
+    assert_eq!(receipt.outcome, Err(Revert::Aborted("it is first".into())));
+    assert_eq!(receipt.fee, Atoms(receipt.gas.0.div_ceil(100).into()));
+}
+
+#[test]
+fn calls_that_are_heavy_only_behind_others_do_not_cost_a_bystander_a_second_each() {
+    let mut leader = Leader::new(with_pairs(8), 1, Duration::from_millis(60));
+    leader.run_until_sealed(2);
+    assert_eq!(leader.counts(), [1, 16]);
+    assert!(heavy_receipts(&leader).iter().all(|receipt| receipt.gas > Gas(45_000_000)));
+}
+
+#[test]
+fn a_call_that_slips_and_then_does_the_same_pays_once() {
+    let mut leader = with_heavy_calls(1, 1_500);
+    leader.run_until_sealed(3);
+    let overruns = leader.venue.log.iter().filter(|it| matches!(it, Entry::Overran { .. }));
+    let receipt = leader.venue.feed.receipts().last().unwrap();
+    assert_eq!((overruns.count(), receipt.gas, receipt.fee), (2, HEAVY, Atoms(600_000)));
+}
+
+#[test]
+fn no_overrun_is_logged_where_an_older_build_may_read_the_log() {
+    let mut venue = Venue::under(Rules(2), 2);
+    let program = venue.deploy(deploy(&[]));
+    venue.queue(
+        BOB,
+        Call { gas_limit: HEAVY, ..call(program, &[spin(u32::MAX)], Grant::default()) },
+    );
+    let mut leader = Leader::new(venue, 1, Duration::from_secs(60));
+    leader.run_until_sealed(3);
+    assert_eq!(leader.counts(), [0, 0, 1]);
+    assert!(!leader.venue.log.iter().any(|it| matches!(it, Entry::Overran { .. })));
 }

@@ -151,11 +151,26 @@ impl Comparison {
         }
     }
 
+    /// Mostly of the call that a seal leaves at the head. A new leader may seal before it.
+    fn any_overrun(&mut self, calls: u32) -> Option<Overrun> {
+        let waits = |call: &&CallId| {
+            matches!(
+                self.plain.query(&Query::QueuePlace(**call)),
+                Ok((_, Reply::QueuePlace(Some(_))))
+            )
+        };
+        let place = calls as usize + self.random.random_range(0..3) / 2;
+        let call = *self.queued_in.keys().filter(waits).nth(place)?;
+        let gas = Gas(1 << self.random.random_range(10..30));
+        (self.plain.rules().charges_overruns() && self.random.random())
+            .then_some(Overrun { call, gas })
+    }
+
     fn seal(&mut self, boundary: Boundary, calls: u32) -> Result<(), String> {
         let ready = self.model.calls_ready();
         let calls = calls.min(ready);
         for _ in 0..self.random.random_range(0..=ready + 1) {
-            if self.busy.try_settle(Allowance::Trial(Gas(u64::MAX))) == Trial::Stopped {
+            if self.busy.try_settle(Allowance::Trial(Gas(u64::MAX))) != Trial::Settled {
                 break;
             }
         }
@@ -166,10 +181,14 @@ impl Comparison {
             self.busy
                 .apply(&Entry::Settle { boundary, calls: self.random.random_range(0..=calls) });
         }
+        let overrun = self.any_overrun(calls);
+        if let Some(overrun) = overrun {
+            self.apply(&Entry::Overran { boundary, overrun });
+        }
         let seal = Entry::Seal { boundary, calls };
         let [plain, busy] = [&mut self.plain, &mut self.busy]
             .map(|machine| machine.apply(&seal).expect("a seal gives a job").run());
-        let block = self.model.seal(calls);
+        let block = self.model.seal(calls, overrun);
         self.compare(&block)?;
         same("the busy engine's hash", busy.hash, plain.hash)?;
         same("the hash from scratch", self.plain.hash_from_scratch(), plain.hash)?;

@@ -40,7 +40,8 @@ pub fn after(head: BlockHead, ms: i64) -> Millis {
 /// Closes a block of the model, and the slow block after it if there is one.
 pub fn close(model: &mut Model, after_ms: i64, calls: u32) -> Vec<Block> {
     let fast = model.close(after(model.head(), after_ms));
-    let slow = fast.head.id.number.boundary().map(|_| model.seal(calls.min(model.calls_ready())));
+    let slow =
+        fast.head.id.number.boundary().map(|_| model.seal(calls.min(model.calls_ready()), None));
     [fast].into_iter().chain(slow).collect()
 }
 

@@ -151,7 +151,7 @@ impl Executor {
                 let plan = running.machine.plan();
                 self.plan(Some(Assignment::urgent(plan)), world);
             }
-            Entry::Genesis(_) | Entry::Fork(_) | Entry::Settle { .. } => {}
+            Entry::Genesis(_) | Entry::Fork(_) | Entry::Settle { .. } | Entry::Overran { .. } => {}
         }
         Ok(())
     }
@@ -281,7 +281,7 @@ impl Logic for Executor {
         {
             match trial.step(machine, world) {
                 State::Waiting => return Ok(or_expiry(now + PAUSE)),
-                State::Blocked | State::Done => self.trial = None,
+                State::Blocked(_) | State::Done => self.trial = None,
                 State::Settling | State::Computing => {}
             }
         } else {

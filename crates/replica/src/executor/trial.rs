@@ -3,7 +3,7 @@
 use crate::{orderer::ToOrderer, stage::World};
 use kestrel_machine::{Allowance, Machine};
 use kestrel_seal::{Lane, Report, State, Trial};
-use kestrel_types::{Boundary, Gas};
+use kestrel_types::{Boundary, Gas, Overrun};
 use std::time::Duration;
 
 /// A trial that the leader of a term has asked for.
@@ -49,9 +49,12 @@ impl Lane for Trying<'_> {
         self.machine.plan().is_at_head()
     }
 
-    fn settle(&mut self, allowance: Option<Gas>) -> bool {
+    fn settle(&mut self, allowance: Option<Gas>) -> Result<(), Option<Overrun>> {
         let allowance = allowance.map_or(Allowance::Unlimited, Allowance::Trial);
-        self.machine.try_settle(allowance) == kestrel_machine::Trial::Settled
+        match self.machine.try_settle(allowance) {
+            kestrel_machine::Trial::Settled => Ok(()),
+            kestrel_machine::Trial::Stopped(overrun) => Err(overrun),
+        }
     }
 
     fn report(&mut self, report: Report) {

@@ -29,7 +29,12 @@ impl Tail {
         let mut outline = log.entries;
         outline.retain(|entry| joins && entry.index > index);
         // No client hears of a call before its seal, and a restore leaves such calls queued.
-        while outline.pop_if(|it| matches!(it.body, Body::Venue(Entry::Settle { .. }))).is_some() {}
+        while outline
+            .pop_if(|it| {
+                matches!(it.body, Body::Venue(Entry::Settle { .. } | Entry::Overran { .. }))
+            })
+            .is_some()
+        {}
         let last = outline.last().map_or(index, |entry| entry.index);
         let lacks = match log.finding {
             // So are the first release's backups. Other files give away a log that has gone missing.

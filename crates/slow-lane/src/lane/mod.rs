@@ -1,12 +1,14 @@
 //! The slow lane as the state machine drives it: admit, settle, seal.
 
 mod dry_run;
+mod overrun;
 mod records;
 
 use crate::{block::*, host::Host, output::*, queue::*, settle::*, snapshot::*, storage::*, *};
 use bytes::Bytes;
 use kestrel_exchange::{Exchange, Output};
 use kestrel_types::*;
+use overrun::OverrunRow;
 use records::LaneRow;
 use std::{sync::Arc, time::Duration};
 
@@ -42,6 +44,10 @@ pub struct SlowLane {
     row: LaneRow,
     row_at_boundary: Option<LaneRow>,
     queue: Queue,
+    /// As of the last seal.
+    overrun: Option<OverrunRow>,
+    /// From its entry until the seal.
+    logged_overrun: Option<Overrun>,
     snapshot: Snapshot,
     /// The calls that may settle at the next boundary.
     plan: Plan,
@@ -68,6 +74,8 @@ impl SlowLane {
             row: LaneRow::default(),
             row_at_boundary: None,
             queue: Queue::default(),
+            overrun: None,
+            logged_overrun: None,
             plan: Plan::new(snapshot.clone(), Vec::new(), Arc::default(), stopwatch),
             snapshot,
             block: None,
@@ -89,7 +97,8 @@ impl SlowLane {
         {
             return Err(Reject::UnknownProgram);
         }
-        Ok(Queued { id: CallId(self.row.last_call.0 + 1), sender, price: self.queue.price(), call })
+        let id = CallId(self.row.last_call.0 + 1);
+        Ok(Queued { id, sender, price: self.queue.price(), call, gas_min: Gas::ZERO })
     }
 
     /// Starts to load what admitting a call needs.
@@ -141,11 +150,16 @@ impl SlowLane {
         self.plan.calls().get(self.settled()).filter(|_| has_room).map(|it| it.call.gas_limit)
     }
 
-    /// Settles the next call, or gives false and changes nothing if the allowance is too small.
+    /// Settles the next call, or changes nothing if the allowance is too small. The error says
+    /// whether the call's gas is to blame.
     ///
     /// # Panics
     /// If no call is left that was queued at the last boundary.
-    pub fn settle_next(&mut self, exchange: &mut Exchange, allowance: Allowance) -> bool {
+    pub fn settle_next(
+        &mut self,
+        exchange: &mut Exchange,
+        allowance: Allowance,
+    ) -> Result<(), Option<Overrun>> {
         let block = self.block.get_or_insert_with(|| Block::new(exchange, self.plan.calls().len()));
         let index = block.calls.len();
         self.plan.prefetch_after(index, exchange);
@@ -161,7 +175,8 @@ impl SlowLane {
             self.work.reruns += 1;
         }
         self.work.cpu += std::mem::take(planning);
-        settled
+        let call = self.plan.calls()[index].id;
+        if settled { Ok(()) } else { Err(attempt.overran.map(|gas| Overrun { call, gas })) }
     }
 
     /// The most calls that the open slow block can settle.
@@ -174,7 +189,7 @@ impl SlowLane {
         assert!(count <= self.plan.calls().len(), "the log settles calls that are not due");
         while self.settled() < count {
             self.plan.help_with(self.settled());
-            assert!(self.settle_next(exchange, Allowance::Unlimited));
+            assert!(self.settle_next(exchange, Allowance::Unlimited).is_ok());
         }
     }
 
@@ -231,7 +246,10 @@ impl SlowLane {
         self.plan.close();
         (self.snapshot.boundary, self.snapshot.time) = (boundary, time);
         self.snapshot.rules = self.row.rules;
-        let calls = self.queue.calls().iter().take(BLOCK_CALLS_MAX).cloned().collect();
+        let mut calls: Vec<_> = self.queue.calls().iter().take(BLOCK_CALLS_MAX).cloned().collect();
+        if let (Some(overrun), Some(head)) = (self.overrun, calls.first_mut()) {
+            *head = overrun.charge(head);
+        }
         self.plan =
             Plan::new(self.snapshot.clone(), calls, self.plan.lessons().clone(), self.stopwatch);
     }

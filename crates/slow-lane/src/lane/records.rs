@@ -1,6 +1,6 @@
 //! The slow lane's state as records: listing them, and loading them.
 
-use super::SlowLane;
+use super::{SlowLane, overrun::OverrunRow};
 use crate::{
     Plan, block::Block, programs::*, queue::QueueRow, storage::StorageRow, viewers::ViewersRow,
 };
@@ -36,6 +36,7 @@ pub struct Changes {
     storage: Box<dyn FnOnce() -> Edits<StorageRow> + Send>,
     queue: Edits<QueueRow>,
     viewers: Edits<ViewersRow>,
+    overrun: Edits<OverrunRow>,
     /// These take milliseconds to free.
     _spent: Option<(Plan, Block)>,
 }
@@ -48,6 +49,7 @@ impl Changes {
         (self.storage)().net(sink);
         self.queue.net(sink);
         self.viewers.net(sink);
+        self.overrun.net(sink);
     }
 }
 
@@ -56,12 +58,15 @@ impl SlowLane {
     pub(super) fn take_changes(&mut self, block: Block) -> Changes {
         let (storage, mut lane) = (self.snapshot.storage.clone(), Edits::default());
         lane.note((), self.row_at_boundary.replace(self.row), Some(self.row));
+        let (head, mut overrun) = (self.take_head_overrun(), Edits::default());
+        overrun.note((), std::mem::replace(&mut self.overrun, head), head);
         Changes {
             lane,
             programs: self.snapshot.programs.write().take_edits(),
             storage: Box::new(move || storage.take_edits()),
             queue: self.queue.take_edits(),
             viewers: self.snapshot.viewers.write().take_edits(),
+            overrun,
             _spent: Some((self.plan.clone(), block)),
         }
     }
@@ -75,6 +80,7 @@ impl SlowLane {
             storage: Box::new(|| storage),
             queue: self.queue.all(),
             viewers: self.snapshot.viewers.read().all(),
+            overrun: self.overrun.map(|row| ((), row)).into_iter().collect(),
             _spent: None,
         }
     }
@@ -97,6 +103,7 @@ impl SlowLane {
                 let (account, row) = ViewersRow::decode(key, value)?;
                 self.snapshot.viewers.write().load(account, row.unwrap_or_default());
             }
+            OverrunRow::TABLE => self.overrun = OverrunRow::decode(key, value)?.1,
             CodeRow::TABLE => {
                 let (id, row) = CodeRow::decode(key, value)?;
                 self.snapshot.programs.write().put_code(id, row?);

@@ -3,12 +3,13 @@
 //! A suspended run cannot be copied, so a wrong assumption costs the whole call again, on the
 //! matching thread. Parking costs a resume and the rest of the call. So a call that has computed
 //! much parks rather than assume anything doubtful, and one that has not yet done so runs on.
+//! But if far more computing follows the read than a window has room for, parking is the worse bet.
 
 use super::{forecast::*, lessons::Trust, lessons::*};
 use crate::{queue::Queued, snapshot::*, storage::StorageKey, trace::*};
 use bytes::Bytes;
 use kestrel_types::*;
-use kestrel_vm::{HostCall, Meter, Output, Reply, Run, Step};
+use kestrel_vm::{HostCall, Meter, Output, Reply, Run, Step, gas::LATE_MAX};
 use parking_lot::RwLock;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -56,11 +57,26 @@ struct Ahead<'a> {
     index: usize,
     planned: Planned,
     acted: bool,
+    /// Whether it takes every read to be as forecast. One that is not makes gas late, as a rule.
+    bold: bool,
 }
 
 /// Runs the block's call number `index` as far as is worth it.
 pub(super) fn run(basis: Basis, queued: &Queued, index: usize) -> Planned {
-    let mut ahead = Ahead { basis, queued, index, planned: Planned::default(), acted: false };
+    let careful = run_once(basis, queued, index, false);
+    let Some(Standing::Parked(parked, _)) = &careful.trace.standing else { return careful };
+    let parked = *parked.meter();
+    if parked.is_late() || parked.left() <= LATE_MAX || !basis.lessons.read().is_wary() {
+        return careful;
+    }
+    let bold = run_once(basis, queued, index, true);
+    let reached = bold.trace.standing.as_ref().map_or(parked, |it| *it.meter());
+    if reached.used() > parked.used() + reached.late() + LATE_MAX { bold } else { careful }
+}
+
+fn run_once(basis: Basis, queued: &Queued, index: usize, bold: bool) -> Planned {
+    let planned = Planned::default();
+    let mut ahead = Ahead { basis, queued, index, planned, acted: false, bold };
     let mut meter = Meter::new(queued.call.gas_limit, queued.call.late_gas_limit);
     let standing = match (basis.snapshot.prepare(&queued.call, &mut meter), &queued.call.target) {
         (Err(revert), _) => ahead.end(Err(revert), meter),
@@ -123,15 +139,19 @@ impl Ahead<'_> {
                 self.planned.writes.insert(key.clone(), value.clone());
                 (Stop::Set { key, value: value.clone() }, Reply::Stored.into())
             }
-            HostCall::Cash if !self.acted && !self.is_unsure(program) => (
+            HostCall::Cash if !self.acted && (self.bold || !self.is_unsure(program)) => (
                 Stop::CashUnmoved(program),
                 Reply::Cash(snapshot.programs.read().cash(program)).into(),
             ),
             // Any earlier call may trade with any account.
-            HostCall::Account(id) if !self.acted && (meter.used() <= LIGHT || self.index == 0) => (
-                Stop::Untouched(id),
-                snapshot.account(id, true, |view| view.account(id, []))?.into(),
-            ),
+            HostCall::Account(id)
+                if !self.acted && (!self.stakes(meter.used()) || self.index == 0) =>
+            {
+                (
+                    Stop::Untouched(id),
+                    snapshot.account(id, true, |view| view.account(id, []))?.into(),
+                )
+            }
             HostCall::Take { from, amount } => {
                 self.act(Stop::Take { program, from, amount }, meter)?
             }
@@ -149,6 +169,11 @@ impl Ahead<'_> {
         self.planned.trace.stops.extend(stranger.map(|account| Stop::Open { account, program }));
         self.planned.trace.stops.push(stop);
         Some(response)
+    }
+
+    /// Whether a wrong guess at a read would lose more than parking there.
+    fn stakes(&self, used: Gas) -> bool {
+        used > LIGHT && !self.bold
     }
 
     /// The most work to stake on an answer that is likely, but not sure.
@@ -201,12 +226,12 @@ impl Ahead<'_> {
 
     fn first_read(&mut self, key: &StorageKey, used: Gas) -> Option<Expected> {
         let expected = self.basis.forecast.read().read(&self.basis.lessons.read(), self.index, key);
-        let sure_enough = used <= LIGHT
+        let sure_enough = !self.stakes(used)
             || !(expected.doubtful
                 || self.is_foreign(key.program)
                 || (self.is_unsure(key.program) && used > self.stake()));
         (sure_enough && !expected.unknown).then(|| {
-            let read = Read { expected: expected.clone(), staked: used > LIGHT };
+            let read = Read { expected: expected.clone(), staked: self.stakes(used) };
             self.planned.reads.insert(key.clone(), read);
             expected
         })

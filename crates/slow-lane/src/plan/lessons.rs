@@ -18,6 +18,8 @@ const CALLS_PER_MISS_MIN: u64 = 16;
 /// The blocks whose sizes say how many calls are worth planning.
 const BLOCKS_REMEMBERED: usize = 4;
 const HORIZON_MIN: usize = 4_096;
+/// For this many blocks after an overrun, planning looks past the reads at which calls park.
+const WARY_BLOCKS: u32 = 600;
 
 /// How far to rely on guesses for one program's calls.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,6 +53,7 @@ pub(crate) struct Lessons {
     settled: [usize; BLOCKS_REMEMBERED],
     /// Whether any call slipped from the newest.
     slipped: bool,
+    wary_blocks: u32,
 }
 
 impl Lessons {
@@ -69,8 +72,18 @@ impl Lessons {
 
     /// Notes how many of a block's calls settled.
     pub fn sealed(&mut self, settled: usize, due: usize) {
+        self.wary_blocks = self.wary_blocks.saturating_sub(1);
         self.settled.rotate_right(1);
         (self.settled[0], self.slipped) = (settled, settled < due);
+    }
+
+    /// Notes that a call ended a block, by computing more than its plan had.
+    pub fn overran(&mut self) {
+        self.wary_blocks = WARY_BLOCKS;
+    }
+
+    pub(super) fn is_wary(&self) -> bool {
+        self.wary_blocks > 0
     }
 
     /// How many calls to plan. A call that slips must be planned again, so planning a long queue

@@ -241,7 +241,7 @@ mod tests {
         let plan = lane.plan().clone();
         let (work, lessons) = (plan.work(), plan.lessons());
         let _held = (work.schedule.lock(), work.cells[0].lock(), lessons.write());
-        assert!(lane.settle_next(&mut exchange, Allowance::Trial(gas_limit)));
+        assert!(lane.settle_next(&mut exchange, Allowance::Trial(gas_limit)).is_ok());
         assert_eq!(lane.seal(&mut exchange, 1).output.payouts().len(), 1);
     }
 }
