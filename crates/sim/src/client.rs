@@ -79,9 +79,10 @@ impl Client {
         })
     }
 
-    /// Whether it follows a stream and has not yet seen item `last` of it.
-    pub fn is_behind(&self, stream: Stream, last: u64) -> bool {
-        self.part.follows() && stream == Stream::Account(self.part.account()) && self.updated < last
+    /// The last item that it has seen of a stream, if it follows that.
+    pub fn place_in(&self, stream: Stream) -> Option<u64> {
+        (self.part.follows() && stream == Stream::Account(self.part.account()))
+            .then_some(self.updated)
     }
 
     pub fn handle(&mut self, event: Event, env: &mut Env) {

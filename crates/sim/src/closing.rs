@@ -13,6 +13,7 @@ use crate::{
 };
 use kestrel_check::Record;
 use kestrel_types::*;
+use std::cmp::Ordering;
 
 /// Alarms whose causes the calm ends.
 const PASSING_ALARMS: [&str; 3] = ["archive_short", "diverged", "no_agreement"];
@@ -61,6 +62,8 @@ impl Closing {
             {
                 "liquidations go on"
             }
+            // Time alone makes some updates.
+            _ if any_client_is(Ordering::Greater, clients, first) => "the readings are out of date",
             [Reply::Venue(_), ..] => {
                 let ends = stream_ends(first);
                 let mut short = members.clone();
@@ -68,8 +71,7 @@ impl Closing {
                 if !short.is_empty() {
                     return Err(format!("the archives of {short:?} are short or wrong"));
                 }
-                let is_behind = |it: &Client| ends.iter().any(|(of, end)| it.is_behind(*of, *end));
-                if clients.iter().any(is_behind) {
+                if any_client_is(Ordering::Less, clients, first) {
                     return Err("a client's streams are behind".to_owned());
                 }
                 record(blocks, first, env);
@@ -111,6 +113,13 @@ fn read(
     let have: Option<Vec<_>> = have.into_iter().collect();
     let have = have.ok_or_else(|| format!("replica {node} does not answer queries"))?;
     Ok(have.into_iter().unzip())
+}
+
+/// Whether some client's place in its stream compares like this with the end that was read.
+fn any_client_is(order: Ordering, clients: &[Client], replies: &[Reply]) -> bool {
+    stream_ends(replies).into_iter().any(|(stream, end)| {
+        clients.iter().filter_map(|it| it.place_in(stream)).any(|place| place.cmp(&end) == order)
+    })
 }
 
 fn stream_ends(replies: &[Reply]) -> Vec<(Stream, u64)> {
