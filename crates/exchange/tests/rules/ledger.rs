@@ -34,6 +34,7 @@ fn a_close_pays_a_bounded_number_of_accounts_and_the_round_reaches_all_once() {
     let mut paid = Vec::new();
     for after_ms in [1_000, 100, 100, 100] {
         desk.close(after_ms);
+        assert_eq!(desk.account(2_501).equity, Atoms(RICH - 125), "it counts before it is paid");
         let is_transfer = |event: &Event| matches!(event, Event::Transfer { .. });
         paid.push(events(&desk, |account, event| is_transfer(event).then_some(account.0)));
     }

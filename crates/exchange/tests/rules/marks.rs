@@ -245,6 +245,7 @@ fn only_real_depth_sets_the_funding_rate() {
     };
     assert_eq!(rates("2 buy 1@104000000"), [5_000, 0]);
     assert_eq!(rates("2 buy 1@140000000\n 2 buy 900@99000000 #1"), [5_000, 0]);
+    assert_eq!(rates("2 buy 80@140000000"), [5_000, 0], "depth is valued at the mark");
     assert_eq!(rates("2 buy 1@104000000\n 2 buy 99@100800000 #1"), [5_000, 1_000]);
     assert_eq!(rates("2 buy 1000@104000000 reduce"), [5_000, 0]);
     assert_eq!(rates("2 sell 1@96000000\n 2 sell 99@99200000 #1"), [-5_000, -1_000]);

@@ -69,9 +69,12 @@ fn skips_bad_requests(rules: Rules) {
     packer.push(&good);
     let before = venue.feed.updates.len();
     venue.apply(Entry::Requests(packer.take()));
-    let answers: Vec<_> =
-        venue.feed.updates[before..].iter().filter_map(|(_, it)| it.head.answer).collect();
-    assert_eq!(answers, [Answer { id: good.id, ordinal: 2 }]);
+    let heads =
+        venue.feed.updates[before..].iter().map(|(_, it)| (it.head.account, it.head.answer));
+    let mut expected = vec![(ALICE, Some(Answer { id: good.id, ordinal: 2 }))];
+    // The venue's own record of the withdrawal.
+    expected.extend(rules.keeps_ledger().then_some((AccountId::VENUE, None)));
+    assert_eq!(heads.collect::<Vec<_>>(), expected);
     assert_eq!(venue.feed.not_run, []);
 }
 

@@ -26,19 +26,31 @@ fn requote(world: &mut World, random: &mut StdRng) {
     }
 }
 
+/// What leavers may leave open of each position, over the equity. Their part need not be closed until it
+/// is a ten-thousandth of the vault or a lot of the largest position. A fraction of a lot stays besides,
+/// but only where the vault is worth 10,000 lots.
+fn slack(world: &mut World) -> [f64; 2] {
+    let (lots, equity) = ([0, 1].map(|it| world.lots(world.vault, it).abs()), world.equity());
+    let undue_part = 1.0 / lots[0].max(lots[1]).max(10_000) as f64;
+    let fraction = f64::from(equity >= 10_000 * 1_000);
+    lots.map(|lots| (fraction + lots as f64 * undue_part) / equity as f64)
+}
+
 #[test]
 fn others_coming_and_going_neither_lower_a_holders_value_nor_raise_its_leverage() {
     let mut paid = 0;
-    for seed in 0..SEEDS {
+    for seed in 0..SEEDS * 3 / 2 {
         let random = &mut StdRng::seed_from_u64(seed);
         let mut world = World::new();
         world.charge_fees();
         let others = [(); 3].map(|()| world.venue.open_account(RICH));
-        world.deposit(world.alice, random.random_range(1_000..50_000_000));
+        // In the smaller vaults, a lot is too coarse for any fraction to stay open.
+        let scale = if seed < SEEDS { 1 } else { 100 };
+        world.deposit(world.alice, random.random_range(1_000..50_000_000 / scale));
         for other in others {
-            world.deposit(other, 30_000_000);
+            world.deposit(other, 30_000_000 / scale);
         }
-        (0..2).for_each(|market| world.take(market, signed(random, 120_000)));
+        (0..2).for_each(|market| world.take(market, signed(random, 120_000 / scale as i64)));
 
         let standing = |world: &mut World| {
             let lots = [0, 1].map(|market| world.lots(world.vault, market).abs());
@@ -53,7 +65,7 @@ fn others_coming_and_going_neither_lower_a_holders_value_nor_raise_its_leverage(
             world.wait(DAY);
             let held = world.run(other, Command::Balance { account: other.0 }).shares;
             let shares = if random.random_bool(0.2) { held } else { any_size(random, held) };
-            let amount = any_size(random, 50_000_000);
+            let amount = any_size(random, 50_000_000 / scale);
             let command = match random.random_range(0..10) {
                 0 | 1 => Command::Deposit { amount, min_shares: 0 },
                 2 | 3 => redeem(shares),
@@ -84,10 +96,8 @@ fn others_coming_and_going_neither_lower_a_holders_value_nor_raise_its_leverage(
             let now = standing(&mut world);
             assert!(now.0 >= value - 1, "{context}: {value} fell to {}", now.0);
             value = value.max(now.0);
-            // Leavers' fractions of a lot stay open: under one that they carry, and one not yet due.
-            let two_lots = 2.0 / world.equity() as f64;
-            for (least, now) in leverage.iter_mut().zip(now.1) {
-                assert!(now <= *least + two_lots, "{context}: {least} rose to {now}");
+            for ((least, now), slack) in leverage.iter_mut().zip(now.1).zip(slack(&mut world)) {
+                assert!(now <= *least + slack, "{context}: {least} rose to {now}");
                 *least = least.min(now);
             }
         }

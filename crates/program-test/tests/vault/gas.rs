@@ -59,6 +59,6 @@ fn the_limits_add_little_late_gas() {
         (late_gas(FIRST_RELEASE, vault::terms), late_gas(vault::WASM, vault::loose_terms));
     println!("deposit, redeem, rebalance: {before:?} at the first release, {after:?} now");
     for (before, after) in before.into_iter().zip(after) {
-        assert!(after <= before + before * 35 / 100, "{before} became {after}");
+        assert!(after <= before + before / 3, "{before} became {after}");
     }
 }
