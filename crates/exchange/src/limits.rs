@@ -41,6 +41,8 @@ pub const ORDER_STEPS: u32 = 1_000;
 /// The same, once the block has used [`BLOCK_STEPS`].
 pub const ORDER_STEPS_WHEN_BUSY: u32 = 16;
 pub const BLOCK_STEPS: u64 = 100_000;
+/// Dust that a block's requests meet without a step, and as much again for its close.
+pub const BLOCK_DUST: u32 = 50_000;
 /// Orders that cancel-alls remove at once in one block. The rest are doomed.
 pub const BLOCK_REMOVALS: u32 = 50_000;
 pub const CLOSE_DEAD_MEN: usize = 1_000;

@@ -11,6 +11,8 @@ impl Exchange {
         if time < self.venue.time && self.rules.time_steps_back() {
             self.step_back(time);
         }
+        // Requests must not be able to use up what liquidations need.
+        self.block.dust = 0;
         let before = self.venue.time;
         self.venue.time = time.max(before);
         self.advance_program_time(Millis(BLOCK_MS));

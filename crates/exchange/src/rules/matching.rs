@@ -1,7 +1,7 @@
 //! Matching one incoming order against the book, within a bound on its steps.
 
 use super::trade::{Deal, Party};
-use crate::limits::{BLOCK_STEPS, ORDER_STEPS, ORDER_STEPS_WHEN_BUSY};
+use crate::limits::{BLOCK_DUST, BLOCK_STEPS, ORDER_STEPS, ORDER_STEPS_WHEN_BUSY};
 use crate::state::StakeId;
 use crate::{Exchange, Output};
 use kestrel_book::{Resting, Slot};
@@ -124,6 +124,10 @@ impl Exchange {
     fn meet(&mut self, taker: &Taker, slot: Slot, matched: &mut Matched, out: &mut Output) {
         let resting = self.books.get(slot);
         let offered = self.maker_tradable(&resting);
+        let market = self.market_row(taker.market);
+        if self.guards.is_dust(market.value(offered.0 as i64, resting.price.max(market.mark))) {
+            self.excuse_step(matched);
+        }
         let unfit = self
             .doom_of(&resting)
             .or((resting.group == taker.stake.0).then_some(RemoveReason::SelfTrade))
@@ -187,6 +191,16 @@ impl Exchange {
         matched.left = incoming.lots_left;
         if maker.lots_left > Lots::ZERO && self.maker_tradable(&resting) == Lots::ZERO {
             self.evict(slot, RemoveReason::ReduceOnly, out);
+        }
+    }
+
+    /// Dust does get into books: a scrap of a filled order, or the exits of a tiny position, which need
+    /// no margin. It costs the taker no step, or enough of it would keep everyone from what is behind.
+    #[cold]
+    fn excuse_step(&mut self, matched: &mut Matched) {
+        if self.rules.clears_the_book() && self.action.is_none() && self.block.dust < BLOCK_DUST {
+            self.block.dust += 1;
+            matched.steps -= 1;
         }
     }
 

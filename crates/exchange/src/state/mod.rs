@@ -141,6 +141,7 @@ pub struct BlockUse {
     pub steps: u64,
     pub removals: u32,
     pub exits: u32,
+    pub dust: u32,
     /// How many markets it has listed.
     pub listed: usize,
     /// What a lot was worth when it began, in the markets whose mark it has moved.

@@ -57,6 +57,43 @@ fn one_lot_backs_too_few_reduce_only_orders_to_stop_a_taker() {
     assert_eq!([second, newest], [1, 500]);
 }
 
+/// Accounts from 4 rest all the reduce-only bids that they may, and each can trade one lot.
+fn behind_dust(lots: u32) -> Desk {
+    let mut deposits = vec![RICH; 103];
+    deposits[0] = 50_000_000_000;
+    let mut desk = desk(Rules::NEWEST, &deposits);
+    desk.script("2 sell 10000000@100000\n 1 buy 10000000@100000\n 2 buy 100@100000");
+    desk.bulk((4..104).map(|account| (account, "sell 1@100000 ioc".to_owned())));
+    let bids =
+        |account| (0..256).map(move |id| (account, format!("buy {lots}@96001 reduce #{id}")));
+    desk.bulk((4..104).flat_map(bids));
+    assert_eq!(desk.account(103).open_orders, 256);
+    desk.script("2 buy 10000000@96000\n close");
+    desk
+}
+
+#[test]
+fn many_accounts_reduce_only_dust_stops_no_seller_and_no_liquidation() {
+    for lots in [1, 1_000] {
+        let mut desk = behind_dust(lots);
+        desk.script("3 sell 5000@96000 ioc");
+        assert_eq!(desk.account(3).positions[0].lots.0, -5_000);
+        let mut desk = behind_dust(lots);
+        desk.script("mark 0 96500\n close");
+        assert!(desk.account(1).positions.iter().all(|it| it.lots.0 == 0));
+    }
+}
+
+#[test]
+fn requests_that_use_up_the_blocks_dust_leave_liquidations_theirs() {
+    let mut desk = behind_dust(1);
+    desk.bulk((0..2).map(|_| (3, "sell 5000@96001 fok".to_owned())));
+    desk.script("3 sell 5000@96000 ioc");
+    assert_eq!(desk.account(3).positions[0].lots.0, -4);
+    desk.script("mark 0 96500\n close");
+    assert!(desk.account(1).positions.iter().all(|it| it.lots.0 == 0));
+}
+
 #[test]
 fn the_smallest_orders_hold_up_no_liquidation() {
     let [second, newest] = since_2(|rules| {

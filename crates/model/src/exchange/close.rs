@@ -27,6 +27,7 @@ impl Exchange {
         if time < self.now {
             self.step_back(time);
         }
+        self.dust = 0;
         let (before, time) = (self.now, time.max(self.now));
         self.now = time;
         if self.accounts.len() > 1 {
@@ -61,7 +62,7 @@ impl Exchange {
         self.release_settled(items_left);
         self.fire_triggers();
         self.end_close_of_marks();
-        (self.steps, self.removals, self.exits) = (0, 0, 0);
+        (self.steps, self.removals, self.exits, self.dust) = (0, 0, 0, 0);
         self.accounts.iter_mut().for_each(|account| account.ops_in_block = 0);
     }
 

@@ -6,6 +6,7 @@ use super::*;
 const ORDER_STEPS: u64 = 1_000;
 const ORDER_STEPS_IN_A_FULL_BLOCK: u64 = 16;
 const BLOCK_STEPS: u64 = 100_000;
+const BLOCK_DUST: u64 = 50_000;
 
 /// What comes into a book: a live order, or a position that is being closed.
 #[derive(Clone, Copy, Debug)]
@@ -101,7 +102,14 @@ impl Exchange {
             if self.steps == last_step {
                 break Some(RemoveReason::WorkLimit);
             }
-            self.steps += 1;
+            let price = resting.order.price.max(self.market(market).mark);
+            let offer = self.market(market).value(self.room(maker, market), price);
+            let is_dust = offer < ceil(self.guards.funding_depth.0, 1_000);
+            if is_dust && !self.in_action && self.dust < BLOCK_DUST {
+                self.dust += 1;
+            } else {
+                self.steps += 1;
+            }
             let lots = self.room(taker, market).min(self.room(maker, market));
             let closable = |party: Party| self.stake(party.who, market).closable(party.side);
             let trusted = match self.trust(market) {

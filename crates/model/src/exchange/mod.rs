@@ -52,6 +52,7 @@ pub struct Exchange {
     steps: u64,
     removals: u64,
     exits: usize,
+    dust: u64,
     /// Whether a program is acting, which the block's allowances do not bind.
     in_action: bool,
     /// The steps that an unwinding allows its order, in place of the usual ones.

@@ -190,7 +190,7 @@ impl Exchange {
             return Ok(());
         };
         if let Some(saved) = saved {
-            *self = Self { steps: self.steps, ..saved };
+            *self = Self { steps: self.steps, dust: self.dust, ..saved };
             return Err(Reject::CannotFill);
         }
         if let Some(reason) = stopped.or(is_immediate(&new.order).then_some(RemoveReason::Unfilled))

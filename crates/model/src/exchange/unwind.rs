@@ -125,7 +125,13 @@ impl Exchange {
 
     /// Goes back to an earlier state, except that the work stays done.
     fn go_back(&mut self, saved: Self) {
-        *self = Self { steps: self.steps, removals: self.removals, exits: self.exits, ..saved };
+        *self = Self {
+            steps: self.steps,
+            removals: self.removals,
+            exits: self.exits,
+            dust: self.dust,
+            ..saved
+        };
     }
 
     fn attempt(&mut self, job: &mut Job, part: i128) -> Option<Unwound> {

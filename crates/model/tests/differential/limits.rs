@@ -63,6 +63,20 @@ fn matching_steps_of_an_order_and_of_a_block() {
 }
 
 #[test]
+fn dust_costs_no_steps_until_the_block_has_met_too_much() {
+    let mut log = venue(2);
+    log.offer(1, 2_500);
+    log.admin(Admin::SetGuards(Guards::default()));
+    let sweep = |tif| Op::place(Order { tif, ..order(0, Side::Buy, 1_010, 2_501) });
+    log.ops(2, (0..20).map(|_| sweep(TimeInForce::FillOrKill)));
+    log.ops(2, [sweep(TimeInForce::ImmediateOrCancel)]);
+    log.close(100, 0);
+    log.ops(2, [sweep(TimeInForce::ImmediateOrCancel)]);
+    let seen = log.agree();
+    assert_eq!((seen["Taker"], seen["Removed:WorkLimit"], seen["CannotFill"]), (2_500, 1, 20));
+}
+
+#[test]
 fn doomed_orders_never_trade_and_go_in_later_blocks() {
     let mut log = venue(3);
     log.offer(1, 72_000);
