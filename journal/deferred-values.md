@@ -38,8 +38,9 @@ Early gas is the price. A redemption builds all its branches: closing, a thin bo
 queue turns it into. Leaving one out on the boundary's word was rejected by reasoning: when a queue drains within a block,
 every later call would be retried.
 
-Settling in the `speed` example went from 85–94 ms at 0.2.0 to 57–72 ms in the `hot` mix, in alternating runs with
-100,000 operations a second. Receipts left the matching thread in the same build, so not all of that is scripts.
+Settling in the `speed` example, in alternating runs with 0.2.0: 34–42 ms became 23–28 in the `peak` mix, and 82–91
+became 46–57 in `hot`. With real vaults it takes 60. Receipts left the matching thread in the same build, so not
+all of that is scripts.
 
 ## Wrong guesses
 

@@ -1,7 +1,7 @@
 //! Actions on the program's own account that reply with totals. They need version 3 of the rules.
 //!
 //! With these, a call needs no loop over fills, positions or orders, and can end in a
-//! [script](crate::script). [`kestrel_abi`] describes each field of their replies.
+//! [script]. [`kestrel_abi`] describes each field of their replies.
 
 use crate::Order;
 use crate::script::{self, Bool, Bytes, Num};
