@@ -67,7 +67,8 @@ fn failing(accounts: u32, per_mille: u32, rules: Rules) {
     run(&mut exchange, AccountId::VENUE, prices(1..1_000, low));
     settle(&mut exchange);
     assert_eq!(exchange.venue().liquidations_pending, accounts);
-    let each_second = |at: u32| at.is_multiple_of(10).then(|| prices(1..1_000, low + at + 10));
+    let each_second =
+        |at: u32| at.is_multiple_of(10).then(|| prices(1..1_000, low + (at + 10) % 20 * 30));
     blocks(&format!("{accounts} failing at {per_mille}, in doubt"), &mut exchange, each_second);
     run(&mut exchange, AccountId::VENUE, status(MarketStatus::Open));
     blocks(&format!("{accounts} failing at {per_mille}, reopened"), &mut exchange, each_second);

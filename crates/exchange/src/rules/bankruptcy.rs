@@ -52,9 +52,10 @@ impl Exchange {
             moves[usize::from(id.0)] = self.market_row(id).long_worth() - was;
         }
         if moves.iter().any(|&gain| gain != 0) {
+            let losses = self.losses_in_deficit(gain_of(&moves));
             // A mark that comes back takes the gain away again, so its levy must be back first.
-            let (mut returned, claims) = self.return_levies(&moves, out);
-            let (mut lack, hedged) = self.levy(gain_of(&moves), claims, out);
+            let (mut returned, claims) = self.return_levies(&moves, &losses, out);
+            let (mut lack, hedged) = self.levy(gain_of(&moves), &losses, claims, out);
             // The move may have rescued a hedger with a gain that it now cannot give up.
             returned.retain(|(key, _)| moves[usize::from(key.1.0)] == 0);
             // Only then does a hedger's margin go, which still comes before debt.
@@ -82,11 +83,18 @@ impl Exchange {
         payers
     }
 
-    /// Each failing pool with what the moves added to its deficit, and the sum of all the rest.
-    fn new_deficits(&mut self, gain: impl Gain) -> (Vec<(Pool, Atoms)>, Atoms) {
+    /// What the moves took from each pool with a deficit. Returning levies only shortens that list.
+    pub(super) fn losses_in_deficit(&mut self, gain: impl Gain) -> Vec<(Pool, Atoms)> {
+        let owing = self.failing_pools().into_iter().filter(|it| it.1 > Atoms::ZERO);
+        owing.map(|(pool, _)| (pool, self.net_loss(pool, gain))).collect()
+    }
+
+    /// Each failing pool with what those losses added to its deficit, and the sum of all the rest.
+    fn new_deficits(&mut self, losses: &[(Pool, Atoms)]) -> (Vec<(Pool, Atoms)>, Atoms) {
         let (mut failing, mut older) = (self.failing_pools(), Atoms::ZERO);
+        let mut losses = losses.iter();
         for (pool, deficit) in failing.iter_mut().filter(|it| it.1 > Atoms::ZERO) {
-            let new = self.net_loss(*pool, gain).min(*deficit);
+            let new = losses.find(|it| it.0 == *pool).map_or(Atoms::ZERO, |it| it.1).min(*deficit);
             older += std::mem::replace(deficit, new) - new;
         }
         (failing, older)
@@ -102,10 +110,11 @@ impl Exchange {
     pub(super) fn levy(
         &mut self,
         gain: impl Gain,
+        losses: &[(Pool, Atoms)],
         mut claims: Claims,
         out: &mut Output,
     ) -> (Atoms, Payments) {
-        let ((new, older), fund) = (self.new_deficits(gain), self.venue.insurance);
+        let ((new, older), fund) = (self.new_deficits(losses), self.venue.insurance);
         let caused: Atoms = new.iter().map(|it| it.1).sum();
         if self.levies.is_empty() {
             // Income repays older debt, but what a lingering deficit may need again is not income.
@@ -223,30 +232,43 @@ impl Exchange {
     /// Gives back what the fund turns out not to need of the levies: the book may have paid more than
     /// the mark, or a price may have returned. Until they are final only those who would fail without
     /// it get theirs. Else each wobble of the mark would move it from new holders to old.
-    pub(super) fn return_levies(&mut self, moves: &[i128], out: &mut Output) -> (Payments, Claims) {
+    pub(super) fn return_levies(
+        &mut self,
+        moves: &[i128],
+        losses: &[(Pool, Atoms)],
+        out: &mut Output,
+    ) -> (Payments, Claims) {
         if self.levies.is_empty() {
             return Default::default();
         }
-        let ((failing, older), now) = (self.new_deficits(gain_of(moves)), self.venue.time);
+        let ((failing, older), now) = (self.new_deficits(losses), self.venue.time);
         // A deficit can linger behind a halt for days, and must not mix these with later ones.
         let is_old = self.levying.since.is_some_and(|it| now.0.abs_diff(it.0) >= LEVIES_OPEN.0);
         let remaining = older - self.levying.lingering;
         let is_final = is_old || remaining.0 * 1_000 <= self.levies.values().map(|it| it.0).sum();
         let spare = self.venue.insurance + self.levying.uncovered - older;
-        let held = failing
-            .iter()
-            .flat_map(|it| self.stakes_in(it.0))
-            .filter(|&it| self.position(it).lots != 0);
-        let needy = held
-            .map(|it| self.stakes.key(it))
-            .filter_map(|key| Some((key, *self.levies.get(&key)?)));
-        let payers = if is_final { self.levies.clone() } else { needy.collect() };
-        let returned = self.charge_by_shares(spare, -1, &Vec::from_iter(payers), out);
+        let payers: Payments = match is_final {
+            true => self.levies.iter().map(|(key, paid)| (*key, *paid)).collect(),
+            false => {
+                let needy = failing.iter().flat_map(|it| self.levies_of(it.0));
+                needy.collect::<BTreeMap<_, _>>().into_iter().collect()
+            }
+        };
+        let returned = self.charge_by_shares(spare, -1, &payers, out);
         let claims = self.restore_hedgers(moves, out);
         if is_old || is_final && self.levying.jumping.is_empty() {
             self.forget_levies();
         }
         (returned, claims)
+    }
+
+    /// What a pool's open positions have paid.
+    fn levies_of(&self, pool: Pool) -> impl Iterator<Item = (StakeKey, Atoms)> {
+        let owner = self.owner(pool);
+        let paid = self.levies.range((owner, MarketId(0))..=(owner, MarketId(u16::MAX)));
+        let is_its = move |id| self.position(id).lots != 0 && self.pool_of(id) == pool;
+        paid.map(|(key, paid)| (*key, *paid))
+            .filter(move |(key, _)| self.find_stake(key.0, key.1).is_some_and(is_its))
     }
 
     /// A jump that waited at a levy is a late part of the same crash. Whoever it takes below
@@ -287,11 +309,16 @@ impl Exchange {
         most: &[(StakeKey, Atoms)],
         out: &mut Output,
     ) -> Payments {
+        if amount <= Atoms::ZERO {
+            return Payments::new();
+        }
         let whole = most.iter().map(|it| it.1).sum();
-        let mut split = Split { amount: amount.clamp(Atoms::ZERO, whole), whole };
+        let mut split = Split { amount: amount.min(whole), whole };
         let shares = most.iter().map(|&(key, most)| (key, split.share(most)));
         let shares: Payments = shares.filter(|it| it.1 > Atoms::ZERO).collect();
+        let mut ahead = shares.iter().skip(HINT_DISTANCE);
         for &(key, share) in &shares {
+            ahead.next().inspect(|later| self.expect_position(later.0));
             self.add_levy(key, Atoms(sign * share.0));
             self.insure(self.payer(key), Atoms(-sign * share.0), out);
         }

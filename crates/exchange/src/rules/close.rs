@@ -42,7 +42,7 @@ impl Exchange {
             self.resolve_bankruptcies(losses, out);
         } else {
             self.liquidate_failing(|it, pool, work| it.liquidate_pool(pool, work, out));
-            self.return_levies(&[], out);
+            self.return_levies(&[], &[], out);
         }
         self.release_settled(items_left, out);
         self.fire_triggers(out);

@@ -42,6 +42,17 @@ impl Exchange {
         }
     }
 
+    /// Says that a position and its account's money will soon be needed.
+    #[inline]
+    pub(crate) fn expect_position(&mut self, key: (AccountId, MarketId)) {
+        self.prefetch_stake_entry(key);
+        self.prefetch_account(key.0);
+        let key = self.hints.keys.swap(key);
+        if let (_, Some(stake)) = self.hints.stakes.swap((key.0, self.prefetch_likely_stake(key))) {
+            self.stakes.prefetch_position(StakeId(stake));
+        }
+    }
+
     #[inline]
     pub(super) fn prefetch_stake_entry(&self, (account, market): (AccountId, MarketId)) {
         self.accounts.prefetch_at(account.0 as usize, 0);

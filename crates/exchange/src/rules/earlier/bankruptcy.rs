@@ -93,7 +93,8 @@ impl Exchange {
             profit if won.contains(&it.camp(stake)) => profit,
             profit => profit.min(Atoms::ZERO),
         };
-        self.levy(gain, BTreeMap::new(), out);
+        let losses = self.losses_in_deficit(gain);
+        self.levy(gain, &losses, BTreeMap::new(), out);
     }
 
     /// Closes one camp's bankrupt positions against the first-ranked of the other camp.
