@@ -38,10 +38,14 @@ impl Exchange {
     /// `NotPermitted` here, and prices count as those of key 0.
     #[inline]
     pub fn apply(&mut self, account: AccountId, op: &Op, out: &mut Output) {
+        let stakes = self.stakes.len();
         if let Err(reason) = self.run(account, op, out) {
             self.reject(account, op, reason, out);
         }
         self.return_vacated();
+        if self.stakes.len() > stakes {
+            self.drop_new_stake_if_unused();
+        }
     }
 
     #[inline]

@@ -101,6 +101,16 @@ impl Exchange {
         id
     }
 
+    /// An operation that came to nothing must not keep memory for good.
+    #[cold]
+    pub(crate) fn drop_new_stake_if_unused(&mut self) {
+        if self.stakes.pop_if_unused()
+            && let Some((id, account, market)) = self.journal.stakes.pop()
+        {
+            self.stake_index.remove(self.stake_hash(account, market), id.0);
+        }
+    }
+
     /// Call it after a change to a stake's orders or position.
     #[inline(always)]
     pub(super) fn refile(&mut self, id: StakeId) {

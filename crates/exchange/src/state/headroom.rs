@@ -39,9 +39,9 @@ impl Drift {
     }
 
     /// Roughly what it costs in later looks at so many stakes, in units of telling one. A look
-    /// costs half as much, and an account is taken to survive a quarter of a whole.
+    /// costs about as much, and an account is taken to survive a quarter of a whole.
     pub fn cost(self, stakes: u64) -> u64 {
-        (self.0 * stakes * 2).div_ceil(Self::WHOLE.0)
+        (self.0 * stakes * 4).div_ceil(Self::WHOLE.0)
     }
 
     /// The most that this drift, below a whole, changes a value. Moves compound, and

@@ -48,7 +48,7 @@ struct Row {
 #[repr(align(64))]
 struct Line(Position);
 
-/// All stakes. None is ever removed: one that holds nothing has no record, and reads as absent.
+/// All stakes. None that was used is ever removed: one that holds nothing has no record, and reads as absent.
 #[derive(Clone)]
 pub struct Stakes {
     rows: Arena<Row>,
@@ -68,6 +68,12 @@ impl Stakes {
         let words = [0, market.0.into()];
         self.rows.push(Row { words, orders: Chain::default(), account, position: 0 });
         StakeId(self.rows.len() as u32 - 1)
+    }
+
+    /// Removes the last stake, if it has never held anything.
+    pub fn pop_if_unused(&mut self) -> bool {
+        let is_unused = |row: &Row| row.words[1] & USER == 0 && row.position == 0;
+        self.rows.last().is_some_and(is_unused) && self.rows.pop_above(0).is_some()
     }
 
     pub fn len(&self) -> usize {

@@ -108,3 +108,19 @@ fn failing_accounts_in_many_markets_are_counted_by_size_and_delay_no_small_one()
     assert_eq!(desk.exchange.venue().liquidations_pending, WIDE);
     assert!(desk.exchange.stakes_examined() - before <= 2 * 200 * u64::from(WIDE));
 }
+
+#[test]
+fn orders_that_come_to_nothing_in_new_markets_keep_no_memory() {
+    let mut desk = Desk::new(FREE, &[100; 200], &[0, RICH]);
+    let before = desk.exchange.state_bytes();
+    for (account, kind, told) in
+        [(1, "", "MarginShort"), (1, "reduce", "WouldIncrease"), (2, "ioc", "Unfilled")]
+    {
+        for market in 0..200 {
+            assert!(
+                desk.apply(account, op(&format!("buy 1@100 m{market} {kind}"))).ends_with(told)
+            );
+        }
+    }
+    assert_eq!(desk.exchange.state_bytes(), before);
+}
