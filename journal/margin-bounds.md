@@ -14,7 +14,7 @@ every failing account among 440,000, in an order that a plain scan reproduces.
 | Keep a bound, and widen it by *drift* | A multiplication on an account's first touch after a move | Kept. |
 
 Drift is one venue-wide number: the sum, over price updates, of the largest relative move of any
-market. An account keeps a lower bound on its free margin and an upper bound on its exposure. A check
+market that did not [tell its own users](taking-turns.md#moves-in-one-market). An account keeps a lower bound on its free margin and an upper bound on its exposure. A check
 that the bound passes is right. One that it fails is made again exactly. So the answer never depends
 on the cache, and replicas that loaded at different times agree. A test runs every random boundary
 on a live exchange and on a freshly loaded one, and compares all events and records. It fails when the
