@@ -69,3 +69,10 @@ lot of the largest position, the vault does not even ask. That is the one short 
 
 `fairness/plot.rs` takes the marks' moves out of a holder's value, and knows nothing else of the vault. On the vault
 of 0.2.0, 4 of 10 seeds pass the budget with resting orders alone and 6 of 10 with funding too.
+
+## Left open
+
+Only the 64 largest accounts that are past their limit are reviewed at every close. 64 hedged programs, with ten times a
+vault's value as margin, fill that list. With 63 more to lengthen the round, a bid shown only between the vault's turns took
+7% in ten hourly fundings. Listing such accounts by market and side, and reviewing those that the close's premium
+charges, would make each decoy trade and pay fees at every close. That is reasoned, not built.
