@@ -32,13 +32,17 @@ the other side has gained exactly that move, and all pay alike. Deleveraging the
 That pass is the cost of the design. `cargo bench -p kestrel-exchange -- --crash`, with `--rules 2` for the old
 figures, in thread CPU time on a busy machine:
 
-| Longest block, 400,000 holders | Rules 2 | Rules 3 |
-|---|---|---|
-| With bids | 28 ms | 55 to 70 ms |
-| No bids, empty fund | 30 ms | 345 to 465 ms |
+| Longest block, 400,000 holders | Rules 2 | At first | With prefetching, and charged in account order |
+|---|---|---|---|
+| With bids | 28 to 41 ms | 31 to 63 ms | 31 to 63 ms |
+| No bids, empty fund | 29 to 32 ms | 306 to 580 ms | 148 to 241 ms |
 
-A fund that covers the deficits skips the pass. If it ever matters, the shares could be fixed at once and collected
-over several closes, with the amounts held back from free margin meanwhile.
+A fund that covers the deficits skips the pass. Most of its first cost was cache misses, as each of 250 markets went through
+the accounts anew. Of what remains, charging 200,000 winners takes 40 to 140 ms the first time and about 25 later, so fresh memory
+for events and the journal is the likely rest. Finding what they can bear takes 35 ms, and examining them again 20.
+
+The pass is still outside the block's budget. Only an index would end that, and it needs another rule for hedgers, as it
+charges every lot alike, and a way to tell old payers from new holders at a refund.
 
 ## What I got wrong
 

@@ -10,6 +10,7 @@ use crate::math::{self, MILLION, Split};
 use crate::state::{Pool, StakeId, StakeKey};
 use crate::{Exchange, HINT_DISTANCE, Output};
 use kestrel_types::*;
+use smallvec::SmallVec;
 use std::collections::BTreeMap;
 
 /// What a move has given a position.
@@ -26,6 +27,13 @@ fn gain_of(moves: &[i128]) -> impl Gain {
 
 type Payments = Vec<(StakeKey, Atoms)>;
 type Claims = BTreeMap<MarketId, Atoms>;
+
+/// Splits an amount among positions, up to the most of each.
+fn shares(amount: Atoms, most: &[(StakeKey, Atoms)]) -> impl Iterator<Item = (StakeKey, Atoms)> {
+    let whole = most.iter().map(|it| it.1).sum();
+    let mut split = Split { amount: amount.clamp(Atoms::ZERO, whole), whole };
+    most.iter().map(move |&(key, most)| (key, split.share(most))).filter(|it| it.1 > Atoms::ZERO)
+}
 
 /// The positions in one market that a move has paid.
 #[derive(Default)]
@@ -85,7 +93,9 @@ impl Exchange {
 
     /// What the moves took from each pool with a deficit. Returning levies only shortens that list.
     pub(super) fn losses_in_deficit(&mut self, gain: impl Gain) -> Vec<(Pool, Atoms)> {
-        let owing = self.failing_pools().into_iter().filter(|it| it.1 > Atoms::ZERO);
+        let mut owing = self.failing_pools();
+        owing.retain(|it| it.1 > Atoms::ZERO);
+        let owing = self.loading(&owing, |it| self.owner(it.0));
         owing.map(|(pool, _)| (pool, self.net_loss(pool, gain))).collect()
     }
 
@@ -130,7 +140,7 @@ impl Exchange {
         if self.levies.is_empty() {
             (self.levying.since, self.levying.lingering) = (Some(self.venue.time), older);
         }
-        self.add_claims(&mut claims, new, gain);
+        self.add_claims(&mut claims, self.loading(&new, |it| self.owner(it.0)), gain);
         // A halted mark may be corrected at any time.
         if claims.keys().any(|&id| self.market_row(id).status == MarketStatus::Halted) {
             self.levying.since = None;
@@ -170,7 +180,11 @@ impl Exchange {
                 }
             }
         }
-        markets.values().for_each(|it| _ = self.charge_by_shares(it.due, 1, &it.bearable, out));
+        let mut all: Payments =
+            markets.values().flat_map(|it| shares(it.due, &it.bearable)).collect();
+        // Accounts and levies are stored in this order, so that the pass seldom waits for memory.
+        all.sort_by_key(|it| it.0);
+        self.charge(1, &all, out);
         hedged
     }
 
@@ -183,7 +197,7 @@ impl Exchange {
     ) {
         for (pool, amount) in owing.into_iter().filter(|it| it.1 > Atoms::ZERO) {
             let losses = self.stakes_in(pool).into_iter().map(|it| (it, -gain(self, it)));
-            let losses: Vec<_> = losses.filter(|(_, loss)| *loss > Atoms::ZERO).collect();
+            let losses: SmallVec<[_; 8]> = losses.filter(|(_, loss)| *loss > Atoms::ZERO).collect();
             let whole: Atoms = losses.iter().map(|it| it.1).sum();
             let mut caused = Split { amount: amount.min(whole), whole };
             for (stake, loss) in losses {
@@ -203,11 +217,12 @@ impl Exchange {
         let (mut stakes, mut winners) = (Vec::new(), Winners::default());
         for holders in self.holders(market).chunks(HINT_DISTANCE) {
             self.stakes.prefetch_all(holders.iter().copied());
-            stakes.extend(holders.iter().filter(|&&it| gain(self, it) > Atoms::ZERO));
+            let gains =
+                holders.iter().map(|&it| (self.stakes.key(it), self.pool_of(it), gain(self, it)));
+            stakes.extend(gains.filter(|it| it.2 > Atoms::ZERO));
         }
-        stakes.sort_by_cached_key(|&stake| self.stakes.key(stake).0);
-        for stake in stakes {
-            let (pool, key, own) = (self.pool_of(stake), self.stakes.key(stake), gain(self, stake));
+        stakes.sort_by_key(|it| it.0);
+        for (key, pool, own) in self.loading(&stakes, |it| it.0.0) {
             let [spare, gains] = match pool {
                 Pool::Cross(id) if self.stake_ids(id).nth(1).is_some() => {
                     *spares.entry(id).or_insert_with(|| self.spare(pool, gain))
@@ -220,6 +235,16 @@ impl Exchange {
             winners.hedged.extend((hedged > Atoms::ZERO).then_some((key, hedged)));
         }
         winners
+    }
+
+    /// Goes through a list, and loads its accounts a few at a time, so that their cache misses overlap.
+    fn loading<T: Copy>(
+        &self,
+        list: &[T],
+        account: impl Fn(&T) -> AccountId + Copy,
+    ) -> impl Iterator<Item = T> {
+        let load = move |group: &&[T]| self.expect_accounts(group.iter().map(account));
+        list.chunks(HINT_DISTANCE).inspect(load).flatten().copied()
     }
 
     /// How much of its gains a pool can give up and keep its maintenance margin, and those gains.
@@ -248,6 +273,7 @@ impl Exchange {
         let is_final = is_old || remaining.0 * 1_000 <= self.levies.values().map(|it| it.0).sum();
         let spare = self.venue.insurance + self.levying.uncovered - older;
         let payers: Payments = match is_final {
+            _ if spare <= Atoms::ZERO => Payments::new(),
             true => self.levies.iter().map(|(key, paid)| (*key, *paid)).collect(),
             false => {
                 let needy = failing.iter().flat_map(|it| self.levies_of(it.0));
@@ -301,7 +327,7 @@ impl Exchange {
         held.map_or(Pool::Cross(account), |it| self.pool_of(it))
     }
 
-    /// Splits an amount among positions, up to the most of each, and levies it or gives it back.
+    /// Levies the [`shares`] of an amount, or gives them back.
     fn charge_by_shares(
         &mut self,
         amount: Atoms,
@@ -309,20 +335,21 @@ impl Exchange {
         most: &[(StakeKey, Atoms)],
         out: &mut Output,
     ) -> Payments {
-        if amount <= Atoms::ZERO {
-            return Payments::new();
-        }
-        let whole = most.iter().map(|it| it.1).sum();
-        let mut split = Split { amount: amount.min(whole), whole };
-        let shares = most.iter().map(|&(key, most)| (key, split.share(most)));
-        let shares: Payments = shares.filter(|it| it.1 > Atoms::ZERO).collect();
+        let shares: Payments = shares(amount, most).collect();
+        self.charge(sign, &shares, out);
+        shares
+    }
+
+    fn charge(&mut self, sign: i128, shares: &[(StakeKey, Atoms)], out: &mut Output) {
+        // Growing by steps would touch twice as much fresh memory, which is most of the cost.
+        out.events.reserve(shares.len());
+        self.journal.levies.reserve(shares.len());
         let mut ahead = shares.iter().skip(HINT_DISTANCE);
-        for &(key, share) in &shares {
+        for &(key, share) in shares {
             ahead.next().inspect(|later| self.expect_position(later.0));
             self.add_levy(key, Atoms(sign * share.0));
             self.insure(self.payer(key), Atoms(-sign * share.0), out);
         }
-        shares
     }
 
     /// Moves money from the fund to a pool, or back if negative.

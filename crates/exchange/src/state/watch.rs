@@ -137,16 +137,21 @@ impl Exchange {
     /// the account at which to call it again.
     pub(crate) fn expect_suspects(&self, mut range: std::ops::Range<u32>) -> u32 {
         const GROUP: usize = 32;
-        /// Accounts with more are makers, whom their bounds acquit as a rule.
-        const STAKES_MAX: usize = 4;
         let next = || self.watch.first_suspect(range.clone()).inspect(|it| range.start = it.0 + 1);
         let group: SmallVec<[_; GROUP]> = std::iter::from_fn(next).take(GROUP).collect();
-        group.iter().for_each(|account| self.prefetch_account(*account));
-        let lists = group.iter().map(|account| self.stakes_of[account.0 as usize].entries());
+        self.expect_accounts(group.iter().copied());
+        range.start
+    }
+
+    /// Starts to load all that the standings of a few accounts read.
+    pub(crate) fn expect_accounts(&self, group: impl Iterator<Item = AccountId> + Clone) {
+        /// Accounts with more are makers, whom their bounds acquit as a rule.
+        const STAKES_MAX: usize = 4;
+        group.clone().for_each(|account| self.prefetch_account(account));
+        let lists = group.map(|account| self.stakes_of[account.0 as usize].entries());
         let short = lists.filter(|list| list.len() <= STAKES_MAX);
         short.clone().flat_map(|list| list.first()).for_each(prefetch);
         self.stakes.prefetch_all(short.flatten().map(|&(_, id)| id));
-        range.start
     }
 
     /// Whether no pool of a suspect is failing. If so, it is a suspect no more.

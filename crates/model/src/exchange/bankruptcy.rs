@@ -129,9 +129,13 @@ impl Exchange {
             claims.iter_mut().zip(self.claims(&owing)).for_each(|(claim, more)| *claim += more);
         }
         let unpaid = lack - dues.iter().sum::<i128>();
+        let mut shares = Payments::new();
         for (due, payers) in dues.into_iter().zip(bearable) {
-            self.charge_all(due, 1, payers);
+            let (payers, most): (Vec<_>, Vec<_>) = payers.into_iter().unzip();
+            shares.extend(payers.into_iter().zip(divide(due, &most)));
         }
+        shares.sort();
+        self.charge_all(lack - unpaid, 1, shares);
         if lack > 0 {
             self.uncovered = self.uncovered.max(deficits - self.insurance);
             self.jumping =

@@ -76,6 +76,33 @@ fn dust_costs_no_steps_until_the_block_has_met_too_much() {
     assert_eq!((seen["Taker"], seen["Removed:WorkLimit"], seen["CannotFill"]), (2_500, 1, 20));
 }
 
+/// Each account holds three markets against the next, on little margin. Moves of 30% wait as jumps.
+#[test]
+fn levies_on_hedgers_whose_legs_move_at_different_times() {
+    const PRICES: [u32; 5] = [700, 800, 1_000, 1_200, 1_300];
+    for story in 0..PRICES.len().pow(3) {
+        let mut log = venue(0);
+        for name in ["N", "O"].map(String::from) {
+            let terms = MarketTerms::default();
+            let spec = MarketSpec { name, tick_value: 100, lot_decimals: 0, terms };
+            log.admin(Admin::ListMarket { spec, mark: Ticks(1_000) });
+        }
+        (0..4).for_each(|at| log.open_account([600_000, 1_500_000, 1_300_000, 700_000][at]));
+        for (at, lots) in [100, 130, 110].into_iter().enumerate() {
+            let deal =
+                |side| Order { market: MarketId(at as u16), ..order(at as u64, side, 1_000, lots) };
+            log.ops(at as u32 + 2, [Op::place(deal(Side::Sell))]);
+            log.ops(at as u32 + 1, [Op::place(deal(Side::Buy))]);
+        }
+        let price = |at: u16| (MarketId(at), Ticks(PRICES[story / 5usize.pow(at.into()) % 5]));
+        for _ in 0..20 {
+            log.send(AccountId::VENUE, ORACLE, vec![Op::SetPrices((0..3).map(price).collect())]);
+            log.close(100, 0);
+        }
+        assert_eq!(log.agree()["Taker"], 3);
+    }
+}
+
 #[test]
 fn doomed_orders_never_trade_and_go_in_later_blocks() {
     let mut log = venue(3);
