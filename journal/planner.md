@@ -71,7 +71,5 @@ would be late for all later calls, and a program could observe other calls' gas.
 ## What is left
 
 A sender can make a call that no planner gets right: read a key that an earlier parked call may
-write, then compute for 200 ms. It does not fit the window, so the block stops there, and the call
-settles first in the next. Each such call delays the queue by a second. The bound per sender and the
-rising price limit this, but do not remove it. Matching is not held up. Copying suspended runs would
-shrink the gap, but not close it, since the heavy work can truly depend on what settling decides.
+write, then compute for 200 ms. [The seal](seal.md) says what such a call pays, and how planning now meets it.
+Copying suspended runs would shrink the gap, but not close it, since the heavy work can truly depend on what settling decides.

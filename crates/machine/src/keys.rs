@@ -47,6 +47,7 @@ pub(crate) fn permits(role: Option<Role>, op: &Op) -> bool {
         | Op::Modify(_)
         | Op::CancelAll { .. }
         | Op::SetDeadMan { .. }
+        | Op::ExpireCall { .. }
         | Op::SetLeverage { .. }
         | Op::AdjustIsolated { .. } => trades,
         Op::Call(call) if call.grant.spend == Atoms::ZERO => trades,

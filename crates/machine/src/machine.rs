@@ -172,7 +172,7 @@ impl Machine {
         }
         self.exchange.activate(rules, &mut self.outbox.open.raw);
         self.outbox.number_all_but(None, &mut self.streams);
-        self.slow.activate(rules);
+        self.slow.activate(rules, &self.exchange);
         self.is_between_rules = self.head.id >= BlockId::FIRST;
     }
 
@@ -205,7 +205,7 @@ impl Machine {
 
         let own = self.take_own_changes();
         let job = self.keeper.sealed(boundary, own, self.exchange.take_changes(), changes);
-        self.slow.open(boundary, self.exchange.program_time());
+        self.slow.open(boundary, &self.exchange);
         let (cpu_us, reruns) = (work.cpu.as_micros() as u64, work.reruns);
         self.last_slow_block = SlowBlockCost { boundary, calls, cpu_us, settle_us: 0, reruns };
         job

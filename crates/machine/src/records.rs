@@ -179,6 +179,6 @@ impl Machine {
         } else {
             self.keeper.restored(boundary, self.exchange.view(), hash);
         }
-        self.slow.open(boundary, self.exchange.program_time());
+        self.slow.open(boundary, &self.exchange);
     }
 }

@@ -97,6 +97,7 @@ impl Machine {
             Admission::Skip => return,
         };
         let expired = request.expires.is_some_and(|expires| self.head.time > expires);
+        let call_before = self.slow.last_call();
         for op in &request.ops {
             if let Some((account, op)) = ahead.next() {
                 self.exchange.expect(account, op);
@@ -107,6 +108,11 @@ impl Machine {
                 Err(Reject::NotPermitted)
             } else if let Op::SetPrices(prices) = op {
                 self.exchange.quote_prices(request.id.key, prices, &mut self.outbox.open.raw)
+            } else if let Op::ExpireCall { call, at } = *op {
+                let own = Some(self.slow.last_call()).filter(|last| *last > call_before);
+                let call = call.or(own).ok_or(Reject::UnknownCall);
+                call.and_then(|call| self.slow.expire(account, call, at))
+                    .map(|()| self.emit(account, Event::Done))
             } else {
                 self.run_op(account, op, None)
             };
@@ -180,6 +186,10 @@ impl Machine {
             }
             Op::Admin(admin) if let Admin::WithdrawFees(amount) = **admin => {
                 self.exchange.withdraw_fees(amount, self.slow.fees(), out)?;
+            }
+            Op::Admin(admin) if let Admin::PauseProgram { program, paused } = **admin => {
+                self.slow.pause(program, paused)?;
+                self.emit(account, Event::Done);
             }
             Op::Withdraw(_) => {
                 self.exchange.apply(account, op, out);

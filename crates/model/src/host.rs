@@ -73,7 +73,16 @@ impl<'a> Host<'a> {
     }
 
     pub fn run(&mut self, boundary: Boundary) -> Result<Output, Revert> {
-        let Queued { sender, call, .. } = self.queued;
+        let Queued { id, sender, call, .. } = self.queued;
+        let Lanes { expiries, paused, exchange, .. } = self.boundary;
+        let is_expired = expiries.get(id).is_some_and(|at| *at < exchange.now);
+        if is_expired || paused.iter().any(|program| call.target == Target::Program(*program)) {
+            if let Target::Program(program) = call.target {
+                self.program = Some(program);
+            }
+            self.meter.charge(call.gas_limit.min(kestrel_types::Gas(2_000)))?;
+            return Err(if is_expired { Revert::Expired } else { Revert::Paused });
+        }
         let (program, entry) = match &call.target {
             Target::Program(program) => (*program, Entry::Call),
             Target::Deploy(wasm) => {
@@ -192,7 +201,8 @@ impl<'a> Host<'a> {
                 }
             }
             HostCall::Code(other) => {
-                Reply::Code(then.programs.get(&other).map(|it| it.code.clone()))
+                let program = then.programs.get(&other).filter(|_| !then.paused.contains(&other));
+                Reply::Code(program.map(|it| it.code.clone()))
             }
             HostCall::CurrentAccount(who) | HostCall::CurrentTotals(who)
                 if exchange.account_info(who).is_some_and(|info| !exchange.is_sure(&info)) =>

@@ -60,7 +60,8 @@ impl Model {
         for grant in &genesis.keys {
             keys.grant(venue, *grant);
         }
-        let now = Lanes { exchange, programs: BTreeMap::new(), viewers: Default::default() };
+        let (viewers, paused, expiries) = Default::default();
+        let now = Lanes { exchange, programs: BTreeMap::new(), viewers, paused, expiries };
         let last = BlockHead { time: genesis.time, ..BlockHead::default() };
         let (slow, updates) = (SlowLane::new(&now), BTreeMap::new());
         Self { now, slow, keys, moved: Vec::new(), updates, last, open: Block::default() }
@@ -94,7 +95,14 @@ impl Model {
         {
             return self.open.not_run.push(NotRun { account, id, first, last });
         }
+        let call_before = self.slow.last_call;
         for op in &request.ops {
+            let op = &match *op {
+                Op::ExpireCall { call: None, at } if self.slow.last_call > call_before => {
+                    Op::ExpireCall { call: Some(CallId(self.slow.last_call)), at }
+                }
+                _ => op.clone(),
+            };
             if let Err(reason) = self.operation(request, op, None) {
                 let client_id = match (op, op.target()) {
                     (Op::Place { order, .. }, _) => Some(order.client_id),
@@ -165,6 +173,13 @@ impl Model {
             }
             Op::SetPrices(prices) => exchange.set_prices(request.id.key, prices)?,
             Op::SetViewer { viewer, sees } => self.now.set_viewer(who, *viewer, *sees)?,
+            Op::ExpireCall { call, at } => self.slow.expire(&mut self.now, who, *call, *at)?,
+            Op::Admin(admin) if let Admin::PauseProgram { program, paused } = **admin => {
+                need(self.now.programs.contains_key(&program), Reject::UnknownProgram)?;
+                self.now.paused.retain(|other| *other != program);
+                self.now.paused.extend(paused.then_some(program));
+                exchange.tell(who, Event::Done);
+            }
             Op::Move(movement) => self.movement(request, movement)?,
             Op::Call(call) => self.slow.admit(&mut self.now, who, call)?,
             Op::Admin(admin) if let Admin::OpenAccount { owners, .. } = &**admin => {

@@ -19,6 +19,8 @@ pub struct Lanes {
     pub programs: BTreeMap<AccountId, Program>,
     /// Each account, and one that it has opened itself to.
     pub viewers: std::collections::BTreeSet<(AccountId, AccountId)>,
+    pub paused: std::collections::BTreeSet<AccountId>,
+    pub expiries: BTreeMap<CallId, Millis>,
 }
 
 #[derive(Clone)]
@@ -153,6 +155,20 @@ impl SlowLane {
             outcome: outcome.map(|output| output.output),
             fills,
         }
+    }
+
+    pub fn expire(
+        &self,
+        now: &mut Lanes,
+        sender: AccountId,
+        call: Option<CallId>,
+        at: Millis,
+    ) -> Result<(), Reject> {
+        let own = self.queue.iter().find(|it| Some(it.id) == call && it.sender == sender);
+        let expiry = now.expiries.entry(own.ok_or(Reject::UnknownCall)?.id).or_insert(at);
+        *expiry = at.min(*expiry);
+        now.exchange.tell(sender, Event::Done);
+        Ok(())
     }
 
     /// Has a call pay for an overrun, if it is at the head.

@@ -95,7 +95,7 @@ impl<'a> Attempt<'a> {
     fn run_afresh(&mut self) -> Option<Ended> {
         let cap = self.cap(Gas::ZERO);
         let mut meter = Meter::new(cap, self.queued.call.late_gas_limit);
-        let ended = match self.host.snapshot.prepare(&self.queued.call, &mut meter) {
+        let ended = match self.host.snapshot.prepare(self.queued, &mut meter) {
             Ok(code) => self.start(code, meter)?,
             Err(revert) => self.end(Err(revert), meter),
         };

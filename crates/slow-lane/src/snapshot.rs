@@ -25,6 +25,7 @@ pub(crate) struct Snapshot {
     pub programs: Arc<RwLock<Programs>>,
     /// As they are now, and not at the boundary.
     pub viewers: Arc<RwLock<Viewers>>,
+    pub paused: Arc<std::collections::BTreeSet<AccountId>>,
     pub storage: Storage,
     pub views: Arc<dyn ViewSource>,
 }
@@ -36,7 +37,9 @@ impl Snapshot {
             HostCall::GetAtBoundary(key) => {
                 Reply::Value(self.storage.get(&StorageKey::new(program, key)))
             }
-            HostCall::Code(callee) => Reply::Code(self.code(*callee)),
+            HostCall::Code(callee) => {
+                Reply::Code(self.code(*callee).filter(|_| !self.paused.contains(callee)))
+            }
             HostCall::UnixTime => Reply::Time(self.views.view(self.boundary, wait)?.time()),
             HostCall::Market { market, depth } => {
                 let view = self.views.view(self.boundary, wait)?;
@@ -74,7 +77,14 @@ impl Snapshot {
     }
 
     /// Charges for a call's code, if it deploys any, and gives the code to run.
-    pub fn prepare(&self, call: &Call, meter: &mut Meter) -> Result<Code, Revert> {
+    pub fn prepare(&self, queued: &Queued, meter: &mut Meter) -> Result<Code, Revert> {
+        let call = &queued.call;
+        let is_paused = matches!(call.target, Target::Program(id) if self.paused.contains(&id));
+        if queued.is_expired || is_paused {
+            // It had a place in the queue, and gets a receipt.
+            meter.charge(Gas(gas::START).min(meter.left()))?;
+            return Err(if queued.is_expired { Revert::Expired } else { Revert::Paused });
+        }
         let existing = |id| self.code(id).ok_or(Revert::Refused(Reject::UnknownProgram));
         match &call.target {
             Target::Program(id) => existing(*id),

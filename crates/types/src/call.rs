@@ -61,6 +61,12 @@ pub enum Revert {
     /// The code to deploy is not a valid program.
     #[error("bad program: {0}")]
     BadProgram(String),
+    /// Its sender cancelled it, or its expiry passed.
+    #[error("the call was cancelled, or has expired")]
+    Expired,
+    /// The operator has paused its program.
+    #[error("the operator has paused the program")]
+    Paused,
 }
 
 /// The one outcome of a queued call.

@@ -17,6 +17,11 @@ impl FromGateway {
         if let Self::Refused { why: why @ Refusal::RecordsFull, .. } = &mut self {
             *why = Refusal::Overloaded;
         }
+        if let Self::Reply { result, .. } = &mut self
+            && let Ok((_, Reply::DryRun(receipt))) = &mut **result
+        {
+            receipt.age_to_version_2();
+        }
         // A list without its read-only keys would hide who can see the account.
         if let Self::Reply { result, .. } = &mut self
             && let Ok((_, Reply::Keys(keys))) = &**result

@@ -191,6 +191,8 @@ pub enum Reject {
     ReferenceInUse,
     #[error("the account has made too many small withdrawals; withdraw 10 or more")]
     TooManySmallWithdrawals,
+    #[error("the account has no such call in the queue")]
+    UnknownCall,
 }
 
 /// Something that happened to an account.

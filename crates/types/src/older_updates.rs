@@ -1,7 +1,7 @@
 //! Rewrites updates for clients of earlier protocols, which could not decode newer events.
 
 use crate::client_wire::FromGateway;
-use crate::{Event, Reply, Rules, StreamItem, Update};
+use crate::{Event, Receipt, Reject, Reply, Revert, Rules, StreamItem, Update};
 
 impl FromGateway {
     /// Changes every update in this message.
@@ -22,6 +22,17 @@ impl FromGateway {
     }
 }
 
+impl Receipt {
+    pub(crate) fn age_to_version_2(&mut self) {
+        let refusal = match self.outcome {
+            Err(Revert::Expired) => Reject::Expired,
+            Err(Revert::Paused) => Reject::NotPermitted,
+            _ => return,
+        };
+        self.outcome = Err(Revert::Refused(refusal));
+    }
+}
+
 impl Update {
     /// Leaves nothing that version 2 of the client protocol lacks.
     pub(crate) fn age_to_version_2(&mut self) {
@@ -36,8 +47,13 @@ impl Update {
             )
         });
         for event in &mut self.events {
-            if let Event::Transfer { reason, .. } = event {
-                *reason = reason.under(Rules(2));
+            match event {
+                Event::Transfer { reason, .. } => *reason = reason.under(Rules(2)),
+                Event::Receipt(receipt) => receipt.age_to_version_2(),
+                Event::Rejected { reason: reason @ Reject::UnknownCall, .. } => {
+                    *reason = Reject::AmountOutOfRange
+                }
+                _ => {}
             }
         }
     }

@@ -120,6 +120,9 @@ pub enum Op {
     /// Shows the account's margin and positions to `viewer` and the programs that `viewer` has
     /// deployed, or stops.
     SetViewer { viewer: AccountId, sees: bool },
+    /// Keeps one of the account's queued calls from running on any boundary later than `at`. Time 0
+    /// cancels it. `None` is the last call that this request has queued. An expiry is never put off.
+    ExpireCall { call: Option<crate::CallId>, at: Millis },
 }
 
 /// A live order as its sender wants it to be. Only its price and open size may differ.
@@ -203,4 +206,6 @@ pub enum Admin {
     SetGuards(crate::Guards),
     /// Takes trading and gas fees out of the venue, as far as they exceed its debt.
     WithdrawFees(Atoms),
+    /// From the next boundary on, runs a program for nobody, or lets it run again.
+    PauseProgram { program: AccountId, paused: bool },
 }

@@ -63,6 +63,7 @@ impl Rules {
             Op::Move(_) => Self::FIRST_WITH_REFERENCES,
             Op::Modify(_) => Self::FIRST_WITH_MODIFY,
             Op::SetViewer { .. } => Self::FIRST_WITH_PRIVACY,
+            Op::ExpireCall { .. } => Self::FIRST_WITH_STAYS,
             Op::Admin(admin) => match **admin {
                 Admin::WithdrawFees(_) => Self::FIRST_WITH_REFERENCES,
                 Admin::OpenAccount { .. }
@@ -73,6 +74,7 @@ impl Rules {
                 | Admin::SettleMarket { .. }
                 | Admin::SetTerms { .. }
                 | Admin::SetLimits(_) => Self::FIRST,
+                Admin::PauseProgram { .. } => Self::FIRST_WITH_STAYS,
                 Admin::SetGuards(_) => Self::FIRST_WITH_GUARDS,
             },
         }
@@ -85,6 +87,7 @@ impl Rules {
     const FIRST_WITH_GUARDS: Self = Self(2);
     const FIRST_WITH_PRIVACY: Self = Self(3);
     const FIRST_WITH_MODIFY: Self = Self(3);
+    const FIRST_WITH_STAYS: Self = Self(3);
 
     /// An account is private, and has viewers and read-only keys. Before, any program could read
     /// any account, and so any key could.

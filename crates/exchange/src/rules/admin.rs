@@ -33,6 +33,7 @@ impl Exchange {
                 self.venue.net_deposits += amount;
             }
             Admin::WithdrawFees(amount) => return self.withdraw_fees(amount, Atoms::ZERO, out),
+            Admin::PauseProgram { .. } => return Err(Reject::UnknownProgram),
             Admin::ListMarket { ref spec, mark } => {
                 result = Event::MarketListed(self.list(spec, mark)?)
             }

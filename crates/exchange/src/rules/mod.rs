@@ -86,9 +86,12 @@ impl Exchange {
                 self.quote_prices(KeyId(0), prices, out).map(|()| self.answer_moves(out))
             }
             Op::Admin(admin) => self.administer(account, admin, out),
-            Op::AddKey(_) | Op::RevokeKey(_) | Op::Call(_) | Op::Move(_) | Op::SetViewer { .. } => {
-                Err(Reject::NotPermitted)
-            }
+            Op::AddKey(_)
+            | Op::RevokeKey(_)
+            | Op::Call(_)
+            | Op::Move(_)
+            | Op::SetViewer { .. }
+            | Op::ExpireCall { .. } => Err(Reject::NotPermitted),
         }
     }
 

@@ -96,6 +96,14 @@ pub enum AdminCommand {
     Limits(LimitsArgs),
     /// Change the guards on marks and prices, which `kestrel marks` shows
     Guards(marks::GuardsArgs),
+    /// Have every call to a program revert, from the next boundary on. Its orders stay
+    PauseProgram {
+        /// The program's account
+        program: AccountId,
+        /// Let it run again
+        #[arg(long)]
+        resume: bool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -248,6 +256,9 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
         AdminCommand::Terms { market, terms } => {
             let market = markets.find(&market)?;
             set(Admin::SetTerms { market: market.id, terms: terms.over(&market.spec)? }).await
+        }
+        AdminCommand::PauseProgram { program, resume } => {
+            set(Admin::PauseProgram { program, paused: !resume }).await
         }
         AdminCommand::Guards(guards) => {
             set(Admin::SetGuards(guards.over(marks::load(&sender.client).await?.1.guards))).await

@@ -16,6 +16,10 @@ fn a_supplier_bears_only_its_own_share_of_a_dead_line_and_gets_back_what_is_repa
         program dry-run 14 --example lender {"balance":{"account":1}} => "amount":600000000,
         admin deposit 13 400 => done
         program call 14 --example lender --spend 400 repay --key ann.key => "debt":0
+        admin pause-program 14 => done
+        program call 14 --example lender claim as2 !> paused the program
+        admin pause-program 14 --resume => done
+        program cancel 1 !> no such call
         program call 14 --example lender claim as2 !> nothing to claim
         program call 14 --example lender claim => "amount":400000000,"#,
     );

@@ -136,6 +136,20 @@ async fn calls_that_are_heavy_only_behind_others_settle_in_order() {
     assert_eq!(venue.audit().await.calls_reverted, 6);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cancelled_call_and_one_to_a_paused_program_get_their_receipts() {
+    let mut venue = Venue::open(&[RICH]).await;
+    let program = venue.deploy_probe().await;
+    let (sender, call) = (venue.traders[0].clone(), probe::call(program, &[], Grant::default()));
+    let cancel = Op::ExpireCall { call: None, at: Millis::ZERO };
+    let events = sender.run(vec![Op::Call(call.clone().into()), cancel]).await;
+    let Event::Queued { call: id, .. } = events[0] else { panic!("{events:?}") };
+    assert_eq!(sender.receipt(id).await.outcome, Err(Revert::Expired));
+    venue.operator.run(vec![Op::Admin(Admin::PauseProgram { program, paused: true }.into())]).await;
+    assert_eq!(sender.call(call).await.outcome, Err(Revert::Paused));
+    assert_eq!(venue.audit().await.calls_reverted, 2);
+}
+
 /// Rules 2 priced its 84,000 copies a round at 2 gas, and these calls took them hours.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_loop_that_only_copies_operands_runs_out_of_gas_and_holds_up_nobody() {

@@ -13,4 +13,5 @@ mod privacy;
 mod requests;
 mod schedules;
 mod sealing;
+mod stays;
 mod venue;

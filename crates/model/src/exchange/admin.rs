@@ -54,7 +54,9 @@ impl Exchange {
                 self.insurance += amount.0;
                 self.net_deposits += amount.0;
             }
-            Admin::WithdrawFees(_) => unreachable!("it needs the slow lane's fees"),
+            Admin::WithdrawFees(_) | Admin::PauseProgram { .. } => {
+                unreachable!("it needs the slow lane")
+            }
             Admin::ListMarket { ref spec, mark } => result = self.list_market(spec, mark)?,
             Admin::SetStatus { market, status } => {
                 self.check_unsettled(market)?;

@@ -254,7 +254,12 @@ impl Exchange {
                 self.adjust_isolated(who, *market, amount.0)?
             }
             Op::SetPrices(_) => unreachable!("prices come with their key"),
-            Op::SetViewer { .. } | Op::AddKey(_) | Op::RevokeKey(_) | Op::Call(_) | Op::Move(_) => {
+            Op::SetViewer { .. }
+            | Op::ExpireCall { .. }
+            | Op::AddKey(_)
+            | Op::RevokeKey(_)
+            | Op::Call(_)
+            | Op::Move(_) => {
                 unreachable!("not the exchange's")
             }
         }

@@ -26,6 +26,18 @@ impl World {
         }
     }
 
+    /// Now and then, an expiry of the call just sent or of any other.
+    pub fn expiry(&mut self) -> Option<Op> {
+        let call = self.chance(40).then(|| CallId(self.range(0..60)));
+        let at = self.log.model.head().time.0.saturating_add(self.range(0..3_000));
+        let at = Millis(self.pick(&[0, at, at]));
+        self.chance(12).then_some(Op::ExpireCall { call, at })
+    }
+
+    pub fn pause(&mut self) -> Admin {
+        Admin::PauseProgram { program: self.program(), paused: self.chance(15) }
+    }
+
     /// A call, and its sender.
     pub fn call(&mut self) -> (AccountId, Call) {
         let sender = if self.chance(60) { AccountId(1) } else { self.trader() };

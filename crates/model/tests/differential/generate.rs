@@ -126,9 +126,11 @@ impl World {
     fn request(&mut self) {
         let (account, key, ops) = if self.chance(self.mix.admin) {
             (AccountId::VENUE, OPERATOR, vec![Op::Admin(self.admin().into())])
+        } else if self.chance(self.mix.calls) && self.chance(3) {
+            (AccountId::VENUE, OPERATOR, vec![Op::Admin(self.pause().into())])
         } else if self.chance(self.mix.calls) {
             let (sender, call) = self.call();
-            (sender, KeyId(0), vec![Op::Call(call.into())])
+            (sender, KeyId(0), [Op::Call(call.into())].into_iter().chain(self.expiry()).collect())
         } else {
             let count = self.pick(&[1, 1, 1, 2, 5]);
             let trader = self.trader();

@@ -81,7 +81,7 @@ fn operators_keys_and_extreme_values() {
 
 #[test]
 fn calls_against_moving_books() {
-    let must_see = "Committed CallTraded Slipped Aborted Trapped OutOfGas OutOfLateGas Refused
+    let must_see = "Paused UnknownCall Committed CallTraded Slipped Aborted Trapped OutOfGas OutOfLateGas Refused
         BadProgram Program Removed:LossLimit FundingRefused Unwinding InKind";
     agree(Mix { size: 1, admin: 1, extreme: 0, calls: 15 }, 0..120, must_see);
 }

@@ -3,6 +3,7 @@
 mod dry_run;
 mod overrun;
 mod records;
+mod stays;
 
 use crate::{block::*, host::Host, output::*, queue::*, settle::*, snapshot::*, storage::*, *};
 use bytes::Bytes;
@@ -44,6 +45,7 @@ pub struct SlowLane {
     row: LaneRow,
     row_at_boundary: Option<LaneRow>,
     queue: Queue,
+    stays: stays::Stays,
     /// As of the last seal.
     overrun: Option<OverrunRow>,
     /// From its entry until the seal.
@@ -67,6 +69,7 @@ impl SlowLane {
             rules: Rules::FIRST,
             programs: Arc::default(),
             viewers: Arc::default(),
+            paused: Arc::default(),
             storage: Storage::default(),
             views,
         };
@@ -74,6 +77,7 @@ impl SlowLane {
             row: LaneRow::default(),
             row_at_boundary: None,
             queue: Queue::default(),
+            stays: <_>::default(),
             overrun: None,
             logged_overrun: None,
             plan: Plan::new(snapshot.clone(), Vec::new(), Arc::default(), stopwatch),
@@ -98,7 +102,14 @@ impl SlowLane {
             return Err(Reject::UnknownProgram);
         }
         let id = CallId(self.row.last_call.0 + 1);
-        Ok(Queued { id, sender, price: self.queue.price(), call, gas_min: Gas::ZERO })
+        Ok(Queued {
+            id,
+            sender,
+            price: self.queue.price(),
+            call,
+            gas_min: Gas::ZERO,
+            is_expired: false,
+        })
     }
 
     /// Starts to load what admitting a call needs.
@@ -202,6 +213,7 @@ impl SlowLane {
         block.truncate(exchange, count);
 
         self.pay_out(exchange, block.output.payouts());
+        self.stays.forget_settled(self.queue_ends().map(|(head, _)| head));
 
         let mut programs = self.snapshot.programs.write();
         for Deployed { call, program, code } in block.deployed.drain(..) {
@@ -242,24 +254,26 @@ impl SlowLane {
     }
 
     /// Starts the slow block that reads `boundary`, from the calls queued now.
-    pub fn open(&mut self, boundary: Boundary, time: Millis) {
+    pub fn open(&mut self, boundary: Boundary, exchange: &Exchange) {
         self.plan.close();
-        (self.snapshot.boundary, self.snapshot.time) = (boundary, time);
+        (self.snapshot.boundary, self.snapshot.time) = (boundary, exchange.program_time());
+        self.snapshot.paused = self.stays.paused.clone();
         self.snapshot.rules = self.row.rules;
         let mut calls: Vec<_> = self.queue.calls().iter().take(BLOCK_CALLS_MAX).cloned().collect();
         if let (Some(overrun), Some(head)) = (self.overrun, calls.first_mut()) {
             *head = overrun.charge(head);
         }
+        self.stays.mark_expired(&mut calls, exchange.time());
         self.plan =
             Plan::new(self.snapshot.clone(), calls, self.plan.lessons().clone(), self.stopwatch);
     }
 
     /// Puts rules in force, right after [`SlowLane::open`]. The calls that wait will settle under
     /// them, so whatever was planned is dropped.
-    pub fn activate(&mut self, rules: Rules) {
+    pub fn activate(&mut self, rules: Rules, exchange: &Exchange) {
         assert!(self.block.is_none(), "rules change only between slow blocks");
         self.row.rules = rules;
-        self.open(self.snapshot.boundary, self.snapshot.time);
+        self.open(self.snapshot.boundary, exchange);
     }
 
     /// A deployed program.

@@ -1,6 +1,6 @@
 //! The slow lane's state as records: listing them, and loading them.
 
-use super::{SlowLane, overrun::OverrunRow};
+use super::{SlowLane, overrun::OverrunRow, stays::*};
 use crate::{
     Plan, block::Block, programs::*, queue::QueueRow, storage::StorageRow, viewers::ViewersRow,
 };
@@ -37,6 +37,7 @@ pub struct Changes {
     queue: Edits<QueueRow>,
     viewers: Edits<ViewersRow>,
     overrun: Edits<OverrunRow>,
+    stays: StayEdits,
     /// These take milliseconds to free.
     _spent: Option<(Plan, Block)>,
 }
@@ -50,6 +51,7 @@ impl Changes {
         self.queue.net(sink);
         self.viewers.net(sink);
         self.overrun.net(sink);
+        self.stays.net(sink);
     }
 }
 
@@ -67,6 +69,7 @@ impl SlowLane {
             queue: self.queue.take_edits(),
             viewers: self.snapshot.viewers.write().take_edits(),
             overrun,
+            stays: std::mem::take(&mut self.stays.edits),
             _spent: Some((self.plan.clone(), block)),
         }
     }
@@ -81,6 +84,7 @@ impl SlowLane {
             queue: self.queue.all(),
             viewers: self.snapshot.viewers.read().all(),
             overrun: self.overrun.map(|row| ((), row)).into_iter().collect(),
+            stays: self.stays.all(),
             _spent: None,
         }
     }
@@ -104,6 +108,7 @@ impl SlowLane {
                 self.snapshot.viewers.write().load(account, row.unwrap_or_default());
             }
             OverrunRow::TABLE => self.overrun = OverrunRow::decode(key, value)?.1,
+            ExpiryRow::TABLE | PauseRow::TABLE => self.stays.load(key, value)?,
             CodeRow::TABLE => {
                 let (id, row) = CodeRow::decode(key, value)?;
                 self.snapshot.programs.write().put_code(id, row?);

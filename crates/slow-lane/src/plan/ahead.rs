@@ -78,7 +78,7 @@ fn run_once(basis: Basis, queued: &Queued, index: usize, bold: bool) -> Planned 
     let planned = Planned::default();
     let mut ahead = Ahead { basis, queued, index, planned, acted: false, bold };
     let mut meter = Meter::new(queued.call.gas_limit, queued.call.late_gas_limit);
-    let standing = match (basis.snapshot.prepare(&queued.call, &mut meter), &queued.call.target) {
+    let standing = match (basis.snapshot.prepare(queued, &mut meter), &queued.call.target) {
         (Err(revert), _) => ahead.end(Err(revert), meter),
         (Ok(code), Target::Program(program)) => {
             ahead.planned.program = Some(*program);

@@ -236,7 +236,7 @@ mod tests {
         let (input, late_gas_limit, grant) = Default::default();
         let call = Call { target, input, gas_limit, late_gas_limit, grant };
         lane.admit(sender, call, &mut exchange, &mut out).unwrap();
-        lane.open(Boundary(1), Millis(0));
+        lane.open(Boundary(1), &exchange);
 
         let plan = lane.plan().clone();
         let (work, lessons) = (plan.work(), plan.lessons());

@@ -4,6 +4,7 @@ mod input;
 mod receipt;
 
 use super::{Plain, ask, parse_money};
+use crate::markets::Markets;
 use crate::output::{facts, money};
 use crate::sending::Sender;
 use anyhow::{Context, Result, anyhow, ensure};
@@ -39,6 +40,16 @@ pub enum ProgramCommand {
     Show {
         /// The program's account
         program: AccountId,
+        #[command(flatten)]
+        common: Plain,
+    },
+    /// Keep one of your queued calls from running, unless it settles at the next boundary
+    Cancel {
+        /// The call's number
+        call: CallId,
+        /// Only if it still waits after this long
+        #[arg(long, value_name = "SECONDS")]
+        after: Option<u32>,
         #[command(flatten)]
         common: Plain,
     },
@@ -132,6 +143,7 @@ pub async fn run(command: ProgramCommand) -> Result<()> {
         ProgramCommand::Show { program, common } => {
             show(&common.connect.connect().await?, program, &common).await
         }
+        ProgramCommand::Cancel { call, after, common } => cancel(call, after, &common).await,
         ProgramCommand::Place { call, common } => {
             let client = common.connect.connect().await?;
             let ahead = ask!(client, Query::QueuePlace(call), Reply::QueuePlace(ahead) => ahead);
@@ -171,6 +183,13 @@ async fn submit(call: Call, terms: &Terms) -> Result<()> {
             receipt.with_context(|| format!("call {call} ran, but its receipt is lost"))?;
         receipt::report(&receipt, markets, terms, of)
     })
+}
+
+async fn cancel(call: CallId, after: Option<u32>, common: &Plain) -> Result<()> {
+    let sender = Sender::trader(&common.connect).await?;
+    let later = |seconds| sender.client.venue_time() + Millis(u64::from(seconds) * 1_000);
+    let op = Op::ExpireCall { call: Some(call), at: after.map_or(Millis::ZERO, later) };
+    sender.again(op, None).await?.report(&Markets(Vec::new()), common.output)
 }
 
 async fn show(client: &Client, program: AccountId, common: &Plain) -> Result<()> {

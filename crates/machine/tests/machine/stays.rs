@@ -1,0 +1,106 @@
+//! Calls that are cancelled, expire, or meet a paused program.
+
+use crate::venue::*;
+use kestrel_examples::probe::*;
+use kestrel_types::{client_wire::FromGateway, *};
+
+fn with_probe() -> (Venue, AccountId) {
+    let mut venue = Venue::new(3);
+    let program = venue.deploy(deploy(&[]));
+    (venue, program)
+}
+
+fn expire(call: Option<u64>, at: Millis) -> Op {
+    Op::ExpireCall { call: call.map(CallId), at }
+}
+
+fn reverts(receipts: &[Receipt]) -> Vec<Option<Revert>> {
+    receipts.iter().map(|receipt| receipt.outcome.clone().err()).collect()
+}
+
+#[test]
+fn a_cancelled_call_does_nothing_and_gets_its_receipt_in_order() {
+    let (mut venue, program) = with_probe();
+    for key in [b"a", b"b", b"c"] {
+        venue.queue_script(BOB, program, &[set(key, b"ran")]);
+    }
+    assert_eq!(
+        rejection(&venue.send(CAROL, [expire(Some(2), Millis(0))])),
+        Some(Reject::UnknownCall)
+    );
+    assert_eq!(venue.send(BOB, [expire(Some(3), Millis(0))]), [Event::Done]);
+    assert_eq!(venue.send(BOB, [expire(Some(3), Millis(u64::MAX))]), [Event::Done]);
+    let receipts = venue.settle();
+    assert_eq!(reverts(&receipts), [None, Some(Revert::Expired), None]);
+    assert_eq!((receipts[1].fee, venue.storage(program, b"b")), (Atoms(20), None));
+    assert_eq!(
+        rejection(&venue.send(BOB, [expire(Some(3), Millis(0))])),
+        Some(Reject::UnknownCall)
+    );
+}
+
+#[test]
+fn a_cancel_is_too_late_for_the_boundary_that_its_call_reads_but_holds_if_that_slips() {
+    let (mut venue, program) = with_probe();
+    (0..2).for_each(|_| venue.queue_script(BOB, program, &[]));
+    venue.seal_all();
+    venue.send(BOB, [2, 3].map(|call| expire(Some(call), Millis(0))));
+    assert_eq!(reverts(&venue.seal(1)), [None]);
+    assert_eq!(reverts(&venue.seal(1)), [Some(Revert::Expired)]);
+}
+
+#[test]
+fn a_request_can_give_its_own_call_an_expiry_and_no_other() {
+    let (mut venue, program) = with_probe();
+    let call = |program| Op::Call(call(program, &[], Grant::default()).into());
+    let soon = venue.machine.head().time + Millis(1_500);
+    (0..2).for_each(|_| _ = venue.send(BOB, [call(program), expire(None, soon)]));
+    venue.send(BOB, [call(program)]);
+    let events = venue.send(BOB, [call(AccountId(99)), expire(None, soon)]);
+    assert_eq!(rejection(&events[1..]), Some(Reject::UnknownCall));
+    venue.seal_all();
+    assert_eq!(reverts(&venue.seal(1)), [None]);
+    assert_eq!(reverts(&venue.seal(2)), [Some(Revert::Expired), None]);
+}
+
+#[test]
+fn a_paused_program_runs_for_nobody_until_it_is_resumed() {
+    let (mut venue, program) = with_probe();
+    let other = venue.deploy(deploy(&[]));
+    let unknown = Some(Revert::Refused(Reject::UnknownProgram));
+    for (paused, due) in
+        [(true, [Some(Revert::Paused), unknown, None]), (false, [None, None, None])]
+    {
+        venue.queue_script(BOB, program, &[]);
+        venue.queue_script(BOB, other, &[call_probe(program, &[], Grant::default())]);
+        venue.queue_script(BOB, other, &[]);
+        let pause = admin(Admin::PauseProgram { program, paused });
+        assert_eq!(rejection(&venue.send(BOB, [pause.clone()])), Some(Reject::NotPermitted));
+        assert_eq!(venue.send(AccountId::VENUE, [pause])[0], Event::Done);
+        assert_eq!(reverts(&venue.settle()), due);
+    }
+}
+
+#[test]
+fn an_older_client_is_sent_reverts_and_rejections_that_it_knows() {
+    let (mut venue, program) = with_probe();
+    (0..2).for_each(|_| venue.queue_script(BOB, program, &[]));
+    venue.send(BOB, [2, 9].map(|call| expire(Some(call), Millis(0))));
+    venue.send(AccountId::VENUE, [admin(Admin::PauseProgram { program, paused: true })]);
+    venue.settle();
+    let mut refusals = Vec::new();
+    for (_, update) in venue.feed.updates {
+        let FromGateway::Answered(update) = FromGateway::Answered(update).for_version(2) else {
+            panic!()
+        };
+        refusals.extend(update.events.iter().filter_map(|event| match event {
+            Event::Rejected { reason, .. } => Some(Revert::Refused(*reason)),
+            Event::Receipt(receipt) => receipt.outcome.clone().err(),
+            _ => None,
+        }));
+    }
+    assert_eq!(
+        refusals,
+        [Reject::AmountOutOfRange, Reject::Expired, Reject::NotPermitted].map(Revert::Refused)
+    );
+}

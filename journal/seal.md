@@ -1,0 +1,58 @@
+# The seal, and who pays for delaying the queue
+
+The figures here are from `crates/machine/tests/machine/sealing.rs`, which runs the real sequencer and machine on a clock
+that charges for gas. None is a latency measured on a cluster.
+
+## A head that never settled
+
+The executor gave a block's first call unlimited time, and the sequencer sealed at 0 after 95 ms. Each rule had its own test
+and crate. On a machine too slow to plan a heavy call in a second, the matching thread computed it, found the
+boundary sealed, undid it, and began again: 80 empty slow blocks in a row, with 39 such calls on four cores.
+
+| Option | Verdict |
+|---|---|
+| Carry the late plan over to the next boundary | Reasoned only. A run has seen its boundary's number and time, so it is no run of the next |
+| Let the head keep its old boundary | Reasoned only. A checkpoint would have to hold two boundaries' views |
+| Always wait for the first call | Reasoned only. Every heavy call that planning missed would hold all orders for up to half a second |
+| Wait with a limit that doubles | Reasoned only. The bound would depend on the machine |
+| **Bound the first call like any other, and owe it the third window** | Built. At 1.5 s or 60 s a call, the seals count 0, 0, 1 |
+
+The wait for a call that has begun has no limit. That is safe because the executor announces only work that gas bounds, in
+the same step that does it. A stalled executor announces nothing, so blocks still close without it. With that wait taken
+out again, the seals count 0 for ever.
+
+Gas was taken for a nanosecond, while the slowest programs take two. Now that the seal waits, the allowance assumes two.
+
+## A backlog
+
+A trial used to ease off at 60% of its time, once it had settled a sixteenth more than had arrived. That dates from when keeping up took
+nearly the whole window. It protected little, since a flood that the trial could not outrun had all of the window anyway. Without it,
+if keeping up takes half of the window, 8 s of backlog are gone within 10 s, and no seal is later than 87 ms after its close.
+What the fuller windows do to the orders' p99 meanwhile has to be measured on a cluster.
+
+## Slipping for free
+
+A call that was heavy only behind a tiny action ended its block, and was cheap at the head of the next. With eight such pairs
+each block settled two calls, and the call that had burnt a window paid 182 atoms.
+
+| Option | Verdict |
+|---|---|
+| Revert the call that does not fit | Reasoned only. A slow planner would then fail honest calls |
+| Make gas late after every read that might be in doubt | Reasoned only. It would revert heavy calls that work today, and anyone could cause that |
+| Keep the escrow of whichever call is left at the head | Reasoned only. It needs no entry, but most such calls merely came when time was up |
+| **Log the gas that the call had used, as the least that it pays for** | Built. It pays over 450,000 atoms, and an honest call that does the same again pays nothing more |
+| **After an overrun, plan parked calls a second time, past their doubtful reads** | Built. The seven other pairs settle in the next block, and pay for their computing |
+
+The second run is sound for the reason that parking was cheap: if such a read turns out otherwise, gas is late from there,
+and little can follow. It is kept only if it found more early computing than a trial always allows. It is not made
+all the time, as most parked calls have generous limits, and planning them twice would cost cores for nothing.
+
+Left open: calls to different programs are planned in no fixed order, so a call that is heavy after what another program's call
+wrote still ends its block. That costs its sender about 0.50 a second at price 1. Filling a window with late gas costs 8.50, but an
+escrow covers no more than the call's limits. The leader's word for the gas is not checked by followers, like its count.
+
+## Cancels
+
+A cancel that took effect at settling would let a sender have a heavy call planned for nothing, and spoil the plans of
+the calls that read its writes. So cancels, expiries and pauses count as of the boundary that the call reads (reasoned
+only). The price is that a call in its last second cannot be stopped.
