@@ -320,3 +320,38 @@ ended 180 s late. Gateways refused 394 operations as overloaded. Four watchers w
 
 The cause is not proven. The load generator judges silence by what it has decoded, and discards what it had read when it redials, so a lag of 4 s may feed itself.
 The run was not repeated. The later ones gave that part of the load 8 cores, and the gateways' restarts were measured at the start of the next.
+
+## Holding the permanent records to what clients were told
+
+The records' own tests read the files with the code that wrote them, and no fault run looked at them at all. Three ways to compare were weighed:
+
+| Way | For | Against |
+|---|---|---|
+| Ask `Query::Records` from the checker. Only reasoned | No new tool | It reads through the product, and falls back on the archive, so a missing file could pass |
+| Read the Parquet in `crates/check`. Only reasoned | One command | The same library as the writer, and every row in memory |
+| Write what was told as JSON, and let DuckDB derive and compare the rows | It is the reader that users have, and follows the manual alone | A second step, and a receipt's own encoding is compared only as bytes |
+
+The third was built. It compares 1.6 million rows in about 20 s. Each rule was shown to fail on a spoilt file: a row dropped, doubled, added
+or changed by one atom, a wrong counterparty, and a file removed or copied.
+
+These runs were on one busy 32-core machine, with 20,000 operations and 500 calls a second, and HTTP clients beside them.
+Their crashes are `kill -9`, which loses no unsynced write.
+
+| Build | Faults | Operations acknowledged | Records compared |
+|---|---|---|---|
+| `d5e6dfa`, then `60f2a08` with the fix below | A roll with one replica going back, an activation, all five killed, a voter replaced, five disks wiped | 3.4 million | 1,335,607 |
+| That second build | 18 disks wiped two at a time, each pair as soon as `cluster wait` said `ready`; files damaged and deleted; archives of 40 MiB | 4.0 million | 2,132,506 |
+| `d5e6dfa`, then `6f20e65` | As the first, with funding every 7 s and both gateways killed | 3.0 million | 1,591,825 |
+
+No record differed, and the five stores had the same bytes. After the third, `records custody --follow` had given each of 45,785 movements once, seven
+statements ended at their accounts' equity, and six accounts' HTTP histories added up to the atom.
+
+**A client never came back from an old protocol.** The benchmark could not log on to gateways of `d5e6dfa` at all. The Rust client could, but then
+kept to version 2 for life, so after the upgrade it would never have been told a `Custody` or a `Balance`. It now asks for the newest at each logon.
+That alone would make it wander: turned away by its own gateway, it moved to another, went home, and was turned away again. So it dials the same one.
+
+**Both upgrades failed the HTTP rule `at_most_once`,** 126 and 78 times. A size that the old gateway had given as `"9"` came back to a resend as `"9.0"`,
+which the changelog announces. With the old answers respelt, no rule was broken. The rule still compares spellings.
+
+**A wrong guess.** Wiped replicas said `ready` with one file of eleven, which looked like a hole in the rule for replacing disks. With a longer history, five more
+pairs of wipes showed every file from before the archive's start in place at `ready`. What is missing then is still in that replica's own archive.
