@@ -46,6 +46,7 @@ machines. Part of that is the slower drain once its load has stopped. On those h
 
 On separate machines, under faults as frequent, every backlog cleared and the median was 1.7 s. The rule stays because orders come first
 and calls may slip. The next step is to ask for a larger gain as the queue nears its bound; that is not built.
+[The seal](seal.md#a-backlog) has the rule that replaced this one.
 
 ## When the queue is full
 

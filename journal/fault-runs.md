@@ -173,7 +173,7 @@ are virtual: five replicas of 8 cores with `--archive-mib 3072`, and five gatewa
 They ran the scenario's first 610 s with `--no-replica-faults`, under a fault drawn at random about every 14 s.
 Those were power losses that drop unsynced writes, partitions one way and both, pauses and gateway crashes.
 
-On one machine the queue of calls never emptied. A backlog [may shrink by only a sixteenth](../docs/cross-lane.md#the-seal) of what
+On one machine the queue of calls never emptied. A backlog [may shrink by only a sixteenth](call-backlog.md) of what
 arrives, and faults came faster than that. The two actions left in doubt never ran. They were resent
 [after 128 other nonces](../docs/http-api.md#answers), when the archive no longer reached their account's first update.
 

@@ -25,10 +25,19 @@ Gas was taken for a nanosecond, while the slowest programs take two. Now that th
 
 ## A backlog
 
-A trial used to ease off at 60% of its time, once it had settled a sixteenth more than had arrived. That dates from when keeping up took
-nearly the whole window. It protected little, since a flood that the trial could not outrun had all of the window anyway. Without it,
-if keeping up takes half of the window, 8 s of backlog are gone within 10 s, and no seal is later than 87 ms after its close.
-What the fuller windows do to the orders' p99 meanwhile has to be measured on a cluster.
+A trial used to [ease off](call-backlog.md) at 60% of its time, once it had settled a sixteenth more than had arrived, whatever orders needed.
+We first took that out (b7c1ca2), guessing that the window's end protects orders. But the rule came from measurements: on large
+books the orders that waited take more than the 15 ms that a whole window leaves. So the executor now times the seal and the block
+after it, and a trial that is a quarter ahead of arrivals cedes only the excess. With 100 calls a second that take half of the window:
+
+| The seal and the next block take | Calls in a block | The seal is at most this long after its close |
+|---|---|---|
+| 13 ms | Enough to clear 8 s of backlog within 10 s | 87 ms |
+| 30 ms | Over 150 | 72 ms |
+| 500 ms | 126 | |
+
+Arrivals are counted by head, which needs no state. Many light ones can therefore keep the window full, as a flood does.
+The orders' p99 during a backlog has yet to be measured on a cluster.
 
 ## Slipping for free
 

@@ -143,7 +143,7 @@ impl Machine {
     /// A logged count is one leader's word. If its state is wrong, or this one is, the count can be
     /// too high; the hashes then tell which, and the log must stay fit to replay.
     fn due_of(&self, calls: u32) -> u32 {
-        calls.min(self.slow.due_calls())
+        calls.min(self.due_calls())
     }
 
     /// Counts some work, such as a run of [`Machine::try_settle`], as the open slow block's.
@@ -258,6 +258,11 @@ impl Machine {
     /// Whether the state is exactly that of [`Machine::head`], so that queries can be answered.
     pub fn at_rest(&self) -> bool {
         self.started && self.ordinal == 0 && self.slow.settled() == 0 && !self.is_between_rules
+    }
+
+    /// Those of the queued calls that the open slow block may settle.
+    pub fn due_calls(&self) -> u32 {
+        self.slow.due_calls()
     }
 
     /// Calls that wait to settle.

@@ -6,8 +6,9 @@
 //!
 //! 1. **The window** ends at a fixed time after the close, which leaves the orders that waited
 //!    enough of their block to be matched in. A slow commit still leaves calls a third of it.
-//! 2. **Calls take all of it** if they need it, with or without a backlog. Only followers that
-//!    are too far behind to take over make them take less.
+//! 2. **Calls take all of it** if they need it to keep up. Once they are a quarter ahead of new
+//!    arrivals, they leave orders as much as those needed after the last seal. Followers that are
+//!    too far behind to take over also make them take less.
 //! 3. **A call may compute only what fits** in the time left. Otherwise it slips, and the log
 //!    says how much it had used, which it pays for however little it then needs.
 //! 4. **The seal cuts off no long call.** It waits for a block's first call, and for any that may

@@ -11,6 +11,10 @@ const STEP_CALLS_MAX: u32 = 512;
 const OVERRUN: Gas = Gas(10_000_000);
 /// No program is slower than this.
 const NANOS_PER_GAS: u128 = 2;
+/// What a whole window leaves of its block, for the seal and the orders that waited.
+const ORDERS_ROOM: Duration = Duration::from_millis(15);
+/// A trial gives orders more room only once it has settled this fraction more than has arrived.
+const GAIN_DIVISOR: u32 = 4;
 /// While no follower is within this of taking over, a block takes only a share of the queue.
 const FAILOVER_LAG_MAX: Duration = Duration::from_secs(5);
 const SHRUNKEN_DIVISOR: u32 = 4;
@@ -21,6 +25,10 @@ pub trait Lane {
     fn now(&self) -> Duration;
     /// The calls in the queue.
     fn queued(&self) -> u32;
+    /// Those of them that came after the last boundary.
+    fn arrived(&self) -> u32;
+    /// How long the last seal and the fast block after it took to execute.
+    fn after_seal(&self) -> Duration;
     /// The calls settled at this boundary.
     fn settled(&self) -> u32;
     /// The gas limit of the next call, if the block can take another.
@@ -38,13 +46,15 @@ pub struct Trial {
     offer: Offer,
     shrinks: bool,
     awaits_planner_until: Option<Duration>,
+    /// When it ends if it is ahead of new arrivals. Set after the first call.
+    eases_at: Option<Duration>,
 }
 
 impl Trial {
     /// `failover_lag` is how far the most level follower is behind.
     pub fn new(offer: Offer, failover_lag: Option<Duration>) -> Self {
         let shrinks = failover_lag.is_some_and(|lag| lag > FAILOVER_LAG_MAX);
-        Self { offer, shrinks, awaits_planner_until: None }
+        Self { offer, shrinks, awaits_planner_until: None, eases_at: None }
     }
 
     /// Settles some more calls, and reports.
@@ -74,12 +84,18 @@ impl Trial {
         lane.settle(allowance).map_or_else(State::Blocked, |()| State::Settling)
     }
 
-    fn others(&self, lane: &mut impl Lane) -> State {
+    fn others(&mut self, lane: &mut impl Lane) -> State {
         let calls_max = if self.shrinks { lane.queued() / SHRUNKEN_DIVISOR + 1 } else { u32::MAX };
         let (started, mut holds_seal) = (lane.now(), false);
+        // At most half of its time, so that a busy host still works off a backlog.
+        let half = self.offer.deadline.saturating_sub(started) / 2;
+        let ceded = lane.after_seal().saturating_sub(ORDERS_ROOM).min(half);
+        let eases_at = *self.eases_at.get_or_insert(self.offer.deadline - ceded);
+        let ahead_from = lane.arrived() + lane.arrived() / GAIN_DIVISOR;
         for _ in 0..STEP_CALLS_MAX {
             let now = lane.now();
-            let goes_on = now < self.offer.deadline && lane.settled() < calls_max;
+            let ends_at = if lane.settled() > ahead_from { eases_at } else { self.offer.deadline };
+            let goes_on = now < ends_at && lane.settled() < calls_max;
             let Some(limit) = lane.next_limit().filter(|_| goes_on) else { return State::Done };
             if now >= started + STEP {
                 break;

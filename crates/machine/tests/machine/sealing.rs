@@ -21,6 +21,7 @@ struct Leader {
     nanos_per_gas: u64,
     /// What settling a planned call takes.
     confirming: Duration,
+    after_seal: Duration,
     /// What planning a call takes.
     planning: Duration,
     time: Duration,
@@ -54,6 +55,7 @@ impl Leader {
             venue,
             nanos_per_gas,
             confirming: Duration::from_micros(10),
+            after_seal: Duration::from_millis(13),
             planning,
             time: zero,
             busy_until: zero,
@@ -149,6 +151,14 @@ impl Lane for Leader {
         self.venue.machine.queued_calls()
     }
 
+    fn arrived(&self) -> u32 {
+        self.queued() - self.venue.machine.due_calls()
+    }
+
+    fn after_seal(&self) -> Duration {
+        self.after_seal
+    }
+
     fn settled(&self) -> u32 {
         self.venue.machine.settled()
     }
@@ -227,19 +237,36 @@ fn calls_that_compute_all_the_time_keep_no_block_from_closing_on_time() {
     assert!(leader.longest_wait() < Duration::from_millis(BLOCK_MS), "{:?}", leader.seals);
 }
 
-#[test]
-fn eight_seconds_of_backlog_drain_in_ten_when_keeping_up_takes_half_of_the_window() {
-    const A_SECOND: u32 = 100;
+const A_SECOND: u32 = 100;
+
+/// Ten seconds after an outage of eight, with calls that take `confirming` µs each.
+fn after_an_outage(confirming: u64, after_seal: u64) -> Leader {
     let mut leader = Leader::new(with_calls(8 * A_SECOND, Gas(50_000)), 1, Duration::ZERO);
-    leader.confirming = Duration::from_micros(425);
+    leader.confirming = Duration::from_micros(confirming);
+    leader.after_seal = Duration::from_millis(after_seal);
     let call = probe::call(AccountId(3), &[spin(u32::MAX)], Grant::default());
     let call = Call { gas_limit: Gas(50_000), late_gas_limit: Gas::ZERO, ..call };
     for second in 1..=10 {
         (0..A_SECOND).for_each(|_| leader.venue.queue(BOB, call.clone()));
         leader.run_until_sealed(second);
     }
+    leader
+}
+
+#[test]
+fn eight_seconds_of_backlog_drain_in_ten_when_keeping_up_takes_half_of_the_window() {
+    let leader = after_an_outage(425, 13);
     assert_eq!(leader.queued(), A_SECOND, "{:?}", leader.seals);
     assert!(leader.longest_wait() <= Duration::from_millis(87), "{:?}", leader.seals);
+}
+
+#[test]
+fn a_backlog_leaves_slow_orders_their_time_but_always_shrinks() {
+    let leader = after_an_outage(425, 30);
+    assert!(leader.longest_wait() <= Duration::from_millis(72), "{:?}", leader.seals);
+    assert!(leader.counts().iter().all(|calls| *calls > 150), "{:?}", leader.seals);
+    assert_eq!(after_an_outage(425, 500).counts(), [126; 10]);
+    assert_eq!(after_an_outage(800, 500).counts(), [100; 10]);
 }
 
 /// Pairs of a tiny action and a call that is heavy only in that action's block, and then a bystander's.

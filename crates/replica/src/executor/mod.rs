@@ -67,6 +67,8 @@ pub(crate) struct Executor {
     board: Board,
     running: Option<Running>,
     trial: Option<TrialOrder>,
+    /// The time spent on the last seal, and on the fast block after it.
+    after_seal: Duration,
     queries: Queries,
     faults: Faults,
     vitals: vitals::VitalsTaker,
@@ -75,8 +77,8 @@ pub(crate) struct Executor {
 impl Executor {
     pub fn new(config: &Arc<Config>, board: &Board) -> Self {
         let (config, board) = (config.clone(), board.clone());
-        let (queries, faults, vitals) = Default::default();
-        Self { config, board, running: None, trial: None, queries, faults, vitals }
+        let (after_seal, queries, faults, vitals) = Default::default();
+        Self { config, board, running: None, trial: None, after_seal, queries, faults, vitals }
     }
 
     fn start(&mut self, machine: Box<Machine>, position: Position, world: &mut dyn World) {
@@ -136,14 +138,18 @@ impl Executor {
         running.at_seal = job.is_some();
         match entry {
             Entry::Requests(_) => running.matching += world.elapsed() - started,
-            Entry::Close { .. } => {
+            Entry::Close { block, .. } => {
                 let closing = world.elapsed() - started;
+                if block.0 % BLOCKS_PER_BOUNDARY == 1 {
+                    self.after_seal += running.matching + closing;
+                }
                 self.board.time("close_block", closing);
                 self.board.time("match_block", std::mem::take(&mut running.matching) + closing);
                 self.queries.reached(running.machine.head().id, world.elapsed());
             }
             Entry::Seal { boundary, .. } => {
-                self.board.time("seal", world.elapsed() - started);
+                self.after_seal = world.elapsed() - started;
+                self.board.time("seal", self.after_seal);
                 self.sealed(*boundary, job.expect("a seal gives a job"), world);
             }
             Entry::Activate(rules) => {
@@ -279,7 +285,7 @@ impl Logic for Executor {
         } else if let Some(trial) = &mut self.trial
             && machine.open_boundary() == Some(trial.boundary)
         {
-            match trial.step(machine, world) {
+            match trial.step(machine, self.after_seal, world) {
                 State::Waiting => return Ok(or_expiry(now + PAUSE)),
                 State::Blocked(_) | State::Done => self.trial = None,
                 State::Settling | State::Computing => {}

@@ -15,15 +15,22 @@ pub(crate) struct TrialOrder {
 
 impl TrialOrder {
     /// Settles some more calls, and tells the orderer.
-    pub(super) fn step(&mut self, machine: &mut Machine, world: &mut dyn World) -> State {
+    pub(super) fn step(
+        &mut self,
+        machine: &mut Machine,
+        after_seal: Duration,
+        world: &mut dyn World,
+    ) -> State {
         let Self { term, boundary, ref mut trial } = *self;
-        machine.timed(|machine| trial.step(&mut Trying { term, boundary, machine, world }))
+        machine
+            .timed(|machine| trial.step(&mut Trying { term, boundary, after_seal, machine, world }))
     }
 }
 
 struct Trying<'a> {
     term: u64,
     boundary: Boundary,
+    after_seal: Duration,
     machine: &'a mut Machine,
     world: &'a mut dyn World,
 }
@@ -35,6 +42,14 @@ impl Lane for Trying<'_> {
 
     fn queued(&self) -> u32 {
         self.machine.queued_calls()
+    }
+
+    fn arrived(&self) -> u32 {
+        self.machine.queued_calls() - self.machine.due_calls()
+    }
+
+    fn after_seal(&self) -> Duration {
+        self.after_seal
     }
 
     fn settled(&self) -> u32 {
