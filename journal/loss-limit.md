@@ -37,11 +37,16 @@ An independent audit broke the first build three times:
 |---|---|---|
 | Funding received did count, and one resting fill spent it | 8.5% | It does not |
 | Bids that cannot fill made a premium, and used up the closing order's steps | 13.4% | Such a book shows no premium |
-| 127 idle programs made the round of reviews skip closes, and the bid stood only in those | 6.3% | The 64 largest accounts past their limit are reviewed at every close |
+| 127 idle programs made the round of reviews skip closes, and the bid stood only in those | 6.3% | No premium counts while it would charge an account that was found past its limit |
 
-The last is a price and no proof: 64 programs with larger positions than the vault's, all past their limits, still hide it.
-Showing no premium wherever such an account waits for its turn would be proof. But one lot and many idle programs
-could then switch off a market's funding.
+| Rule for the last | Outcome |
+|---|---|
+| Review the 64 largest accounts past their limit at every close | Built first. 64 larger ones hid the vault again, and it lost 7%. |
+| No premium wherever such an account waits for its turn (reasoned) | One lot and many idle programs switch off a market's funding. |
+| Count the least premium of a whole round (reasoned) | Idle programs lengthen the round, and so damp everyone's funding. |
+| List their positions by market and side, and close those that the premium charges | Built. Work goes only to positions that it ends, so holding a premium off takes 1,000 new ones a block. |
+
+The round still finds who has passed, so a vault may pay for the samples of one round: a block for every 64 programs or 500 positions.
 
 ## Closing a leaver's part
 

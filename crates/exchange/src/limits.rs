@@ -58,10 +58,11 @@ pub const WIDE_STAKES: usize = 32;
 /// Looking at this many stakes of a failing account takes about as long as a trade.
 pub const STAKES_PER_WORK: usize = 8;
 pub const CLOSE_TRIGGER_WORK: u64 = 5_000;
-/// Accounts with a loss limit that one close reviews, in turn and again of those past it, and the
-/// positions of the former.
+/// Accounts with a loss limit that one close reviews, and their positions.
 pub const CLOSE_REVIEWS: usize = 64;
 pub const CLOSE_REVIEW_WORK: u64 = 500;
+/// Positions past a loss limit that one close takes out of a premium's way.
+pub const CLOSE_PAYERS: u32 = 1_000;
 /// Beyond any running total, and yet safe to subtract one from.
 pub const LOSS_LIMIT_MAX: Atoms = Atoms(1 << 120);
 /// The steps that an unwinding keeps for each position that it has yet to reach.

@@ -25,7 +25,8 @@ impl Exchange {
         let mut losses = Losses::default();
         let items_left = self.wind_down_settled(&mut losses, out);
         self.return_vacated();
-        let crowded = self.review_loss_limits(out);
+        self.review_loss_limits();
+        let crowded = self.close_payers_past_limits(out);
         self.sample_premiums(&crowded);
         let interval = self.venue.limits.funding_interval.0;
         let interval_ended = self.venue.time.0 / interval > before.0 / interval

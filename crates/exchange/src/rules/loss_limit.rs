@@ -100,62 +100,81 @@ impl Exchange {
         (loss(market, bought, deal.price, fee), due.max(Atoms::ZERO))
     }
 
-    /// Gives the next few accounts their turn. The largest that are past their limit have one at every
-    /// close, or a premium could be shown only between their turns. Call it before the close samples
-    /// the premiums. Gives the markets in which an account was left paying, for want of steps.
-    pub(super) fn review_loss_limits(&mut self, out: &mut Output) -> Vec<MarketId> {
-        let (cursor, mut work, mut crowded) =
-            (self.venue.for_programs.review_cursor, 0, Vec::new());
-        let past = self.past_limits.iter().take(CLOSE_REVIEWS);
-        let past: Vec<AccountId> = past.map(|(_, id)| *id).collect();
+    /// Finds which of the next few accounts are past their limit.
+    pub(super) fn review_loss_limits(&mut self) {
+        let (cursor, mut work) = (self.venue.for_programs.review_cursor, 0);
         let round = self.meters.range(cursor..).chain(self.meters.range(..cursor));
         let round: Vec<AccountId> = round.map(|(id, _)| *id).take(CLOSE_REVIEWS).collect();
-        for &account in &past {
-            self.review(account, &mut crowded, out);
-        }
         for account in round {
             if work >= CLOSE_REVIEW_WORK {
                 break;
             }
             self.venue.for_programs.review_cursor = AccountId(account.0 + 1);
-            if !past.contains(&account) {
-                work += self.review(account, &mut crowded, out);
+            work += self.review(account);
+        }
+    }
+
+    /// Gives the number of positions.
+    fn review(&mut self, account: AccountId) -> u64 {
+        let (mut owed, mut count) = (Atoms::ZERO, 0);
+        for stake in self.stake_ids(account).filter(|&id| self.position(id).lots != 0) {
+            let (id, position) = (self.stakes.key(stake).1, self.position(stake));
+            let market = self.market_row(id);
+            owed += market.funding_due(position.lots, self.premium(id))
+                - position.funding(market).min(Atoms::ZERO);
+            count += 1;
+        }
+        let meter = Meter { owed, ..self.meters[&account] };
+        self.set_meter(account, Meter { is_past: meter.room() < Atoms::ZERO, ..meter });
+        count
+    }
+
+    /// A position pays funding only while its book is through the mark in its favour. So one that
+    /// cannot afford to is closed into that book, at a gain, before the close samples the premiums.
+    /// Gives the markets in which one was left paying, for want of work or steps.
+    ///
+    /// Only positions that a premium charges take work, and that closes them. So nothing that merely
+    /// stands can hide a payer, or keep a market's premium from counting.
+    pub(super) fn close_payers_past_limits(&mut self, out: &mut Output) -> Vec<MarketId> {
+        let (mut work, mut crowded) = (0, Vec::new());
+        for id in self.market_ids() {
+            let mut from = AccountId(0);
+            while let Some(account) = self.next_payer(id, from) {
+                work += 1;
+                if work > CLOSE_PAYERS || self.runs_out_closing(account, id, out) {
+                    crowded.push(id);
+                    break;
+                }
+                from = AccountId(account.0 + 1);
             }
         }
         crowded
     }
 
-    /// A position pays funding only while its book is through the mark in its favour. So one that
-    /// cannot afford to is closed into that book, at a gain. Gives the number of positions.
-    fn review(&mut self, account: AccountId, crowded: &mut Vec<MarketId>, out: &mut Output) -> u64 {
-        let (mut owed, mut notional, mut paying, mut count) =
-            (Atoms::ZERO, Atoms::ZERO, Vec::new(), 0);
-        for stake in self.stake_ids(account).filter(|&id| self.position(id).lots != 0) {
-            let (id, position) = (self.stakes.key(stake).1, self.position(stake));
-            let (market, premium) = (self.market_row(id), self.premium(id));
-            owed += market.funding_due(position.lots, premium)
-                - position.funding(market).min(Atoms::ZERO);
-            notional += market.value(position.lots.abs(), market.mark);
-            if premium.is_some_and(|premium| premium.signum() == position.lots.signum()) {
-                paying.push((stake, id));
-            }
-            count += 1;
+    /// The next account past its limit that a market's premium would charge.
+    fn next_payer(&self, id: MarketId, from: AccountId) -> Option<AccountId> {
+        self.past_limits.range((id, -1, AccountId(0))..).next().filter(|it| it.0 == id)?;
+        let sign = self.premium(id)?.signum();
+        let payers = (id, sign, from)..=(id, sign, AccountId(u32::MAX));
+        self.past_limits.range(payers).next().map(|it| it.2)
+    }
+
+    /// Closes what the book takes of a position, and says whether that ran out of steps.
+    fn runs_out_closing(&mut self, account: AccountId, id: MarketId, out: &mut Output) -> bool {
+        let (meter, stake) = (self.meters[&account], self.stake_id(account, id));
+        if meter.room() >= Atoms::ZERO {
+            // The limit has risen since the review.
+            self.set_meter(account, Meter { is_past: false, ..meter });
+            return false;
         }
-        let mut meter = Meter { owed, ..self.meters[&account] };
-        meter.notional_past = if meter.room() < Atoms::ZERO { notional } else { Atoms::ZERO };
-        self.set_meter(account, meter);
-        for (stake, id) in paying.into_iter().filter(|_| meter.room() < Atoms::ZERO) {
-            // The position may have offset them.
-            self.sweep_stake(stake, RemoveReason::LossLimit, out);
-            let (position, first) = (self.position(stake), out.events.len());
-            let better =
-                self.market_row(id).mark.0.saturating_add_signed(position.lots.signum() as i32);
-            self.close_some(stake, position.size(), Ticks(better), out);
-            let ran_out = |(_, event): &(_, Event)| {
-                matches!(event, Event::Removed { reason: RemoveReason::WorkLimit, .. })
-            };
-            crowded.extend(out.events[first..].iter().any(ran_out).then_some(id));
-        }
-        count
+        // The position may have offset them.
+        self.sweep_stake(stake, RemoveReason::LossLimit, out);
+        let (position, first) = (self.position(stake), out.events.len());
+        let better =
+            self.market_row(id).mark.0.saturating_add_signed(position.lots.signum() as i32);
+        self.close_some(stake, position.size(), Ticks(better), out);
+        out.events[first..].iter().any(|(_, event)| {
+            matches!(event, Event::Removed { reason: RemoveReason::WorkLimit, .. })
+        })
     }
 }

@@ -290,6 +290,9 @@ impl Exchange {
             (true, false) => _ = self.chosen.remove(&(market_id, account)),
             _ => {}
         }
+        if self.accounts[account.0 as usize].is_metered && old.lots.signum() != new.lots.signum() {
+            self.list_if_past_limit(id);
+        }
         if !self.is_trusted(market_id) {
             self.accounts[account.0 as usize].doubt_version = 0;
         }

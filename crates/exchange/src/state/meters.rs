@@ -1,9 +1,8 @@
 //! What the accounts that have set a loss limit have lost.
 
-use super::Exchange;
+use super::{Exchange, StakeId};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
-use std::cmp::Reverse;
 
 /// One account's losses against the marks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,8 +13,8 @@ pub struct Meter {
     pub owed: Atoms,
     /// The most that both may come to.
     pub limit: Atoms,
-    /// The value of its positions, if its last review found it past that.
-    pub notional_past: Atoms,
+    /// Whether its last review found it past that.
+    pub is_past: bool,
 }
 
 impl Meter {
@@ -44,15 +43,24 @@ impl Exchange {
             Some(new) => self.meters.insert(account, new),
             None => self.meters.remove(&account),
         };
-        let rank = |meter: Option<Meter>| {
-            meter
-                .filter(|it| it.notional_past > Atoms::ZERO)
-                .map(|it| (Reverse(it.notional_past), account))
-        };
-        if let Some(rank) = rank(old) {
-            self.past_limits.remove(&rank);
+        if old.is_some_and(|it| it.is_past) != new.is_some_and(|it| it.is_past) {
+            let stakes: Vec<StakeId> = self.stake_ids(account).collect();
+            stakes.into_iter().for_each(|stake| self.list_if_past_limit(stake));
         }
-        self.past_limits.extend(rank(new));
         old
+    }
+
+    /// Call it when a position's side changes, or whether its account is past its limit.
+    #[cold]
+    pub(super) fn list_if_past_limit(&mut self, stake: StakeId) {
+        let (account, market) = self.stakes.key(stake);
+        let is_past = self.meter(account).is_some_and(|it| it.is_past);
+        for sign in [-1, 1] {
+            if is_past && self.position(stake).lots.signum() == sign {
+                self.past_limits.insert((market, sign, account));
+            } else {
+                self.past_limits.remove(&(market, sign, account));
+            }
+        }
     }
 }

@@ -172,8 +172,8 @@ pub struct Exchange {
     pub(crate) extras: BTreeMap<Slot, OrderExtras>,
     pub(crate) funded: BTreeMap<(AccountId, MarketId), Funded>,
     pub(crate) meters: BTreeMap<AccountId, Meter>,
-    /// The accounts that were found past their loss limit, largest first.
-    pub(crate) past_limits: BTreeSet<(std::cmp::Reverse<Atoms>, AccountId)>,
+    /// The positions of the accounts that were found past their loss limit, with their signs.
+    pub(crate) past_limits: BTreeSet<(MarketId, i64, AccountId)>,
     pub(crate) dooms: BTreeMap<StakeKey, Doom>,
     pub(crate) exit_dooms: BTreeMap<StakeKey, ExitDoom>,
     /// What gains have paid into the fund, and may yet get back.

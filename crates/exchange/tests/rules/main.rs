@@ -8,6 +8,7 @@ mod histories;
 mod ledger;
 mod leftovers;
 mod liquidation;
+mod loss_limit;
 mod margin;
 mod marks;
 mod matching;

@@ -40,7 +40,8 @@ impl Exchange {
         self.remove_left_over();
         let items_left = self.wind_down();
         self.clear_leftovers();
-        let crowded = self.review_loss_limits();
+        self.review_loss_limits();
+        let crowded = self.close_payers_past_limits();
         self.sample_funding(&crowded);
         let interval = self.limits.funding_interval.0;
         if time.0 / interval > before.0 / interval {

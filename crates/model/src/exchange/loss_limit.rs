@@ -6,13 +6,14 @@ use kestrel_abi::{Figures, Totals};
 
 const REVIEWS_MAX: usize = 64;
 const REVIEW_WORK: u64 = 500;
+const PAYERS_MAX: usize = 1_000;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Meter {
     lost: i128,
     owed: i128,
     limit: i128,
-    notional_past: i128,
+    is_past: bool,
 }
 
 impl Market {
@@ -107,51 +108,59 @@ impl Exchange {
         }
     }
 
-    /// Gives the markets in which a closing order ran out of steps.
-    pub(super) fn review_loss_limits(&mut self) -> Vec<MarketId> {
-        let first = self.events.len();
+    pub(super) fn review_loss_limits(&mut self) {
         let mut round = self.account_ids();
         round.retain(|who| self.account(*who).meter.is_some());
-        let size = |who: &AccountId| self.account(*who).meter.map_or(0, |it| it.notional_past);
-        let mut past: Vec<AccountId> = round.iter().copied().filter(|who| size(who) > 0).collect();
-        past.sort_by_key(|who| -size(who));
-        past.truncate(REVIEWS_MAX);
-        past.iter().for_each(|who| self.review(*who));
         round.sort_by_key(|who| *who < self.review_cursor);
         let mut work = 0;
         for who in round.into_iter().take(REVIEWS_MAX) {
             if work < REVIEW_WORK {
                 self.review_cursor = AccountId(who.0 + 1);
-                if !past.contains(&who) {
-                    work += self.positions_of(who).len() as u64;
-                    self.review(who);
-                }
+                work += self.positions_of(who).len() as u64;
+                self.review(who);
             }
         }
-        let ran_out = |(_, event): &(_, Event)| match event {
-            Event::Removed { market, reason: RemoveReason::WorkLimit, .. } => Some(*market),
-            _ => None,
-        };
-        self.events[first..].iter().filter_map(ran_out).collect()
     }
 
     fn review(&mut self, who: AccountId) {
-        let mut markets = self.positions_of(who);
-        let owes = |id: &MarketId| {
-            let (market, stake) = (self.market(*id), self.stake(who, *id));
-            market.funding_due(stake.lots, self.premium(*id)) - stake.funding(market).min(0)
+        let owes = |id: MarketId| {
+            let (market, stake) = (self.market(id), self.stake(who, id));
+            market.funding_due(stake.lots, self.premium(id)) - stake.funding(market).min(0)
         };
-        let (owed, notional) = (markets.iter().map(owes).sum(), self.figures(who).notional);
+        let owed = self.positions_of(who).into_iter().map(owes).sum();
         let meter = self.account_mut(who).meter.get_or_insert_default();
-        let is_past = meter.lost + owed > meter.limit;
-        (meter.owed, meter.notional_past) = (owed, if is_past { notional } else { 0 });
-        markets
-            .retain(|id| is_past && self.premium(*id).unwrap_or(0) * self.stake(who, *id).lots > 0);
-        for id in markets {
-            self.cancel_all(who, RemoveReason::LossLimit, |market| market == id);
-            let lots = self.stake(who, id).lots;
-            let better = i128::from(self.market(id).mark.0) + lots.signum();
-            self.close_some(who, id, lots.abs(), Ticks(better as u32));
+        (meter.owed, meter.is_past) = (owed, meter.lost + owed > meter.limit);
+    }
+
+    /// Gives the markets in which a position was left paying, for want of work or steps.
+    pub(super) fn close_payers_past_limits(&mut self) -> Vec<MarketId> {
+        let (mut work, mut crowded) = (0, Vec::new());
+        for id in self.market_ids() {
+            for who in self.account_ids() {
+                let pays = self.account(who).meter.is_some_and(|it| it.is_past)
+                    && self.premium(id).unwrap_or(0) * self.stake(who, id).lots > 0;
+                work += usize::from(pays);
+                if pays && (work > PAYERS_MAX || self.runs_out_closing(who, id)) {
+                    crowded.push(id);
+                    break;
+                }
+            }
         }
+        crowded
+    }
+
+    fn runs_out_closing(&mut self, who: AccountId, id: MarketId) -> bool {
+        let meter = self.account_mut(who).meter.get_or_insert_default();
+        meter.is_past = meter.lost + meter.owed > meter.limit;
+        if !meter.is_past {
+            return false;
+        }
+        self.cancel_all(who, RemoveReason::LossLimit, |market| market == id);
+        let (lots, first) = (self.stake(who, id).lots, self.events.len());
+        let better = i128::from(self.market(id).mark.0) + lots.signum();
+        self.close_some(who, id, lots.abs(), Ticks(better as u32));
+        self.events[first..].iter().any(|(_, event)| {
+            matches!(event, Event::Removed { reason: RemoveReason::WorkLimit, .. })
+        })
     }
 }

@@ -1,20 +1,48 @@
 //! Funding takes no more than the loss budget, whatever hides the premium or the vault from the exchange.
 
 use crate::world::*;
-use kestrel_examples::Load;
 use kestrel_examples::vault::{self, Command};
+use kestrel_examples::{Load, probe};
 use kestrel_program_test::*;
 
 const DEPOSIT: i128 = 100_000_000;
 const HOUR: Millis = Millis(3_600_000);
 
-/// With so many programs, the round of reviews reaches the vault only at every second close.
+/// Deploys a program that is past its limit, with a position in a market that has no premium.
+fn deploy_decoy(world: &mut World, lots: i64) {
+    let decoy = world.venue.deploy(world.maker, probe::WASM, &Vec::<probe::Step>::new());
+    let margin = Atoms(16_000_000);
+    world.quote(1, -lots, 1_000);
+    let order = Order {
+        client_id: ClientOrderId(1),
+        market: MarketId(1),
+        side: if lots > 0 { Side::Buy } else { Side::Sell },
+        price: Ticks(1_000),
+        lots: Lots(lots.unsigned_abs()),
+        tif: TimeInForce::ImmediateOrCancel,
+        reduce_only: false,
+    };
+    let steps = vec![
+        probe::limit_loss(Atoms(-1)),
+        probe::take(world.maker, margin),
+        probe::pay(decoy, margin),
+        probe::orders(decoy, &[Op::place(order)]),
+    ];
+    let grant = Grant { spend: margin, trade: false };
+    world.venue.call(world.maker, decoy, &steps, grant).outcome.unwrap();
+}
+
+/// With so many programs, the round of reviews reaches the vault only at every second close. Some are
+/// larger than the vault, and past their own limits.
 #[test]
 fn other_programs_do_not_hide_a_premium_from_the_budget() {
-    for phase in 0..2 {
+    for (phase, larger) in [(0, 0), (1, 0), (0, 64), (1, 64)] {
         let mut world = World::new();
         world.deposit(world.alice, DEPOSIT);
-        for _ in 0..127 {
+        for number in 0..larger {
+            deploy_decoy(&mut world, if number % 2 == 0 { 300_000 } else { -300_000 });
+        }
+        for _ in larger..127 {
             world.venue.deploy(world.maker, vault::WASM, &vault::terms(world.maker));
         }
         world.take(0, 295_000);
@@ -32,7 +60,7 @@ fn other_programs_do_not_hide_a_premium_from_the_budget() {
         }
         world.clear_quotes();
         world.venue.next_boundary();
-        assert!(world.worth(world.alice) >= DEPOSIT / 100 * 98, "phase {phase}");
+        assert!(world.worth(world.alice) >= DEPOSIT / 100 * 98, "phase {phase}, {larger} larger");
     }
 }
 
