@@ -194,6 +194,19 @@ fn a_member_is_removed_only_if_most_who_stay_are_whole() {
 }
 
 #[test]
+fn the_log_is_trimmed_only_behind_the_checkpoints_of_a_majority() {
+    let mut cluster = Cluster::new(18);
+    let [leader, b, c, ..] = cluster.roles();
+    for id in [leader, b, c] {
+        assert_eq!([leader, b].map(|id| cluster.process(id).consensus.log_start().0), [0, 0]);
+        let index = cluster.process(id).executed.index;
+        cluster.process(id).consensus.set_checkpoint(index);
+        cluster.run(200);
+    }
+    assert!(cluster.process(leader).consensus.log_start().0 > 0);
+}
+
+#[test]
 fn a_voter_that_is_being_removed_is_no_copy_of_what_the_others_would_skip() {
     let mut cluster = Cluster::new(16);
     let [leader, b, going, d, e] = cluster.roles();

@@ -78,6 +78,27 @@ fn trusting_an_old_disk_loses_the_order() {
     survives_amnesia(Start::TrustDisk, |cluster, c, old| cluster.node(c).disk = old);
 }
 
+#[test]
+fn a_wiped_replica_that_knows_what_it_lacks_has_no_vote_until_it_has_that() {
+    let mut cluster = Cluster::new(8);
+    let [a, b, c, d, e] = cluster.roles();
+    cluster.isolate(&[d, e]);
+    cluster.forward(a, b"order");
+    cluster.run_until(|cluster| cluster.committed_items() == [b"order"]);
+    (1..=5).for_each(|id| cluster.lose_power(id));
+    cluster.heal();
+    cluster.node(c).disk = SimDisk::new(0);
+    (1..=5).for_each(|id| cluster.start(id, Start::Resume));
+    let waits_for = |cluster: &mut Cluster| cluster.status(c).waiting_for.unwrap();
+    cluster.run_until(|cluster| waits_for(cluster).contains("the log"));
+    cluster.isolate(&[a, b]);
+    cluster.run(5_000);
+    assert_eq!((cluster.leader(), cluster.status(c).role), (None, ReplicaRole::Rejoining));
+    cluster.heal();
+    cluster.run(2_000);
+    cluster.assert_level(1..=5);
+}
+
 /// Its state may have to come from peers that get no further without a leader.
 #[test]
 fn an_empty_or_old_disk_votes_once_it_has_the_log_even_without_a_state() {

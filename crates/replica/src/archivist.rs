@@ -277,15 +277,39 @@ mod tests {
         fn to_all_links(&mut self, _: kestrel_types::node_wire::FromReplica) {}
     }
 
-    #[test]
-    fn a_fetched_block_outranks_what_was_executed_here_before_or_after() {
-        let (disk, board) = (Arc::new(SimDisk::new(0)), Board::default());
+    fn with_one_block(board: &Board) -> Archivist {
+        let disk = Arc::new(SimDisk::new(0));
         let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
         let config = Config::new(kestrel_consensus::Config::new(NodeId(1), 0, vec![], genesis));
         let mut archive = Archive::open(disk.clone(), u64::MAX).unwrap();
         archive.append(&block(1)).unwrap();
-        let (reader, room) = (archive.reader(), Room::new(&config, &board, disk));
-        let mut archivist = Archivist::new(&config, &board, archive, room).unwrap();
+        Archivist::new(&config, board, archive, Room::new(&config, board, disk)).unwrap()
+    }
+
+    #[test]
+    fn missing_blocks_keep_the_log_that_can_give_them_until_none_has_come_for_long() {
+        let board = Board::default();
+        board.lock().membership.voters = (1..=3).map(NodeId).collect();
+        let mut archivist = with_one_block(&board);
+        archivist.handle(ToArchivist::Skipped(Boundary(3)), &mut Idle).unwrap();
+        let mut needs_log = |seconds, leader: Option<u64>, log_after| {
+            board.lock().leader = leader.map(NodeId);
+            board.lock().log_start.1 = kestrel_types::BlockNumber(log_after);
+            archivist.report(Duration::from_secs(seconds));
+            assert!(board.lock().archive_is_owed, "the silent voters may have them");
+            board.lock().archive_needs_log
+        };
+        assert!(!needs_log(0, Some(2), 31), "the log begins after them");
+        assert!(needs_log(29, Some(2), 29));
+        assert!(needs_log(100, None, 29), "time without a leader does not count");
+        assert!(needs_log(129, Some(2), 29));
+        assert!(!needs_log(130, Some(2), 29));
+    }
+
+    #[test]
+    fn a_fetched_block_outranks_what_was_executed_here_before_or_after() {
+        let mut archivist = with_one_block(&Board::default());
+        let reader = archivist.archive.reader();
         archivist.store_fetched(&block(2)).unwrap();
         assert_eq!(reader.blocks(BlockId::FIRST, 0).unwrap(), [block(2)]);
         archivist.store_executed(&block(3), &mut Idle).unwrap();

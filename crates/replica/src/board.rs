@@ -195,3 +195,29 @@ pub(crate) fn last_block(boundary: Boundary) -> BlockId {
     let lane = if boundary.0 == 0 { Lane::Fast } else { Lane::Slow };
     BlockId { number: boundary.block(), lane }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a sound follower serves, and whether it is whole, after one change.
+    fn after(change: fn(&mut Facts)) -> (bool, bool) {
+        let mut facts = Facts { executing: true, level: true, ..Facts::default() };
+        (facts.role, facts.checkpoint_index, facts.log_start.0) = (ReplicaRole::Follower, 30, 30);
+        change(&mut facts);
+        (facts.serves(), facts.is_whole())
+    }
+
+    #[test]
+    fn a_replica_answers_only_with_its_state_and_is_whole_only_with_its_archive_too() {
+        assert_eq!(after(|_| {}), (true, true));
+        assert_eq!(after(|it| it.executing = false), (false, false), "without a state");
+        assert_eq!(after(|it| it.diverged = true), (false, false), "with a wrong state");
+        assert_eq!(after(|it| it.disputed = true), (false, false), "with a contested state");
+        assert!(!after(|it| it.level = false).0, "behind the log");
+        assert!(!after(|it| it.role = ReplicaRole::Rejoining).0, "in doubt");
+        assert_eq!(after(|it| it.archive_is_owed = true), (true, false), "without the archive");
+        assert_eq!(after(|it| it.checkpoint_index = 29), (true, false), "unable to restart");
+        assert_eq!(after(|it| it.is_leaving = true), (true, false), "about to stop");
+    }
+}

@@ -38,8 +38,8 @@ pub(crate) struct Client {
     /// Each query, with the last block that it had heard of then. Its place is its id.
     asked: Vec<(Query, BlockId)>,
     orders: u64,
-    /// The last update of its account that it has seen.
-    updated: u64,
+    /// The last update of its account that it has seen, and that update's block.
+    updated: (u64, BlockId),
 }
 
 impl Client {
@@ -64,7 +64,7 @@ impl Client {
             submitted: Vec::new(),
             asked: Vec::new(),
             orders: 0,
-            updated: 0,
+            updated: Default::default(),
         }
     }
 
@@ -79,8 +79,8 @@ impl Client {
         })
     }
 
-    /// The last item that it has seen of a stream, if it follows that.
-    pub fn place_in(&self, stream: Stream) -> Option<u64> {
+    /// The last item that it has seen of a stream and its block, if it follows that.
+    pub fn place_in(&self, stream: Stream) -> Option<(u64, BlockId)> {
         (self.part.follows() && stream == Stream::Account(self.part.account()))
             .then_some(self.updated)
     }
@@ -180,7 +180,7 @@ impl Client {
             Notice::Item { head: block, item, answers } => {
                 let record = match item {
                     StreamItem::Update(update) => {
-                        self.updated = update.head.seq.0;
+                        self.updated = (update.head.seq.0, block.id);
                         let repeats = update.events.iter().filter(
                             |it| matches!(it, kestrel_types::Event::Moved(moved) if moved.repeat),
                         );

@@ -13,7 +13,6 @@ use crate::{
 };
 use kestrel_check::Record;
 use kestrel_types::*;
-use std::cmp::Ordering;
 
 /// Alarms whose causes the calm ends.
 const PASSING_ALARMS: [&str; 3] = ["archive_short", "diverged", "no_agreement"];
@@ -62,8 +61,13 @@ impl Closing {
             {
                 "liquidations go on"
             }
-            // Time alone makes some updates.
-            _ if any_client_is(Ordering::Greater, clients, first) => "the readings are out of date",
+            // Time alone makes some updates. One that the reading should have counted is a violation.
+            _ if any_client(clients, blocks, first, |seen, end| {
+                seen.0 > end.0 && seen.1 > end.1
+            }) =>
+            {
+                "the readings are out of date"
+            }
             [Reply::Venue(_), ..] => {
                 let ends = stream_ends(first);
                 let mut short = members.clone();
@@ -71,7 +75,7 @@ impl Closing {
                 if !short.is_empty() {
                     return Err(format!("the archives of {short:?} are short or wrong"));
                 }
-                if any_client_is(Ordering::Less, clients, first) {
+                if any_client(clients, blocks, first, |seen, end| seen.0 < end.0) {
                     return Err("a client's streams are behind".to_owned());
                 }
                 record(blocks, first, env);
@@ -115,10 +119,16 @@ fn read(
     Ok(have.into_iter().unzip())
 }
 
-/// Whether some client's place in its stream compares like this with the end that was read.
-fn any_client_is(order: Ordering, clients: &[Client], replies: &[Reply]) -> bool {
-    stream_ends(replies).into_iter().any(|(stream, end)| {
-        clients.iter().filter_map(|it| it.place_in(stream)).any(|place| place.cmp(&end) == order)
+/// Whether `test` holds for some client's last item and the end that was read, each with its block.
+fn any_client(
+    clients: &[Client],
+    blocks: &[BlockHead],
+    replies: &[Reply],
+    test: fn((u64, BlockId), (u64, BlockId)) -> bool,
+) -> bool {
+    readings().zip(replies).zip(blocks).any(|(pair, block)| {
+        let (Query::StreamEnd(stream), Reply::StreamEnd(end)) = pair else { return false };
+        clients.iter().filter_map(|it| it.place_in(stream)).any(|seen| test(seen, (*end, block.id)))
     })
 }
 

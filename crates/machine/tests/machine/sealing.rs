@@ -34,7 +34,7 @@ struct Leader {
     trial: Option<(Boundary, Trial)>,
     planned: u32,
     planner_done_at: Duration,
-    closed_at: Duration,
+    closes: Vec<Duration>,
     /// Each seal's count, and how long orders waited for it.
     seals: Vec<(u32, Duration)>,
     /// Gas that the matching thread computed for calls that then settled.
@@ -66,7 +66,7 @@ impl Leader {
             trial: None,
             planned: 0,
             planner_done_at: planning,
-            closed_at: zero,
+            closes: Vec::new(),
             seals: Vec::new(),
             computed: Gas::ZERO,
         }
@@ -92,8 +92,10 @@ impl Leader {
         let wall = START + Millis(60_000 + now.as_millis() as u64);
         while let Some(entry) = self.sequencer.next(Now { elapsed: now, wall }, true) {
             match entry {
-                Entry::Close { .. } => self.closed_at = now,
-                Entry::Seal { calls, .. } => self.seals.push((calls, now - self.closed_at)),
+                Entry::Close { .. } => self.closes.push(now),
+                Entry::Seal { calls, .. } => {
+                    self.seals.push((calls, now - self.closes[self.closes.len() - 1]))
+                }
                 _ => {}
             }
             self.uncommitted.push_back((now + COMMIT, entry));
@@ -235,6 +237,19 @@ fn calls_that_compute_all_the_time_keep_no_block_from_closing_on_time() {
     leader.run_until_sealed(3);
     assert_eq!((leader.counts(), leader.computed), (vec![2, 2, 2], Gas::ZERO));
     assert!(leader.longest_wait() < Duration::from_millis(BLOCK_MS), "{:?}", leader.seals);
+}
+
+#[test]
+fn blocks_keep_closing_during_a_900_ms_slow_block_whether_or_not_it_is_planned() {
+    for (planning_ms, counts) in [(25, [36, 0]), (3_600_000, [2, 2])] {
+        let calls = with_calls(36, Gas(25_000_000));
+        let mut leader = Leader::new(calls, 1, Duration::from_millis(planning_ms));
+        leader.run_until_sealed(2);
+        assert_eq!(leader.counts(), counts);
+        let grid = (0..20).map(|block| Duration::from_millis(block * BLOCK_MS));
+        assert_eq!(leader.closes, grid.collect::<Vec<_>>());
+        assert!(leader.busy_until < leader.closes[19] + Duration::from_millis(BLOCK_MS));
+    }
 }
 
 const A_SECOND: u32 = 100;
