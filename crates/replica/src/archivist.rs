@@ -265,18 +265,6 @@ mod tests {
         [Chunk { block: head.id, close: Some(head), ..Chunk::default() }]
     }
 
-    struct Idle;
-
-    impl World for Idle {
-        fn now(&self) -> crate::Now {
-            crate::Now::default()
-        }
-        fn post(&mut self, _: Input) {}
-        fn to_peer(&mut self, _: NodeId, _: PeerMessage) {}
-        fn to_link(&mut self, _: LinkId, _: kestrel_types::node_wire::FromReplica) {}
-        fn to_all_links(&mut self, _: kestrel_types::node_wire::FromReplica) {}
-    }
-
     fn with_one_block(board: &Board) -> Archivist {
         let disk = Arc::new(SimDisk::new(0));
         let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };

@@ -292,3 +292,39 @@ impl Logic for Orderer {
         Ok(Some(self.consensus.deadline().min(self.next_pulse)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use kestrel_disk::SimDisk;
+    use kestrel_log::{Log, Options, Witness};
+    use std::sync::Arc;
+
+    #[test]
+    fn a_checkpoint_trims_no_log_that_the_archive_needs() {
+        let (id, board, disk) = (NodeId(1), Board::default(), || Arc::new(SimDisk::new(0)));
+        let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
+        let mut config = kestrel_consensus::Config::new(id, 0, vec![id], genesis);
+        (config.start, config.limits.retain_entries) = (kestrel_consensus::Start::Create, 5);
+        let (_, log) = Log::open(disk(), Witness::on(disk()), Options::new(id, 0)).unwrap();
+        let consensus = Consensus::new(config.clone(), log, &Position::default(), Now::default());
+        let mut orderer = Orderer::new(consensus, &Config::new(config), &board);
+
+        for (millis, needs_log) in [(0..5_000, true), (5_000..6_000, false)] {
+            board.lock().archive_needs_log = needs_log;
+            for ms in millis {
+                let now = Now { elapsed: Duration::from_millis(ms), wall: Millis(1_000 + ms) };
+                orderer.consensus.tick(now);
+                while let Some(effect) = orderer.consensus.poll() {
+                    if let Effect::Write(write) = effect {
+                        orderer.consensus.written(now, write.number);
+                    }
+                }
+                board.lock().checkpoint_index = orderer.consensus.commit_index();
+                orderer.report(now, &orderer.consensus.status(now), &mut Idle);
+            }
+            assert!(orderer.consensus.commit_index() > 20);
+            assert_eq!(orderer.consensus.log_start().0 == 0, needs_log);
+        }
+    }
+}

@@ -252,3 +252,18 @@ impl Input {
         [ToPublisher::LinkClosed(link).into()]
     }
 }
+
+/// A world in which no time passes and nothing arrives.
+#[cfg(test)]
+pub(crate) struct Idle;
+
+#[cfg(test)]
+impl World for Idle {
+    fn now(&self) -> Now {
+        Now::default()
+    }
+    fn post(&mut self, _: Input) {}
+    fn to_peer(&mut self, _: NodeId, _: PeerMessage) {}
+    fn to_link(&mut self, _: LinkId, _: FromReplica) {}
+    fn to_all_links(&mut self, _: FromReplica) {}
+}
