@@ -69,6 +69,9 @@ history twice, with the same floors and different logs. Nothing that a restore c
 A ticket is fresh because the folder is. It also tells a late founder from a second restore, which a list of who
 had joined could not. The price is a flag when voters are missing, where a majority used to be enough.
 
+A ticket was at first kept in the folder alone. A copy that was made while the replica waited could then join a second
+time, and vote without doubt. So the witness, which no copy has, now says whether a ticket is unspent.
+
 ## Which of two histories stands
 
 Ids are times, so a first restore with clocks 8 hours ahead outranked a second. A note of the last id, beside the

@@ -52,6 +52,17 @@ impl Witness {
         Self { disk, name: "witness".to_owned(), is_shared: false }
     }
 
+    /// Keeps a few bytes beside it, where no copy of the folder has them, or with none erases them.
+    pub fn set_aside(&self, bytes: Option<&[u8]>) -> io::Result<()> {
+        let name = format!("{}.aside", self.name);
+        bytes.map_or_else(|| self.disk.remove(&name), |bytes| self.disk.replace(&name, bytes))
+    }
+
+    /// What was last [set aside](Self::set_aside) since the boot.
+    pub fn aside(&self) -> io::Result<Option<Vec<u8>>> {
+        self.disk.read(&format!("{}.aside", self.name))
+    }
+
     /// Erases it, as a reboot does.
     pub fn forget(self) -> io::Result<()> {
         self.disk.remove(&self.name)

@@ -57,13 +57,17 @@ impl Tickets {
         Ok(disk.replace(TICKETS_FILE, &serde_json::to_vec(&Self { version: 1, own, founders })?)?)
     }
 
-    /// The folder's own, which is drawn at its first start.
-    fn own(disk: &dyn Disk, clock_error_ms: i64) -> Result<Ticket> {
-        if let Some(tickets) = Self::read(disk)? {
-            return Ok(tickets.own);
+    /// The folder's own. It counts only while the witness says that it is unspent, so a copy of the
+    /// folder cannot join again with it, and vote as if it had promised nothing.
+    fn own(disk: &dyn Disk, witness: &Witness, clock_error_ms: i64) -> Result<Ticket> {
+        let unspent = witness.aside()?;
+        let stored = Self::read(disk)?.map(|tickets| tickets.own);
+        if let Some(own) = stored.filter(|own| unspent == Some(own.number.to_le_bytes().into())) {
+            return Ok(own);
         }
         let time = Millis(now().wall.0.saturating_add_signed(clock_error_ms));
         let own = Ticket { number: rand::random(), time };
+        witness.set_aside(Some(&own.number.to_le_bytes()))?;
         Self::save(disk, own, Vec::new()).map(|()| own)
     }
 }
@@ -88,11 +92,15 @@ pub(crate) async fn settle(
     let (disk, id) = (Arc::new(RealDisk::new(data)?), owner.replica);
     let restored = match standing {
         Some(Standing::Begun(begun)) => {
+            // It may have stopped between joining and spending its ticket.
+            Witness::for_folder(data)?.set_aside(None)?;
             // Only a founder that is still waiting needs them, and it can start empty instead.
             let tickets = Tickets::read(&*disk).ok().flatten().map(|it| it.founders);
             return Ok(Claim::Founded(begun, tickets.unwrap_or_default()));
         }
-        Some(Standing::Restored(origin)) => Some((origin, Tickets::own(&*disk, clock_error_ms)?)),
+        Some(Standing::Restored(origin)) => {
+            Some((origin, Tickets::own(&*disk, &Witness::for_folder(data)?, clock_error_ms)?))
+        }
         None if disk.list("log")?.is_empty() && disk.list("checkpoint")?.is_empty() => None,
         // Trusted, it would go on from an old boundary and use the numbers after it again.
         None if disk.list("log")?.is_empty() && start == Start::TrustDisk => bail!(
@@ -121,6 +129,7 @@ pub(crate) async fn settle(
     }
     if begun != Begun::default() {
         folder::mark(data, owner, Some(Kind::Data(Standing::Begun(begun.clone()))))?;
+        Witness::for_folder(data)?.set_aside(None)?;
         tracing::info!(history = begun.id.0, "joined a restored history");
     }
     Ok(Claim::Founded(begun, tickets))

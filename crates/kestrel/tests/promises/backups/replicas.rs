@@ -186,3 +186,20 @@ async fn a_second_restore_stands_though_the_clocks_were_ahead_at_the_first() {
     site.trade(&[2]).await;
     assert_eq!(site.sizes_after(0).await, [1, 2]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_of_a_restored_folder_that_had_yet_to_join_does_not_pass_for_it() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    site.shelve(&ALL, "old");
+    site.restore(&[1], "backup", &[]).await;
+    site.assert_waits(1, "to be restored").await;
+    crate::disks::copy_folder(&site.data(1), &site.path("copy-1"));
+    site.restore(&ALL[1..], "backup", &[]).await;
+    site.serving(&ALL).await;
+    site.trade(&[1]).await;
+
+    site.shelve(&[1], "joined");
+    site.bring_back(&[1], "copy");
+    site.assert_waits(1, "start with an empty folder").await;
+}
