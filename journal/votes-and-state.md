@@ -84,7 +84,8 @@ The same search found an older wait. A promotion that could never commit put an 
 kept a leader's unsynced entry. It set the bound, but could not stand. Only a log that makes its holder a voter now raises the bound.
 The model finds that in 7 steps, but only with three voters, an observer and an old disk, which we had not tried.
 
-## Left open
+## Copies of a restored folder
 
 A restored folder joins its history with a vote, so a copy of it from before that moment would too. Founders that start
-unproven would close this, but then one that is paused or left out would stop the rest. The simulator keeps no such copy.
+unproven would close this, but then one that is paused or left out would stop the rest. [Spending the ticket](histories.md)
+closes it instead. That is tested on real processes, since the simulator keeps no such copy.
