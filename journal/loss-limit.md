@@ -48,6 +48,11 @@ An independent audit broke the first build three times:
 
 The round still finds who has passed, so a vault may pay for the samples of one round: a block for every 64 programs or 500 positions.
 
+A limit in money also outlived the value that it was meant for: after a fall of 64%, one fill took 2.3% of the rest. The review
+now shrinks it with each new low of equity since the seal. Starting from the first review missed a fall in between, and measuring
+in the call took its late gas from 23,000 to 35,000.
+Measuring at each fill would be exact, but makes a taker pay for all the maker's positions (reasoned).
+
 ## Closing a leaver's part
 
 The old vault sized its orders from the boundary's 32 levels, and an order meets at most 1,000 others. `Unwind` lets

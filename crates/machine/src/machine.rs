@@ -199,6 +199,7 @@ impl Machine {
     fn seal(&mut self, boundary: Boundary, calls: u32) -> BoundaryJob {
         let SealedBlock { mut output, changes, work } =
             self.slow.seal(&mut self.exchange, calls as usize);
+        self.exchange.anchor_loss_limits();
         self.exchange.publish_books(&mut output.raw);
         self.head = BlockHead { id: self.head.id.next(), count: calls, ..self.head };
         self.outbox.close_slow(self.head, output, &mut self.streams);

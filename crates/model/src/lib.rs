@@ -144,6 +144,7 @@ impl Model {
         assert_eq!(self.last.id.next().lane, Lane::Slow, "no boundary is open");
         assert!(calls <= self.calls_ready(), "the slow block has fewer calls");
         self.slow.settle(&mut self.now, calls);
+        self.now.exchange.anchor_loss_limits();
         overrun.into_iter().for_each(|overrun| self.slow.overran(overrun));
         self.open.head.count = calls;
         let block = self.end_block();

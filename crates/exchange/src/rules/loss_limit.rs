@@ -7,7 +7,7 @@
 use super::trade::{Deal, Party};
 use crate::limits::*;
 use crate::math::{self, MILLION};
-use crate::state::{Market, Meter};
+use crate::state::{Market, Meter, Pool};
 use crate::{Exchange, Output};
 use kestrel_abi::Totals;
 use kestrel_types::*;
@@ -35,7 +35,30 @@ impl Exchange {
     /// it has none.
     pub fn limit_loss(&mut self, account: AccountId, limit: Atoms) {
         let limit = limit.clamp(-LOSS_LIMIT_MAX, LOSS_LIMIT_MAX);
-        self.set_meter(account, Meter { limit, ..self.meter(account).unwrap_or_default() });
+        self.set_meter(
+            account,
+            Meter { limit, low: None, ..self.meter(account).unwrap_or_default() },
+        );
+    }
+
+    /// Notes the equity that the limits set in a slow block are meant for, before a mark can move.
+    /// Call it when the seal commits, before taking the changes.
+    pub fn anchor_loss_limits(&mut self) {
+        let changed: Vec<AccountId> = self.journal.meters.iter().map(|it| it.0).collect();
+        for account in changed {
+            if let Some(meter @ Meter { low: None, .. }) = self.meter(account) {
+                self.set_meter(account, self.following_equity(account, meter));
+            }
+        }
+    }
+
+    fn following_equity(&self, account: AccountId, mut meter: Meter) -> Meter {
+        let unpaid = self.stake_ids(account).fold(Atoms::ZERO, |sum, stake| {
+            let market = self.market_row(self.stakes.key(stake).1);
+            sum - self.position(stake).funding(market).min(Atoms::ZERO)
+        });
+        meter.follow(self.standing(Pool::Cross(account)).equity, unpaid);
+        meter
     }
 
     /// Adds up fills that were made at the present marks.
@@ -124,7 +147,7 @@ impl Exchange {
                 - position.funding(market).min(Atoms::ZERO);
             count += 1;
         }
-        let meter = Meter { owed, ..self.meters[&account] };
+        let meter = self.following_equity(account, Meter { owed, ..self.meters[&account] });
         self.set_meter(account, Meter { is_past: meter.room() < Atoms::ZERO, ..meter });
         count
     }

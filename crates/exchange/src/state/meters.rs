@@ -13,6 +13,8 @@ pub struct Meter {
     pub owed: Atoms,
     /// The most that both may come to.
     pub limit: Atoms,
+    /// Its least equity at the seal that set the limit or a review since, before all counted losses.
+    pub low: Option<Atoms>,
     /// Whether its last review found it past that.
     pub is_past: bool,
 }
@@ -20,6 +22,19 @@ pub struct Meter {
 impl Meter {
     pub fn room(&self) -> Atoms {
         self.limit - self.lost - self.owed
+    }
+
+    /// A limit was meant for the equity of its time. So what is left of it falls in proportion with
+    /// each new low, unless the losses that it counts made that. `unpaid` is funding among those.
+    pub fn follow(&mut self, equity: Atoms, unpaid: Atoms) {
+        let lost = self.lost + unpaid;
+        let was = self.low.map_or(equity, |low| low - lost);
+        if equity < was && lost < self.limit {
+            let (left, is, was) = ((self.limit - lost).0, equity.0.max(0), was.0.max(1));
+            self.limit =
+                lost + Atoms(left.checked_mul(is).map_or_else(|| left / was * is, |it| it / was));
+        }
+        self.low = Some(equity.min(was) + lost);
     }
 }
 

@@ -13,6 +13,7 @@ pub struct Meter {
     lost: i128,
     owed: i128,
     limit: i128,
+    low: Option<i128>,
     is_past: bool,
 }
 
@@ -32,8 +33,17 @@ impl Market {
 
 impl Exchange {
     pub fn limit_loss(&mut self, who: AccountId, limit: i128) {
-        self.account_mut(who).meter.get_or_insert_default().limit =
-            limit.clamp(-1 << 120, 1 << 120);
+        let meter = self.account_mut(who).meter.get_or_insert_default();
+        (meter.limit, meter.low) = (limit.clamp(-1 << 120, 1 << 120), None);
+    }
+
+    pub fn anchor_loss_limits(&mut self) {
+        for who in self.account_ids() {
+            if let Some(meter @ Meter { low: None, .. }) = self.account(who).meter {
+                let low = Some(self.health(who, Pool::Cross).equity + self.figures(who).lost);
+                self.account_mut(who).meter = Some(Meter { low, ..meter });
+            }
+        }
     }
 
     pub fn positions_of(&self, who: AccountId) -> Vec<MarketId> {
@@ -128,7 +138,14 @@ impl Exchange {
             market.funding_due(stake.lots, self.premium(id)) - stake.funding(market).min(0)
         };
         let owed = self.positions_of(who).into_iter().map(owes).sum();
+        let (lost, equity) = (self.figures(who).lost, self.health(who, Pool::Cross).equity);
         let meter = self.account_mut(who).meter.get_or_insert_default();
+        if let Some(low) = meter.low.filter(|low| equity + lost < *low && lost < meter.limit) {
+            let (left, is, was) = (meter.limit - lost, equity.max(0), (low - lost).max(1));
+            meter.limit =
+                lost + left.checked_mul(is).map_or_else(|| left / was * is, |it| it / was);
+        }
+        meter.low = Some(meter.low.unwrap_or(i128::MAX).min(equity + lost));
         (meter.owed, meter.is_past) = (owed, meter.lost + owed > meter.limit);
     }
 

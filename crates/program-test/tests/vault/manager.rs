@@ -283,3 +283,21 @@ fn an_order_that_a_position_offset_goes_when_the_manager_or_funding_closes_that(
         assert_eq!(world.lots(world.vault, 0), 0, "by funding: {by_funding}");
     }
 }
+
+/// Nobody calls the vault during the fall, which takes 64% of its value. The bid is in another market,
+/// where its premium charges no position.
+#[test]
+fn the_budget_of_resting_orders_shrinks_with_a_fall() {
+    for (lots, filled) in [(22_000, 0), (7_000, 7_000)] {
+        let mut world = World::new();
+        world.deposit(world.alice, 100_000_000);
+        world.take(0, 270_000);
+        world.run(world.manager, trade(1, lots, 800, false));
+        (0..2).for_each(|id| world.venue.set_mark(MarketId(id), Ticks(762)));
+        let before = world.worth(world.alice);
+        world.quote(1, -lots, 800);
+        let after = world.worth(world.alice);
+        assert!(after >= before / 100 * 99, "{before} became {after}");
+        assert_eq!(world.lots(world.vault, 1), filled);
+    }
+}
