@@ -68,6 +68,9 @@ fn execute(rules: Rules, log: Vec<Entry>, digest: &mut Xxh3Default) {
 mod tests {
     use super::*;
 
+    /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
+    const OPEN: u128 = 0x9db14f1a8fa57bd5f877098761efac68;
+
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {
         for rules in Rules::supported() {
@@ -77,7 +80,11 @@ mod tests {
                     found == released,
                     "released rules {rules} now give {found:#x}: put the change behind a gate"
                 ),
-                None => assert_eq!(found, fingerprint(rules)),
+                None => assert!(
+                    found == OPEN,
+                    "rules {rules} now give {found:#x}. If you meant to change them, pin that \
+                     here. No data folder that ran under them will open with this build"
+                ),
             }
         }
     }
