@@ -94,13 +94,14 @@ pub fn drop_oldest_unopened(disk: &dyn Disk, droppable: Option<&Blocks>) -> io::
     segment::remove(disk, *oldest).map(|()| true)
 }
 
-/// None if the file is damaged, or was never written, as in a folder of the first release.
+/// None if the file was never written, as in a folder of the first release. A damaged one says that
+/// nothing has aged out, so that no hole passes for that until peers say so.
 pub(crate) fn read_start(disk: &dyn Disk) -> io::Result<Option<BlockId>> {
     let Some(bytes) = disk.read(START)? else { return Ok(None) };
     match page::parse_frame(&bytes, 0) {
         Some(((START_VERSION, start), _)) => Ok(Some(start)),
         Some(((other, _), _)) => Err(io::Error::other(format!("{START} has version {other}"))),
-        None => Ok(None),
+        None => Ok(Some(BlockId::FIRST)),
     }
 }
 

@@ -239,3 +239,10 @@ fn flips_in_two_pages_in_a_row_spare_the_next_block_even_if_one_is_in_a_length()
         assert_eq!(lacking(&open(&disk), &blocks), 2, "bit {bit}");
     }
 }
+
+#[test]
+fn a_hole_at_the_beginning_does_not_pass_for_aged_out_when_the_start_is_damaged() {
+    let disk = disk_with(0, &blocks_of(0, 12, 4)[6..], u64::MAX);
+    disk.open("archive/start").unwrap().write_at(9, &[0xff]).unwrap();
+    assert_eq!(open(&disk).reader().start(), BlockId::FIRST);
+}
