@@ -33,8 +33,8 @@ pub enum Record {
     Account { block: BlockHead, info: AccountInfo },
     /// All live orders of an account, recorded after its updates up to `block`.
     Orders { block: BlockHead, account: AccountId, orders: Vec<OrderInfo> },
-    /// Like [`Record::Account`], read once nothing trades and no call is queued. With one of
-    /// these for every account, followed or not, and a [`Record::ClosingVenue`], all money and
+    /// Like [`Record::Account`], read once nothing trades, is queued or is being paid. With one
+    /// of these for every account, followed or not, and a [`Record::ClosingVenue`], all money and
     /// positions are added up.
     ClosingAccount { block: BlockHead, info: AccountInfo },
     /// The venue's totals, read once nothing trades and no call is queued.

@@ -101,13 +101,13 @@ impl Lead<'_> {
             markets.map(|market| Admin::SetStatus { market, status: MarketStatus::Halted }),
         );
         self.finish_chores("halting the markets")?;
-        // A large cancel-all removes its orders over several blocks.
+        // A large cancel-all removes its orders over several blocks, and a round pays funding so.
         let (mut head, mut venue) = self.venue_info()?;
         loop {
             self.venue.desk.books.catch_up_to(head.id.next().next());
-            let before = venue.open_orders;
+            let before = (venue.open_orders, venue.funding);
             (head, venue) = self.venue_info()?;
-            if venue.open_orders == before {
+            if (venue.open_orders, venue.funding) == before {
                 break;
             }
         }

@@ -13,8 +13,8 @@ pub(crate) struct Money {
 
 #[derive(Debug, Serialize, Deserialize)]
 struct Holdings {
-    /// Collateral less the positions' cost. Unlike equity, it does not move with prices or
-    /// funding between the readings.
+    /// Collateral less the positions' cost. Unlike equity, it does not move with prices between
+    /// the readings.
     money: i128,
     positions: Vec<(MarketId, NetLots)>,
 }
