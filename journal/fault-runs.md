@@ -355,3 +355,21 @@ which the changelog announces. With the old answers respelt, no rule was broken.
 
 **A wrong guess.** Wiped replicas said `ready` with one file of eleven, which looked like a hole in the rule for replacing disks. With a longer history, five more
 pairs of wipes showed every file from before the archive's start in place at `ready`. What is missing then is still in that replica's own archive.
+
+## From 0.2.0 on separate machines
+
+Two runs had the same load and faults as [the latest](../docs/checking.md#the-latest-runs), which is the second, and funding every minute.
+
+The first, at `edf950e`, replaced a voter and acknowledged 52.9 million operations. The 23.5 million records that were compared, for four of six
+load machines, were equal. **It failed with 22 violations.** One was the HTTP spelling, 60 times. Twenty were accounts with more updates than the venue had
+named as their last, and one a total that was short by 999.5. In the account that was traced, all 183 extra updates were `FundingPaid`, in one later block.
+Under rules 3 a round pays funding long after markets are halted, and the benchmark read the accounts meanwhile. It now waits for
+the round, and the second run had none of those.
+
+Between and after them, these 30 s benchmarks ran on the same machines. None had a violation.
+
+| Scenario | Build | Order p99, ms | Call p99, s | Settling, ms | Operations refused |
+|---|---|---|---|---|---|
+| `peak` | `d5e6dfa` | 158, 179 | 2.6, 5.3 | 65, 66 | 0 |
+| `peak` | `726867c` | 166, 145 | 2.1, 2.1 | 46, 43 | 0 |
+| `panic` | `726867c` | 1,695 | 22.0 | 83 | 1,856,845, and 238,134 of 462,860 calls |
