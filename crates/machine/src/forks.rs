@@ -163,6 +163,7 @@ impl Machine {
         }
         self.forks.forks.insert(history, ForkRow(self.head.id));
         self.forks.edits.0.note(history, None, Some(ForkRow(self.head.id)));
+        self.is_past_head = true;
         self.take_floors();
         self.exchange.number_above(history.floor());
         self.slow.number_above(history.floor());

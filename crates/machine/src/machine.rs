@@ -36,9 +36,9 @@ pub struct Machine {
     pub(crate) clock_at_boundary: Option<ClockRow>,
     /// Whether it has had its genesis, or loaded a checkpoint.
     pub(crate) started: bool,
-    /// Set from an activation to the next close. The last block ran under other rules, and newer
-    /// ones may describe the same state differently.
-    is_between_rules: bool,
+    /// Set from an activation or a restore to the next close. Other rules, or another history's
+    /// numbers, may describe the last block's state differently.
+    pub(crate) is_past_head: bool,
     stopwatch: Stopwatch,
     settling: Duration,
     last_slow_block: SlowBlockCost,
@@ -85,7 +85,7 @@ impl Machine {
             ordinal: 0,
             clock_at_boundary: None,
             started: false,
-            is_between_rules: false,
+            is_past_head: false,
             stopwatch: || Duration::ZERO,
             settling: Duration::ZERO,
             last_slow_block: SlowBlockCost::default(),
@@ -173,7 +173,7 @@ impl Machine {
         self.exchange.activate(rules, &mut self.outbox.open.raw);
         self.outbox.number_all_but(None, &mut self.streams);
         self.slow.activate(rules, &self.exchange);
-        self.is_between_rules = self.head.id >= BlockId::FIRST;
+        self.is_past_head = self.head.id >= BlockId::FIRST;
     }
 
     /// For test benches, in place of so many closes: lets time pass for programs.
@@ -189,7 +189,7 @@ impl Machine {
     fn close(&mut self, number: BlockNumber, time: Millis) {
         let id = self.head.id.next();
         assert_eq!(number, id.number, "fast block gap");
-        self.is_between_rules = false;
+        self.is_past_head = false;
         self.exchange.close_block(time, &mut self.outbox.open.raw);
         self.head =
             BlockHead { id, time: self.exchange.time(), count: std::mem::take(&mut self.ordinal) };
@@ -258,7 +258,7 @@ impl Machine {
 
     /// Whether the state is exactly that of [`Machine::head`], so that queries can be answered.
     pub fn at_rest(&self) -> bool {
-        self.started && self.ordinal == 0 && self.slow.settled() == 0 && !self.is_between_rules
+        self.started && self.ordinal == 0 && self.slow.settled() == 0 && !self.is_past_head
     }
 
     /// Those of the queued calls that the open slow block may settle.
