@@ -57,3 +57,8 @@ over 7% of a replica's window.
   still growing, and a replica's [reserve](page-faults.md) has already taken them.
 - That order p99 would follow settling down to its goal. With room in the window, the tail is set by the same things as
   with no calls at all, and by how many cores planning leaves free.
+- That the gain would carry over to `hot-programs` whole. It now refuses no call, but still fills its window, and its order p99 rose from
+  138 to 149 ms to 158 to 167. The replicas now take over 18 cores there, where they took 12 to 14.5.
+
+One attempt to measure what permanent records add to `peak` gave nothing: the host was disturbed, and five runs each way gave 368 to 1,889 ms without them and
+361 to 3,517 with them.

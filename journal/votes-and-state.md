@@ -89,3 +89,14 @@ The model finds that in 7 steps, but only with three voters, an observer and an 
 A restored folder joins its history with a vote, so a copy of it from before that moment would too. Founders that start
 unproven would close this, but then one that is paused or left out would stop the rest. [Spending the ticket](histories.md)
 closes it instead. That is tested on real processes, since the simulator keeps no such copy.
+
+## Two more searches
+
+Seeds 9,100,000 to 9,199,999, at `3625be5`, failed once. A flipped bit in the archive's `start` made a replica that was still fetching old blocks
+take them for aged out, and its backup passed for whole. A damaged `start` now says that nothing has aged out.
+
+Seeds 9,300,000 to 9,399,999, at `6a4af29`, failed twice.
+
+- In 9395346 a book was read between a restore and the next close. It named the last old block, but had the new history's numbers. Reads now wait for
+  that close, as they do after an activation.
+- **9396258 is open.** A voter that was away for 132 s fetched a checkpoint of block 1,270, but 20 s later its log was committed only to block 720. Not traced.
