@@ -136,6 +136,12 @@ groups:
         labels: { severity: warn }
         annotations: { summary: "Calls wait for more than five seconds" }
 
+      - alert: KestrelNearCapacity
+        expr: max(kestrel_capacity_used_ratio) > 0.8
+        for: 5m
+        labels: { severity: warn }
+        annotations: { summary: "The venue is near its capacity; `kestrel status` says which job binds" }
+
       - alert: KestrelWindowFull
         expr: max(avg_over_time(kestrel_replica_window_use_ratio[2m])) > 0.9
         for: 2m

@@ -60,6 +60,35 @@ tune, and never more than 2 MiB in front of the log's traffic. On the quiet mach
 
 With the full mix of calls and 9.1 GB, `failover.toml` replayed at 3.2 and 3.9 times live speed in two runs, and
 `backlog.toml` at 6.3 and 5.3.
-Fetching, decoding and applying a run take turns on one thread, so overlapping them is the next gain. Fetching a
-checkpoint could likewise overlap loading it, since shards arrive in key order, but a change of source can move the
+Fetching a
+checkpoint could overlap loading it, since shards arrive in key order, but a change of source can move the
 checkpoint's boundary, and the load would then have to start again.
+
+## Asking ahead
+
+On separate machines replay fell to 2.1 times live speed. Thread CPU time for one boundary of 60,000 operations/s, in a build with
+little optimisation, on a busy machine:
+
+| Step | ms |
+|---|---|
+| Read and decompress the run | 5 |
+| Apply it | 44 |
+| The source reads that boundary's blocks | 3 |
+| Index and append them | 40 |
+
+So the archive costs as much as the state, and a run waits for its blocks. It also waited for a round trip after every megabyte, and for
+two syncs. Both stages now ask for the next piece before they work on the last. That should matter on a real network, and little on loopback.
+**It has not been timed.** Before it, a follower that was away for 20 s under `hot-programs.toml` replayed at 3.1 to 3.6 times in six runs on
+loopback, and one run of `hot-recovery.toml` gave 2.5 to 3.2 times with 8.8 GB, with replicas level after 48 to 79 s.
+
+We also took out the sync after each answer, as appending syncs every megabyte anyway. Within 2,000 seeds a replica lost, in a power
+cut, the end of a hole that it had filled behind its checkpoint, where no later checkpoint waits for it. The sync is back, after the question.
+
+Decoding on another thread would gain a tenth at most, and was not built. Three records in four are orders, so what is left is the book's cost.
+
+## A slow leader
+
+A leader settles what fits its window, so it never lags, however slow it is. Two slow replicas once led in turn at 69 and 78 ms against the
+others' 48, and calls stayed 9 to 13 s behind. Handing over whenever calls slip was only reasoned about: in a flood of calls every leader slips.
+Followers instead tell the leader what the very same calls cost them. Leading may itself be what slows a replica, and the lead would then
+go round for ever, so one that has made way rests for a minute, and then twice as long each time. In the unit test of that case it moves 29 times in an hour, and 5 times in its second half.

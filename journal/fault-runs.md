@@ -358,7 +358,8 @@ pairs of wipes showed every file from before the archive's start in place at `re
 
 ## From 0.2.0 on separate machines
 
-Two runs had the same load and faults as [the latest](../docs/checking.md#the-latest-runs), which is the second, and funding every minute.
+Two runs had 200,000 operations and 10,000 calls a second for 270 s, and funding every minute, through a roll, an activation, power losses and wiped disks.
+The second, at `726867c`, acknowledged 52.9 million operations, and its 30.3 million compared records were equal. It broke only the HTTP spelling, 59 times.
 
 The first, at `edf950e`, replaced a voter and acknowledged 52.9 million operations. The 23.5 million records that were compared, for four of six
 load machines, were equal. **It failed with 22 violations.** One was the HTTP spelling, 60 times. Twenty were accounts with more updates than the venue had
@@ -373,3 +374,42 @@ Between and after them, these 30 s benchmarks ran on the same machines. None had
 | `peak` | `d5e6dfa` | 158, 179 | 2.6, 5.3 | 65, 66 | 0 |
 | `peak` | `726867c` | 166, 145 | 2.1, 2.1 | 46, 43 | 0 |
 | `panic` | `726867c` | 1,695 | 22.0 | 83 | 1,856,845, and 238,134 of 462,860 calls |
+
+## From 0.3.0 on separate machines
+
+A run that is small enough for the model says little about load, and an upgrade says little about a new venue. So four venues ran at once on the
+same machines, and each fault hit them all: five replicas of 8 cores, three gateways of 4, and three load machines.
+
+| Venue | Operations and calls a second | Began on | Also judged by |
+|---|---|---|---|
+| Large, upgraded | 60,000 and 3,000; 10,000 makers and 100,000 holders | `83984e2`. Eleven markets held takers after the activation | HTTP clients |
+| Large, new | 100,000 and 5,000, with secured loans | This build, holding takers | HTTP clients |
+| Two small ones, likewise | 2,000 and 60 | The same, but the upgraded one held no takers | A replay through the model |
+
+Holders had up to 30 times leverage, and the busiest market fell by 35% within 4 s. Each run lasted 300 s, and was made once. **None broke a rule, or left a maker unanswered.**
+
+| | `0a0dade` | `6bf6bb4` | `126701a8` |
+|---|---|---|---|
+| Power losses on one, two, three and five replicas | 2, 1, 1, 2 | 1, 2, 1, 2 | 2, 1, 1, 2 |
+| Wiped disks in each venue | 3, but 1 in the large new one | 3 | 3 |
+| Other faults | Partitions, pauses, a gateway's power, one replica rolled back | Leaders killed and frozen, slow disks, lost packets, partitions, all gateways' power | As the first |
+| Operations acknowledged; refused | 45.0 million; 4.2 | 44.8 million; 4.4 | 44.7 million; 4.5 |
+| HTTP actions | 18,271 | 18,344 | 17,503 |
+| Updates replayed | 1.4 million | 1.3 million | 1.3 million |
+| Records compared with what was told | 26.5 million | 32.5 million | 31.8 million |
+| Longest time without an acknowledgement | 6.9 s | 10.0 s | 7.9 s |
+
+Each history was checked again with its outages and `--clocks-within 500`. A venue's five stores had the same rows, though not the same bytes after an upgrade.
+The later two runs paid funding every 30 s in the large venues. The last had 48,510 takeovers and 3,421 deleveraged fills, and one request in doubt:
+a price that was sent 24 ms before its history ended. The large venues' generators were late, so the runs say nothing about waits.
+
+**A new voter and a restore,** at `126701a8`, with 15,000 operations a second for 140 s and archives of 30 MiB. A voter was replaced, and three pairs of disks were wiped.
+Nothing was refused, and 1.6 million records equalled what was told. A backup from the middle was then restored, with three stores of records deleted and two left in place. All five
+had the 1,194,633 rows up to its last block, and none of the 632,906 abandoned ones. `chaos_permanent.py` takes a restore's jump in trade numbers for a gap, so
+gaps were looked for on each side of it, by hand.
+
+**What the checks had missed.** The comparison of records did not know a fill's `order_id` and `tag`, or lineups. And a vault's test had been given a lot of slack when its rule changed.
+With the old bound it showed that a leaver did not take its part of a fraction that had been closed ahead: 570 lots stayed where 569.63 were due. That rule is fixed.
+
+**Not checked.** Peak load on one venue; stops, ladders, protection and leases under these faults; wrong clocks; damaged or full disks; buckets and `--cold-records`.
+Within a block, the streaming rules let a session's cancels pass any of its requests, and a call come late if its session placed an order. Only the replay is exact there.

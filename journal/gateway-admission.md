@@ -37,3 +37,34 @@ second after the flood.
 
 A resend may already have run, so it is never refused for load. It is kept, up to the limit on memory, where
 the connection is closed instead.
+
+## Half a second of queue
+
+A second of queue kept cancels waiting and the venue no busier. And the window followed what had been offered, not what the venue can do, so a backlog that was draining
+quickly got refusals. Now three times the best fifth of a second counts too, and after a refusal the window is half a second's work.
+
+On the toy venue at three times capacity the queue went from 930 ms to under 550, and a burst of half a second's work from 20 refusals to none. `overload.toml` on one 32-core EPYC, one run each;
+the host kept the first run's cores waiting for 23 s, and the second's for 2:
+
+| | Acknowledged, millions | A second of the flood, millions | Order p50; p99, ms | Under 200 ms again after |
+|---|---|---|---|---|
+| Before | 22.4 | 2.7 falling to 1.3 | 1,402; 2,447 | 6 s |
+| Now | 22.6 | 1.4 to 2.6, falling | 616; 1,147 | 3 s |
+
+So throughput still falls past the ceiling. That was not traced again; [earlier](ceiling.md#the-climb-again-and-the-fall-past-it) it was the book, which refused batches' cancels leave to grow.
+
+## Crowds, where the goals are missed
+
+Single runs on the same kind of machine, in which the load generator was itself late by 80 ms to 3.6 s at p99.
+
+| Scenario | Refused | Order p99, ms |
+|---|---|---|
+| `mass-reconnect`, before and after the change above | None in either | Bystanders 1,009 and 512. Single seconds stay near 500 to the end |
+| `stampede`, before it | 2.2 of 9.3 million | Bystanders 4,503; 125 again 6 s after it ends |
+| `crowd` for 9 s, with two threads a gateway and with four | None | 462 and 380 |
+
+Checking only 16 logons' signatures a round (2b0d761) was meant to spare bystanders. With it, and the new window, `stampede` had not recovered 14 s after its end, and 5,754 clients
+changed gateway where 64 had. Under load a round reads thousands of sockets, so logons probably outwaited their clients. It was taken out, and the window was not run alone there.
+
+A lead that was not followed: the replicas' readers of the archive were busy during `stampede`, and in one `mass-reconnect` 1,688 connections were ended as stuck although no order waited over 4.1 s.
+A resend that crosses its own answer in the stream still has its first answer sought in the archive, although the gateway holds that block in memory.

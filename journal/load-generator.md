@@ -106,3 +106,26 @@ The late tail is time spent waiting for a core, and is part of every reported wa
 The first full-size run gave a p99 of 1,468 ms. The cluster and its load had got 11 cores, because
 compilers had the rest. Nothing in the report said so, apart from a lateness of 722 ms. It now gives
 each process's cores beside the whole machine's.
+
+## Bursts
+
+Threads were counted for a scenario's mean rate, so each burst filled them, and the wait that they added was reported as the venue's.
+They are now counted for the highest burst, one for each 25,000 requests a second. The requests and their times are the same.
+Slowing the schedule when the generator lags was rejected: it hides the very waits that a burst causes.
+
+`surges`, in two pairs of single runs on a 32-core EPYC that also ran the venue. The first pair's larger count was 21:
+
+| Threads | Sent late, p50 and p99, ms | Read late, p99, ms |
+|---|---|---|
+| 9, for the mean | 6.6, 230; 9.0, 316 | 151; 95 |
+| For the highest burst | 0.6, 71; 0.9, 85 | 10.8; 13 |
+
+That is still late, since the machine has no core free in a burst. So a run now measures how long an answer can have lain unread, as well
+as how late it sent, and its last line says when either passes 10 ms at p99. `peak` is at that edge on this machine: 7 to 14 ms
+sending, and 9 to 15 reading. Give the load its own machines for a figure that is the venue's alone. `stampede` and `panic` were not measured.
+
+## The floor
+
+The null venue has the real connections, TLS and requests, and answers each at the next tenth of a second. It shows what the generator,
+the kernel and the cadence cost with no venue behind them. `peak` against it, in one run on the same machine, gave a p99 of 100.5 ms and
+a p99.9 of 103.1, on 6.1 cores. It sent 3.1 ms late at p99, and read 6.2 late.

@@ -43,3 +43,11 @@ The guess was wrong. Zeroing saves a tenth of a millisecond at the median, doubl
 nearly doubles the tail, which is what we care about. 424e5d7 removed it. Reuse is a little better than
 growing, costs ten lines, and is what a replica does once it has begun to trim. We did not find the
 cause of the one 45 ms write. A disk with dearer metadata may rank these differently.
+
+## Zeros again, in the lull
+
+A disk with dearer metadata turned up: there an append and its sync took 0.87 ms at the median and 3.96 at p99, against 0.63 and 2.31 inside
+the file. `O_DIRECT` gave 0.56 at the median, too little more for its alignment rules. The thread above wrote its zeros whenever it liked, in the way of
+the syncs that count. Now the log's own writer does so just after a close, when no answer is near, and starts a new segment then
+too (1ae3adc). It keeps up to three trimmed segments, since a checkpoint trims several at once and a reused one needs no zeros.
+At `peak` a close committed in 1.5 ms against 1.8 at the median, in single runs. It [did not show in p99](peak-latency.md#towards-104-ms).

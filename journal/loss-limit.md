@@ -46,8 +46,6 @@ An independent audit broke the first build three times:
 | Count the least premium of a whole round (reasoned) | Idle programs lengthen the round, and so damp everyone's funding. |
 | List their positions by market and side, and close those that the premium charges | Built. Work goes only to positions that it ends, so holding a premium off takes 1,000 new ones a block. |
 
-The round still finds who has passed, so a vault may pay for the samples of one round: a block for every 64 programs or 500 positions.
-
 A limit in money also outlived the value that it was meant for: after a fall of 64%, one fill took 2.3% of the rest. The review
 now shrinks it with each new low of equity since the seal. Starting from the first review missed a fall in between, and measuring
 in the call took its late gas from 23,000 to 35,000.
@@ -80,9 +78,19 @@ lot of the largest position, the vault does not even ask. That is the one short 
 `fairness/plot.rs` takes the marks' moves out of a holder's value, and knows nothing else of the vault. On the vault
 of 0.2.0, 4 of 10 seeds pass the budget with resting orders alone and 6 of 10 with funding too.
 
-## Left open
+## Finding who has passed
 
-Only the 64 largest accounts that are past their limit are reviewed at every close. 64 hedged programs, with ten times a
-vault's value as margin, fill that list. With 63 more to lengthen the round, a bid shown only between the vault's turns took
-7% in ten hourly fundings. Listing such accounts by market and side, and reviewing those that the close's premium
-charges, would make each decoy trade and pay fees at every close. That is reasoned, not built.
+**Wrong guess.** That a round of reviews was short. With 3,200 idle programs it takes five seconds, and at one funding a second
+a vault lost 6% on a budget of 2%. The same delay let resting orders spend a limit that funding had already used.
+
+| Option (reasoned, but for the last) | Why not |
+|---|---|
+| Leave programs without positions out of the round | Each buys one lot. |
+| Review the largest most often | The decoys are larger. |
+| Cap a market's funding for each round | Strangers could then damp everyone's funding. |
+| One clock for the venue, and a deadline for each account | Decoys with an atom of room wake at every close, for a premium in any market. |
+| Share out each limit among its positions, and file those by the funding that would use their share | Built, in `state/payers.rs`. |
+
+The rule is now exact, and names no round. The files only make it quick, so they are in no record, and debug builds check
+them against a plain sum at every close. A position is looked at when it trades or has used its share. That work has
+no bound for one close: an account that keeps halving a nearly spent limit has all its positions filed again each time.

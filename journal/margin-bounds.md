@@ -25,7 +25,7 @@ sharing a maximum. Answers stay right, and exact sums become more frequent.
 
 ## Failing accounts
 
-A liquidation price for each position is exact only for accounts with one position. Drift serves all:
+Small accounts have since moved to [price levels](price-levels.md). A liquidation price for each position is exact only for accounts with one position. Drift serves all:
 an examination says how much drift the account survives, and sets an alarm there. Alarms and changed
 accounts set bits, and the close walks the bits from a replicated cursor. The rule itself is "go round
 all accounts", which the reference model does literally.

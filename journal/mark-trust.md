@@ -67,3 +67,11 @@ clients send market orders with extreme bounds.
 
 A funding sample takes the price at which a side has 10,000 of depth, not the mean up to there, in which one
 lot at a wild price still has weight.
+
+## A lone key, again
+
+After its minute a lone key was followed freely, so whoever could silence the others could set any price. Refusing only its
+jumps would not do, since four steps of 24% reach a third of the mark in eight seconds. Under rules 4 it is held within one
+`jump` of the mark at which it was left alone. A leash that widens with time was considered, and is the same fault later. The price
+is that a crash of over 25% with one live key leaves the mark stale until the operator revokes the others, for which
+`oracle_silent` has been asking since they fell silent.

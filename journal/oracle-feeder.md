@@ -48,3 +48,19 @@ price would have been sent every few seconds, and could have confirmed its own j
 
 A request has one expiry, which was its oldest price's. So one quote with a millisecond left could expire 249 fresh ones. Requests
 now group prices by the power of two of their remaining life.
+
+## A stuck source without times
+
+Four of the documented recipes have no time to read. A source that was stuck and still answered then kept marks fresh at an old
+price for good, and its repeats could confirm a jump. The options below were reasoned; only the last was built.
+
+| Rule for an unchanged price | Fails when |
+|---|---|
+| Always send it, and alert after five minutes (as released) | The source is stuck |
+| Never send it | A market is quiet for 5 s, which most are |
+| Send it if the message's text has changed | The envelope has a request id or a server time |
+| Send it for 2 s after any change | The source jumps and sticks: those 2 s confirm the jump |
+| Send it if another price has changed since this market's last quote, for at most a minute | A source of one quiet asset goes stale, which is the safe side |
+
+The minute is for a pair that an exchange has delisted and still lists at its last price. Lines on standard input are exempt:
+their writer is the operator's own program, and repeating a price is how it says that the price holds.

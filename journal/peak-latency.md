@@ -94,3 +94,37 @@ turns more often, although a pair on another machine went the other way (303 to 
 
 Fat LTO took 3 to 18% off matching in the `speed` example, but did not show in `peak`, and makes a release build take
 214 s instead of 65. It is not used.
+
+## Towards 104 ms
+
+The goal was then set at 104 ms. It was missed. The [null venue](load-generator.md#the-floor) has a p99 of 100.5 ms on the
+machine below, so the venue has 3.5 ms to commit, close and deliver a block.
+
+These are runs of `peak` of about 10 s at 0a0dade, on one 32-core EPYC of the slower kind, with 23 cores busy. Each change
+was switched off, or on, by itself. The switches were not kept.
+
+| | Order p99, ms | What its own stage showed, at the median |
+|---|---|---|
+| With streaming, preparing and gathering | 156, 161, 168, each with the host contended | |
+| Streaming and preparing off | 152, 144 | The commit took 2.2 to 2.7 ms, against 1.5. Publishing the block after a boundary took 2.3 to 3.0, against 0.5 to 1.2 |
+| Without streaming a slow block's events (5a80547) | 125 | Publishing took 0.8 ms: no gain on a quiet host |
+| Without [preparing the log's file](log-format.md#zeros-again-in-the-lull) (1ae3adc) | 121 | The commit took 1.8 ms, against 1.5 |
+| Without gathering the books' changes between pieces (a2c1f56) | 129 | The close took 2.4 ms either way |
+| Pieces of 2 ms at least | 121.5 | Execution was 1.0 ms behind the commit, against 1.4 |
+| The bulk stages at a lower priority | 162, 124 | |
+| Load threads at the priority of the relays | 135 | |
+
+**No change can be told from the noise in p99.** The host's other guests moved it by 40 ms, and all three runs of the
+first row met them. An earlier, quieter pair gave 128.9 without streaming and preparing, and 128.2 with them. There, publishing
+after a boundary fell from 16.1 ms to 2.8 and 9.4 at p90. So those two stay for what they do to their own stage, and no more is
+claimed. Streaming is safe because a call that a committed entry counts is final, and gateways hold its events until the block is whole.
+
+**Gathering was a wrong guess**, and was taken out. We took the close for one pass over the touched levels, without a profile.
+A later profile of the machine alone points at the sort of those levels, which gathering did not move.
+
+**Executing entries before they commit** was only reasoned about. It would hide 1.5 ms, but the state cannot be rolled back
+when a new leader drops an entry.
+
+**What is left** is mostly in the gateways. In an ordinary block the replicas take about 6 ms: 1.5 to commit, 1.4 behind,
+2.4 to close and 0.5 to publish. A gateway then takes 7.5 ms to close the block, and 36 to 40 ms to write to all of its 10,000 sockets.
+With four threads a gateway, that fan-out took 18 ms against 28 to 31, and p99 was 124.6 against 128.2, in one run.

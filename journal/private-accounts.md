@@ -29,6 +29,10 @@ They count at once instead, and a plan's guess is confirmed at settling, as its 
 - The oracle's key belongs to the venue's account, whose updates show every deposit. It now gets only its own answers.
 - `Liquidate` answered `MarketNotOpen` or `StalePrice` only for a position that exists and is below maintenance.
 
+Rules 3 still leaked. One failing isolated position showed the whole account, `Liquidate` charged for its markets in 64s, and an order paid
+for each hidden stop that went with a maker's position. Under rules 4 the tests build two venues that differ only in an account's secrets, and require equal
+replies and gas. Showing a failing isolated pool as if it were the account's cross pool (reasoned) would not do for two of them, so its totals are zeros.
+
 ## A wrong guess
 
 We first refused `Appraise` like the others. Twelve of the lender's tests then failed, and showed that a

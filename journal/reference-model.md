@@ -60,3 +60,34 @@ One thing was missed: requests run at the time of the *previous* close, and a cl
 may never see an empty block. Guessing that time gave a false alarm in one of six runs with
 overlapping crashes. The process tests now take those times from an archive. `kestrel check` still
 guesses, and says so beside any difference.
+
+## Taking over at an activation
+
+The model has only the newest rules. So in a history that began under earlier ones, about half of the simulator's, the engine
+stood in to the end, and was compared with itself even after the activation.
+
+| Option | Why not |
+|---|---|
+| Every version's rules in the model (reasoned) | It would keep the levy and thirty gates, and stop being obvious. Recorded logs already pin those rules |
+| The state from queries (reasoned) | None shows dooms, cursors, meters or a jump's clock |
+| An export from the engine after its activation (reasoned) | It would follow each change of the engine's state, and take the activation itself on trust |
+| **The last boundary's records, read by the model's own decoder** (built) | Chosen. Released formats never change, and the model does the activation from the docs |
+
+It takes 300 lines, and fails on any byte that it does not understand. With the cap on a premium planted 2.5% too low in
+rules 4, the histories with an activation now fail at their first seed.
+
+A replay had a like gap: it took an overrun's gas from the receipt that it was checking. The log has the figure, but clients do
+not. So the model runs the call where it slipped, and allows no more than it used there.
+
+## Rules 4
+
+The waterfall agreed with its description at once. The other new rules did not, in eight places. In each the
+docs had left a choice, such as whether a taker's unfilled rest counts as open, and the model took the engine's.
+
+Agreement shows only that the docs describe the engine. The one wrong result was in both: an order that only doubt in another
+market made unaffordable doomed its owner's other bids, and a stop then sold 4% lower. It was found by reading the rules against
+their promises, and then shown on a running venue.
+
+The random histories had almost stopped reaching the fund: 120 of them had 34 sales by it, and no debt. New thin accounts every
+eight blocks about doubled the sales, and brought debt. None of them has a program's liquidation that earns a fee, so that is
+scripted.

@@ -45,3 +45,18 @@ A profile of `headroom.toml` put decoding and freeing requests at 18% of the mat
 was put in front of it (c2b90e8). Two pairs of runs on a busy 32-core machine acknowledged 50.3 and 59.2 million of
 the 60 million operations without it, and 59.2 and 55.7 million with it. That is no evidence either way, so it
 was taken out. It [came back](encoding-output.md#moving-it-off-after-all) once it could work ahead.
+
+## The board, split
+
+All stages once wrote to one struct of 38 fields under one lock, whose comment said that no result depended on it. By then the
+hashes, what was agreed, what the log could be trimmed to and whether the replica was whole all did, and three stages wrote some fields.
+
+| Design | Verdict |
+|---|---|
+| Everything as messages | Reasoned only. The orderer would send its position to six stages a thousand times a second |
+| A lock for each stage | Reasoned only. Stages that read three at once can deadlock |
+| A snapshot for each stage, with one writer, and messages for what allows an irreversible step | Built |
+
+Messages brought one new race: a verdict that a boundary is agreed may still be on its way when the checkpointer loads an older
+state and computes that boundary again. So the verdict names how many states the monitor had seen taken. Being level, which one stage
+sets and another clears, became a count of skips in one and the count at which it caught up in the other.

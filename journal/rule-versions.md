@@ -94,3 +94,18 @@ second was not looked into; being turned away by a full gateway is a guess.
 - That a first run at peak load would say something. The machine was overloaded before the first
   restart. Thousands of clients that had fallen minutes behind were then still being dropped as stuck,
   again and again, six minutes after the load had ended. That was not followed up.
+
+## When the folder is the wrong one
+
+A replica that had saved a wrong hash during a dispute, and was then upgraded, refused the good build. A folder does not say
+which of its results after the checkpoint a second replica had confirmed. The first two options were only reasoned.
+
+| Option | Why not, or why |
+|---|---|
+| Store the agreed boundary, and try a build only up to it | No released folder has it, so the very next upgrade would go untried or stay broken |
+| Take any difference for divergence, and rebuild | A bad build on every replica would set every copy aside |
+| Listen to the peers' notes, which carry 128 boundaries' hashes | Built. It needs no new message or file, and works with the released builds as peers |
+
+Peers keep no hash for a block after the last boundary, or after two minutes. Then, once two of them agree on something later, the
+replica sets its data aside: history is safe with them, and the alarm stays up. One gap is left. A replica that had never executed
+the disputed boundary, and runs the same bad build, would bear that build out.

@@ -65,3 +65,10 @@ escrow covers no more than the call's limits. The leader's word for the gas is n
 A cancel that took effect at settling would let a sender have a heavy call planned for nothing, and spoil the plans of
 the calls that read its writes. So cancels, expiries and pauses count as of the boundary that the call reads (reasoned
 only). The price is that a call in its last second cannot be stopped.
+
+## An expiry counts at settling
+
+It was judged at the boundary that a call read, so an outage after that boundary let an expired call commit. Judging it again
+at settling raises the question of the fee, since the call may have been planned by then. At 2,000 gas, anyone could have the planners
+compute for seconds and then cancel. So such a call runs, pays for its gas, and is undone, as if it had aborted at its end. That also makes
+an acknowledged cancel final. A close whose own commit an outage held up gets no window, as its time is the old one.

@@ -43,7 +43,7 @@ Not built: trusting a plan's reads of storage while every earlier call of that p
 
 ## What is left
 
-[Performance](../docs/performance.md) has the result. What remains is mostly waiting for memory, and no one function has
+[The figures of 0.3.0](earlier-figures.md) have the result. What remains is mostly waiting for memory, and no one function has
 over 7% of a replica's window.
 
 - **The books are 40%.** A rebalance is 400 operations on cold orders, already prefetched. Keeping deep quotes out of the book

@@ -49,3 +49,31 @@ otherwise shows only if three replicas lose power within one sync.
 
 The subtlest rules of [rejoining](rejoining.md), such as the second roll call, need several rare events
 in a row. We have not shown that the simulator reaches them; they rest on argument.
+
+## Restores that go wrong, and time for work
+
+Restored folders were spared every fault until they had joined, since the simulator had no tickets. It now runs the shipped ones, and has an
+operator who restores a folder again, or empties it. A restore to an earlier boundary strikes what it abandons from the clients' history
+before that is judged, and leaves the old records in place.
+
+A fault had been taken out because it founded a second venue: two replaced founders, emptied by a restore and started with `--create` and
+their first cluster file. They had joined the restored history by then, so the flag is simply void there. It is void beside records too.
+
+A stage is now busy for up to 200 µs for each message and each kilobyte on disk, and the executor's clock runs within a step, so that calls slip.
+With that cost left on in the calm, 13 seeds in 1,000 did not recover in 20 s; those looked at were still working off their calls. The calm ends it, as it ends slow disks.
+
+## 60,500 seeds with the records in them
+
+At `f4f9712`, about 60,500 seeds from 42,000,000 on gave five failures.
+
+| Seed | At fault | What happened |
+|---|---|---|
+| 42013898 | The gateway | A removed replica's `Unavailable` hid the members' `TooOld`, so a client waited for ever. Fixed in `5410f73c` |
+| 42044507 | The recorder | With an empty archive whose `start` had rotted in every folder, it hid a file of records that it could not make again. Fixed in `9d09d5b3` |
+| 42008479, 42024324 | The closing readings | The fund sold between its own reading and the accounts'. The first cure, to read again until all come from one block, never ended: each attempt met a close at the same point. Readings that span blocks must now repeat |
+| 42057323 | **Still fails** | A voter that was away for 127 s executes the log, since it is under 120 boundaries behind. With steps delayed by 8 ms it is level after 21.6 s, and the check allows 20. Given longer, it passes every check |
+
+For the last, a longer deadline would weaken the check. Fetching a checkpoint from 60 boundaries behind would meet it, but would more often skip blocks that only
+the log still has. That is untried, and needs a long run of its own.
+
+With the fixes, at `2c390fdd`, 52,250 new seeds from 43,000,000 on had no failure. A whole run of 100,000 has not been made.

@@ -17,7 +17,7 @@ were built.
 | A liquidation's steps | All the work that the close has left | 1,000, or 16 in a block that somebody has filled on purpose |
 | Reduce-only orders, which need no margin | 256 on a side, and no depth for funding | Keeping their sum within the position, which every fill would have to restore. |
 | Dust that rests all the same. Behind 100 accounts' one-lot exits, a seller of 5,000 lots sold 4 | It costs no step, 50,000 times in a block and again in its close | One such exit for each position. A position can shrink under its exits, and 1,000 accounts would still do |
-| An order that cannot trade on a stale mark | A closing order removes it | Passing over it, which makes no progress past 1,000. Rules 2 kept the book for liquidations, which can no longer cost the fund anything there |
+| An order that cannot trade on a stale mark | A closing order removes it. [That was wrong](stops-and-dooms.md) | Passing over it, which makes no progress past 1,000. Rules 2 kept the book for liquidations, which can no longer cost the fund anything there |
 | Doubt at a fill | Ignored up to 1% through the mark | My first 5%, which let a pool that a waiting jump would bankrupt give that much away |
 | A jump | Most live keys must repeat it in a later block | The median's time, which honest keys advance while the others are silent |
 

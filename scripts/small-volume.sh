@@ -1,6 +1,6 @@
 #!/bin/bash
-# Runs five default replicas on one small volume, under load that would fill it. Then fills it from
-# outside, and starts them again with a smaller archive. Needs user namespaces, but not root.
+# Runs five default replicas on one small volume, under load whose records would fill it. Then moves
+# those away, fills it from outside, and starts them again. Needs user namespaces, but not root.
 # Usage: small-volume.sh KESTREL [VOLUME_MIB] [OPS_PER_S] [SECONDS] [FIRST_PORT]
 [ -n "$IN_NAMESPACE" ] || IN_NAMESPACE=1 exec unshare --map-root-user --mount "$0" "$@"
 kestrel=$(realpath "$1") mib=${2:-300} ops=${3:-50000} seconds=${4:-60} port=${5:-7900}
@@ -19,7 +19,7 @@ check() {
     local running=0
     for pid in "${pids[@]}"; do kill -0 "$pid" 2>/dev/null && running=$((running + 1)); done
     echo "--- $1: $running of 5 run, $(df -m --output=avail volume | tail -1 | xargs) MiB free"
-    du -sm volume/*/{archive,checkpoint,log} | xargs -n 6
+    du -sm volume/?{/archive,/checkpoint,/log,.records} | xargs -n 10
     "$kestrel" status
     tail -qn 1 log? | grep '^error'
     [ $running = 5 ] || failures=$((failures + 1))
@@ -38,12 +38,25 @@ printf 'makers = 500\nresting_orders = 20000\n[[phase]]\nduration_s = %s\nops_pe
     "$seconds" "$ops" >load.toml
 sleep 2
 "$kestrel" status >/dev/null || exit 2
+(for _ in $(seq "$seconds"); do sleep 1 && "$kestrel" status 2>&1 | grep -E '^(Taking|Not taking|In trouble|Only)'; done | uniq -c >verdicts) &
 timeout $((seconds + 60)) "$kestrel" bench load.toml --cluster c/cluster.toml 2>&1 | tail -1
+wait $! && cat verdicts
 check "after the load"
+"$kestrel" admin open-account --new-key first.key --deposit 5 &&
+    "$kestrel" withdraw 1 --key first.key && "$kestrel" cancel-all --key first.key || failures=$((failures + 1))
 
 stop "${pids[@]}"
+start --cold-records cold
+sleep 20
+check "with a cheaper store"
+
 cat /dev/zero >volume/filler 2>/dev/null
-start --archive-mib 20
+sleep 20
+check "filled from outside"
+
+stop "${pids[@]}"
+cat /dev/zero >>volume/filler 2>/dev/null
+start --cold-records cold --archive-mib 20
 sleep 15
 check "started on the full volume"
 "$kestrel" admin open-account --new-key new.key --deposit 1 || failures=$((failures + 1))

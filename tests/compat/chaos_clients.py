@@ -11,15 +11,13 @@ from typing import Any
 
 import requests
 import websocket
-from chaos_record import LOST, REFUSED, Action, Attempt, Record
+from chaos_record import DOUBT_AGE, LOST, REFUSED, Action, Attempt, Record
 from conftest import eventually
 from eth_account import Account
 from hyperliquid.utils.signing import sign_l1_action
 
 PATIENCE = 2
 """Seconds. Less than the gateway's own, so that clients also walk away from live requests."""
-DOUBT_AGE = 20
-"""Seconds after which a doubt is taken up again, while the archive still has its answer."""
 BROKEN = (OSError, websocket.WebSocketException)
 
 

@@ -24,6 +24,7 @@ LINE = {"block": BLOCK, "item": ITEM, "receipts": ["TEXT"]}
 
 FILL = dict.fromkeys(["market", "trade", "price", "lots", "lots_left", "position"], "BIGINT")
 FILL |= {"client_id": "UBIGINT", "side": "TEXT", "kind": "TEXT", "fee": "TEXT", "realised": "TEXT"}
+FILL |= {"order_id": "BIGINT", "tag": "UHUGEINT"}
 MARK = dict.fromkeys(["market", "mark", "last_trade", "funding_rate"], "BIGINT")
 EVENT = {
     "filled": FILL,
@@ -58,6 +59,7 @@ SELECT *, CASE name
     WHEN 'marked' THEN if(mark.funding_rate IS NULL, 'mark', 'funding_rate')
     WHEN 'moved' THEN if(e.moved.repeat, NULL, 'reference')
     WHEN 'administered' THEN 'action'
+    WHEN 'lineup' THEN 'action'
     WHEN 'key_added' THEN 'key'
     WHEN 'key_revoked' THEN 'key'
     ELSE if(name IN ('receipt', 'balance', 'custody'), name, NULL) END AS kind
@@ -80,7 +82,8 @@ CREATE TABLE told AS SELECT DISTINCT
     e.filled.side AS side, coalesce(e.filled.price, mark.mark) AS price, e.filled.lots AS lots,
     e.filled.lots_left AS lots_left,
     coalesce(e.filled.position, (why ->> '$.funding_paid.position')::BIGINT) AS position,
-    e.filled.client_id AS client_id,
+    e.filled.client_id AS client_id, e.filled.order_id AS order_id,
+    '0x' || lpad(lower(hex(e.filled.tag)), 32, '0') AS tag,
     coalesce(mark.funding_rate, (why ->> '$.funding_paid.rate')::BIGINT) AS rate_ppm,
     mark.funding_index::HUGEINT AS funding_index, e.receipt.call AS call_id,
     in_any_order(if(kind IN ('balance', 'reference', 'key', 'action', 'custody'), raw,
@@ -90,7 +93,7 @@ FROM kept;
 """
 
 STORED = """
-CREATE VIEW records AS FROM read_parquet(getvariable('files'));
+CREATE VIEW records AS FROM read_parquet(getvariable('files'), union_by_name = true);
 
 CREATE MACRO whole_units(number) AS replace(number::TEXT, '.', '')::HUGEINT;
 
@@ -106,7 +109,7 @@ FROM records JOIN followed ON owner = coalesce(account, 0) AND update_seq BETWEE
 
 COLUMNS = """block, lane, time, account, update_seq, item, kind, key_id, session, request, market,
     amount, fee, counterparty, trade, role, side, price, lots, lots_left, position, client_id,
-    rate_ppm, funding_index, call_id, detail, receipt"""
+    order_id, tag, rate_ppm, funding_index, call_id, detail, receipt"""
 
 RULES = {
     "told but not recorded": f"SELECT {COLUMNS} FROM told EXCEPT ALL SELECT {COLUMNS} FROM stored",

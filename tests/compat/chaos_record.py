@@ -8,6 +8,8 @@ from typing import Any
 LOST = 0
 """The status of an attempt that got no response."""
 REFUSED = (429, 503)
+DOUBT_AGE = 20
+"""Seconds after which a doubt is taken up again, while the archive still has its answer."""
 
 
 @dataclass
@@ -36,6 +38,11 @@ class Attempt:
     status: int
     body: Any
 
+    @property
+    def past_recall(self) -> bool:
+        """Whether the venue said that the first answer, if any, has left the archive."""
+        return self.status == 504 and "retention" in str(self.body)
+
 
 @dataclass
 class Action:
@@ -59,8 +66,7 @@ class Action:
 
     @property
     def past_recall(self) -> bool:
-        """Whether the venue said that its first answer, if any, has left the archive."""
-        return any(it.status == 504 and "retention" in str(it.body) for it in self.attempts)
+        return any(it.past_recall for it in self.attempts)
 
     @property
     def refused(self) -> bool:

@@ -6,9 +6,10 @@ from decimal import Decimal
 from itertools import pairwise
 from typing import Any
 
-from chaos_record import LOST, REFUSED, Record, Setting, of_kind
+from chaos_record import DOUBT_AGE, LOST, REFUSED, Record, Setting, of_kind
 
 EFFECTS = ("placed", "replaced", "cancelled", "queued", "filled")
+NONCES_KEPT = 128
 
 
 def answers(record: Record) -> list[tuple[tuple[int, int], Any]]:
@@ -74,15 +75,35 @@ def order_agrees(setting: Setting, wire: Any, status: Any, update: Any) -> bool:
 def at_most_once(record: Record) -> Iterator[str]:
     """A nonce runs at most once, only if it was sent, and every resend gets the first answer."""
     sent = {(it.account, it.nonce) for it in record.actions}
-    runs_of = Counter(name for name, _ in answers(record))
-    for name, runs in runs_of.items():
+    for name, runs in Counter(name for name, _ in answers(record)).items():
         if runs > 1 or name not in sent:
             yield f"account and nonce {name} ran {runs} times; sent: {name in sent}"
     for action in record.actions:
         if any(it != action.answers[0] for it in action.answers):
             yield f"the answers differ: {action}"
-        if action.past_recall and not action.answers and (action.account, action.nonce) in runs_of:
-            yield f"it ran, but a resend within seconds did not find its answer: {action}"
+
+
+def doubts(record: Record) -> Iterator[str]:
+    """A resend settles every doubt, but for the two cases in which the venue cannot know."""
+    ran = dict(answers(record))
+    for action in record.actions:
+        if not (action.refused or action.answers or action.past_recall):
+            yield f"still in doubt: {action}"
+        for attempt in (it for it in action.attempts if it.past_recall):
+            if (action.account, action.nonce) in ran:
+                # Its first answer must have been collected, and be old enough to have gone.
+                may = bool(action.answers) and attempt.ended - action.attempts[0].sent > DOUBT_AGE
+            else:
+                later = [
+                    it
+                    for it in record.actions
+                    if it.account == action.account
+                    and it.nonce > action.nonce
+                    and it.attempts[0].sent < attempt.ended
+                ]
+                may = sum((it.account, it.nonce) in ran for it in later) >= NONCES_KEPT
+            if not may:
+                yield f"the venue could have told, but left it in doubt: {action}"
 
 
 def refusals(record: Record) -> Iterator[str]:
@@ -203,4 +224,4 @@ def live_orders(setting: Setting, updates: list[Any]) -> dict[int, tuple[Decimal
     return live
 
 
-RULES = (durable, at_most_once, refusals, majority, agreement, calls, streams, fills, reads)
+RULES = (durable, at_most_once, doubts, refusals, majority, agreement, calls, streams, fills, reads)

@@ -1,12 +1,17 @@
 """What has left a small archive still comes from the records, or is refused."""
 
+import json
 from collections.abc import Iterator
+from contextlib import closing
+from pathlib import Path
 from typing import Any
 
 import pytest
+import websocket
 from conftest import Venue, eventually, running
 from hyperliquid.utils.types import Cloid
 from test_guards import signed
+from test_records import s3_server, use_s3
 from trading import GTC, IOC, cancel, now, paged, rest, status
 
 
@@ -38,7 +43,10 @@ def test_answers_outlive_the_archive(venue: Venue) -> None:
         taker.order("ETH", True, 10, 2500, IOC)
     maker.order("SOL", True, 1, 140, GTC, cloid=cloid)
     maker.cancel_by_cloid("SOL", cloid)
-    (lasting,) = rest(maker, "SOL", True, 1, [141])
+    lasting, _ = rest(maker, "SOL", True, 3, [141, 139])
+    taker.order("SOL", False, 1, 141, IOC)
+    traded = status(maker.order("SOL", True, 1, 142, GTC, cloid=Cloid.from_int(2)))["resting"]
+    taker.order("SOL", False, 1, 142, IOC)
     last_seen = now()
 
     def read() -> Any:
@@ -48,11 +56,14 @@ def test_answers_outlive_the_archive(venue: Venue) -> None:
             fills,
             first_page,
             info.user_fills(user),
+            info.open_orders(user),
+            info.query_order_by_oid(user, lasting)["order"]["order"],
             info.user_non_funding_ledger_updates(user, 0),
         )
 
     before = read()
-    assert [it["oid"] for it in before[0]] == oids
+    assert [it["oid"] for it in before[0]] == [*oids, lasting, traded["oid"]]
+    assert before[0][-1]["cloid"] == traded["cloid"]
     history = {"type": "historicalOrders", "user": user}
 
     def has_aged() -> bool:
@@ -65,10 +76,44 @@ def test_answers_outlive_the_archive(venue: Venue) -> None:
         assert venue.info(type="kestrelReceipt", user=user, call=receipt["call"]) == receipt
     assert venue.info(type="kestrelReceipt", user=user, call=10**6)["status"] == "unknown"
     assert info.query_order_by_oid(user, oids[0])["order"]["status"] == "filled"
-    lost = venue.post("/info", {"type": "orderStatus", "user": user, "oid": cloid.to_raw()})
-    assert (lost.status_code, "only since" in lost.json()["msg"]) == (400, True)
+    for name in (cloid, Cloid.from_int(404)):
+        lost = venue.post("/info", {"type": "orderStatus", "user": user, "oid": name.to_raw()})
+        assert (lost.status_code, lost.json()) == (206, {"status": "unknownOid"})
     assert venue.post("/info", history).status_code == 206
-    (order,) = info.open_orders(user)
-    assert (order["oid"], order["limitPx"], order["timestamp"]) == (lasting, "141.0", None)
+    assert info.query_order_by_cloid(user, Cloid.from_int(2))["order"]["status"] == "filled"
     assert status(maker.cancel("SOL", lasting)) == "success"
     assert info.query_order_by_oid(user, lasting)["order"]["status"] == "canceled"
+
+
+def test_a_bot_hears_of_its_fills_while_the_records_are_away(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    address = use_s3(monkeypatch)
+    with running(tmp_path, "--archive-mib", "1", "--records", "s3://venue/kept") as venue:
+        maker, taker, churner = (venue.exchange(it) for it in range(3))
+        user = maker.wallet.address
+        (oid,) = rest(maker, "SOL", True, 2, [149])
+
+        def has_aged() -> bool:
+            cancel(churner, "BTC", rest(churner, "BTC", True, 0.001, [60_000.0] * 9_990))
+            return (
+                venue.post("/info", {"type": "historicalOrders", "user": user}).status_code == 206
+            )
+
+        with s3_server(tmp_path, address) as bucket:
+            bucket.make_bucket("venue")
+            taker.order("SOL", False, 1, 149, IOC)
+            eventually(has_aged, 120)
+        with closing(
+            websocket.create_connection(venue.url.replace("http", "ws") + "/ws", 30)
+        ) as ws:
+            for kind in ("userNonFundingLedgerUpdates", "userFills"):
+                subscription = {"type": kind, "user": user}
+                ws.send(json.dumps({"method": "subscribe", "subscription": subscription}))
+                assert json.loads(ws.recv())["channel"] == "subscriptionResponse"
+                assert "kestrelSince" in json.loads(ws.recv())["data"]
+            taker.order("SOL", False, 0.5, 149, IOC)
+            assert [it["oid"] for it in json.loads(ws.recv())["data"]["fills"]] == [oid]
+        polled = venue.post("/info", {"type": "userFills", "user": user})
+        assert (polled.status_code, [it["sz"] for it in polled.json()]) == (206, ["0.5"])
+        assert [it["oid"] for it in maker.info.open_orders(user)] == [oid]

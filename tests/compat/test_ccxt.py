@@ -36,7 +36,7 @@ def test_a_day_of_trading_through_a_leader_kill(venue: Venue) -> None:
     with pytest.raises(ccxt.OrderNotFound):
         maker.cancel_order(order["id"], ETH)
     with pytest.raises(ccxt.InsufficientFunds):
-        maker.create_order(ETH, "limit", "buy", 100_000, 2400)
+        maker.create_order(ETH, "limit", "buy", 19_000, 2400)
 
 
 def test_streams_and_orders_over_the_socket(venue: Venue) -> None:

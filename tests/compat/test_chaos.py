@@ -183,6 +183,21 @@ def forget_a_fresh_answer(record: Record) -> None:
     first_order(record).attempts = [Attempt(0, 0, 504, "older than the archive's retention")]
 
 
+def forget_an_answer_just_given(record: Record) -> None:
+    attempts = first_order(record).attempts
+    attempts.append(Attempt(attempts[0].sent, attempts[0].sent, 504, "retention"))
+
+
+def forget_a_nonce_that_is_not_too_low(record: Record) -> None:
+    last = record.actions[-1]
+    attempts = [Attempt(time.time(), time.time(), 504, "retention")]
+    record.actions.append(Action(last.account, last.signed | {"nonce": last.nonce + 1}, attempts))
+
+
+def never_settle_a_doubt(record: Record) -> None:
+    first_order(record).attempts = [Attempt(0, 0, 504, "no answer in time")]
+
+
 def refuse_what_ran(record: Record) -> None:
     first_order(record).attempts = [Attempt(0, 0, 503, None)]
 
@@ -220,7 +235,10 @@ def show_a_dead_order(record: Record) -> None:
     [
         (rules.durable, lose_an_order),
         (rules.at_most_once, run_an_order_twice),
-        (rules.at_most_once, forget_a_fresh_answer),
+        (rules.doubts, forget_a_fresh_answer),
+        (rules.doubts, forget_an_answer_just_given),
+        (rules.doubts, forget_a_nonce_that_is_not_too_low),
+        (rules.doubts, never_settle_a_doubt),
         (rules.refusals, refuse_what_ran),
         (rules.majority, acknowledge_in_an_outage),
         (rules.agreement, split_a_hash),

@@ -8,5 +8,5 @@ from conftest import ROOT
 def test_every_test_that_the_guarantees_name_exists() -> None:
     named = set(re.findall(r"`(\w+_[a-z0-9_]+)`", (ROOT / "docs/guarantees.md").read_text()))
     files = [*ROOT.glob("crates/**/*.rs"), *ROOT.glob("tests/compat/*.py")]
-    words = {word for file in files for word in re.findall(r"\w+", file.read_text())}
-    assert named and {it for it in named if it.islower()} - words == set()
+    defined = {it for file in files for it in re.findall(r"(?:fn|def) (\w+)", file.read_text())}
+    assert named and {it for it in named if it.islower()} - defined == set()

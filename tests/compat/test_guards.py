@@ -65,7 +65,7 @@ def test_forged_stale_and_unsupported_actions_do_nothing(venue: Venue) -> None:
     for nonce in (now() - 3 * DAY_MS, now() + 2 * DAY_MS):
         assert "Invalid nonce" in refusal(venue, signed(key, buy("2000"), nonce))
     assert "Unsupported" in refusal(venue, signed(key, {"type": "twapOrder"}, now()))
-    assert "tick size" in venue.post("/exchange", signed(key, buy("2000.001"), now())).text
+    assert "invalid price" in venue.post("/exchange", signed(key, buy("0.001"), now())).text
     assert venue.info(type="openOrders", user=wallet["address"]) == []
 
 

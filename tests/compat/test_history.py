@@ -66,9 +66,10 @@ def test_a_fill_and_its_order_are_found_behind_21_000_other_updates(venue: Venue
 def test_a_rejected_order_has_a_status(venue: Venue) -> None:
     trader = venue.exchange(4)
     user = trader.wallet.address
+    trader.update_leverage(1, "ETH")
     (ask,) = rest(trader, "ETH", False, 1, [2600])
     attempts = {
-        "perpMarginRejected": (100_000, 2400, GTC),
+        "perpMarginRejected": (1_000, 2400, GTC),
         "badAloPxRejected": (1, 2600, ALO),
         "iocCancelRejected": (1, 2000, IOC),
     }

@@ -104,6 +104,8 @@ def change(column: str) -> Spoil:
     [
         ("told but not recorded", rewrite("FROM rows EXCEPT FROM one")),
         ("told but not recorded", change("fee + 0.000001 AS fee")),
+        ("told but not recorded", change("order_id + 1 AS order_id")),
+        ("told but not recorded", change("'0x1' AS tag")),
         ("recorded but not told", change("item + 9999 AS item")),
         ("recorded twice", rewrite("FROM rows UNION ALL FROM one")),
         ("recorded twice", lambda file: shutil.copy(file, file.with_suffix(".again.parquet"))),

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import duckdb
+import pandas
 import pytest
 from conftest import BINARY, ROOT, Venue, eventually, running
 from minio import Minio
@@ -77,6 +78,8 @@ def assert_same(folder: Path, fills: list[Row], transfers: list[Row]) -> None:
     columns = "trade, side, price, lots, client_id, role, position, fee, amount"
     assert rows(columns, "kind = 'fill' AND account + counterparty = 3") == fills
     assert rows("amount", "kind != 'fill' AND amount IS NOT NULL") == transfers
+    table = pandas.read_parquet(folder)
+    assert table[table.kind == "fill"].fee.sum() == sum(it[-2] for it in fills)
 
 
 def test_every_folder_has_what_clients_were_told_through_faults(tmp_path: Path) -> None:
@@ -149,9 +152,8 @@ def s3_server(folder: Path, address: str) -> Iterator[Minio]:
         server.wait()
 
 
-def test_replicas_share_a_bucket_and_catch_up_after_it_was_away(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def use_s3(monkeypatch: pytest.MonkeyPatch) -> str:
+    """Points venues at a free local address for `s3_server`, and gives that."""
     with socket.create_server(("127.0.0.1", 0)) as free:
         address = f"127.0.0.1:{free.getsockname()[1]}"
     for name in [it for it in os.environ if it.startswith("AWS_") or it.lower().endswith("_proxy")]:
@@ -159,6 +161,16 @@ def test_replicas_share_a_bucket_and_catch_up_after_it_was_away(
     monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://{address}")
     monkeypatch.setenv("AWS_ACCESS_KEY_ID", KEY_ID)
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", SECRET)
+    return address
+
+
+def test_replicas_share_a_bucket_and_catch_up_after_it_was_away(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    address = use_s3(monkeypatch)
+    # Nothing accepts here, so a store that went through it would never be reached.
+    proxy = socket.create_server(("127.0.0.1", 0))
+    monkeypatch.setenv("HTTP_PROXY", f"http://127.0.0.1:{proxy.getsockname()[1]}")
 
     def status() -> str:
         words = [BINARY, "status", "--json", "--cluster", f"{venue.dir}/cluster.toml"]
@@ -186,3 +198,19 @@ def test_replicas_share_a_bucket_and_catch_up_after_it_was_away(
             explained = run(venue, "records explain BTC 1 --records s3://venue/kept")
             assert re.search(r"account 1 +sold 0.013 BTC(.|\n)*account 2 +bought", explained)
             check_statement(venue)
+    with proxy, pytest.raises(BlockingIOError):
+        proxy.setblocking(False)
+        proxy.accept()
+
+
+def test_the_obvious_query_is_right_after_too_early_a_restore_and_a_later_one(
+    tmp_path: Path,
+) -> None:
+    script = ROOT / "crates/records/tests/saved/restore.sh"
+    subprocess.run([script, BINARY, tmp_path], check=True, timeout=240)
+    folder = tmp_path / "kestrel-data/replica-1.records"
+    bought = "SELECT lots FROM records WHERE side = 'buy' ORDER BY block"
+    lots = [it[0] for it in database(folder).sql(bought).fetchall()]
+    assert lots == [it * lots[0] for it in (1, 2, 4, 32)]
+    table = pandas.read_parquet(folder)
+    assert table[table.side == "buy"].lots.sum() == sum(lots)

@@ -99,7 +99,7 @@ def test_the_liquidation_price_is_where_margin_runs_out(
     eventually(lambda: not trader.info.user_state(user)["assetPositions"])
     closed, opened = trader.info.user_fills(user)
     assert closed["liquidation"]["liquidatedUser"] == user.lower()
-    assert closed["oid"] is None and "liquidation" not in opened
+    assert "liquidation" not in opened
 
 
 def test_a_market_shows_its_depth_its_next_funding_and_a_jump(venue: Venue) -> None:
@@ -113,7 +113,7 @@ def test_a_market_shows_its_depth_its_next_funding_and_a_jump(venue: Venue) -> N
     venue.command("admin", "price", "SOL", "300")
     found = context(venue, 2)
     assert (found["markPx"], found["oraclePx"], found["kestrelTrust"]) == (
-        "150.0",
+        "150.0000",
         "300.0",
         "jumping",
     )

@@ -87,7 +87,8 @@ pub enum Op {
     /// An action that takes an [`AccountQuery`], and that no mark can get refused. Replies with an
     /// [`Appraisal`] and its [`Position`]s. Since version 2 of the rules.
     Appraise = 21,
-    /// Runs the [`Order`]s in `tail` for the program, and reverts if one is refused. Replies with
+    /// Runs the [`Order`]s in `tail` for the program, and reverts if one is refused: since version 4
+    /// of the rules, only without [`HANDLE_REFUSAL`]. Replies with
     /// [`Totals`] and the first fills' [`Print`]s, as many as the `u32` in `head` says.
     /// This and the rest are since version 3 of the rules.
     Trade = 22,
@@ -106,6 +107,15 @@ pub enum Op {
     /// Runs the [`script::Instruction`]s in `head` on the memory in `tail`. If the script runs off its
     /// end, the reply is that memory.
     Script = 27,
+    /// An action that takes two `u32`s: an account, and the program or its sender. It is refused unless
+    /// the first is open to the second, as to a viewer. This and the rest are since version 4 of the rules.
+    Sees = 28,
+    /// Takes what [`Op::Script`] does, and replies at once. The script runs when the program's caller
+    /// ends, or the program itself if no program called it. It has no grant, and cannot call, return,
+    /// retry or defer.
+    Defer = 29,
+    /// [`Op::Add`], which then deletes the value if all its counters are zero.
+    Tally = 30,
 }
 
 /// Why an action was refused.

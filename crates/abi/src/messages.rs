@@ -230,6 +230,9 @@ pub mod kind {
     pub const CANCEL_MARKET: u8 = 6;
     /// Removes all of the account's orders.
     pub const CANCEL_ALL: u8 = 7;
+    /// Makes the next `lots` orders the account's post-only ones in this market. New ones take their
+    /// client ids from this one's on.
+    pub const LADDER: u8 = 8;
 }
 
 /// The bits of [`Order::flags`].

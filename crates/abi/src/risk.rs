@@ -7,6 +7,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 /// All of a position, in the parts that an [`Unwind`] counts in.
 pub const WHOLE: u64 = 1_000_000_000_000_000_000;
+/// The [`Unwound::part`] of an unwinding that was put off, by [`manner::MAY_DEFER`].
+pub const DEFERRED: u64 = u64::MAX;
 /// The most [`Print`]s of a reply. They fit in one stored value.
 pub const PRINTS_MAX: usize = 1_000;
 /// The most [`Carry`]s of a request or a reply. Further positions are rounded up.
@@ -60,18 +62,24 @@ messages! {
         pub doubted: Lots,
         /// The lots bought, less those sold.
         pub net: i64,
+        /// How many operations were refused, if the program handles that.
+        pub refused: u32,
+        /// The number of the first one's [`crate::Refusal`], or 0.
+        pub refusal: u32,
         #[doc(hidden)]
-        pub reserved: [u32; 3],
+        pub reserved: u32,
         /// How many [`Print`]s follow. With them, it is a list as `borsh` encodes one.
         pub prints: u32,
     }
 
-    /// Asks to close the same part of every position.
+    /// Asks to close the same part of every position. Where rounding one up would take over a fiftieth
+    /// of the equity that stays, all are closed further to match. A smaller part is lowered likewise.
     pub struct Unwind {
         /// The most that all of `part` may cost, in fees and against the marks.
         pub cost_max: Atoms,
         /// Where a lot is worth no more than this, only whole lots are closed, and the fraction is
-        /// carried. Elsewhere the lots are rounded up.
+        /// carried. Elsewhere the lots are rounded up, and later unwindings close that much less,
+        /// unless theirs is 0.
         pub lot_value_max: Atoms,
         /// Positions that are together worth no more than this hold nothing up if they cannot be closed.
         pub specks_max: Atoms,
@@ -84,7 +92,7 @@ messages! {
         pub band_ppm: u32,
         /// The most resting orders to meet, in all.
         pub steps_max: u32,
-        /// One of [`manner`].
+        /// One of [`manner`]'s ways, plus any of its options.
         pub manner: u64,
     }
 
@@ -109,7 +117,7 @@ messages! {
     /// A fraction of a lot that is yet to be closed. A program hands an [`Unwound`]'s back with its
     /// next [`Unwind`].
     pub struct Carry {
-        /// Of [`WHOLE`].
+        /// Of [`WHOLE`], as the bits of an `i64`. It is negative if that much was closed ahead.
         pub fraction: u64,
         /// Where. They are in market order.
         pub market: MarketId,
@@ -138,4 +146,21 @@ pub mod manner {
     pub const HALF: u64 = 2;
     /// To the sender, which must have granted trading, at the marks and past the books: all or nothing.
     pub const IN_KIND: u64 = 3;
+    /// An option: if whole lots would more than double the part, close nothing. It needs rules 4.
+    pub const MAY_DEFER: u64 = 4;
+    /// An option: move the closed part of the equity to the program's cash, whatever margin the rest
+    /// lacks. Its cost, and the value of what stays open of it, are taken off. It needs rules 4.
+    pub const FREES: u64 = 8;
+}
+
+impl Unwind {
+    /// Its manner, without the options.
+    pub fn way(&self) -> u64 {
+        self.manner % manner::MAY_DEFER
+    }
+
+    /// Whether its manner has this option.
+    pub fn has(&self, option: u64) -> bool {
+        self.manner & option != 0
+    }
 }

@@ -14,6 +14,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes};
 pub const INSTRUCTIONS_MAX: usize = 4_096;
 /// The most bytes of its memory.
 pub const MEMORY_MAX: usize = u16::MAX as usize;
+/// The most deferred scripts that may wait at once.
+pub const DEFERRED_MAX: usize = 64;
 /// The status with which a program resumes after [`Code::RetryIf`].
 pub const RETRY: i32 = -256;
 

@@ -306,34 +306,59 @@ enum Search {
 /// Bisects on the session's rising sequence, stepping over pages that hold none of its answers.
 fn search(trail: &Trail, wanted: RequestId, budget: &mut u32) -> io::Result<Search> {
     let (mut low, mut high, mut outcome) = (0, trail.offsets.len(), Search::Earlier);
+    let mut neighbours = [None; 2];
     'halving: while low < high {
         let middle = low.midpoint(high);
         for at in middle..high {
             let Some(left) = budget.checked_sub(1) else { return Ok(Search::GaveUp) };
             *budget = left;
-            let page = trail.page(at)?;
-            let mut nearest = None;
-            for (_, raw) in page.items_of(trail.stream) {
-                let (head, _) = codec::decode_prefix::<UpdateHead>(raw).map_err(damaged)?;
-                let Some(Answer { id, .. }) = head.answer else { continue };
-                if id == wanted {
-                    let update = codec::decode(raw).map_err(damaged)?;
-                    return Ok(Search::Found(Box::new((page.head, update))));
-                }
-                if (id.key, id.session) == (wanted.key, wanted.session) {
-                    nearest.get_or_insert(id.seq.cmp(&wanted.seq));
-                }
-            }
-            match nearest {
-                Some(Ordering::Less) => {
-                    (low, outcome) = (at + 1, Search::Skipped);
+            match look(trail, at, wanted)? {
+                Ok(answer) => return Ok(Search::Found(answer)),
+                Err(Some(Ordering::Less)) => {
+                    (low, outcome, neighbours[0]) = (at + 1, Search::Skipped, Some(at));
                     continue 'halving;
                 }
-                Some(_) => break,
-                None => {}
+                Err(Some(_)) => {
+                    neighbours[1] = Some(at);
+                    break;
+                }
+                Err(None) => {}
             }
         }
         high = middle;
     }
+    // Within a block the sequence need not rise, as cancels pass held takers.
+    for near in neighbours.into_iter().flatten() {
+        let block = trail.page(near)?.head.id;
+        for step in [-1, 1] {
+            let pages = std::iter::successors(Some(near), |at| at.checked_add_signed(step));
+            for at in pages.skip(1).take_while(|&at| at < trail.offsets.len()) {
+                if trail.page(at)?.head.id != block {
+                    break;
+                }
+                if let Ok(answer) = look(trail, at, wanted)? {
+                    return Ok(Search::Found(answer));
+                }
+            }
+        }
+    }
     Ok(outcome)
+}
+
+/// The answer, or else how the first of its session's in a page compares with it.
+type Look = Result<Box<(BlockHead, Update)>, Option<Ordering>>;
+
+fn look(trail: &Trail, at: usize, wanted: RequestId) -> io::Result<Look> {
+    let (page, mut nearest) = (trail.page(at)?, None);
+    for (_, raw) in page.items_of(trail.stream) {
+        let (head, _) = codec::decode_prefix::<UpdateHead>(raw).map_err(damaged)?;
+        let Some(Answer { id, .. }) = head.answer else { continue };
+        if id == wanted {
+            return Ok(Ok(Box::new((page.head, codec::decode(raw).map_err(damaged)?))));
+        }
+        if (id.key, id.session) == (wanted.key, wanted.session) {
+            nearest.get_or_insert(id.seq.cmp(&wanted.seq));
+        }
+    }
+    Ok(Err(nearest))
 }

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 const CONNECTIONS_PER_PROCESS: u32 = 14_000;
 /// With one gateway dead. Each takes the whole feed, so there should be no more than need be.
 const CONNECTIONS_PER_GATEWAY: u32 = 17_000;
-/// Shares that keep a load thread under about half busy.
+/// Shares that keep a load thread under about a third busy, in a burst too.
 const CONNECTIONS_PER_THREAD: f64 = 5_500.0;
-const REQUESTS_PER_THREAD: f64 = 40_000.0;
+const REQUESTS_PER_THREAD: f64 = 25_000.0;
 const OPS_PER_THREAD: f64 = 350_000.0;
 
 /// One machine's part of the load, from 1.
@@ -81,7 +81,9 @@ impl Layout {
         let connections = (scenario.makers + scenario.watchers).div_ceil(part.of);
         let by_rate = scenario.phases.iter().map(|phase| {
             let requests = phase.requests_per_s() + phase.calls_per_s;
-            (requests / REQUESTS_PER_THREAD).max(phase.ops_per_s / OPS_PER_THREAD)
+            let [_, burst_ms, factor] = phase.burst.0;
+            let factor = if burst_ms > 0.0 { factor.max(1.0) } else { 1.0 };
+            factor * (requests / REQUESTS_PER_THREAD).max(phase.ops_per_s / OPS_PER_THREAD)
         });
         let by_rate = by_rate.fold(0.0, f64::max) / f64::from(part.of);
         let needed = by_rate.max(f64::from(connections) / CONNECTIONS_PER_THREAD).ceil() as u32;

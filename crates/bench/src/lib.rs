@@ -8,12 +8,16 @@
 //! `scenario` ← `workload` (what is due when) ← `shard`, `lead` → `desk` (checked clients) →
 //! `swarm` (sockets). Shards send `measure`ments to the lead over a `link`.
 
+pub mod alone;
 mod desk;
 mod layout;
 mod lead;
 mod link;
 mod loaders;
 mod measure;
+mod null;
+mod opening;
+mod pledges;
 mod programs;
 mod roster;
 mod scenario;
@@ -45,6 +49,9 @@ pub struct BenchArgs {
     /// Leave out the scenario's faults of replicas and gateways, as when causing them by hand.
     #[arg(long)]
     pub no_replica_faults: bool,
+    /// Run against the null venue, which answers at each tenth of a second and does nothing else.
+    #[arg(long, conflicts_with_all = ["beside", "history", "next_binary"])]
+    pub null: bool,
     /// Run this command's clients through the timed run too. The run fails if the command does.
     #[arg(long, value_name = "COMMAND")]
     pub beside: Option<String>,
@@ -79,6 +86,9 @@ pub struct BenchArgs {
     /// Where part 1 listens for the other parts' measurements.
     #[arg(long, value_name = "HOST:PORT", help_heading = EXISTING, requires = "part")]
     pub lead: Option<Address>,
+    /// Be this gateway of the null venue, in place of the real one. It ignores the scenario.
+    #[arg(long, value_name = "ID", help_heading = EXISTING, requires = "cluster")]
+    pub null_gateway: Option<u32>,
 
     /// Be this load process of the part.
     #[arg(long, hide = true, requires = "part")]
@@ -99,14 +109,17 @@ impl BenchArgs {
 
     fn layout(&self, scenario: &Scenario) -> Layout {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
-        // A local cluster needs most of the machine.
-        let cores = if self.cluster.is_some() { cores } else { cores / 3 };
+        // Beside a local cluster too, a thread that is idle costs little and one that is full is late.
+        let cores = if self.cluster.is_some() { cores } else { cores * 3 / 4 };
         Layout::new(scenario, self.own_part(), cores, self.load_threads)
     }
 }
 
 /// Runs `kestrel bench`. Fails if a promise was broken.
 pub fn run(args: BenchArgs) -> Result<()> {
+    if let Some((id, cluster)) = args.null_gateway.zip(args.cluster.as_ref()) {
+        return null::serve(&ClusterConfig::load(cluster)?, id);
+    }
     let workload = Workload::new(Scenario::load(&args.scenario)?);
     if args.dry_run {
         let scenario = &workload.scenario;

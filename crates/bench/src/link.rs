@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
 /// The version of these messages.
-pub const LINK_VERSION: u32 = 1;
+pub const LINK_VERSION: u32 = 2;
 
 /// A load thread's first message.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -48,9 +48,11 @@ pub struct Progress {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Cue {
     /// The accounts exist, and the holders have their collateral.
-    Opened { rules: Rules },
+    Opened { rules: Rules, is_null: bool },
     /// Every holder has its position, and every maker its margin.
     Funded,
+    /// Only if loans are secured: the programs are ready for the borrowers' pledges.
+    Pledge(Programs),
     /// The books are full. Time zero is this far away.
     Start { after: Duration, programs: Programs },
     /// The leader is partway through settling, as the fault with this index was waiting for.

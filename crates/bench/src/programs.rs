@@ -4,7 +4,7 @@ use crate::roster::Roster;
 use crate::scenario::CallKind;
 use crate::workload::{DrawnCall, START_PRICE, Workload, lot_value};
 use kestrel_examples::{Load, compute, copy_of, lender, liquidator, vault};
-use kestrel_types::{AccountId, Admin, Atoms, Call, REQUEST_OPS_MAX};
+use kestrel_types::{AccountId, Admin, Atoms, Call, Gas, MEMORY_RESERVE_MAX, Op, Rules};
 use serde::{Deserialize, Serialize};
 
 /// What each lender starts with: a billion lots' value.
@@ -12,6 +12,12 @@ const FUNDS: Atoms = Atoms(10_i128.pow(18));
 /// What each vault starts with, unless the scenario says: so much that all of a run's redemptions
 /// come to no lot of any position.
 const VAULT_FUNDS: Atoms = Atoms(10_i128.pow(22));
+
+/// What a loan on shares may take beyond one on credit, with the programs of any release.
+const SECURING_GAS: Gas = Gas(250_000);
+
+/// Few enough for one request, and for one sender's part of the queue.
+const ROUND_CALLS_MAX: usize = 400;
 
 const VAULT: usize = 0;
 const LENDER: usize = 1;
@@ -22,15 +28,26 @@ const KINDS: usize = 4;
 /// What a load thread needs in order to turn drawn calls into real ones.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Programs {
-    spins_per_us: f64,
+    pub spins_per_us: f64,
     /// The first instance of each kind, then the second of each, and so on.
     accounts: Vec<AccountId>,
+    /// The lenders that take each vault's shares, if any loan is secured.
+    secured: Vec<AccountId>,
+    /// What a repayment is granted.
+    debt_max: Atoms,
 }
 
 impl Programs {
-    /// Measures this machine's interpreter. No program is deployed yet.
-    pub fn calibrate() -> Self {
-        Self { spins_per_us: kestrel_examples::spins_per_microsecond(), accounts: Vec::new() }
+    /// No program is deployed yet.
+    pub fn at_speed(spins_per_us: f64) -> Self {
+        Self { spins_per_us, ..Self::default() }
+    }
+
+    /// With accounts for a venue that runs no program.
+    pub fn pretended(self, workload: &Workload) -> Self {
+        let count = workload.scenario.programs as usize * KINDS;
+        let accounts = vec![AccountId(workload.senders()); count];
+        Self { secured: accounts.clone(), accounts, ..self }
     }
 
     pub fn call(&self, drawn: &DrawnCall, roster: &Roster) -> Call {
@@ -42,11 +59,16 @@ impl Programs {
         let command = match drawn.kind {
             CallKind::Compute => return compute::call(program(COMPUTE), load),
             CallKind::Lend => {
-                return lender::call(
-                    program(LENDER),
-                    lender::Command::BorrowOrRepay { amount },
-                    load,
-                );
+                let pool =
+                    if drawn.is_secured { self.secured[drawn.instance] } else { program(LENDER) };
+                let amount = amount * i128::from(drawn.loan_lots);
+                let mut call = lender::call(pool, lender::Command::BorrowOrRepay { amount }, load);
+                call.grant.spend = call.grant.spend.max(self.debt_max);
+                if drawn.is_secured {
+                    call.gas_limit += SECURING_GAS;
+                    call.late_gas_limit += SECURING_GAS;
+                }
+                return call;
             }
             CallKind::Liquidate => {
                 let command =
@@ -78,6 +100,11 @@ impl Programs {
         self.of_kind(VAULT)
     }
 
+    /// A vault, and the lender that takes its shares.
+    pub fn secured_pair(&self, instance: usize) -> (AccountId, AccountId) {
+        (self.accounts[instance * KINDS + VAULT], self.secured[instance])
+    }
+
     fn of_kind(&self, kind: usize) -> impl Iterator<Item = AccountId> {
         self.accounts.iter().copied().skip(kind).step_by(KINDS)
     }
@@ -88,33 +115,56 @@ impl Programs {
 pub struct Deployment {
     pub programs: Programs,
     wanted: usize,
+    secured_wanted: usize,
     deployer: AccountId,
     lenders_supplied: usize,
     vault_value: Option<Atoms>,
-    vault_code: &'static [u8],
+    /// Those of the setup, which decide the release of the programs.
+    rules: Rules,
 }
 
 impl Deployment {
-    pub fn new(programs: Programs, workload: &Workload, deployer: AccountId) -> Self {
-        let (wanted, vault_value) =
-            (workload.scenario.programs as usize * KINDS, workload.vault_value());
-        // A cluster that is to be upgraded starts under rules that today's vault cannot run on.
-        let vault_code = if workload.scenario.upgrades() { vault::WASM_0_2 } else { vault::WASM };
-        Self { programs, wanted, deployer, lenders_supplied: 0, vault_value, vault_code }
+    /// What the deployer sends first, so that no program runs out of memory.
+    pub fn reservation(&self) -> Option<Op> {
+        let op = Op::ReserveMemory { deployer: self.deployer, bytes: MEMORY_RESERVE_MAX };
+        self.rules.counts_memory().then_some(op)
+    }
+
+    pub fn new(programs: Programs, workload: &Workload, deployer: AccountId, rules: Rules) -> Self {
+        let (count, vault_value) = (workload.scenario.programs as usize, workload.vault_value());
+        let secured_wanted = if workload.scenario.has_secured_loans() { count } else { 0 };
+        // A borrower may owe the largest loan, at a higher price and with its interest.
+        let debt_max = Atoms(10 * workload.loan_max().0);
+        let (programs, wanted) = (Programs { debt_max, ..programs }, count * KINDS);
+        Self { programs, wanted, secured_wanted, deployer, lenders_supplied: 0, vault_value, rules }
     }
 
     /// Takes the programs that the last round's receipts named, and gives the next round's calls.
     pub fn next_round(&mut self, named: Vec<AccountId>) -> Vec<Call> {
-        let accounts = &mut self.programs.accounts;
-        accounts.extend(named.into_iter().take(self.wanted - accounts.len()));
+        let Programs { accounts, secured, .. } = &mut self.programs;
+        let mut named = named.into_iter();
+        accounts.extend(named.by_ref().take(self.wanted - accounts.len()));
+        secured.extend(named.take(self.secured_wanted - secured.len()));
         if accounts.len() < self.wanted {
-            let count = if accounts.is_empty() { KINDS } else { REQUEST_OPS_MAX };
+            let count = if accounts.is_empty() { KINDS } else { ROUND_CALLS_MAX };
             let places = (accounts.len()..self.wanted).take(count);
             return places.map(|place| self.deploy(place % KINDS)).collect();
         }
+        if secured.len() < self.secured_wanted {
+            let deploy = |vault: &AccountId| {
+                let collateral = Some(lender::Collateral::of(vault.0));
+                copy_of(
+                    accounts[LENDER],
+                    lender::deploy(&lender::Terms { collateral, ..Default::default() }),
+                )
+            };
+            let vaults = accounts.iter().skip(VAULT).step_by(KINDS).skip(secured.len());
+            return vaults.take(ROUND_CALLS_MAX).map(deploy).collect();
+        }
         let supply =
             |pool| lender::call(pool, lender::Command::Supply { amount: FUNDS.0 }, Load::default());
-        let pools = self.programs.of_kind(LENDER).skip(self.lenders_supplied).take(REQUEST_OPS_MAX);
+        let pools = self.programs.of_kind(LENDER).chain(self.programs.secured.iter().copied());
+        let pools = pools.skip(self.lenders_supplied).take(ROUND_CALLS_MAX);
         let calls: Vec<_> = pools.map(supply).collect();
         self.lenders_supplied += calls.len();
         calls
@@ -134,10 +184,11 @@ impl Deployment {
                 if self.vault_value.is_some() {
                     terms.limits.leverage_ppm = vault::Limits::default().leverage_ppm;
                 }
-                vault::deploy_code(self.vault_code, &terms)
+                vault::deploy_code(vault::wasm_under(self.rules), &terms)
             }
             LENDER => {
-                lender::deploy(&lender::open_terms(Atoms(lot_value(START_PRICE).0 * 1_000_000)))
+                let terms = lender::open_terms(Atoms(lot_value(START_PRICE).0 * 1_000_000));
+                lender::deploy_code(lender::wasm_under(self.rules), &terms)
             }
             LIQUIDATOR => liquidator::deploy(),
             _ => compute::deploy(),

@@ -31,9 +31,12 @@ pub struct Roster {
 
 impl Roster {
     pub fn new(workload: &Workload, config: &ClusterConfig) -> Result<Self> {
-        let key = KeyFile::load(&config.operator_key())?.signing_key();
-        let operator = Identity { account: AccountId::VENUE, key };
-        Ok(Self { senders: workload.senders(), holders: workload.scenario.holders, operator })
+        Ok(Self::with_key(workload, &KeyFile::load(&config.operator_key())?))
+    }
+
+    pub fn with_key(workload: &Workload, operator: &KeyFile) -> Self {
+        let operator = Identity { account: AccountId::VENUE, key: operator.signing_key() };
+        Self { senders: workload.senders(), holders: workload.scenario.holders, operator }
     }
 
     /// A maker or a flaky account.

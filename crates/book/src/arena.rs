@@ -143,6 +143,14 @@ pub fn prefetch<T>(value: &T) {
     prefetch_line(start.wrapping_add(size_of::<T>()).wrapping_sub(1));
 }
 
+/// Starts to load every cache line of a value.
+#[inline(always)]
+pub fn prefetch_all_of<T>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    (0..size_of::<T>()).step_by(64).for_each(|at| prefetch_line(start.wrapping_add(at)));
+    prefetch_line(start.wrapping_add(size_of::<T>()).wrapping_sub(1));
+}
+
 /// Starts to load the cache line at an address, which need not be valid.
 #[inline]
 #[allow(clippy::not_unsafe_ptr_arg_deref, reason = "nothing is dereferenced")]

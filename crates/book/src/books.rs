@@ -6,6 +6,10 @@
 pub mod bulk;
 mod hints;
 mod passed;
+mod scouts;
+
+pub use hints::{Arrival, Likely};
+pub use scouts::Scouts;
 
 use crate::levels::{Key, Levels, Queue};
 use crate::nodes::{GROUP, Node, Nodes, QUEUE};
@@ -25,7 +29,6 @@ pub struct Books {
     levels: Levels,
     /// By market and side. It is empty in calm times.
     passed: Vec<passed::Passed>,
-    hints: hints::Hints,
 }
 
 impl Default for Books {
@@ -40,7 +43,6 @@ impl Default for Books {
             by_client_id,
             levels,
             passed: Vec::new(),
-            hints: Default::default(),
         }
     }
 }
@@ -129,25 +131,24 @@ impl Books {
     /// The best price of one side.
     #[inline]
     pub fn best(&self, market: MarketId, side: Side) -> Option<Ticks> {
-        self.levels.ladder(market, side).best()
+        self.levels.ladders.best_within(Key::worst(market, side)).map(|best| best.key.price())
     }
 
     /// The best price that an incoming order would meet, if that is within its `limit`.
     #[inline(always)]
     pub fn crossed(&self, market: MarketId, incoming: Side, limit: Ticks) -> Option<Ticks> {
-        // Flipping both prices for a sell turns one comparison into the other, without a branch.
-        let flip = (incoming as u32).wrapping_neg();
-        self.best(market, incoming.opposite()).filter(|best| best.0 ^ flip <= limit.0 ^ flip)
+        let best = self.levels.ladders.best_within(Key::new(market, incoming.opposite(), limit));
+        best.map(|best| best.key.price())
     }
 
     /// The order that an incoming one would meet first, if any is within its `limit`.
     #[inline(always)]
     pub fn facing(&self, market: MarketId, incoming: Side, limit: Ticks) -> Option<Slot> {
-        let best = self.crossed(market, incoming, limit)?;
-        self.queue(Key::new(market, incoming.opposite(), best)).chain.first()
+        let best = self.levels.ladders.best_within(Key::new(market, incoming.opposite(), limit))?;
+        self.queue(best.key).chain.first()
     }
 
-    #[inline]
+    #[inline(always)]
     fn queue(&self, key: Key) -> &Queue {
         &self.levels[self.levels.find(key).expect("a ladder lists live levels")]
     }
@@ -158,31 +159,57 @@ impl Books {
         self.nodes[slot].links[GROUP].next.some()
     }
 
+    /// The next younger order at the same price.
+    #[inline(always)]
+    pub fn next_in_queue(&self, slot: Slot) -> Option<Slot> {
+        self.nodes[slot].links[QUEUE].next.some()
+    }
+
+    /// The next older one of its group.
+    #[inline]
+    pub fn previous_in_group(&self, slot: Slot) -> Option<Slot> {
+        self.nodes[slot].links[GROUP].prev.some()
+    }
+
+    /// The order that an incoming one would meet after this one, if any is within its `limit`.
+    pub fn behind(&self, slot: Slot, limit: Ticks) -> Option<Slot> {
+        self.nodes[slot].links[QUEUE].next.some().or_else(|| {
+            let own = self.levels[self.nodes[slot].level].key;
+            let ((market, side, _), key) =
+                (own.parts(), self.levels.ladders.worse_than(own).next()?);
+            self.queue(key).chain.first().filter(|_| key <= Key::new(market, side, limit))
+        })
+    }
+
     /// One side's best levels.
     pub fn levels(&self, market: MarketId, side: Side, depth: usize) -> Vec<Level> {
-        let prices = self.levels.ladder(market, side).iter().take(depth);
-        let mut levels: Vec<_> = prices.map(|price| Level { price, lots: Lots::ZERO }).collect();
-        let key = |level: &Level| Key::new(market, side, level.price);
-        self.levels.prefetch_all(levels.iter().map(key));
-        levels.iter_mut().for_each(|level| level.lots = Lots(self.queue(key(level)).lots));
-        levels
+        let keys = self.keys(market, side).take(depth);
+        self.levels.prefetch_all(keys.clone());
+        keys.map(|key| self.level(key)).collect()
+    }
+
+    fn keys(&self, market: MarketId, side: Side) -> impl Iterator<Item = Key> + Clone {
+        self.levels.ladders.up_to(Key::worst(market, side))
+    }
+
+    fn level(&self, key: Key) -> Level {
+        Level { price: key.price(), lots: Lots(self.queue(key).lots) }
     }
 
     /// How many orders rest at a price.
     pub fn orders_at(&self, market: MarketId, side: Side, price: Ticks) -> u32 {
-        self.levels.find(Key::new(market, side, price)).map_or(0, |id| self.levels.count(id))
+        self.levels.find(Key::new(market, side, price)).map_or(0, |id| self.levels[id].count())
     }
 
     /// One side's levels, best first, for a reader that will stop early.
     pub fn walk(&self, market: MarketId, side: Side) -> impl Iterator<Item = Level> {
-        let lots = move |price| Lots(self.queue(Key::new(market, side, price)).lots);
-        self.levels.ladder(market, side).iter().map(move |price| Level { price, lots: lots(price) })
+        self.keys(market, side).map(|key| self.level(key))
     }
 
     /// One side's orders in matching order, for a reader that will stop early.
     pub fn orders(&self, market: MarketId, side: Side) -> impl Iterator<Item = Resting> {
-        self.levels.ladder(market, side).iter().flat_map(move |price| {
-            let first = self.queue(Key::new(market, side, price)).chain.first();
+        self.keys(market, side).flat_map(move |key| {
+            let first = self.queue(key).chain.first();
             let next = |&slot: &Slot| self.nodes[slot].links[QUEUE].next.some();
             std::iter::successors(first, next).map(|slot| self.get(slot))
         })

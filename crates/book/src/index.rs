@@ -10,6 +10,7 @@
 use crate::Arena;
 use bytemuck::Zeroable;
 use std::hash::{BuildHasher, RandomState};
+use std::sync::LazyLock;
 use wide::{CmpEq, i32x8};
 
 const LANES: usize = 8;
@@ -78,7 +79,7 @@ impl Half {
 
     #[inline(always)]
     fn home(&self, hash: u32) -> usize {
-        (hash >> self.shift) as usize
+        hash.wrapping_shr(self.shift) as usize
     }
 
     /// The bucket and the lane of an item.
@@ -103,12 +104,12 @@ impl Half {
 
     #[inline(always)]
     fn insert(&mut self, hash: u32, item: u32) {
-        let mut at = self.home(hash);
-        while self.buckets[at].is_full() {
-            at += 1;
+        for at in self.home(hash).. {
+            let bucket = &mut self.buckets[at];
+            if let free @ 1.. = bucket.lanes(EMPTY) {
+                return bucket.set(first(free), hash, item);
+            }
         }
-        let bucket = &mut self.buckets[at];
-        bucket.set(first(bucket.lanes(EMPTY)), hash, item);
     }
 
     /// Empties a lane of a full bucket, and moves spilled entries back so that no probe is cut short.
@@ -133,9 +134,30 @@ impl Half {
     }
 }
 
-/// A key's hash in one index.
+/// Keys every hash of this process, so that clients cannot choose ids that collide.
+static SEED: LazyLock<(u64, u64)> = LazyLock::new(|| {
+    let random = RandomState::new();
+    (random.hash_one(0), random.hash_one(1))
+});
+
+/// A key's hash, in any index.
 #[derive(Clone, Copy)]
 pub struct Hash(u32);
+
+impl Hash {
+    /// As [`Index::hash`], for a thread that has no index.
+    #[inline]
+    pub fn of(key: (u64, u64)) -> Self {
+        Self::under(*SEED, key)
+    }
+
+    #[inline(always)]
+    fn under(seed: (u64, u64), (a, b): (u64, u64)) -> Self {
+        let wide = u128::from(a ^ seed.0).wrapping_mul(u128::from(b ^ seed.1));
+        let folded = (wide >> 64) as u64 ^ wide as u64;
+        Self(((folded ^ folded >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32 | 1)
+    }
+}
 
 impl Default for Hash {
     fn default() -> Self {
@@ -153,14 +175,13 @@ pub struct Index {
     len: usize,
     /// The length from which an insert has growing to do.
     room: usize,
-    /// Keys the hash, so that clients cannot choose ids that collide.
+    /// A copy of [`SEED`], which is quicker to read.
     seed: (u64, u64),
 }
 
 impl Default for Index {
     fn default() -> Self {
-        let (random, new) = (RandomState::new(), Half::new(FIRST_BITS));
-        let seed = (random.hash_one(0), random.hash_one(1));
+        let (new, seed) = (Half::new(FIRST_BITS), *SEED);
         Self { room: new.nearly_full(), new, old: Half::new(1), split: NO_SPLIT, len: 0, seed }
     }
 }
@@ -168,10 +189,8 @@ impl Default for Index {
 impl Index {
     /// What the other methods take for a key.
     #[inline(always)]
-    pub fn hash(&self, (a, b): (u64, u64)) -> Hash {
-        let wide = u128::from(a ^ self.seed.0) * u128::from(b ^ self.seed.1);
-        let folded = (wide >> 64) as u64 ^ wide as u64;
-        Hash(((folded ^ folded >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32 | 1)
+    pub fn hash(&self, key: (u64, u64)) -> Hash {
+        Hash::under(self.seed, key)
     }
 
     #[inline(always)]
@@ -189,6 +208,15 @@ impl Index {
     pub fn get(&self, Hash(hash): Hash, has_key: impl Fn(u32) -> bool) -> Option<u32> {
         let half = self.half(hash);
         half.find(hash, has_key).map(|(at, lane)| half.buckets[at].items[lane])
+    }
+
+    /// The item that probably has this key, or else 0. It takes no branch.
+    #[inline(always)]
+    pub fn likely(&self, Hash(hash): Hash) -> u32 {
+        let half = self.half(hash);
+        let bucket = &half.buckets[half.home(hash)];
+        let lanes = bucket.lanes(hash);
+        std::hint::select_unpredictable(lanes != 0, bucket.items[first(lanes)], 0)
     }
 
     /// Adds an item whose key is absent.

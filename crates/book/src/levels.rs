@@ -3,14 +3,14 @@
 //! An order names its level by number, and takes its market, side and price from there. So only
 //! placing looks a level up. The ordered ladders are touched only when a level fills or empties.
 
-use crate::ladder::Ladder;
+use crate::ladder::{Ladders, LineId, Rung};
 use crate::order::{Chain, Resting};
 use crate::{Arena, Hash, Index, ORDERS_MAX};
 use kestrel_types::*;
 
 /// Names a level. Keys sort by market, then bids before asks, then best price first.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Key(u64);
+pub(crate) struct Key(pub u64);
 
 impl Key {
     /// Orders that wait for a trigger have levels of their own, which no book shows.
@@ -26,6 +26,23 @@ impl Key {
     pub fn of(order: &Resting) -> Self {
         let waiting = if order.flags.waiting() { Self::WAITING } else { 0 };
         Self(Self::new(order.market, order.side, order.price).0 | waiting)
+    }
+
+    /// The worst price of a side.
+    #[inline]
+    pub fn worst(market: MarketId, side: Side) -> Self {
+        Self((ladder_of(market, side) as u64) << 32 | u64::from(u32::MAX))
+    }
+
+    /// The side that lists it, unless it is waiting.
+    #[inline]
+    pub fn ladder(self) -> usize {
+        (self.0 >> 32) as usize
+    }
+
+    #[inline]
+    pub fn price(self) -> Ticks {
+        self.parts().2
     }
 
     #[inline]
@@ -47,7 +64,7 @@ pub(crate) fn ladder_of(market: MarketId, side: Side) -> usize {
 }
 
 /// Where a level is stored. It is reused once the level is gone.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct LevelId(pub u32);
 
 /// One level. One that empties while it is noted lasts until the changes are drained.
@@ -57,21 +74,30 @@ pub(crate) struct Queue {
     pub key: Key,
     pub lots: u64,
     pub chain: Chain,
-    /// Its size at the last delta, or else [`UNCHANGED`].
-    before: u64,
+    /// Twice its orders, plus [`NOTED`].
+    tally: u32,
+    /// While it is in a ladder.
+    line: LineId,
 }
 
-const UNCHANGED: u64 = u64::MAX;
+/// It has changed since the last delta.
+const NOTED: u32 = 1;
+
+impl Queue {
+    #[inline]
+    pub fn count(&self) -> u32 {
+        self.tally / 2
+    }
+}
 
 pub(crate) struct Levels {
     /// The first is unused, for hints that find none.
     queues: Arena<Queue>,
-    /// Each level's orders. Apart, since a [`Queue`] fills its half of a cache line.
-    counts: Vec<u32>,
     free: Vec<LevelId>,
     index: Index,
-    ladders: Vec<Ladder>,
-    noted: Vec<LevelId>,
+    pub ladders: Ladders,
+    /// Each with its size at the last delta.
+    noted: Vec<(LevelId, u64)>,
     /// Room for sorting the changes.
     changes: Vec<(u64, u64)>,
     pub noting: bool,
@@ -90,36 +116,29 @@ impl Levels {
     pub fn new() -> Self {
         let mut queues = Arena::new(ORDERS_MAX / 4);
         queues.push(Queue::default());
-        let (free, index, ladders, noted, changes) = Default::default();
-        Self { queues, counts: vec![0], free, index, ladders, noted, changes, noting: true }
+        let (free, index, noted, changes) = Default::default();
+        Self { queues, free, index, ladders: Ladders::new(), noted, changes, noting: true }
     }
 
     pub fn add_market(&mut self) {
-        self.ladders.extend([Ladder::new(Side::Buy), Ladder::new(Side::Sell)]);
-    }
-
-    #[inline]
-    pub fn ladder(&self, market: MarketId, side: Side) -> &Ladder {
-        &self.ladders[ladder_of(market, side)]
+        (0..2).for_each(|_| self.ladders.add_side());
     }
 
     #[inline(always)]
-    fn hash(&self, key: Key) -> Hash {
+    pub fn hash(&self, key: Key) -> Hash {
         self.index.hash((key.0, 0))
     }
 
     /// The first step of loading a level ahead of its use.
     #[inline(always)]
-    pub fn prefetch_entry(&self, key: Key) -> Hash {
-        let hash = self.hash(key);
+    pub fn prefetch_entry(&self, hash: Hash) {
         self.index.prefetch(hash);
-        hash
     }
 
     /// The second step: reads the index entry, and starts to load the level that it probably names.
     #[inline(always)]
     pub fn prefetch_likely(&self, hash: Hash) -> LevelId {
-        let likely = LevelId(self.index.get(hash, |_| true).unwrap_or_default());
+        let likely = LevelId(self.index.likely(hash));
         self.prefetch(likely);
         likely
     }
@@ -129,19 +148,20 @@ impl Levels {
         self.queues.prefetch_at(id.0 as usize, 0);
     }
 
+    #[inline(always)]
+    pub fn prefetch_line_of(&self, id: LevelId) {
+        self.ladders.prefetch(self[id].line);
+    }
+
     /// Starts to load a few levels, whose misses then overlap.
     pub fn prefetch_all(&self, keys: impl Iterator<Item = Key> + Clone) {
-        keys.clone().for_each(|key| _ = self.prefetch_entry(key));
+        keys.clone().for_each(|key| self.prefetch_entry(self.hash(key)));
         keys.for_each(|key| _ = self.prefetch_likely(self.hash(key)));
     }
 
     #[inline(always)]
     pub fn find(&self, key: Key) -> Option<LevelId> {
         self.index.get(self.hash(key), |id| self[LevelId(id)].key == key).map(LevelId)
-    }
-
-    pub fn count(&self, id: LevelId) -> u32 {
-        self.counts[id.0 as usize]
     }
 
     /// The level for an order that [`Self::add`] is about to count in.
@@ -154,10 +174,9 @@ impl Levels {
     fn create(&mut self, key: Key) -> LevelId {
         let id = self.free.pop().unwrap_or_else(|| {
             self.queues.push(Queue::default());
-            self.counts.push(0);
             LevelId(self.queues.len() as u32 - 1)
         });
-        self.queues[id.0 as usize] = Queue { key, before: UNCHANGED, ..Queue::default() };
+        self.queues[id.0 as usize] = Queue { key, ..Queue::default() };
         self.index.insert(self.hash(key), id.0);
         id
     }
@@ -165,9 +184,9 @@ impl Levels {
     #[inline(always)]
     fn note(&mut self, id: LevelId) -> &mut Queue {
         let queue = &mut self.queues[id.0 as usize];
-        if queue.before == UNCHANGED && self.noting {
-            queue.before = queue.lots;
-            self.noted.push(id);
+        if queue.tally & NOTED == 0 && self.noting {
+            queue.tally |= NOTED;
+            self.noted.push((id, queue.lots));
         }
         queue
     }
@@ -178,18 +197,16 @@ impl Levels {
         if self[id].lots == 0 {
             self.show(id);
         }
-        self.counts[id.0 as usize] += 1;
         let queue = self.note(id);
-        queue.lots += lots.0;
+        (queue.lots, queue.tally) = (queue.lots + lots.0, queue.tally + 2);
         &mut queue.chain
     }
 
     /// Counts an order out of a level, and lets `unlink` change its list.
     #[inline(always)]
     pub fn take<R>(&mut self, id: LevelId, lots: Lots, unlink: impl FnOnce(&mut Chain) -> R) -> R {
-        self.counts[id.0 as usize] -= 1;
         let queue = self.note(id);
-        queue.lots -= lots.0;
+        (queue.lots, queue.tally) = (queue.lots - lots.0, queue.tally - 2);
         let result = unlink(&mut queue.chain);
         if queue.lots == 0 {
             self.hide(id);
@@ -206,19 +223,19 @@ impl Levels {
 
     #[inline(never)]
     fn show(&mut self, id: LevelId) {
-        let (market, side, price) = self[id].key.parts();
-        if !self[id].key.waiting() {
-            self.ladders[ladder_of(market, side)].insert(price);
+        let queue = &mut self.queues[id.0 as usize];
+        if !queue.key.waiting() {
+            queue.line = self.ladders.insert(queue.key);
         }
     }
 
     #[inline(never)]
     fn hide(&mut self, id: LevelId) {
-        let (market, side, price) = self[id].key.parts();
-        if !self[id].key.waiting() {
-            self.ladders[ladder_of(market, side)].remove(price);
+        let Queue { key, line, tally, .. } = self[id];
+        if !key.waiting() {
+            self.ladders.remove(Rung { key, line });
         }
-        if self[id].before == UNCHANGED {
+        if tally & NOTED == 0 {
             self.delete(id);
         }
     }
@@ -231,19 +248,25 @@ impl Levels {
     /// Gives each level whose size differs from that at the last call, in key order.
     pub fn drain_changes(&mut self, mut each: impl FnMut(MarketId, Side, Level)) {
         const LOOK_AHEAD: usize = 16;
+        let mut emptied = 0;
         for at in 0..self.noted.len() {
-            if let Some(&later) = self.noted.get(at + LOOK_AHEAD) {
+            if let Some(&(later, _)) = self.noted.get(at + LOOK_AHEAD) {
                 self.prefetch(later);
             }
-            let id = self.noted[at];
-            let Queue { key, lots, before, .. } = self[id];
-            self.queues[id.0 as usize].before = UNCHANGED;
+            let (id, before) = self.noted[at];
+            let Queue { key, lots, .. } = self[id];
+            self.queues[id.0 as usize].tally &= !NOTED;
             if lots != before && !key.waiting() {
                 self.changes.push((key.0, lots));
             }
-            if lots == 0 {
-                self.delete(id);
+            self.noted[emptied] = (id, key.0);
+            emptied += usize::from(lots == 0);
+        }
+        for at in 0..emptied {
+            if let Some(&(_, later)) = self.noted[..emptied].get(at + LOOK_AHEAD) {
+                self.prefetch_entry(self.hash(Key(later)));
             }
+            self.delete(self.noted[at].0);
         }
         self.noted.clear();
         radsort::sort_by_key(&mut self.changes, |&(key, _)| key);
@@ -254,8 +277,9 @@ impl Levels {
     }
 
     pub fn bytes(&self) -> usize {
-        let ladders = self.ladders.iter().map(Ladder::bytes).sum::<usize>();
-        let lists = size_of_val(&self.free[..]) + size_of_val(&self.counts[..]);
-        self.queues.bytes() + lists + self.index.bytes() + ladders
+        self.queues.bytes()
+            + size_of_val(&self.free[..])
+            + self.index.bytes()
+            + self.ladders.bytes()
     }
 }

@@ -6,7 +6,6 @@
 
 mod arena;
 mod books;
-mod delay;
 mod index;
 mod ladder;
 mod levels;
@@ -14,8 +13,10 @@ mod nodes;
 mod order;
 mod pages;
 
-pub use arena::{Arena, prefetch, prefetch_line};
-pub use books::{Books, ORDERS_MAX, bulk};
-pub use delay::{Delay, HINT_DISTANCE};
+pub use arena::{Arena, prefetch, prefetch_all_of, prefetch_line};
+pub use books::{Arrival, Books, Likely, ORDERS_MAX, Scouts, bulk};
 pub use index::{Hash, Index};
 pub use order::{Chain, Flags, Place, Resting, Slot};
+
+/// How many items of a list to load together, or ahead of their use.
+pub const HINT_DISTANCE: usize = 32;

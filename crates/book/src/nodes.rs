@@ -48,9 +48,14 @@ impl Node {
     #[inline(always)]
     pub fn order(&self, key: Key) -> Resting {
         let (Self { id, client_id, group, .. }, (market, side, price)) = (*self, key.parts());
-        let flags = Flags((self.packed >> LOTS_BITS) as u8 & 15).with_waiting(key.waiting());
+        let flags = self.flags().with_waiting(key.waiting());
         let (lots, account) = (self.lots(), self.account());
         Resting { id, client_id, lots, price, account, group, market, side, flags }
+    }
+
+    #[inline(always)]
+    pub fn flags(&self) -> Flags {
+        Flags((self.packed >> LOTS_BITS) as u8 & 15)
     }
 
     #[inline(always)]

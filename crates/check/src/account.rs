@@ -70,7 +70,10 @@ impl Account {
                 Event::Queued { call, .. } => {
                     self.first_call.get_or_insert(*call);
                     self.calls.push_back(*call);
-                    all.calls.queued(*call, block.id, ordinal.unwrap_or(0), &mut all.verdict);
+                    let may_be_held =
+                        head.answer.is_some_and(|it| self.requests.may_have_been_held(it.id));
+                    let place = (block.id.number, ordinal.unwrap_or(0));
+                    all.calls.queued(*call, place, may_be_held, &mut all.verdict);
                 }
                 Event::Receipt(receipt) => {
                     self.receipt(receipt.call, &mut all.verdict);

@@ -92,6 +92,7 @@ impl Checker {
                 self.summary.calls.unsettled(unsettled);
             }
             Record::ClosingVenue(venue) => self.summary.money.venue = Some(venue),
+            Record::ClosingFund(fund) => self.summary.money.fund = Some(fund),
             Record::Hash { node, boundary, hash } => {
                 self.summary.hashes.see(boundary, node, hash, &mut self.summary.verdict);
             }

@@ -59,4 +59,7 @@ pub enum Record {
     RightClocks { within_ms: u64 },
     /// A restore that left nothing out began this history. Only a replay needs it.
     Restored(Fork),
+    /// The insurance fund, read at the same marks as the [`Record::ClosingVenue`]. Once it has an
+    /// account, money is added up only with this, and that account need not be read.
+    ClosingFund(FundInfo),
 }

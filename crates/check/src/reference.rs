@@ -4,9 +4,9 @@ use kestrel_machine::Machine;
 use kestrel_model::{Block, Model};
 use kestrel_types::*;
 
-/// The reference model, which has only the newest rules. For a history that began under earlier
-/// ones, an engine that does nothing but apply the log stands in: recorded logs hold it to what
-/// those rules gave when they were released.
+/// The reference model, which has only the newest rules. Until those are activated, an engine that
+/// does nothing but apply the log stands in: recorded logs hold it to what earlier rules gave when
+/// they were released. The model then takes over from its records.
 pub enum Reference {
     /// The reference model.
     Model(Box<Model>),
@@ -29,10 +29,14 @@ impl Reference {
 
     /// Puts newer rules in force, right after a seal.
     pub fn activate(&mut self, rules: Rules) {
-        if let Self::Engine(machine, _) = self
-            && machine.rules() < rules
-        {
-            machine.apply(&Entry::Activate(rules));
+        match self {
+            Self::Engine(machine, _) if rules == Rules::NEWEST => {
+                *self = Self::Model(Model::activated(&machine.all_records()).into());
+            }
+            Self::Engine(machine, _) if machine.rules() < rules => {
+                machine.apply(&Entry::Activate(rules));
+            }
+            _ => {}
         }
     }
 
@@ -62,6 +66,14 @@ impl Reference {
         }
     }
 
+    /// Has the open fast block end by telling the members and rules.
+    pub fn line_up(&mut self, lineup: &Lineup) {
+        match self {
+            Self::Model(model) => model.line_up(lineup.clone()),
+            Self::Engine(machine, _) => _ = machine.apply(&Entry::Lineup(lineup.clone())),
+        }
+    }
+
     /// Closes the open fast block.
     pub fn close(&mut self, time: Millis) -> Block {
         match self {
@@ -78,6 +90,14 @@ impl Reference {
         match self {
             Self::Model(model) => model.calls_ready(),
             Self::Engine(_, ready) => *ready,
+        }
+    }
+
+    /// The most that a trial can have used on the call after the first `calls`, as far as is known.
+    pub fn overrun_max(&self, calls: u32) -> Gas {
+        match self {
+            Self::Model(model) => model.gas_of_call_after(calls),
+            Self::Engine(..) => Gas(u64::MAX),
         }
     }
 

@@ -106,11 +106,13 @@ impl Replay {
             }
             restore.into_iter().for_each(|history| model.fork(history));
             let block = match id.lane {
-                Lane::Fast => model.close(time),
+                Lane::Fast => {
+                    seen.lineup().into_iter().for_each(|lineup| model.line_up(lineup));
+                    model.close(time)
+                }
                 Lane::Slow => {
                     let calls = count.min(model.calls_ready());
-                    let slips = calls < model.calls_ready();
-                    model.seal(calls, slips.then(|| self.overrun_after(id)).flatten())
+                    model.seal(calls, self.overrun_at(id, calls, &model))
                 }
             };
             seen.compare(block, &mut model, verdict);
@@ -125,13 +127,18 @@ impl Replay {
         Ok(())
     }
 
-    /// Clients see an overrun only in the receipt of the call that slipped, as gas that it may not have
-    /// used. No trial gives up a call below the most late gas.
-    fn overrun_after(&self, block: BlockId) -> Option<Overrun> {
+    /// Clients see an overrun only in the receipt of the call that slipped, as gas that it may not
+    /// have used. When the leader gave up is its own choice, but only between the most late gas and
+    /// what the call would have used here. Any other figure in the receipt is then found wrong.
+    fn overrun_at(&self, block: BlockId, calls: u32, model: &Reference) -> Option<Overrun> {
         let mut later = self.blocks.range(block.next()..).map(|(_, seen)| seen);
         let next = later.find(|seen| seen.head.id.lane == Lane::Slow && seen.head.count > 0)?;
-        let first = next.receipts().min_by_key(|receipt| receipt.call)?;
-        (first.gas >= OVERRUN_MIN).then_some(Overrun { call: first.call, gas: first.gas })
+        let told = next.receipts().min_by_key(|receipt| receipt.call)?;
+        // One that ran out of gas pays for all of it anyway.
+        let may_show = told.gas >= OVERRUN_MIN && told.outcome != Err(Revert::OutOfGas);
+        let slips = calls < model.calls_ready();
+        let gas = (slips && may_show).then(|| told.gas.min(model.overrun_max(calls)))?;
+        (gas >= OVERRUN_MIN).then_some(Overrun { call: told.call, gas })
     }
 
     fn seen(&mut self, head: BlockHead) -> &mut Seen {
@@ -169,12 +176,22 @@ fn pass_unseen_blocks(
 }
 
 impl Seen {
-    fn receipts(&self) -> impl Iterator<Item = &Receipt> {
-        let events = self.items.iter().flat_map(|item| match item {
+    fn events(&self) -> impl Iterator<Item = &Event> {
+        self.items.iter().flat_map(|item| match item {
             StreamItem::Update(update) => &update.events[..],
             _ => &[],
-        });
-        events.filter_map(|event| if let Event::Receipt(it) = event { Some(&**it) } else { None })
+        })
+    }
+
+    fn receipts(&self) -> impl Iterator<Item = &Receipt> {
+        self.events()
+            .filter_map(|event| if let Event::Receipt(it) = event { Some(&**it) } else { None })
+    }
+
+    /// Like a block's time, this is the leader's word, and only its place can be checked.
+    fn lineup(&self) -> Option<&Lineup> {
+        self.events()
+            .find_map(|event| if let Event::Lineup(it) = event { Some(&**it) } else { None })
     }
 
     fn compare(&self, block: Block, model: &mut Reference, verdict: &mut Verdict) {

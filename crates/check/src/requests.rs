@@ -36,6 +36,32 @@ struct Session {
     /// The first request that the history shows being sent. Earlier ones are not judged.
     first_sent: Option<u64>,
     last_run: u64,
+    /// No request up to this may run any more. Only cancels pass one, and only within its block.
+    closed: u64,
+    /// The block of its last answer, and whether a request there had an order that may have been held.
+    block: BlockNumber,
+    may_hold: bool,
+}
+
+impl Session {
+    /// Notes a request that ran, with its operations if they are known. Gives whether it was in order.
+    fn run(&mut self, seq: u64, block: BlockNumber, ops: Option<&[Op]>) -> bool {
+        if std::mem::replace(&mut self.block, block) != block {
+            (self.closed, self.may_hold) = (self.last_run, false);
+        }
+        let is_known_to_have_run = ops.is_none() && self.first_sent.is_some_and(|it| it <= seq);
+        let is_in_order = seq > self.last_run
+            || seq < self.last_run && seq > self.closed && !is_known_to_have_run;
+        let has = |test: fn(&Op) -> bool| ops.map(|ops| ops.iter().any(test));
+        if has(|op| !matches!(op, Op::Cancel(_) | Op::CancelAll { .. })) == Some(true) {
+            self.closed = self.closed.max(seq);
+        }
+        let may_wait =
+            |op: &Op| matches!(op, Op::Place { .. } | Op::Replace { .. } | Op::Disconnect { .. });
+        self.may_hold |= has(may_wait) != Some(false);
+        self.last_run = self.last_run.max(seq);
+        is_in_order
+    }
 }
 
 impl Requests {
@@ -78,17 +104,16 @@ impl Requests {
         verdict: &mut Verdict,
     ) -> Option<Millis> {
         let account = update.head.account;
+        let waiting = self.waiting.remove(&id);
         let session = self.session(id);
         let (last, recorded) = (session.last_run, session.first_sent.is_some_and(|s| s <= id.seq));
-        session.last_run = last.max(id.seq);
         require!(
             verdict,
             AtMostOnce,
-            id.seq > last,
+            session.run(id.seq, block.id.number, waiting.as_ref().map(|it| &it.ops[..])),
             "account {account}: {id:?} ran when its session had reached {last}"
         );
         let digest = digest(block, update);
-        let waiting = self.waiting.remove(&id);
         self.remember(id, digest, waiting.as_ref().is_some_and(|waiting| waiting.resent));
         let Some(waiting) = waiting else {
             require!(
@@ -103,7 +128,7 @@ impl Requests {
         if let Some(first) = waiting.first_answer {
             compare_answers(first, digest, update, verdict);
         }
-        let mut results = update.events.iter().filter(|event| event.is_result());
+        let mut results = update.per_op().map(|events| &events[0]);
         let fits = waiting.ops.iter().all(|op| results.next().is_some_and(|r| answers(r, op)));
         require!(
             verdict,
@@ -112,6 +137,11 @@ impl Requests {
             "account {account}: the results of {id:?} are not those of the operations sent"
         );
         Some(waiting.first_sent)
+    }
+
+    /// Whether the request that was just answered may have waited for its block's close.
+    pub fn may_have_been_held(&mut self, id: RequestId) -> bool {
+        self.session(id).may_hold
     }
 
     /// When a request that still waits for its answer was first sent.
@@ -204,11 +234,37 @@ fn answers(result: &Event, op: &Op) -> bool {
         }
         (_, Event::Gone(gone)) => op.target() == Some(gone),
         (Op::Place { .. } | Op::Cancel(_) | Op::Replace { .. } | Op::Modify(_), _) => false,
+        (Op::Quote(ladder), Event::Quoted { kept, .. }) => usize::from(*kept) <= ladder.levels(),
+        (Op::Quote(_), _) => false,
         (Op::Call(_), result) => matches!(result, Event::Queued { .. }),
         (Op::AddKey(_), result) => matches!(result, Event::KeyAdded(_)),
         (Op::RevokeKey(key), result) => *result == Event::KeyRevoked(*key),
         (Op::Admin(_), Event::AccountOpened(_) | Event::MarketListed(_)) => true,
         (Op::Move(movement), result) => answers(result, &movement.funds.unreferenced()),
         (_, result) => *result == Event::Done,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a session's requests may be answered so: each as its number, block and operation.
+    fn are_in_order(answers: &[(u64, u64, Option<&Op>)]) -> bool {
+        let mut session = Session { first_sent: Some(1), ..Session::default() };
+        answers.iter().all(|(seq, block, op)| {
+            session.run(*seq, BlockNumber(*block), op.map(std::slice::from_ref))
+        })
+    }
+
+    #[test]
+    fn only_cancels_pass_an_earlier_request_and_only_within_its_block() {
+        let (cancel, other) = (&Op::cancel(ClientOrderId(1)), &Op::SetDeadMan { at: None });
+        let [cancel, other] = [Some(cancel), Some(other)];
+        assert!(are_in_order(&[(3, 1, cancel), (1, 1, other), (2, 1, other), (4, 2, other)]));
+        assert!(!are_in_order(&[(2, 1, other), (1, 1, other)]));
+        assert!(!are_in_order(&[(2, 1, cancel), (1, 2, other)]));
+        assert!(!are_in_order(&[(3, 1, cancel), (2, 1, other), (1, 1, other)]));
+        assert!(!are_in_order(&[(1, 1, cancel), (2, 1, cancel), (1, 1, None)]), "it ran twice");
     }
 }

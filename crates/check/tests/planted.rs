@@ -257,3 +257,18 @@ fn a_file_gives_back_what_two_writers_wrote_and_damage_is_named() {
     assert!(matches!(error(b""), HistoryError::NotAHistory));
     assert!(matches!(error(b"seed = 1"), HistoryError::NotAHistory));
 }
+
+/// The program's account is the fund's, and is not read like the others.
+#[test]
+fn the_funds_account_counts_once() {
+    for (error, is_right) in [(0, true), (1, false), (-99, false)] {
+        let mut story = Story::faultless();
+        let Record::ClosingAccount { info, .. } = story.record("program").clone() else { panic!() };
+        let AccountInfo { id, collateral, positions, .. } = info;
+        let fund = FundInfo { account: Some(id), positions, ..FundInfo::default() };
+        *story.record("program") = Record::ClosingFund(fund);
+        let Record::ClosingVenue(venue) = story.record("venue") else { panic!() };
+        venue.insurance = collateral + Atoms(error);
+        assert_eq!(story.verdicts().map(|it| it.broke(Rule::Conservation)), [!is_right; 2]);
+    }
+}

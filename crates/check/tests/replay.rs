@@ -1,7 +1,8 @@
 //! The replay must catch what tells a consistent story and is still against the rules.
 
-use kestrel_check::*;
-use kestrel_model::Model;
+use kestrel_check::{Reference, *};
+use kestrel_examples::probe;
+use kestrel_model::Block;
 use kestrel_types::*;
 
 fn place(side: Side) -> Vec<Op> {
@@ -16,31 +17,73 @@ fn place(side: Side) -> Vec<Op> {
     })]
 }
 
+/// A venue, and all that its clients sent and got.
+struct Venue {
+    reference: Reference,
+    records: Vec<Record>,
+}
+
+const KEY: PublicKey = PublicKey::Ed25519([0; 32]);
+
+impl Venue {
+    fn under(rules: Rules) -> Self {
+        let keys = vec![KeyGrant { key: KEY, role: Role::Operator }];
+        let genesis = Genesis { keys, time: Millis(0) };
+        let reference = Reference::under(rules, &genesis);
+        let records = vec![Record::Genesis(genesis), Record::Rules { since: Boundary(0), rules }];
+        Self { reference, records }
+    }
+
+    /// Runs a block of one request.
+    fn send(&mut self, account: u32, ops: Vec<Op>) {
+        let seq = self.reference.head().id.number.0 + 1;
+        let id = RequestId { key: KeyId(0), session: SessionId(1), seq };
+        let request = Request { account: AccountId(account), id, expires: None, ops: ops.into() };
+        self.reference.request(&request);
+        self.records.push(Record::Sent(request));
+        self.close();
+    }
+
+    fn close(&mut self) {
+        let closed = self.reference.close(self.reference.head().time + Millis(100));
+        self.tell(closed);
+    }
+
+    /// Runs on to the next boundary.
+    fn seal(&mut self, calls: u32, overrun: Option<Overrun>) {
+        while self.reference.head().id.next().lane == Lane::Fast {
+            self.close();
+        }
+        let sealed = self.reference.seal(calls, overrun);
+        self.tell(sealed);
+    }
+
+    fn tell(&mut self, Block { head: block, updates, .. }: Block) {
+        self.records.push(Record::Block(block));
+        self.records.extend(updates.into_iter().map(|update| Record::Update { block, update }));
+    }
+}
+
 /// Accounts 1 and 2 offer at one price, in that order, and account 3 buys from the first.
 fn history() -> Vec<Record> {
-    let key = PublicKey::Ed25519([0; 32]);
-    let genesis = Genesis { keys: vec![KeyGrant { key, role: Role::Operator }], time: Millis(0) };
+    let mut venue = two_offers(Rules::NEWEST);
+    venue.send(3, place(Side::Buy));
+    venue.records
+}
+
+fn two_offers(rules: Rules) -> Venue {
     let terms = MarketTerms::default();
     let spec = MarketSpec { name: "M".into(), tick_value: 1, lot_decimals: 0, terms };
-    let mut set_up = vec![Admin::OpenAccount { owners: vec![key], deposit: Atoms(1_000) }; 3];
+    let mut set_up = vec![Admin::OpenAccount { owners: vec![KEY], deposit: Atoms(1_000) }; 3];
     set_up.push(Admin::ListMarket { spec, mark: Ticks(100) });
     set_up.push(Admin::SetGuards(Guards { funding_depth: Atoms(1), ..Guards::default() }));
     let set_up = set_up.into_iter().map(|admin| Op::Admin(admin.into())).collect();
 
-    let (mut model, mut records) = (Model::new(&genesis), vec![Record::Genesis(genesis)]);
-    for (account, ops) in
-        (0..).zip([set_up, place(Side::Sell), place(Side::Sell), place(Side::Buy)])
-    {
-        let id = RequestId { key: KeyId(0), session: SessionId(1), seq: 1 };
-        let request = Request { account: AccountId(account), id, expires: None, ops: ops.into() };
-        model.request(&request);
-        records.push(Record::Sent(request));
-        let closed = model.close(Millis(100 * u64::from(account)));
-        records.extend(
-            closed.updates.into_iter().map(|update| Record::Update { block: closed.head, update }),
-        );
+    let mut venue = Venue::under(rules);
+    for (account, ops) in (0..).zip([set_up, place(Side::Sell), place(Side::Sell)]) {
+        venue.send(account, ops);
     }
-    records
+    venue
 }
 
 fn check(records: Vec<Record>) -> Result<Verdict, Incomplete> {
@@ -82,4 +125,43 @@ fn a_history_that_lacks_a_request_is_not_called_right() {
     let mut records = history();
     records.retain(|record| !matches!(record, Record::Sent(it) if it.account == AccountId(2)));
     assert_eq!(check(records), Err(Incomplete::Request { block: BlockNumber(3), ordinal: 0 }));
+}
+
+#[test]
+fn the_model_judges_all_that_follows_an_activation() {
+    for earlier in Rules::supported().filter(|it| (Rules(2)..Rules::NEWEST).contains(it)) {
+        let mut venue = two_offers(earlier);
+        venue.seal(0, None);
+        venue.reference.activate(Rules::NEWEST);
+        assert!(matches!(venue.reference, Reference::Model(_)));
+        venue.records.push(Record::Rules { since: Boundary(1), rules: Rules::NEWEST });
+        venue.send(3, place(Side::Buy));
+        assert_eq!(check(venue.records).unwrap().violations, []);
+    }
+}
+
+/// Whether the replay accepts a call of so many rounds that slips, and then pays for this gas.
+fn accepts_overrun(rounds: u32, gas: u64) -> bool {
+    let mut venue = Venue::under(Rules::NEWEST);
+    let account = Admin::OpenAccount { owners: vec![KEY], deposit: Atoms(1 << 40) };
+    venue.send(0, vec![Op::Admin(account.into())]);
+    venue.send(1, vec![Op::Call(probe::deploy(&[]).into())]);
+    (0..2).for_each(|calls| venue.seal(calls, None));
+    // It computes only until the call before it is in a boundary.
+    let is_first = [probe::get_at_boundary(b"k"), probe::skip_if_odd(1), probe::abort("")];
+    let scripts = [vec![probe::set(b"k", &[0])], [&is_first[..], &[probe::spin(rounds)]].concat()];
+    let call = |script: Vec<_>| probe::call(AccountId(2), &script, Grant::default());
+    let call = |script| Op::Call(Call { gas_limit: Gas(50_000_000), ..call(script) }.into());
+    venue.send(1, scripts.map(call).into());
+    venue.seal(0, None);
+    venue.seal(1, Some(Overrun { call: CallId(3), gas: Gas(gas) }));
+    venue.seal(1, None);
+    !check(venue.records).unwrap().broke(Rule::Model)
+}
+
+#[test]
+fn a_call_that_slipped_pays_only_for_an_overrun_that_it_could_have_had() {
+    assert!(accepts_overrun(u32::MAX, 20_000_000));
+    assert!(!accepts_overrun(10, 20_000_000), "it was light at both boundaries");
+    assert!(!accepts_overrun(u32::MAX, 5_000_000), "no trial gives up so early");
 }

@@ -173,6 +173,15 @@ impl Client {
         self.run(Op::cancel(client_id)).await
     }
 
+    /// Has the account's quotes pulled when this client is dropped, dies or is cut off; or no longer.
+    /// It renews the lease by itself, also after a reconnection.
+    pub async fn cancel_on_disconnect(&self, lease: Option<Lease>) -> Result<Ack> {
+        _ = self.commands.send(Command::Renew(None));
+        let ack = self.run(Op::CancelOnDisconnect(lease.clone().map(Box::new))).await?;
+        _ = self.commands.send(Command::Renew(lease));
+        Ok(ack)
+    }
+
     /// Runs an operator's action, and returns its result.
     pub async fn admin(&self, action: Admin) -> Result<Event> {
         let ack = self.run(Op::Admin(Box::new(action))).await?;
@@ -232,7 +241,7 @@ impl Client {
     /// Asks a question. The reply is exact for the block that comes with it.
     pub async fn query(&self, query: Query) -> Result<(BlockHead, Reply)> {
         // An older gateway would hang up on the question, and its venue runs older rules.
-        if query.first_link() > LinkVersion(2) && self.protocol < 3 {
+        if query.first_link() > LinkVersion(self.protocol.max(2).into()) {
             return Err(ClientError::Read(QueryError::RulesNotActive.into()));
         }
         let message = ToGateway::Query { id: 0, at_least: BlockId::default(), query: query.into() };

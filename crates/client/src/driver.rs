@@ -26,6 +26,8 @@ pub(crate) enum Command {
         expires: Option<Millis>,
         waiter: Waiter,
     },
+    /// Keeps renewing this lease from now on, or none.
+    Renew(Option<Lease>),
     /// A query, a control or a status request. The driver fills in its id.
     Ask {
         message: ToGateway,
@@ -54,6 +56,8 @@ pub(crate) struct Driver {
     receipts: HashMap<CallId, Answer<Receipt>>,
     session_floor: SessionId,
     ended: Option<SessionError>,
+    /// With when it is next due, and the request that last renewed it.
+    lease: Option<(Lease, Instant, u64)>,
 }
 
 impl Driver {
@@ -66,6 +70,7 @@ impl Driver {
             receipts: HashMap::new(),
             session_floor: SessionId(0),
             ended: None,
+            lease: None,
         };
         let (commands, inbox) = mpsc::unbounded_channel();
         tokio::spawn(driver.run(inbox));
@@ -99,6 +104,7 @@ impl Driver {
             Command::Submit { ops, expires, waiter } => {
                 self.link.session.submit(&ops, expires, waiter);
             }
+            Command::Renew(lease) => self.lease = lease.map(|it| (it, Instant::now(), 0)),
             Command::Ask { mut message, deadline, answer } => {
                 self.next_question += 1;
                 self.link.must_stay |= is_control(&message);
@@ -124,6 +130,7 @@ impl Driver {
             Notice::Ready(key) => {
                 self.session_floor = key.map_or(self.session_floor, |key| key.session_floor);
                 self.repeat_questions();
+                self.lease.iter_mut().for_each(|it| (it.1, it.2) = (Instant::now(), 0));
             }
             Notice::Item { head, item: StreamItem::Update(update), answers } => {
                 for event in &update.events {
@@ -208,11 +215,29 @@ impl Driver {
             self.link.session.send(&question.message);
             question.sent = self.link.session.is_ready();
         }
-        self.link.must_stay = self.questions.values().any(|it| is_control(&it.message));
+        self.renew_lease(now);
+        // A move to another gateway would look like the end of the session.
+        self.link.must_stay =
+            self.lease.is_some() || self.questions.values().any(|it| is_control(&it.message));
         if let Some(error) = &self.ended {
             self.receipts
                 .drain()
                 .for_each(|(_, waiter)| _ = waiter.send(Err(error.clone().into())));
+        }
+    }
+
+    fn renew_lease(&mut self, now: Instant) {
+        let session = &mut self.link.session;
+        if let Some((lease, due, last)) = &mut self.lease
+            && *due <= now
+            && session.is_ready()
+            && !session.unanswered().any(|(seq, _)| seq == *last)
+        {
+            let outcomes = mpsc::unbounded_channel().0;
+            let waiter = Waiter { outcomes, receipt: None, deadline: Cell::new(None) };
+            *due = now + Duration::from_millis(lease.within.0 / 4);
+            *last =
+                session.submit(&[Op::CancelOnDisconnect(Some(lease.clone().into()))], None, waiter);
         }
     }
 

@@ -64,7 +64,8 @@ pub(crate) struct Link<T> {
 
 impl<T> Link<T> {
     pub fn new(gateways: Gateways, session: Session<T>) -> Self {
-        let current = rand::random_range(0..gateways.count());
+        let home = session.account().map(|it| kestrel_types::home_of(it, gateways.count()));
+        let current = home.unwrap_or_else(|| rand::random_range(0..gateways.count()));
         Self {
             session,
             notices: VecDeque::new(),

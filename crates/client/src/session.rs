@@ -135,6 +135,11 @@ impl<T> Session<T> {
         }
     }
 
+    /// The account that it acts for, unless it is a guest's.
+    pub fn account(&self) -> Option<AccountId> {
+        self.identity.as_ref().map(|identity| identity.account)
+    }
+
     /// The session's id.
     pub fn id(&self) -> SessionId {
         self.id
@@ -378,6 +383,9 @@ impl<T> Session<T> {
             FromGateway::Reply { id, result } => Some(Notice::Reply { id, result }),
             FromGateway::Controlled { id, result } => Some(Notice::Controlled { id, result }),
             FromGateway::Status1 { id, status } => {
+                Some(Notice::Status { id, status: status.into() })
+            }
+            FromGateway::Status3 { id, status } => {
                 Some(Notice::Status { id, status: status.into() })
             }
             FromGateway::Status { id, status } => Some(Notice::Status { id, status }),

@@ -1,6 +1,6 @@
 //! Settings. The defaults suit round trips of up to about 100 ms.
 
-use kestrel_types::{Genesis, NodeId, Rules};
+use kestrel_types::{Genesis, HistoryId, NodeId, Rules};
 use std::time::Duration;
 
 /// What a replica needs to be told.
@@ -16,6 +16,8 @@ pub struct Config {
     pub successors: Vec<NodeId>,
     /// What it logs first, if it leads a cluster that has not begun. It fills in the time.
     pub genesis: Genesis,
+    /// The history that it is of.
+    pub history: HistoryId,
     /// What to make of its disk.
     pub start: Start,
     /// The newest rules that it supports. A cluster that it founds starts under them.
@@ -30,7 +32,8 @@ impl Config {
     /// The defaults.
     pub fn new(id: NodeId, seed: u64, peers: Vec<NodeId>, genesis: Genesis) -> Self {
         let (successors, start, timing, limits) = Default::default();
-        Self { id, seed, peers, successors, genesis, start, rules: Rules::NEWEST, timing, limits }
+        let (history, rules) = (HistoryId::ORIGINAL, Rules::NEWEST);
+        Self { id, seed, peers, successors, genesis, history, start, rules, timing, limits }
     }
 }
 

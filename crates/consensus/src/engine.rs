@@ -23,6 +23,10 @@ use raft::{
 };
 use std::collections::BTreeSet;
 
+/// No more log is kept for a follower than it can be sent in this many round trips. One that is
+/// further behind is level sooner by skipping ahead.
+const CATCH_UP_ROUND_TRIPS: u64 = 32;
+
 pub(crate) struct Engine {
     raft: Raft<Store>,
     pub outbox: Outbox,
@@ -31,6 +35,7 @@ pub(crate) struct Engine {
     enforced: (Membership, Option<Membership>),
     /// This replica's, for its answers to heartbeats.
     pub health: Health,
+    pub is_whole: bool,
     /// The last fast block that this replica has executed.
     pub executed: BlockNumber,
     /// An index that a majority's checkpoints have reached.
@@ -81,6 +86,7 @@ impl Engine {
             committed,
             enforced: Default::default(),
             health: Health::default(),
+            is_whole: true,
             executed: BlockNumber(0),
             covered: 0,
             limits,
@@ -285,7 +291,9 @@ impl Engine {
         let store = self.raft.mut_store();
         store.skip_to = covered;
         let by_count = safe.saturating_sub(self.limits.retain_entries);
+        let window = self.limits.piece_bytes.saturating_mul(self.limits.appends_in_flight as u64);
         let retained = self.limits.retain_bytes.min(self.spare_bytes);
+        let retained = retained.min(window.saturating_mul(CATCH_UP_ROUND_TRIPS));
         let through = store.within(retained, safe).max(by_count);
         if through > store.base().index {
             assert!(through <= safe, "trimming entry {through}, which no checkpoint covers");

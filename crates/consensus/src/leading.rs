@@ -7,7 +7,7 @@ use crate::{
     message::Health, sequencer::Sequencer,
 };
 use kestrel_log::Body;
-use kestrel_types::{NodeId, Rules};
+use kestrel_types::{BlockNumber, Entry, Lineup, NodeId, Rules};
 use std::{collections::BTreeMap, time::Duration};
 
 /// How many times [`Timing::level`] a leader may lag before it makes way for a level follower.
@@ -21,6 +21,7 @@ const READ_PIECES: u64 = 4;
 struct Follower {
     heard_at: Option<Duration>,
     health: Health,
+    is_whole: bool,
     reading: bool,
 }
 
@@ -61,10 +62,12 @@ impl Leading {
         }
     }
 
-    pub fn heard(&mut self, now: Duration, from: NodeId, health: Option<Health>) {
+    /// A follower's health comes with whether it is whole.
+    pub fn heard(&mut self, now: Duration, from: NodeId, health: Option<(Health, bool)>) {
         let follower = self.followers.entry(from).or_default();
         follower.heard_at = Some(now);
-        follower.health = health.unwrap_or(follower.health);
+        (follower.health, follower.is_whole) =
+            health.unwrap_or((follower.health, follower.is_whole));
     }
 
     pub fn fetched(&mut self, peer: NodeId) {
@@ -97,7 +100,7 @@ impl Leading {
         heard_at.is_some_and(|at| now - at < self.timing.election / 2)
     }
 
-    /// A member's lag, if it is reachable, is whole and holds nearly the whole log.
+    /// A member's lag, if it is reachable, is fit to lead and holds nearly the whole log.
     fn lag(&self, engine: &Engine, id: NodeId, now: Duration) -> Option<Duration> {
         let store = engine.store();
         let lacks = store.bytes_after(engine.matched(id));
@@ -152,14 +155,19 @@ impl Leading {
         let (own, voters, majority) = (engine.id(), &members.voters, members.majority());
         let is_level = |id| self.lag(engine, id, now).is_some_and(|lag| lag <= self.timing.level);
         let is_up = |id| id == own || self.is_reachable(id, now);
-        let lag = |id| if id == own { engine.health.lag } else { self.lag(engine, id, now) };
+        let is_whole = |id| match id == own {
+            true => engine.is_whole && engine.health.lag.is_some(),
+            false => self.lag(engine, id, now).is_some() && self.followers[&id].is_whole,
+        };
         let count = |test: &dyn Fn(NodeId) -> bool| voters.iter().filter(|id| test(**id)).count();
         match change {
-            Change::Promote(id) if !is_level(id) => return Err(ChangeError::NotLevel(id)),
+            Change::Promote(id) if !is_level(id) || !is_whole(id) => {
+                return Err(ChangeError::NotLevel(id));
+            }
             Change::Remove(id) if id == own => return Err(ChangeError::Leads(id)),
             _ if count(&is_up) < majority => return Err(ChangeError::NoMajority),
             // The member that goes may have the last copy of what they lack.
-            Change::Remove(_) if count(&|id| lag(id).is_some()) < majority => {
+            Change::Remove(_) if count(&is_whole) < majority => {
                 return Err(ChangeError::NotWhole);
             }
             _ => {}
@@ -179,6 +187,9 @@ impl Leading {
         while self.handover_until.is_none() {
             self.activate_if_due(engine, clock.now);
             let Some(entry) = self.sequencer.next(now, takes_requests(engine)) else { break };
+            if matches!(entry, Entry::Close { .. }) {
+                self.tell_lineup(engine);
+            }
             engine.append(Body::Venue(entry));
         }
         let (committed, executed) = (engine.committed().cursor.block, engine.executed);
@@ -198,6 +209,28 @@ impl Leading {
             }
             engine.heartbeat();
             self.make_way_if_unfit(engine, clock.now);
+        }
+    }
+
+    /// Puts a change of members or of rules into the block that is about to close, and so into the
+    /// permanent records. It goes by the log, so a new leader tells what the last one did not.
+    fn tell_lineup(&self, engine: &mut Engine) {
+        let cursor = self.sequencer.cursor();
+        let is_change =
+            |body: &Body| matches!(body, Body::Members(_) | Body::Venue(Entry::Activate(_)));
+        let is_founding = cursor.block <= BlockNumber(1);
+        if cursor.rules.tells_lineups()
+            && !is_founding
+            && engine.store().since_last_close().any(is_change)
+        {
+            let members = engine.store().newest_members();
+            let [voters, observers] =
+                [&members.voters, &members.observers].map(|ids| ids.iter().copied().collect());
+            engine.append(Body::Venue(Entry::Lineup(Lineup {
+                rules: cursor.rules,
+                voters,
+                observers,
+            })));
         }
     }
 

@@ -14,6 +14,15 @@ pub struct PeerMessage {
     pub(crate) message: Message,
 }
 
+impl PeerMessage {
+    /// Its form before link version 4, if that is another. There, only the whole are fit to lead.
+    pub fn before_link_4(&self) -> Option<Self> {
+        let Message::Raft { term, says: Says::Short(health) } = self.message else { return None };
+        let message = Message::Raft { term, says: Says::Alive(Health { lag: None, ..health }) };
+        Some(Self { incarnations: self.incarnations.clone(), message })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Message {
     Raft {
@@ -67,7 +76,7 @@ pub(crate) struct EntryId {
 /// What a follower tells the leader about its executor.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Health {
-    /// `None` unless it is whole, and its disk is not in doubt.
+    /// `None` unless it is fit to lead, and its disk is not in doubt.
     pub lag: Option<Duration>,
     /// The index of its newest durable checkpoint.
     pub checkpoint: u64,
@@ -109,6 +118,15 @@ pub(crate) enum Says {
     },
     /// The leader hands over: stand now.
     TakeOver,
+    /// [`Says::Alive`] from one that could lead, but is not whole. Since link version 4.
+    Short(Health),
+}
+
+impl Says {
+    /// Whether it is what a follower answers its leader.
+    pub fn follows(&self) -> bool {
+        matches!(self, Self::Appended(_) | Self::Mismatch { .. } | Self::Alive(_) | Self::Short(_))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

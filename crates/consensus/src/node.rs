@@ -40,6 +40,9 @@ impl Consensus {
         if engine.incarnations().of(config.id) == Incarnation::default() {
             engine.outbox.set_doubt(engine.doubt().max(Doubt::Unproven));
         }
+        if engine.doubt() != Doubt::None {
+            engine.outbox.edit_incarnations().reach(config.history, config.id);
+        }
         if config.start == Start::TrustDisk && engine.doubt() != Doubt::None {
             engine.outbox.edit_incarnations().renew(config.id, config.seed);
             engine.outbox.set_doubt(Doubt::None);
@@ -153,10 +156,11 @@ impl Consensus {
                 from_leader = true;
                 engine.covered = engine.covered.max(covered);
             }
-            Says::Alive(reported) => health = Some(reported),
+            Says::Alive(reported) => health = Some((reported, true)),
+            Says::Short(reported) => health = Some((reported, false)),
             _ => {}
         }
-        let follows = matches!(says, Says::Appended(_) | Says::Mismatch { .. } | Says::Alive(_));
+        let follows = says.follows();
         engine.receive(from, term, says, engine.is_leader() || self.election.is_loyal(now));
         if term == engine.term() {
             if from_leader {
@@ -292,10 +296,15 @@ impl Consensus {
         }
     }
 
-    /// Reports how far execution is behind the log, or `None` unless the replica is *whole*: able
-    /// to give the state and every block from its own disk.
+    /// Reports how far execution is behind the log, or `None` unless the replica is fit to lead.
     pub fn set_lag(&mut self, lag: Option<Duration>) {
         self.engine.health.lag = lag;
+    }
+
+    /// Reports whether the replica is *whole*: it would lose nothing if all its peers were gone.
+    /// Changes of members wait for that. Until it is called, one that is fit to lead is whole.
+    pub fn set_whole(&mut self, is_whole: bool) {
+        self.engine.is_whole = is_whole;
     }
 
     /// Reports the last fast block that has been executed.

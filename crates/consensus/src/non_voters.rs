@@ -23,7 +23,6 @@ impl NonVoters {
 
     /// Whether to pass over what a non-voter says.
     pub fn ignores(&self, now: Duration, says: &Says) -> bool {
-        let follows = matches!(says, Says::Appended(_) | Says::Mismatch { .. } | Says::Alive(_));
-        !follows && now < self.ignored_until
+        !says.follows() && now < self.ignored_until
     }
 }

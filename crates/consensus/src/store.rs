@@ -125,6 +125,12 @@ impl Store {
         }
     }
 
+    /// The entries after the last close, newest first.
+    pub fn since_last_close(&self) -> impl Iterator<Item = &Body> {
+        let bodies = self.slots.iter().rev().map(|slot| &slot.entry.body);
+        bodies.take_while(|body| !matches!(body, Body::Venue(kestrel_types::Entry::Close { .. })))
+    }
+
     pub fn position(&self, index: u64) -> Position {
         assert!((self.base.index..=self.last().index).contains(&index), "{index} is not kept");
         let mut position = self.base.clone();

@@ -4,9 +4,9 @@ mod cluster;
 
 use cluster::Cluster;
 use kestrel_consensus::{Effect, Overflow};
-use kestrel_seal::{Report, State};
+use kestrel_seal::{Report, State, Window};
 use kestrel_types::{BlockNumber, Boundary, Entry, codec::Packer};
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 /// Runs until the leader asks for a trial, and returns the leader and its term.
 fn until_trial(cluster: &mut Cluster) -> (u64, u64) {
@@ -32,6 +32,7 @@ fn after_tenth_close(cluster: &Cluster) -> Vec<String> {
         Entry::Settle { calls, .. } => format!("settle {calls}"),
         Entry::Seal { calls, .. } => format!("seal {calls}"),
         Entry::Overran { overrun, .. } => format!("overran {}", overrun.gas),
+        Entry::Lineup(_) => "lineup".to_owned(),
         Entry::Fork(history) => history.to_string(),
         Entry::Activate(rules) => format!("rules {rules}"),
     });
@@ -154,4 +155,19 @@ fn without_a_time_nothing_is_logged_and_then_a_close_goes_before_the_requests() 
     cluster.run(50);
     let after: Vec<_> = cluster.entries().skip(logged).map(|(_, entry)| entry).collect();
     assert!(matches!(after[..], [Entry::Close { .. }, Entry::Requests(_), ..]), "{after:?}");
+}
+
+#[test]
+fn no_call_is_tried_at_the_time_of_a_close_that_an_outage_held_up() {
+    let (length, block) = (Duration::from_millis(85), BlockNumber(10));
+    let mut window = Window::new(length, length, block);
+    let mut tried_after = |closed_at: u64, wait: u64| {
+        let now = Duration::from_secs(closed_at + wait);
+        window.closed(Duration::from_secs(closed_at));
+        let offer = window.open(now, block);
+        assert_eq!(window.is_over(now), offer.is_none());
+        offer.is_some()
+    };
+    // The third is owed, however slow commits are.
+    assert_eq!([0, 20, 40].map(|closed_at| tried_after(closed_at, 15)), [false, false, true]);
 }

@@ -5,6 +5,8 @@
 
 mod agreement;
 mod assets;
+mod capacity;
+mod fund;
 mod market;
 mod metrics;
 mod observer;
@@ -14,6 +16,8 @@ mod trouble;
 mod verdict;
 
 pub use agreement::{common_boundary, hash_at};
+pub use capacity::Load;
+pub use fund::FundPosition;
 pub use sight::{Market, Sight, ask_gateway};
 pub use trouble::{Trouble, outage, troubles};
 pub use verdict::{Tone, Verdict};

@@ -1,7 +1,7 @@
 //! Prometheus metrics of this gateway, and of the replicas as it sees them.
 
 use crate::observer::{Observer, Totals};
-use crate::{Sight, Verdict, agreement, trouble};
+use crate::{Load, Sight, Verdict, agreement, trouble};
 use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
 use kestrel_gateway_core::Latencies;
 use kestrel_types::node_wire::{ReplicaRole, ReplicaStatus, SlowBlockCost};
@@ -17,7 +17,7 @@ const BUCKETS_MS: [u64; 16] =
 type Labels = Vec<(&'static str, String)>;
 type Gauge<T> = (&'static str, &'static str, fn(&T) -> f64);
 
-const OF_REPLICA: [Gauge<ReplicaStatus>; 11] = [
+const OF_REPLICA: [Gauge<ReplicaStatus>; 12] = [
     ("replica_leader", "1 if it leads, and hears a majority", |r| flag(r.pulse.leads)),
     ("replica_voting", "1 if it counts towards a majority", |r| {
         flag(
@@ -36,6 +36,9 @@ const OF_REPLICA: [Gauge<ReplicaStatus>; 11] = [
     ("replica_state_bytes", "Replicated state in its memory", |r| r.state_bytes as f64),
     ("replica_disk_used_bytes", "The size of its data folder", |r| r.disk_bytes as f64),
     ("replica_disk_free_bytes", "Free space on that disk", |r| r.disk_free_bytes as f64),
+    ("replica_room_days", "How long its records can grow before new risk is refused", |r| {
+        r.room_lasts.map_or(f64::INFINITY, |it| it.0 as f64 / kestrel_types::DAY_MS as f64)
+    }),
     ("replica_queued_calls", "Calls waiting to settle", |r| r.queued_calls.into()),
     ("replica_newest_rules", "The newest rules that its build has", |r| r.newest_rules.0.into()),
 ];
@@ -77,6 +80,7 @@ impl Collector for Scrape {
         out.troubles(&self.0, &sight)?;
         out.venue(&self.0, &sight.status)?;
         out.replicas(&sight.status)?;
+        out.capacity(&sight.status)?;
         out.gateway(&self.0)
     }
 }
@@ -136,8 +140,15 @@ impl Writer<'_> {
         self.gauge("oracle_age_max_seconds", "The age at which a mark is stale", Some(age_max))?;
         self.gauge(
             "insurance_fund",
-            "The insurance fund less the venue's debt, in the settlement currency",
+            "The insurance fund's equity at the marks, in the settlement currency",
             money(venue.insurance),
+        )?;
+        let held = seen.fund.iter().flatten();
+        self.family(
+            "insurance_fund_position",
+            "The value of what the fund has taken over and not yet sold, negative for a short",
+            MetricType::Gauge,
+            held.flat_map(|it| Some((vec![("market", it.market.clone())], money(it.value)?))),
         )?;
         self.gauge("debt", "Losses that neither the fund nor gains bore", money(venue.debt()))?;
         self.gauge("net_deposits", "Deposits less withdrawals", money(venue.net_deposits))?;
@@ -193,6 +204,17 @@ impl Writer<'_> {
         )?;
         let busy = stages.map(|(labels, timing)| (labels, timing.total_us as f64 / 1e6));
         self.family("replica_stage_seconds", "Time spent in a stage", MetricType::Counter, busy)
+    }
+
+    fn capacity(&mut self, status: &ClusterStatus) -> fmt::Result {
+        let (all, ratio) =
+            (Load::all("gateway", status), |it: &Load| f64::from(it.percent) / 100.0);
+        let sample =
+            |it: &Load| (vec![("node", it.node.clone()), ("job", it.job.clone())], ratio(it));
+        let help = "The share of its time that a job took in the last ten seconds";
+        self.family("load_ratio", help, MetricType::Gauge, all.iter().map(sample))?;
+        let help = "The highest of those loads";
+        self.gauge("capacity_used_ratio", help, Load::highest(all).as_ref().map(ratio))
     }
 
     fn gateway(&mut self, observer: &Observer) -> fmt::Result {

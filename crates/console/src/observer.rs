@@ -1,5 +1,6 @@
 //! Watches the gateway in the background, so that no page or scrape waits for the cluster.
 
+use crate::FundPosition;
 use crate::{Market, Sight, Trouble, ask_gateway, outage, troubles};
 use futures_util::future::join_all;
 use kestrel_gateway::Handle;
@@ -42,6 +43,7 @@ pub struct Seen {
     pub seconds: VecDeque<Second>,
     /// The venue's totals, the block that they are of, and when that block was first seen here.
     pub venue: Option<(BlockHead, VenueInfo, Instant)>,
+    pub fund: Option<Vec<FundPosition>>,
     /// When this gateway last refused a request for overload.
     refused_at: Option<Instant>,
     markets: Option<(Instant, Vec<Market>)>,
@@ -172,6 +174,11 @@ impl Observer {
                 if known.as_ref().is_none_or(|(last, ..)| *last != head) {
                     *known = Some((head, venue, Instant::now()));
                 }
+            }
+            if let Some(fund) =
+                FundPosition::read(|query| async { self.ask(query).await.ok() }).await
+            {
+                self.seen.lock().fund = Some(fund);
             }
             tokio::time::sleep(SECOND).await;
         }

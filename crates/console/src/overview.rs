@@ -1,7 +1,7 @@
 //! The JSON behind the console's page, but for its market. `web/types.d.ts` mirrors it.
 
 use crate::observer::{Observer, Second};
-use crate::{Messages, Trouble, Verdict, agreement, trouble};
+use crate::{Load, Messages, Trouble, Verdict, agreement, trouble};
 use kestrel_types::node_wire::{ReplicaRole, ReplicaStatus, SlowBlockCost};
 use kestrel_types::{decimal::Scale, *};
 use serde::Serialize;
@@ -17,6 +17,7 @@ pub struct Overview {
     blocks: Vec<Block>,
     seconds: Vec<Second>,
     venue: Option<Venue>,
+    capacity: Option<Load>,
     /// The queue, and the leader's window and last slow block.
     queued_calls: Option<u32>,
     call_wait_ms: Option<u64>,
@@ -61,6 +62,7 @@ struct Venue {
     accounts: u32,
     open_orders: u64,
     insurance: String,
+    fund_holds: Option<String>,
     debt: String,
     oracle_age_ms: Option<u64>,
     liquidations_pending: u32,
@@ -107,6 +109,7 @@ pub fn gather(observer: &Observer, messages: Messages) -> Overview {
         others: others.collect(),
         verdict: Verdict::new(&sight, &troubles),
         troubles,
+        capacity: Load::highest(Load::all("this gateway", status)),
         replicas: replicas.collect(),
         blocks: blocks.collect(),
         seconds: seen.seconds.iter().copied().collect(),
@@ -114,6 +117,7 @@ pub fn gather(observer: &Observer, messages: Messages) -> Overview {
             accounts: venue.accounts,
             open_orders: venue.open_orders,
             insurance: Scale::MONEY.format(venue.fund().0),
+            fund_holds: seen.fund.as_deref().map(crate::FundPosition::summary),
             debt: Scale::MONEY.format(venue.debt().0),
             liquidations_pending: venue.liquidations_pending,
             oracle_age_ms: seen.oracle_age().map(|age| age.as_millis() as u64),

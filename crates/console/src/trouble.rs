@@ -2,7 +2,7 @@
 
 use crate::{Market, Sight, agreement};
 use kestrel_types::client_wire::ClusterStatus;
-use kestrel_types::node_wire::{ReplicaRole, ReplicaStatus};
+use kestrel_types::node_wire::{ReplicaRole, ReplicaStatus, Shortage};
 use kestrel_types::{BLOCK_MS, MarketStatus, Millis, NodeId, Trust, span_text};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,10 +40,11 @@ impl Trouble {
 
 type Check = fn(&Sight) -> Option<String>;
 
-pub(crate) const OF_THE_VENUE: [(&str, Check); 8] = [
+pub(crate) const OF_THE_VENUE: [(&str, Check); 9] = [
     ("no_leader", |it| no_leader(&it.status)),
     ("no_blocks", |it| no_blocks(&it.status)),
     ("no_answers", no_answers),
+    ("no_room", |it| no_room(&it.status)),
     ("markets_closed", markets_closed),
     ("stale_marks", |it| stale_marks(&it.status)),
     ("jumping_marks", jumping_marks),
@@ -148,6 +149,15 @@ fn no_leader(status: &ClusterStatus) -> Option<String> {
 fn no_blocks(status: &ClusterStatus) -> Option<String> {
     (status.head.is_none() || status.head_age_ms > SILENCE_MAX_MS)
         .then(|| format!("no block has arrived for {}", span_text(Millis(status.head_age_ms))))
+}
+
+pub(crate) fn no_room(status: &ClusterStatus) -> Option<String> {
+    let taken = match Shortage::of(reachable(status).into_iter()) {
+        Shortage::None => return None,
+        Shortage::Risk => "only cancels, withdrawals, prices and orders that reduce a position",
+        Shortage::Most => "only cancels and withdrawals",
+    };
+    Some(format!("too few voters have room for their records, so it takes {taken}"))
 }
 
 fn no_answers(sight: &Sight) -> Option<String> {
@@ -282,6 +292,15 @@ mod tests {
         let leaderless = verdict(|it, _| it.status.leader = None);
         assert_eq!(leaderless, "Bad Not taking orders: no leader has a majority");
         assert_eq!(verdict(|_, all| all[0].vitals.has_bad_debt = true), "Bad In trouble: bad debt");
+    }
+
+    #[test]
+    fn it_takes_no_orders_while_a_majority_is_short_of_room() {
+        let alarm = Alarm { name: "records_full".into(), detail: String::new() };
+        let short = |count| {
+            verdict(|_, all| all[..count].iter_mut().for_each(|it| it.alarms.push(alarm.clone())))
+        };
+        assert_eq!([1, 2].map(short), ["Slow Taking orders", "Bad Not taking orders: no room"]);
     }
 
     #[test]

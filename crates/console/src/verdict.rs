@@ -32,7 +32,8 @@ impl Verdict {
     /// Trading has to be seen: what cannot be read does not trade.
     pub fn new(sight: &Sight, troubles: &[Trouble]) -> Self {
         let outage = trouble::outage(&sight.status);
-        let markets = sight.markets.as_deref().filter(|_| outage.is_none()).unwrap_or_default();
+        let is_open = outage.is_none() && trouble::no_room(&sight.status).is_none();
+        let markets = sight.markets.as_deref().filter(|_| is_open).unwrap_or_default();
         let markets_trading = markets.iter().filter(|it| it.trades()).count();
         let trading = markets_trading > 0 && markets_trading == markets.len();
 

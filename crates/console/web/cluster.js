@@ -3,7 +3,7 @@
 import { byId, bytes, facts, html, table, UNKNOWN, whole } from "./dom.js";
 
 /** @param {Overview} overview */
-export function showCluster({ gateway, verdict, troubles, replicas, venue }) {
+export function showCluster({ gateway, verdict, troubles, replicas, venue, capacity }) {
   document.body.classList.remove("stale");
   const members = replicas.filter(({ is_member }) => is_member);
   const up = members.filter(({ state }) => state && !state.is_behind).length;
@@ -18,9 +18,11 @@ export function showCluster({ gateway, verdict, troubles, replicas, venue }) {
       Accounts: whole(venue?.accounts),
       "Open orders": whole(venue?.open_orders),
       "Insurance fund": money(venue?.insurance),
+      "The fund holds": venue?.fund_holds ?? UNKNOWN,
       Debt: money(venue?.debt),
       "Oldest mark": whole(venue?.oracle_age_ms, " ms"),
       "Pending liquidations": whole(venue?.liquidations_pending),
+      "Capacity used": capacity ? `${capacity.percent}%, by ${capacity.job}` : UNKNOWN,
     }),
   );
   const headings = [

@@ -12,10 +12,12 @@ interface Overview {
     accounts: number;
     open_orders: number;
     insurance: string;
+    fund_holds: string | null;
     debt: string;
     oracle_age_ms: number | null;
     liquidations_pending: number;
   } | null;
+  capacity: { node: string; job: string; percent: number } | null;
   queued_calls: number | null;
   call_wait_ms: number | null;
   window_us: number | null;

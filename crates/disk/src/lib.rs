@@ -10,6 +10,7 @@
 
 mod real;
 mod sim;
+mod unreadable;
 
 pub use real::RealDisk;
 pub use sim::SimDisk;
@@ -39,6 +40,9 @@ pub trait Disk: Debug + Send + Sync {
 
     /// The files directly in a folder, sorted, without the folder's name. A missing folder is empty.
     fn list(&self, folder: &str) -> io::Result<Vec<String>>;
+
+    /// The same for the folders directly in it.
+    fn folders(&self, folder: &str) -> io::Result<Vec<String>>;
 
     /// Makes a folder, and the names in it, as durable as they look.
     fn sync_names(&self, folder: &str) -> io::Result<()>;
@@ -77,7 +81,8 @@ pub trait Disk: Debug + Send + Sync {
 
 /// An open file. It has no cursor, so threads can share it.
 pub trait File: Debug + Send + Sync {
-    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`]. A sector that
+    /// cannot be read gives wrong bytes, for the caller's checksums to find.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
     /// Writes all of `bytes` at `offset`. A gap after the old end reads as zeros.

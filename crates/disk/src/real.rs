@@ -1,5 +1,6 @@
 //! A folder of the operating system's file system.
 
+use crate::unreadable::{Unopened, is_unreadable, read_around};
 use crate::{Disk, File, UNBOUNDED_BYTES};
 use std::{
     fs, io,
@@ -7,6 +8,9 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
+
+/// Linux reads a file a page at a time.
+const PAGE_BYTES: u64 = 4 << 10;
 
 /// A real folder.
 #[derive(Clone, Debug)]
@@ -24,6 +28,7 @@ impl RealDisk {
     }
 
     /// Uses a folder whose files it opens only for reading, so that they may be write-protected.
+    /// The folder is made only when a file is.
     pub fn read_only(root: &Path) -> Self {
         Self { root: root.into(), writes: false }
     }
@@ -31,6 +36,19 @@ impl RealDisk {
     /// The folder.
     pub fn root(&self) -> &Path {
         &self.root
+    }
+
+    fn names(&self, folder: &str, of_folders: bool) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in or_absent(fs::read_dir(self.root.join(folder)))?.into_iter().flatten() {
+            let entry = entry?;
+            let kind = entry.file_type()?;
+            if of_folders == (kind.is_dir() || kind.is_symlink() && entry.path().is_dir()) {
+                names.extend(entry.file_name().into_string());
+            }
+        }
+        names.sort();
+        Ok(names)
     }
 }
 
@@ -46,7 +64,13 @@ impl Disk for RealDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(fs::File::options().read(true).write(self.writes).open(self.root.join(name))?))
+        match fs::File::options().read(true).write(self.writes).open(self.root.join(name)) {
+            Err(error) if is_unreadable(&error) => {
+                tracing::error!(name, %error, "a file cannot be opened");
+                Ok(Arc::new(Unopened))
+            }
+            file => Ok(Arc::new(file?)),
+        }
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -63,15 +87,11 @@ impl Disk for RealDisk {
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        let mut names = Vec::new();
-        for entry in or_absent(fs::read_dir(self.root.join(folder)))?.into_iter().flatten() {
-            let entry = entry?;
-            if !entry.file_type()?.is_dir() {
-                names.extend(entry.file_name().into_string());
-            }
-        }
-        names.sort();
-        Ok(names)
+        self.names(folder, false)
+    }
+
+    fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.names(folder, true)
     }
 
     fn sync_names(&self, folder: &str) -> io::Result<()> {
@@ -107,7 +127,7 @@ impl Disk for RealDisk {
 
 impl File for fs::File {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
+        read_around(|at, bytes| self.read_exact_at(bytes, at), PAGE_BYTES, offset, buffer)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -1,10 +1,11 @@
 //! A disk in memory that misbehaves on request, in a way that its seed fixes.
 
-use crate::{Disk, File, UNBOUNDED_BYTES};
+use crate::{Disk, File, UNBOUNDED_BYTES, unreadable::read_around};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::{collections::BTreeMap, io, path::Path, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{io, path::Path, sync::Arc};
 
 /// The unit in which unsynced writes survive. Far smaller than a real sector, so that the short
 /// records of a test tear too.
@@ -23,6 +24,7 @@ struct Device {
     capacity: Option<u64>,
     changes_left: Option<u64>,
     syncs_left: Option<u64>,
+    traffic_bytes: u64,
     /// Each name whose change is not durable, with the file that it had before, oldest first.
     unsynced_names: Vec<(String, Option<Shared>)>,
 }
@@ -34,6 +36,8 @@ struct Contents {
     visible: Vec<u8>,
     durable: Vec<u8>,
     unsynced: Vec<Change>,
+    /// The bytes that cannot be read, until they are written again.
+    unreadable: BTreeSet<usize>,
 }
 
 #[derive(Clone, Debug)]
@@ -56,7 +60,16 @@ impl SimDisk {
 
     fn with(files: BTreeMap<String, Shared>, random: ChaCha8Rng) -> Self {
         let (capacity, changes_left, syncs_left, unsynced_names) = Default::default();
-        let device = Device { files, random, capacity, changes_left, syncs_left, unsynced_names };
+        let traffic_bytes = 0;
+        let device = Device {
+            files,
+            random,
+            capacity,
+            changes_left,
+            syncs_left,
+            traffic_bytes,
+            unsynced_names,
+        };
         Self { device: Arc::new(Mutex::new(device)) }
     }
 
@@ -86,7 +99,7 @@ impl SimDisk {
     /// Drops the clean pages from the cache, and with them all that a failed sync left there.
     pub fn evict(&self) {
         for contents in self.device.lock().files.values() {
-            let Contents { visible, durable, unsynced } = &mut *contents.lock();
+            let Contents { visible, durable, unsynced, .. } = &mut *contents.lock();
             visible.clone_from(durable);
             unsynced.iter().for_each(|change| change.apply(visible));
         }
@@ -112,16 +125,40 @@ impl SimDisk {
         self.device.lock().capacity = bytes;
     }
 
+    /// The bytes that have been read and written since the last call.
+    pub fn take_traffic(&self) -> u64 {
+        std::mem::take(&mut self.device.lock().traffic_bytes)
+    }
+
     /// Flips one bit of one file whose name starts with `prefix`. Returns the file and the byte.
     pub fn flip_bit(&self, prefix: &str) -> Option<(String, u64)> {
+        self.harm(prefix, |Contents { visible, durable, .. }, at, random| {
+            let bit = 1 << random.random_range(0..8);
+            visible.get_mut(at).into_iter().chain(durable.get_mut(at)).for_each(|b| *b ^= bit);
+        })
+    }
+
+    /// The same, but makes the byte's sector fail with `EIO`.
+    pub fn spoil_sector(&self, prefix: &str) -> Option<(String, u64)> {
+        self.harm(prefix, |contents, at, _| {
+            let start = at - at % SECTOR_BYTES;
+            contents.unreadable.extend(start..contents.visible.len().min(start + SECTOR_BYTES));
+        })
+    }
+
+    fn harm(
+        &self,
+        prefix: &str,
+        harm: impl FnOnce(&mut Contents, usize, &mut ChaCha8Rng),
+    ) -> Option<(String, u64)> {
         let Device { files, random, .. } = &mut *self.device.lock();
         let candidates: Vec<_> = (files.iter())
             .filter(|(name, file)| name.starts_with(prefix) && !file.lock().visible.is_empty())
             .collect();
         let (name, contents) = candidates.get(random.random_range(0..candidates.len().max(1)))?;
-        let Contents { visible, durable, .. } = &mut *contents.lock();
-        let (at, bit) = (random.random_range(0..visible.len()), random.random_range(0..8));
-        visible.get_mut(at).into_iter().chain(durable.get_mut(at)).for_each(|b| *b ^= 1 << bit);
+        let contents = &mut *contents.lock();
+        let at = random.random_range(0..contents.visible.len());
+        harm(contents, at, random);
         Some(((*name).clone(), at as u64))
     }
 
@@ -259,6 +296,15 @@ impl Disk for SimDisk {
         Ok(split.filter(|(parent, _)| *parent == folder).map(|(_, name)| name.to_owned()).collect())
     }
 
+    fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
+        let device = self.device.lock();
+        let inside = device.files.keys().filter_map(|name| {
+            let rest = Path::new(name).strip_prefix(folder).ok()?.to_str()?;
+            Some(rest.split_once('/')?.0.to_owned())
+        });
+        Ok(Vec::from_iter(BTreeSet::from_iter(inside)))
+    }
+
     fn sync_names(&self, folder: &str) -> io::Result<()> {
         let mut device = self.device.lock();
         device.admit_change()?;
@@ -287,6 +333,10 @@ impl SimFile {
         }
         let mut contents = self.contents.lock();
         change.apply(&mut contents.visible);
+        contents.unreadable.retain(|byte| match &change {
+            Change::Write(at, bytes) => !(*at..at + bytes.len()).contains(byte),
+            Change::Resize(size) => byte < size,
+        });
         contents.unsynced.push(change);
         if excess == 0 { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
     }
@@ -294,13 +344,22 @@ impl SimFile {
 
 impl File for SimFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.device.lock().traffic_bytes += buffer.len() as u64;
         let contents = self.contents.lock();
-        let bytes = contents.visible.get(offset as usize..).and_then(|b| b.get(..buffer.len()));
-        buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
-        Ok(())
+        let read = |offset: u64, buffer: &mut [u8]| {
+            let wanted = offset as usize..(offset as usize).saturating_add(buffer.len());
+            let bytes = contents.visible.get(wanted.clone()).ok_or(io::ErrorKind::UnexpectedEof)?;
+            if contents.unreadable.range(wanted).next().is_some() {
+                return Err(rustix::io::Errno::IO.into());
+            }
+            buffer.copy_from_slice(bytes);
+            Ok(())
+        };
+        read_around(read, SECTOR_BYTES as u64, offset, buffer)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.device.lock().traffic_bytes += bytes.len() as u64;
         self.change(Change::Write(offset as usize, bytes.to_vec()), offset + bytes.len() as u64)
     }
 

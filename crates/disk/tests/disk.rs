@@ -13,6 +13,7 @@ fn keeps_the_contract(disk: &dyn Disk) {
     disk.replace("a/w", b"1").unwrap();
     disk.rename("a/x", "a/y").unwrap();
     assert_eq!(disk.list("a").unwrap(), ["w", "y"]);
+    assert_eq!(["", "a"].map(|folder| disk.folders(folder).unwrap()), [["a"], ["b"]]);
     assert_eq!(disk.read("a/y").unwrap().unwrap(), b"\0\0cd");
     assert_eq!(["", "a/b", "z"].map(|folder| disk.folder_bytes(folder).unwrap()), [9, 4, 0]);
     ["a", "z"].iter().for_each(|folder| disk.sync_names(folder).unwrap());
@@ -113,4 +114,26 @@ fn a_copy_escapes_later_damage_and_a_full_disk_refuses_to_grow() {
     disk.remove("f").unwrap();
     disk.replace("g", &[0; 3]).unwrap();
     assert_eq!(disk.free_bytes().unwrap(), 7);
+}
+
+#[test]
+fn a_sector_that_cannot_be_read_costs_its_own_bytes_until_they_are_written_again() {
+    let disk = SimDisk::new(0);
+    disk.replace("f", &[1; 320]).unwrap();
+    let (_, at) = disk.spoil_sector("f").unwrap();
+    let bytes = disk.read("f").unwrap().unwrap();
+    let wrong = Vec::from_iter((0..320).filter(|at| bytes[*at as usize] != 1));
+    assert_eq!(wrong, Vec::from_iter(at / 32 * 32..at / 32 * 32 + 32));
+    disk.open("f").unwrap().write_at(0, &[2; 320]).unwrap();
+    assert_eq!(disk.read("f").unwrap().unwrap(), [2; 320]);
+}
+
+/// A process has nothing mapped at address 0, so reading its own memory there gives a real `EIO`.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_real_read_error_gives_wrong_bytes() {
+    let file = RealDisk::read_only("/proc/self".as_ref()).open("mem").unwrap();
+    let mut bytes = [0; 10_000];
+    file.read_at(0, &mut bytes).unwrap();
+    assert!(!bytes.contains(&0));
 }

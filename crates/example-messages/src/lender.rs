@@ -6,9 +6,13 @@
 
 use alloc::vec::Vec;
 
-/// What selling collateral may cost suppliers, in parts per million of its value. The pool's books
-/// count collateral at that much less.
+/// The least that the pool's books take off collateral for selling it, in parts per million of its value.
 pub const SALE_COST_PPM: u32 = 30_000;
+/// How far through the mark a sale may close the vault's positions at suppliers' cost, with the fee.
+/// It is the venue's own band for liquidations.
+pub const SALE_BAND_PPM: u32 = 50_000;
+/// How many accounts one `Enforceable` looks at.
+pub const LISTED_ACCOUNTS: u32 = 512;
 /// Credit must be repaid in full within this time of being drawn: 30 days.
 pub const CREDIT_TERM_MS: u64 = 30 * 24 * 3_600_000;
 /// The most credit lines of one pool.
@@ -53,14 +57,14 @@ messages! {
         Everyone,
     }
 
-    /// What a call asks for. Every command returns an [`Outcome`].
+    /// What a call asks for. Each returns an [`Outcome`], unless it names another output.
     pub enum Command {
         /// Swaps the sender's margin for pool shares. Needs a grant to spend `amount`. Refused
         /// while loans that are short of collateral wait for `Enforce`.
         Supply { amount: i128 },
         /// Swaps pool shares for margin, if that much is not lent out. It also does `Claim`.
         Withdraw { shares: i128 },
-        /// Pays a loan into the sender's margin.
+        /// Pays a loan into the sender's margin. One with a credit line must have the pool as a viewer.
         Borrow { amount: i128 },
         /// Takes the sender's debt from its margin, up to what the call grants.
         Repay,
@@ -71,7 +75,7 @@ messages! {
         /// Sells as much as it can of the collateral of a borrower who owes too much, and writes
         /// off what is left without any. Also closes a dead credit line, and counts a new pledge.
         Enforce { borrower: u32 },
-        /// Tells an account's pool shares, what withdrawing them would pay, and its debt.
+        /// Tells an account, or its viewer, its pool shares, what withdrawing them would pay, and its debt.
         Balance { account: u32 },
         /// `Withdraw`, unless that would pay less than `min_amount`. With a positive one it also
         /// works while untrusted marks keep loans from being valued, and counts those as nothing.
@@ -79,6 +83,21 @@ messages! {
         /// Pays the sender its part of what has been repaid on credit lines that were written off
         /// while it held shares.
         Claim,
+        /// Lists the [`Loans`] that `Enforce` would act on, among the [`LISTED_ACCOUNTS`] accounts around
+        /// this one. Start at 0.
+        Enforceable { from: u32 },
+        /// Tells the [`Terms`].
+        Terms,
+        /// `WithdrawAtLeast`, which asks the vault nothing and counts the loans that stand on it as
+        /// nothing. It is the way out while the vault is paused.
+        Abandon { shares: i128, min_amount: i128 },
+    }
+
+    /// One page of the loans that can be enforced.
+    pub struct Loans {
+        pub borrowers: Vec<u32>,
+        /// Where the next page starts, unless this is the last.
+        pub next: Option<u32>,
     }
 
     /// What a command did or found.
@@ -88,7 +107,7 @@ messages! {
         pub shares: i128,
         /// The money moved, or those shares' value.
         pub amount: i128,
-        /// What the borrower owes afterwards.
+        /// What the borrower owes afterwards. 0 from an `Enforce` that found the loan covered.
         pub debt: i128,
     }
 

@@ -31,6 +31,8 @@ messages! {
         Rarely(u16),
         /// The number, if it is positive. Otherwise the call aborts.
         Require(u16),
+        /// 1 if so much could be taken from the sender, and otherwise 0.
+        TryTake(u16),
         /// A mistake in a script: it looks at a value.
         Look(u16),
         /// Another: it reads the program's cash plainly.

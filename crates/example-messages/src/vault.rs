@@ -44,7 +44,7 @@ impl BorshDeserialize for Terms {
 }
 
 messages! {
-    /// What a call asks for. `Report` returns a [`Report`], and every other an [`Outcome`].
+    /// What a call asks for. `Report` returns a [`Report`], `Recover` a [`Recovered`], and every other an [`Outcome`].
     ///
     /// A vault of the first release knows those up to `Seize`.
     pub enum Command {
@@ -52,10 +52,10 @@ messages! {
         /// to spend `amount`.
         Deposit { amount: i128, min_shares: i128 },
         /// Closes these shares' part of the positions, and swaps them for at least `min_amount` of
-        /// margin. Queued redemptions are served first. It reverts unless all can be paid in full.
+        /// margin. Up to 8 queued redemptions are served first. It reverts unless all are paid in full.
         /// A `min_amount` of over half their value lets it close beyond the exit band.
         Redeem { shares: i128, min_amount: i128 },
-        /// Tells an account's shares, and what they are worth at the marks now.
+        /// Tells an account, or its viewer, its shares and what they are worth at the marks now.
         Balance { account: u32 },
         /// Puts the sender's shares in the queue of redemptions, for when the books are thin.
         Queue { shares: i128 },
@@ -76,6 +76,7 @@ messages! {
         /// Puts the sender's shares, which must be past their lock-up, under a lender's control.
         Pledge { lender: u32, shares: i128 },
         /// Tells the shares that a holder has pledged to the sender, and what they are worth now.
+        /// `lots` is 1 from a vault that knows `Secure`.
         Lien { holder: u32 },
         /// Gives a holder back all that it pledged to the sender.
         Release { holder: u32 },
@@ -84,8 +85,8 @@ messages! {
         /// Tells what some shares are worth at the marks now.
         Appraise { shares: i128 },
         /// Redeems a holder's pledged shares worth `amount` into the sender's margin, or as many as
-        /// the books take for at most `cost_ppm` of their value, which may be none. Queued redemptions
-        /// first get a turn each.
+        /// the books take for at most `cost_ppm` of their value, which may be none. Up to 8 queued
+        /// redemptions first get a turn each.
         Foreclose { holder: u32, amount: i128, cost_ppm: u32 },
         /// Takes back the sender's shares from 2,000 places of the queue, after the first `skip`.
         Unqueue {
@@ -97,10 +98,30 @@ messages! {
         /// `Redeem`, with the sender taking over the shares' part of the positions, at the marks.
         /// It needs a grant to trade, and neither the books nor the queue.
         RedeemInKind { shares: i128, min_amount: i128 },
-        /// Tells the terms, and how an account stands. It prices nothing, so it always answers.
+        /// Tells an account, or its viewer, the terms and how it stands. It prices nothing.
         Report { account: u32 },
         /// Anyone: closes positions at the mark or better, while the vault is short of margin.
         Cut,
+        /// Tells the shares that a holder has pledged to the sender. When the sender ends, the call
+        /// reverts unless they are then worth `value`. So the sender does not wait for the books.
+        Secure { holder: u32, value: i128 },
+        /// Tells what all the shares are worth together: the account's equity, and the cash.
+        Assets,
+        /// `Foreclose`, which works around what holds a sale up. It may put the vault's cash back into
+        /// its margin, sell more than `amount`, and leave positions open at their whole value.
+        /// `cost_ppm`, which must be below a million, bounds all that the pledge loses.
+        Recover { holder: u32, amount: i128, cost_ppm: u32 },
+    }
+
+    /// What `Recover` did.
+    #[derive(Copy, Default)]
+    pub struct Recovered {
+        /// The shares redeemed.
+        pub shares: i128,
+        /// The money paid.
+        pub amount: i128,
+        /// What the rest of the pledge is now worth.
+        pub left: i128,
     }
 
     /// What a depositor should know.
@@ -172,7 +193,7 @@ messages! {
 
     /// The event of each payment to a queued redemption.
     pub struct Served {
-        /// Whose redemption was paid.
-        pub holder: u32,
+        /// What it was paid. Up to 0.3.0 the event named the holder instead.
+        pub amount: i128,
     }
 }

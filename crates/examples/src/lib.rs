@@ -49,6 +49,11 @@ fn deployment(wasm: &'static [u8], input: &impl BorshSerialize) -> Call {
     }
 }
 
+fn with_more_gas(call: Call) -> Call {
+    let more = Gas(TRADING_GAS);
+    Call { gas_limit: call.gas_limit + more, late_gas_limit: call.late_gas_limit + more, ..call }
+}
+
 /// `gas` is for all but the load, and may be late.
 fn command(
     program: AccountId,
@@ -74,8 +79,19 @@ pub mod vault {
 
     /// The program.
     pub const WASM: &[u8] = include_bytes!("../wasm/vault.wasm");
-    /// The one of release 0.2.0, with its faults, for testing upgrades: [`WASM`] needs rules 3.
+    /// The one of release 0.2.0, with its faults, for testing upgrades: [`WASM`] needs rules 4.
     pub const WASM_0_2: &[u8] = include_bytes!("../wasm/vault-0.2.wasm");
+    /// Likewise the one of release 0.3.0, which needs rules 3.
+    pub const WASM_0_3: &[u8] = include_bytes!("../wasm/vault-0.3.wasm");
+
+    /// The newest that runs under these rules.
+    pub fn wasm_under(rules: kestrel_types::Rules) -> &'static [u8] {
+        match (rules.serves_funds(), rules.has_risk_actions()) {
+            (true, _) => WASM,
+            (false, true) => WASM_0_3,
+            (false, false) => WASM_0_2,
+        }
+    }
 
     /// Enough for one that sends no orders, even if its script is retried.
     const RETRIED_GAS: u64 = 400_000;
@@ -108,9 +124,7 @@ pub mod vault {
     /// The same, with the code of any release.
     pub fn deploy_code(wasm: &'static [u8], terms: &Terms) -> Call {
         // The constructor notes each market that the manager may trade in.
-        let (call, markets) = (deployment(wasm, terms), Gas(TRADING_GAS));
-        let late_gas_limit = call.late_gas_limit + markets;
-        Call { gas_limit: call.gas_limit + markets, late_gas_limit, ..call }
+        with_more_gas(deployment(wasm, terms))
     }
 
     /// Runs a command, and grants what it needs.
@@ -135,6 +149,7 @@ pub mod vault {
             | Command::RedeemInKind { .. }
             | Command::Seize { .. }
             | Command::Foreclose { .. }
+            | Command::Recover { .. }
             | Command::Unqueue { .. }
             | Command::Pass
             | Command::Cut
@@ -155,8 +170,15 @@ pub mod lender {
 
     /// The program.
     pub const WASM: &[u8] = include_bytes!("../wasm/lender.wasm");
+    /// The one of release 0.3.0, with its faults, for testing upgrades: [`WASM`] needs rules 4.
+    pub const WASM_0_3: &[u8] = include_bytes!("../wasm/lender-0.3.wasm");
 
-    /// The most that lets one sender queue a full request of them. It falls short only if dozens of
+    /// The newest that runs under these rules.
+    pub fn wasm_under(rules: kestrel_types::Rules) -> &'static [u8] {
+        if rules.serves_funds() { WASM } else { WASM_0_3 }
+    }
+
+    /// So one sender can queue 500 of them. It falls short only if dozens of
     /// credit lines have just died, and a `Balance` closes those.
     const SUPPLY_GAS: u64 = 2_000_000;
 
@@ -168,7 +190,13 @@ pub mod lender {
 
     /// Deploys a pool. Fund it with a `Supply` command.
     pub fn deploy(terms: &Terms) -> Call {
-        deployment(WASM, terms)
+        deploy_code(WASM, terms)
+    }
+
+    /// The same, with the code of any release.
+    pub fn deploy_code(wasm: &'static [u8], terms: &Terms) -> Call {
+        // The constructor calls the vault.
+        with_more_gas(deployment(wasm, terms))
     }
 
     /// Runs a command. A repayment is granted all that it needs. The output is an [`Outcome`].
@@ -178,14 +206,17 @@ pub mod lender {
             Command::Supply { amount } => (SUPPLY_GAS, amount),
             Command::Withdraw { .. }
             | Command::WithdrawAtLeast { .. }
+            | Command::Abandon { .. }
             | Command::Balance { .. } => (gas::LATE_MAX.0, 0),
             // For load tests, so with gas for a loan on credit only. An earlier loan may have been
             // larger, and has grown by its interest.
             Command::BorrowOrRepay { amount } => (PLAIN_GAS, amount.saturating_mul(10)),
             Command::Repay => (TRADING_GAS, kestrel_vm::limits::AMOUNT_MAX),
-            Command::Borrow { .. } | Command::Release | Command::Claim => (TRADING_GAS, 0),
+            Command::Borrow { .. } | Command::Release | Command::Claim | Command::Terms => {
+                (TRADING_GAS, 0)
+            }
             // The vault closes the seized shares' part of its positions.
-            Command::Enforce { .. } => (gas::LATE_MAX.0, 0),
+            Command::Enforce { .. } | Command::Enforceable { .. } => (gas::LATE_MAX.0, 0),
         };
         command(pool, what, load, gas, spend)
     }
@@ -211,6 +242,12 @@ pub mod liquidator {
         // If an earlier call has just liquidated this holder, reading it makes the computing late.
         Call { late_gas_limit: call.gas_limit.min(gas::LATE_MAX), ..call }
     }
+}
+
+/// The guide's maker, which quotes one market and hedges in another.
+pub mod hedger {
+    /// The program.
+    pub const WASM: &[u8] = include_bytes!("../wasm/hedger.wasm");
 }
 
 /// A program for tests of the script library.

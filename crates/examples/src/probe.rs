@@ -13,7 +13,7 @@ pub use kestrel_example_messages::probe::Seen;
 
 mod scripted;
 
-pub use scripted::{Ending, scripted};
+pub use scripted::{Ending, deferred, scripted};
 
 use crate::encode;
 use abi::Op as HostOp;
@@ -150,7 +150,7 @@ pub fn appraise(account: AccountId, positions: bool) -> Step {
 /// # Panics
 /// On an operation that programs cannot send.
 pub fn orders(account: AccountId, ops: &[Op]) -> Step {
-    let orders: Vec<_> = ops.iter().map(order).collect();
+    let orders: Vec<_> = ops.iter().flat_map(records).collect();
     host(HostOp::Orders, account.0.as_bytes(), orders.as_bytes())
 }
 
@@ -177,7 +177,7 @@ pub fn liquidate(account: AccountId, market: MarketId) -> Step {
 
 /// Sends the probe's own orders, for their totals and first two fills.
 pub fn trade(ops: &[Op]) -> Step {
-    let orders: Vec<_> = ops.iter().map(order).collect();
+    let orders: Vec<_> = ops.iter().flat_map(records).collect();
     host(HostOp::Trade, 2u32.as_bytes(), orders.as_bytes())
 }
 
@@ -239,6 +239,25 @@ pub fn skip_if_odd(steps: u8) -> Step {
 
 fn money(op: HostOp, account: AccountId, amount: Atoms) -> Step {
     host(op, abi::Money { amount: amount.0, account: account.0, reserved: [0; 3] }.as_bytes(), &[])
+}
+
+fn records(op: &Op) -> Vec<abi::Order> {
+    let Op::Quote(ladder) = op else { return vec![order(op)] };
+    let (client_id, market) = (ladder.first_id.0, ladder.market.0);
+    let (kind, lots) = (abi::kind::LADDER, ladder.levels() as u64);
+    let head = abi::Order { client_id, market, lots, kind, ..Default::default() };
+    let sides = [(0, &ladder.bids), (abi::flag::SELL, &ladder.asks)];
+    let levels = sides.into_iter().flat_map(|(flags, levels)| {
+        let kind = abi::kind::POST_ONLY;
+        levels.iter().map(move |it| abi::Order {
+            price: it.price.0,
+            lots: it.lots.0,
+            kind,
+            flags,
+            ..head
+        })
+    });
+    [head].into_iter().chain(levels).collect()
 }
 
 fn order(op: &Op) -> abi::Order {

@@ -1,7 +1,7 @@
-//! The protocol's ranges and its bounds on work. Changing one changes results.
+//! The protocol's ranges and its bounds on one piece of work. Changing one changes results.
 //!
 //! The ranges keep arithmetic far inside 128 bits: a lot is worth under 2⁴⁷ atoms and an exposure
-//! is under 2⁴² lots, so a value times a rate is under 2¹⁰⁹, and so is a sum over all markets.
+//! is under 2⁴⁶ lots, so a value times a rate is under 2¹¹³, and so is a sum over all markets.
 
 use kestrel_types::*;
 
@@ -17,6 +17,10 @@ pub const LOT_VALUE_MAX: u64 = 10u64.pow(14);
 pub const AMOUNT_MAX: Atoms = Atoms(10i128.pow(24));
 
 pub const POSITION_LOTS_MAX: Lots = Lots(1 << 40);
+/// The fund may come to hold all of it, and a stake has room for less than 2⁴⁶ lots.
+pub const OPEN_INTEREST_MAX: Lots = Lots(63 << 40);
+/// A new market's cap on a position's value.
+pub const POSITION_VALUE_DEFAULT: Atoms = Atoms(50_000_000 * 10i128.pow(Atoms::DECIMALS));
 /// Reduce-only fills can take exposure past a position limit. No order may leave it above this.
 pub const EXPOSURE_MAX: i64 = 1 << 42;
 pub const MARKET_NAME_BYTES_MAX: usize = 32;
@@ -26,53 +30,44 @@ pub const FUNDING_INTERVAL_MIN: Millis = Millis(1_000);
 pub const PREMIUM_MAX: Ppm = Ppm(40_000);
 /// A funding payment is this fraction of the mean premium.
 pub const PREMIUM_PER_RATE: i64 = 8;
-/// The most orders of a side in which a funding sample looks for depth, and before rules 3 levels.
+/// The most orders of a side in which a funding sample looks for depth.
 pub const FUNDING_ORDERS: usize = 1_000;
-pub const FUNDING_LEVELS: usize = 128;
 /// How far through the mark a pool that is short of margin may close a position.
 pub const LIQUIDATION_BAND: Ppm = Ppm(50_000);
 /// How far through the mark a fill gives too little away for doubt to stop it.
 pub const NEAR_THE_MARK: Ppm = Ppm(10_000);
-/// How long levies can come back while deficits remain. A jump and a backlog take less.
-pub const LEVIES_OPEN: Millis = Millis(5_000);
 
 /// Resting orders that one incoming order may meet.
 pub const ORDER_STEPS: u32 = 1_000;
-/// The same, once the block has used [`BLOCK_STEPS`].
+/// The same, once the block's takers have used their share.
 pub const ORDER_STEPS_WHEN_BUSY: u32 = 16;
-pub const BLOCK_STEPS: u64 = 100_000;
-/// Dust that a block's requests meet without a step, and as much again for its close.
-pub const BLOCK_DUST: u32 = 50_000;
-/// Orders that cancel-alls remove at once in one block. The rest are doomed.
-pub const BLOCK_REMOVALS: u32 = 50_000;
-pub const CLOSE_DEAD_MEN: usize = 1_000;
-pub const CLOSE_DOOMED: u32 = 20_000;
-/// How many of those one stake takes before it is the turn of the next.
+/// Orders that an account's requests may meet in a block and leave as they were. Once the block's
+/// share of those is used, one is too many.
+pub const ACCOUNT_IN_VAIN: u32 = 1_000;
+/// A look at this many stakes or orders counts as one operation.
+pub const STAKES_PER_OP: u32 = 8;
+/// The most orders that an account may have in a market, for a mass quote there.
+pub const QUOTE_LOOKS: usize = 2_000;
+pub const PROTECTION_TIME_MAX: Millis = Millis(3_600_000);
+/// The newest orders of an isolated stake, whose losses against the mark it keeps money for.
+pub const BACKED_ORDERS: usize = 64;
+/// How many doomed orders one stake looks for before it is the turn of the next.
 pub const DOOMED_TURN: u32 = 250;
-/// Accounts and positions whose funding or balance one close tells.
-pub const CLOSE_ROUND_WORK: usize = 2_000;
-pub const CLOSE_WIND_DOWN: u32 = 5_000;
-/// For each of the two rounds: that of accounts with fewer than [`WIDE_STAKES`], and that of the rest.
-pub const CLOSE_LIQUIDATION_WORK: u64 = 10_000;
+/// Resting orders that one failing account may meet.
+pub const TURN_STEPS: u32 = 10_000;
+/// Accounts with this many stakes wait for those with fewer.
 pub const WIDE_STAKES: usize = 32;
-/// Looking at this many stakes of a failing account takes about as long as a trade.
-pub const STAKES_PER_WORK: usize = 8;
-pub const CLOSE_TRIGGER_WORK: u64 = 5_000;
-/// Accounts with a loss limit that one close reviews, and their positions.
+/// Ranking this many positions takes about as long as a trade.
+pub const HOLDERS_PER_WORK: u32 = 16;
+/// Accounts with a loss limit that one close reviews.
 pub const CLOSE_REVIEWS: usize = 64;
-pub const CLOSE_REVIEW_WORK: u64 = 500;
-/// Positions past a loss limit that one close takes out of a premium's way.
-pub const CLOSE_PAYERS: u32 = 1_000;
 /// Beyond any running total, and yet safe to subtract one from.
 pub const LOSS_LIMIT_MAX: Atoms = Atoms(1 << 120);
 /// The steps that an unwinding keeps for each position that it has yet to reach.
 pub const UNWIND_STEPS_KEPT: u64 = 64;
 /// The reduce-only orders on one side of a stake.
 pub const REDUCING_MAX: usize = 256;
-/// Reduce-only orders that go at once with their positions in one block. The rest are doomed, and
-/// a close removes as many of those.
-pub const BLOCK_EXITS: u32 = 2_500;
-/// The same, in one action of a program.
+/// Exits that go at once with their positions, in one action of a program. The rest are doomed.
 pub const ACTION_EXITS: u32 = 32;
 
 pub fn check(holds: bool, otherwise: Reject) -> Result<(), Reject> {

@@ -1,37 +1,56 @@
 //! Division with a stated rounding. Most amounts fit 64 bits, where it is several times faster.
 
-use kestrel_types::{Atoms, Ppm, Side};
+use kestrel_types::{Atoms, Ppm, Side, Ticks};
 
 /// One, in parts per million.
 pub const MILLION: i64 = 1_000_000;
 
 /// Divides by a positive number, rounding towards −∞.
-#[inline]
+#[inline(always)]
 pub fn floor(dividend: i128, divisor: i64) -> i128 {
     match i64::try_from(dividend) {
-        Ok(small) => small.div_euclid(divisor).into(),
-        Err(_) => dividend.div_euclid(divisor.into()),
+        Ok(small) => (small / divisor - i64::from(small % divisor < 0)).into(),
+        Err(_) => -ceil_wide(-dividend, divisor),
     }
 }
 
 /// Divides by a positive number, rounding towards +∞.
-#[inline]
+#[inline(always)]
 pub fn ceil(dividend: i128, divisor: i64) -> i128 {
-    -floor(-dividend, divisor)
+    match i64::try_from(dividend) {
+        Ok(small) => (small / divisor + i64::from(small % divisor > 0)).into(),
+        Err(_) => ceil_wide(dividend, divisor),
+    }
+}
+
+/// The same, for what does not fit 64 bits.
+#[cold]
+pub fn ceil_wide(dividend: i128, divisor: i64) -> i128 {
+    -(-dividend).div_euclid(divisor.into())
 }
 
 /// A share of an amount, rounded up.
-#[inline]
+#[inline(always)]
 pub fn share(amount: Atoms, rate: Ppm) -> Atoms {
-    Atoms(ceil(amount.0 * i128::from(rate.0), MILLION))
+    #[cold]
+    fn wide(amount: Atoms, rate: Ppm) -> i128 {
+        ceil(amount.0 * i128::from(rate.0), MILLION)
+    }
+    let small = i64::try_from(amount.0).ok().and_then(|it| it.checked_mul(rate.0.into()));
+    Atoms(small.map_or_else(|| wide(amount, rate), |it| ceil(it.into(), MILLION)))
 }
 
 /// `ceil(amount × part / whole)`, although the product may not fit.
-#[inline]
+#[inline(always)]
 pub fn portion(amount: Atoms, part: i64, whole: i64) -> Atoms {
     if let Ok(small) = i64::try_from(amount.0) {
         return Atoms(ceil(i128::from(small).wrapping_mul(part.into()), whole));
     }
+    wide_portion(amount, part, whole)
+}
+
+#[cold]
+fn wide_portion(amount: Atoms, part: i64, whole: i64) -> Atoms {
     let each = floor(amount.0, whole);
     let rest = amount.0 - each * i128::from(whole);
     Atoms(each * i128::from(part) + ceil(rest * i128::from(part), whole))
@@ -67,6 +86,14 @@ impl Split {
         (self.amount, self.whole) = (self.amount - share, self.whole - part);
         share
     }
+}
+
+/// Of two prices, the one at which an order of this side is less likely to trade.
+#[inline(always)]
+pub fn less_eager(side: Side, first: Ticks, second: Ticks) -> Ticks {
+    // Flipping both for a sell turns one comparison into the other, without a branch.
+    let flip = (side as u32).wrapping_neg();
+    Ticks((first.0 ^ flip).min(second.0 ^ flip) ^ flip)
 }
 
 /// 1 for a buy, −1 for a sell.

@@ -56,7 +56,7 @@ impl Gateway {
                 }
             }
             let messages = self.shard.poll(now);
-            if messages.is_empty() {
+            if messages.is_empty() && !self.shard.has_work() {
                 return sends;
             }
             messages.into_iter().for_each(|message| self.uplink.handle(now, 0, message));

@@ -25,8 +25,8 @@ pub struct Route {
     pub lag_ms: u32,
     /// Whether results that the leader has are waiting for a second replica.
     pub awaits_second: bool,
-    /// Whether too few voters have room for history that their records lack.
-    pub records_are_full: bool,
+    /// What too few voters have room for.
+    pub shortage: kestrel_types::node_wire::Shortage,
     /// The rules in force, as far as any replica that it hears knows.
     pub rules: Rules,
 }
@@ -45,6 +45,8 @@ pub enum ToShard {
     Chunk(Chunk),
     /// The open block's pieces so far were wrong. It starts again.
     Retract,
+    /// The feed has this share of the output, from the start of the open block on.
+    Share(Share),
     /// Answers a query.
     Reply { token: u64, result: Box<QueryResult> },
     /// Answers a control.
@@ -63,6 +65,8 @@ pub enum ToUplink {
     Query { token: u64, at_least: BlockId, query: Box<Query> },
     /// A control for one replica, or for the leader.
     Control { token: u64, node: Option<NodeId>, control: Control },
+    /// The share of the output that the shard needs.
+    Wants(Share),
     /// Asks for the cluster's status.
     Status { token: u64 },
 }

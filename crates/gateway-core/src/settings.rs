@@ -5,8 +5,13 @@ use std::time::Duration;
 /// A gateway's limits.
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
-    /// How many replicas' feeds to take at once. Each piece is used from whichever is first.
+    /// How many replicas' feeds to take at once. Each piece is used from whichever is first. An
+    /// uplink that takes none only puts queries.
     pub feeds: usize,
+    /// How often it sees whether it could take a smaller share of the output.
+    pub share_period: Duration,
+    /// It does that only if its feed brought so much meanwhile.
+    pub share_from_bytes: usize,
     /// How long requests are held without a leader before new ones are refused.
     pub hold: Duration,
     /// Below this age of the oldest unanswered request, the venue is not overloaded.
@@ -31,6 +36,8 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             feeds: 2,
+            share_period: Duration::from_secs(2),
+            share_from_bytes: 1 << 20,
             hold: Duration::from_millis(700),
             healthy_age: Duration::from_millis(250),
             window_ops_min: 20_000,

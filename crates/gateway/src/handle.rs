@@ -6,7 +6,7 @@ use kestrel_gateway_core::Stats;
 use kestrel_net::ClusterConfig;
 use kestrel_types::{client_wire::*, *};
 use std::{sync::Arc, time::Duration};
-use tokio::sync::{broadcast, mpsc};
+use tokio::sync::{broadcast, mpsc, watch};
 use tokio::time::timeout;
 
 /// How long a request or a subscription's start is waited for.
@@ -116,18 +116,13 @@ impl Handle {
         timeout(TIMEOUT, Subscription::start(pipe)).await.map_err(late)?
     }
 
-    /// Looks up one of an account's live Ed25519 keys. The future that comes with it ends when the
-    /// key is revoked, or when this gateway could miss that.
-    pub async fn watch_key(
-        &self,
-        account: AccountId,
-        key: [u8; 32],
-    ) -> Result<Option<(KeyInfo, impl Future<Output = ()> + Send + use<>)>> {
-        let (output, mut pipe) = Pipe::new();
-        _ = self.shard.send(LocalInput::Watch { account, key, output });
+    /// Looks up one of an account's live Ed25519 keys.
+    pub async fn watch_key(&self, account: AccountId, key: [u8; 32]) -> Result<Option<KeyWatch>> {
+        let ((output, mut pipe), (life, alive)) = (Pipe::new(), watch::channel(()));
+        _ = self.shard.send(LocalInput::Watch { account, key, output, life });
         match pipe.next().await {
             Ok(FromGateway::Welcome(Some(key))) => {
-                Ok(Some((key, async move { while pipe.next().await.is_ok() {} })))
+                Ok(Some(KeyWatch { key, alive, _connection: Arc::new(pipe) }))
             }
             Err(Goodbye::UnknownKey | Goodbye::Revoked) => Ok(None),
             Err(why) => Err(ClientError::Ended(why.into())),
@@ -141,6 +136,28 @@ impl Handle {
         frame::put(message, &mut frames);
         _ = self.shard.send(LocalInput::Open { session, frames, output });
         pipe
+    }
+}
+
+/// A key that was found live. The gateway watches it for as long as a copy of this exists.
+#[derive(Clone)]
+pub struct KeyWatch {
+    /// The key.
+    pub key: KeyInfo,
+    alive: watch::Receiver<()>,
+    _connection: Arc<Pipe>,
+}
+
+impl KeyWatch {
+    /// False once the key is revoked, or this gateway could miss that. If it is true after an
+    /// account's item or a private reply has come, the key was live at the end of that block.
+    pub fn is_live(&self) -> bool {
+        self.alive.has_changed().is_ok()
+    }
+
+    /// Waits until it is not.
+    pub async fn ended(&self) {
+        _ = self.alive.clone().changed().await;
     }
 }
 

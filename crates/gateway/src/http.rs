@@ -1,27 +1,25 @@
 //! Serves a router, over TLS unless the address is a loopback one.
 
 use crate::listener::{FILES_MAX, has_room_for};
-use axum::{Router, serve::Listener, serve::ListenerExt};
+use crate::seats::{Place, Seated, Seats};
+use axum::extract::{ConnectInfo, connect_info::Connected};
+use axum::serve::{IncomingStream, Listener};
+use axum::{Router, http::StatusCode, middleware::map_response, response::Response};
 use kestrel_net::{
     rustls::ServerConfig, tokio_rustls::TlsAcceptor, tokio_rustls::server::TlsStream,
 };
-use std::task::{Context, Poll};
-use std::{io, net::SocketAddr, pin::Pin, sync::Arc, time::Duration};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::{TcpListener, TcpStream};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use tokio::net::TcpListener;
 use tokio::task::{JoinHandle, JoinSet};
-use tokio::time::{Instant, Sleep, sleep, timeout};
+use tokio::time::timeout;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// A connection on which no byte moves for this long is closed. It is above the longest that a
-/// request waits for its answer, and the silence allowed on a WebSocket.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(150);
-const HANDSHAKES_MAX: usize = 1_024;
-/// HTTP may take one in this many of the process's open files.
+/// HTTP may take one in this many of the process's open files, up to a number.
 const FILES_DIVISOR: u64 = 4;
+const CONNECTIONS_MAX: u64 = 16_384;
 
-/// Starts serving on the current runtime. Handlers can extract `ConnectInfo<SocketAddr>`.
-/// After `stop` it takes no new request, and the task ends once the others have their answers.
+/// Starts serving on the current runtime. After `stop` it takes no new request, and the task ends
+/// once the others have their answers.
 pub(crate) fn spawn(
     listener: std::net::TcpListener,
     tls: Option<Arc<ServerConfig>>,
@@ -29,43 +27,53 @@ pub(crate) fn spawn(
     stop: impl Future<Output = ()> + Send + 'static,
 ) -> io::Result<JoinHandle<io::Result<()>>> {
     listener.set_nonblocking(true)?;
-    let tcp = PlainListener { tcp: TcpListener::from_std(listener)?, open: Arc::new(()) };
-    let service = router.into_make_service_with_connect_info::<SocketAddr>();
-    // Only a tapped listener gives its addresses to `ConnectInfo`.
+    let tcp = PlainListener { tcp: TcpListener::from_std(listener)?, seats: Seats::default() };
+    let service = router.layer(map_response(note_socket));
+    let service = service.into_make_service_with_connect_info::<Place>();
     Ok(match tls {
-        None => tokio::spawn(
-            axum::serve(tcp.tap_io(|_| {}), service).with_graceful_shutdown(stop).into_future(),
-        ),
+        None => tokio::spawn(axum::serve(tcp, service).with_graceful_shutdown(stop).into_future()),
         Some(config) => {
             let listener = TlsListener { tcp, acceptor: config.into(), handshakes: JoinSet::new() };
-            tokio::spawn(
-                axum::serve(listener.tap_io(|_| {}), service)
-                    .with_graceful_shutdown(stop)
-                    .into_future(),
-            )
+            tokio::spawn(axum::serve(listener, service).with_graceful_shutdown(stop).into_future())
         }
     })
 }
 
-/// Turns clients away before they take the files that native clients and links need.
+async fn note_socket(ConnectInfo(place): ConnectInfo<Place>, response: Response) -> Response {
+    if response.status() == StatusCode::SWITCHING_PROTOCOLS {
+        place.keep_for_socket();
+    }
+    response
+}
+
+impl Connected<IncomingStream<'_, PlainListener>> for Place {
+    fn connect_info(stream: IncomingStream<'_, PlainListener>) -> Self {
+        stream.io().place.clone()
+    }
+}
+
+impl Connected<IncomingStream<'_, TlsListener>> for Place {
+    fn connect_info(stream: IncomingStream<'_, TlsListener>) -> Self {
+        stream.io().get_ref().0.place.clone()
+    }
+}
+
+/// Keeps clients from taking the files that native clients and links need.
 struct PlainListener {
     tcp: TcpListener,
-    /// Each connection holds a reference.
-    open: Arc<()>,
+    seats: Seats,
 }
 
 impl Listener for PlainListener {
-    type Io = Counted;
+    type Io = Seated;
     type Addr = SocketAddr;
 
     async fn accept(&mut self) -> (Self::Io, Self::Addr) {
         loop {
             let (tcp, peer) = Listener::accept(&mut self.tcp).await;
-            if has_room_for(&tcp)
-                && Arc::strong_count(&self.open) as u64 <= *FILES_MAX / FILES_DIVISOR
-            {
-                let (moved_at, timer) = (Instant::now(), Box::pin(sleep(IDLE_TIMEOUT)));
-                return (Counted { tcp, moved_at, timer, _open: self.open.clone() }, peer);
+            if has_room_for(&tcp) {
+                let seats_max = CONNECTIONS_MAX.min(*FILES_MAX / FILES_DIVISOR) as usize;
+                return (self.seats.seat(tcp, seats_max), peer);
             }
         }
     }
@@ -75,70 +83,21 @@ impl Listener for PlainListener {
     }
 }
 
-struct Counted {
-    tcp: TcpStream,
-    moved_at: Instant,
-    timer: Pin<Box<Sleep>>,
-    _open: Arc<()>,
-}
-
-impl Counted {
-    /// Passes on a read or a write, unless it still waits when the connection has been idle too long.
-    fn unless_idle<T>(&mut self, cx: &mut Context, io: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
-        if io.is_ready() {
-            self.moved_at = Instant::now();
-            return io;
-        }
-        self.timer.as_mut().reset(self.moved_at + IDLE_TIMEOUT);
-        self.timer.as_mut().poll(cx).map(|()| Err(io::ErrorKind::TimedOut.into()))
-    }
-}
-
-impl AsyncRead for Counted {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context,
-        buffer: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
-        let read = Pin::new(&mut self.tcp).poll_read(cx, buffer);
-        self.unless_idle(cx, read)
-    }
-}
-
-impl AsyncWrite for Counted {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        let written = Pin::new(&mut self.tcp).poll_write(cx, bytes);
-        self.unless_idle(cx, written)
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.tcp).poll_flush(cx)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.tcp).poll_shutdown(cx)
-    }
-}
-
 /// Shakes hands with many clients at once, so that a silent one delays nobody.
 struct TlsListener {
     tcp: PlainListener,
     acceptor: TlsAcceptor,
-    handshakes: JoinSet<io::Result<(TlsStream<Counted>, SocketAddr)>>,
+    handshakes: JoinSet<io::Result<(TlsStream<Seated>, SocketAddr)>>,
 }
 
 impl Listener for TlsListener {
-    type Io = TlsStream<Counted>;
+    type Io = TlsStream<Seated>;
     type Addr = SocketAddr;
 
     async fn accept(&mut self) -> (Self::Io, Self::Addr) {
         loop {
             tokio::select! {
-                (tcp, peer) = self.tcp.accept(), if self.handshakes.len() < HANDSHAKES_MAX => {
+                (tcp, peer) = self.tcp.accept() => {
                     let handshake = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(tcp));
                     self.handshakes.spawn(async move { Ok((handshake.await??, peer)) });
                 }
@@ -159,7 +118,9 @@ impl Listener for TlsListener {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::seats::IDLE_TIMEOUT;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpStream;
 
     /// Moves the clock by hand. Left paused, it would leap whenever a socket is waited for.
     async fn pass(time: Duration) {

@@ -1,6 +1,7 @@
 //! The `kestrel gateway` command: threads and sockets around [`kestrel_gateway_core`].
 //!
 //! - One thread runs the uplink and the links to the replicas.
+//! - One puts the queries that may have large replies, over links of its own.
 //! - One accepts native clients, and deals them to the shards.
 //! - Each shard has a thread with its own poll loop.
 //! - HTTP has its own runtime and its own shard, reached through a [`Handle`], so that it takes
@@ -14,12 +15,13 @@ mod listener;
 mod local_shard;
 mod members;
 mod receipts;
+mod seats;
 mod shard_thread;
 mod shared;
 mod socket;
 mod uplink_task;
 
-pub use handle::{Handle, Subscription};
+pub use handle::{Handle, KeyWatch, Subscription};
 pub use kestrel_client::{Ack, ClientError};
 pub use kestrel_gateway_core::{Counters, Latencies, Stats};
 
@@ -54,6 +56,9 @@ pub struct GatewayArgs {
     #[arg(long, env = "KESTREL_GATEWAY_FEEDS", default_value_t = 2,
         value_parser = clap::value_parser!(u8).range(1..=5))]
     pub feeds: u8,
+    /// Once the feed brings this much a second, take only the accounts that clients here follow
+    #[arg(long, env = "KESTREL_GATEWAY_SHARE_FROM_KIB", value_name = "KIB", default_value_t = 512)]
+    pub share_from_kib: u32,
     /// How long a busy thread lets requests gather before it reads them
     #[arg(long, env = "KESTREL_GATEWAY_GATHER_US", value_name = "MICROSECONDS",
         default_value_t = 1_000, value_parser = clap::value_parser!(u64).range(..=20_000))]
@@ -73,6 +78,9 @@ pub fn run(args: GatewayArgs, routes: impl FnOnce(Handle) -> axum::Router) -> Re
     let (native, web) = (listener::bind(&own.address)?, listener::bind(&own.http)?);
     let settings = Settings {
         feeds: args.feeds.into(),
+        share_from_bytes: args.share_from_kib as usize
+            * 1024
+            * Settings::default().share_period.as_secs() as usize,
         backlog_bytes_max: args.backlog_kib as usize * 1024,
         build: build_name(),
         ..Settings::default()

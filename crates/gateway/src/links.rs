@@ -1,6 +1,9 @@
 //! Keeps a link to one replica up.
 
-use crate::{shared::Shared, uplink_task::UplinkInput};
+use crate::{
+    shared::Shared,
+    uplink_task::{ToTask, UplinkInput},
+};
 use kestrel_net::{LinkReader, LinkWriter, Linker, ReplicaConfig, complain, expand};
 use kestrel_types::node_wire::{FromReplica, ToReplica};
 use kestrel_types::{NodeId, QueryError};
@@ -16,8 +19,13 @@ const QUEUE_MAX: usize = 1 << 17;
 const WRITE_BYTES: usize = 256 << 10;
 
 /// Runs until it is aborted.
-pub(crate) async fn keep_up(linker: Linker, replica: ReplicaConfig, shared: Arc<Shared>) {
-    let (node, uplink) = (replica.id, &shared.to_uplink);
+pub(crate) async fn keep_up(
+    linker: Linker,
+    replica: ReplicaConfig,
+    shared: Arc<Shared>,
+    uplink: ToTask,
+) {
+    let (node, uplink) = (replica.id, &uplink);
     loop {
         match linker.connect(node, &replica.address).await {
             Ok((reader, writer)) => {
@@ -25,8 +33,8 @@ pub(crate) async fn keep_up(linker: Linker, replica: ReplicaConfig, shared: Arc<
                 let (sender, queue) = mpsc::channel(QUEUE_MAX);
                 _ = uplink.send(UplinkInput::Up(node, sender));
                 let Err(error) = tokio::try_join!(
-                    read(node, reader, &linker, &shared),
-                    write(node, writer, queue, &shared)
+                    read(node, reader, &linker, &shared, uplink),
+                    write(node, writer, queue, uplink)
                 );
                 _ = uplink.send(UplinkInput::Down(node));
                 tracing::warn!(replica = node.0, %error, "link down");
@@ -46,6 +54,7 @@ async fn read(
     mut reader: LinkReader,
     linker: &Linker,
     shared: &Shared,
+    uplink: &ToTask,
 ) -> io::Result<std::convert::Infallible> {
     loop {
         let message = expand(timeout(SILENCE_MAX, reader.receive()).await??, reader.version)?;
@@ -53,7 +62,7 @@ async fn read(
             crate::history::admit(node, lineage, linker)?;
         }
         if let Some(message) = shared.members.screen(node, message, linker) {
-            _ = shared.to_uplink.send(UplinkInput::Replica(node, message));
+            _ = uplink.send(UplinkInput::Replica(node, message));
         }
     }
 }
@@ -62,13 +71,13 @@ async fn write(
     node: NodeId,
     mut writer: LinkWriter,
     mut queue: mpsc::Receiver<ToReplica>,
-    shared: &Shared,
+    uplink: &ToTask,
 ) -> io::Result<std::convert::Infallible> {
     // A replica that is yet to be upgraded would end the link over a query that it cannot decode.
     let put = |writer: &mut LinkWriter, message| match message {
         ToReplica::Query { id, query, .. } if query.first_link() > writer.version => {
             let reply = FromReplica::Reply { id, result: Err(QueryError::Unavailable) };
-            _ = shared.to_uplink.send(UplinkInput::Replica(node, reply));
+            _ = uplink.send(UplinkInput::Replica(node, reply));
         }
         message => writer.queue(&message),
     };

@@ -5,7 +5,7 @@ use kestrel_gateway_core::{ConnId, Shard, ToShard, Urgency};
 use kestrel_types::{AccountId, KeyInfo, SessionId};
 use slotmap::SecondaryMap;
 use std::{sync::Arc, time::Duration};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{MissedTickBehavior, interval};
 
 const TICK: Duration = Duration::from_millis(20);
@@ -19,17 +19,19 @@ pub(crate) enum LocalInput {
         frames: Vec<u8>,
         output: mpsc::Sender<Vec<u8>>,
     },
-    /// A connection that is welcomed if a key is live, and ends with it.
+    /// A connection that is welcomed if a key is live, and ends with it. Then `life` is dropped.
     Watch {
         account: AccountId,
         key: [u8; 32],
         output: mpsc::Sender<Vec<u8>>,
+        life: watch::Sender<()>,
     },
 }
 
 struct LocalShard {
     shard: Shard,
     outputs: SecondaryMap<ConnId, mpsc::Sender<Vec<u8>>>,
+    lives: SecondaryMap<ConnId, watch::Sender<()>>,
 }
 
 pub(crate) async fn run(
@@ -37,7 +39,8 @@ pub(crate) async fn run(
     shared: Arc<Shared>,
     mut inbox: mpsc::UnboundedReceiver<LocalInput>,
 ) {
-    let mut this = LocalShard { shard: Shard::new(shared.settings), outputs: SecondaryMap::new() };
+    let (outputs, lives) = Default::default();
+    let mut this = LocalShard { shard: Shard::new(shared.settings), outputs, lives };
     let (mut inputs, mut report_due) = (Vec::new(), Duration::ZERO);
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -46,14 +49,18 @@ pub(crate) async fn run(
             1.. = inbox.recv_many(&mut inputs, INPUTS_PER_ROUND) => {
                 inputs.drain(..).for_each(|input| this.take(shared.now(), input));
             }
+            () = tokio::task::yield_now(), if this.shard.has_work() => {}
             _ = ticks.tick() => {
                 this.outputs.keys().collect::<Vec<_>>().into_iter().for_each(|conn| this.write(conn));
             }
         }
         shared.poll(index, &mut this.shard, &mut report_due);
-        while let Some(conn) = this.shard.next_dirty(Urgency::Low) {
-            this.write(conn);
+        let dirty = Vec::from_iter(std::iter::from_fn(|| this.shard.next_dirty(Urgency::Low)));
+        // Watches end first, so that whoever gets anything of a block knows of its revocations.
+        for conn in dirty.iter().filter(|conn| this.shard.is_closing(**conn)) {
+            this.lives.remove(*conn);
         }
+        dirty.into_iter().for_each(|conn| this.write(conn));
     }
 }
 
@@ -66,8 +73,10 @@ impl LocalShard {
                 self.outputs.insert(conn, output);
                 self.shard.receive(now, conn, &frames);
             }
-            LocalInput::Watch { account, key, output } => {
-                self.outputs.insert(self.shard.connect_as(now, account, key), output);
+            LocalInput::Watch { account, key, output, life } => {
+                let conn = self.shard.connect_as(now, account, key);
+                self.outputs.insert(conn, output);
+                self.lives.insert(conn, life);
             }
         }
     }
@@ -82,6 +91,7 @@ impl LocalShard {
         }
         if is_ending || output.is_closed() {
             self.outputs.remove(conn);
+            self.lives.remove(conn);
             self.shard.disconnect(conn);
         }
     }

@@ -134,7 +134,8 @@ impl ShardThread {
             self.shared.poll(self.index, &mut self.shard, &mut report_due);
             has_more = self.write_urgent(URGENT_WRITES_MAX + sockets)
                 || self.write_some(Urgency::Low, LEISURELY_WRITES_MAX)
-                || !self.readable.is_empty();
+                || !self.readable.is_empty()
+                || self.shard.has_work();
             if let Some(left) = self.left.take_if(|_| self.shard.is_empty()) {
                 _ = left.send(());
             }

@@ -1,5 +1,7 @@
 //! Runs the uplink between the links and the shards.
 
+mod reader;
+
 use crate::{links, local_shard::LocalInput, shard_thread::Mailbox, shared::Shared};
 use kestrel_gateway_core::{Counters, ToShard, ToUplink, Uplink, UplinkEffect};
 use kestrel_net::{Linker, ReplicaConfig};
@@ -9,7 +11,11 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 use tokio::{sync::mpsc, task::JoinHandle};
 
 const TICK: Duration = Duration::from_millis(10);
+const JOBS: &[kestrel_priority::Job] =
+    &[("feeds", "main"), ("clients", "shard-"), ("reads", "reader"), ("http", "http")];
 const LOG_EVERY: Duration = Duration::from_secs(5);
+
+pub(crate) type ToTask = mpsc::UnboundedSender<UplinkInput>;
 
 pub(crate) enum UplinkInput {
     Up(NodeId, mpsc::Sender<ToReplica>),
@@ -28,6 +34,9 @@ struct Task {
     links: BTreeMap<NodeId, mpsc::Sender<ToReplica>>,
     shards: Vec<Mailbox>,
     local: mpsc::UnboundedSender<LocalInput>,
+    own: ToTask,
+    /// Takes the queries that nothing urgent waits for, unless this is it.
+    reader: Option<ToTask>,
 }
 
 /// Ends only if rules are activated whose events and replies this build might misread.
@@ -42,8 +51,11 @@ pub(crate) async fn run(
     tokio::spawn(watch_cluster_file(shared.clone(), linker.clone()));
     let uplink = Uplink::new(shared.now(), shared.id, &[], shared.settings);
     let (diallers, links) = (BTreeMap::new(), BTreeMap::new());
-    let mut task = Task { shared, linker, uplink, diallers, links, shards, local };
+    let (own, reader) = (shared.to_uplink.clone(), None);
+    let mut task = Task { shared, linker, uplink, diallers, links, shards, local, own, reader };
+    task.reader = Some(reader::spawn(&task).expect("a thread can be started"));
     task.set_replicas(task.shared.config.replicas.clone());
+    let loads = kestrel_priority::Loads::watch(JOBS).unwrap_or_default();
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -52,6 +64,7 @@ pub(crate) async fn run(
             _ = ticks.tick() => {
                 let now = task.shared.now();
                 task.uplink.tick(now);
+                task.uplink.loads = loads.percentages();
                 if let Some(stats) = task.shared.stats.try_lock() {
                     let Counters { connections_opened, connections_closed, .. } = stats.0.counters;
                     task.uplink.connections = connections_opened - connections_closed;
@@ -83,9 +96,20 @@ impl Task {
             UplinkInput::Up(node, _) | UplinkInput::Down(node) => self.drop_link(node),
             UplinkInput::Replica(node, message) => self.uplink.receive(now, node, message),
             UplinkInput::Shard(shard, messages) => {
-                messages.into_iter().for_each(|message| self.uplink.handle(now, shard, message));
+                messages.into_iter().for_each(|message| self.handle(now, shard, message));
             }
             UplinkInput::Replicas(replicas) => self.set_replicas(replicas),
+        }
+    }
+
+    fn handle(&mut self, now: Duration, shard: usize, message: ToUplink) {
+        match (message, &self.reader) {
+            (ToUplink::Query { token, at_least, query }, Some(reader)) if !query.is_pressing() => {
+                let at_least = at_least.max(self.uplink.released());
+                let query = ToUplink::Query { token, at_least, query };
+                _ = reader.send(UplinkInput::Shard(shard, vec![query]));
+            }
+            (message, _) => self.uplink.handle(now, shard, message),
         }
     }
 
@@ -95,6 +119,9 @@ impl Task {
     }
 
     fn set_replicas(&mut self, replicas: Vec<ReplicaConfig>) {
+        if let Some(reader) = &self.reader {
+            _ = reader.send(UplinkInput::Replicas(replicas.clone()));
+        }
         let gone = self.diallers.extract_if(.., |_, (old, _)| !replicas.contains(old));
         for (node, (_, dialler)) in gone.collect::<Vec<_>>() {
             dialler.abort();
@@ -104,7 +131,8 @@ impl Task {
         for replica in replicas {
             self.diallers.entry(replica.id).or_insert_with(|| {
                 let (linker, shared) = (self.linker.clone(), self.shared.clone());
-                (replica.clone(), tokio::spawn(links::keep_up(linker, replica, shared)))
+                let dialler = links::keep_up(linker, replica.clone(), shared, self.own.clone());
+                (replica, tokio::spawn(dialler))
             });
         }
     }

@@ -1,10 +1,11 @@
 //! Whose account data a caller may see. `docs/privacy.md` has the same in words.
 
 use crate::error::{ApiError, Result};
-use crate::{Api, Hex, tokens::Pass, venue::ask};
+use crate::{Api, Hex, exchange::Scope, venue::ask};
 use axum::extract::{FromRequestParts, Path};
 use axum::http::{HeaderMap, Uri, header, request::Parts};
-use kestrel_client::{ClientError, ReadError};
+use kestrel_gateway::KeyWatch;
+use kestrel_net::KeyFile;
 use kestrel_types::*;
 use std::{net::IpAddr, sync::Arc};
 
@@ -35,7 +36,7 @@ impl AccountData {
 #[derive(Clone)]
 enum Sight {
     Public,
-    Token(Pass),
+    Token(KeyWatch),
     All,
 }
 
@@ -46,13 +47,18 @@ pub struct Caller {
     sight: Sight,
 }
 
+async fn token_in(parts: &mut Parts) -> Result<Option<KeyFile>> {
+    let path = Option::<Path<String>>::from_request_parts(parts, &()).await;
+    let token = path.map_err(|_| ApiError::BadToken)?;
+    token.map(|Path(token)| KeyFile::from_token(&token).ok_or(ApiError::BadToken)).transpose()
+}
+
 impl FromRequestParts<Arc<Api>> for Caller {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self> {
-        let token = Option::<Path<String>>::from_request_parts(parts, api).await;
-        let sight = match token.map_err(|_| ApiError::BadToken)? {
-            Some(Path(token)) => Sight::Token(api.tokens.check(api, &token).await?),
+        let sight = match token_in(parts).await? {
+            Some(token) => Sight::Token(api.tokens.check(api, &token).await?),
             None if api.account_data.is_shown_to(&parts.headers) => Sight::All,
             None => Sight::Public,
         };
@@ -60,11 +66,29 @@ impl FromRequestParts<Arc<Api>> for Caller {
     }
 }
 
+/// A revoked token will do here, so that its bot can still cancel.
+impl FromRequestParts<Arc<Api>> for Scope {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self> {
+        match token_in(parts).await? {
+            None if api.account_data.is_shown_to(&parts.headers) => Ok(Self::Any),
+            Some(token) if api.venue.rules().await?.shares_addresses() => {
+                let _permit = api.actions.try_acquire().map_err(|_| ApiError::Busy)?;
+                let key = api.venue.key(Some(token.account), token.public()).await?;
+                let key = key.filter(|it| it.role == Role::Reader).ok_or(ApiError::BadToken)?;
+                Ok(Self::of_token(key.account))
+            }
+            _ => Ok(Self::Named),
+        }
+    }
+}
+
 impl Caller {
     fn may_read(&self, account: AccountId) -> bool {
         match &self.sight {
             Sight::Public => false,
-            Sight::Token(pass) => Role::Reader.reads(pass.account, account),
+            Sight::Token(pass) => Role::Reader.reads(pass.key.account, account),
             Sight::All => true,
         }
     }
@@ -76,40 +100,65 @@ impl Caller {
         }
     }
 
-    /// The account that an address has a key of, if the caller may read all of it. Only one who may
+    pub fn scope(&self) -> Scope {
+        match &self.sight {
+            Sight::Public => Scope::Named,
+            Sight::Token(pass) => Scope::of_token(pass.key.account),
+            Sight::All => Scope::Any,
+        }
+    }
+
+    /// The account that an address stands for, if the caller may read all of it. Only one who may
     /// read every account learns that an address has none.
     pub async fn account(&self, user: Hex<20>) -> Result<Option<AccountId>> {
-        if matches!(self.sight, Sight::Public) {
-            return Err(ApiError::Hidden);
-        }
-        let account = self.api.venue.account_of(user).await?;
+        let venue = &self.api.venue;
+        let account = match (self.scope(), venue.account_at(user)) {
+            (Scope::Named, _) => None,
+            (_, Some(account)) => Some(account),
+            (Scope::Account(own), _) => venue.key(Some(own), user.into()).await?.map(|_| own),
+            (Scope::Any, _) => venue.key(None, user.into()).await?.map(|key| key.account),
+        };
         self.check_may_read(Stream::Account(account.unwrap_or(AccountId::VENUE)))?;
         Ok(account)
     }
 
-    /// The same if the caller may see its margin and positions, with those as of the block for
-    /// which that was judged.
+    /// The same if the caller may see any of its margin and positions, with those as of the block
+    /// for which that was judged.
     pub async fn shown_account(&self, user: Hex<20>) -> Result<Option<(BlockHead, AccountInfo)>> {
         let venue = &self.api.venue;
-        let viewer = if let Sight::Token(pass) = &self.sight { Some(pass.account) } else { None };
-        let query = match venue.account_of(user).await? {
-            None if self.may_read(AccountId::VENUE) => return Ok(None),
-            Some(account) if self.may_read(account) => Query::Account(account),
-            Some(account) => Query::ShownAccount { account, viewer },
-            None => return Err(ApiError::Hidden),
+        let viewer =
+            if let Sight::Token(pass) = &self.sight { Some(pass.key.account) } else { None };
+        let query = match self.account(user).await {
+            Ok(None) => return Ok(None),
+            Ok(Some(account)) => Query::Account(account),
+            Err(ApiError::Hidden) => match venue.account_shown_to(viewer, user).await? {
+                Some(account) => Query::ShownAccount { account, viewer },
+                None => return Err(ApiError::Hidden),
+            },
+            Err(error) => return Err(error),
         };
-        match ask!(venue, query, Reply::Account(it) => it) {
-            Err(ApiError::Venue(ClientError::Read(ReadError::Query(
-                QueryError::Rejected(Reject::NotPermitted) | QueryError::RulesNotActive,
-            )))) => Err(ApiError::Hidden),
-            found => found.map(Some),
+        ask!(venue, query, Reply::Account(it) => it).map(Some).map_err(|error| {
+            match error.of_query() {
+                Some(QueryError::Rejected(Reject::NotPermitted) | QueryError::RulesNotActive) => {
+                    ApiError::Hidden
+                }
+                _ => error,
+            }
+        })
+    }
+
+    /// Fails if the caller's token was revoked by the block of anything read so far.
+    pub fn check_live(&self) -> Result<()> {
+        match &self.sight {
+            Sight::Token(pass) if !pass.is_live() => Err(ApiError::BadToken),
+            _ => Ok(()),
         }
     }
 
     /// Waits until the caller's token, if it has one, counts no more.
     pub async fn lapsed(&self) {
         match &self.sight {
-            Sight::Token(pass) => pass.lapsed().await,
+            Sight::Token(pass) => pass.ended().await,
             Sight::Public | Sight::All => std::future::pending().await,
         }
     }

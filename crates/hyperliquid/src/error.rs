@@ -3,7 +3,7 @@
 use axum::response::{IntoResponse, Response};
 use axum::{Json, http::StatusCode};
 use kestrel_client::{ClientError, ReadError};
-use kestrel_types::{Millis, QueryError, decimal::DecimalError};
+use kestrel_types::{Millis, QueryError, Reject, decimal::DecimalError};
 use serde_json::json;
 
 const MESSAGE_CHARS_MAX: usize = 400;
@@ -55,8 +55,14 @@ impl From<DecimalError> for ApiError {
 }
 
 impl ApiError {
-    pub fn is_too_old(&self) -> bool {
-        matches!(self, Self::Venue(ClientError::Read(ReadError::Query(QueryError::TooOld))))
+    pub fn of_query(&self) -> Option<&QueryError> {
+        let Self::Venue(ClientError::Read(ReadError::Query(error))) = self else { return None };
+        Some(error)
+    }
+
+    pub fn rejection(&self) -> Option<Reject> {
+        let QueryError::Rejected(why) = self.of_query()? else { return None };
+        Some(*why)
     }
 
     pub fn status(&self) -> StatusCode {

@@ -4,6 +4,7 @@
 //! admission, resend and routing logic as a native client's. `docs/http-api.md` is its manual.
 
 mod access;
+mod directory;
 mod error;
 mod exchange;
 #[cfg(fuzzing)]
@@ -18,9 +19,11 @@ mod venue;
 mod ws;
 
 pub use access::AccountData;
+pub use directory::account_address;
 #[cfg(fuzzing)]
 pub use fuzzing::fuzz_signed;
 pub use hex_text::Hex;
+pub use shapes::trades_with_id;
 pub use signing::Wallet;
 
 use access::Caller;
@@ -40,7 +43,10 @@ const REQUEST_BYTES_MAX: usize = 2 * kestrel_types::REQUEST_BYTES_MAX + (4 << 10
 /// Reads share the matching thread with native clients, so only so many may wait at once.
 const READS_MAX: usize = 512;
 const ACTIONS_MAX: usize = 8_192;
+/// Of callers with a token, and as many of others, so that those cannot keep these out.
 const SOCKETS_MAX: usize = 4_096;
+/// A message on a socket that anyone may open: room for the largest batch of orders.
+const PUBLIC_MESSAGE_BYTES_MAX: usize = 192 << 10;
 const FEEDS_MAX: usize = 32_768;
 
 struct Api {
@@ -50,7 +56,8 @@ struct Api {
     tokens: tokens::Tokens,
     reads: Semaphore,
     actions: Semaphore,
-    sockets: Arc<Semaphore>,
+    /// For those who may read some account, and for the rest.
+    sockets: [Arc<Semaphore>; 2],
     feeds: Semaphore,
 }
 
@@ -63,30 +70,39 @@ pub fn router(handle: Handle, account_data: AccountData) -> Router {
         tokens: tokens::Tokens::default(),
         reads: Semaphore::new(READS_MAX),
         actions: Semaphore::new(ACTIONS_MAX),
-        sockets: Arc::new(Semaphore::new(SOCKETS_MAX)),
+        sockets: [(); 2].map(|()| Arc::new(Semaphore::new(SOCKETS_MAX))),
         feeds: Semaphore::new(FEEDS_MAX),
     };
-    let routes = Router::new()
-        .route("/info", post(post_info))
-        .route("/exchange", post(post_exchange))
-        .route("/ws", get(open_socket));
-    (routes.clone().nest("/t/{token}", routes))
-        .layer(DefaultBodyLimit::max(REQUEST_BYTES_MAX))
-        .with_state(Arc::new(api))
+    // A base URL ends with a slash for clients that resolve `info` against it. Others add `/info`.
+    let bases = ["", "/", "/t/{token}", "/t/{token}/"].into_iter();
+    let routes = bases.fold(Router::new(), |routes, base| {
+        routes
+            .route(&format!("{base}/info"), post(post_info))
+            .route(&format!("{base}/exchange"), post(post_exchange))
+            .route(&format!("{base}/ws"), get(open_socket))
+    });
+    routes.layer(DefaultBodyLimit::max(REQUEST_BYTES_MAX)).with_state(Arc::new(api))
 }
 
-async fn post_info(caller: Caller, body: Bytes) -> Result<past::Partial<Value>> {
-    info::answer(&caller, serde_json::from_slice(&body)?).await
+async fn post_info(caller: Caller, body: Bytes) -> Result<past::Partial<info::Answer>> {
+    let answer = info::answer(&caller, serde_json::from_slice(&body)?).await;
+    caller.check_live().and(answer)
 }
 
-/// A signature is all that counts here, so that a bot whose token is revoked can still cancel.
-async fn post_exchange(State(api): State<Arc<Api>>, body: Bytes) -> Result<Json<Value>> {
-    Ok(Json(exchange::answer(&api, serde_json::from_slice(&body)?).await?))
+async fn post_exchange(
+    State(api): State<Arc<Api>>,
+    scope: exchange::Scope,
+    body: Bytes,
+) -> Result<Json<Value>> {
+    Ok(Json(exchange::answer(&api, scope, serde_json::from_slice(&body)?).await?))
 }
 
 async fn open_socket(caller: Caller, upgrade: WebSocketUpgrade) -> Result<Response> {
-    let permit = caller.api.sockets.clone().try_acquire_owned().map_err(|_| ApiError::Busy)?;
-    let upgrade = upgrade.max_message_size(REQUEST_BYTES_MAX).read_buffer_size(4 << 10);
+    let is_public = matches!(caller.scope(), exchange::Scope::Named);
+    let places = caller.api.sockets[usize::from(is_public)].clone();
+    let permit = places.try_acquire_owned().map_err(|_| ApiError::Busy)?;
+    let bytes = if is_public { PUBLIC_MESSAGE_BYTES_MAX } else { REQUEST_BYTES_MAX };
+    let upgrade = upgrade.max_message_size(bytes).max_frame_size(bytes).read_buffer_size(4 << 10);
     Ok(upgrade.on_upgrade(async move |socket| {
         ws::serve(caller, socket).await;
         drop(permit);

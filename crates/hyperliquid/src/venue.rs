@@ -1,16 +1,18 @@
 //! Typed questions to the gateway, and caches of the answers that cannot change.
 
-use crate::Hex;
-use crate::error::{ApiError, Result, invalid};
-use kestrel_client::{ClientError, ReadError};
+use crate::directory::Directory;
+use crate::error::{Result, invalid};
+use crate::past::FirstSizes;
+use kestrel_client::ClientError;
 use kestrel_gateway::Handle;
 use kestrel_types::*;
-use lru::LruCache;
 use parking_lot::{Mutex, RwLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
-use std::{num::NonZero, sync::Arc};
+use tokio::sync::Semaphore;
 
-const SIGNERS_MAX: NonZero<usize> = NonZero::new(1 << 17).unwrap();
+/// Lists of more than a page of orders that are held at once.
+const LONG_LISTS_MAX: usize = 4;
 /// Levels on each side of a book.
 const BOOK_DEPTH: u32 = 20;
 const PATIENCE: Duration = Duration::from_millis(1_500);
@@ -62,8 +64,9 @@ pub struct Venue {
     markets: RwLock<Markets>,
     recent_markets: Recent<Markets>,
     recent_contexts: Recent<Arc<[MarketContext]>>,
-    /// An address keeps its account and key id for ever. The engine checks revocation itself.
-    signers: Mutex<LruCache<Hex<20>, KeyInfo>>,
+    pub directory: Directory,
+    pub first_sizes: FirstSizes,
+    pub long_lists: Arc<Semaphore>,
 }
 
 impl Venue {
@@ -74,7 +77,9 @@ impl Venue {
             markets: RwLock::default(),
             recent_markets: Recent::default(),
             recent_contexts: Recent::default(),
-            signers: Mutex::new(LruCache::new(SIGNERS_MAX)),
+            directory: Directory::default(),
+            first_sizes: FirstSizes::default(),
+            long_lists: Arc::new(Semaphore::new(LONG_LISTS_MAX)),
         }
     }
 
@@ -146,32 +151,11 @@ impl Venue {
         found.map_or_else(|| invalid(format!("Unknown coin {coin:?}.")), Ok)
     }
 
-    /// An address's key, if it has ever been seen to have one.
-    pub fn known_key(&self, address: Hex<20>) -> Option<KeyInfo> {
-        self.signers.lock().get(&address).copied()
-    }
-
-    /// The account that an address has or had a key of.
-    pub async fn account_of(&self, address: Hex<20>) -> Result<Option<AccountId>> {
-        let key = match self.known_key(address) {
-            None => self.current_key(address).await?,
-            known => known,
-        };
-        Ok(key.map(|key| key.account))
-    }
-
-    /// An address's key, live or revoked, if it has one now.
-    pub async fn current_key(&self, address: Hex<20>) -> Result<Option<KeyInfo>> {
-        let query = Query::Key { account: None, key: PublicKey::Address(address.0) };
-        match ask!(self, query, Reply::Key(it) => it) {
-            Ok((_, key)) => {
-                self.signers.lock().put(address, key);
-                Ok(Some(key))
-            }
-            Err(ApiError::Venue(ClientError::Read(ReadError::Query(QueryError::Rejected(_))))) => {
-                Ok(None)
-            }
-            Err(error) => Err(error),
+    /// The rules in force. A gateway that has only just started has not heard of them yet.
+    pub async fn rules(&self) -> Result<Rules> {
+        match self.handle.head() {
+            Some(_) => Ok(self.handle.rules()),
+            None => Ok(ask!(self, Query::Rules, Reply::Rules(it) => it)?.1),
         }
     }
 

@@ -151,6 +151,8 @@ async fn main() -> Result<()> {
     else {
         bail!("no market was listed");
     };
+    // The recording is in the order in which things happened.
+    operator.admin(Admin::HoldTakers { market, holds: false }).await?;
     // Bitstamp lets an order rest however little is left of it.
     operator
         .admin(Admin::SetGuards(Guards { funding_depth: Atoms(1), ..Guards::default() }))

@@ -27,6 +27,8 @@ enum Command {
     #[command(flatten)]
     Trade(trade::TradeCommand),
     #[command(flatten)]
+    Making(making::MakingCommand),
+    #[command(flatten)]
     Show(show::ShowCommand),
     #[command(flatten)]
     Stream(stream::StreamCommand),
@@ -89,6 +91,7 @@ fn run(command: Command) -> Result<()> {
     match command {
         Command::Demo => block_on(sandbox::demo::run()),
         Command::Up(args) => block_on(sandbox::up::run(args)),
+        Command::Making(command) => block_on(making::run(command)),
         Command::Trade(command) => block_on(trade::run(command)),
         Command::Show(command) => block_on(show::run(command)),
         Command::Stream(command) => block_on(stream::run(command)),

@@ -106,6 +106,12 @@ pub fn describe(event: &Event, markets: &Markets) -> String {
             )
         }
         Event::Receipt(ref receipt) => describe_receipt(receipt),
+        Event::Quoted { kept, changes } => format!("ladder set: {kept} kept, {changes} changed"),
+        Event::Frozen { market, until } => format!(
+            "protection has pulled the quotes in {}, and froze them until {}",
+            market.map_or("all markets".into(), |it| markets.name(it)),
+            until.map_or("it is set again".into(), |it| format!("{it} ms"))
+        ),
         Event::Declined { order, .. } => format!("order {} was not placed", order.client_id),
         Event::Moved(ref moved) => describe_moved(moved),
         Event::Balance(ref balance) => format!(
@@ -119,6 +125,11 @@ pub fn describe(event: &Event, markets: &Markets) -> String {
             money(moved.amount),
             or_dash(moved.reference.as_ref())
         ),
+        Event::Lineup(ref it) => {
+            let [voters, observers] =
+                [&it.voters, &it.observers].map(|ids| Vec::from_iter(ids.iter().map(|id| id.0)));
+            format!("rules {}, with voters {voters:?} and observers {observers:?}", it.rules)
+        }
         Event::Marked(ref marks) => format!("{} market(s) marked", marks.len()),
         Event::Administered(ref admin) => {
             format!("the operator's action: {}", serde_json::to_string(admin).unwrap_or_default())

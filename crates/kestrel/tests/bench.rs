@@ -99,3 +99,32 @@ fn a_command_that_fails_beside_the_load_fails_the_run() {
     let is_named = text(&output).contains("the command beside the load: exit status: 1");
     assert!(!output.status.success() && is_named, "{}", text(&output));
 }
+
+#[test]
+fn the_null_venue_answers_the_load_of_a_real_one_at_its_closes() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("small.toml"), format!("watchers = 2\n{SMALL}")).unwrap();
+    succeed(&mut kestrel(dir.path(), "bench small.toml --report report.json"));
+    let offered = report(dir.path())["ops"]["offered"].clone();
+    let output =
+        kestrel(dir.path(), "bench small.toml --null --report report.json").output().unwrap();
+    let (said, null) = (text(&output), report(dir.path()));
+    assert!(said.lines().last().unwrap().contains("0 violations; on the null venue"), "{said}");
+    assert_eq!([&null["ops"]["offered"], &null["ops"]["acknowledged"]], [&offered; 2]);
+    // Answers wait for a close, which is half a block away on average.
+    assert!(null["order_wait_ms"]["p50"].as_f64() > Some(40.0), "{said}");
+}
+
+#[test]
+fn thin_margins_and_quiet_markets_reject_orders_and_break_no_promise() {
+    let dir = tempfile::tempdir().unwrap();
+    let keys = "maker_headroom = 1.1\nquiet_markets = 1\n";
+    let scenario = keys.to_owned() + &SMALL.replace("duration_s = 2", "duration_s = 15");
+    std::fs::write(dir.path().join("thin.toml"), scenario).unwrap();
+    succeed(&mut kestrel(dir.path(), "bench thin.toml --report report.json"));
+    let report = report(dir.path());
+    let mut reasons = report["reasons"].as_object().unwrap().keys();
+    let stale = format!("operation rejected: {}", kestrel_types::Reject::StalePrice);
+    assert!(reasons.any(|it| *it == stale), "{}", report["reasons"]);
+    assert!(report["ops"]["rejected"].as_u64().unwrap() < 750, "{}", report["reasons"]);
+}

@@ -76,6 +76,23 @@ pub struct LocalCluster {
 impl LocalCluster {
     /// Creates or resumes the cluster and starts every node. It serves once it has a leader.
     pub fn start(options: Options) -> Result<Self> {
+        let mut cluster = Self::stopped(options)?;
+        let founding = cluster.config.dir.join(FOUNDING_FILE_NAME);
+        if !cluster.has_ever_run() {
+            std::fs::write(&founding, "")?;
+        }
+        let create: &[&str] = if founding.exists() { &["--create"] } else { &[] };
+        for replica in cluster.config.replicas.clone() {
+            cluster.start_with(NodeName::Replica(replica.id), create)?;
+        }
+        for gateway in cluster.config.gateways.clone() {
+            cluster.restart(NodeName::Gateway(gateway.id))?;
+        }
+        Ok(cluster)
+    }
+
+    /// Creates or resumes the cluster, and starts nothing.
+    pub fn stopped(options: Options) -> Result<Self> {
         let (dir, temporary) = match &options.dir {
             Some(dir) => (dir.clone(), None),
             None => {
@@ -93,20 +110,7 @@ impl LocalCluster {
         };
         let linker = Linker::new(&config, NodeName::Tool)?;
         let processes = HashMap::new();
-        let mut cluster =
-            Self { processes, options, config, linker, resumed, _ports: ports, temporary };
-        let founding = dir.join(FOUNDING_FILE_NAME);
-        if !cluster.has_ever_run() {
-            std::fs::write(&founding, "")?;
-        }
-        let create: &[&str] = if founding.exists() { &["--create"] } else { &[] };
-        for replica in cluster.config.replicas.clone() {
-            cluster.start_with(NodeName::Replica(replica.id), create)?;
-        }
-        for gateway in cluster.config.gateways.clone() {
-            cluster.restart(NodeName::Gateway(gateway.id))?;
-        }
-        Ok(cluster)
+        Ok(Self { processes, options, config, linker, resumed, _ports: ports, temporary })
     }
 
     /// The logs count too, so that a cluster whose disks were all wiped is not founded anew.
@@ -165,7 +169,6 @@ impl LocalCluster {
 
     /// Starts a node with extra arguments, killing it first if it runs.
     pub fn start_with(&mut self, node: NodeName, extra: &[&str]) -> Result<()> {
-        self.kill(node);
         let mut command = std::process::Command::new(&self.options.binary);
         match node {
             NodeName::Replica(id) => {
@@ -178,7 +181,14 @@ impl LocalCluster {
             }
             NodeName::Tool => bail!("a tool is not a node that can be started"),
         }
-        command.arg("--cluster").arg(self.config.path()).args(extra);
+        command.args(extra);
+        self.run_as(node, command)
+    }
+
+    /// Runs a command in a node's place, with `--cluster` added. Kills the node first if it runs.
+    pub fn run_as(&mut self, node: NodeName, mut command: std::process::Command) -> Result<()> {
+        self.kill(node);
+        command.arg("--cluster").arg(self.config.path());
         self.processes.insert(node, Process::spawn(command, &self.log_path(node))?);
         Ok(())
     }

@@ -47,6 +47,14 @@ impl Incarnations {
         Self([(id, (Incarnation { number: history.0, seed }, false))].into())
     }
 
+    /// Makes a replica's next incarnation later than its first in a history. An empty folder may
+    /// take the place of a restored one that has yet to join, and that one may still come back.
+    pub fn reach(&mut self, history: HistoryId, id: NodeId) {
+        if self.of(id).number < history.0 {
+            self.0.extend(Self::first_in(history, id, 0).0);
+        }
+    }
+
     /// Notes that a replica's incarnation has got out of doubt.
     pub fn rejoined(&mut self, id: NodeId) {
         self.0.insert(id, (self.of(id), true));
@@ -62,5 +70,18 @@ impl Incarnations {
         let before = self.of(id);
         self.0.insert(id, other.get(id));
         before < other.of(id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_empty_folder_outranks_a_restored_one_that_joins_after_it() {
+        let (id, history, mut empty) = (NodeId(1), HistoryId(1 << 30), Incarnations::default());
+        empty.reach(history, id);
+        empty.renew(id, 0);
+        assert!(Incarnations::first_in(history, id, u64::MAX).adopt(&empty, id));
     }
 }

@@ -63,11 +63,18 @@ pub fn remove_spares(disk: &dyn Disk) -> io::Result<()> {
     [SPARE, DRAFT].iter().try_for_each(|name| disk.remove(name))
 }
 
-/// Keeps a trimmed segment as the spare if one of its size is wanted, and otherwise removes it.
-pub(crate) fn retire(disk: &dyn Disk, segment: &Segment, wanted_bytes: u64) -> io::Result<()> {
-    if disk.open(SPARE).is_err() && segment.file.size()? >= wanted_bytes {
-        disk.rename(&name(segment.number), SPARE)
-    } else {
-        disk.remove(&name(segment.number))
+/// Makes a trimmed segment the spare if one of its size is wanted. If there is one already, it stays
+/// where it is if it `may_wait`. Any other is removed. Says whether it has left the log.
+pub(crate) fn retire(
+    disk: &dyn Disk,
+    segment: &Segment,
+    wanted_bytes: u64,
+    may_wait: bool,
+) -> io::Result<bool> {
+    match (segment.file.size()? >= wanted_bytes, disk.open(SPARE).is_ok()) {
+        (true, false) => disk.rename(&name(segment.number), SPARE)?,
+        (true, true) if may_wait => return Ok(false),
+        _ => disk.remove(&name(segment.number))?,
     }
+    Ok(true)
 }

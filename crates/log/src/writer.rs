@@ -19,6 +19,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// However short space is, a segment holds more than a few batches.
 const SEGMENT_BYTES_MIN: u64 = 64 << 10;
+/// Trimmed segments that may wait their turn as the spare. A checkpoint trims several at once.
+const TRIMMED_KEPT: usize = 3;
+/// The most zeros that one [`Log::prepare`] writes.
+const AHEAD_BYTES_MAX: u64 = 4 << 20;
 
 /// How to keep a log.
 #[derive(Clone, Copy, Debug)]
@@ -27,7 +31,7 @@ pub struct Options {
     pub node: NodeId,
     /// The source of segments' salts. It must be random, and new at each start.
     pub seed: u64,
-    /// A segment ends with the batch that takes it past this size.
+    /// A segment ends at the first lull past this size, or else an eighth later.
     pub segment_bytes: u64,
 }
 
@@ -60,6 +64,8 @@ pub struct Log {
     older: VecDeque<Segment>,
     current: Segment,
     offset: usize,
+    /// The bytes of batches since the last [`Log::prepare`].
+    recent_bytes: u64,
     last_batch: u64,
     base: Position,
     reader: LogReader,
@@ -94,6 +100,7 @@ impl Log {
             options,
             older: scan.segments.into(),
             offset: SEGMENT_HEAD_BYTES,
+            recent_bytes: 0,
             last_batch: scan.last_batch,
             base: scan.recovered.base.clone(),
             reader: LogReader::new(scan.places),
@@ -125,11 +132,7 @@ impl Log {
     /// Makes all of `writes` durable, as one batch with one sync.
     pub fn write(&mut self, writes: &[Write]) -> io::Result<()> {
         let Some(Write { state, .. }) = writes.last() else { return Ok(()) };
-        if self.offset as u64 >= self.segment_bytes {
-            let next = self.options.start_segment(&*self.disk, self.current.number + 1)?;
-            self.older.push_back(std::mem::replace(&mut self.current, next));
-            self.offset = SEGMENT_HEAD_BYTES;
-        }
+        self.end_segment_past(self.segment_bytes + self.segment_bytes / 8)?;
         let spans = self.encode(writes, state.clone());
         self.current.file.write_at(self.offset as u64, &self.buffer)?;
         self.current.file.sync()?;
@@ -141,16 +144,49 @@ impl Log {
         self.publish(writes, spans);
 
         self.offset += self.buffer.len();
+        self.recent_bytes += self.buffer.len() as u64;
         self.free_one(writes.iter().any(|it| it.trim.is_some()) && state.doubt == Doubt::None)
+    }
+
+    /// Does what would slow a later write, so call it in a lull. It starts a segment if one is due,
+    /// and writes zeros for as much as was written since the last call, and half as much again:
+    /// a sync that extends a file has to commit the file system's journal too.
+    pub fn prepare(&mut self) -> io::Result<()> {
+        self.end_segment_past(self.segment_bytes)?;
+        let ahead = AHEAD_BYTES_MAX.min(std::mem::take(&mut self.recent_bytes) * 3 / 2);
+        let (file, end) = (&self.current.file, self.offset as u64 + ahead);
+        let size = file.size()?;
+        if size < end && self.has_room() {
+            file.write_at(size, &vec![0; (end - size) as usize])?;
+            file.sync()?;
+        }
+        Ok(())
+    }
+
+    fn has_room(&self) -> bool {
+        self.segment_bytes == self.options.segment_bytes
+    }
+
+    fn end_segment_past(&mut self, bytes: u64) -> io::Result<()> {
+        if self.offset as u64 >= bytes {
+            let next = self.options.start_segment(&*self.disk, self.current.number + 1)?;
+            self.older.push_back(std::mem::replace(&mut self.current, next));
+            self.offset = SEGMENT_HEAD_BYTES;
+        }
+        Ok(())
     }
 
     /// Removing a file is slow, and the next batch is waiting. What was set aside goes only once
     /// the replica has rejoined and is trimming again: by then its peers have given it all.
     fn free_one(&mut self, recovered: bool) -> io::Result<()> {
-        if let Some(old) = self.older.pop_front_if(|segment| segment.highest <= self.base.index) {
-            let has_room = self.segment_bytes == self.options.segment_bytes;
-            let wanted_bytes = if has_room { self.segment_bytes } else { u64::MAX };
-            return segments::retire(&*self.disk, &old, wanted_bytes);
+        let trimmed = self.older.iter().take_while(|it| it.highest <= self.base.index).count();
+        if trimmed > 0 {
+            let wanted_bytes = if self.has_room() { self.segment_bytes } else { u64::MAX };
+            if segments::retire(&*self.disk, &self.older[0], wanted_bytes, trimmed <= TRIMMED_KEPT)?
+            {
+                self.older.pop_front();
+                return Ok(());
+            }
         }
         self.aside.pop_if(|_| recovered).map_or(Ok(()), |name| self.disk.remove(&name))
     }

@@ -83,11 +83,15 @@ fn expected(steps: usize) -> Contents {
 
 #[test]
 fn a_crash_at_any_step_keeps_each_finished_write_and_is_never_taken_for_damage() {
-    for (changes, power) in (0..130).flat_map(|changes| [(changes, false), (changes, true)]) {
+    for (changes, power) in (0..170).flat_map(|changes| [(changes, false), (changes, true)]) {
         let mut machine = Machine::new(changes);
         let (mut log, _) = machine.open(0).unwrap();
         machine.disk.fail_after(Some(changes));
-        let done = script().chunks(1).take_while(|write| log.write(write).is_ok()).count();
+        // Every other write is followed by a lull.
+        let lull = |log: &mut Log, at: usize| if at % 2 == 1 { log.prepare() } else { Ok(()) };
+        let mut step = |at, write| lull(&mut log, at).and_then(|()| log.write(write)).is_ok();
+        let script = script();
+        let done = script.chunks(1).enumerate().take_while(|(at, write)| step(*at, *write)).count();
         machine.disk.fail_after(None);
         if power {
             machine.disk.lose_power();

@@ -1,57 +1,82 @@
 //! The running hash of all fills and receipts, which is part of the state.
 //!
-//! A slow block's share takes milliseconds, so it is left to the thread that hashes the boundary.
-//! The matching thread goes on without it: adding is linear, so what follows can be summed apart.
+//! Hashing a fill takes nearly as long as making it, so the matching thread only lists what is to be
+//! hashed. Adding is linear: each piece's share is summed apart, by the first thread to need it.
 
+use crate::piece::Lent;
 use kestrel_slow_lane::{BlockOutput, Digest};
-use kestrel_types::{AccountId, Event};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::sync::{Arc, LazyLock};
 
-type Later = Box<dyn FnOnce() -> u128 + Send>;
-
-/// It is encoded as its value, which the first thread to ask for it works out.
-#[derive(Clone)]
-pub(crate) struct RunningDigest {
-    at_seal: Arc<LazyLock<u128, Later>>,
-    /// What that has been multiplied by since.
+/// What some items multiply the digest before them by, and what they add.
+#[derive(Clone, Copy)]
+struct Sum {
     factor: u128,
-    since: Digest,
+    digest: Digest,
 }
 
-impl RunningDigest {
-    fn from_later(at_seal: impl FnOnce() -> u128 + Send + 'static) -> Self {
-        let at_seal = Arc::new(LazyLock::new(Box::new(at_seal) as Later));
-        Self { at_seal, factor: 1, since: Digest::default() }
-    }
+impl Sum {
+    const NOTHING: Self = Self { factor: 1, digest: Digest(0) };
 
-    pub fn add(&mut self, next: Digest) {
+    fn add(&mut self, next: Digest) {
         self.factor = self.factor.wrapping_mul(Digest::FACTOR);
-        self.since.add(next);
+        self.digest.add(next);
+    }
+}
+
+type Later = Box<dyn FnOnce() -> Sum + Send>;
+
+/// A [`Sum`] that may be yet to be worked out.
+#[derive(Clone)]
+pub(crate) struct Share(Arc<LazyLock<Sum, Later>>);
+
+impl Share {
+    fn new(sum: impl FnOnce() -> Sum + Send + 'static) -> Self {
+        Self(Arc::new(LazyLock::new(Box::new(sum))))
     }
 
-    #[inline]
-    pub fn add_if_fill(&mut self, event: &(AccountId, Event)) {
-        Digest::of_fill(event).into_iter().for_each(|it| self.add(it));
+    /// Works it out, and lets go of what that needed.
+    pub fn settle(&self) {
+        LazyLock::force(&self.0);
+    }
+}
+
+/// It is encoded as its value.
+#[derive(Clone, Default)]
+pub(crate) struct RunningDigest(Vec<Share>);
+
+impl RunningDigest {
+    fn of(value: impl FnOnce() -> u128 + Send + 'static) -> Self {
+        Self(vec![Share::new(|| Sum { factor: 0, digest: Digest(value()) })])
+    }
+
+    pub fn add(&mut self, digest: Digest) {
+        self.0.push(Share::new(move || Sum { factor: Digest::FACTOR, digest }));
+    }
+
+    /// Gives the piece's share, for its encoder to settle while it has the fills in its cache.
+    pub fn add_fills(&mut self, lent: Arc<Lent>) -> Share {
+        let share = Share::new(move || {
+            let mut sum = Sum::NOTHING;
+            lent.piece.each_fill(|fill| sum.add(fill));
+            sum
+        });
+        self.0.push(share.clone());
+        share
     }
 
     /// Every boundary is hashed soon, so few of these wait on one another.
     pub fn add_block(&mut self, block: Arc<BlockOutput>) {
-        let mut before = self.clone();
-        *self = Self::from_later(move || {
+        let mut before = std::mem::take(self);
+        *self = Self::of(move || {
             before.add(block.digest());
             before.value()
         });
     }
 
     fn value(&self) -> u128 {
-        self.at_seal.wrapping_mul(self.factor).wrapping_add(self.since.0)
-    }
-}
-
-impl Default for RunningDigest {
-    fn default() -> Self {
-        Self::from_later(|| 0)
+        let add = |sum: u128, it: &Share| sum.wrapping_mul(it.0.factor).wrapping_add(it.0.digest.0);
+        self.0.iter().fold(0, add)
     }
 }
 
@@ -63,6 +88,6 @@ impl Serialize for RunningDigest {
 
 impl<'de> Deserialize<'de> for RunningDigest {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        u128::deserialize(deserializer).map(|value| Self::from_later(move || value))
+        u128::deserialize(deserializer).map(|value| Self::of(move || value))
     }
 }

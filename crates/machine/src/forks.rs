@@ -155,6 +155,7 @@ impl Machine {
     pub(crate) fn fork(&mut self, history: HistoryId) {
         assert!(history >= self.next_history_min(), "a new history uses no number again");
         assert_eq!(self.slow.settled(), 0, "a restore ends no log while calls settle");
+        self.run_held();
         let ended = self.forks.history();
         for (stream, last) in self.counters().into_iter().filter(|it| it.1 > ended.floor()) {
             let (key, row) = ((stream.into(), ended), SpanRow(last));

@@ -1,6 +1,9 @@
 //! Who may act for each account, and what each role may do. See `docs/requests.md`.
 //!
-//! Keys are never removed: a revoked one keeps its number and its claim on its public key.
+//! Keys are never removed: a revoked one keeps its number and its sessions.
+//!
+//! Adding a key proves nothing about who holds it. So it depends on no other account, and does
+//! nothing to one.
 
 use kestrel_types::{
     table::{Edits, Row},
@@ -13,6 +16,8 @@ use std::collections::BTreeMap;
 const LIVE_KEYS_MAX: u32 = 64;
 /// The most keys that one account can ever have had.
 const KEYS_MAX: u32 = 4_096;
+/// The floor of an address that the operator has vouched for, as if it had signed once.
+const VOUCHED: SessionId = SessionId(1);
 
 /// One key of one account.
 pub(crate) type KeyRef = (AccountId, KeyId);
@@ -39,7 +44,7 @@ impl KeyRow {
 
 /// Whether a key with these rights may send the operation.
 pub(crate) fn permits(role: Option<Role>, op: &Op) -> bool {
-    let trades = matches!(role, Some(Role::Owner | Role::Trader));
+    let trades = trades(role);
     match op {
         Op::Place { .. }
         | Op::Cancel(_)
@@ -48,15 +53,26 @@ pub(crate) fn permits(role: Option<Role>, op: &Op) -> bool {
         | Op::CancelAll { .. }
         | Op::SetDeadMan { .. }
         | Op::ExpireCall { .. }
+        | Op::Quote(_)
+        | Op::Protect { .. }
+        | Op::CancelOnDisconnect(_)
+        | Op::Disconnect { .. }
         | Op::SetLeverage { .. }
         | Op::AdjustIsolated { .. } => trades,
         Op::Call(call) if call.grant.spend == Atoms::ZERO => trades,
-        Op::Call(_) | Op::Withdraw(_) | Op::SetViewer { .. } => role == Some(Role::Owner),
+        Op::Call(_) | Op::Withdraw(_) | Op::ReserveMemory { .. } | Op::SetViewer { .. } => {
+            role == Some(Role::Owner)
+        }
         Op::AddKey(_) | Op::RevokeKey(_) => manages_keys(role),
         Op::SetPrices(_) => role == Some(Role::Oracle),
         Op::Admin(_) => role == Some(Role::Operator),
         Op::Move(movement) => permits(role, &movement.funds.unreferenced()),
     }
+}
+
+#[inline]
+pub(crate) fn trades(role: Option<Role>) -> bool {
+    matches!(role, Some(Role::Owner | Role::Trader))
 }
 
 fn manages_keys(role: Option<Role>) -> bool {
@@ -104,17 +120,21 @@ impl Keys {
         rows.filter(|(_, row)| !row.revoked).map(|((_, id), row)| (*id, row.grant))
     }
 
-    /// The live key with this public half, or without an account, the address.
-    pub fn find(&self, account: Option<AccountId>, key: PublicKey) -> Option<(KeyRef, KeyRow)> {
-        let holder = account.or_else(|| self.address_holder(key))?;
-        let found = (holder, *self.by_public.get(&(key, holder))?);
-        // An address is found even when revoked, so that its resends reach their first answers.
-        Some((found, self.get(found).filter(|row| !row.revoked || account.is_none())?))
+    /// An account's key with this public half, live or revoked.
+    pub fn find(&self, account: AccountId, key: PublicKey) -> Option<(KeyRef, KeyRow)> {
+        let found = (account, *self.by_public.get(&(key, account))?);
+        Some((found, self.get(found)?))
     }
 
-    fn address_holder(&self, key: PublicKey) -> Option<AccountId> {
-        let ((found, holder), _) = self.by_public.range((key, AccountId(0))..).next()?;
-        (*found == key && matches!(key, PublicKey::Address(_))).then_some(*holder)
+    /// The same in every account, if the key is an address.
+    pub fn claims(&self, key: PublicKey) -> impl Iterator<Item = (KeyRef, KeyRow)> {
+        let holders = self.by_public.range((key, AccountId(0))..=(key, AccountId(u32::MAX)));
+        let holders = holders.take_while(move |_| matches!(key, PublicKey::Address(_)));
+        holders.filter_map(move |((_, holder), _)| self.find(*holder, key))
+    }
+
+    fn is_reserved(&self, key: PublicKey, rules: Rules) -> bool {
+        !rules.shares_addresses() && self.claims(key).next().is_some()
     }
 
     fn counts(&self, account: AccountId) -> Counts {
@@ -122,23 +142,36 @@ impl Keys {
     }
 
     /// Checks the first keys of an account that is about to be opened.
-    pub fn check_owners(&self, owners: &[PublicKey]) -> Result<(), Reject> {
+    pub fn check_owners(&self, owners: &[PublicKey], rules: Rules) -> Result<(), Reject> {
         if !(1..=LIVE_KEYS_MAX as usize).contains(&owners.len()) {
             return Err(Reject::SettingOutOfRange);
         }
         let taken = |(at, key): (usize, &PublicKey)| {
-            owners[..at].contains(key) || self.address_holder(*key).is_some()
+            owners[..at].contains(key) || self.is_reserved(*key, rules)
         };
         if owners.iter().enumerate().any(taken) { Err(Reject::AlreadyInUse) } else { Ok(()) }
     }
 
-    pub fn add(&mut self, account: AccountId, grant: KeyGrant) -> Result<KeyId, Reject> {
+    /// Gives them to it.
+    pub fn add_owners(&mut self, account: AccountId, owners: &[PublicKey], rules: Rules) {
+        for &key in owners {
+            let is_vouched = rules.shares_addresses() && matches!(key, PublicKey::Address(_));
+            let floor = if is_vouched { VOUCHED } else { SessionId(0) };
+            self.append(account, KeyGrant { key, role: Role::Owner }, floor);
+        }
+    }
+
+    pub fn add(
+        &mut self,
+        account: AccountId,
+        grant: KeyGrant,
+        rules: Rules,
+    ) -> Result<KeyId, Reject> {
         let is_venue_role = matches!(grant.role, Role::Oracle | Role::Operator);
         if grant.role != Role::Reader && is_venue_role != (account == AccountId::VENUE) {
             return Err(Reject::NotPermitted);
         }
-        if self.address_holder(grant.key).is_some()
-            || self.by_public.contains_key(&(grant.key, account))
+        if self.is_reserved(grant.key, rules) || self.by_public.contains_key(&(grant.key, account))
         {
             return Err(Reject::AlreadyInUse);
         }
@@ -150,8 +183,12 @@ impl Keys {
     }
 
     pub fn add_unchecked(&mut self, account: AccountId, grant: KeyGrant) -> KeyId {
+        self.append(account, grant, SessionId(0))
+    }
+
+    fn append(&mut self, account: AccountId, grant: KeyGrant, floor: SessionId) -> KeyId {
         let id = KeyId(self.counts(account).ever);
-        self.put((account, id), KeyRow { grant, revoked: false, floor: SessionId(0) });
+        self.put((account, id), KeyRow { grant, revoked: false, floor });
         id
     }
 

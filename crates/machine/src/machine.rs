@@ -1,10 +1,13 @@
 //! The machine itself, and its path through a log: requests, closes, settling and seals.
 
+use crate::order_times::OrderTimes;
 use crate::{
     Plan, Stopwatch,
     forks::Forks,
+    held::Held,
     keeper::{BoundaryJob, Keeper},
     keys::Keys,
+    leases::Leases,
     movements::Movements,
     outbox::Outbox,
     output::Output,
@@ -24,7 +27,10 @@ pub struct Machine {
     pub(crate) slow: SlowLane,
     pub(crate) keys: Keys,
     pub(crate) sessions: Sessions,
+    pub(crate) held: Held,
+    pub(crate) leases: Leases,
     pub(crate) movements: Movements,
+    pub(crate) order_times: OrderTimes,
     pub(crate) streams: Streams,
     pub(crate) forks: Forks,
     pub(crate) outbox: Outbox,
@@ -33,6 +39,8 @@ pub struct Machine {
     pub(crate) head: BlockHead,
     /// The requests that have run in the open fast block.
     pub(crate) ordinal: u32,
+    /// What that block's close will tell the venue's account.
+    pub(crate) lineup: Option<Lineup>,
     pub(crate) clock_at_boundary: Option<ClockRow>,
     /// Whether it has had its genesis, or loaded a checkpoint.
     pub(crate) started: bool,
@@ -76,7 +84,10 @@ impl Machine {
             slow: SlowLane::new(keeper.views.clone()),
             keys: Keys::default(),
             sessions: Sessions::default(),
+            held: Held::default(),
+            leases: Leases::default(),
             movements: Movements::default(),
+            order_times: OrderTimes::default(),
             streams: Streams::default(),
             forks: Forks::default(),
             outbox: Outbox::default(),
@@ -86,6 +97,7 @@ impl Machine {
             clock_at_boundary: None,
             started: false,
             is_past_head: false,
+            lineup: None,
             stopwatch: || Duration::ZERO,
             settling: Duration::ZERO,
             last_slow_block: SlowBlockCost::default(),
@@ -124,10 +136,13 @@ impl Machine {
             Entry::Close { block, time } => self.close(*block, *time),
             Entry::Overran { overrun, .. } => self.slow.note_overrun(*overrun),
             Entry::Fork(history) => self.fork(*history),
+            Entry::Lineup(lineup) => self.lineup = Some(lineup.clone()),
             Entry::Activate(rules) => self.activate(rules.check()?),
             Entry::Settle { calls, .. } => self.timed(|machine| {
                 let calls = machine.due_of(*calls) as usize;
                 machine.slow.settle_at_least(&mut machine.exchange, calls);
+                let (block, events) = (machine.head.id.next(), machine.slow.events_of_first(calls));
+                machine.outbox.put_out_settled(block, events, &mut machine.streams);
             }),
             Entry::Seal { boundary, calls } => {
                 let job = self.timed(|machine| machine.seal(*boundary, machine.due_of(*calls)));
@@ -190,19 +205,39 @@ impl Machine {
         let id = self.head.id.next();
         assert_eq!(number, id.number, "fast block gap");
         self.is_past_head = false;
+        self.work_towards_close(time);
+        self.run_held();
         self.exchange.close_block(time, &mut self.outbox.open.raw);
+        if let Some(lineup) = self.lineup.take() {
+            self.emit(AccountId::VENUE, Event::Lineup(lineup.into()));
+        }
         self.head =
             BlockHead { id, time: self.exchange.time(), count: std::mem::take(&mut self.ordinal) };
         self.outbox.close(self.head, &mut self.streams);
+        self.date_orders();
+    }
+
+    fn date_orders(&mut self) {
+        if self.rules().dates_orders() {
+            self.order_times.end_block(self.exchange.last_order(), self.head.time);
+        }
     }
 
     fn seal(&mut self, boundary: Boundary, calls: u32) -> BoundaryJob {
         let SealedBlock { mut output, changes, work } =
             self.slow.seal(&mut self.exchange, calls as usize);
+        if self.rules().serves_funds() {
+            // A call that was under way at a pause has run all the same.
+            self.slow
+                .paused()
+                .for_each(|program| self.exchange.pull_orders(program, &mut output.raw));
+            output.keep_events();
+        }
         self.exchange.anchor_loss_limits();
         self.exchange.publish_books(&mut output.raw);
         self.head = BlockHead { id: self.head.id.next(), count: calls, ..self.head };
         self.outbox.close_slow(self.head, output, &mut self.streams);
+        self.date_orders();
 
         let own = self.take_own_changes();
         let job = self.keeper.sealed(boundary, own, self.exchange.take_changes(), changes);
@@ -280,7 +315,9 @@ impl Machine {
     pub fn state_bytes(&self) -> u64 {
         let own = self.keys.bytes()
             + self.sessions.bytes()
+            + self.leases.bytes()
             + self.movements.bytes()
+            + self.order_times.bytes()
             + self.streams.bytes();
         own as u64 + self.exchange.state_bytes() + self.slow.state_bytes()
     }

@@ -1,28 +1,33 @@
 //! A piece of a block's output, and its encoding, which needs nothing of the machine.
 
+use crate::digest::Share;
+use crate::piece::{Lent, Run};
 use kestrel_slow_lane::BlockOutput;
 use kestrel_types::{codec::*, *};
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 /// Room for the update of a usual event.
 const BYTES_PER_EVENT: usize = 40;
 
 /// A piece of a block's output: numbered, but not yet encoded.
-#[derive(Default)]
 pub struct Output {
     pub(crate) block: BlockId,
     pub(crate) close: Option<BlockHead>,
-    pub(crate) raw: kestrel_exchange::Output,
-    /// Each answer holds its account's events among these, and goes before the others.
-    pub(crate) answers: Vec<(UpdateHead, Range<usize>)>,
-    /// A slow block's events, in place of `raw`, and the refunds and receipts that follow them.
+    pub(crate) piece: Arc<Lent>,
+    /// What its fills add to the digest, if it has any.
+    pub(crate) share: Option<Share>,
+    /// A slow block's events, in place of the piece's, and the refunds and receipts that follow them.
     pub(crate) slow: Option<Arc<BlockOutput>>,
-    /// Every other event is an update of its own, with the next of these numbers.
-    pub(crate) numbers: Vec<UpdateSeq>,
+    /// The events before this one were in earlier pieces.
+    pub(crate) first: usize,
     pub(crate) not_run: Vec<NotRun>,
 }
 
 impl Output {
+    pub(crate) fn new(block: BlockId, close: Option<BlockHead>, piece: Arc<Lent>) -> Self {
+        Self { block, close, piece, share: None, slow: None, first: 0, not_run: Vec::new() }
+    }
+
     /// Set on a block's last piece.
     pub fn close(&self) -> Option<BlockHead> {
         self.close
@@ -35,43 +40,47 @@ impl Output {
 
     /// Gives `early` each part that reaches `part_bytes` as soon as it does, and returns the rest.
     pub fn encode_in_parts(self, part_bytes: usize, mut early: impl FnMut(Chunk)) -> Chunk {
-        let Self { block, close, raw, answers, slow, numbers, not_run } = self;
-        let (raw, payouts) = slow.as_ref().map_or((&raw, &[][..]), |it| (&it.raw, it.payouts()));
+        let Self { block, close, piece, share, slow, first, not_run } = self;
+        let piece = &piece.piece;
+        let (raw, payouts) =
+            slow.as_ref().map_or((&piece.raw, &[][..]), |it| (&it.raw, it.payouts()));
         let mut writer = Writer {
             updates: Packer::default(),
-            numbers: numbers.into_iter(),
+            numbers: piece.numbers.iter(),
             part_bytes,
             early: |updates| early(Chunk { block, updates, ..Chunk::default() }),
         };
         writer.updates.reserve(part_bytes.min(raw.events.len() * BYTES_PER_EVENT));
-        let mut done = 0;
-        for (head, span) in answers {
-            writer.each_alone(raw.events[done..span.start].iter());
-            done = span.end;
-            let events = raw.events[span].iter();
-            let own = events.clone().filter(|it| it.0 == head.account).map(|it| &it.1);
-            writer.update(head, own.clone().count(), |out| own.for_each(|it| encode_into(it, out)));
-            writer.each_alone(events.filter(|it| it.0 != head.account));
-        }
-        writer.each_alone(raw.events[done..].iter());
+        piece.each_run(&raw.events[first..], |run| match run {
+            Run::Alone(events, but) => {
+                writer.each_alone(events.iter().filter(|it| Some(it.0) != but))
+            }
+            Run::Answer(events, head) => {
+                let own = events.iter().filter(|it| it.0 == head.account).map(|it| &it.1);
+                writer.update(head, own.clone().count(), |out| {
+                    own.for_each(|it| encode_into(it, out))
+                });
+            }
+        });
         for payout in payouts {
             writer.each_alone(payout.refund().iter());
             writer.alone(payout.sender, |out| payout.write_receipt(&raw.events, out));
         }
         let (trades, books) = (raw.trades.iter().collect(), raw.books.iter().collect());
+        share.inspect(Share::settle);
         Chunk { block, updates: writer.updates.take(), trades, books, not_run, close }
     }
 }
 
 /// Writes the same bytes as [`Update`]s would, without gathering their events first.
-struct Writer<F> {
+struct Writer<'a, F> {
     updates: Packer<Update>,
-    numbers: std::vec::IntoIter<UpdateSeq>,
+    numbers: std::slice::Iter<'a, UpdateSeq>,
     part_bytes: usize,
     early: F,
 }
 
-impl<F: FnMut(Packed<Update>)> Writer<F> {
+impl<F: FnMut(Packed<Update>)> Writer<'_, F> {
     fn update(&mut self, head: UpdateHead, count: usize, events: impl FnOnce(&mut Vec<u8>)) {
         if self.updates.size() >= self.part_bytes {
             (self.early)(self.updates.take());
@@ -83,7 +92,7 @@ impl<F: FnMut(Packed<Update>)> Writer<F> {
     }
 
     fn alone(&mut self, account: AccountId, event: impl FnOnce(&mut Vec<u8>)) {
-        let seq = self.numbers.next().expect("each event has a number");
+        let seq = *self.numbers.next().expect("each event has a number");
         self.update(UpdateHead { account, seq, answer: None }, 1, event);
     }
 

@@ -1,5 +1,6 @@
 //! Answers questions about the state, exactly as of the last closed or sealed block.
 
+use crate::keys::{KeyRef, KeyRow};
 use crate::{DryRun, Machine};
 use kestrel_types::*;
 
@@ -65,7 +66,18 @@ impl Machine {
     fn look_up(&mut self, query: &Query) -> Result<Reply, Reject> {
         let program = |id| self.slow.program(id).ok_or(Reject::UnknownProgram);
         Ok(match query {
-            Query::Key { account, key } => Reply::Key(self.key_info(*account, *key)?),
+            Query::Key { account: Some(account), key } => {
+                self.key_reply(self.keys.find(*account, *key).filter(|it| !it.1.revoked))?
+            }
+            Query::Key { account: None, key } => self.best_claim(self.keys.claims(*key))?,
+            Query::Holder { key, among: Among::Only(account) } => {
+                self.key_reply(self.keys.find(*account, *key))?
+            }
+            Query::Holder { key, among: Among::ShownTo(viewer) } => {
+                let mut claims = Vec::from_iter(self.keys.claims(*key));
+                claims.retain(|((account, _), _)| self.shown_account(*account, *viewer).is_ok());
+                self.best_claim(claims.into_iter())?
+            }
             Query::Keys(account) => Reply::Keys(self.keys.live(self.known(*account)?).collect()),
             Query::Account(account) => Reply::Account(self.exchange.account(*account)?),
             Query::Orders { account, after, limit } => {
@@ -74,6 +86,14 @@ impl Machine {
             Query::Order { account, order } => Reply::Orders(
                 self.exchange.order(self.known(*account)?, order).into_iter().collect(),
             ),
+            Query::OrderTimes { account, orders } => {
+                let account = self.known(*account)?;
+                let time = |id: &ClientOrderId| {
+                    let order = self.exchange.order(account, &OrderRef::Id(*id))?;
+                    self.order_times.time_of(order.order_id)
+                };
+                Reply::OrderTimes(orders.iter().take(PAGE_MAX as usize).map(time).collect())
+            }
             Query::Markets => Reply::Markets(self.exchange.markets()),
             Query::Book { market, depth } => {
                 Reply::Book(self.exchange.book(*market, PAGE_MAX.min(*depth))?)
@@ -100,6 +120,9 @@ impl Machine {
                 let found = page.map(AccountId).filter(|id| self.exchange.is_liquidatable(*id));
                 Reply::Accounts(found.collect())
             }
+            Query::Fund => Reply::Fund(self.exchange.fund()),
+            Query::Maker(account) => Reply::Maker(self.exchange.maker(*account)?),
+            Query::Memory(account) => Reply::Memory(self.slow.memory_of(self.known(*account)?)),
             Query::Marks => Reply::Marks(self.exchange.marks()),
             Query::Depth { market, depth } => Reply::Depth(self.exchange.depth(*market, *depth)?),
             Query::Funded(account) => Reply::Funded(self.exchange.funding_of(*account)?),
@@ -123,10 +146,15 @@ impl Machine {
         account: AccountId,
         viewer: Option<AccountId>,
     ) -> Result<AccountInfo, Reject> {
-        let is_shown = viewer == Some(self.known(account)?)
-            || self.slow.is_open(account, viewer)
-            || self.exchange.is_liquidatable(account);
-        if is_shown { self.exchange.account(account) } else { Err(Reject::NotPermitted) }
+        if viewer == Some(self.known(account)?) || self.slow.is_open(account, viewer) {
+            self.exchange.account(account)
+        } else if self.rules().hides_sound_pools() {
+            Ok(self.exchange.liquidatable_part(account).ok_or(Reject::NotPermitted)?.0)
+        } else if self.exchange.is_liquidatable(account) {
+            self.exchange.account(account)
+        } else {
+            Err(Reject::NotPermitted)
+        }
     }
 
     /// Where a stream's numbering stands. After a restore that can be past its last item.
@@ -142,15 +170,24 @@ impl Machine {
         Ok(Reply::StreamEnd(self.forks.cursor_before(stream, self.counter(stream)?, count)))
     }
 
-    fn key_info(&self, account: Option<AccountId>, key: PublicKey) -> Result<KeyInfo, Reject> {
-        let ((account, id), row) = self.keys.find(account, key).ok_or(Reject::UnknownKey)?;
-        let last_update = self.streams.last(account);
-        Ok(KeyInfo {
-            account,
-            id,
-            role: row.grant.role,
-            session_floor: self.keys.floor(&row),
-            last_update,
-        })
+    /// Anybody can claim an address, so a claim that its holder or the operator has borne out comes
+    /// first. That is so even once it is revoked, or a resend would run again in another account.
+    fn best_claim(&self, claims: impl Iterator<Item = (KeyRef, KeyRow)>) -> Result<Reply, Reject> {
+        let rank = |(key, row): &(KeyRef, KeyRow)| {
+            (row.floor > SessionId(0) || self.sessions.has_any(*key), !row.revoked)
+        };
+        let counts = |it: &_| rank(it) > (false, false) || !self.rules().shares_addresses();
+        let mut claims = Vec::from_iter(claims.filter(counts));
+        claims.sort_by_key(rank);
+        match &claims[..] {
+            [.., second, best] if rank(second) == rank(best) => Err(Reject::AlreadyInUse),
+            _ => self.key_reply(claims.pop()),
+        }
+    }
+
+    fn key_reply(&self, found: Option<(KeyRef, KeyRow)>) -> Result<Reply, Reject> {
+        let ((account, id), row) = found.ok_or(Reject::UnknownKey)?;
+        let (session_floor, last_update) = (self.keys.floor(&row), self.streams.last(account));
+        Ok(Reply::Key(KeyInfo { account, id, role: row.grant.role, session_floor, last_update }))
     }
 }

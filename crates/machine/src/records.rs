@@ -3,6 +3,8 @@
 //! The machine's own tables sort first, then the exchange's, then the slow lane's.
 
 use crate::forks::{ForkEdits, ForkRow, SpanRow};
+use crate::leases::LeaseRow;
+use crate::order_times::OrderTimeRow;
 use crate::{
     Machine, digest::RunningDigest, keeper::Tally, keys::KeyRow, movements::MovementRow,
     sessions::SessionRow, streams::StreamRow,
@@ -46,6 +48,8 @@ pub(crate) struct OwnChanges {
     sessions: Edits<SessionRow>,
     forks: ForkEdits,
     movements: Edits<MovementRow>,
+    order_times: Edits<OrderTimeRow>,
+    leases: Edits<LeaseRow>,
 }
 
 impl OwnChanges {
@@ -55,6 +59,8 @@ impl OwnChanges {
         self.keys.net(sink);
         self.sessions.net(sink);
         self.movements.net(sink);
+        self.order_times.net(sink);
+        self.leases.net(sink);
         self.forks.net(sink);
     }
 }
@@ -74,6 +80,8 @@ impl Machine {
             sessions: self.sessions.take_edits(),
             forks: self.forks.take_edits(),
             movements: self.movements.take_edits(),
+            order_times: self.order_times.take_edits(),
+            leases: self.leases.take_edits(),
         }
     }
 
@@ -86,6 +94,8 @@ impl Machine {
             sessions: self.sessions.all(),
             forks: self.forks.all(),
             movements: self.movements.all(),
+            order_times: self.order_times.all(),
+            leases: self.leases.all(),
         };
         own.net(&mut tally);
         self.exchange.dump(&mut |key, value| tally.change(key, None, Some(value)));
@@ -106,6 +116,8 @@ impl Machine {
     /// Applies a page of a checkpoint to an empty machine, or of the next boundary's changes to
     /// one that stands at a seal. Pages come in key order. After an error, discard the machine.
     pub fn apply_records(&mut self, page: &Records) -> Result<(), BadRecord> {
+        // The block that would have told it is being skipped.
+        self.lineup = None;
         // Later rules may change the rest of this record too, so its first field is read alone.
         if let Some(([ClockRow::TABLE], Some(clock))) = page.iter().next()
             && let Ok((rules, _)) = codec::decode_prefix::<Rules>(clock)
@@ -157,6 +169,14 @@ impl Machine {
                 let (name, row) = MovementRow::decode(key, value)?;
                 self.movements.load(name, row?)?;
             }
+            OrderTimeRow::TABLE => {
+                let (at, row) = OrderTimeRow::decode(key, value)?;
+                self.order_times.load(at, row);
+            }
+            LeaseRow::TABLE => {
+                let (session, row) = LeaseRow::decode(key, value)?;
+                self.leases.load(session, row);
+            }
             KeyRow::TABLE => {
                 let (key, row) = KeyRow::decode(key, value)?;
                 self.keys.load(key, row?);
@@ -179,6 +199,11 @@ impl Machine {
         } else {
             self.keeper.restored(boundary, self.exchange.view(), hash);
         }
-        self.slow.open(boundary, &self.exchange);
+        self.slow.finish_load(boundary, &self.exchange);
+    }
+
+    /// How many modules a call would have to compile under these rules. For tests.
+    pub fn uncompiled_modules(&self, rules: Rules) -> usize {
+        self.slow.uncompiled(rules)
     }
 }

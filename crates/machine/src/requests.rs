@@ -2,10 +2,10 @@
 
 use crate::{
     Machine,
-    keys::permits,
+    keys::{permits, trades},
     sessions::{Admission, Age},
 };
-use kestrel_exchange::HINT_DISTANCE;
+use kestrel_exchange::{Foresight, HINT_DISTANCE, LookAhead, prefetch};
 use kestrel_types::{codec::Packed, *};
 
 /// Requests between the stages of loading a session.
@@ -14,7 +14,7 @@ const STAGE: usize = 8;
 /// An [`Entry::Requests`], decoded. Any thread can do that.
 pub struct Requests {
     batch: Vec<Request>,
-    ops: usize,
+    foresight: Foresight,
     /// The first rules that have all their operations, unless something could not be decoded.
     needs: Option<Rules>,
 }
@@ -31,45 +31,46 @@ impl Requests {
             }
         }
         let needs = batch.iter().map(|it| Rules::needed_for(&it.ops)).max().unwrap_or(Rules::FIRST);
-        Self {
-            ops: batch.iter().map(|it| it.ops.len()).sum(),
-            batch,
-            needs: whole.then_some(needs),
-        }
+        Self::of(batch, whole.then_some(needs))
+    }
+
+    fn of(batch: Vec<Request>, needs: Option<Rules>) -> Self {
+        let ops = batch.iter().flat_map(|it| it.ops.iter().map(|op| (it.account, op)));
+        Self { foresight: ops.collect(), batch, needs }
     }
 }
 
 impl Machine {
     /// Executes a committed [`Entry::Requests`] that is already decoded, as [`Machine::try_apply`]
     /// would.
-    pub fn run(&mut self, Requests { batch, ops, needs }: &Requests) -> Result<(), Unsupported> {
+    pub fn run(&mut self, requests: &Requests) -> Result<(), Unsupported> {
         assert!(self.started && self.open_boundary().is_none(), "requests out of place");
         let rules = self.rules();
-        if needs.is_some_and(|needs| needs <= rules) {
-            self.run_batch(batch, *ops);
+        if requests.needs.is_some_and(|needs| needs <= rules) {
+            self.run_batch(requests);
         } else if rules.stops_at_unknown_requests() {
             return Err(Unsupported::Request(rules));
         } else {
             // Bytes that meant nothing to the build that logged them may spell a later operation.
-            let known = batch.iter().filter(|it| Rules::needed_for(&it.ops) <= rules);
-            self.run_batch(&known.cloned().collect::<Vec<_>>(), *ops);
+            let known = requests.batch.iter().filter(|it| Rules::needed_for(&it.ops) <= rules);
+            self.run_batch(&Requests::of(known.cloned().collect(), None));
         }
         Ok(())
     }
 
-    fn run_batch(&mut self, batch: &[Request], ops: usize) {
-        self.outbox.reserve(batch.len(), ops);
-        let mut ahead = batch.iter().flat_map(|it| it.ops.iter().map(|op| (it.account, op)));
-        ahead
-            .by_ref()
-            .take(HINT_DISTANCE)
-            .for_each(|(account, op)| self.exchange.expect(account, op));
+    fn run_batch(&mut self, Requests { batch, foresight, .. }: &Requests) {
+        self.outbox.reserve(batch.len(), foresight.ops());
+        self.held.is_possible = self.exchange.holds_takers();
+        let mut ahead = foresight.start();
         for (at, request) in batch.iter().enumerate() {
+            batch.get(at + 4 * STAGE).inspect(|later| prefetch(*later));
             if let Some(far) = batch.get(at + 2 * STAGE) {
                 self.sessions.prefetch_hint(far.account);
                 self.streams.prefetch(far.account);
                 self.sessions.prefetch(batch[at + STAGE].account);
-                if let Some(Op::Call(call)) = far.ops.first() {
+                if far.ops.spilled() {
+                    far.ops.iter().take(HINT_DISTANCE).for_each(prefetch);
+                } else if let Some(Op::Call(call)) = far.ops.first() {
                     self.slow.expect(far.account, call, &self.exchange);
                 }
             }
@@ -77,63 +78,123 @@ impl Machine {
         }
     }
 
-    /// `ahead` gives the operations that will run [`HINT_DISTANCE`] later.
-    fn run_request<'a>(
-        &mut self,
-        request: &Request,
-        ahead: &mut impl Iterator<Item = (AccountId, &'a Op)>,
-    ) {
+    #[inline(always)]
+    fn run_request(&mut self, request: &Request, ahead: &mut LookAhead) {
         let account = request.account;
-        let answer = self.streams.next(account);
+        let due = self.streams.next(account);
         let age = Age { rules: self.rules(), now: self.head.time };
-        let session = match self.sessions.admit(request, answer, &mut self.keys, age) {
+        let session = match self.sessions.admit(request, due, &mut self.keys, age) {
             Admission::Run(session) => session,
             Admission::NotRun(mut not_run) => {
                 // A search for its answer is complete once it has reached the first update.
                 not_run.first.0 =
                     not_run.first.0.max(self.forks.first_number(Stream::Account(account)));
-                return self.outbox.open.not_run.push(not_run);
+                ahead.skip(request.ops.len());
+                return self.tell_not_run(not_run);
             }
-            Admission::Skip => return,
+            Admission::Skip => return ahead.skip(request.ops.len()),
         };
-        let expired = request.expires.is_some_and(|expires| self.head.time > expires);
-        let call_before = self.slow.last_call();
-        for op in &request.ops {
-            if let Some((account, op)) = ahead.next() {
-                self.exchange.expect(account, op);
-            }
-            let result = if expired {
-                Err(Reject::Expired)
-            } else if !permits(self.sessions.role(session), op) {
-                Err(Reject::NotPermitted)
-            } else if let Op::SetPrices(prices) = op {
-                self.exchange.quote_prices(request.id.key, prices, &mut self.outbox.open.raw)
-            } else if let Op::ExpireCall { call, at } = *op {
-                let own = Some(self.slow.last_call()).filter(|last| *last > call_before);
-                let call = call.or(own).ok_or(Reject::UnknownCall);
-                call.and_then(|call| self.slow.expire(account, call, at))
-                    .map(|()| self.emit(account, Event::Done))
-            } else {
-                self.run_op(account, op, None)
-            };
-            if let Err(reason) = result {
-                self.emit(account, Event::Rejected { client_id: client_id(op), reason });
-            }
-            if let Op::Place { order, extras } = op
-                && let Some(&(_, Event::Rejected { reason, .. })) =
-                    self.outbox.open.raw.events.last()
-                && self.rules().echoes_rejected_orders()
-            {
-                self.emit(
-                    account,
-                    Event::Declined { order: *order, extras: extras.clone(), reason },
-                );
+        let answer = Answer { id: request.id, ordinal: self.ordinal };
+        self.ordinal += 1;
+        if self.hold(request, answer, session) {
+            return ahead.skip(request.ops.len());
+        }
+        let number = self.execute(request, self.sessions.role(session), answer, ahead);
+        if number != due {
+            self.sessions.note_answer(session, number);
+        }
+    }
+
+    /// Runs the operations of an admitted request, and gives the number of its answer.
+    #[inline(always)]
+    pub(crate) fn execute(
+        &mut self,
+        request: &Request,
+        mut role: Option<Role>,
+        answer: Answer,
+        ahead: &mut LookAhead,
+    ) -> UpdateSeq {
+        let (account, call_before) = (request.account, self.slow.last_call());
+        let is_live = request.expires.is_none_or(|expires| self.head.time <= expires);
+        for (at, op) in request.ops.iter().enumerate() {
+            self.exchange.look_ahead(ahead);
+            let out = &mut self.outbox.open.raw;
+            if !(is_live && trades(role) && self.exchange.apply_plainly(account, op, out)) {
+                role = self.run_in_full(request, at, role, is_live, call_before);
             }
         }
         self.exchange.answer_moves(&mut self.outbox.open.raw);
-        let answer = Answer { id: request.id, ordinal: self.ordinal };
-        self.outbox.number_answer(account, answer, &mut self.streams);
-        self.ordinal += 1;
+        self.outbox.number_answer(account, answer, &mut self.streams)
+    }
+
+    /// Runs one of a request's operations, and gives the role that its key has afterwards.
+    #[inline(never)]
+    fn run_in_full(
+        &mut self,
+        request: &Request,
+        at: usize,
+        role: Option<Role>,
+        is_live: bool,
+        call_before: CallId,
+    ) -> Option<Role> {
+        let (account, op) = (request.account, &request.ops[at]);
+        if at == 0 && self.exchange.make_way(account, op, &mut self.outbox.open.raw) {
+            // An answer begins with a result, so these removals are updates of their own.
+            self.outbox.number_all_but(None, &mut self.streams);
+        }
+        let result = if !is_live {
+            Err(Reject::Expired)
+        } else if !permits(role, op) {
+            Err(Reject::NotPermitted)
+        } else {
+            self.run_permitted(request, op, call_before)
+        };
+        if let Err(reason) = result {
+            self.emit(account, Event::Rejected { client_id: client_id(op), reason });
+        }
+        if let Op::Place { order, extras } = op
+            && let Some(&(_, Event::Rejected { reason, .. })) = self.outbox.open.raw.events.last()
+            && self.rules().echoes_rejected_orders()
+        {
+            self.emit(account, Event::Declined { order: *order, extras: extras.clone(), reason });
+        }
+        match op {
+            Op::RevokeKey(_) => self.keys.get((account, request.id.key)).and_then(|key| key.role()),
+            _ => role,
+        }
+    }
+
+    /// Runs the operations that need to know their request, and hands on the others.
+    #[inline(always)]
+    fn run_permitted(
+        &mut self,
+        request: &Request,
+        op: &Op,
+        call_before: CallId,
+    ) -> Result<(), Reject> {
+        let (account, key) = (request.account, request.id.key);
+        let is_own = matches!(op, Op::Call(_) | Op::AddKey(_) | Op::SetViewer { .. });
+        if is_own && self.rules().counts_all_operations() {
+            self.exchange.count_op(account)?;
+        }
+        match *op {
+            Op::SetPrices(ref prices) => {
+                self.exchange.quote_prices(key, prices, &mut self.outbox.open.raw)?;
+            }
+            Op::ExpireCall { call, at } => {
+                let own = Some(self.slow.last_call()).filter(|last| *last > call_before);
+                self.slow.expire(account, call.or(own).ok_or(Reject::UnknownCall)?, at)?;
+                self.emit(account, Event::Done);
+            }
+            Op::CancelOnDisconnect(ref lease) => self.set_lease(request, lease.as_deref())?,
+            Op::Disconnect { session, seq } => self.disconnect(((account, key), session), seq),
+            Op::Admin(_) => {
+                self.run_op(account, op, None)?;
+                self.held.is_possible = self.exchange.holds_takers();
+            }
+            _ => self.run_op(account, op, None)?,
+        }
+        Ok(())
     }
 
     pub(crate) fn emit(&mut self, account: AccountId, event: Event) {
@@ -147,14 +208,14 @@ impl Machine {
         op: &Op,
         reference: Option<&Reference>,
     ) -> Result<(), Reject> {
-        let out = &mut self.outbox.open.raw;
+        let (rules, out) = (self.rules(), &mut self.outbox.open.raw);
         let result_at = out.events.len();
         match op {
             Op::Call(call) => {
                 self.slow.admit(account, (**call).clone(), &mut self.exchange, out)?
             }
             Op::AddKey(grant) => {
-                let id = self.keys.add(account, **grant)?;
+                let id = self.keys.add(account, **grant, rules)?;
                 self.emit(account, Event::KeyAdded(id));
             }
             Op::RevokeKey(id) => {
@@ -166,18 +227,26 @@ impl Machine {
                 self.emit(account, Event::KeyRevoked(*id));
             }
             Op::Admin(admin) if let Admin::OpenAccount { owners, .. } = &**admin => {
-                self.keys.check_owners(owners)?;
+                self.keys.check_owners(owners, rules)?;
                 self.exchange.apply(account, op, out);
                 if let Event::AccountOpened(opened) = out.events[result_at].1 {
-                    for key in owners {
-                        self.keys.add_unchecked(opened, KeyGrant { key: *key, role: Role::Owner });
-                    }
+                    self.keys.add_owners(opened, owners, rules);
                 }
             }
             Op::SetViewer { viewer, sees } => {
                 let viewer = self.known(*viewer)?;
                 self.slow.set_viewer(account, viewer, *sees)?;
                 self.emit(account, Event::Done);
+            }
+            Op::ReserveMemory { deployer, bytes } => {
+                self.exchange.count_op(account)?;
+                let accounts = [self.known(*deployer)?, account];
+                self.slow.reserve_memory(
+                    accounts,
+                    *bytes,
+                    &mut self.exchange,
+                    &mut self.outbox.open.raw,
+                )?;
             }
             Op::Move(movement) => self.run_movement(account, movement)?,
             Op::Admin(admin) if matches!(**admin, Admin::ListMarket { .. }) => {
@@ -190,12 +259,15 @@ impl Machine {
             Op::Admin(admin) if let Admin::PauseProgram { program, paused } = **admin => {
                 self.slow.pause(program, paused)?;
                 self.emit(account, Event::Done);
+                if paused && self.rules().serves_funds() {
+                    self.exchange.pull_orders(program, &mut self.outbox.open.raw);
+                }
             }
             Op::Withdraw(_) => {
                 self.exchange.apply(account, op, out);
                 self.slow.note_withdrawal(account);
             }
-            _ => self.exchange.apply(account, op, out),
+            _ => self.exchange.apply_in_full(account, op, out),
         }
         if matches!(op, Op::Admin(_) | Op::Withdraw(_)) && self.rules().keeps_ledger() {
             self.tell_venue(account, op, reference, result_at);

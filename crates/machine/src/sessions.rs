@@ -18,7 +18,7 @@ const PAST_MAX: usize = 128;
 /// And how many in all, with those that lie ahead.
 const SESSIONS_MAX: usize = 1_024;
 
-type SessionRef = (KeyRef, SessionId);
+pub(crate) type SessionRef = (KeyRef, SessionId);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct SessionRow {
@@ -43,6 +43,7 @@ struct Session {
     role: Option<Role>,
     /// Whether `Sessions::touched` lists it.
     touched: bool,
+    is_holding: bool,
 }
 
 /// Where a session is kept.
@@ -95,6 +96,7 @@ impl Sessions {
     }
 
     /// Decides whether a request runs, and if so notes that update `answer` answers it.
+    #[inline(always)]
     pub fn admit(
         &mut self,
         request: &Request,
@@ -106,17 +108,9 @@ impl Sessions {
         let name = ((account, id.key), id.session);
         let slot = match self.hinted(account) {
             Some((slot, session)) if session.name == Some(name) => slot,
-            _ => match (self.by_name.get(&name).copied(), keys.get(name.0)) {
-                (Some(slot), _) => self.hint(account, slot),
-                (None, Some(key)) if id.session > keys.floor(&key) => {
-                    self.make_room(name.0, key, keys, age);
-                    self.open(name, key, answer)
-                }
-                (None, Some(_)) => {
-                    let (first, last) = (UpdateSeq(1), UpdateSeq(answer.0 - 1));
-                    return Admission::NotRun(NotRun { account, id, first, last });
-                }
-                (None, None) => return Admission::Skip,
+            _ => match self.find_or_open(account, id, answer, keys, age) {
+                Admission::Run(slot) => slot,
+                refusal => return refusal,
             },
         };
         let session = &mut self.slots[slot.0 as usize];
@@ -131,9 +125,60 @@ impl Sessions {
         Admission::Run(slot)
     }
 
+    #[inline(never)]
+    fn find_or_open(
+        &mut self,
+        account: AccountId,
+        id: RequestId,
+        answer: UpdateSeq,
+        keys: &mut Keys,
+        age: Age,
+    ) -> Admission {
+        let name = ((account, id.key), id.session);
+        match (self.by_name.get(&name).copied(), keys.get(name.0)) {
+            (Some(slot), _) => Admission::Run(self.hint(account, slot)),
+            (None, Some(key)) if id.session > keys.floor(&key) => {
+                self.make_room(name.0, key, keys, age);
+                Admission::Run(self.open(name, key, answer))
+            }
+            (None, Some(_)) => {
+                let (first, last) = (UpdateSeq(1), UpdateSeq(answer.0 - 1));
+                Admission::NotRun(NotRun { account, id, first, last })
+            }
+            (None, None) => Admission::Skip,
+        }
+    }
+
+    /// Notes that a request which was admitted in this block has a later answer than was due then.
+    pub fn note_answer(&mut self, slot: Slot, answer: UpdateSeq) {
+        self.slots[slot.0 as usize].row.last_answer = answer;
+    }
+
+    pub fn is_at(&self, slot: Slot, name: SessionRef) -> bool {
+        self.slots[slot.0 as usize].name == Some(name)
+    }
+
+    pub fn prefetch_slot(&self, slot: Slot) {
+        prefetch_line(self.slots.as_ptr().wrapping_add(slot.0 as usize).cast());
+    }
+
+    /// Whether a request of the session waits for the close.
+    pub fn is_holding(&self, slot: Slot) -> bool {
+        self.slots[slot.0 as usize].is_holding
+    }
+
+    pub fn set_holding(&mut self, slot: Slot, is_holding: bool) {
+        self.slots[slot.0 as usize].is_holding = is_holding;
+    }
+
     /// The rights of the session's key.
     pub fn role(&self, slot: Slot) -> Option<Role> {
         self.slots[slot.0 as usize].role
+    }
+
+    /// Whether any request of a key has ever run.
+    pub fn has_any(&self, key: KeyRef) -> bool {
+        self.by_name.range(Self::range(key)).next().is_some()
     }
 
     /// Follows a change to a key's rights.
@@ -195,7 +240,13 @@ impl Sessions {
     #[cold]
     fn open(&mut self, name: SessionRef, key: KeyRow, answer: UpdateSeq) -> Slot {
         let row = SessionRow { seq: 0, first_answer: answer, last_answer: answer };
-        let slot = self.insert(Session { name: Some(name), row, role: key.role(), touched: true });
+        let slot = self.insert(Session {
+            name: Some(name),
+            row,
+            role: key.role(),
+            touched: true,
+            is_holding: false,
+        });
         self.by_name.insert(name, slot);
         self.touched.push((slot, name, None));
         self.hint(name.0.0, slot)
@@ -221,7 +272,13 @@ impl Sessions {
     pub fn load(&mut self, name: SessionRef, row: Option<SessionRow>, role: Option<Role>) {
         self.remove(name);
         if let Some(row) = row {
-            let slot = self.insert(Session { name: Some(name), row, role, touched: false });
+            let slot = self.insert(Session {
+                name: Some(name),
+                row,
+                role,
+                touched: false,
+                is_holding: false,
+            });
             self.by_name.insert(name, slot);
             self.hint(name.0.0, slot);
         }

@@ -50,18 +50,22 @@ impl Streams {
         kestrel_exchange::prefetch_line(self.ends.as_ptr().wrapping_add(account.0 as usize).cast());
     }
 
+    #[inline(always)]
     fn end(&mut self, account: AccountId) -> &mut End {
         let at = account.0 as usize;
         if self.ends.len() <= at {
+            std::hint::cold_path();
             self.ends.resize(at + 1, End::default());
         }
         &mut self.ends[at]
     }
 
     /// Takes the next number of an account that exists.
+    #[inline(always)]
     pub fn advance(&mut self, account: AccountId) -> UpdateSeq {
-        let seq = self.next(account);
+        let floor = self.floor;
         let end = self.end(account);
+        let seq = UpdateSeq(end.now.max(floor).0 + 1);
         let first = std::mem::replace(&mut end.now, seq) == end.at_boundary;
         if first {
             self.touched.push(account);

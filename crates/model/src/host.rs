@@ -5,7 +5,8 @@ use crate::slow_lane::{Lanes, Program, Queued};
 use bytes::Bytes;
 use kestrel_abi::{Figures, manner};
 use kestrel_types::{
-    AccountId, Atoms, Boundary, Event, Fill, Op, Reject, Revert, Target, TransferReason,
+    AccountId, AccountInfo, Atoms, Boundary, Event, Fill, Op, Reject, Revert, Target,
+    TransferReason,
 };
 use kestrel_vm::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +34,16 @@ fn added(value: Option<&Bytes>, amounts: &[i128]) -> Option<Bytes> {
         (sum >= 0).then(|| sums.extend(sum.to_le_bytes()))?;
     }
     Some(sums.into())
+}
+
+/// The account that a host call would tell something of.
+fn subject(asked: &HostCall) -> Option<AccountId> {
+    if let HostCall::Liquidate { account, .. } = asked { Some(*account) } else { asked.reveals() }
+}
+
+fn totals(mut info: AccountInfo) -> Reply {
+    let positions = info.positions.drain(..).count();
+    Reply::Totals(Some((info, positions)))
 }
 
 type Marked = (Lanes, Vec<(AccountId, Fill)>, LateWrites);
@@ -103,12 +114,18 @@ impl<'a> Host<'a> {
         loop {
             match step {
                 Step::Host(asked) => {
-                    if asked.reveals().is_some_and(|who| self.is_closed(&run, who)) {
-                        run.charge_for_closed_account(self.now.exchange.market_ids().len());
-                    } else if self.is_late(run.program(), &asked) {
-                        run.mark_late();
-                    }
-                    let reply = self.walk_and_answer(&run, asked);
+                    let reply = match subject(&asked).filter(|who| self.is_closed(&run, *who)) {
+                        Some(who) => {
+                            run.charge_for_closed_account(self.now.exchange.market_ids().len());
+                            self.answer_about_closed(run.program(), who, asked)
+                        }
+                        None => {
+                            if self.is_late(run.program(), &asked) {
+                                run.mark_late();
+                            }
+                            self.walk_and_answer(run.program(), asked)
+                        }
+                    };
                     step = run.resume(reply);
                 }
                 Step::Done(outcome) => {
@@ -134,18 +151,38 @@ impl<'a> Host<'a> {
         exists && who != run.sender() && !self.now.is_open(who, viewers)
     }
 
-    /// The reply, if the host call is about an account that the program may not see.
-    fn hidden_reply(&self, run: &Run, asked: &HostCall) -> Option<Reply> {
+    fn answer_about_closed(&mut self, id: AccountId, who: AccountId, asked: HostCall) -> Reply {
         let exchange = &self.now.exchange;
-        let (who, reply) = match *asked {
-            HostCall::Liquidate { account, market } if exchange.market_ids().contains(&market) => {
-                let results = vec![OpResult::Rejected(Reject::NotLiquidatable)];
-                (account, Reply::Traded(Traded { results, ..Traded::default() }))
+        match (asked, exchange.public_part(who)) {
+            (asked @ HostCall::Liquidate { market, .. }, _) => {
+                match exchange.check_liquidatable(who, market) {
+                    Ok(()) | Err(Reject::UnknownMarket) => self.answer(id, asked),
+                    Err(_) => {
+                        let results = vec![OpResult::Rejected(Reject::NotLiquidatable)];
+                        Reply::Traded(Traded { results, ..Traded::default() })
+                    }
+                }
             }
-            HostCall::Appraise { account, .. } => (account, Reply::Appraisal(None)),
-            _ => (asked.reveals()?, Reply::Acted(Err(Reject::NotPermitted))),
-        };
-        (self.is_closed(run, who) && !exchange.is_liquidatable(who)).then_some(reply)
+            (HostCall::Appraise { positions, .. }, Some((part, true))) => {
+                self.appraise(part, positions)
+            }
+            (HostCall::Appraise { .. }, _) => Reply::Appraisal(None),
+            (asked @ HostCall::RequireMargin { .. }, Some((_, true))) => self.answer(id, asked),
+            (HostCall::RequireMargin { .. }, _) | (_, None) => {
+                Reply::Acted(Err(Reject::NotPermitted))
+            }
+            (_, Some((part, true))) if !exchange.is_sure(&part) => {
+                Reply::Acted(Err(Reject::StalePrice))
+            }
+            (HostCall::CurrentTotals(_), Some((part, _))) => totals(part),
+            (_, Some((part, _))) => Reply::Account(Some(part)),
+        }
+    }
+
+    fn appraise(&self, mut account: AccountInfo, lists_positions: bool) -> Reply {
+        let (worth, positions) = (self.now.exchange.worth(&account), account.positions.len());
+        account.positions.retain(|_| lists_positions);
+        Reply::Appraisal(Some(Box::new(Appraisal { account, positions, worth })))
     }
 
     fn is_late(&self, program: AccountId, asked: &HostCall) -> bool {
@@ -157,18 +194,13 @@ impl<'a> Host<'a> {
         }
     }
 
-    fn walk_and_answer(&mut self, run: &Run, asked: HostCall) -> Reply {
-        let count = |who: Option<_>| who.map_or(0, |who| self.now.exchange.stake_count(who));
-        let stakes = match asked {
-            HostCall::Liquidate { account, .. } => gas::private_stakes(count(Some(account))),
-            _ => count(asked.walks(run.program())),
+    fn walk_and_answer(&mut self, id: AccountId, asked: HostCall) -> Reply {
+        let walked = match asked {
+            HostCall::Liquidate { account, .. } => Some(account),
+            _ => asked.walks(id),
         };
-        match self.hidden_reply(run, &asked) {
-            Some(reply) if asked.reveals().is_some() => reply,
-            hidden => {
-                hidden.unwrap_or_else(|| self.answer(run.program(), asked)).after_walking(stakes)
-            }
-        }
+        let stakes = walked.map_or(0, |who| self.now.exchange.stake_count(who));
+        self.answer(id, asked).after_walking(stakes)
     }
 
     fn answer(&mut self, id: AccountId, asked: HostCall) -> Reply {
@@ -211,25 +243,22 @@ impl<'a> Host<'a> {
             }
             HostCall::CurrentAccount(who) => Reply::Account(exchange.account_info(who)),
             HostCall::CurrentTotals(who) => {
-                Reply::Totals(exchange.account_info(who).map(|mut info| {
-                    let positions = info.positions.drain(..).count();
-                    (info, positions)
-                }))
+                exchange.account_info(who).map_or(Reply::Totals(None), totals)
             }
-            HostCall::Appraise { account, positions: listed } => {
-                Reply::Appraisal(exchange.account_info(account).map(|mut account| {
-                    let (worth, positions) = (exchange.worth(&account), account.positions.len());
-                    account.positions.retain(|_| listed);
-                    Box::new(Appraisal { account, positions, worth })
-                }))
+            HostCall::Appraise { account, positions } => {
+                let info = exchange.account_info(account);
+                info.map_or(Reply::Appraisal(None), |info| self.appraise(info, positions))
             }
-            HostCall::Add { key, amounts } => {
+            HostCall::Add { key, amounts, prunes } => {
                 let key = Bytes::from(key.to_vec());
                 let Some(sums) = added(program.storage.get(&key[..]), &amounts) else {
                     return Reply::Acted(Err(Reject::AmountOutOfRange));
                 };
                 self.wrote.keys.insert((id, key.clone()));
-                program.storage.insert(key, sums);
+                match prunes && sums.iter().all(|byte| *byte == 0) {
+                    true => program.storage.remove(&key),
+                    false => program.storage.insert(key, sums),
+                };
                 Reply::Acted(Ok(()))
             }
             HostCall::RequireMargin { account, free } => {
@@ -239,6 +268,14 @@ impl<'a> Host<'a> {
             HostCall::Pay { to, amount } => Reply::Acted(self.pay(id, to, amount.0)),
             HostCall::Orders { account, ops, strict } => {
                 Reply::Traded(self.orders(account, &ops, strict))
+            }
+            HostCall::Sees { account, viewer } => {
+                let deployer = then.programs.get(&viewer).map(|it| it.deployer);
+                let viewers = self.now.viewers_of(account);
+                let is_viewer =
+                    deployer.into_iter().chain([viewer]).any(|it| viewers.contains(&it));
+                let sees = account == viewer || then.programs.contains_key(&account) || is_viewer;
+                Reply::Acted(need(sees, Reject::NotPermitted))
             }
             HostCall::UnixTime => Reply::Time(then.exchange.now),
             HostCall::Mark(depth) => {
@@ -266,14 +303,16 @@ impl<'a> Host<'a> {
 
     /// Moves a program's cash to an account's margin, or back if negative.
     fn pay(&mut self, id: AccountId, who: AccountId, amount: i128) -> Result<(), Reject> {
-        let Lanes { exchange, programs, .. } = &mut *self.now;
-        let cash = &mut programs.get_mut(&id).expect("it is running").cash;
-        need(amount <= *cash, Reject::CashShort)?;
-        exchange.move_margin(who, amount, TransferReason::Program(id))?;
-        exchange.effects.push((who, Effect::Credit { market: None, amount }));
-        *cash -= amount;
-        self.wrote.cash.insert(id);
+        need(amount <= self.now.programs[&id].cash, Reject::CashShort)?;
+        self.now.exchange.move_margin(who, amount, TransferReason::Program(id))?;
+        self.note_payment(id, who, amount);
         Ok(())
+    }
+
+    fn note_payment(&mut self, id: AccountId, who: AccountId, amount: i128) {
+        self.now.exchange.effects.push((who, Effect::Credit { market: None, amount }));
+        self.now.programs.get_mut(&id).expect("it is running").cash -= amount;
+        self.wrote.cash.insert(id);
     }
 
     fn manage_risk(&mut self, id: AccountId, action: RiskAction) -> Reply {
@@ -282,6 +321,10 @@ impl<'a> Host<'a> {
                 let traded = self.orders(id, &ops, true);
                 let totals = self.now.exchange.total(&traded.fills);
                 RiskReply::traded(traded, &totals, prints)
+            }
+            RiskAction::TryTrade(ops, prints) => {
+                let traded = self.orders(id, &ops, false);
+                RiskReply::tried(&traded, &self.now.exchange.total(&traded.fills), prints)
             }
             RiskAction::Measure { sure } => {
                 let cash = self.now.programs[&id].cash;
@@ -294,11 +337,15 @@ impl<'a> Host<'a> {
             RiskAction::Unwind { ask, carries, heir } => {
                 let (exchange, first) = (&self.now.exchange, self.now.exchange.events.len());
                 let positions = exchange.positions_of(id).len();
-                let (unwound, work) =
+                let ((unwound, freed), work) =
                     self.now.exchange.act(|it| it.unwind(id, heir, &ask, carries));
+                if freed > 0 {
+                    self.now.exchange.release_margin(id, freed);
+                    self.note_payment(id, id, -freed);
+                }
                 for (to, event) in &self.now.exchange.events[first..] {
                     if let Event::Filled(fill) = event
-                        && (*to == id || *to == heir && ask.manner == manner::IN_KIND)
+                        && (*to == id || *to == heir && ask.way() == manner::IN_KIND)
                     {
                         self.fills.push((*to, **fill));
                     }
@@ -317,14 +364,20 @@ impl<'a> Host<'a> {
                 kestrel_types::Rules::NEWEST,
             );
             let result = self.trade(who, &mut traded, |exchange| {
+                exchange.make_way(who, op);
                 let first = exchange.events.len();
                 exchange.execute(who, op);
-                match exchange.events[first].1 {
-                    Event::Gone(_) => OpResult::Gone,
-                    Event::Rejected { reason, .. } => OpResult::Rejected(reason),
-                    _ => OpResult::Done,
-                }
+                let results = || exchange.events[first..].iter().map(|(_, event)| event);
+                let rejection = results().find_map(|event| match event {
+                    Event::Rejected { reason, .. } => Some(OpResult::Rejected(*reason)),
+                    _ => None,
+                });
+                let is_gone = matches!(results().next(), Some(Event::Gone(_)));
+                rejection.unwrap_or(if is_gone { OpResult::Gone } else { OpResult::Done })
             });
+            if let Op::Quote(ladder) = op {
+                traded.results.extend(vec![result; ladder.levels()]);
+            }
             if strict && result.refusal().is_some() {
                 break;
             }

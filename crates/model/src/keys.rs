@@ -59,6 +59,15 @@ impl Key {
         Ok(())
     }
 
+    /// Notes the update that really answered a request of a session, if that is remembered.
+    pub fn answered(&mut self, id: SessionId, update: UpdateSeq) {
+        if let Some(at) = self.sessions.iter().position(|session| session.id == id) {
+            let mut session = self.sessions.remove(at);
+            session.answers.1 = update;
+            self.sessions.push(session);
+        }
+    }
+
     fn make_room(&mut self, is_nonce: bool, now: Millis) {
         let ids: Vec<SessionId> = self.sessions.iter().map(|session| session.id).collect();
         let time = |id: &SessionId| if is_nonce { id.0 } else { id.0 >> 20 };
@@ -77,7 +86,7 @@ impl Key {
     pub fn allows(&self, op: &Op) -> bool {
         let roles: &[Role] = match op {
             Op::Call(call) if call.grant.spend != Atoms::ZERO => &[Role::Owner],
-            Op::Withdraw(_) | Op::SetViewer { .. } => &[Role::Owner],
+            Op::Withdraw(_) | Op::SetViewer { .. } | Op::ReserveMemory { .. } => &[Role::Owner],
             Op::AddKey(_) | Op::RevokeKey(_) => &[Role::Owner, Role::Operator],
             Op::SetPrices(_) => &[Role::Oracle],
             Op::Move(it) if matches!(it.funds, Funds::Withdraw(_)) => &[Role::Owner],
@@ -98,6 +107,22 @@ impl Keys {
         keys.filter(|(_, key)| !key.revoked).map(|(id, key)| (id, key.grant)).collect()
     }
 
+    pub fn inherit_key(&mut self, (who, id): (AccountId, KeyId), row: (KeyGrant, bool, SessionId)) {
+        assert_eq!(self.grant(who, row.0), id);
+        let key = self.get(who, id).expect("it was just added");
+        (_, key.revoked, key.floor) = row;
+    }
+
+    pub fn inherit_session(
+        &mut self,
+        ((who, key), id): ((AccountId, KeyId), SessionId),
+        (highest, answers): (u64, (UpdateSeq, UpdateSeq)),
+    ) {
+        let sessions = &mut self.get(who, key).expect("its record came first").sessions;
+        sessions.push(Session { id, highest, answers });
+        sessions.sort_by_key(|session| session.answers.1);
+    }
+
     /// Adds a key without any check.
     pub fn grant(&mut self, who: AccountId, grant: KeyGrant) -> KeyId {
         let keys = self.0.entry(who).or_default();
@@ -110,7 +135,7 @@ impl Keys {
         let fits = grant.role == Role::Reader || is_venue_role == (who == AccountId::VENUE);
         need(fits, Reject::NotPermitted)?;
         let had = self.0[&who].iter().any(|key| key.grant.key == grant.key);
-        need(!had && !self.is_taken_address(grant.key), Reject::AlreadyInUse)?;
+        need(!had, Reject::AlreadyInUse)?;
         let has_room = self.live(who).len() < LIVE_KEYS_MAX && self.0[&who].len() < KEYS_MAX;
         need(has_room, Reject::TableFull)?;
         Ok(self.grant(who, grant))
@@ -128,13 +153,14 @@ impl Keys {
 
     pub fn check_owners(&self, owners: &[PublicKey]) -> Result<(), Reject> {
         need((1..=LIVE_KEYS_MAX).contains(&owners.len()), Reject::SettingOutOfRange)?;
-        let taken =
-            |at: usize| owners[..at].contains(&owners[at]) || self.is_taken_address(owners[at]);
-        need(!(0..owners.len()).any(taken), Reject::AlreadyInUse)
+        let is_repeated = |at: usize| owners[..at].contains(&owners[at]);
+        need(!(0..owners.len()).any(is_repeated), Reject::AlreadyInUse)
     }
 
-    fn is_taken_address(&self, key: PublicKey) -> bool {
-        matches!(key, PublicKey::Address(_))
-            && self.0.values().flatten().any(|known| known.grant.key == key)
+    /// Gives a new account one of its first owners.
+    pub fn open_with(&mut self, who: AccountId, key: PublicKey) {
+        let id = self.grant(who, KeyGrant { key, role: Role::Owner });
+        let floor = SessionId(matches!(key, PublicKey::Address(_)).into());
+        self.get(who, id).expect("it was just added").floor = floor;
     }
 }

@@ -5,18 +5,22 @@
 //! and reverts a call by putting a copy back. Whatever the engine does to be fast, it must give
 //! exactly these results.
 //!
-//! It has only the newest rules. Also left out, because no test can reach them at this speed: the caps of 2²⁴ accounts and 2²⁸
-//! orders.
+//! It has only the newest rules, and takes over from earlier ones at an activation. Left out,
+//! because no test can reach them at this speed: the caps of 2²⁴ accounts and 2²⁸ orders.
 
 mod exchange;
+mod held;
 mod host;
+mod inherit;
 mod keys;
+mod memory;
 mod movements;
 mod queries;
 mod slow_lane;
 mod viewers;
 
 use exchange::{Exchange, need};
+use held::Held;
 use kestrel_types::*;
 use keys::Keys;
 use slow_lane::{Lanes, SlowLane};
@@ -47,6 +51,9 @@ pub struct Model {
     moved: Vec<(AccountId, Moved)>,
     /// The numbers of each account's first and last update.
     updates: BTreeMap<AccountId, (u64, u64)>,
+    held: Held,
+    /// What the open fast block is to tell of the members and rules.
+    lineup: Option<Lineup>,
     last: BlockHead,
     open: Block,
 }
@@ -57,14 +64,24 @@ impl Model {
         let (mut exchange, mut keys) = (Exchange::default(), Keys::default());
         exchange.now = genesis.time;
         let venue = exchange.open_account();
+        exchange.adopt_default_limits();
         for grant in &genesis.keys {
             keys.grant(venue, *grant);
         }
-        let (viewers, paused, expiries) = Default::default();
-        let now = Lanes { exchange, programs: BTreeMap::new(), viewers, paused, expiries };
+        let now = Lanes::new(exchange);
         let last = BlockHead { time: genesis.time, ..BlockHead::default() };
         let (slow, updates) = (SlowLane::new(&now), BTreeMap::new());
-        Self { now, slow, keys, moved: Vec::new(), updates, last, open: Block::default() }
+        Self {
+            now,
+            slow,
+            keys,
+            moved: Vec::new(),
+            updates,
+            held: Held::default(),
+            lineup: None,
+            last,
+            open: Block::default(),
+        }
     }
 
     /// The last block that ended.
@@ -74,6 +91,7 @@ impl Model {
 
     /// Begins a new history, as a restore does.
     pub fn fork(&mut self, history: HistoryId) {
+        self.run_held();
         self.now.exchange.fork(history);
         self.slow.last_call = history.floor();
     }
@@ -93,7 +111,26 @@ impl Model {
         if let Err((first, last)) =
             key.admit(id, oldest, next, (self.now.exchange.history, self.now.exchange.now))
         {
-            return self.open.not_run.push(NotRun { account, id, first, last });
+            let not_run = NotRun { account, id, first, last };
+            return match self.held_of(account, id.key, id.session).is_empty() {
+                true => self.open.not_run.push(not_run),
+                false => self.held.not_run.push(not_run),
+            };
+        }
+        let ordinal = self.open.head.count;
+        self.open.head.count += 1;
+        if self.must_wait(request) {
+            self.held.requests.push((request.clone(), ordinal));
+        } else {
+            self.run(request, ordinal);
+        }
+    }
+
+    fn run(&mut self, request: &Request, ordinal: u32) {
+        let Request { account, id, .. } = *request;
+        if let Some(op) = request.ops.first() {
+            self.now.exchange.make_way(account, op);
+            self.publish();
         }
         let call_before = self.slow.last_call;
         for op in &request.ops {
@@ -111,25 +148,31 @@ impl Model {
                 };
                 self.now.exchange.tell(account, Event::Rejected { client_id, reason });
             }
-            if let (Op::Place { order, extras }, Some(&(_, Event::Rejected { reason, .. }))) =
-                (op, self.now.exchange.events.last())
-            {
-                let (order, extras) = (*order, extras.clone());
-                self.now.exchange.tell(account, Event::Declined { order, extras, reason });
-            }
+            self.now.exchange.decline_if_rejected(account, op);
         }
-        self.now.exchange.answer_moves();
+        self.now.exchange.end_request();
         let own = self.now.exchange.events.extract_if(.., |(who, _)| *who == account);
         let own = own.map(|(_, event)| event).collect();
-        self.update(account, Some(Answer { id, ordinal: self.open.head.count }), own);
-        self.open.head.count += 1;
+        let update = UpdateSeq(self.next_update(account));
+        self.keys.get(account, id.key).expect("it was admitted").answered(id.session, update);
+        self.update(account, Some(Answer { id, ordinal }), own);
         self.publish();
+    }
+
+    /// Has the open fast block end by telling this.
+    pub fn line_up(&mut self, lineup: Lineup) {
+        self.lineup = Some(lineup);
     }
 
     /// Closes the open fast block.
     pub fn close(&mut self, time: Millis) -> Block {
         assert_eq!(self.last.id.next().lane, Lane::Fast, "a boundary is open");
+        self.now.exchange.end_leases(time);
+        self.run_held();
         self.now.exchange.close(time);
+        if let Some(lineup) = self.lineup.take() {
+            self.now.exchange.tell(AccountId::VENUE, Event::Lineup(lineup.into()));
+        }
         self.end_block()
     }
 
@@ -138,17 +181,23 @@ impl Model {
         self.slow.ready()
     }
 
+    /// The gas that the call after the first `calls` would use, if it settled at the open boundary.
+    pub fn gas_of_call_after(&self, calls: u32) -> Gas {
+        self.slow.gas_of_call_after(self.now.clone(), calls)
+    }
+
     /// Settles the first `calls` calls, and seals the open boundary. `overrun` is what the leader
     /// logged before the seal.
     pub fn seal(&mut self, calls: u32, overrun: Option<Overrun>) -> Block {
         assert_eq!(self.last.id.next().lane, Lane::Slow, "no boundary is open");
         assert!(calls <= self.calls_ready(), "the slow block has fewer calls");
         self.slow.settle(&mut self.now, calls);
+        self.now.exchange.age_dooms();
         self.now.exchange.anchor_loss_limits();
         overrun.into_iter().for_each(|overrun| self.slow.overran(overrun));
         self.open.head.count = calls;
         let block = self.end_block();
-        self.slow.seal(&self.now);
+        self.slow.open(self.last.id.number.boundary().expect("it was sealed"), &self.now);
         block
     }
 
@@ -162,6 +211,13 @@ impl Model {
         need(request.expires.is_none_or(|expires| exchange.now <= expires), Reject::Expired)?;
         let allowed = self.keys.get(who, request.id.key).is_some_and(|key| key.allows(op));
         need(allowed, Reject::NotPermitted)?;
+        exchange.make_way(who, op);
+        if matches!(
+            op,
+            Op::AddKey(_) | Op::SetViewer { .. } | Op::Call(_) | Op::ReserveMemory { .. }
+        ) {
+            exchange.admit_ops(who, 1)?;
+        }
         let (deposits, result_at) = (exchange.net_deposits, exchange.events.len());
         match op {
             Op::AddKey(grant) => exchange.tell(who, Event::KeyAdded(self.keys.add(who, **grant)?)),
@@ -178,9 +234,17 @@ impl Model {
             Op::Admin(admin) if let Admin::PauseProgram { program, paused } = **admin => {
                 need(self.now.programs.contains_key(&program), Reject::UnknownProgram)?;
                 self.now.paused.retain(|other| *other != program);
-                self.now.paused.extend(paused.then_some(program));
                 exchange.tell(who, Event::Done);
+                if paused {
+                    self.now.paused.insert(program);
+                    exchange.pull_orders(program);
+                }
             }
+            Op::CancelOnDisconnect(lease) => exchange.lease(who, request.id, lease.as_deref())?,
+            Op::Disconnect { session, seq } => {
+                exchange.disconnect((who, request.id.key, *session), *seq)
+            }
+            Op::ReserveMemory { deployer, bytes } => self.now.reserve(who, *deployer, *bytes)?,
             Op::Move(movement) => self.movement(request, movement)?,
             Op::Call(call) => self.slow.admit(&mut self.now, who, call)?,
             Op::Admin(admin) if let Admin::OpenAccount { owners, .. } = &**admin => {
@@ -188,7 +252,7 @@ impl Model {
                 let account = AccountId(exchange.account_ids().len() as u32);
                 exchange.execute(who, op);
                 for key in owners.iter().filter(|_| exchange.check_account(account).is_ok()) {
-                    self.keys.grant(account, KeyGrant { key: *key, role: Role::Owner });
+                    self.keys.open_with(account, *key);
                 }
             }
             Op::Admin(admin) if let Admin::WithdrawFees(amount) = **admin => {

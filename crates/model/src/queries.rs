@@ -21,7 +21,7 @@ impl Model {
             Query::ShownAccount { account, viewer } => {
                 let info = exchange.account_info(account)?;
                 let is_open = viewer == Some(account) || self.now.is_open(account, viewer);
-                (is_open || exchange.is_liquidatable(account)).then_some(Reply::Account(info))?
+                Reply::Account(if is_open { info } else { exchange.public_part(account)?.0 })
             }
             Query::Viewers(who) => Reply::Accounts(
                 exchange.check_account(who).ok().map(|()| self.now.viewers_of(who))?,
@@ -33,6 +33,11 @@ impl Model {
             }
             Query::Funded(who) => Reply::Funded(exchange.funding_of(who)?),
             Query::Markets => Reply::Markets(self.markets()),
+            Query::Fund => Reply::Fund(exchange.fund_info()),
+            Query::Maker(who) => Reply::Maker(exchange.maker_info(who)?),
+            Query::Memory(who) => {
+                Reply::Memory(exchange.check_account(who).ok().map(|()| self.now.memory.info(who))?)
+            }
             Query::Marks => Reply::Marks(exchange.marks()),
             Query::Book { market, depth } => {
                 let mut book =
@@ -64,7 +69,7 @@ impl Model {
 
     /// Questions that together read the whole state.
     pub fn queries_of_everything(&self) -> Vec<Query> {
-        let mut queries = vec![Query::Venue, Query::Markets, Query::Marks];
+        let mut queries = vec![Query::Venue, Query::Markets, Query::Marks, Query::Fund];
         queries.push(Query::Liquidatable(AccountId(0)));
         for account in self.now.exchange.account_ids() {
             let orders = Query::Orders { account, after: OrderId(0), limit: PAGE_MAX };
@@ -73,6 +78,8 @@ impl Model {
                 Query::ShownAccount { account, viewer: Some(AccountId(1)) },
                 Query::Viewers(account),
                 Query::Funded(account),
+                Query::Memory(account),
+                Query::Maker(account),
                 Query::Keys(account),
                 Query::Program(account),
                 orders,
@@ -103,8 +110,9 @@ impl Model {
         let (exchange, accounts) = (&self.now.exchange, self.now.exchange.account_ids());
         let cash: i128 = self.now.programs.values().map(|program| program.cash).sum();
         let escrow: i128 = self.slow.queue.iter().map(|queued| queued.escrow()).sum();
+        let escrow = escrow + self.now.memory.deposits();
         let fees = exchange.fees + self.slow.gas_fees;
-        let pools = exchange.insurance + exchange.funding_pool + fees + cash + escrow;
+        let pools = exchange.fund.untold + exchange.funding_pool + fees + cash + escrow;
         assert_eq!(
             exchange.money_in_accounts() + pools,
             exchange.net_deposits,
@@ -118,13 +126,13 @@ impl Model {
             accounts: accounts.len() as u32,
             open_orders: accounts.iter().map(|who| exchange.orders(*who).len() as u64).sum(),
             net_deposits: Atoms(exchange.net_deposits),
-            insurance: Atoms(exchange.insurance),
+            insurance: Atoms(exchange.insurance()),
             fees: Atoms(fees),
             funding: Atoms(exchange.funding_pool),
             cash: Atoms(cash),
             escrow: Atoms(escrow),
             queued_calls: self.slow.queue.len() as u32,
-            liquidations_pending: exchange.failing_accounts(),
+            liquidations_pending: exchange.liquidations_pending(),
             oldest_mark: open.map(|market| market.mark_time).min(),
             limits: exchange.limits,
         }

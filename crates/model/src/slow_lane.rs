@@ -7,9 +7,9 @@ use kestrel_types::*;
 use kestrel_vm::Code;
 use std::collections::{BTreeMap, VecDeque};
 
-/// Bounds on the queue's weight and late gas, for one sender and for all.
-const SENDER_MAX: (u64, u64) = (10_000_000_000, 2_000_000_000);
-const QUEUE_MAX: (u64, u64) = (250_000_000_000, 40_000_000_000);
+/// Bounds on the queue's weight and late gas for one sender, and on its weight for all.
+const SENDER_MAX: (u64, u64) = (10_000_000_000, 1_000_000_000);
+const QUEUE_WEIGHT_MAX: u64 = 250_000_000_000;
 const WEIGHT_PER_PRICE_STEP: u64 = 10_000_000_000;
 
 /// All that a call can change, in both lanes.
@@ -21,6 +21,14 @@ pub struct Lanes {
     pub viewers: std::collections::BTreeSet<(AccountId, AccountId)>,
     pub paused: std::collections::BTreeSet<AccountId>,
     pub expiries: BTreeMap<CallId, Millis>,
+    pub memory: crate::memory::Memory,
+}
+
+impl Lanes {
+    pub fn new(exchange: Exchange) -> Self {
+        let (programs, viewers, paused, expiries, memory) = Default::default();
+        Self { exchange, programs, viewers, paused, expiries, memory }
+    }
 }
 
 #[derive(Clone)]
@@ -85,6 +93,11 @@ impl SlowLane {
         self.ready
     }
 
+    pub fn inherit_call(&mut self, id: CallId, row: (CallId, AccountId, u64, Call)) {
+        let (_, sender, price, call) = row;
+        self.queue.push_back(Queued { id, sender, call, price, overran: Gas::ZERO });
+    }
+
     pub fn admit(&mut self, now: &mut Lanes, sender: AccountId, call: &Call) -> Result<(), Reject> {
         let (gas, late) = (call.gas_limit.0, call.late_gas_limit.0);
         need(
@@ -96,13 +109,15 @@ impl SlowLane {
         if let Target::Program(program) | Target::DeployCopy(program) = &call.target {
             need(now.programs.contains_key(program), Reject::UnknownProgram)?;
         }
-        let price = 1 + load(self.queue.iter()).0 / WEIGHT_PER_PRICE_STEP;
+        let had = load(self.queue.iter().filter(|queued| queued.sender == sender));
+        let tenths = (had.0 * 10 / SENDER_MAX.0).max(had.1 * 10 / SENDER_MAX.1);
+        let price = 1 + load(self.queue.iter()).0 / WEIGHT_PER_PRICE_STEP + tenths * tenths;
         let id = CallId(self.last_call + 1);
         let new = Queued { id, sender, call: call.clone(), price, overran: Gas::ZERO };
         let all = || self.queue.iter().chain([&new]);
-        let fits = |load: (u64, u64), max: (u64, u64)| load.0 <= max.0 && load.1 <= max.1;
         let own = load(all().filter(|queued| queued.sender == sender));
-        need(fits(own, SENDER_MAX) && fits(load(all()), QUEUE_MAX), Reject::QueueFull)?;
+        let fits = own.0 <= SENDER_MAX.0 && own.1 <= SENDER_MAX.1;
+        need(fits && load(all()).0 <= QUEUE_WEIGHT_MAX, Reject::QueueFull)?;
         let result_at = now.exchange.events.len();
         now.exchange.move_margin(sender, -new.escrow(), TransferReason::Gas)?;
         let result = Event::Queued { call: new.id, ahead: self.queue.len() as u32 };
@@ -118,6 +133,7 @@ impl SlowLane {
         let settled: Vec<Queued> = self.queue.drain(..calls as usize).collect();
         let receipts: Vec<_> = settled.iter().map(|call| self.run(now, &mut late, call)).collect();
         now.exchange.effects.clear();
+        now.paused.iter().for_each(|program| now.exchange.pull_orders(*program));
         for (queued, receipt) in settled.iter().zip(receipts) {
             self.gas_fees += receipt.fee.0;
             let unused = queued.escrow() - receipt.fee.0;
@@ -127,11 +143,24 @@ impl SlowLane {
         }
     }
 
+    pub fn gas_of_call_after(&self, mut now: Lanes, calls: u32) -> Gas {
+        let (mut late, mut gas) = (LateWrites::default(), Gas::ZERO);
+        for queued in self.queue.iter().take(calls as usize + 1) {
+            gas = self.run(&mut now, &mut late, queued).gas;
+        }
+        gas
+    }
+
     fn run(&self, now: &mut Lanes, late: &mut LateWrites, queued: &Queued) -> Receipt {
         let before = now.clone();
         let mut host = Host::new(now, &self.snapshot, late, queued);
         let outcome = host.run(self.boundary);
         let Host { meter, mut program, mut fills, wrote, .. } = host;
+        let has_expired = now.expiries.get(&queued.id).is_some_and(|at| *at < now.exchange.now);
+        let outcome = if has_expired { Err(Revert::Expired) } else { outcome };
+        let outcome = outcome.and_then(|output| {
+            now.count_memory(&before, queued.sender, code_bytes(&queued.call)).map(|()| output)
+        });
         if meter.is_late() {
             late.keys.extend(wrote.keys);
         }
@@ -179,8 +208,8 @@ impl SlowLane {
     }
 
     /// Makes the present the boundary that the next slow block reads.
-    pub fn seal(&mut self, now: &Lanes) {
-        self.boundary.0 += 1;
+    pub fn open(&mut self, boundary: Boundary, now: &Lanes) {
+        self.boundary = boundary;
         self.snapshot = now.clone();
         self.ready = self.queue.len() as u32;
     }

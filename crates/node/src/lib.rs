@@ -8,10 +8,12 @@ mod links;
 mod listener;
 mod offline;
 mod outbox;
+mod patient_disk;
 mod peers;
 mod records;
 mod replica;
 mod rights;
+mod saved_records;
 mod threads;
 mod wiring;
 

@@ -4,11 +4,13 @@ use crate::folder::{self, IDENTITY_FILE, Kind, Owner};
 use crate::history::Standing;
 use crate::inventory::{self, PARTS, checksums};
 use crate::replica::load_threads;
+use crate::saved_records::{Backup, SavedRecords};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use kestrel_disk::{Disk, RECORDS_FOLDER, RealDisk};
 use kestrel_log::Membership;
 use kestrel_net::ClusterConfig;
-use kestrel_replica::{Copied, Copying, RULES_FILE, Verified, history::Origin};
+use kestrel_records::Location;
+use kestrel_replica::{Copied, Copying, DUE_FILE, RULES_FILE, Verified, history::Origin};
 use kestrel_types::{Boundary, NodeId, StateHash};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -25,7 +27,7 @@ pub struct VerifyArgs {
     json: bool,
 }
 
-/// Copy all that a replica has committed, while it runs or not
+/// Copy all that a replica has committed, and its permanent records, while it runs or not
 #[derive(Debug, clap::Args)]
 pub struct BackupArgs {
     /// The replica's data folder
@@ -34,6 +36,13 @@ pub struct BackupArgs {
     /// A new or empty folder for the backup
     #[arg(long)]
     to: PathBuf,
+    /// The replica's permanent records [default: where it last kept them]
+    #[arg(long, value_name = "PLACE")]
+    records: Option<Location>,
+    /// A folder or s3://BUCKET/PREFIX for the records, which backups may share: each then adds only
+    /// the new files [default: within the backup]
+    #[arg(long, value_name = "PLACE")]
+    records_to: Option<Location>,
     /// For how many seconds to wait for a running replica that is catching up
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u64,
@@ -57,6 +66,15 @@ pub struct RestoreArgs {
     /// A new or empty data folder
     #[arg(long)]
     data: PathBuf,
+    /// Where the replica will keep its permanent records [default: as for `kestrel replica`]
+    #[arg(long, value_name = "PLACE")]
+    records: Option<Location>,
+    /// The backup's records [default: where it put them]
+    #[arg(long, value_name = "PLACE")]
+    records_from: Option<Location>,
+    /// Copy no records, since the replica will find them all in its --cold-records
+    #[arg(long, conflicts_with_all = ["records", "records_from"])]
+    no_records: bool,
     /// Leave out everything after this boundary [default: leave out nothing]
     #[arg(long)]
     boundary: Option<Boundary>,
@@ -69,7 +87,13 @@ pub struct RestoreArgs {
 pub fn run_verify(args: VerifyArgs) -> Result<()> {
     let verify = || {
         let _lock = folder::lock(&args.data)?;
-        let mut lacks = inventory::lacks(&args.data, folder::finished(&args.data)?.1)?;
+        let (owner, kind) = folder::finished(&args.data)?;
+        let mut lacks = inventory::lacks(&args.data, kind)?;
+        if lacks.is_empty()
+            && let Some(records) = SavedRecords::of(&args.data)?
+        {
+            lacks.extend(records.verify(Backup(&args.data, &owner.cluster))?);
+        }
         let mut printed = Ok(());
         let verified = replay(&args.data, |boundary, StateHash(hash)| {
             let line = match args.json {
@@ -95,7 +119,14 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
     let back_up = || {
         let (owner, kind) = folder::finished(&args.data)?;
         let job = Job { from: &args.data, to: &args.to, owner, until: None, partial: args.partial };
-        job.run(kind, |_, lacks| Ok(Kind::Backup { files: checksums(&args.to)?, lacks }))
+        job.run(kind, |copied, verified| {
+            let backup = Backup(&args.to, &job.owner.cluster);
+            let places = [&args.records, &args.records_to].map(Clone::clone);
+            let lack = SavedRecords::make(&args.data, backup, places, (copied, verified))?;
+            copied.lacks.extend(lack);
+            job.accept(&copied.lacks)?;
+            Ok(Kind::Backup { files: checksums(&args.to)?, lacks: copied.lacks.clone() })
+        })
     };
     let (start, patience) = (Instant::now(), Duration::from_secs(args.wait));
     let mut made = back_up();
@@ -109,6 +140,7 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
     }
     let made = made.with_context(|| format!("cannot back up {}", args.data.display()))?;
     report("backed up", &made);
+    SavedRecords::of(&args.to)?.iter().for_each(|it| eprintln!("{}", it.describe(&args.to)));
     Ok(())
 }
 
@@ -124,8 +156,19 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
         );
         let (until, partial) = (args.boundary, args.partial);
         let job = Job { from: &args.from, to: &args.data, owner, until, partial };
-        job.run(kind, |verified, _| {
+        job.run(kind, |copied, verified| {
             check_voters_are_listed(&verified.end.membership, &cluster)?;
+            if !args.no_records
+                && let Some(records) = SavedRecords::of(&args.from)?
+            {
+                let places = [&args.records_from, &args.records].map(Clone::clone);
+                copied.lacks.extend(records.restore(
+                    Backup(&args.from, &found.cluster),
+                    places,
+                    &args.data,
+                )?);
+                job.accept(&copied.lacks)?;
+            }
             Ok(Kind::Data(Standing::Restored(Origin::of(verified))))
         })
     };
@@ -199,17 +242,18 @@ struct Job<'a> {
 }
 
 impl Job<'_> {
-    /// Until `finish` has said what the new folder is, it is marked as unfinished. A failure empties it.
+    /// Until `finish` has said what the new folder is, it is marked as unfinished. A failure empties
+    /// it, but for records that the next attempt would copy again.
     fn run(
         &self,
         source: Option<Kind>,
-        finish: impl FnOnce(&Verified, Vec<String>) -> Result<Kind>,
+        finish: impl FnOnce(&mut Copied, &Verified) -> Result<Kind>,
     ) -> Result<(Copied, Verified)> {
         let _lock = folder::lock(RealDisk::new(self.to)?.root())
             .with_context(|| format!("cannot write {}", self.to.display()))?;
         self.start()?;
-        let made = self.copy(source).and_then(|(copied, verified)| {
-            folder::mark(self.to, &self.owner, Some(finish(&verified, copied.lacks.clone())?))?;
+        let made = self.copy(source).and_then(|(mut copied, verified)| {
+            folder::mark(self.to, &self.owner, Some(finish(&mut copied, &verified)?))?;
             Ok((copied, verified))
         });
         if made.is_err() && self.clear().is_ok() {
@@ -233,7 +277,9 @@ impl Job<'_> {
 
     fn clear(&self) -> std::io::Result<()> {
         let disk = RealDisk::new(self.to)?;
-        [RULES_FILE, &format!("{RULES_FILE}.tmp")].iter().try_for_each(|name| disk.remove(name))?;
+        for name in [RULES_FILE, DUE_FILE] {
+            disk.remove(name).and_then(|()| disk.remove(&format!("{name}.tmp")))?;
+        }
         let parts = PARTS.iter().map(|part| self.to.join(part));
         parts.filter(|part| part.exists()).try_for_each(std::fs::remove_dir_all)
     }

@@ -1,238 +1,125 @@
-//! Runs a replica's permanent records: one thread that writes them, and a few that read.
+//! Where a replica keeps its permanent records.
 
 use crate::folder::Owner;
-use crate::wiring::{Wiring, elapsed};
-use anyhow::{Context, Result};
-use crossbeam_channel::{Receiver, Sender, bounded};
-use kestrel_archive::{ArchiveReader, Blocks};
-use kestrel_disk::RECORDS_FOLDER;
-use kestrel_priority::Priority;
-use kestrel_records::{Location, Message, Recorder, Records, Source, Store};
-use kestrel_replica::{LinkId, Members, PeerMessage, Recording};
-use kestrel_types::node_wire::{Alarm, FromReplica, QUERY_TIMEOUT_MS, RECORDS_SHORT};
-use kestrel_types::{BlockHead, NodeId, QueryError, RecordsQuery, Reply, codec};
-use parking_lot::Mutex;
-use std::{os::unix::fs::MetadataExt, path::Path, sync::Arc, time::Duration};
+use anyhow::{Context, Result, ensure};
+use kestrel_disk::{Disk, RECORDS_FOLDER, RealDisk};
+use kestrel_records::{Cold, Location, Store};
+use kestrel_replica::RecordsConfig;
+use kestrel_types::{BlockId, BlockNumber, DAY_MS, Lineage, Millis};
+use serde::{Deserialize, Serialize};
+use std::{os::unix::fs::MetadataExt, path::Path};
 
-const READERS: usize = 4;
-const QUEUE_MAX: usize = 1_024;
-const LOOK_EVERY: Duration = Duration::from_millis(200);
-const RETRY_AFTER: Duration = Duration::from_secs(2);
-/// A store that has neither answered nor failed for this long counts as away too.
-const STUCK_AFTER: Duration = Duration::from_secs(60);
+/// Has a data folder's [`Places`].
+const PLACES_FILE: &str = "records.json";
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct RecordsArgs {
+    /// Where to keep the permanent records: a folder of its own, or s3://BUCKET/PREFIX, which
+    /// all replicas may share [default: the data folder's path with `.records` added, or `records`
+    /// within the data folder if that is a volume of its own]
+    #[arg(long, value_name = "PLACE", overrides_with = "records")]
+    records: Option<Location>,
+    /// A cheaper store, which all replicas may share. It gets all the records, and the replica's own
+    /// folder keeps only the recent ones
+    #[arg(long, value_name = "PLACE", overrides_with = "cold_records")]
+    cold_records: Option<Location>,
+    /// For how many days records stay in that folder too, while it has room
+    #[arg(long, value_name = "DAYS", default_value_t = 7, requires = "cold_records")]
+    cold_after: u16,
+    /// Give up the records before this block that no replica has, so that this one counts as
+    /// ready without them. The alarm `records_short` names the block
+    #[arg(long, value_name = "BLOCK", default_value_t = 0, hide_default_value = true)]
+    records_lost_before: u64,
+}
+
+impl RecordsArgs {
+    fn places(&self, data: &Path) -> Result<Places> {
+        let own = self.records.clone().map_or_else(|| beside(data), Ok)?;
+        let stores = [own].into_iter().chain(self.cold_records.clone());
+        let stores = stores.map(Location::absolute).collect::<Result<_>>()?;
+        Ok(Places { version: 1, stores, lost_before: BlockNumber(self.records_lost_before) })
+    }
+
+    /// Fails if a place is badly named or lacks its keys, but not if it is away.
+    pub fn config(&self, data: &Path, owner: &Owner) -> Result<RecordsConfig> {
+        let places = self.places(data)?;
+        let open = |place| {
+            tracing::info!(%place, "keeping records");
+            Store::new(place, &owner.cluster)
+                .with_context(|| format!("cannot keep records in {place}"))
+        };
+        let mut store = open(&places.stores[0])?;
+        store.has_own_volume =
+            matches!(store.location(), Location::Folder(it) if volume(it) != volume(data));
+        if let [own, cold] = &places.stores[..] {
+            let Location::Folder(folder) = own else {
+                anyhow::bail!("--cold-records is for records in a folder")
+            };
+            let is_own = matches!(cold, Location::Folder(it) if is_same(it, folder));
+            ensure!(!is_own, "--cold-records names the replica's own folder");
+            let after = Millis(u64::from(self.cold_after) * DAY_MS);
+            store = store.with_cold(Cold { store: open(cold)?, after }, owner.replica);
+        }
+        let given_up_before = BlockId { number: places.lost_before, ..BlockId::FIRST };
+        Ok(RecordsConfig { store, lineage: Lineage::default(), given_up_before })
+    }
+
+    /// Leaves word in the data folder of where its records are.
+    pub fn note(&self, data: &Path) -> Result<()> {
+        let (disk, json) = (RealDisk::new(data)?, serde_json::to_vec(&self.places(data)?)?);
+        if disk.read(PLACES_FILE)?.as_ref() != Some(&json) {
+            disk.replace(PLACES_FILE, &json)?;
+        }
+        Ok(())
+    }
+}
+
+/// Where a replica last kept its records, for `kestrel backup`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Places {
+    version: u32,
+    /// Its own store, and the cheaper one if it has one.
+    pub stores: Vec<Location>,
+    pub lost_before: BlockNumber,
+}
+
+impl Places {
+    /// Version 3 left no word, and had no cheaper store.
+    pub fn of(data: &Path) -> Result<Self> {
+        let Some(json) = RealDisk::read_only(data).read(PLACES_FILE)? else {
+            return Ok(Self {
+                version: 1,
+                stores: vec![beside(data)?],
+                lost_before: BlockNumber(0),
+            });
+        };
+        let this: Self =
+            serde_json::from_slice(&json).with_context(|| format!("cannot read {PLACES_FILE}"))?;
+        ensure!(this.version == 1, "{PLACES_FILE} has version {}; run a newer build", this.version);
+        Ok(this)
+    }
+}
+
+/// That of a path, or of the nearest folder above it that exists.
+fn volume(path: &Path) -> Option<u64> {
+    path.ancestors().find_map(|path| path.metadata().ok()).map(|it| it.dev())
+}
+
+/// Whether two paths lead to one folder, or will once it is made.
+fn is_same(one: &Path, other: &Path) -> bool {
+    _ = std::fs::create_dir_all(other);
+    one == other
+        || one.canonicalize().is_ok_and(|one| other.canonicalize().is_ok_and(|it| it == one))
+}
 
 /// The default place. It is outside the data folder, which an operator moves away or wipes. But if
 /// that is a volume of its own, nothing says that its parent outlives the process.
 pub(crate) fn beside(data: &Path) -> Result<Location> {
     let data = data.canonicalize()?;
-    let volume = |path: &Path| path.metadata().map(|it| it.dev()).ok();
     let is_volume = data.parent().is_none_or(|parent| volume(parent) != volume(&data));
     Ok(Location::Folder(if is_volume {
         data.join(RECORDS_FOLDER)
     } else {
         data.with_added_extension("records")
     }))
-}
-
-type Queue<T> = (Sender<T>, Receiver<T>);
-
-enum Read {
-    Query { link: LinkId, id: u64, head: BlockHead, query: RecordsQuery, deadline: Duration },
-    Ask(NodeId, kestrel_types::BlockId, u64),
-}
-
-#[derive(Default)]
-struct State {
-    source: Option<Source>,
-    safe: Blocks,
-    lacking: Blocks,
-    failure: Option<String>,
-    /// When the recorder last ended a step.
-    stepped: Option<Duration>,
-}
-
-/// What the stages and the records' threads share.
-pub(crate) struct Keeper {
-    place: Location,
-    owner: Owner,
-    state: Mutex<State>,
-    heard: Queue<(NodeId, Message)>,
-    reads: Queue<Read>,
-    wiring: std::sync::OnceLock<std::sync::Weak<Wiring>>,
-}
-
-impl Keeper {
-    /// Fails if the place is badly named or lacks its keys, but not if it is away.
-    pub fn new(place: Location, owner: &Owner) -> Result<Arc<Self>> {
-        let (heard, reads, owner) = (bounded(QUEUE_MAX), bounded(QUEUE_MAX), owner.clone());
-        let this =
-            Self { place, owner, state: <_>::default(), heard, reads, wiring: <_>::default() };
-        this.store()?;
-        Ok(Arc::new(this))
-    }
-
-    fn store(&self) -> Result<Store> {
-        let store = Store::new(&self.place, &self.owner.cluster);
-        store.with_context(|| format!("cannot keep records in {}", self.place))
-    }
-
-    pub fn start(self: &Arc<Self>, wiring: &Arc<Wiring>) -> Result<()> {
-        self.wiring.get_or_init(|| Arc::downgrade(wiring));
-        let store = self.store()?;
-        let records = Arc::new(Records::new(store, wiring.peers.history.lineage().clone()));
-        let spawn = |name: &str, run: fn(&Self, Arc<Records>, &Wiring)| {
-            let (this, records, wiring) = (self.clone(), records.clone(), wiring.clone());
-            std::thread::Builder::new()
-                .name(name.into())
-                .spawn(move || run(&this, records, &wiring))
-        };
-        spawn("recorder", Self::record)?;
-        (0..READERS).try_for_each(|_| spawn("records-reader", Self::serve).map(drop))?;
-        tracing::info!(place = %self.place, "keeping records");
-        Ok(())
-    }
-
-    fn record(&self, records: Arc<Records>, wiring: &Wiring) {
-        Priority::Background.take();
-        let mut recorder = Recorder::new(records, self.owner.replica, rand::random());
-        let mut pause = Duration::ZERO;
-        loop {
-            let first = self.heard.1.recv_timeout(pause).ok();
-            let Some(source) = self.source() else {
-                pause = LOOK_EVERY;
-                continue;
-            };
-            let mut heard = first.into_iter().chain(self.heard.1.try_iter().take(QUEUE_MAX));
-            let step = heard
-                .try_for_each(|(from, message)| recorder.hear(from, message, elapsed()))
-                .and_then(|()| recorder.work(&source, elapsed()));
-            recorder.take_messages().iter().for_each(|(to, message)| send(wiring, *to, message));
-            let (safe, lacking) =
-                (recorder.safe(&source.archive), recorder.lacking(&source, elapsed()));
-            let failure = step.as_ref().err().map(|error| format!("{error:#}"));
-            let mut state = self.state.lock();
-            if let (Some(error), None) = (&failure, &state.failure) {
-                tracing::error!(error, "cannot store the records");
-            }
-            *state = State {
-                source: state.source.take(),
-                safe,
-                lacking,
-                failure,
-                stepped: Some(elapsed()),
-            };
-            drop(state);
-            match step {
-                Ok(has_more) => pause = if has_more { Duration::ZERO } else { LOOK_EVERY },
-                Err(_) => std::thread::sleep(RETRY_AFTER),
-            }
-        }
-    }
-
-    fn serve(&self, records: Arc<Records>, wiring: &Wiring) {
-        Priority::Soon.take();
-        for read in &self.reads.1 {
-            match read {
-                Read::Ask(from, block, offset) => {
-                    records
-                        .answer(block, offset)
-                        .iter()
-                        .for_each(|piece| send(wiring, from, piece));
-                }
-                Read::Query { link, id, head, query, deadline } => {
-                    let source = self.source().filter(|_| elapsed() < deadline);
-                    let page = source.ok_or(QueryError::Busy).and_then(|source| {
-                        records.page(&query, head.id, &source.archive).map_err(|error| {
-                            tracing::debug!(
-                                error = format!("{error:#}"),
-                                "cannot read the records"
-                            );
-                            QueryError::Unavailable
-                        })
-                    });
-                    let result = page.map(|page| (head, Reply::Records(page)));
-                    wiring.links.send(link, &FromReplica::Reply { id, result });
-                }
-            }
-        }
-    }
-
-    fn source(&self) -> Option<Source> {
-        self.state.lock().source.clone()
-    }
-
-    fn failure(&self) -> Option<String> {
-        let state = self.state.lock();
-        let is_stuck =
-            elapsed() > state.stepped.unwrap_or_default() + STUCK_AFTER && state.source.is_some();
-        state.failure.clone().or_else(|| is_stuck.then(|| "it does not answer".into()))
-    }
-
-    pub fn alarms(&self) -> Vec<Alarm> {
-        let away = self.failure().map(|why| {
-            (
-                "records_away",
-                format!(
-                    "cannot store its records in {}, so its archive drops nothing more: {why}",
-                    self.place
-                ),
-            )
-        });
-        let lacking = self.state.lock().lacking.clone();
-        let short = lacking.first().zip(lacking.last()).map(|(first, last)| {
-            let (from, to) = (first.start.number, last.end.number);
-            (RECORDS_SHORT, format!("it is copying records between blocks {from} and {to} from its peers; replace no other disk until it has"))
-        });
-        away.into_iter()
-            .chain(short)
-            .map(|(name, detail)| Alarm { name: name.into(), detail })
-            .collect()
-    }
-}
-
-fn send(wiring: &Wiring, to: NodeId, message: &Message) {
-    wiring.peers.send(to, &PeerMessage::for_records(codec::encode(message)));
-}
-
-impl Recording for Keeper {
-    fn offer(&self, archive: ArchiveReader, confirmed: Blocks, members: Members) {
-        let Members { peers, voters, alive } = members;
-        self.state.lock().source = Some(Source { archive, confirmed, peers, voters, alive });
-    }
-
-    fn safe(&self) -> Blocks {
-        self.state.lock().safe.clone()
-    }
-
-    fn is_away(&self) -> bool {
-        self.failure().is_some()
-    }
-
-    fn stored_now(&self) -> Blocks {
-        self.store().and_then(Records::of_latest_history).map(|it| it.covered()).unwrap_or_default()
-    }
-
-    fn read(&self, link: LinkId, id: u64, head: BlockHead, query: RecordsQuery) {
-        let deadline = elapsed() + Duration::from_millis(QUERY_TIMEOUT_MS);
-        if self.reads.0.try_send(Read::Query { link, id, head, query, deadline }).is_err()
-            && let Some(wiring) = self.wiring.get().and_then(std::sync::Weak::upgrade)
-        {
-            wiring.links.send(link, &FromReplica::Reply { id, result: Err(QueryError::Busy) });
-        }
-    }
-
-    fn hear(&self, from: NodeId, message: &[u8]) {
-        // A certificate is not enough to be given the records, or believed about them.
-        if self.state.lock().source.as_ref().is_some_and(|source| source.peers.contains(&from)) {
-            match codec::decode(message) {
-                Ok(Message::Ask { block, offset }) => {
-                    _ = self.reads.0.try_send(Read::Ask(from, block, offset))
-                }
-                Ok(message) => _ = self.heard.0.try_send((from, message)),
-                Err(error) => {
-                    tracing::warn!(%from, %error, "a peer's records say what this build cannot read")
-                }
-            }
-        }
-    }
 }

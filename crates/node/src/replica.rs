@@ -5,8 +5,9 @@ use crate::{
     history::{self, History, Wishes},
     links::{Compression, Links},
     listener::listen,
+    patient_disk::PatientDisk,
     peers::Peers,
-    records::{self, Keeper},
+    records::RecordsArgs,
     threads,
     wiring::*,
 };
@@ -17,10 +18,11 @@ use kestrel_disk::{Disk, RealDisk};
 use kestrel_log::{Log, Witness};
 use kestrel_net::{ClusterConfig, Linker, NodeName, build_name, stop_request};
 use kestrel_priority::Priority;
-use kestrel_records::Location;
-use kestrel_replica::{Config, Input, Stage};
+use kestrel_replica::{Config, Error, Input, RecordsConfig, Stage, history::Claim};
 use kestrel_types::{Genesis, Millis, NodeId, Rules};
-use std::{path::PathBuf, sync::Arc};
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use tokio::{net::TcpListener, runtime::Runtime};
 
 /// What a start on a full disk needs, a few times over.
 const BALLAST_BYTES: u64 = 1 << 20;
@@ -53,10 +55,8 @@ pub struct ReplicaArgs {
     #[arg(long, overrides_with = "archive_mib")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=1 << 30))]
     archive_mib: Option<u64>,
-    /// Where to keep the permanent records: a folder of its own, or s3://BUCKET/PREFIX, which
-    /// all replicas may share [default: the data folder's path with `.records` added]
-    #[arg(long, value_name = "PLACE", overrides_with = "records")]
-    records: Option<Location>,
+    #[command(flatten)]
+    records: RecordsArgs,
     /// Threads that run calls ahead of settling [default: three in four cores, from 2 to 8]
     #[arg(long, value_parser = clap::value_parser!(u8).range(0..=64))]
     planners: Option<u8>,
@@ -83,7 +83,7 @@ pub struct ReplicaArgs {
 }
 
 impl ReplicaArgs {
-    fn config(&self, cluster: &ClusterConfig, records: &Arc<Keeper>) -> Config {
+    fn config(&self, cluster: &ClusterConfig, records: &RecordsConfig) -> Config {
         let voters = cluster.replicas.iter().filter(|it| it.voter).map(|it| it.id).collect();
         let genesis = Genesis { keys: cluster.genesis_keys(), time: Millis::ZERO };
         let mut consensus =
@@ -117,18 +117,45 @@ impl ReplicaArgs {
         }
     }
 
-    fn make_room(&self, cluster: &ClusterConfig, records: &Arc<Keeper>) -> Result<()> {
+    fn make_room(&self, cluster: &ClusterConfig, records: &RecordsConfig) -> Result<()> {
         let disk: Arc<dyn Disk> = Arc::new(RealDisk::new(&self.data)?);
         Ok(kestrel_replica::make_room(&disk, &self.config(cluster, records))?)
     }
 
-    fn open(&self, cluster: &ClusterConfig, records: &Arc<Keeper>) -> Result<Vec<Stage>> {
+    /// Tries this build on the folder, and has the peers decide if the two differ.
+    fn admit_build(&self, claim: &Claim, linker: &Linker, runtime: &Runtime) -> Result<()> {
         let disk: Arc<dyn Disk> = Arc::new(RealDisk::new(&self.data)?);
+        let peers_have = |boundary| {
+            let listener = runtime.block_on(self.bind(linker));
+            listener
+                .is_ok_and(|it| runtime.block_on(history::is_agreed(boundary, claim, linker, &it)))
+        };
         // Nothing else runs yet, and the cluster may be waiting.
-        kestrel_replica::admit_build(disk.clone(), build_name(), cores().min(8))?;
+        let threads = cores().min(8);
+        let dispute =
+            match kestrel_replica::admit_build(disk.clone(), build_name(), threads, peers_have) {
+                Err(Error::Disputed(dispute)) => dispute,
+                other => return Ok(other?),
+            };
+        let listener = runtime.block_on(self.bind(linker))?;
+        let ruling = runtime.block_on(history::appeal(dispute, claim, linker, &listener));
+        Ok(dispute.settle(ruling.ok_or(Error::Disputed(dispute))?, &*disk, build_name())?)
+    }
+
+    async fn bind(&self, linker: &Linker) -> Result<TcpListener> {
+        let address = linker.credentials().config().replica(self.id)?.address.clone();
+        let listener = TcpListener::bind(address.listen()?).await;
+        listener.with_context(|| format!("cannot listen on {address}"))
+    }
+
+    fn open(&self, cluster: &ClusterConfig, records: &RecordsConfig) -> Result<Vec<Stage>> {
+        let disk = Arc::new(PatientDisk::new(Arc::new(RealDisk::new(&self.data)?)));
         let options = kestrel_log::Options::new(self.id, rand::random());
         let log = Log::open(disk.clone(), Witness::for_folder(&self.data)?, options)?;
-        Ok(kestrel_replica::open(self.config(cluster, records), disk, log, now())?)
+        let stages =
+            kestrel_replica::open(self.config(cluster, records), disk.clone(), log, now())?;
+        disk.begin_waiting();
+        Ok(stages)
     }
 }
 
@@ -140,22 +167,36 @@ pub(crate) fn load_threads() -> usize {
     cores().min(4)
 }
 
+/// Passes SIGTERM on to the stages, once the result holds them. Until then the replica has nothing
+/// to hand over, and its folder bears a crash at any point, so it exits at once.
+fn obey_stop_request(runtime: &Runtime) -> Result<Arc<OnceLock<Arc<Wiring>>>> {
+    let request = runtime.block_on(async { stop_request() })?;
+    let started = Arc::<OnceLock<Arc<Wiring>>>::default();
+    let stages = started.clone();
+    runtime.spawn(async move {
+        request.await;
+        stages.get().unwrap_or_else(|| std::process::exit(0)).post(Input::leave());
+    });
+    Ok(started)
+}
+
 /// Runs a replica. It returns after SIGTERM, once another leads, or if the replica has to stop.
 pub fn run_replica(args: ReplicaArgs) -> Result<()> {
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime.on_thread_start(|| Priority::Relay.take());
+    let runtime =
+        runtime.worker_threads(cores().min(3)).thread_name("sockets").enable_all().build()?;
+    let started = obey_stop_request(&runtime)?;
     let cluster = ClusterConfig::load(&args.cluster)?;
     let address = &cluster.replica(args.id)?.address;
     let linker = Linker::new(&cluster, NodeName::Replica(args.id))?;
     let in_folder = || format!("cannot use the data folder {}", args.data.display());
     let owner = folder::Owner::new(&cluster, args.id);
     let (_lock, standing) = folder::claim(&args.data, &owner).with_context(in_folder)?;
-    let place = args.records.clone().map_or_else(|| records::beside(&args.data), Ok)?;
-    let records = Keeper::new(place, &owner)?;
+    let mut records = args.records.config(&args.data, &owner)?;
     args.make_room(&cluster, &records).with_context(in_folder)?;
+    args.records.note(&args.data).with_context(in_folder)?;
 
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    runtime.on_thread_start(|| Priority::Relay.take());
-    let runtime =
-        runtime.worker_threads(cores().min(3)).thread_name("sockets").enable_all().build()?;
     let wishes = Wishes {
         start: args.start(),
         rules: Rules(args.rules),
@@ -164,9 +205,10 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     };
     let settle = history::settle((&args.data, &owner, standing), (&cluster, &linker), wishes);
     let claim = runtime.block_on(settle).with_context(in_folder)?;
+    args.admit_build(&claim, &linker, &runtime).with_context(in_folder)?;
+    records.lineage = claim.begun().expect("the lobby has settled it").lineage();
     let stages = args.open(&cluster, &records).with_context(in_folder)?;
-    let listener = runtime.block_on(tokio::net::TcpListener::bind(address.listen()?));
-    let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
+    let listener = runtime.block_on(args.bind(&linker))?;
 
     let (senders, receivers): (Vec<_>, Vec<_>) = stages.iter().map(|_| unbounded()).unzip();
     let (ended, end) = unbounded();
@@ -178,18 +220,12 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
         peers: Peers::new(linker.clone(), history, runtime.handle().clone()),
         links: Links::new(args.compress_feeds),
         holds_forwards: false.into(),
-        records: records.clone(),
+        loads: kestrel_priority::Loads::watch(threads::JOBS)?,
     });
-    records.start(&wiring)?;
     let follower = wiring.clone();
     runtime.spawn(async move { follower.peers.follow_files().await });
     runtime.spawn(listen(listener, linker, wiring.clone()));
-
-    let (request, stages_of) = (runtime.block_on(async { stop_request() })?, wiring.clone());
-    runtime.spawn(async move {
-        request.await;
-        stages_of.post(Input::leave());
-    });
+    started.get_or_init(|| wiring.clone());
 
     for (stage, inputs) in stages.into_iter().zip(receivers) {
         let wiring = wiring.clone();

@@ -2,11 +2,25 @@
 
 use crate::wiring::{Wiring, elapsed};
 use crossbeam_channel::Receiver;
-use kestrel_priority::Priority;
+use kestrel_priority::{Job, Priority};
 use kestrel_replica::{Input, Kind, Result, Stage};
 
 /// Inputs taken before a stage works on them.
 const BATCH_INPUTS_MAX: usize = 1_024;
+
+/// The work that must keep up with the venue's traffic.
+pub(crate) const JOBS: &[Job] = &[
+    ("sockets", "sockets"),
+    ("ordering", "orderer"),
+    ("decoding", "decoder"),
+    ("matching", "executor"),
+    ("planning", "planner"),
+    ("publishing", "publisher"),
+    ("hashing", "keeper"),
+    ("archiving", "archivist"),
+    ("checkpoints", "checkpointer"),
+    ("records", "recorder"),
+];
 
 /// Runs a stage until it fails.
 pub(crate) fn run(mut stage: Stage, inputs: &Receiver<Input>, mut world: &Wiring) -> Result<()> {
@@ -27,9 +41,8 @@ fn priority(kind: Kind) -> Priority {
     match kind {
         Kind::Orderer | Kind::LogWriter | Kind::Decoder | Kind::Publisher => Priority::Relay,
         Kind::Executor | Kind::Monitor => Priority::Work,
-        Kind::Keeper | Kind::Planner | Kind::LogFetcher | Kind::Librarian => Priority::Soon,
-        Kind::Archivist | Kind::Checkpointer | Kind::Source | Kind::DryRunner => {
-            Priority::Background
-        }
+        // The executor does whatever they leave undone.
+        Kind::Planner => Priority::Spare,
+        _ => Priority::Bulk,
     }
 }

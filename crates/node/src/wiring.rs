@@ -1,12 +1,12 @@
 //! The real world as stages see it: clocks, each other's queues, and sockets.
 
-use crate::{links::Links, peers::Peers, records::Keeper};
+use crate::{links::Links, peers::Peers};
 use crossbeam_channel::Sender;
 use kestrel_replica::{Input, LinkId, Now, PeerMessage, StageId, World};
 use kestrel_types::{Millis, NodeId, node_wire::FromReplica};
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
 /// Sockets are not read for a stage that has this many inputs waiting.
@@ -30,7 +30,7 @@ pub(crate) struct Wiring {
     pub peers: Peers,
     pub links: Links,
     pub holds_forwards: AtomicBool,
-    pub records: Arc<Keeper>,
+    pub loads: kestrel_priority::Loads,
 }
 
 impl Wiring {
@@ -90,7 +90,11 @@ impl World for &Wiring {
     }
 
     fn alarms(&self) -> Vec<kestrel_types::node_wire::Alarm> {
-        [self.peers.linker.credentials().alarms(), self.records.alarms()].concat()
+        self.peers.linker.credentials().alarms()
+    }
+
+    fn loads(&self) -> Vec<(String, u8)> {
+        self.loads.percentages()
     }
 
     fn isolate(&mut self, time: Duration) {

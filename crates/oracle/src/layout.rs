@@ -1,5 +1,6 @@
 //! Finds the quotes in a source's message, only where the operator says that they are.
 
+use crate::json;
 use crate::quote::Quote;
 use crate::skip::{Reason, Skip, excerpt};
 use crate::source::{End, Message};
@@ -30,8 +31,8 @@ pub(crate) struct Layout {
     /// Its time. Give this whenever the source has one
     #[arg(long, value_name = "PATH", requires = "price", value_parser = Place::parse)]
     time: Option<Place>,
-    /// Skip messages that fail this filter, such as '@.type == "ticker"'
-    #[arg(long, value_name = "FILTER", requires = "price", value_parser = filter)]
+    /// Skip messages that fail this filter, such as '$.type == "ticker"'
+    #[arg(long, value_name = "FILTER", requires = "price", value_parser = json::message_filter)]
     only: Option<JsonPath>,
     /// Where a stream announces a channel's id and its symbol. --symbol then finds that id
     #[arg(long, value_names = ["ID", "SYMBOL"], num_args = 2, action = clap::ArgAction::Set,
@@ -70,6 +71,8 @@ fn retired(instead: &'static str) -> impl Fn(&str) -> Result<String, String> + C
 #[derive(Clone)]
 enum Place {
     InQuote(JsonPath),
+    /// Segments from the quote on, with a filter that looks at its message.
+    InBoth(String),
     InMessage(JsonPath),
     /// The name under which an object holds the quote. JSONPath selects only values.
     Key,
@@ -78,7 +81,14 @@ enum Place {
 impl Place {
     fn parse(text: &str) -> Result<Self> {
         match text.trim().split_at_checked(1) {
-            Some(("@", rest)) => Ok(Self::InQuote(JsonPath::parse(&format!("${rest}"))?)),
+            Some(("@", rest)) => {
+                let path = JsonPath::parse(&format!("${rest}"))?;
+                Ok(if json::names_root(rest) {
+                    Self::InBoth(rest.into())
+                } else {
+                    Self::InQuote(path)
+                })
+            }
             Some(("$", _)) => from_message(text).map(Self::InMessage),
             _ => bail!("a path starts with @ for the quote or $ for the message, as in '@.{text}'"),
         }
@@ -89,10 +99,11 @@ impl Place {
     }
 
     /// Gives what is here for each quote of one message, which is searched only once.
-    fn reader<'a>(&'a self, message: &Value) -> impl Fn(&LocatedNode) -> Option<String> + 'a {
+    fn reader<'a>(&'a self, message: &'a Value) -> impl Fn(&LocatedNode) -> Option<String> + 'a {
         let shared = if let Self::InMessage(path) = self { scalar(path, message) } else { None };
         move |quote| match self {
             Self::InQuote(path) => scalar(path, quote.node()),
+            Self::InBoth(rest) => scalar(&json::onward(quote.location(), rest).ok()?, message),
             Self::InMessage(_) => shared.clone(),
             Self::Key => quote.location().last().and_then(PathElement::as_name).map(Into::into),
         }
@@ -101,11 +112,6 @@ impl Place {
 
 fn from_message(text: &str) -> Result<JsonPath> {
     Ok(JsonPath::parse(text.trim())?)
-}
-
-/// A filter selects among a list's items, so it is run on a list of one message.
-fn filter(text: &str) -> Result<JsonPath> {
-    from_message(&format!("$[?{text}]"))
 }
 
 /// The text or number at a path, if it matches exactly one.
@@ -120,7 +126,11 @@ fn scalar(path: &JsonPath, within: &Value) -> Option<String> {
 impl Layout {
     /// Whether the operator has said what messages are.
     pub fn is_given(&self) -> bool {
-        self.lines || self.price.is_some()
+        self.lines || self.is_json()
+    }
+
+    pub fn is_json(&self) -> bool {
+        self.price.is_some()
     }
 
     /// Each quote stands or falls alone.
@@ -129,7 +139,7 @@ impl Layout {
             self.channels.clear();
         }
         let cut_off = |text| Reason::CutOff.because(format!("{} has no line end", excerpt(text)));
-        if self.price.is_none() {
+        if !self.is_json() {
             let line = |line| match Quote::from_line(line)? {
                 Ok(_) if message.end != End::Frame && !str::ends_with(line, '\n') => {
                     Some(Err(cut_off(line)))
@@ -139,7 +149,7 @@ impl Layout {
             return message.text.split_inclusive('\n').filter_map(line).collect();
         }
         let text = message.text.trim_start_matches('\u{feff}').trim();
-        let quotes = match serde_json::from_str(text) {
+        let quotes = match json::parse(text) {
             _ if text.is_empty() => return Vec::new(),
             // Any other JSON shows its own end. Services that answer a bare number add no line end.
             Ok(Value::Number(_))

@@ -6,6 +6,7 @@
 //! them is the venue's job, since only it hears the other oracles.
 
 mod health;
+mod json;
 mod layout;
 mod ledger;
 mod quote;
@@ -16,7 +17,7 @@ mod venue;
 
 use anyhow::{Context, Result, ensure};
 use kestrel_client::ConnectArgs;
-use ledger::Ledger;
+use ledger::{Ages, Ledger};
 use parking_lot::Mutex;
 use skip::Skip;
 use source::{Message, Source};
@@ -40,6 +41,9 @@ pub struct OracleArgs {
     #[arg(long, value_name = "MS", default_value_t = 2_000,
         value_parser = clap::value_parser!(u64).range(200..=60_000))]
     age_max: u64,
+    /// Stop sending a price that has no time once it has stood still for this many seconds
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, conflicts_with = "time")]
+    quiet_max: u64,
     /// Serve /health and /metrics at this address, such as 127.0.0.1:7400
     #[arg(long, value_name = "ADDRESS", conflicts_with = "dry_run")]
     health: Option<SocketAddr>,
@@ -51,11 +55,20 @@ pub struct OracleArgs {
     connect: ConnectArgs,
 }
 
+impl OracleArgs {
+    fn ages(&self) -> Ages {
+        // Lines on standard input are the operator's own word that each price holds now.
+        let is_relayed = self.layout.is_json() || !self.source.is_pipe();
+        let quiet_max = is_relayed.then(|| Duration::from_secs(self.quiet_max));
+        Ages { max: Duration::from_millis(self.age_max), quiet_max }
+    }
+}
+
 /// Runs until standard input ends, if that is the source, or until the venue refuses its key.
 pub async fn run(args: OracleArgs) -> Result<()> {
-    let OracleArgs { source, dry_run, age_max, health, mut layout, symbols, connect } = args;
-    let age_max = Duration::from_millis(age_max);
-    let (source, symbols) = (Source::new(source, age_max)?, Symbols::load(symbols)?);
+    let ages = args.ages();
+    let OracleArgs { source, dry_run, health, mut layout, symbols, connect, .. } = args;
+    let (source, symbols) = (Source::new(source, ages.max)?, Symbols::load(symbols)?);
     ensure!(
         layout.is_given() || matches!(source, Source::Pipe(_)),
         "say where a message has its quotes, as in --quotes '$[*]' --symbol @.symbol \
@@ -64,7 +77,7 @@ pub async fn run(args: OracleArgs) -> Result<()> {
     let (venue, markets) = Venue::log_on(&connect, dry_run).await?;
     symbols.check(markets.iter().map(|it| it.spec.name.as_str()))?;
     let report = if dry_run { show_skip } else { log_skip };
-    let mut ledger = Ledger::new(symbols, age_max, Box::new(report));
+    let mut ledger = Ledger::new(symbols, ages, Box::new(report));
     venue.tell(&mut ledger, markets);
     let ledger = Arc::new(Mutex::new(ledger));
     if let Some(address) = health {

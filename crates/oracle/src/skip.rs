@@ -18,6 +18,7 @@ pub(crate) enum Reason {
     BadTime,
     TooOld,
     NotNewer,
+    Unchanged,
     Ambiguous,
     Superseded,
 }
@@ -35,7 +36,8 @@ impl Reason {
 
     /// Whether a sound source, rightly described, gives it too.
     pub fn is_routine(self) -> bool {
-        matches!(self, Self::NoQuote | Self::OtherSymbol | Self::NotNewer | Self::Superseded)
+        use Reason::*;
+        matches!(self, NoQuote | OtherSymbol | NotNewer | Unchanged | Superseded)
     }
 }
 

@@ -46,9 +46,20 @@ impl Symbols {
     }
 
     fn add_lines(&mut self, text: &str) -> Result<()> {
-        for (line, number) in text.lines().zip(1..) {
-            let cells = fields(line);
-            if !cells.is_empty() && !cells.join(",").eq_ignore_ascii_case("market,symbol") {
+        let (text, mut columns) = (text.replace("\r\n", "\n"), None);
+        for (line, number) in text.split(['\n', '\r']).zip(1..) {
+            let mut cells = fields(line);
+            let find = |name| cells.iter().position(|it| it.eq_ignore_ascii_case(name));
+            if let Some(heads) = find("market").zip(find("symbol")) {
+                columns = Some(heads);
+                continue;
+            }
+            if let Some((market, symbol)) = columns.filter(|_| !cells.is_empty()) {
+                cells =
+                    [market, symbol].map(|at| cells.get(at).copied().unwrap_or_default()).into();
+                cells.pop_if(|symbol| symbol.is_empty());
+            }
+            if !cells.is_empty() {
                 self.add(&cells).with_context(|| format!("line {number}"))?;
             }
         }
@@ -58,7 +69,7 @@ impl Symbols {
 
     fn add(&mut self, cells: &[&str]) -> Result<()> {
         let (market, symbol) = match *cells {
-            [market] => (market, self.by_pattern(market)),
+            [market] if !market.is_empty() => (market, self.by_pattern(market)),
             [market, symbol] if !market.is_empty() && !symbol.is_empty() => {
                 (market, symbol.to_uppercase())
             }
@@ -86,6 +97,27 @@ impl Symbols {
         match unknown.keys().next() {
             Some(name) => bail!("unknown market `{name}`; `kestrel markets` lists them"),
             None => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_markets_file_is_read_by_its_headings_with_any_line_ends() {
+        for text in [
+            "BTC=XBT\nETH",
+            "market,symbol\rBTC,XBT\rETH\r",
+            "Symbol;Market\r\nXBT;BTC\r\n;ETH\r\n",
+            ",market,note,symbol\n,BTC,the big one,XBT\n,,,\n,ETH,,\n",
+        ] {
+            let mut symbols =
+                Symbols { pattern: "{}USD".into(), named: BTreeMap::new(), feeds_all: false };
+            symbols.add_lines(text).unwrap();
+            let found = ["BTC", "ETH", "SOL"].map(|it| symbols.of(it).unwrap_or_default());
+            assert_eq!(found, ["XBT", "ETHUSD", ""], "{text}");
         }
     }
 }

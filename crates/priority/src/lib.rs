@@ -1,8 +1,12 @@
-//! Tells the kernel's scheduler which threads an order waits for.
+//! Tells the kernel's scheduler which threads an order waits for, and asks it how busy they are.
 //!
 //! An order passes through a dozen threads. On a busy machine each could wait out another's time
 //! slice of about 3 ms. Since Linux 6.12, a thread that asks for shorter slices takes a core as soon
 //! as it wakes, without getting a larger share or needing a privilege. Older kernels ignore that.
+
+mod loads;
+
+pub use loads::{Job, Loads};
 
 /// What a thread does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -11,10 +15,11 @@ pub enum Priority {
     Relay,
     /// Works on orders, for milliseconds at a time.
     Work,
-    /// Has a second or so for its work.
-    Soon,
-    /// Can wait longer.
-    Background,
+    /// Works in long steps. It keeps its full share, since a client or a recovery may be waiting,
+    /// and a thread that has lowered its share cannot raise it again.
+    Bulk,
+    /// Works ahead of the others, and nothing waits for it.
+    Spare,
 }
 
 impl Priority {
@@ -23,8 +28,8 @@ impl Priority {
         let (niceness, slice_us) = match self {
             Self::Relay => (0, 300),
             Self::Work => (0, 700),
-            Self::Soon => (5, 3_000),
-            Self::Background => (10, 3_000),
+            Self::Bulk => (0, 3_000),
+            Self::Spare => (5, 3_000),
         };
         set(niceness, slice_us);
     }
@@ -61,7 +66,7 @@ mod tests {
         let niceness = || rustix::process::getpriority_process(None).unwrap();
         let before = niceness();
         let lowered = std::thread::spawn(move || {
-            Priority::Soon.take();
+            Priority::Spare.take();
             Priority::Relay.take();
             niceness()
         });

@@ -44,6 +44,10 @@ impl Venue {
         match self.admin(Admin::ListMarket { spec, mark }) {
             Event::MarketListed(market) => {
                 self.marks.push((market, mark));
+                // A test reads its order's answer without waiting for a close.
+                if self.ledger.machine.rules().serves_makers() {
+                    self.admin(Admin::HoldTakers { market, holds: false });
+                }
                 market
             }
             other => panic!("cannot list the market: {other:?}"),

@@ -1,7 +1,7 @@
 //! The library's numbers give what plain Rust does, whether they end a call in a script or run at once.
 
-use kestrel_examples::probe::abi;
 use kestrel_examples::reckoner::{Step, Sum, WASM};
+use kestrel_examples::{hedger, probe::abi};
 use kestrel_program_test::*;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -48,7 +48,7 @@ fn take(step: &Step, list: &[i128], pair: &mut (i128, i128)) -> Option<i128> {
         }
         Step::Rarely(a) => at(a).checked_mul(1 + i128::from(at(a) > 0)),
         Step::Require(a) => (at(a) > 0).then_some(at(a)),
-        Step::Look(_) | Step::Cash => unreachable!("they are mistakes"),
+        Step::TryTake(_) | Step::Look(_) | Step::Cash => unreachable!("they are never drawn"),
     }
 }
 
@@ -119,5 +119,56 @@ fn a_step_that_cannot_be_noted_down_says_so() {
             "{outcome:?}"
         );
         assert!(reckoner.run(&[1], &[mistake], false).outcome.is_ok());
+    }
+}
+
+#[test]
+fn a_refused_take_is_an_answer_to_whoever_tries() {
+    let Reckoner { mut venue, sender, program } = Reckoner::new();
+    for scripted in [true, false] {
+        let before = venue.cash(program);
+        let taken = [0, 60, 101].map(|amount| {
+            let sum = Sum { given: vec![amount], steps: vec![Step::TryTake(0)], scripted };
+            let grant = Grant { spend: Atoms(100), trade: false };
+            output::<i128>(&venue.call(sender, program, &sum, grant))
+        });
+        assert_eq!((taken, venue.cash(program) - before), ([1, 1, 0], Atoms(60)));
+    }
+}
+
+#[test]
+fn the_guides_maker_rests_its_quotes_hedges_their_fills_and_survives_refusals() {
+    let source = include_str!("../../../programs/hedger/src/lib.rs");
+    let shown = &source[source.find("use alloc").unwrap()..];
+    assert!(include_str!("../../../docs/program-guide.md").contains(shown));
+
+    for crossed in [25, 0, -25i64] {
+        let mut venue = Venue::new();
+        let [quoted, hedge] = [(); 2].map(|()| venue.list_market(Ticks(1_000)));
+        let [owner, maker] = [(); 2].map(|()| venue.open_account(Atoms(1 << 50)));
+        let program = venue.deploy(owner, hedger::WASM, &());
+        venue.admin(Admin::Deposit { account: program, amount: Atoms(1 << 30) });
+        if crossed != 0 {
+            let (side, price) = if crossed > 0 { (Side::Sell, 990) } else { (Side::Buy, 1_010) };
+            venue.place(maker, quoted, side, crossed.unsigned_abs(), price);
+        }
+        let quote = |venue: &mut Venue| {
+            venue.call(owner, program, &(quoted.0, hedge.0, 100u32), Grant::default())
+        };
+        if crossed != 0 {
+            let unhedged = Err(Revert::Aborted("the hedge did not fill".into()));
+            assert_eq!(quote(&mut venue).outcome, unhedged);
+        }
+        venue.place(maker, hedge, Side::Buy, 100, 995);
+        venue.place(maker, hedge, Side::Sell, 100, 1_005);
+        assert_eq!(output::<(i64, u32)>(&quote(&mut venue)), (crossed, 0));
+        let positions = venue.account(program).positions;
+        let lots =
+            |market| positions.iter().find(|it| it.market == market).map_or(0, |it| it.lots.0);
+        assert_eq!([quoted, hedge].map(lots), [crossed, -crossed]);
+
+        venue.admin(Admin::SetLimits(Limits { open_orders_max: 150, ..Limits::default() }));
+        assert_eq!(output::<(i64, u32)>(&quote(&mut venue)), (0, 50));
+        assert_eq!(venue.orders(program).len(), 150);
     }
 }

@@ -83,7 +83,7 @@ fn a_look_at_an_account_pays_for_the_markets_that_its_reply_does_not_show() {
     for step in [probe::current_account, probe::current_totals, liquidate] {
         assert_eq!(gas_with_stops(128, step) - gas_with_stops(0, step), 128 * 50);
     }
-    assert_eq!(gas_with_stops(63, liquidate), gas_with_stops(1, liquidate), "gas shows too much");
+    assert_eq!(gas_with_stops(63, liquidate) - gas_with_stops(1, liquidate), 62 * 50);
     let cancel_all = |account| probe::orders(account, &[Op::CancelAll { market: None }]);
     assert_eq!(gas_with_stops(129, cancel_all) - gas_with_stops(1, cancel_all), (128 + 2) * 700);
 }

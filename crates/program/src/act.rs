@@ -4,7 +4,7 @@
 //! has had no effect. Gas is late from a call's first action on.
 
 use crate::{Account, AccountId, Atoms, Fill, MarketId, Order, OrderStatus, Position, Refusal};
-use crate::{Appraisal, abort, host, read};
+use crate::{Appraisal, Context, abort, host, read, require};
 use alloc::vec::Vec;
 use kestrel_abi::{AccountQuery, HANDLE_REFUSAL, Liquidate, Money, Op};
 use zerocopy::IntoBytes;
@@ -90,6 +90,17 @@ pub fn appraise(account: AccountId) -> Option<Appraisal> {
 /// The same, with its positions in market order.
 pub fn appraise_with_positions(account: AccountId) -> Option<(Appraisal, Vec<Position>)> {
     read::with_positions(Op::Appraise as u32, account)
+}
+
+/// Whether an account is open to `viewer`, which is this program or its sender, beyond this call.
+pub fn sees(viewer: AccountId, account: AccountId) -> bool {
+    host::call(Op::Sees as u32 | HANDLE_REFUSAL, [account, viewer].as_bytes(), &[], &mut []) >= 0
+}
+
+/// Call it before telling the sender anything of an account. Aborts unless it is the sender's own, or open to it.
+pub fn require_sender_sees(context: &Context, account: AccountId) {
+    let is_open = account == context.sender || sees(context.sender, account);
+    require(is_open, "that account has not made the sender its viewer");
 }
 
 /// Closes a position that is below maintenance margin into the book. The fee goes to this

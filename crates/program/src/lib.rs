@@ -93,6 +93,12 @@ pub fn serve<I: BorshDeserialize, O: BorshSerialize>(handler: impl FnOnce(&Conte
     }
 }
 
+/// Ends the program with this output, for a command whose output has another type than the rest.
+pub fn reply(output: &impl BorshSerialize) -> ! {
+    host::call(Op::Return as u32, &[], &encode(output), &mut []);
+    unreachable!()
+}
+
 /// Reverts the call. The receipt shows the message.
 pub fn abort(message: &str) -> ! {
     host::call(Op::Abort as u32, &[], message.as_bytes(), &mut []);

@@ -61,6 +61,19 @@ pub fn replace(client_id: u64, lots: Lots, price: Ticks) -> Order {
     Order { client_id, lots, price, kind: kind::REPLACE, ..Order::default() }
 }
 
+/// Makes the next `levels` orders of the batch the account's post-only ones in a market, each side
+/// best first. Those that are unchanged keep their place, and new ones take ids from `first_id` on.
+/// It needs rules 4.
+pub fn ladder(first_id: u64, market: MarketId, levels: usize) -> Order {
+    Order {
+        client_id: first_id,
+        lots: levels as Lots,
+        market,
+        kind: kind::LADDER,
+        ..Order::default()
+    }
+}
+
 /// Removes an order.
 pub fn cancel(client_id: u64) -> Order {
     Order { client_id, kind: kind::CANCEL, ..Order::default() }

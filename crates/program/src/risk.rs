@@ -7,7 +7,7 @@ use crate::Order;
 use crate::script::{self, Bool, Bytes, Num};
 use core::mem::offset_of;
 use kestrel_abi::{self as abi, Op, PRINTS_MAX, Print};
-pub use kestrel_abi::{WHOLE, manner};
+pub use kestrel_abi::{DEFERRED, WHOLE, manner};
 use zerocopy::IntoBytes;
 
 /// The room for [`Unwound::carries`]. A call that has more settles the slow way.
@@ -38,7 +38,8 @@ replies! {
     }
     /// What a batch of orders traded.
     Traded of Totals {
-        lost: i128_at, lots: unsigned_at 8, opened: unsigned_at 8, doubted: unsigned_at 8, net: signed_at 8
+        lost: i128_at, lots: unsigned_at 8, opened: unsigned_at 8, doubted: unsigned_at 8, net: signed_at 8,
+        refused: unsigned_at 4, refusal: unsigned_at 4
     }
     /// What an unwinding did.
     Unwound of Unwound {
@@ -87,14 +88,66 @@ impl Unwound {
     }
 }
 
+/// What [`trade`] sends: a slice, an array or a vector of orders, or one that is [`sized`].
+pub trait Orders {
+    /// As the host reads them.
+    fn bytes(self) -> Bytes;
+}
+
+impl<T: AsRef<[Order]> + ?Sized> Orders for &T {
+    fn bytes(self) -> Bytes {
+        Bytes::known(self.as_ref().as_bytes())
+    }
+}
+
+/// An order whose size is known only when the call settles.
+#[derive(Clone, Copy)]
+pub struct SizedOrder {
+    order: Order,
+    lots: Num,
+    price: Num,
+}
+
+/// This order for so many lots. If they are negative it is on the other side, and if zero it is not sent.
+pub fn sized(order: Order, lots: impl Into<Num>) -> SizedOrder {
+    SizedOrder { order, lots: lots.into(), price: order.price.into() }
+}
+
+impl SizedOrder {
+    /// The same at this price.
+    pub fn at(self, price: impl Into<Num>) -> Self {
+        Self { price: price.into(), ..self }
+    }
+}
+
+impl Orders for SizedOrder {
+    fn bytes(self) -> Bytes {
+        let Self { order, lots, price } = self;
+        let (bytes, flags) = (Bytes::known(order.as_bytes()), u16::from(order.flags));
+        let flags = lots.below(0).select(flags ^ u16::from(abi::flag::SELL), flags);
+        bytes.put(offset_of!(Order, lots), lots.max(Num::from(0) - lots).u64());
+        bytes.put(offset_of!(Order, price), price.u32());
+        bytes.put(offset_of!(Order, flags), flags.u8());
+        bytes.cut_to(lots.equals(0).select(0, size_of::<Order>() as u32))
+    }
+}
+
 /// Runs orders, and keeps so many of their fills, up to 1,000. A refusal reverts the call.
+pub fn trade(orders: impl Orders, fills_kept: u32) -> Traded {
+    send(script::ask, orders.bytes(), fills_kept)
+}
+
+/// The same, but the batch goes on past a refused order, and [`Traded::refused`] counts those. It needs
+/// version 4 of the rules.
+pub fn try_trade(orders: impl Orders, fills_kept: u32) -> Traded {
+    send(script::try_ask, orders.bytes(), fills_kept)
+}
+
 #[inline(never)]
-pub fn trade(orders: &[Order], fills_kept: u32) -> Traded {
+fn send(ask: impl Fn(Op, Bytes, Bytes, Bytes) -> Num, orders: Bytes, fills_kept: u32) -> Traded {
     let prints = fills_kept.min(PRINTS_MAX as u32);
     let reply = Bytes::zeroed(size_of::<abi::Totals>() + prints as usize * size_of::<Print>());
-    let length =
-        script::ask(Op::Trade, [prints.into()].into(), Bytes::known(orders.as_bytes()), reply);
-    Traded(reply.cut_to(length))
+    Traded(reply.cut_to(ask(Op::Trade, [prints.into()].into(), orders, reply)))
 }
 
 /// Cancels the account's orders: in one market, or in all.

@@ -23,6 +23,9 @@ pub struct Constant<T>(Cell<T>);
 /// [`Cell`], each would have to wait for the one before it to settle.
 pub struct Counters<const N: usize>(Cell<[i128; N]>);
 
+/// [`Counters`] by key. Those that are all zero take no room. It needs version 4 of the rules.
+pub struct Tallies<K, const N: usize>(Map<K, [i128; N]>);
+
 /// Values by key. An encoded key has at most 63 bytes.
 pub struct Map<K, V>(u8, PhantomData<(K, V)>);
 
@@ -96,6 +99,25 @@ impl<const N: usize> Counters<N> {
     #[must_use]
     pub fn add(&self, amounts: [i128; N]) -> bool {
         host::call(Op::Add as u32 | HANDLE_REFUSAL, &[self.0.0], amounts.as_bytes(), &mut []) >= 0
+    }
+}
+
+impl<K: BorshSerialize, const N: usize> Tallies<K, N> {
+    /// The tallies with this tag.
+    pub const fn new(tag: u8) -> Self {
+        Self(Map::new(tag))
+    }
+
+    /// See [`Counters::get`].
+    pub fn get(&self, key: &K) -> [i128; N] {
+        self.0.get(key).unwrap_or([0; N])
+    }
+
+    /// See [`Counters::add`].
+    #[must_use]
+    pub fn add(&self, key: &K, amounts: [i128; N]) -> bool {
+        host::call(Op::Tally as u32 | HANDLE_REFUSAL, &self.0.key(key), amounts.as_bytes(), &mut [])
+            >= 0
     }
 }
 

@@ -17,9 +17,21 @@ fn main() -> Result<()> {
     let folder = tempfile::tempdir()?;
     let store = Store::new(&Location::Folder(folder.path().into()), "venue")?;
     let records = Arc::new(Records::new(store, Lineage::default()));
-    let mut recorder = Recorder::new(records.clone(), NodeId(1), 0);
+    let mut recorder = Recorder::new(records.clone(), NodeId(1), 0, &<_>::default());
     let (confirmed, [peers, voters, alive]) = (archive.held(), <[Vec<NodeId>; 3]>::default());
-    let source = Source { archive, confirmed, peers, voters, alive };
+    let (level_from, all_keep_records, given_up_before) = (archive.first(), true, BlockId::FIRST);
+    let source = Source {
+        archive,
+        resumed_at: BlockId::FIRST,
+        confirmed,
+        doubtful_before: BlockId::FIRST,
+        level_from,
+        all_keep_records,
+        given_up_before,
+        peers,
+        voters,
+        alive,
+    };
 
     let started = Instant::now();
     while recorder.work(&source, Duration::ZERO)? {}

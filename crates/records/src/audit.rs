@@ -75,15 +75,10 @@ impl Records {
     fn each_row(&self, part: Part, mut each: impl FnMut(&Cells) -> Result<()>) -> Result<()> {
         let is_cut = part.kept(&self.lineage) != Some(part.blocks());
         self.read(&part.name(), |file| {
-            for at in file.groups() {
-                let group = file.group(at)?;
-                for cells in group.rows().map(|row| Cells(&group, row)) {
-                    if !is_cut || self.lineage.keeps(part.history, cells.block()?) {
-                        each(&cells)?;
-                    }
-                }
-            }
-            Ok(())
+            file.each_row(|group, row| match Cells(group, row) {
+                cells if is_cut && !self.lineage.keeps(part.history, cells.block()?) => Ok(()),
+                cells => each(&cells),
+            })
         })
     }
 }

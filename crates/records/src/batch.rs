@@ -1,7 +1,8 @@
 //! Turns one part's blocks into a file, sorted by subject so that each one's records lie together.
 
-use crate::schema::{self, COLUMNS, Row};
-use crate::table::{TableWriter, Times};
+use crate::part::Part;
+use crate::schema::{self, COLUMNS, Cells, Row};
+use crate::table::{TableFile, TableWriter, Times};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use kestrel_types::*;
@@ -74,19 +75,64 @@ impl Batch {
 
     pub fn into_file(mut self, history: HistoryId) -> Result<Bytes> {
         self.entries.sort_unstable_by_key(|entry| (entry.subject, entry.at));
-        let (accounts, markets) = self.entries.split_at(
-            self.entries.partition_point(|entry| matches!(entry.subject, Subject::Account(_))),
-        );
-        let mut table = TableWriter::new(COLUMNS)?;
-        // Markets have row groups of their own, since accounts' rows name markets too.
-        for entries in [accounts, markets] {
-            for &Entry { subject, at, counterparty } in entries {
-                let ((record, request), _) = codec::decode_prefix(&self.encoded[at..])?;
-                let row = Row { subject, record, request, counterparty };
-                table.add_row(|to| schema::write(&row, history, to))?;
-            }
-            table.end_group()?;
+        let mut file = PartWriter::new(history)?;
+        for &Entry { subject, at, counterparty } in &self.entries {
+            let ((record, request), _) = codec::decode_prefix(&self.encoded[at..])?;
+            file.add(&Row { subject, record, request, counterparty })?;
         }
-        table.finish(self.times.context("a part has no block")?)
+        file.table.finish(self.times.context("a part has no block")?)
     }
+}
+
+/// Takes rows in the order of their subjects.
+struct PartWriter {
+    table: TableWriter,
+    history: HistoryId,
+    has_markets: bool,
+}
+
+impl PartWriter {
+    fn new(history: HistoryId) -> Result<Self> {
+        Ok(Self { table: TableWriter::new(COLUMNS)?, history, has_markets: false })
+    }
+
+    fn add(&mut self, row: &Row) -> Result<()> {
+        // Markets have row groups of their own, since accounts' rows name markets too.
+        if matches!(row.subject, Subject::Market(_))
+            && !std::mem::replace(&mut self.has_markets, true)
+        {
+            self.table.end_group()?;
+        }
+        self.table.add_row(|to| schema::write(row, self.history, to))
+    }
+}
+
+/// Checks a part's file, and gives it without the blocks that a restore has abandoned.
+pub fn kept_of(part: Part, bytes: Bytes, lineage: &Lineage) -> Result<(Part, Bytes)> {
+    let end = part.kept(lineage).context("it is of an abandoned history")?.end;
+    let whole = TableFile::of_bytes(bytes.clone())?;
+    whole.verify()?;
+    if end == part.end {
+        return Ok((part, bytes));
+    }
+    let mut file = PartWriter::new(part.history)?;
+    whole.each_row(|group, row| match Cells(group, row) {
+        cells if cells.block()? < end => file.add(&cells.row()?),
+        _ => Ok(()),
+    })?;
+    Ok((Part { end, ..part }, file.table.finish(whole.times()?)?))
+}
+
+/// Whether two files are intact and have the same rows. Two builds need not make the same bytes.
+pub fn is_alike(one: Bytes, other: &Bytes) -> bool {
+    let digest = |bytes| {
+        let mut digest = xxhash_rust::xxh3::Xxh3::new();
+        TableFile::of_bytes(bytes)?.each_row(|group, row| {
+            let Row { subject, record, request, counterparty } = Cells(group, row).row()?;
+            digest.update(&codec::encode(&(subject, record, request, counterparty)));
+            Ok(())
+        })?;
+        anyhow::Ok(digest.digest128())
+    };
+    one == other || digest(one).ok() == digest(other.clone()).ok()
 }

@@ -3,13 +3,14 @@
 use crate::part::{Part, Span, Volume};
 use crate::table::{TableFile, Times};
 use crate::{Store, store::is_loss};
-use anyhow::{Context, Result};
+use anyhow::Result;
+use bytes::Bytes;
 use kestrel_archive::Blocks;
-use kestrel_types::{BlockId, HistoryId, Lineage, RecordsQuery};
-use object_store::GetRange;
+use kestrel_types::{BlockId, Lineage, RecordsQuery};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet};
+use std::{ops::Range, time::Duration};
 
 /// About a week of parts. Past it, what is remembered of their times starts afresh.
 const TIMES_KEPT: usize = 1 << 16;
@@ -22,6 +23,12 @@ pub struct Catalog {
     /// The parts that are not one whole span, by their first block.
     odd: BTreeMap<BlockId, Part>,
     pub indexed: BTreeSet<Volume>,
+    /// Those blocks and indexes that have not been moved to a cheaper store, and their size.
+    pub own: Blocks,
+    pub own_indexes: BTreeSet<Volume>,
+    pub own_bytes: u64,
+    /// The blocks whose file the cheaper store has.
+    pub cold: Blocks,
 }
 
 impl Catalog {
@@ -32,12 +39,35 @@ impl Catalog {
         if kept != Span::of(part.first).blocks() || part.is_partial {
             self.odd.insert(part.first, part);
         }
+        self.own.insert(kept.clone());
         self.covered.insert(kept);
+    }
+
+    /// Takes a name in the replica's own store, or after all those, one in the cheaper store.
+    fn add_name(&mut self, name: &str, is_cold: bool, lineage: &Lineage) {
+        if let Some(part) = Part::parse(name) {
+            let is_own = self.covered.contains(&part.first);
+            self.add(part, lineage);
+            if is_cold && self.holder(part.first, lineage) == Some(part) {
+                self.cold.insert(part.blocks());
+                if !is_own {
+                    self.own.remove(part.blocks());
+                }
+            }
+        }
+        let number = name.strip_suffix(".index").and_then(|it| it.rsplit('_').next()?.parse().ok());
+        let is_ours = |volume: &Volume| volume.index_name(lineage) == name;
+        if let Some(volume) = number.map(|it: u32| Volume(it.into())).filter(is_ours) {
+            self.indexed.insert(volume);
+            self.own_indexes.extend((!is_cold).then_some(volume));
+        }
     }
 
     pub fn remove(&mut self, part: Part, lineage: &Lineage) {
         self.odd.remove(&part.first);
-        part.kept(lineage).into_iter().for_each(|kept| self.covered.remove(kept));
+        for blocks in [&mut self.covered, &mut self.own, &mut self.cold] {
+            part.kept(lineage).into_iter().for_each(|kept| blocks.remove(kept));
+        }
     }
 
     /// The parts of one span, in order.
@@ -60,11 +90,6 @@ impl Catalog {
     }
 }
 
-/// Names the file with a history's restores, which tells readers which blocks were abandoned.
-pub fn marker_name(history: HistoryId) -> String {
-    format!("history-{}/lineage.json", history.0)
-}
-
 /// A store, as one history sees it. Readers and the recorder share it.
 pub struct Records {
     pub(crate) store: Store,
@@ -73,40 +98,39 @@ pub struct Records {
     pub(crate) catalog: RwLock<Option<Catalog>>,
     /// The files that a reader found damaged or gone, for the recorder to replace.
     pub(crate) lost: Mutex<BTreeSet<String>>,
+    /// The blocks that a page may pass over: see [`crate::Stock::excused`].
+    pub(crate) excused: RwLock<Blocks>,
+    /// Without one, a read starts no thread and takes as long as it needs.
+    pub(crate) stopwatch: Option<fn() -> Duration>,
     times: Mutex<FxHashMap<String, Times>>,
 }
 
 impl Records {
     /// Reaches nothing yet.
     pub fn new(store: Store, lineage: Lineage) -> Self {
-        let (catalog, lost, times) = Default::default();
-        Self { store, lineage, catalog, lost, times }
+        let (catalog, lost, excused, stopwatch, times) = Default::default();
+        Self { store, lineage, catalog, lost, excused, stopwatch, times }
     }
 
-    /// The records of the last history that any replica has brought to this store, listed.
+    /// Lets a page be read on several threads, and be given up once nobody waits for it.
+    pub fn read_with_threads(&mut self, stopwatch: fn() -> Duration) {
+        self.stopwatch = Some(stopwatch);
+    }
+
+    /// The records of the history that a store shows, listed.
     pub fn of_latest_history(store: Store) -> Result<Self> {
-        let mut latest = None;
-        store.list(|name| {
-            let id = name.strip_prefix("history-").and_then(|it| it.strip_suffix("/lineage.json"));
-            latest = latest.max(id.and_then(|id| id.parse().ok()).map(HistoryId));
-        })?;
-        let latest =
-            latest.with_context(|| format!("{} has no records of this venue", store.location()))?;
-        let (json, _) = store.read(&marker_name(latest), GetRange::Offset(0))?;
-        let this = Self::new(store, serde_json::from_slice(&json)?);
+        let lineage = crate::tidy::latest(&store)?;
+        let this = Self::new(store, lineage);
         this.list().map(|()| this)
     }
 
     /// Finds out which files the store has.
     pub fn list(&self) -> Result<()> {
-        let mut catalog = Catalog::default();
-        self.store.list(|name| {
-            Part::parse(name).into_iter().for_each(|part| catalog.add(part, &self.lineage));
-            let number =
-                name.strip_suffix(".index").and_then(|it| it.rsplit('/').next()?.parse().ok());
-            let is_ours = |volume: &Volume| volume.index_name(&self.lineage) == name;
-            catalog.indexed.extend(number.map(|it: u32| Volume(it.into())).filter(is_ours));
-        })?;
+        let mut catalog = Catalog { own_bytes: self.store.used_bytes()?, ..Catalog::default() };
+        self.store.list(|name| catalog.add_name(name, false, &self.lineage))?;
+        if let Some(cold) = &self.store.cold {
+            cold.store.list(|name| catalog.add_name(name, true, &self.lineage))?;
+        }
         *self.catalog.write() = Some(catalog);
         Ok(())
     }
@@ -119,6 +143,17 @@ impl Records {
     /// Where the store is.
     pub fn location(&self) -> &crate::Location {
         self.store.location()
+    }
+
+    /// For a peer: the name of the file that has a block, some of its bytes, and whether it ends there.
+    pub fn piece(&self, block: BlockId, range: Range<u64>) -> Option<(String, Bytes, bool)> {
+        let name = self.holder(block)?.name();
+        // The asker would refuse a damaged file, and this replica should learn of it too.
+        if range.start == 0 {
+            self.read(&name, |file| file.verify()).ok()?;
+        }
+        let (bytes, size) = self.store.read(&name, range.clone().into()).ok()?;
+        Some((name, bytes, range.end >= size))
     }
 
     pub(crate) fn holder(&self, block: BlockId) -> Option<Part> {

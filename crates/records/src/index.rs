@@ -1,7 +1,7 @@
 //! A volume's index: which of its spans have records of each subject and kind, and of what times.
 //!
 //! It only saves time, and is made again from the volume's parts if it is lost. It is Parquet too,
-//! but its name does not say so, which keeps it out of queries over `*.parquet`.
+//! but its name keeps it out of queries over a whole store.
 
 use crate::catalog::{Catalog, Records};
 use crate::part::{Part, Span, Volume};
@@ -53,16 +53,14 @@ impl Indexing {
         let (Span(span), times) = (Span::of(part.first), file.times()?);
         widen(self.times.get_or_insert(times), times);
         let mut present = FxHashSet::default();
-        for at in file.groups() {
-            let group = file.group(at)?;
-            for cells in group.rows().map(|row| Cells(&group, row)) {
-                present.insert((cells.subject()?, cells.kind()?));
-                // So that a trade can be found by its number.
-                present.extend(
-                    cells.trade()?.map(|(market, _)| (Subject::Market(market), RecordKind::Fill)),
-                );
-            }
-        }
+        file.each_row(|group, row| {
+            let cells = Cells(group, row);
+            present.insert((cells.subject()?, cells.kind()?));
+            // So that a trade can be found by its number.
+            let market = cells.trade()?.map(|(market, _)| Subject::Market(market));
+            present.extend(market.map(|market| (market, RecordKind::Fill)));
+            Ok(())
+        })?;
         for (subject, kind) in present {
             let row = self.rows.entry((key(subject), kind, span - span % ROW_SPANS));
             let (spans, known) = row.or_insert((0, times));

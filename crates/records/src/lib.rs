@@ -10,28 +10,36 @@
 //!
 //! - `part` names the files, `store` keeps them, and `catalog` knows which there are.
 //! - `table` is Parquet, `schema` the records' columns, and `batch` makes a file of blocks.
-//! - `recorder` writes, `copies` trades files with peers, and `scrub` finds rot.
+//! - `recorder` writes and copies, by what `peers` have and what is `due`, and `scrub` finds rot.
+//! - `survey` and `tidy` follow restores, `cold` moves old files away, and `backup` copies them.
 //! - `reader` finds one subject's records, with the help of `index`, and `audit` whole blocks.
 
 mod audit;
+mod backup;
 mod batch;
 mod catalog;
-mod copies;
+mod cold;
+mod due;
 mod index;
 mod location;
 #[cfg(test)]
 mod month;
 mod part;
+mod peers;
 mod reader;
 mod recorder;
 mod schema;
 mod scrub;
 mod store;
+mod survey;
 mod table;
+mod tidy;
 
+pub use backup::Extent;
 pub use catalog::Records;
-pub use copies::Message;
+pub use cold::Cold;
 pub use location::Location;
-pub use recorder::{Recorder, Source};
+pub use peers::Holdings;
+pub use recorder::{Recorder, Source, Stock, Usage, Wish};
 pub use schema::Row;
 pub use store::Store;

@@ -10,13 +10,24 @@ use url::{Host, Url};
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A folder, or `s3://BUCKET/PREFIX`.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each variant's text covers its fields")]
 pub enum Location {
     /// A folder, which counts as one disk.
     Folder(PathBuf),
     /// A bucket of an S3-compatible store, and where in it.
     S3 { bucket: String, prefix: String },
+}
+
+impl Location {
+    /// The same place, from any working folder.
+    pub fn absolute(self) -> Result<Self> {
+        Ok(match self {
+            Self::Folder(folder) => Self::Folder(std::path::absolute(folder)?),
+            bucket => bucket,
+        })
+    }
 }
 
 impl std::str::FromStr for Location {
@@ -48,7 +59,7 @@ impl std::fmt::Display for Location {
 /// A client for the endpoint and the keys that `variable` names.
 ///
 /// Given no keys, the library would ask a cloud's metadata address for some, and given no endpoint
-/// it would pick one. So both are required, and nothing else of the environment is read.
+/// it would pick one. So both are required.
 pub fn s3_client(bucket: &str, variable: &dyn Fn(&str) -> Option<String>) -> Result<AmazonS3> {
     let optional = |name| variable(name).map(|it| it.trim().to_owned()).filter(|it| !it.is_empty());
     let required = |name| optional(name).with_context(|| format!("an S3 store needs {name}"));
@@ -67,7 +78,13 @@ pub fn s3_client(bucket: &str, variable: &dyn Fn(&str) -> Option<String>) -> Res
     };
     let is_private = url.scheme() == "https" || url.scheme() == "http" && is_loopback;
     ensure!(is_private, "AWS_ENDPOINT_URL must be https, unless it is on loopback");
-    let options = ClientOptions::new().with_allow_http(is_loopback).with_timeout(REQUEST_TIMEOUT);
+    let mut options =
+        ClientOptions::new().with_allow_http(is_loopback).with_timeout(REQUEST_TIMEOUT);
+    if is_loopback {
+        // `HTTP_PROXY` would get files and tokens in clear. The library ignores it only for a proxy
+        // of our own, so this names one that every host bypasses.
+        options = options.with_proxy_url(url.as_str()).with_proxy_excludes("*,0.0.0.0/0,::/0");
+    }
     Ok(AmazonS3Builder::new()
         .with_bucket_name(bucket)
         .with_endpoint(url.as_str())

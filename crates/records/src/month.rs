@@ -25,6 +25,8 @@ fn write(span: Span, folder: &Path) {
         let number = span.0 * 64 + at;
         let fill = Fill {
             client_id: Some(ClientOrderId(number)),
+            order_id: None,
+            tag: None,
             market: MarketId(0),
             trade: TradeSeq(number / 2),
             side: if at % 2 == 0 { Side::Buy } else { Side::Sell },
@@ -60,7 +62,8 @@ fn pages_from_a_month() {
     });
     let open = || {
         let store = Store::new(&Location::Folder(folder.path().into()), "venue").unwrap();
-        let (records, started) = (Records::new(store, Lineage::default()), Instant::now());
+        let (mut records, started) = (Records::new(store, Lineage::default()), Instant::now());
+        records.read_with_threads(|| std::time::UNIX_EPOCH.elapsed().unwrap());
         records.list().unwrap();
         println!("listed {SPANS} files in {:?}", started.elapsed());
         records

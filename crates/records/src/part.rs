@@ -55,7 +55,7 @@ impl Volume {
     /// The name of its index. A restore within the volume changes what that lists.
     pub fn index_name(self, lineage: &Lineage) -> String {
         let (history, _) = history_at(lineage, before(self.blocks().end));
-        format!("history-{}/{:06}.index", history.0, self.0)
+        format!("history-{}/_{:06}.index", history.0, self.0)
     }
 }
 

@@ -4,25 +4,25 @@
 
 use crate::batch::each_record;
 use crate::catalog::Catalog;
+use crate::due::gaps;
 use crate::part::{Part, Span, Volume, before};
 use crate::schema::{self, Cells, Col};
 use crate::{Records, index};
-use anyhow::{Context, Result, ensure};
-use kestrel_archive::ArchiveReader;
+use anyhow::{Context, Result, bail, ensure};
+use kestrel_archive::{ArchiveReader, Blocks};
 use kestrel_types::*;
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// Keeps a reply well within a client's frame, however large its receipts are.
 const PAGE_BYTES_MAX: usize = 1 << 20;
-/// The most of one subject's records that may wait in the archive for a read to succeed.
-const UNSTORED_MAX: usize = 1 << 20;
 /// Nobody waits for a page any longer.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Files are read in waves, which double up to this, since the first may fill the page.
 const WAVE_FILES_MAX: usize = 256;
 const FOLDER_THREADS: usize = 8;
 const BUCKET_THREADS: usize = 32;
+const SHORT: &str = "the store lacks some of the blocks";
 
 /// One query's search.
 struct Search<'a> {
@@ -31,13 +31,39 @@ struct Search<'a> {
     query: &'a RecordsQuery,
     /// The blocks that it may find records in.
     blocks: Range<BlockId>,
-    deadline: Instant,
-    page: RecordsPage,
+    deadline: Option<Duration>,
+    found: Found,
+}
+
+/// Records, up to a page of them.
+struct Found {
+    records: Vec<Recorded>,
+    limit: usize,
     bytes: usize,
 }
 
+impl Found {
+    fn new(query: &RecordsQuery) -> Self {
+        Self { records: Vec::new(), limit: query.limit.clamp(1, PAGE_MAX) as usize, bytes: 0 }
+    }
+
+    fn is_full(&self) -> bool {
+        self.records.len() >= self.limit || self.bytes >= PAGE_BYTES_MAX
+    }
+
+    fn extend(&mut self, records: impl IntoIterator<Item = Recorded>) {
+        for record in records {
+            if !self.is_full() {
+                self.bytes += codec::encode(&record).len();
+                self.records.push(record);
+            }
+        }
+    }
+}
+
 impl Records {
-    /// Answers [`Query::Records`] as of the block `head`, which `archive` must have.
+    /// Answers [`Query::Records`] as of the block `head`, which `archive` must have. Fails if the
+    /// page could have records that this replica lacks, since other replicas may have them.
     pub fn page(
         &self,
         query: &RecordsQuery,
@@ -47,67 +73,84 @@ impl Records {
         // In this order, since the archive drops a block only after the catalog has it.
         let archived = archive.held().get(&head).cloned().context("the archive lacks the block")?;
         let catalog = self.catalog.read().clone().context("the store has yet to be listed")?;
-        let stored_before = catalog.covered.last().map_or(BlockId::FIRST, |run| run.end);
-        let unstored = stored_before.max(archived.start)..head.next();
+        let mut kept = &catalog.covered | &self.excused.read();
+        let unstored = kept.get(&archived.start).map_or(archived.start, |run| run.end)..head.next();
         let blocks = match query.past {
             Some(past) if past.block > head && !query.newest_first => head..head,
             Some(past) if query.newest_first => BlockId::FIRST..past.block.min(head).next(),
             Some(past) => past.block..head.next(),
             None => BlockId::FIRST..head.next(),
         };
-        let whole_since = self.whole_since(&catalog, unstored.start, archive)?;
-        let page = RecordsPage {
-            whole_since: whole_since.filter(|it| *it > query.from),
-            ..<_>::default()
+        kept.extend((!unstored.is_empty()).then(|| unstored.clone()));
+        let lacking = gaps(&kept, head.next());
+        let is_short = !blocks.is_empty() && lacking.overlaps(&blocks);
+        // It can still tell the newest records, if a page of them comes before what it lacks.
+        let blocks = match lacking.overlapping(&blocks).next_back() {
+            Some(last) if is_short && query.newest_first => last.end..blocks.end,
+            _ if is_short => bail!(SHORT),
+            _ => blocks,
         };
-        let deadline = Instant::now() + PATIENCE;
-        let mut search =
-            Search { records: self, catalog: &catalog, query, blocks, deadline, page, bytes: 0 };
+        // What is lacking is not known to be lost, so this page says what a whole replica's does.
+        let whole_since = self.whole_since(&catalog, &lacking, unstored.start, archive)?;
+        let whole_since = whole_since.filter(|it| *it > query.from);
+        let deadline = self.stopwatch.map(|now| now() + PATIENCE);
+        let mut search = Search {
+            records: self,
+            catalog: &catalog,
+            query,
+            blocks,
+            deadline,
+            found: Found::new(query),
+        };
         if query.newest_first {
-            search.archive(archive, unstored)?;
-            search.store()?;
+            search.archive(archive, unstored.clone())?;
+            search.store(unstored.start)?;
         } else {
-            search.store()?;
+            search.store(unstored.start)?;
             search.archive(archive, unstored)?;
         }
-        Ok(search.page)
+        ensure!(!is_short || search.is_full(), SHORT);
+        let next = search.found.records.last().filter(|_| search.is_full()).map(|it| it.place);
+        Ok(RecordsPage { records: search.found.records, next, whole_since })
     }
 
-    /// The time after the last block that is missing, if any is. The archive has all from `unstored`.
+    /// The time after the last block that has no records anywhere, if there is one. The archive has
+    /// all from `unstored`.
     fn whole_since(
         &self,
         catalog: &Catalog,
+        lacking: &Blocks,
         unstored: BlockId,
         archive: &ArchiveReader,
     ) -> Result<Option<Millis>> {
-        let mut whole = catalog.covered.clone();
+        let mut whole = &catalog.covered | lacking;
         whole.insert(unstored..unstored.next());
         catalog.last_partial().into_iter().for_each(|part| whole.remove(part.blocks()));
         let first = whole.get(&unstored).map_or(unstored, |run| run.start);
-        Ok(match catalog.holder(first, &self.lineage) {
-            _ if first == BlockId::FIRST => None,
-            Some(part) => Some(self.times(&part.name())?[0]),
+        let time = match catalog.holder(first, &self.lineage) {
+            _ if first == BlockId::FIRST => return Ok(None),
+            Some(part) => self.times(&part.name())?[0],
             None => {
                 let blocks = archive.blocks(first, 0)?;
                 let close = blocks.first().and_then(|block| block.last()?.close);
-                Some(close.context("the archive lacks a block")?.time)
+                close.context(SHORT)?.time
             }
-        })
+        };
+        // The block before may have the same time.
+        Ok(Some(time + Millis(1)))
     }
 }
 
 impl Search<'_> {
     fn is_full(&self) -> bool {
-        self.page.next.is_some()
+        self.found.is_full()
     }
 
-    fn wants(&self, record: &Recorded) -> bool {
-        let is_beyond =
-            |past| if self.query.newest_first { record.place < past } else { record.place > past };
-        self.blocks.contains(&record.place.block)
-            && (self.query.from..=self.query.to).contains(&record.time)
+    fn wants(&self, place: RecordPlace, time: Millis) -> bool {
+        let is_beyond = |past| if self.query.newest_first { place < past } else { place > past };
+        self.blocks.contains(&place.block)
+            && (self.query.from..=self.query.to).contains(&time)
             && self.query.past.is_none_or(is_beyond)
-            && RecordKind::of(&record.event).is_some_and(|kind| self.query.kinds.contains(kind))
     }
 
     fn in_order<T>(&self, mut oldest_first: Vec<T>) -> Vec<T> {
@@ -115,18 +158,6 @@ impl Search<'_> {
             oldest_first.reverse();
         }
         oldest_first
-    }
-
-    fn take(&mut self, oldest_first: Vec<Recorded>) {
-        for record in self.in_order(oldest_first) {
-            if self.is_full() {
-                return;
-            }
-            self.bytes += codec::encode(&record).len();
-            let is_last = self.page.records.len() + 1 >= self.query.limit.min(PAGE_MAX) as usize;
-            self.page.next = (is_last || self.bytes >= PAGE_BYTES_MAX).then_some(record.place);
-            self.page.records.push(record);
-        }
     }
 
     fn archive(&mut self, archive: &ArchiveReader, unstored: Range<BlockId>) -> Result<()> {
@@ -138,25 +169,62 @@ impl Search<'_> {
             Subject::Account(account) => account,
             Subject::Market(_) => AccountId::VENUE,
         };
-        let mut found = Vec::new();
-        archive.each_update(account, blocks, |head, update| {
-            each_record(head, update, |subject, record| {
-                let is_wanted = subject == self.query.subject && self.wants(&record);
-                found.extend(is_wanted.then_some(record).filter(|_| found.len() < UNSTORED_MAX));
-            });
-        })?;
-        ensure!(found.len() < UNSTORED_MAX, "too many records wait for the store");
-        found.sort_unstable_by_key(|record| record.place);
-        self.take(found);
+        // A block may hold a million of them, so the runs grow only while they give too few.
+        let (mut left, mut length) = (blocks, 1);
+        while !left.is_empty() && !self.is_full() {
+            let at = |number| BlockId { number: BlockNumber(number), lane: Lane::Fast };
+            let run = if self.query.newest_first {
+                let start = at(left.end.number.0.saturating_sub(length)).max(left.start);
+                start..std::mem::replace(&mut left.end, start)
+            } else {
+                let end = at(left.start.number.0 + length).min(left.end);
+                std::mem::replace(&mut left.start, end)..end
+            };
+            let found = self.archived_in(archive, account, run)?;
+            self.found.extend(found);
+            length *= 4;
+        }
         Ok(())
     }
 
-    fn store(&mut self) -> Result<()> {
+    /// A page's worth of the records in some blocks, in the page's order.
+    fn archived_in(
+        &self,
+        archive: &ArchiveReader,
+        account: AccountId,
+        blocks: Range<BlockId>,
+    ) -> Result<Vec<Recorded>> {
+        let (limit, mut found) = (self.found.limit, Vec::new());
+        let keep_first = |found: &mut Vec<Recorded>| {
+            found.sort_unstable_by_key(|record| record.place);
+            *found = self.in_order(std::mem::take(found));
+            found.truncate(limit);
+        };
+        archive.each_update(account, blocks, |head, update| {
+            each_record(head, update, |subject, record| {
+                let kind =
+                    RecordKind::of(&record.event).filter(|it| self.query.kinds.contains(*it));
+                if subject == self.query.subject
+                    && kind.is_some()
+                    && self.wants(record.place, record.time)
+                {
+                    found.push(record);
+                }
+            });
+            if found.len() > 4 * limit {
+                keep_first(&mut found);
+            }
+        })?;
+        keep_first(&mut found);
+        Ok(found)
+    }
+
+    fn store(&mut self, end: BlockId) -> Result<()> {
         let (Some(first), Some(last)) = (self.catalog.covered.first(), self.catalog.covered.last())
         else {
             return Ok(());
         };
-        let blocks = first.start.max(self.blocks.start)..last.end.min(self.blocks.end);
+        let blocks = first.start.max(self.blocks.start)..last.end.min(self.blocks.end).min(end);
         if blocks.is_empty() {
             return Ok(());
         }
@@ -166,8 +234,9 @@ impl Search<'_> {
             let found = found.into_iter().flatten().filter(|span| spans.contains(span));
             let parts = found
                 .flat_map(|span| this.in_order(this.catalog.parts(span, &this.records.lineage)));
-            this.in_waves(parts.collect(), Self::records_in, |this, found| {
-                found.into_iter().for_each(|records| this.take(records));
+            let parts = parts.filter(|part| part.first < end).collect();
+            this.in_waves(parts, Self::records_in, |this, found| {
+                this.found.extend(found.into_iter().flatten());
                 Ok(())
             })
         })
@@ -180,10 +249,15 @@ impl Search<'_> {
         read: fn(&Self, F) -> Result<T>,
         mut take: impl FnMut(&mut Self, Vec<T>) -> Result<()>,
     ) -> Result<()> {
-        let threads = if self.records.store.is_folder() { FOLDER_THREADS } else { BUCKET_THREADS };
+        let threads = match self.records.stopwatch {
+            None => 1,
+            Some(_) if self.records.store.is_folder() => FOLDER_THREADS,
+            Some(_) => BUCKET_THREADS,
+        };
         let (mut left, mut size) = (&files[..], 1);
         while !left.is_empty() && !self.is_full() {
-            ensure!(Instant::now() < self.deadline, "the search takes too long");
+            let now = self.records.stopwatch.map(|now| now());
+            ensure!(now <= self.deadline, "the search takes too long");
             let (wave, this) = (left.split_off(..size.min(left.len())).unwrap_or_default(), &*self);
             let run = |files: &[F]| files.iter().map(|it| read(this, *it)).collect::<Vec<_>>();
             let found = std::thread::scope(|scope| {
@@ -204,24 +278,35 @@ impl Search<'_> {
         Ok(self.in_order(index::spans_for(self.records, self.catalog, volume, self.query)))
     }
 
+    /// A page's worth of a file's records, in the page's order. It decodes no group beyond those.
     fn records_in(&self, part: Part) -> Result<Vec<Recorded>> {
         let (column, id) = schema::key(self.query.subject);
         let is_market = matches!(self.query.subject, Subject::Market(_));
+        let [first, last] =
+            [self.blocks.start, self.blocks.end].map(|it| it.number.0.cast_signed());
         self.records.search(&part.name(), self.query, |file| {
-            let mut found = Vec::new();
             let is_alike = |at: &usize| file.bounds(*at, Col::Account).is_none() == is_market;
-            for at in file.groups_with(column, id).filter(is_alike) {
+            let is_within = |at: &usize| {
+                file.bounds(*at, Col::Block).is_some_and(|[low, high]| low <= last && first <= high)
+            };
+            let groups = file.groups_with(column, id).filter(is_alike).filter(is_within);
+            let mut found = Found::new(self.query);
+            for at in self.in_order(groups.collect()) {
                 let group = file.group(at)?.with(column, id)?;
-                for cells in group.rows().map(|row| Cells(&group, row)) {
-                    if self.query.kinds.contains(cells.kind()?) {
-                        found.push(cells.record()?);
+                for row in self.in_order(group.rows().collect()) {
+                    let cells = Cells(&group, row);
+                    if self.query.kinds.contains(cells.kind()?)
+                        && self.wants(cells.place()?, cells.time()?)
+                        && self.records.lineage.keeps(part.history, cells.block()?)
+                    {
+                        found.extend([cells.record()?]);
+                        if found.is_full() {
+                            return Ok(found.records);
+                        }
                     }
                 }
             }
-            found.retain(|it| {
-                self.wants(it) && self.records.lineage.keeps(part.history, it.place.block)
-            });
-            Ok(found)
+            Ok(found.records)
         })
     }
 }

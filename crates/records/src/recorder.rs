@@ -1,28 +1,38 @@
 //! Fills one replica's store: from its archive where it can, and else from its peers.
 
-use crate::batch::Batch;
-use crate::catalog::{Records, marker_name};
-use crate::copies::{Copies, Message};
+mod claim;
+mod usage;
+
+pub use usage::Usage;
+
+use crate::batch::{Batch, is_alike, kept_of};
+use crate::catalog::Records;
+use crate::due::{Due, gaps};
 use crate::part::{Part, Span, before};
+use crate::peers::{Holdings, Peers};
 use crate::scrub::Upkeep;
-use anyhow::{Context, Result, bail};
+use crate::table::Damaged;
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use kestrel_archive::{ArchiveReader, Blocks};
 use kestrel_types::{BlockId, NodeId};
-use object_store::GetRange;
 use std::{ops::Range, sync::Arc, time::Duration};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Replicas take turns to make each part. This many do so at once, and the others copy it.
 const MAKERS: u64 = 2;
 /// How long those others wait for that, before they make it themselves. A maker is slow when
 /// the processor is scarce, which is the worst time for all to join in.
 const MAKERS_PATIENCE: Duration = Duration::from_secs(20);
-/// Between one's turn and the next. In a bucket that they share, the first spares the second.
+/// Between one's turn and the next. In a bucket that they share, the second checks the first.
 const TURN: Duration = Duration::from_secs(1);
 const TELL_EVERY: Duration = Duration::from_secs(1);
+/// How many of its latest files a replica vouches for.
+const MADE_KEPT: usize = 16;
 /// For this long nobody must have a part, or its missing blocks, before it is written without them.
 const LOSS_PATIENCE: Duration = Duration::from_secs(30);
-/// Names the replica that a folder belongs to.
-const OWNER: &str = "owner";
+/// How long a cheaper store that has failed is left alone.
+const COLD_RETRY_AFTER: Duration = Duration::from_secs(5);
 const READ_BYTES: u64 = 1 << 20;
 
 /// What a replica can give its recorder.
@@ -30,8 +40,18 @@ const READ_BYTES: u64 = 1 << 20;
 pub struct Source {
     /// Its archive.
     pub archive: ArchiveReader,
+    /// The block after the checkpoint that the replica started from. It executes no earlier one.
+    pub resumed_at: BlockId,
     /// The blocks there that a second replica has confirmed. No other is recorded.
     pub confirmed: Blocks,
+    /// Where those end that only a peer's copy can confirm. Its records will do instead.
+    pub doubtful_before: BlockId,
+    /// While the replica is level, the block from which its archive is unbroken.
+    pub level_from: Option<BlockId>,
+    /// Whether the rules in force rule out a voter that keeps no records.
+    pub all_keep_records: bool,
+    /// The operator has given up the records before this block, unless a peer has them.
+    pub given_up_before: BlockId,
     /// The other members.
     pub peers: Vec<NodeId>,
     /// Those of them that vote.
@@ -40,13 +60,45 @@ pub struct Source {
     pub alive: Vec<NodeId>,
 }
 
-/// One replica's recorder. It owns no thread or clock, and blocks on its store.
+/// A file that the recorder wants a copy of.
+pub struct Wish {
+    /// One of its blocks.
+    pub block: BlockId,
+    /// The peers that have it.
+    pub holders: Vec<NodeId>,
+    /// What it must hash to, if peers have said.
+    digest: Option<u64>,
+}
+
+/// How a store stands.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stock {
+    /// The blocks that the archive may drop.
+    pub safe: Blocks,
+    /// The blocks that are durably in the store.
+    pub stored: Blocks,
+    /// Those that nobody expects there: they were never recorded, or have been given up.
+    pub excused: Blocks,
+    /// Those that running peers have.
+    pub offered: Blocks,
+    /// The last file that was written without some of its blocks, unless those are given up.
+    pub partial: Option<Range<BlockId>>,
+    /// The room that it takes.
+    pub usage: Usage,
+    /// Why old files cannot be moved to the cheaper store.
+    pub cold_failure: Option<String>,
+}
+
+/// One replica's recorder. It owns no thread, clock or link, and blocks on its store.
 pub struct Recorder {
     records: Arc<Records>,
     id: NodeId,
     seed: u64,
-    copies: Copies,
+    peers: Peers,
+    due: Due,
     upkeep: Upkeep,
+    made: Vec<(BlockId, u64)>,
+    wish: Option<Wish>,
     /// Since when there have been parts to make.
     ready_since: Option<Duration>,
     /// The part that it last began to copy in place of making it. It tries that once.
@@ -54,135 +106,165 @@ pub struct Recorder {
     /// The part that nobody can make whole, and since when.
     hopeless: Option<(Part, Duration)>,
     tell_at: Duration,
-    has_tidied: bool,
+    has_news: bool,
+    growth: usage::Growth,
+    /// Whether files should move to the cheaper store before their time.
+    pub is_short_of_room: bool,
+    /// Why that store fails, and when to try it again.
+    cold_failure: Option<(String, Duration)>,
 }
 
 impl Recorder {
-    /// Reaches nothing yet.
-    pub fn new(records: Arc<Records>, id: NodeId, seed: u64) -> Self {
-        let (copies, upkeep, ready_since, copied, hopeless, tell_at, has_tidied) =
-            Default::default();
-        Self {
+    /// Reaches nothing yet. `due` is what [`Recorder::due`] last gave, if that has been kept.
+    pub fn new(records: Arc<Records>, id: NodeId, seed: u64, due: &Blocks) -> Self {
+        let mut this = Self {
             records,
             id,
             seed,
-            copies,
-            upkeep,
-            ready_since,
-            copied,
-            hopeless,
-            tell_at,
-            has_tidied,
+            peers: Peers::default(),
+            due: Due::default(),
+            upkeep: Upkeep::default(),
+            made: Vec::new(),
+            wish: None,
+            ready_since: None,
+            copied: None,
+            hopeless: None,
+            tell_at: Duration::ZERO,
+            has_news: false,
+            growth: <_>::default(),
+            is_short_of_room: false,
+            cold_failure: None,
+        };
+        this.due.add(due);
+        this
+    }
+
+    /// The blocks that every store should have. Keep them apart from the store, which may be lost.
+    pub fn due(&self) -> &Blocks {
+        &self.due.blocks
+    }
+
+    /// Takes what a member has told.
+    pub fn hear(&mut self, from: NodeId, holdings: Holdings, now: Duration) {
+        self.due.hear(from, &holdings);
+        // A peer with a new disk must soon learn what it lacks.
+        let is_blank = holdings.has.is_empty() && !self.records.covered().is_empty();
+        if self.peers.hear(from, holdings, now) || is_blank {
+            self.tell_at = now;
         }
     }
 
-    /// Takes a peer's message, other than a [`Message::Ask`], which [`Records::answer`] answers.
-    pub fn hear(&mut self, from: NodeId, message: Message, now: Duration) -> Result<()> {
-        match message {
-            Message::Has(blocks, made) => {
-                // A peer with a new disk must learn what it lacks before it passes for whole.
-                if blocks.is_empty() && !self.records.covered().is_empty() {
-                    self.tell_at = now;
-                }
-                self.copies.hear(from, blocks, made, now);
-            }
-            Message::Ask { .. } => {}
-            Message::Piece { name, offset, size, bytes } => {
-                let copied = self.copies.add(from, (&name, offset, size, &bytes), now);
-                let copied =
-                    copied.inspect_err(|error| tracing::error!(%from, name, %error, "a bad copy"));
-                if let Ok(Some((part, file))) = copied
-                    && part
-                        .kept(&self.records.lineage)
-                        .is_some_and(|it| !self.records.covered().overlaps(&it))
-                {
-                    self.store(part, file)?;
-                }
-            }
-        }
-        Ok(())
+    /// What to tell the other members, if it is time to.
+    pub fn take_news(&mut self) -> Option<Holdings> {
+        std::mem::take(&mut self.has_news).then(|| Holdings {
+            has: self.records.covered(),
+            made: self.made.clone(),
+            due: self.due.blocks.clone(),
+        })
     }
 
-    /// What it has to say to peers.
-    pub fn take_messages(&mut self) -> Vec<(NodeId, Message)> {
-        std::mem::take(&mut self.copies.outbox)
+    /// The file to fetch. It stays the same until [`Recorder::end_wish`].
+    pub fn wish(&self) -> Option<&Wish> {
+        self.wish.as_ref()
+    }
+
+    /// Takes the name and the bytes that came, if any did. Says whether they were the file.
+    pub fn end_wish(&mut self, copy: Option<(&str, Bytes)>) -> Result<bool> {
+        let (Some(wish), Some((name, file))) = (self.wish.take(), copy) else { return Ok(false) };
+        let check = || {
+            let part = Part::parse(name).context("it has no part's name")?;
+            ensure!(wish.digest.is_none_or(|digest| digest == xxh3_64(&file)), Damaged);
+            // A peer of version 3 still has what a restore abandoned in its files.
+            let (part, file) = kept_of(part, file, &self.records.lineage)?;
+            ensure!(part.blocks().contains(&wish.block), "it is another part");
+            Ok((part, file))
+        };
+        match check() {
+            Ok((part, _)) if self.records.covered().overlaps(&part.blocks()) => Ok(true),
+            Ok((part, file)) => {
+                tracing::debug!(name, "copied a file of the records");
+                self.records.store.create(&part.name(), file.clone())?;
+                self.add(part, &file);
+                Ok(true)
+            }
+            Err(error) => {
+                tracing::error!(name, %error, "a bad copy of a file of the records");
+                Ok(false)
+            }
+        }
     }
 
     /// Does a step of each kind of work, and says whether there is more to do at once. An error
     /// means that the store is away, and the next call tries again.
     pub fn work(&mut self, source: &Source, now: Duration) -> Result<bool> {
+        let has_more = self.step(source, now);
+        self.due.add(&self.records.covered());
+        self.due.update(source, source.level_from.map(|it| self.first_part_from(it)), now);
+        *self.records.excused.write() = self.excused(source, now);
+        has_more
+    }
+
+    fn step(&mut self, source: &Source, now: Duration) -> Result<bool> {
         if now >= self.tell_at {
             self.check_store(source)?;
-            self.tell_at = now + TELL_EVERY;
-            self.copies.tell(&source.peers, self.records.covered());
+            (self.tell_at, self.has_news) = (now + TELL_EVERY, true);
         }
         self.upkeep.drop_lost(&self.records)?;
         let has_written = self.write_next(source, now)?;
         let has_found = self.copy_next(source, now)?;
-        if has_written || has_found {
+        let has_moved = self.move_next(now);
+        if has_written || has_found || has_moved {
             return Ok(true);
         }
         self.write_hopeless(source, now)?;
+        self.undo_hopeless(source)?;
         self.upkeep.scrub(&self.records, self.seed, now)?;
         self.upkeep.index(&self.records)
     }
 
-    /// Lists the store at first, and again if it is another than it was, as an empty mount point is.
-    fn check_store(&self, source: &Source) -> Result<()> {
-        let Records { store, lineage, catalog, .. } = &*self.records;
-        let marker = marker_name(lineage.history());
-        if !store.has(&marker)? {
-            *catalog.write() = None;
-            store.create(&marker, serde_json::to_vec(lineage)?.into())?;
-        }
-        if catalog.read().is_none() {
-            self.claim_folder(source)?;
-            self.records.list()?;
-        }
-        Ok(())
+    /// Recording goes on while the cheaper store fails.
+    fn move_next(&mut self, now: Duration) -> bool {
+        let is_due = self.cold_failure.as_ref().is_none_or(|(_, retry_at)| now >= *retry_at);
+        let Some(cold) = self.records.store.cold.as_ref().filter(|_| is_due) else { return false };
+        let step = cold.step(&self.records, self.is_short_of_room);
+        let why =
+            |error| format!("cannot move its records to {}: {error:#}", cold.store.location());
+        self.cold_failure = step.as_ref().err().map(|error| (why(error), now + COLD_RETRY_AFTER));
+        step.unwrap_or(false)
     }
 
-    /// Replicas that shared a folder would each count its one disk as their own copy.
-    fn claim_folder(&self, source: &Source) -> Result<()> {
-        let store = &self.records.store;
-        while store.is_folder() {
-            store.create(OWNER, format!("{}\n", self.id).into())?;
-            let owner =
-                String::from_utf8_lossy(&store.read(OWNER, GetRange::Offset(0))?.0).parse().ok();
-            if owner == Some(self.id) {
-                break;
-            }
-            // A replica that knows no members cannot tell that the owner has been removed.
-            let may_be_member =
-                |owner: &NodeId| source.peers.is_empty() || source.peers.contains(owner);
-            if let Some(owner) = owner.filter(may_be_member) {
-                bail!(
-                    "it is replica {owner}'s folder, and each needs its own disk; if it is a copy, \
-                     delete its file `{OWNER}`"
-                );
-            }
-            store.set_aside(OWNER)?;
-        }
-        Ok(())
+    fn excused(&self, source: &Source, now: Duration) -> Blocks {
+        let end = source.given_up_before.min(source.archive.next().unwrap_or_default());
+        let given_up = gaps(&self.peers.offered(&source.peers, now), end);
+        // What the archive still expects may be in a peer's, and simply not recorded yet.
+        let mut gone = source.archive.lost();
+        gone.insert(BlockId::default()..self.first_part_from(source.archive.start()));
+        let mut excused = &(&self.due.never() & &gone) | &given_up;
+        let recordable =
+            source.archive.held().into_iter().map(|it| self.first_part_from(it.start)..it.end);
+        recordable.filter(|run| !run.is_empty()).for_each(|run| excused.remove(run));
+        excused
     }
 
-    /// The blocks that the archive may drop: those in the store, and those that can never be.
-    pub fn safe(&self, archive: &ArchiveReader) -> Blocks {
-        let mut safe = self.records.covered();
-        // The span that an archive begins within was cut before any hold, or is a peer's to give.
-        let start = archive.start();
-        let stub = self.part_around(start, &safe).filter(|part| part.first < start);
-        safe.extend(stub.map(|part| BlockId::FIRST..part.end));
-        safe
+    /// Where the first part begins that has no block before this one.
+    fn first_part_from(&self, block: BlockId) -> BlockId {
+        let begun = self.part_around(block, &Blocks::new()).filter(|part| part.first < block);
+        begun.map_or(block, |part| part.end)
     }
 
-    /// The blocks that peers have recorded, and that this replica has neither stored nor archived.
-    pub fn lacking(&self, source: &Source, now: Duration) -> Blocks {
-        let has = &self.records.covered() | &source.confirmed;
-        let own_end = has.last().map_or(BlockId::FIRST, |run| run.end);
-        let mut lacking = self.copies.offered(now);
-        has.iter().for_each(|run| lacking.remove(run.clone()));
-        &lacking & &[BlockId::default()..own_end].into()
+    /// How the store stood after the last step.
+    pub fn stock(&self, source: &Source, now: Duration) -> Stock {
+        let (stored, excused) = (self.records.covered(), self.records.excused.read().clone());
+        // A part that began before the archive does, and that nobody has, will never be made.
+        let start = source.archive.start();
+        let stub = self.part_around(start, &stored).filter(|part| part.first < start);
+        let mut safe = stored.clone();
+        safe.extend(stub.filter(|it| excused.contains(&it.first)).map(|it| BlockId::FIRST..it.end));
+        let partial = self.records.catalog.read().as_ref().and_then(|it| it.last_partial());
+        let partial = partial.map(Part::blocks).filter(|it| it.end > source.given_up_before);
+        let (offered, usage) = (self.peers.offered(&source.alive, now), self.usage());
+        let cold_failure = self.cold_failure.as_ref().map(|(why, _)| why.clone());
+        Stock { safe, stored, excused, offered, partial, usage, cold_failure }
     }
 
     /// The part that a block which is not `covered` belongs in.
@@ -218,30 +300,41 @@ impl Recorder {
             self.ready_since = None;
             return Ok(false);
         };
-        let is_due = now >= *self.ready_since.get_or_insert(now) + self.turn(part, source, now);
-        if (is_due || self.copies.offered(now).contains(&part.first)) && self.find(part)? {
+        let (holders, turn) =
+            (self.peers.holders(part.first, now).len() as u64, self.turn(part, source, now));
+        let is_due = now >= *self.ready_since.get_or_insert(now) + turn;
+        // In a bucket the second maker's file is the only check on the first's.
+        let checks = turn < MAKERS_PATIENCE && !self.records.store.is_folder();
+        if !checks && (is_due || holders > 0) && self.find(part)? {
             return Ok(true);
         }
-        let (is_idle, has_tried) = (self.copies.is_idle(now), self.copied == Some(part));
-        if is_idle && !has_tried && self.copies.start_if_vouched(part, now) {
+        let (is_idle, has_tried) = (self.wish.is_none(), self.copied == Some(part));
+        if is_idle
+            && !has_tried
+            && let Some((digest, holders)) = self.peers.seconded(part, now)
+        {
+            self.wish = Some(Wish { block: part.first, holders, digest: Some(digest) });
             self.copied = Some(part);
             return Ok(false);
         }
-        Ok(is_due && (is_idle || !has_tried) && self.write(part, source)?)
+        // Makers that have it and do not vouch for it are not worth waiting for.
+        let is_due = is_due || holders >= MAKERS && is_idle;
+        let is_coming = self.wish.as_ref().is_some_and(|it| it.block == part.first);
+        Ok(is_due && !is_coming && self.write(part, source)?)
     }
 
     /// How long it leaves a part to the replicas that it hears.
     fn turn(&self, part: Part, source: &Source, now: Duration) -> Duration {
-        let mut peers = self.copies.heard(now);
+        let mut peers = self.peers.heard(now);
         peers.retain(|peer| source.alive.contains(peer));
         let place = peers.partition_point(|peer| *peer < self.id) as u64;
         let rank = (place + Span::of(part.first).0) % (peers.len() as u64 + 1);
         TURN * rank as u32 + if rank < MAKERS { Duration::ZERO } else { MAKERS_PATIENCE }
     }
 
-    /// Looks whether another replica, or this one before a crash, has stored a part.
+    /// Looks whether another replica, or this one before a failure, has stored a part.
     fn find(&mut self, part: Part) -> Result<bool> {
-        let is_there = self.records.store.has(&part.name())?;
+        let is_there = self.records.store.has_durably(&part.name())?;
         if is_there {
             self.records.change(|catalog, lineage| catalog.add(part, lineage));
         }
@@ -250,55 +343,58 @@ impl Recorder {
 
     /// Returns false if the archive has lost some of the blocks meanwhile, which it will repair.
     fn write(&mut self, part: Part, source: &Source) -> Result<bool> {
-        let mut batch = Batch::default();
-        for run in source.confirmed.overlapping(part.blocks()) {
-            let (mut next, end) = (run.start.max(part.first), run.end.min(part.end));
-            while next < end {
-                let blocks = source.archive.blocks(next, READ_BYTES).unwrap_or_default();
-                if blocks.is_empty() {
-                    return Ok(false);
-                }
-                for block in blocks.iter().take_while(|block| block[0].block < end) {
-                    batch
-                        .add(block)
-                        .with_context(|| format!("cannot record block {}", next.number))?;
-                    next = next.next();
-                }
+        let (name, Some(mut file)) = (part.name(), make(part, source)?) else { return Ok(false) };
+        let store = &self.records.store;
+        if !store.create(&name, file.clone())? && !is_alike(store.read_own(&name)?, &file) {
+            // Both were made of confirmed blocks, so one maker's memory failed. A third try decides.
+            let Some(again) = make(part, source)? else { return Ok(false) };
+            if again == file {
+                tracing::error!(name, "replacing a file of the records that has other rows");
+                store.set_aside(&name)?;
+                store.create(&name, again.clone())?;
             }
+            file = again;
         }
-        let file = batch.into_file(part.history)?;
-        self.store(part, file.clone())?;
-        self.copies.note_made(part, &file);
-        self.copies.tell(&source.peers, self.records.covered());
+        self.add(part, &file);
+        tracing::debug!(name, "made a file of the records");
+        self.made.insert(0, (part.first, xxh3_64(&file)));
+        self.made.truncate(MADE_KEPT);
+        self.has_news = true;
         Ok(true)
     }
 
-    fn store(&mut self, part: Part, file: bytes::Bytes) -> Result<()> {
-        let (store, name) = (&self.records.store, part.name());
-        if !std::mem::replace(&mut self.has_tidied, true) {
-            store.remove_drafts_beside(&name);
+    /// Notes a file that is now in the store.
+    fn add(&mut self, part: Part, file: &Bytes) {
+        if self.records.covered().last().is_none_or(|run| run.end <= part.first) {
+            self.growth.add(part, file.len() as u64);
         }
-        store.create(&name, file)?;
-        self.records.change(|catalog, lineage| catalog.add(part, lineage));
-        Ok(())
+        self.records.change(|catalog, lineage| {
+            catalog.own_bytes += file.len() as u64;
+            catalog.add(part, lineage);
+        });
     }
 
-    /// Asks a peer for the newest part that is lacking. Says whether the store had it after all.
+    /// Wishes for the newest part that only peers have. Says whether the store had it after all.
     fn copy_next(&mut self, source: &Source, now: Duration) -> Result<bool> {
-        let newest = self.lacking(source, now).last().map(|run| before(run.end));
-        let Some(block) = newest.filter(|_| self.copies.is_idle(now)) else { return Ok(false) };
-        if let Some(part) = self.part_around(block, &self.records.covered())
+        let covered = self.records.covered();
+        let has = &covered | &source.confirmed;
+        let end = has.last().map_or(BlockId::FIRST, |run| run.end);
+        let lacking = gaps(&has, end.max(source.doubtful_before));
+        let on_offer = &lacking & &self.peers.offered(&source.alive, now);
+        let newest = on_offer.last().map(|run| before(run.end));
+        let Some(block) = newest.filter(|_| self.wish.is_none()) else { return Ok(false) };
+        if let Some(part) = self.part_around(block, &covered)
             && self.find(part)?
         {
             return Ok(true);
         }
-        self.copies.start(block, now);
+        self.wish = Some(Wish { block, holders: self.peers.holders(block, now), digest: None });
         Ok(false)
     }
 
     /// Keeps what is left of a part whose other blocks no voter has, in its archive or its store.
     fn write_hopeless(&mut self, source: &Source, now: Duration) -> Result<()> {
-        let (covered, offered) = (self.records.covered(), self.copies.offered(now));
+        let (covered, offered) = (self.records.covered(), self.peers.offered(&source.peers, now));
         let (lost, start) = (source.archive.lost(), source.archive.start());
         let known = &lost | &source.confirmed;
         let is_hopeless = |part: &Part| {
@@ -309,7 +405,7 @@ impl Recorder {
         };
         let edges = source.confirmed.iter().flat_map(|run| [run.start, before(run.end)]);
         let part = edges.filter_map(|block| self.part_around(block, &covered)).find(is_hopeless);
-        let heard = self.copies.heard(now);
+        let heard = self.peers.heard(now);
         let all_heard = source.voters.iter().all(|voter| heard.contains(voter));
         let since = |part| self.hopeless.filter(|it| it.0 == part).unwrap_or((part, now));
         self.hopeless = part.filter(|_| all_heard).map(since);
@@ -323,4 +419,33 @@ impl Recorder {
         }
         Ok(())
     }
+
+    /// Makes way for the whole part, once an operator has put its lost blocks back.
+    fn undo_hopeless(&self, source: &Source) -> Result<()> {
+        let partial = self.records.catalog.read().as_ref().and_then(|it| it.last_partial());
+        if let Some(part) = partial.filter(|it| source.confirmed.gaps(&it.blocks()).count() == 0) {
+            self.records.change(|catalog, lineage| catalog.remove(part, lineage));
+            self.records.store.set_aside(&part.name())?;
+        }
+        Ok(())
+    }
+}
+
+/// Makes a part's file of the archive's blocks, unless it has lost some of them.
+fn make(part: Part, source: &Source) -> Result<Option<Bytes>> {
+    let mut batch = Batch::default();
+    for run in source.confirmed.overlapping(part.blocks()) {
+        let (mut next, end) = (run.start.max(part.first), run.end.min(part.end));
+        while next < end {
+            let blocks = source.archive.blocks(next, READ_BYTES).unwrap_or_default();
+            if blocks.is_empty() {
+                return Ok(None);
+            }
+            for block in blocks.iter().take_while(|block| block[0].block < end) {
+                batch.add(block).with_context(|| format!("cannot record block {}", next.number))?;
+                next = next.next();
+            }
+        }
+    }
+    batch.into_file(part.history).map(Some)
 }

@@ -33,6 +33,8 @@ columns! {
     Request: "request" Unsigned,
     Detail: "detail" Text,
     Receipt: "receipt" Binary,
+    OrderId: "order_id" Signed,
+    Tag: "tag" Text,
 }
 
 /// The texts that stand for an enum's variants, in the variants' order.
@@ -75,6 +77,7 @@ pub const ROLES: Words<FillKind> = Words(&[
     (FillKind::Liquidated, "liquidated"),
     (FillKind::Deleveraged, "deleveraged"),
     (FillKind::Settled, "settled"),
+    (FillKind::Takeover, "takeover"),
 ]);
 const SIDES: Words<Side> = Words(&[(Side::Buy, "buy"), (Side::Sell, "sell")]);
 const LANES: Words<Lane> = Words(&[(Lane::Fast, "fast"), (Lane::Slow, "slow")]);
@@ -153,6 +156,8 @@ fn write_fill(fill: &Fill, to: &mut Rows) {
     to.unsigned(Col::LotsLeft, fill.lots_left.0);
     to.signed(Col::Position, fill.position.0);
     fill.client_id.iter().for_each(|id| to.unsigned(Col::ClientId, id.0));
+    fill.order_id.iter().for_each(|id| to.unsigned(Col::OrderId, id.0));
+    fill.tag.iter().for_each(|tag| to.text(Col::Tag, tag.to_hex()));
 }
 
 fn write_transfer(amount: Atoms, reason: TransferReason, to: &mut Rows) {
@@ -233,10 +238,13 @@ impl Cells<'_> {
         self.get(Col::Market).map(MarketId)
     }
 
-    pub fn record(&self) -> Result<Recorded> {
+    pub fn place(&self) -> Result<RecordPlace> {
         let (update, item) = (UpdateSeq(self.get(Col::Update)?), self.get(Col::Item)?);
-        let place = RecordPlace { block: self.block()?, update, item };
-        Ok(Recorded { place, time: self.time()?, event: self.event()? })
+        Ok(RecordPlace { block: self.block()?, update, item })
+    }
+
+    pub fn record(&self) -> Result<Recorded> {
+        Ok(Recorded { place: self.place()?, time: self.time()?, event: self.event()? })
     }
 
     pub fn row(&self) -> Result<Row> {
@@ -283,8 +291,12 @@ impl Cells<'_> {
     }
 
     fn fill(&self) -> Result<Fill> {
+        let tag = |hex: &bytes::Bytes| OrderTag::from_hex(str::from_utf8(hex).ok()?);
+        let tag = self.0.bytes(Col::Tag, self.1)?.map(|hex| tag(hex).ok_or(Damaged));
         Ok(Fill {
             client_id: self.unsigned(Col::ClientId)?.map(ClientOrderId),
+            order_id: self.unsigned(Col::OrderId)?.map(OrderId),
+            tag: tag.transpose()?,
             market: self.market()?,
             trade: TradeSeq(self.get(Col::Trade)?),
             side: SIDES.read(self.0, Col::Side, self.1)?,

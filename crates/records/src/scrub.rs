@@ -2,7 +2,7 @@
 
 use crate::index::Indexing;
 use crate::part::{Part, Span, Volume, before};
-use crate::{Records, store::is_loss};
+use crate::{Records, store::unless_lost};
 use anyhow::Result;
 use kestrel_types::BlockId;
 use std::time::Duration;
@@ -35,7 +35,10 @@ impl Upkeep {
             .map_or(first.start, |run| run.start.max(from));
         let Some(part) = records.holder(next) else { return Ok(()) };
         self.scrub_from = part.kept(&records.lineage).map(|kept| kept.end);
-        let bytes = unless_lost(records.read(&part.name(), |file| file.verify()))?.unwrap_or(0);
+        let is_in_bucket = records.store.cold.as_ref().is_some_and(|cold| !cold.store.is_folder())
+            && records.catalog.read().as_ref().is_some_and(|it| !it.own.contains(&next));
+        let verify = || records.read(&part.name(), |file| file.verify());
+        let bytes = if is_in_bucket { 0 } else { unless_lost(verify())?.unwrap_or(0) };
         let pause = Duration::from_millis(bytes * 1_000 / SCRUB_BYTES_PER_S);
         self.scrub_at = now + pause.max(SCRUB_PAUSE_MIN);
         Ok(())
@@ -53,7 +56,9 @@ impl Upkeep {
             records.store.set_aside(&name)?;
             records.change(|catalog, lineage| match Part::parse(&name) {
                 Some(part) => catalog.remove(part, lineage),
-                None => catalog.indexed.retain(|volume| volume.index_name(lineage) != name),
+                None => [&mut catalog.indexed, &mut catalog.own_indexes]
+                    .into_iter()
+                    .for_each(|it| it.retain(|volume| volume.index_name(lineage) != name)),
             });
             records.lost.lock().remove(&name);
         }
@@ -78,7 +83,10 @@ impl Upkeep {
             self.indexing = added.map(|()| indexing);
             return Ok(true);
         }
-        records.change(|catalog, _| _ = catalog.indexed.insert(volume));
+        records.change(|catalog, _| {
+            catalog.indexed.insert(volume);
+            catalog.own_indexes.insert(volume);
+        });
         Ok(true)
     }
 }
@@ -94,8 +102,4 @@ fn unindexed(records: &Records) -> Option<Volume> {
             is_full && !catalog.indexed.contains(volume)
         })
     })
-}
-
-fn unless_lost<T>(result: Result<T>) -> Result<Option<T>> {
-    result.map(Some).or_else(|error| if is_loss(&error) { Ok(None) } else { Err(error) })
 }

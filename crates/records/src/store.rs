@@ -1,25 +1,46 @@
 //! One venue's files in a folder or a bucket. Every call blocks.
+//!
+//! Tools that read a whole folder as one table pass over names that begin with `_`. So that is how
+//! drafts and damaged files begin.
 
-use crate::location::{Location, s3_client};
-use anyhow::Result;
+mod bucket;
+mod folder;
+
+use crate::{Cold, location::Location};
+use anyhow::{Context, Result};
+use bucket::Bucket;
 use bytes::Bytes;
-use futures_util::TryStreamExt;
-use object_store::local::LocalFileSystem;
-use object_store::{Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, path::Path};
-use std::path::PathBuf;
+use folder::Folder;
+use kestrel_disk::{Disk, RealDisk};
+use kestrel_types::NodeId;
+use object_store::GetRange;
+use std::{io, sync::Arc};
 
 /// Where one venue's records are.
+#[derive(Clone)]
 pub struct Store {
-    objects: Box<dyn ObjectStore>,
-    root: Path,
     home: Home,
     location: Location,
+    /// Has the files that were moved out of it.
+    pub(crate) cold: Option<Arc<Cold>>,
+    /// Whether it is a folder on another volume than its replica's data.
+    pub has_own_volume: bool,
 }
 
+#[derive(Clone)]
 enum Home {
-    /// Its calls run on the caller's thread, and so at the caller's priority.
-    Folder(PathBuf),
-    Bucket(tokio::runtime::Runtime),
+    Folder(Folder),
+    Bucket(Arc<Bucket>),
+}
+
+/// Calls a method that both kinds of home have.
+macro_rules! at_home {
+    ($store:ident.$method:ident($($argument:expr),*)) => {
+        match &$store.home {
+            Home::Folder(folder) => folder.$method($($argument),*).map_err(anyhow::Error::from),
+            Home::Bucket(bucket) => bucket.$method($($argument),*).map_err(anyhow::Error::from),
+        }
+    };
 }
 
 impl Store {
@@ -34,22 +55,36 @@ impl Store {
         venue: &str,
         variable: &dyn Fn(&str) -> Option<String>,
     ) -> Result<Self> {
-        let (objects, root, home): (Box<dyn ObjectStore>, _, _) = match location {
+        let home = match location {
             Location::Folder(folder) => {
-                let folder = std::path::absolute(folder)?.join(venue);
-                // Parsing it as a URL resolves any `..`, which a store's paths may not have.
-                let url = url::Url::from_file_path(&folder).expect("the path is absolute");
-                let root = Path::from_url_path(url::Url::parse(url.as_str())?.path())?;
-                (Box::new(LocalFileSystem::new().with_fsync(true)), root, Home::Folder(folder))
+                let disk = Arc::new(RealDisk::read_only(&std::path::absolute(folder)?));
+                Home::Folder(Folder { disk, root: venue.into(), writer: None })
             }
             Location::S3 { bucket, prefix } => {
-                let mut runtime = tokio::runtime::Builder::new_multi_thread();
-                runtime.worker_threads(1).thread_name("records-s3").enable_all();
-                let root = Path::parse(format!("{prefix}/{venue}"))?;
-                (Box::new(s3_client(bucket, variable)?), root, Home::Bucket(runtime.build()?))
+                Home::Bucket(Bucket::new(bucket, &format!("{prefix}/{venue}"), variable)?.into())
             }
         };
-        Ok(Self { objects, root, home, location: location.clone() })
+        Ok(Self { home, location: location.clone(), cold: None, has_own_volume: false })
+    }
+
+    /// A folder of any disk, such as a simulated one.
+    pub fn on_disk(disk: Arc<dyn Disk>, folder: &str) -> Self {
+        let location = Location::Folder(folder.into());
+        let home = Home::Folder(Folder { disk, root: folder.into(), writer: None });
+        Self { home, location, cold: None, has_own_volume: false }
+    }
+
+    /// The same store of a replica, with a cheaper one behind it.
+    pub fn with_cold(self, mut cold: Cold, replica: NodeId) -> Self {
+        if let Home::Folder(folder) = &mut cold.store.home {
+            folder.writer = Some(replica);
+        }
+        Self { cold: Some(cold.into()), ..self }
+    }
+
+    /// The size of its files, if it is a folder.
+    pub(crate) fn used_bytes(&self) -> Result<u64> {
+        Ok(self.folder().map_or(Ok(0), |it| it.disk.folder_bytes(&it.root))?)
     }
 
     /// Where it is.
@@ -59,78 +94,115 @@ impl Store {
 
     /// Whether it is one disk, and this replica's alone.
     pub(crate) fn is_folder(&self) -> bool {
-        matches!(self.home, Home::Folder(_))
+        self.folder().is_some()
     }
 
-    fn wait<T>(&self, call: impl Future<Output = T>) -> T {
-        match &self.home {
-            Home::Folder(_) => futures_executor::block_on(call),
-            Home::Bucket(runtime) => runtime.block_on(call),
+    fn folder(&self) -> Option<&Folder> {
+        if let Home::Folder(folder) = &self.home { Some(folder) } else { None }
+    }
+
+    /// The space left on its volume. A bucket has no limit.
+    pub fn free_bytes(&self) -> Option<u64> {
+        self.folder()?.disk.free_bytes().ok()
+    }
+
+    /// Makes a whole file, unless the name is taken, and says whether it did. Either way the file
+    /// of that name is durable.
+    pub fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        at_home!(self.create(name, bytes)).with_context(|| format!("cannot write {name}"))
+    }
+
+    /// Makes a whole file durable, in place of any of that name.
+    pub fn replace(&self, name: &str, bytes: Bytes) -> Result<()> {
+        at_home!(self.replace(name, bytes)).with_context(|| format!("cannot write {name}"))
+    }
+
+    /// Whether a file is there. It may not be after a power loss.
+    pub fn has(&self, name: &str) -> Result<bool> {
+        at_home!(self.has(name)).with_context(|| format!("cannot look for {name}"))
+    }
+
+    /// Whether a file is there to stay. Its writer may have died or failed before its last sync.
+    pub fn has_durably(&self, name: &str) -> Result<bool> {
+        let is_there = self.has(name)?;
+        self.folder().filter(|_| is_there).map_or(Ok(()), |folder| folder.sync(name))?;
+        Ok(is_there)
+    }
+
+    /// Makes every name as durable as it looks.
+    pub fn make_durable(&self) -> Result<()> {
+        Ok(self.folder().map_or(Ok(()), Folder::sync_names)?)
+    }
+
+    /// Some of a file's bytes, and its size. It may have been moved to the cheaper store.
+    pub fn read(&self, name: &str, range: GetRange) -> Result<(Bytes, u64)> {
+        match (at_home!(self.read(name, range.clone())), &self.cold) {
+            (Err(error), Some(cold)) if is_loss(&error) => cold.store.read(name, range),
+            (result, _) => result,
         }
     }
 
-    fn path(&self, name: &str) -> Path {
-        self.root.parts().chain(name.split('/').map(Into::into)).collect()
-    }
-
-    /// Makes a whole file durable, unless the name is taken.
-    pub(crate) fn create(&self, name: &str, bytes: Bytes) -> Result<()> {
-        let path = self.path(name);
-        match self.wait(self.objects.put_opts(&path, bytes.into(), PutMode::Create.into())) {
-            // A bucket also says this while another's write is under way, which may yet fail.
-            Err(Error::AlreadyExists { .. }) if self.has(name)? => Ok(()),
-            other => Ok(other.map(drop)?),
-        }
-    }
-
-    pub(crate) fn has(&self, name: &str) -> Result<bool> {
-        match self.wait(self.objects.head(&self.path(name))) {
-            Err(Error::NotFound { .. }) => Ok(false),
-            other => Ok(other.map(|_| true)?),
-        }
-    }
-
-    /// Some of a file's bytes, and its size.
-    pub(crate) fn read(&self, name: &str, range: GetRange) -> Result<(Bytes, u64)> {
-        Ok(self.wait(async {
-            let options = GetOptions { range: Some(range), ..GetOptions::default() };
-            let got = self.objects.get_opts(&self.path(name), options).await?;
-            let size = got.meta.size;
-            got.bytes().await.map(|bytes| (bytes, size))
-        })?)
+    /// A whole file, unless it has been moved.
+    pub(crate) fn read_own(&self, name: &str) -> Result<Bytes> {
+        let read = at_home!(self.read(name, GetRange::Offset(0)));
+        Ok(read.with_context(|| format!("cannot read {name}"))?.0)
     }
 
     /// Gives the name of every file, in no order.
-    pub(crate) fn list(&self, mut each: impl FnMut(&str)) -> Result<()> {
-        let skipped = self.root.as_ref().len() + 1;
-        Ok(self.wait(self.objects.list(Some(&self.root)).try_for_each(|file| {
-            each(&file.location.as_ref()[skipped..]);
-            std::future::ready(Ok(()))
-        }))?)
+    pub fn list(&self, mut each: impl FnMut(&str)) -> Result<()> {
+        at_home!(self.list(&mut each))
+    }
+
+    /// Renames a file, in place of any of the new name. In a bucket both show for a moment.
+    pub fn rename(&self, from: &str, to: &str) -> Result<()> {
+        at_home!(self.rename(from, to)).with_context(|| format!("cannot rename {from}"))
+    }
+
+    /// Removes a file, if it exists.
+    pub fn remove(&self, name: &str) -> Result<()> {
+        unless_lost(at_home!(self.remove(name))).map(drop)
+    }
+
+    /// The same, and gives the size that it had.
+    pub(crate) fn remove_counting(&self, name: &str) -> Result<u64> {
+        let size =
+            unless_lost(at_home!(self.read(name, GetRange::Suffix(1))))?.map_or(0, |it| it.1);
+        self.remove(name).map(|()| size)
     }
 
     /// Frees a damaged file's name, and keeps its bytes.
     pub(crate) fn set_aside(&self, name: &str) -> Result<()> {
-        let aside = self.path(&format!("{name}.damaged"));
-        match self.wait(self.objects.rename(&self.path(name), &aside)) {
-            Err(Error::NotFound { .. }) => Ok(()),
-            other => Ok(other?),
+        match (unless_lost(self.rename(name, &hidden(name, "damaged")))?, &self.cold) {
+            (None, Some(cold)) => cold.store.set_aside(name),
+            _ => Ok(()),
         }
     }
 
-    /// Removes what a crash left of writes beside this file, which the library names with a `#`.
-    pub(crate) fn remove_drafts_beside(&self, name: &str) {
-        let Home::Folder(folder) = &self.home else { return };
-        let files = folder.join(name).parent().and_then(|folder| folder.read_dir().ok());
-        let drafts = files.into_iter().flatten().flatten();
-        for draft in drafts.filter(|it| it.file_name().to_string_lossy().contains('#')) {
-            _ = std::fs::remove_file(draft.path());
+    /// Removes what crashes left of writes. Version 3 named its drafts with a `#`.
+    pub(crate) fn remove_drafts(&self) -> Result<()> {
+        let mut drafts = Vec::new();
+        if self.is_folder() {
+            let is_draft = |name: &&str| name.ends_with(".tmp") || name.contains('#');
+            self.list(|name| drafts.extend(Some(name).filter(is_draft).map(str::to_owned)))?;
         }
+        drafts.iter().try_for_each(|draft| self.remove(draft))
     }
+}
+
+/// `a/_b.ENDING` for `a/b`.
+pub fn hidden(name: &str, ending: &str) -> String {
+    let (folder, file) = name.split_at(name.rfind('/').map_or(0, |at| at + 1));
+    format!("{folder}_{file}.{ending}")
 }
 
 /// Whether an error says that a file is gone or damaged, and not that the store is away.
 pub fn is_loss(error: &anyhow::Error) -> bool {
+    use io::ErrorKind::{NotFound, UnexpectedEof};
     error.is::<crate::table::Damaged>()
-        || matches!(error.downcast_ref(), Some(Error::NotFound { .. }))
+        || matches!(error.downcast_ref(), Some(object_store::Error::NotFound { .. }))
+        || matches!(error.downcast_ref().map(io::Error::kind), Some(NotFound | UnexpectedEof))
+}
+
+pub fn unless_lost<T>(result: Result<T>) -> Result<Option<T>> {
+    result.map(Some).or_else(|error| if is_loss(&error) { Ok(None) } else { Err(error) })
 }

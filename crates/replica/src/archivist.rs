@@ -3,14 +3,18 @@
 //! A hole holds up nothing that is executed after it, and nothing is ever deleted because of one.
 
 mod holes;
+mod records;
 mod trust;
 
+use crate::orderer::{Debts, ToOrderer};
+use crate::recorder::{Recordable, Report, ToRecorder};
 use crate::{
     Config, Result, board::*, checkpointer::ToCheckpointer, peer::*, room::Room, stage::*,
 };
 use holes::Holes;
 use kestrel_archive::{Archive, Blocks};
 use kestrel_types::{BlockId, Boundary, Chunk, NodeId};
+use records::Recorded;
 use std::{collections::VecDeque, time::Duration};
 use trust::Trust;
 
@@ -32,7 +36,9 @@ pub(crate) enum ToArchivist {
     Prefetch(Boundary),
     /// Asks for [`ToCheckpointer::Archived`] once the blocks up to this boundary are durable.
     Sync(Boundary),
-    ForRecords(NodeId, bytes::Bytes),
+    /// The blocks executed here whose digests a second replica shares, and the last agreed boundary.
+    Confirmed(Blocks, Boundary),
+    Recorded(Box<Report>),
     Answer(Ticket, Vec<Vec<Chunk>>),
 }
 
@@ -41,13 +47,21 @@ pub(crate) struct Archivist {
     archive: Archive,
     room: Room,
     board: Board,
+    facts: Pen<Archiving>,
+    /// The last [`ToOrderer::Owes`].
+    told_debts: Option<Debts>,
     asker: Asker,
     trust: Trust,
+    records: Option<Recorded>,
     executed: VecDeque<Vec<Chunk>>,
     executed_before: BlockId,
     /// Every block before this one must come from a peer, unless it is here already.
     skipped_before: BlockId,
     prefetch_before: BlockId,
+    /// Where the blocks end that it last asked for.
+    asked_before: BlockId,
+    /// The blocks that had aged out and were fetched again. Retention may undo that, and so it is done once.
+    fetched: Blocks,
     /// When a fetch last began or brought something.
     progress_at: Duration,
     hopeless_since: Option<Duration>,
@@ -60,19 +74,24 @@ impl Archivist {
     pub fn new(config: &Config, board: &Board, mut archive: Archive, room: Room) -> Result<Self> {
         archive.set_segment_bytes(config.archive_segment_bytes);
         archive.set_start(archive.reader().start())?;
-        let checkpoint = last_block(board.lock().checkpoint);
-        let trust = Trust::new(board.lock().checkpoint, &archive.reader().held());
+        let checkpoint = board.saving.get().checkpoint;
+        let trust = Trust::new(checkpoint, &archive.reader().held());
         let mut this = Self {
             trust,
+            records: config.records.as_ref().map(Recorded::new),
             id: config.id(),
             archive,
             room,
             board: board.clone(),
+            facts: board.archiving.take_pen(),
+            told_debts: None,
             asker: Asker::new(board, config.consensus.seed),
             executed: VecDeque::new(),
             executed_before: BlockId::FIRST,
-            skipped_before: checkpoint.next(),
+            skipped_before: last_block(checkpoint).next(),
             prefetch_before: BlockId::FIRST,
+            asked_before: BlockId::FIRST,
+            fetched: Blocks::new(),
             progress_at: Duration::ZERO,
             hopeless_since: None,
             scrub_every: config.scrub_every,
@@ -121,29 +140,63 @@ impl Archivist {
     }
 
     /// Posts what the archive holds and lacks.
-    fn report(&mut self, now: Duration) -> Holes {
+    fn report(&mut self, now: Duration) -> (Holes, Debts) {
         let reader = self.archive.reader();
         let (held, start) = (reader.held(), reader.start());
         let passed = self.skipped_before.max(self.executed_before).max(start);
         let end = held.get(&passed).map_or(passed, |run| run.end);
-        let mut facts = self.board.lock();
-        let holes = Holes::survey(&facts, self.id, now, &held, start..end);
-        let needs_log = holes.owed.last().is_some_and(|run| run.end.number > facts.log_start.1);
-        if !needs_log || facts.leader.is_none() {
+        let (notes, ordering) = (self.board.notes.get(), self.board.ordering.get());
+        let peers = (&*notes, &ordering.membership.voters);
+        let holes = Holes::survey(peers, self.id, now, &held, start..end);
+        let needs_log = holes.owed.last().is_some_and(|run| run.end.number > ordering.log_start.1);
+        if !needs_log || ordering.leader.is_none() {
             self.progress_at = now;
         }
-        facts.archive_needs_log = needs_log && now < self.progress_at + SOURCE_PATIENCE;
+        self.trust.in_records = self.records.as_ref().map(Recorded::reachable).unwrap_or_default();
         let offered =
-            self.trust.update(&facts, now, &held, (self.executed_before, self.skipped_before));
-        (facts.archive, facts.archive_start, facts.archived_before) = (offered, start, end);
-        facts.archive_is_owed = !holes.owed.is_empty();
-        drop(facts);
+            self.trust.update(peers, now, &held, (self.executed_before, self.skipped_before));
+        self.facts.post(|facts| *facts = Archiving { offered, start, end });
+        let mut lacking =
+            self.records.as_ref().map(|it| it.lacking(&held, end)).unwrap_or_default();
+        let debts = Debts {
+            archive: !holes.owed.is_empty(),
+            needs_log: needs_log && now < self.progress_at + SOURCE_PATIENCE,
+            records: !lacking.is_empty(),
+        };
         self.board.alarm("archive_short", holes.describe());
-        holes
+        holes.owed.iter().for_each(|run| lacking.remove(run.clone()));
+        self.records.iter().for_each(|records| records.raise_alarms(&lacking, &self.board));
+        (holes, debts)
+    }
+
+    fn tell_recorder(&mut self, holes: &Holes, world: &mut dyn World) {
+        let Some(records) = &mut self.records else { return };
+        let held = self.archive.reader().held();
+        let unbroken = held.iter().find(|run| run.end == holes.end);
+        let recordable = Recordable {
+            // What a replica that has diverged thought confirmed is its peers' to record.
+            confirmed: if self.board.judging.get().diverged {
+                Blocks::new()
+            } else {
+                self.board.archiving.get().offered.clone()
+            },
+            doubtful_before: self.trust.doubtful.last().map_or(BlockId::FIRST, |run| run.end),
+            level_from: unbroken.filter(|_| self.board.is_level()).map(|run| run.start),
+        };
+        if recordable != records.told {
+            records.told = recordable.clone();
+            world.send(ToRecorder::Archived(recordable));
+        }
     }
 
     /// Tells readers, and the next start, which blocks to stop waiting for.
     fn give_up(&mut self, holes: &Holes, now: Duration) -> Result<()> {
+        let overtaken = self.trust.overtaken(&self.board.notes.get(), now);
+        let is_stored = |block: &BlockId| self.records.as_ref().is_none_or(|it| it.has(*block));
+        if let Some(block) = overtaken.filter(is_stored) {
+            tracing::warn!(block = %block.number, "dropping a block that no peer can confirm any more");
+            self.archive.drop_block(block)?;
+        }
         if holes.all_heard && !holes.aged_out.is_empty() {
             let aged_out = holes.aged_out.first().filter(|it| it.start == holes.start);
             aged_out.map_or(Ok(()), |run| self.archive.set_start(run.end))?;
@@ -165,26 +218,56 @@ impl Archivist {
         }
         let ahead = holes.end..self.prefetch_before;
         if !ahead.is_empty() && self.asker.choose(now, |note| note.has_block(ahead.start)) {
-            return self.asker.ask(Ask::Blocks(ahead), world);
+            return self.ask(Ask::Blocks(ahead), world);
         }
         if let Some(run) = self.choose_among(&self.trust.doubtful.clone(), now).first() {
-            return self.asker.ask(Ask::Blocks(run.clone()), world);
+            return self.ask(Ask::Blocks(run.clone()), world);
         }
         // With room to spare, even what once aged out here is worth having again.
-        let older = (!holes.can_be_filled && self.room.has_spare()).then_some(&holes.older);
-        let offered = self.choose_among(older.unwrap_or(&holes.missing), now);
+        let mut older =
+            (!holes.can_be_filled && self.room.has_spare()).then(|| holes.older.clone());
+        older.iter_mut().for_each(|it| self.fetched.iter().for_each(|run| it.remove(run.clone())));
+        let offered = self.choose_among(older.as_ref().unwrap_or(&holes.missing), now);
         // The newest come first, since the fewest replicas have them and clients want them most.
         let go_on = self.archive.open_ends().find_map(|next| Some(next..offered.get(&next)?.end));
         let ask = go_on.map(Ask::Blocks).or_else(|| offered.last().cloned().map(Ask::NewestBlocks));
-        ask.into_iter().for_each(|ask| self.asker.ask(ask, world));
+        ask.into_iter().for_each(|ask| self.ask(ask, world));
+    }
+
+    fn ask(&mut self, ask: Ask, world: &mut dyn World) {
+        if let Ask::Blocks(wanted) | Ask::NewestBlocks(wanted) = &ask {
+            self.asked_before = wanted.end;
+        }
+        self.asker.ask(ask, world);
+    }
+
+    /// Asks for what follows first, so that it travels while these are indexed and synced.
+    fn receive(&mut self, blocks: &[Vec<Chunk>], world: &mut dyn World) -> Result<()> {
+        let Some(last) = blocks.last() else {
+            self.asker.drop_source(world.elapsed());
+            return Ok(());
+        };
+        tracing::debug!(count = blocks.len(), "fetched archived blocks");
+        self.progress_at = world.elapsed();
+        let (next, end) = (last[0].block.next(), self.board.archiving.get().end);
+        if next <= self.archive.reader().start() {
+            self.fetched.insert(blocks[0][0].block..next);
+        }
+        let is_offered = self.asker.source_note(|note| note.has_block(next));
+        // Catching up comes before filling old holes.
+        let gives_way = next < end && end < self.prefetch_before;
+        if next < self.asked_before && is_offered && !gives_way {
+            self.asker.ask(Ask::Blocks(next..self.asked_before), world);
+        }
+        blocks.iter().try_for_each(|block| self.store_fetched(block))?;
+        // No checkpoint will wait for those that fill a hole behind the last.
+        Ok(self.archive.sync()?)
     }
 
     /// Chooses a source that has any of these blocks, and gives those that it has.
     fn choose_among(&mut self, wanted: &Blocks, now: Duration) -> Blocks {
         self.asker.choose(now, |note| note.archive.intersection(wanted).next().is_some());
-        let facts = self.board.lock();
-        let source = self.asker.source().and_then(|id| facts.peers.get(&id));
-        source.map_or_else(Blocks::new, |(_, note)| &note.archive & wanted)
+        self.asker.source_note(|note| &note.archive & wanted)
     }
 
     /// A restart executes nothing before a checkpoint, and takes the blocks there as confirmed.
@@ -212,36 +295,31 @@ impl Logic for Archivist {
                 self.skipped_before = self.skipped_before.max(last_block(boundary).next());
             }
             ToArchivist::Prefetch(boundary) => self.prefetch_before = last_block(boundary).next(),
-            ToArchivist::ForRecords(from, message) => {
-                self.room.records.iter().for_each(|records| records.hear(from, &message));
+            ToArchivist::Confirmed(blocks, agreed) => self.trust.verdict = (blocks, agreed),
+            ToArchivist::Recorded(report) => {
+                self.records.as_mut().expect("it has a recorder").hear(*report, world.elapsed());
             }
             ToArchivist::Sync(boundary) => self.sync = Some(boundary),
             ToArchivist::Answer(ticket, _) if !self.asker.accepts(ticket) => {}
-            ToArchivist::Answer(_, blocks) if blocks.is_empty() => {
-                self.asker.drop_source(world.elapsed());
-            }
-            ToArchivist::Answer(_, blocks) => {
-                tracing::debug!(count = blocks.len(), "fetched archived blocks");
-                self.progress_at = world.elapsed();
-                blocks.iter().try_for_each(|block| self.store_fetched(block))?;
-                // Left unsynced, a long fetch would pile up in front of the log's syncs.
-                self.archive.sync()?;
-            }
+            ToArchivist::Answer(_, blocks) => self.receive(&blocks, world)?,
         }
         Ok(())
     }
 
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
+        self.room.records = self.records.as_mut().map(|records| records.hold(world.elapsed()));
         self.room.fit(&mut self.archive, world.elapsed())?;
         if let Some(block) = self.executed.pop_front() {
             self.store_executed(&block, world)?;
         }
         let now = world.elapsed();
         self.scrub(now)?;
-        let holes = self.report(now);
-        if let Some(records) = &self.room.records {
-            crate::recording::offer(records, self.id, self.archive.reader(), &self.board, now);
+        let (holes, debts) = self.report(now);
+        // Ahead of any word to the checkpointer, whose checkpoint would let the log go.
+        if self.told_debts.replace(debts) != Some(debts) {
+            world.send(ToOrderer::Owes(debts));
         }
+        self.tell_recorder(&holes, world);
         self.give_up(&holes, now)?;
         self.sync(&holes, world)?;
         self.fetch(&holes, world);
@@ -277,21 +355,43 @@ mod tests {
     #[test]
     fn missing_blocks_keep_the_log_that_can_give_them_until_none_has_come_for_long() {
         let board = Board::default();
-        board.lock().membership.voters = (1..=3).map(NodeId).collect();
+        let ordering = board.ordering.take_pen();
+        ordering.post(|it| it.membership.voters = (1..=3).map(NodeId).collect());
         let mut archivist = with_one_block(&board);
         archivist.handle(ToArchivist::Skipped(Boundary(3)), &mut Idle).unwrap();
         let mut needs_log = |seconds, leader: Option<u64>, log_after| {
-            board.lock().leader = leader.map(NodeId);
-            board.lock().log_start.1 = kestrel_types::BlockNumber(log_after);
-            archivist.report(Duration::from_secs(seconds));
-            assert!(board.lock().archive_is_owed, "the silent voters may have them");
-            board.lock().archive_needs_log
+            ordering.post(|it| (it.leader, it.log_start.1.0) = (leader.map(NodeId), log_after));
+            let (_, debts) = archivist.report(Duration::from_secs(seconds));
+            assert!(debts.archive, "the silent voters may have them");
+            debts.needs_log
         };
         assert!(!needs_log(0, Some(2), 31), "the log begins after them");
         assert!(needs_log(29, Some(2), 29));
         assert!(needs_log(100, None, 29), "time without a leader does not count");
         assert!(needs_log(129, Some(2), 29));
         assert!(!needs_log(130, Some(2), 29));
+    }
+
+    #[test]
+    fn an_unconfirmed_block_that_peers_have_aged_out_stays_until_its_records_are_here() {
+        let (board, first) =
+            (Board::default(), Blocks::from([BlockId::FIRST..BlockId::FIRST.next()]));
+        let mut archivist = with_one_block(&board);
+        let store = kestrel_records::Store::on_disk(Arc::new(SimDisk::new(0)), "records");
+        let (lineage, given_up_before) = Default::default();
+        archivist.records =
+            Some(Recorded::new(&crate::RecordsConfig { store, lineage, given_up_before }));
+        let note = Note { archive_start: last_block(Boundary(1)), ..Note::default() };
+        board.notes.take_pen().post(|it| it.0.insert(NodeId(2), (Duration::ZERO, note)));
+        archivist.handle(ToArchivist::Skipped(Boundary(1)), &mut Idle).unwrap();
+        archivist.work(&mut Idle).unwrap();
+        assert_eq!(archivist.archive.reader().held(), first);
+
+        let mut report = Report::default();
+        report.stock.stored = first;
+        archivist.handle(ToArchivist::Recorded(report.into()), &mut Idle).unwrap();
+        archivist.work(&mut Idle).unwrap();
+        assert_eq!(archivist.archive.reader().held(), Blocks::new());
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use kestrel_checkpoint::Tuning;
 use kestrel_machine::Stopwatch;
-use kestrel_types::NodeId;
+use kestrel_types::{BlockId, Lineage, NodeId};
 use std::time::Duration;
 
 /// A replica's settings.
@@ -27,7 +27,7 @@ pub struct Config {
     /// The archive's retention. By default it is half the room on the volume, from 1 to 64 GiB.
     pub archive_bytes: Option<u64>,
     /// Its permanent records. Without any, the archive drops whatever is beyond its retention.
-    pub records: Option<std::sync::Arc<dyn crate::Recording>>,
+    pub records: Option<RecordsConfig>,
     /// The most that one of its segments should have.
     pub archive_segment_bytes: u64,
     /// The shortest pause between checking two of them for rot.
@@ -43,8 +43,20 @@ pub struct Config {
     pub allow_faults: bool,
     /// An injected fault that holds from the start: how far ahead it reads its wall clock.
     pub clock_error_ms: i64,
-    /// Times the calls of slow blocks, for reports only.
+    /// Times the calls of slow blocks, for reports only. With one, reading the records starts
+    /// threads, and gives up when it takes too long.
     pub stopwatch: Option<Stopwatch>,
+}
+
+/// Where a replica's permanent records are, and what they must have.
+#[derive(Clone)]
+pub struct RecordsConfig {
+    /// Their files.
+    pub store: kestrel_records::Store,
+    /// The restores that led to the replica's history.
+    pub lineage: Lineage,
+    /// The operator has given up the records before this block, unless a peer has them.
+    pub given_up_before: BlockId,
 }
 
 impl Config {

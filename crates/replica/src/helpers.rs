@@ -1,27 +1,37 @@
 //! Stages that only run one kind of slow work for the orderer or the executor.
 
-use crate::{Result, board::Board, checkpointer::*, executor::*, orderer::*, stage::*};
-use kestrel_log::{Log, LogReader, Position, Write};
+use crate::{
+    Result, board::Board, checkpointer::*, executor::*, monitor::ToMonitor, orderer::*, stage::*,
+};
+use kestrel_log::{Body, Log, LogReader, Position, Write};
 use kestrel_machine::{BoundaryJob, DryRun};
-use kestrel_types::{BlockId, NodeId};
+use kestrel_types::{BlockId, Entry, NodeId};
+use std::time::Duration;
+
+/// By this long after a close, every replica has synced it, and pieces are far apart.
+const LULL_AFTER: Duration = Duration::from_millis(10);
 
 /// Writes all that has queued up under one sync.
 pub(crate) struct LogWriter {
     log: Log,
     board: Board,
     writes: Vec<Write>,
+    lull_at: Wake,
 }
 
 impl LogWriter {
     pub fn new(log: Log, board: &Board) -> Self {
-        Self { log, board: board.clone(), writes: Vec::new() }
+        Self { log, board: board.clone(), writes: Vec::new(), lull_at: None }
     }
 }
 
 impl Logic for LogWriter {
     type Mail = Write;
 
-    fn handle(&mut self, write: Write, _: &mut dyn World) -> Result<()> {
+    fn handle(&mut self, write: Write, world: &mut dyn World) -> Result<()> {
+        if write.entries.iter().any(|it| matches!(it.body, Body::Venue(Entry::Close { .. }))) {
+            self.lull_at = Some(world.elapsed() + LULL_AFTER);
+        }
         self.writes.push(write);
         Ok(())
     }
@@ -34,8 +44,10 @@ impl Logic for LogWriter {
             world.send(ToOrderer::Written(number));
             self.writes.clear();
             self.board.time("log_sync", world.elapsed() - started);
+        } else if self.lull_at.take_if(|at| *at <= world.elapsed()).is_some() {
+            self.log.prepare()?;
         }
-        Ok(None)
+        Ok(self.lull_at)
     }
 }
 
@@ -74,7 +86,7 @@ impl Logic for Keeper {
             ToKeeper::Boundary(job, position) => {
                 let started = world.elapsed();
                 let sealed = job.run();
-                self.0.lock().hashes.add(sealed.boundary, sealed.hash);
+                world.send(ToMonitor::Hashed(sealed.boundary, sealed.hash));
                 self.0.time("hash_boundary", world.elapsed() - started);
                 world.send(ToCheckpointer::Sealed(sealed, position));
             }

@@ -10,6 +10,8 @@
 //!            publisher keeper librarian          monitor <-> peers
 //!                |       |
 //!          archivist <-> checkpointer <-> peers' sources
+//!                |
+//!             recorder, and the records' readers
 //! ```
 //!
 //! A node runs each [`Stage`] on its own thread. A simulator steps the same stages in seeded order.
@@ -27,6 +29,7 @@ mod clock;
 mod config;
 mod decoder;
 mod executor;
+mod founding;
 mod helpers;
 pub mod history;
 mod librarian;
@@ -37,18 +40,20 @@ mod orderer;
 mod peer;
 mod planner;
 mod publisher;
-mod recording;
+mod recorder;
 mod room;
 mod stage;
 mod wrong;
 
-pub use config::Config;
+pub use config::{Config, RecordsConfig};
 pub use kestrel_consensus::Now;
-pub use new_build::{RULES_FILE, admit_build, check_rules_unchanged, is_rules_file_sound};
+pub use new_build::{
+    Dispute, RULES_FILE, Ruling, admit_build, check_rules_unchanged, is_rules_file_sound,
+};
 pub use offline::{Copied, Copying, Verified, begin_history, verify};
 pub use peer::PeerMessage;
-pub use recording::{Members, Recording};
-pub use room::make_room;
+pub use recorder::DUE_FILE;
+pub use room::{BALLAST, make_room};
 pub use stage::{Input, Kind, LinkId, Stage, StageId, Wake, World};
 
 use board::Board;
@@ -78,6 +83,13 @@ pub enum Error {
          needs a new version of the rules"
     )]
     ChangedRules(String),
+    /// Replaying gives other results than the replica had saved.
+    #[error(
+        "this build {0} than this replica had saved. Either it would rewrite history, or the replica \
+         had computed wrongly. The other replicas can tell: start this one while they run. If they \
+         all say this, go back to the last build"
+    )]
+    Disputed(Dispute),
 }
 
 /// The result of a stage's step.
@@ -97,23 +109,27 @@ pub fn open(
     let positions = [&recovered.base, &checkpointer.position()?];
     orderer::check_rules(positions, &recovered.entries, config.consensus.rules)?;
     let room = room::Room::new(&config, &board, disk.clone());
-    let consensus =
-        Consensus::new(config.consensus.clone(), recovered, &checkpointer.position()?, now);
+    let consensus = founding::consensus_config(&config, &recovered, &board);
+    let consensus = Consensus::new(consensus, recovered, &checkpointer.position()?, now);
+    let records = config.records.as_ref();
+    let recording =
+        records.map(|it| recorder::stages((&config, it), &board, disk.clone(), &archive.reader()));
     let mut stages: Vec<Stage> = vec![
         orderer::Orderer::new(consensus, &config, &board).into(),
         decoder::Decoder::new(log.reader()).into(),
         executor::Executor::new(&config, &board).into(),
         helpers::LogFetcher(log.reader()).into(),
-        peer::Source::new(&board, disk.clone(), archive.reader(), log.reader()).into(),
+        peer::Source::new(&config, &board, disk.clone(), archive.reader(), log.reader()).into(),
         helpers::LogWriter::new(log, &board).into(),
         helpers::Keeper(board.clone()).into(),
         helpers::DryRunner.into(),
         publisher::Publisher::new(&config, &board).into(),
-        librarian::Librarian::new(archive.reader(), config.records.clone()).into(),
+        librarian::Librarian::new(archive.reader(), config.records.is_some()).into(),
         archivist::Archivist::new(&config, &board, archive, room)?.into(),
         checkpointer.into(),
         monitor::Monitor::new(&config, &board, disk, now).into(),
     ];
     stages.extend((0..config.planners).map(planner::Planner::stage));
+    stages.extend(recording.into_iter().flatten());
     Ok(stages)
 }

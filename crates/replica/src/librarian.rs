@@ -1,9 +1,10 @@
 //! Answers queries from the archive, each once the archive has the block that it is exact for.
 
-use crate::{Recording, Result, stage::*};
+use crate::recorder::{READERS, ToRecordsReader};
+use crate::{Result, stage::*};
 use kestrel_archive::ArchiveReader;
 use kestrel_types::{node_wire::QUERY_TIMEOUT_MS, *};
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
 const WAITING_MAX: usize = 50_000;
 /// Under overload every lookup waits this long, so its reply must still be in time after it.
@@ -11,7 +12,20 @@ const PATIENCE: Duration = Duration::from_millis(QUERY_TIMEOUT_MS / 2);
 /// With this many lookups waiting, pages are kept until [`RUSH_LASTS`] has passed without as many.
 const RUSH: usize = 64;
 const RUSH_LASTS: Duration = Duration::from_secs(3);
+const FOR_RECORDS_MAX: usize = 1_024;
 const POLL: Duration = Duration::from_millis(1);
+
+pub(crate) enum ToLibrarian {
+    Lookup(Box<Lookup>),
+    /// This reader of the records has answered its query.
+    Idle(usize),
+}
+
+impl From<Lookup> for Input {
+    fn from(lookup: Lookup) -> Self {
+        ToLibrarian::Lookup(Box::new(lookup)).into()
+    }
+}
 
 pub(crate) struct Lookup {
     pub caller: Caller,
@@ -46,15 +60,40 @@ pub(crate) enum Wanted {
 
 pub(crate) struct Librarian {
     archive: ArchiveReader,
-    records: Option<Arc<dyn Recording>>,
+    has_records: bool,
+    idle_readers: Vec<usize>,
+    /// The queries that wait for one of those, each with its deadline.
+    for_records: VecDeque<(Duration, Caller, BlockHead, Box<RecordsQuery>)>,
     /// A reader that keeps pages, and until when.
     rush: Option<(ArchiveReader, Duration)>,
     waiting: VecDeque<(Duration, Lookup)>,
 }
 
 impl Librarian {
-    pub fn new(archive: ArchiveReader, records: Option<Arc<dyn Recording>>) -> Self {
-        Self { archive, records, rush: None, waiting: VecDeque::new() }
+    pub fn new(archive: ArchiveReader, has_records: bool) -> Self {
+        let (idle_readers, for_records) = ((0..READERS).collect(), VecDeque::new());
+        Self {
+            archive,
+            has_records,
+            idle_readers,
+            for_records,
+            rush: None,
+            waiting: VecDeque::new(),
+        }
+    }
+
+    /// A store may be slow, so the records are read by stages of their own.
+    fn hand_to_readers(&mut self, world: &mut dyn World) {
+        while let Some(&reader) = self.idle_readers.last()
+            && let Some((deadline, caller, head, query)) = self.for_records.pop_front()
+        {
+            if world.elapsed() > deadline {
+                caller.reply(world, Err(QueryError::Busy));
+                continue;
+            }
+            self.idle_readers.pop();
+            world.post(Input::from(ToRecordsReader::Query(caller, head, query)).numbered(reader));
+        }
     }
 
     fn look_up(&self, wanted: Wanted, head: BlockId) -> std::result::Result<Reply, QueryError> {
@@ -76,18 +115,21 @@ impl Librarian {
 }
 
 impl Logic for Librarian {
-    type Mail = Lookup;
+    type Mail = ToLibrarian;
 
-    fn handle(&mut self, lookup: Lookup, world: &mut dyn World) -> Result<()> {
-        if self.waiting.len() < WAITING_MAX {
-            self.waiting.push_back((world.elapsed() + PATIENCE, lookup));
-        } else {
-            lookup.caller.reply(world, Err(QueryError::Busy));
+    fn handle(&mut self, mail: ToLibrarian, world: &mut dyn World) -> Result<()> {
+        match mail {
+            ToLibrarian::Lookup(lookup) if self.waiting.len() < WAITING_MAX => {
+                self.waiting.push_back((world.elapsed() + PATIENCE, *lookup));
+            }
+            ToLibrarian::Lookup(lookup) => lookup.caller.reply(world, Err(QueryError::Busy)),
+            ToLibrarian::Idle(reader) => self.idle_readers.push(reader),
         }
         Ok(())
     }
 
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
+        self.hand_to_readers(world);
         let (now, next) = (world.elapsed(), self.archive.next().unwrap_or(BlockId::FIRST));
         if self.waiting.len() >= RUSH {
             let (_, until) = self.rush.get_or_insert_with(|| (self.archive.keeping_pages(), now));
@@ -99,15 +141,17 @@ impl Logic for Librarian {
             let rush_ends = self.rush.as_ref().map(|(_, until)| *until);
             return Ok(self.waiting.front().map(|_| now + POLL).or(rush_ends));
         };
-        // A store may be slow, so the records are read on threads of their own.
-        if let (Wanted::Records(query), Some(records), true) =
-            (&wanted, &self.records, now <= deadline)
-        {
-            records.read(caller.link, caller.id, head, (**query).clone());
-            return Ok(AGAIN);
-        }
-        let reply =
-            if now > deadline { Err(QueryError::Busy) } else { self.look_up(wanted, head.id) };
+        let reply = match wanted {
+            _ if now > deadline => Err(QueryError::Busy),
+            Wanted::Records(_) if self.for_records.len() >= FOR_RECORDS_MAX => {
+                Err(QueryError::Busy)
+            }
+            Wanted::Records(query) if self.has_records => {
+                self.for_records.push_back((deadline + PATIENCE, caller, head, query));
+                return Ok(AGAIN);
+            }
+            wanted => self.look_up(wanted, head.id),
+        };
         caller.reply(world, reply.map(|reply| (head, reply)));
         Ok(AGAIN)
     }
@@ -120,6 +164,7 @@ mod tests {
     use kestrel_archive::Archive;
     use kestrel_disk::SimDisk;
     use kestrel_types::node_wire::FromReplica;
+    use std::sync::Arc;
 
     /// A lookup's id is when it was asked, and each that is served takes 10 ms.
     #[derive(Default)]
@@ -149,13 +194,18 @@ mod tests {
         let mut archive = Archive::open(Arc::new(SimDisk::new(0)), 1 << 20).unwrap();
         archive.append(&[Chunk { block: head.id, close: Some(head), ..Chunk::default() }]).unwrap();
         let (mut librarian, mut gateway) =
-            (Librarian::new(archive.reader(), None), Gateway::default());
+            (Librarian::new(archive.reader(), false), Gateway::default());
         while gateway.now_ms < 5 * QUERY_TIMEOUT_MS {
             for _ in 0..3 {
                 let caller = Caller { link: LinkId(0), id: gateway.now_ms };
                 let stream = Stream::Account(AccountId(1));
                 let wanted = Wanted::History { stream, after: 0, limit: 1, end: 0 };
-                librarian.handle(Lookup { caller, head, wanted }, &mut gateway).unwrap();
+                librarian
+                    .handle(
+                        ToLibrarian::Lookup(Lookup { caller, head, wanted }.into()),
+                        &mut gateway,
+                    )
+                    .unwrap();
             }
             let served = gateway.waits_ms.len();
             while gateway.waits_ms.len() == served {

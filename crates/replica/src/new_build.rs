@@ -4,6 +4,7 @@
 //! catch it. Only the past can, and it is asked in two ways. [`fingerprints`] tries most rules,
 //! whatever the log holds. [`rehearse`] tries exactly what a start would execute again.
 
+mod dispute;
 mod fingerprints;
 
 use crate::{Error, Result, checkpointer::position_at, offline::rehearse, orderer};
@@ -11,9 +12,10 @@ use fingerprints::Fingerprints;
 use kestrel_checkpoint::Manifest;
 use kestrel_disk::Disk;
 use kestrel_log::Log;
-use kestrel_types::Rules;
+use kestrel_types::{Boundary, Rules};
 use std::sync::Arc;
 
+pub use dispute::{Dispute, Ruling};
 pub use fingerprints::{RULES_FILE, is_rules_file_sound};
 
 /// Fails if this build lacks a folder's rules, or gives them another meaning than the builds that
@@ -23,15 +25,24 @@ pub fn check_rules_unchanged(disk: Arc<dyn Disk>) -> Result<()> {
 }
 
 /// Lets a build run on a folder for the first time, or fails with the folder's log and state as
-/// they were. A folder that this build ran on last costs one small read.
-pub fn admit_build(disk: Arc<dyn Disk>, build: &str, threads: usize) -> Result<()> {
+/// they were: with [`Error::Disputed`] if its peers may still let it in. A folder
+/// that this build ran on last costs one small read.
+///
+/// `peers_have` says whether running peers have agreed on a boundary. The build is then held to
+/// their results, so a sample of the log is enough.
+pub fn admit_build(
+    disk: Arc<dyn Disk>,
+    build: &str,
+    threads: usize,
+    peers_have: impl FnOnce(Boundary) -> bool,
+) -> Result<()> {
     let stored = Fingerprints::read(&*disk)?;
     if stored.build == build {
         return Ok(());
     }
     let own = Fingerprints::of_this_build(build);
     stored.check(&own, rules_reached(disk.clone())?)?;
-    match rehearse(&disk, threads) {
+    match rehearse(&disk, threads, peers_have) {
         // The start finds the same damage, and takes its peers' state instead of replaying.
         Err(error @ Error::Checkpoint(kestrel_checkpoint::Error::Damaged(_))) => {
             tracing::warn!(%error, "cannot try this build on the log");

@@ -4,11 +4,19 @@ mod admission;
 mod leaving;
 mod screening;
 mod timekeeper;
+mod wholeness;
 
 pub(crate) use screening::Screened;
+pub(crate) use wholeness::{Debts, Lack};
 
 use crate::{
-    Config, Now, Result, board::Board, decoder::*, executor::*, helpers::FetchEntries, peer::*,
+    Config, Now, Result,
+    board::{Board, Ordering, Pen},
+    decoder::*,
+    executor::*,
+    helpers::FetchEntries,
+    peer::*,
+    publisher::{Closes, ToPublisher},
     stage::*,
 };
 use admission::{Admission, Forward};
@@ -41,6 +49,11 @@ pub(crate) enum ToOrderer {
         boundary: Boundary,
         report: kestrel_seal::Report,
     },
+    /// The log's index at the checkpoint, or 0 if that is damaged.
+    Checkpointed(u64),
+    Owes(Debts),
+    /// Hands over to this voter, unless it is not level.
+    MakeWay(NodeId),
     HandOver(Caller, Option<NodeId>),
     Change(Caller, Change),
     Activate(Caller, Rules),
@@ -62,8 +75,11 @@ pub(crate) struct Orderer {
     id: NodeId,
     consensus: Consensus,
     board: Board,
+    facts: Pen<Ordering>,
+    wholeness: wholeness::Wholeness,
     wanted: Option<u64>,
     admission: Admission,
+    closes: Closes,
     timekeeper: Timekeeper,
     commands: Vec<(Caller, Outcome, Duration)>,
     pulse: Pulse,
@@ -74,13 +90,17 @@ pub(crate) struct Orderer {
 
 impl Orderer {
     pub fn new(consensus: Consensus, config: &Config, board: &Board) -> Self {
-        board.lock().log_start = consensus.log_start();
+        let facts = board.ordering.take_pen();
+        facts.post(|it| (it.log_start, it.lacks) = (consensus.log_start(), Some(Lack::State)));
         Self {
             id: config.id(),
             consensus,
             board: board.clone(),
+            facts,
+            wholeness: <_>::default(),
             wanted: None,
             admission: Admission::default(),
+            closes: Closes::default(),
             timekeeper: Timekeeper::new(config, board),
             commands: Vec::new(),
             pulse: Pulse::default(),
@@ -116,6 +136,14 @@ impl Orderer {
         }
     }
 
+    fn note_closes(&mut self, entries: &[LogEntry], now: Now) {
+        for entry in entries {
+            if let kestrel_log::Body::Venue(Entry::Close { block, .. }) = entry.body {
+                self.closes.logged(block, now.elapsed);
+            }
+        }
+    }
+
     fn feed_executor(&mut self, world: &mut dyn World) {
         let Some(from) = self.wanted else { return };
         let committed = self.consensus.committed(from, BATCH_BYTES);
@@ -128,44 +156,48 @@ impl Orderer {
     /// Trades news with the other stages, and pulses if one is due or it has news other than lag.
     fn report(&mut self, now: Now, status: &Status, world: &mut dyn World) {
         let committed = self.consensus.committed_position();
-        let mut facts = self.board.lock();
-        (facts.role, facts.leader) = (status.role, status.leader);
-        facts.consensus_waits_for.clone_from(&status.waiting_for);
-        (facts.committed, facts.commit_index) = (committed.cursor.block, committed.index);
-        (facts.log_start, facts.is_leaving) = (self.consensus.log_start(), self.leaving.is_some());
-        let new_members = facts.membership != committed.membership;
-        if new_members {
-            facts.membership.clone_from(&committed.membership);
-        }
+        let (executed, log_start) = (*self.board.executed.get(), self.consensus.log_start());
+        let has_sound_state = self.board.has_sound_state();
+        let lacks = self.wholeness.lacks(has_sound_state, self.leaving.is_some(), log_start.0);
+        let new_members = self.facts.post(|facts| {
+            (facts.role, facts.leader) = (status.role, status.leader);
+            facts.waits_for.clone_from(&status.waiting_for);
+            (facts.committed, facts.commit_index) = (committed.cursor.block, committed.index);
+            (facts.log_start, facts.lacks) = (log_start, lacks);
+            let new_members = facts.membership != committed.membership;
+            if new_members {
+                facts.membership.clone_from(&committed.membership);
+            }
+            new_members
+        });
         // The block that has only just committed is no lag.
-        let behind = committed.cursor.block.0.saturating_sub(facts.executed.number.0 + 1);
+        let behind = committed.cursor.block.0.saturating_sub(executed.number.0 + 1);
         let lag = Duration::from_millis(behind * BLOCK_MS);
         self.admission.note_lag(lag);
         let lag_ms =
             (lag + self.admission.delay(now.elapsed)).as_millis().try_into().unwrap_or(u32::MAX);
         // Without an agreed hash no request could be answered, so gateways should refuse them.
-        let (term, leads, serves) = (status.term, status.leads && !facts.disputed, facts.serves());
+        let leads = status.leads && !self.board.judging.get().disputed;
+        let (term, serves) = (status.term, self.board.serves());
         let pulse = Pulse {
             term,
             leads,
             serves,
-            executed: facts.executed,
+            executed,
             lag_ms,
             rules: committed.cursor.rules,
             rules_since: committed.cursor.rules_since,
         };
-        facts.pulse = pulse;
-        let is_whole = facts.is_whole();
-        let checkpoint = if facts.archive_needs_log { 0 } else { facts.checkpoint_index };
-        drop(facts);
+        self.facts.post(|facts| facts.pulse = pulse);
 
         if new_members {
             committed.membership.addresses.iter().for_each(|(id, at)| world.introduce(*id, at));
             world.set_members(&committed.membership);
         }
         self.consensus.set_executed(pulse.executed.number);
-        self.consensus.set_checkpoint(checkpoint);
-        self.consensus.set_lag(is_whole.then_some(lag));
+        self.consensus.set_checkpoint(self.wholeness.needless_through());
+        self.consensus.set_lag((!lacks.is_some_and(Lack::rules_out_leading)).then_some(lag));
+        self.consensus.set_whole(lacks.is_none());
         let news = pulse != Pulse { lag_ms, ..self.pulse };
         if news || now.elapsed >= self.next_pulse {
             (self.pulse, self.next_pulse) = (pulse, now.elapsed + Duration::from_millis(PULSE_MS));
@@ -246,6 +278,9 @@ impl Logic for Orderer {
             ToOrderer::Tried { term, boundary, report } => {
                 self.consensus.settled(now, term, boundary, report);
             }
+            ToOrderer::Checkpointed(index) => self.wholeness.checkpoint_index = index,
+            ToOrderer::Owes(debts) => self.wholeness.debts = debts,
+            ToOrderer::MakeWay(to) => _ = self.consensus.hand_over(now, Some(to)),
             ToOrderer::HandOver(caller, to) => {
                 let begun = self.consensus.hand_over(now, to).map(|()| Outcome::Leader(to));
                 self.await_outcome(caller, begun, world);
@@ -280,7 +315,12 @@ impl Logic for Orderer {
             // It stops before the write, so that it never helps to commit what it cannot execute.
             if let Effect::Write(write) = effect {
                 check_rules(write.reset.as_deref(), &write.entries, self.newest_rules)?;
+                self.note_closes(&write.entries, now);
             }
+        }
+        let committed = self.consensus.committed_position().cursor.block;
+        while let Some((block, ordered)) = self.closes.next_committed(committed, now.elapsed) {
+            world.send(ToPublisher::Ordered(block, ordered));
         }
         self.feed_executor(world);
         effects.into_iter().for_each(|effect| self.carry_out(effect, world));
@@ -311,7 +351,7 @@ mod tests {
         let mut orderer = Orderer::new(consensus, &Config::new(config), &board);
 
         for (millis, needs_log) in [(0..5_000, true), (5_000..6_000, false)] {
-            board.lock().archive_needs_log = needs_log;
+            orderer.wholeness.debts.needs_log = needs_log;
             for ms in millis {
                 let now = Now { elapsed: Duration::from_millis(ms), wall: Millis(1_000 + ms) };
                 orderer.consensus.tick(now);
@@ -320,7 +360,7 @@ mod tests {
                         orderer.consensus.written(now, write.number);
                     }
                 }
-                board.lock().checkpoint_index = orderer.consensus.commit_index();
+                orderer.wholeness.checkpoint_index = orderer.consensus.commit_index();
                 orderer.report(now, &orderer.consensus.status(now), &mut Idle);
             }
             assert!(orderer.consensus.commit_index() > 20);

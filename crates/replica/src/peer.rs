@@ -1,6 +1,6 @@
-//! What replicas say to each other, and both ends of fetching state or archive from a peer.
+//! What replicas say to each other, and both ends of fetching anything from a peer.
 
-use crate::{Result, board::*, stage::*};
+use crate::{Config, Result, board::*, recorder::*, stage::*};
 use kestrel_archive::{ArchiveReader, Blocks};
 use kestrel_checkpoint::{Reply, Request};
 use kestrel_disk::Disk;
@@ -23,30 +23,44 @@ pub struct PeerMessage(pub(crate) Body);
 
 impl LinkMessage for PeerMessage {
     fn encode(&self, version: LinkVersion, out: &mut Vec<u8>) {
-        match self.0 {
+        let older = match &self.0 {
+            _ if version.0 >= 4 => None,
+            Body::Consensus(message) => message.before_link_4().map(Body::Consensus),
             // Version 2 lends no log. It answers this with nothing, and the asker moves on.
             Body::Ask(ticket, Ask::Log(_)) if version.0 < 3 => {
-                let nothing = Ask::Blocks(BlockId::FIRST..BlockId::FIRST);
-                codec::encode_into(&Body::Ask(ticket, nothing), out);
+                Some(Body::Ask(*ticket, Ask::Blocks(BlockId::FIRST..BlockId::FIRST)))
             }
-            // Version 2 keeps no records. It ignores this answer to nothing.
-            Body::Records(_) if version.0 < 3 => {
-                codec::encode_into(&Body::Blocks(Ticket(0), Vec::new()), out);
+            Body::Holdings(_)
+            | Body::Part(..)
+            | Body::Pace(..)
+            | Body::Ask(_, Ask::Part { .. }) => {
+                // What an older version cannot be told goes as an answer to nothing, which it ignores.
+                let nothing = Body::Blocks(Ticket::default(), Vec::new());
+                Some(to_link_3(&self.0).filter(|_| version.0 == 3).unwrap_or(nothing))
             }
-            _ => codec::encode_into(self, out),
+            _ => None,
+        };
+        codec::encode_into(older.as_ref().unwrap_or(&self.0), out);
+    }
+
+    fn decode(_: LinkVersion, bytes: &[u8]) -> std::result::Result<Self, codec::Malformed> {
+        match codec::decode(bytes)? {
+            Body::Records3(bytes) => from_link_3(&bytes).map(Self),
+            body => Ok(Self(body)),
         }
     }
 }
 
 impl PeerMessage {
-    /// Whether it is large and in no hurry, so that it should not share a link with the log.
-    pub fn is_bulk(&self) -> bool {
-        matches!(self.0, Body::State(..) | Body::Blocks(..) | Body::Entries(..) | Body::Records(_))
+    /// The boundary up to which its sender's state has been confirmed, if it says.
+    pub fn agreed(&self) -> Option<Boundary> {
+        let Body::Note(note) = &self.0 else { return None };
+        (!note.diverged).then_some(note.agreed)
     }
 
-    /// A message for a peer's [`crate::Recording`].
-    pub fn for_records(message: Vec<u8>) -> Self {
-        Self(Body::Records(message.into()))
+    /// Whether it is large and in no hurry, so that it should not share a link with the log.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self.0, Body::State(..) | Body::Blocks(..) | Body::Entries(..) | Body::Part(..))
     }
 }
 
@@ -59,8 +73,12 @@ pub(crate) enum Body {
     State(Ticket, Reply),
     Blocks(Ticket, Vec<Vec<Chunk>>),
     Entries(Ticket, Vec<LogEntry>),
-    /// Since link version 3.
-    Records(bytes::Bytes),
+    /// Only on a link of version 3, for the two below and [`Ask::Part`].
+    Records3(bytes::Bytes),
+    Holdings(kestrel_records::Holdings),
+    Part(Option<Ticket>, PartPiece),
+    /// See [`crate::monitor::ToMonitor::Pace`].
+    Pace(Boundary, u64),
 }
 
 /// What a replica regularly tells the others about itself.
@@ -101,7 +119,7 @@ impl Note {
 }
 
 /// Pairs an answer with its question.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ticket(u64);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -113,6 +131,11 @@ pub(crate) enum Ask {
     NewestBlocks(Range<BlockId>),
     /// The first few committed entries from this index on.
     Log(u64),
+    /// A piece of the file of the records that has this block.
+    Part {
+        block: BlockId,
+        offset: u64,
+    },
 }
 
 pub(crate) struct Asked {
@@ -127,11 +150,18 @@ pub(crate) struct Source {
     disk: Arc<dyn Disk>,
     archive: ArchiveReader,
     log: LogReader,
+    has_records: bool,
 }
 
 impl Source {
-    pub fn new(board: &Board, disk: Arc<dyn Disk>, archive: ArchiveReader, log: LogReader) -> Self {
-        Self { board: board.clone(), disk, archive, log }
+    pub fn new(
+        config: &Config,
+        board: &Board,
+        disk: Arc<dyn Disk>,
+        archive: ArchiveReader,
+        log: LogReader,
+    ) -> Self {
+        Self { board: board.clone(), disk, archive, log, has_records: config.records.is_some() }
     }
 
     fn blocks(&self, wanted: Range<BlockId>) -> Vec<Vec<Chunk>> {
@@ -139,7 +169,7 @@ impl Source {
             tracing::error!(%error, "cannot read the archive for a peer");
             Vec::new()
         });
-        let offered = self.board.lock().archive.clone();
+        let offered = self.board.archiving.get().offered.clone();
         let first = blocks.first().map_or(wanted.start, |block| block[0].block);
         let end = offered.get(&first).map_or(first, |run| run.end.min(wanted.end));
         blocks.retain(|block| block[0].block < end);
@@ -151,17 +181,22 @@ impl Logic for Source {
     type Mail = Asked;
 
     fn handle(&mut self, Asked { from, ticket, ask }: Asked, world: &mut dyn World) -> Result<()> {
-        let facts = self.board.lock();
+        let ordering = self.board.ordering.get();
         // A certificate is not enough. Members ask only those who send them notes, as members.
-        let may_answer = !facts.diverged && facts.membership.contains(from);
-        let committed = facts.commit_index;
-        drop(facts);
+        let may_answer = !self.board.judging.get().diverged && ordering.membership.contains(from);
+        let committed = ordering.commit_index;
         if may_answer {
             let answer = match ask {
                 Ask::State(it) => Body::State(ticket, kestrel_checkpoint::answer(&*self.disk, it)),
                 Ask::Blocks(wanted) => Body::Blocks(ticket, self.blocks(wanted)),
                 Ask::Log(first) => {
                     Body::Entries(ticket, self.log.read(first, committed, ANSWER_BYTES)?)
+                }
+                // Their store may hang, which must not hold up the rest.
+                Ask::Part { block, offset } => {
+                    let read = Input::from(ToRecordsReader::Part { from, ticket, block, offset });
+                    self.has_records.then(|| world.post(read.numbered(PEERS_READER)));
+                    return Ok(());
                 }
                 Ask::NewestBlocks(wanted) => {
                     let from = self.archive.newest_part(wanted.clone());
@@ -179,6 +214,7 @@ pub(crate) struct Asker {
     board: Board,
     ticket: Ticket,
     source: Option<NodeId>,
+    timeout: Duration,
     deadline: Option<Duration>,
     failed_at: BTreeMap<NodeId, Duration>,
 }
@@ -187,16 +223,30 @@ impl Asker {
     /// Tickets start at the seed, so that an answer meant for an earlier life is not taken.
     pub fn new(board: &Board, seed: u64) -> Self {
         let (board, failed_at) = (board.clone(), BTreeMap::new());
-        Self { board, ticket: Ticket(seed), source: None, deadline: None, failed_at }
+        let (ticket, timeout) = (Ticket(seed), ANSWER_TIMEOUT);
+        Self { board, ticket, source: None, timeout, deadline: None, failed_at }
+    }
+
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
     }
 
     /// Picks a source that `fits`: the one that failed longest ago, and not the leader if it can.
     pub fn choose(&mut self, now: Duration, fits: impl Fn(&Note) -> bool) -> bool {
-        let facts = self.board.lock();
-        let ranked = facts.sound_peers(now).filter_map(|(id, note)| {
+        self.choose_by(now, |_, note| fits(note))
+    }
+
+    /// The same, among these peers.
+    pub fn choose_from(&mut self, now: Duration, peers: &[NodeId]) -> bool {
+        self.choose_by(now, |id, _| peers.contains(&id))
+    }
+
+    fn choose_by(&mut self, now: Duration, fits: impl Fn(NodeId, &Note) -> bool) -> bool {
+        let (notes, leader) = (self.board.notes.get(), self.board.ordering.get().leader);
+        let ranked = notes.sound(now).filter_map(|(id, note)| {
             let failed = self.failed_at.get(&id);
             let rested = failed.is_none_or(|at| now >= *at + REST);
-            (rested && fits(note)).then_some((failed, facts.leader == Some(id), id))
+            (rested && fits(id, note)).then_some((failed, leader == Some(id), id))
         });
         self.source = ranked.min().map(|(.., id)| id);
         self.source.is_some()
@@ -206,12 +256,23 @@ impl Asker {
         self.source
     }
 
+    /// Looks at the chosen source's note, if there is one.
+    pub fn source_note<T: Default>(&self, look: impl FnOnce(&Note) -> T) -> T {
+        let notes = self.board.notes.get();
+        self.source.and_then(|id| notes.0.get(&id)).map(|(_, note)| look(note)).unwrap_or_default()
+    }
+
     /// Asks the chosen source.
     pub fn ask(&mut self, ask: Ask, world: &mut dyn World) {
         let Some(source) = self.source else { return };
         self.ticket.0 = self.ticket.0.wrapping_add(1);
-        self.deadline = Some(world.elapsed() + ANSWER_TIMEOUT);
+        self.deadline = Some(world.elapsed() + self.timeout);
         world.to_peer(source, PeerMessage(Body::Ask(self.ticket, ask)));
+    }
+
+    /// That of the last question.
+    pub fn ticket(&self) -> Ticket {
+        self.ticket
     }
 
     /// Whether this answer is the awaited one.
@@ -222,7 +283,7 @@ impl Asker {
     /// Whether an answer may still come. If the source has gone silent, it is dropped.
     pub fn is_waiting(&mut self, now: Duration) -> bool {
         let Some(deadline) = self.deadline else { return false };
-        let alive = self.board.lock().sound_peers(now).any(|(id, _)| Some(id) == self.source);
+        let alive = self.board.notes.get().sound(now).any(|(id, _)| Some(id) == self.source);
         if !alive || now >= deadline {
             self.drop_source(now);
         }
@@ -271,12 +332,16 @@ mod tests {
     #[test]
     fn only_members_can_fetch_from_a_replica() {
         let (board, disk) = (Board::default(), Arc::new(kestrel_disk::SimDisk::new(0)));
-        board.lock().membership.voters = [NodeId(1)].into();
-        board.lock().membership.observers = [NodeId(2)].into();
+        board.ordering.take_pen().post(|it| {
+            (it.membership.voters, it.membership.observers) =
+                ([NodeId(1)].into(), [NodeId(2)].into());
+        });
         let archive = kestrel_archive::Archive::open(disk.clone(), u64::MAX).unwrap().reader();
         let (_, log) = kestrel_log::Log::inspect(disk.clone()).unwrap();
+        let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
+        let config = Config::new(kestrel_consensus::Config::new(NodeId(1), 0, vec![], genesis));
         let (mut source, mut world) =
-            (Source::new(&board, disk, archive, log), Answered(Vec::new()));
+            (Source::new(&config, &board, disk, archive, log), Answered(Vec::new()));
         for from in (1..=3).map(NodeId) {
             let ask = Ask::Blocks(BlockId::FIRST..BlockId::FIRST.next());
             source.handle(Asked { from, ticket: Ticket(0), ask }, &mut world).unwrap();

@@ -8,14 +8,19 @@
 //! 2. The archive beyond its retention.
 //! 3. The archive's oldest blocks within it, with an alarm, since the replica would stop otherwise.
 //!
-//! Blocks that the permanent records lack never give way. New orders do, well before the disk is full.
+//! Blocks that the permanent records lack never give way. Requests do, as `records` decides.
+
+mod records;
+
+pub(crate) use records::{Hold, Outlook};
 
 use crate::monitor::DIVERGED_FILE;
-use crate::{Config, Recording, Result, board::Board};
-use kestrel_archive::{self as archive, Archive};
+use crate::{Config, RecordsConfig, Result, board::*};
+use kestrel_archive::{self as archive, Archive, Blocks};
 use kestrel_checkpoint::{self as checkpoint, Store};
 use kestrel_disk::Disk;
-use kestrel_types::node_wire::RECORDS_FULL;
+use kestrel_records::Records;
+use records::{Rationing, Volume};
 use std::{io, sync::Arc, time::Duration};
 
 /// The range of the archive's default size. A rebuild fetches all of it, and a search for an old
@@ -40,13 +45,15 @@ const MEASURE_EVERY: Duration = Duration::from_secs(1);
 /// Growth is remembered for about this many measurements, which is a checkpoint's interval.
 const GROWTH_MEMORY: u64 = 10;
 /// Holds space back for a start on a full disk.
-const BALLAST: &str = "ballast";
+pub const BALLAST: &str = "ballast";
 
 pub(crate) struct Room {
     disk: Arc<dyn Disk>,
     board: Board,
+    facts: Pen<Space>,
     retention_bytes: Option<u64>,
-    pub records: Option<Arc<dyn Recording>>,
+    pub records: Option<Hold>,
+    rationing: Rationing,
     /// The size of a ballast that has yet to be written.
     ballast_due: Option<u64>,
     /// When the log and the checkpoint were last measured, and their sizes.
@@ -64,8 +71,10 @@ impl Room {
             ballast_due: Some(config.ballast_bytes).filter(|_| disk.open(BALLAST).is_err()),
             disk,
             board: board.clone(),
+            facts: board.space.take_pen(),
             retention_bytes: config.archive_bytes,
-            records: config.records.clone(),
+            records: config.records.as_ref().map(|_| Hold::default()),
+            rationing: Rationing::default(),
             measured: None,
             growth_bytes: 0,
             low_since: None,
@@ -83,11 +92,10 @@ impl Room {
     pub fn fit(&mut self, archive: &mut Archive, now: Duration) -> Result<()> {
         let [log, checkpoint] = self.measure(now);
         let (free, bytes) = (self.disk.free_bytes()?, archive.reader().bytes());
+        let at_rest = START_BYTES + checkpoint.min(MERGE_BYTES);
+        let under_load = at_rest + (2 * self.growth_bytes).min(RESERVE_BYTES_MAX);
         // The last term makes the largest archive on a volume give way first.
-        let reserve = START_BYTES
-            + checkpoint.min(MERGE_BYTES)
-            + (2 * self.growth_bytes).min(RESERVE_BYTES_MAX)
-            + (bytes / 8).min(RESERVE_BYTES_MAX);
+        let reserve = under_load + (bytes / 8).min(RESERVE_BYTES_MAX);
         let low = free < 2 * reserve + WARNING_BYTES;
         self.low_since = low.then(|| self.low_since.unwrap_or(now));
         let in_grace = self.low_since.is_some_and(|since| now < since + GRACE);
@@ -95,7 +103,15 @@ impl Room {
         let allowed = room.saturating_sub(if in_grace { reserve / 4 } else { reserve });
         let retention = retention(self.retention_bytes, room.saturating_add(log + checkpoint));
         let limit = retention.min(allowed.max(KEPT_BYTES_MIN));
-        self.hold_for_records(archive, retention, allowed);
+        self.records.iter().for_each(|hold| archive.set_droppable(hold.safe.clone()));
+        if let Some(hold) = self.records.as_ref().filter(|hold| !hold.is_unknown) {
+            let (held, reserve) = (archive.held_back_bytes(), [at_rest, under_load]);
+            let droppable = bytes.saturating_sub(held.max(KEPT_BYTES_MIN));
+            let volume = Volume { free, droppable, held, retention, reserve };
+            let (outlook, alarms) = self.rationing.judge(hold, &volume);
+            self.facts.post(|facts| facts.records = outlook);
+            alarms.into_iter().for_each(|(name, detail)| self.board.alarm(name, detail));
+        }
         archive.set_retention(limit)?;
 
         let (kept, was_cut) = (archive.reader().bytes(), self.was_cut);
@@ -108,29 +124,12 @@ impl Room {
             );
         }
         self.has_spare = kept < limit / 4 * 3 && !low;
-        self.board.lock().spare_bytes = Some(free / SPARE_PARTS);
+        self.facts.post(|facts| facts.spare_bytes = Some(free / SPARE_PARTS));
         self.raise_alarms(free, kept, retention);
         if let Some(ballast) = self.ballast_due.take_if(|it| *it > 0 && free > reserve + 4 * *it) {
             self.disk.replace(BALLAST, &vec![0xff; ballast as usize])?;
         }
         Ok(())
-    }
-
-    /// What is held may take half of the room, which leaves as much for cancels and for the records
-    /// themselves. While their store is away it keeps to the retention too.
-    fn hold_for_records(&self, archive: &mut Archive, retention: u64, room: u64) {
-        let Some(records) = &self.records else { return };
-        archive.set_droppable(records.safe());
-        let held = archive.held_back_bytes();
-        let is_full = held > room / 2 || held > retention && records.is_away();
-        let detail = is_full.then(|| {
-            format!(
-                "it has no room for more than the {} MiB of history that its records lack; mend \
-                 their store or add space. Unless a majority has room, new risk is refused",
-                held >> 20
-            )
-        });
-        self.board.alarm(RECORDS_FULL, detail);
     }
 
     fn measure(&mut self, now: Duration) -> [u64; 2] {
@@ -199,7 +198,7 @@ pub(crate) fn open_archive(disk: &Arc<dyn Disk>, config: &Config) -> Result<Arch
 
 fn cut_archive(disk: &dyn Disk, config: &Config) -> Result<bool> {
     let bytes = disk.folder_bytes(archive::FOLDER)?;
-    let droppable = config.records.as_ref().map(|records| records.stored_now());
+    let droppable = config.records.as_ref().map(stored_now);
     if bytes <= KEPT_BYTES_MIN || !archive::drop_oldest_unopened(disk, droppable.as_ref())? {
         return Ok(false);
     }
@@ -207,6 +206,12 @@ fn cut_archive(disk: &dyn Disk, config: &Config) -> Result<bool> {
         tracing::error!(had = bytes, "dropping history within retention, for lack of space");
     }
     Ok(true)
+}
+
+/// Asks the store itself, since no recorder runs yet.
+fn stored_now(RecordsConfig { store, .. }: &RecordsConfig) -> Blocks {
+    let records = store.make_durable().and_then(|()| Records::of_latest_history(store.clone()));
+    records.map(|it| it.covered()).unwrap_or_default()
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 use crate::{
     Now, PeerMessage, Result, archivist::*, checkpointer::*, decoder::*, executor::*, helpers::*,
-    librarian::*, monitor::*, orderer::*, peer::*, planner::*, publisher::*,
+    librarian::*, monitor::*, orderer::*, peer::*, planner::*, publisher::*, recorder::*,
 };
 use kestrel_types::{NodeId, node_wire::*};
 use std::time::Duration;
@@ -43,6 +43,10 @@ pub trait World {
     fn set_members(&mut self, _members: &kestrel_log::Membership) {}
     /// Trouble that only the driver can see, for the status.
     fn alarms(&self) -> Vec<Alarm> {
+        Vec::new()
+    }
+    /// For the status: each job's threads, and the percentage of their time that they were busy.
+    fn loads(&self) -> Vec<(String, u8)> {
         Vec::new()
     }
     /// Drops everything to and from other replicas for a time.
@@ -151,7 +155,11 @@ stages! {
     /// Writes the archive, and fills its gaps from peers.
     Archivist(ToArchivist),
     /// Answers queries from the archive.
-    Librarian(Lookup),
+    Librarian(ToLibrarian),
+    /// Makes and copies the files of the permanent records.
+    Recorder(ToRecorder),
+    /// Reads those for a client or a peer.
+    RecordsReader(ToRecordsReader),
     /// Saves and loads state, and fetches it from peers.
     Checkpointer(ToCheckpointer),
     /// Serves state and archive to peers.
@@ -165,7 +173,7 @@ stages! {
 pub struct StageId {
     /// What it does.
     pub kind: Kind,
-    /// Tells planners apart. Otherwise 0.
+    /// Tells planners apart, and readers. Otherwise 0.
     pub number: usize,
 }
 
@@ -210,8 +218,11 @@ impl Input {
             Body::Consensus(message) => ToOrderer::Peer(from, message).into(),
             Body::Clock(probe) => ToOrderer::Clock(from, probe).into(),
             Body::Note(note) => ToMonitor::Note(from, note).into(),
+            Body::Pace(boundary, settle_us) => ToMonitor::Pace(from, boundary, settle_us).into(),
             Body::Ask(ticket, ask) => Asked { from, ticket, ask }.into(),
-            Body::Records(message) => ToArchivist::ForRecords(from, message).into(),
+            Body::Holdings(holdings) => ToRecorder::Holdings(from, holdings).into(),
+            Body::Part(ticket, piece) => ToRecorder::Answer(ticket, piece).into(),
+            Body::Records3(_) => unreachable!("decoding translates it"),
             Body::State(ticket, reply) => ToCheckpointer::Answer(ticket, reply).into(),
             Body::Entries(ticket, entries) => ToCheckpointer::Entries(ticket, entries).into(),
             Body::Blocks(ticket, blocks) => ToArchivist::Answer(ticket, blocks).into(),
@@ -229,9 +240,13 @@ impl Input {
             ToReplica::Forward { term, requests } => {
                 ToOrderer::Forward { term, requests: Screened::new(requests) }.into()
             }
-            ToReplica::Follow { from } => ToPublisher::Follow(link, from).into(),
+            ToReplica::Follow { from } => {
+                ToPublisher::Follow(link, from, kestrel_types::Share::ALL).into()
+            }
+            ToReplica::FollowShare { from, share } => ToPublisher::Follow(link, from, share).into(),
             ToReplica::Unfollow => ToPublisher::Unfollow(link).into(),
-            ToReplica::Vouch { from } => ToPublisher::Vouch(link, from).into(),
+            ToReplica::Vouch { from } => ToPublisher::Vouch(link, from, false).into(),
+            ToReplica::VouchParts { from } => ToPublisher::Vouch(link, from, true).into(),
             ToReplica::Query { id, at_least, finish_at, query } => {
                 ToExecutor::Query(Caller { link, id }, at_least, Box::new((query, finish_at)))
                     .into()

@@ -118,3 +118,8 @@ fn an_archive_without_topics_is_unavailable_for_them_until_it_has_been_indexed()
 fn every_operation_of_version_2_gives_the_same_records_and_updates_again() {
     check("2-every-operation", |disk| contents(disk.clone()) + &replay(disk));
 }
+
+#[test]
+fn every_operation_of_version_3_gives_the_same_records_and_updates_again() {
+    check("3-every-operation", |disk| contents(disk.clone()) + &replay(disk));
+}

@@ -5,7 +5,8 @@
 //! an [`Offer`]. The executor runs a [`Trial`] on that, and sends back [`Report`]s.
 //!
 //! 1. **The window** ends at a fixed time after the close, which leaves the orders that waited
-//!    enough of their block to be matched in. A slow commit still leaves calls a third of it.
+//!    enough of their block to be matched in. A slow commit still leaves calls a third of it,
+//!    but one that an outage held up leaves none: they may have expired meanwhile.
 //! 2. **Calls take all of it** if they need it to keep up. Once they are a quarter ahead of new
 //!    arrivals, they leave orders as much as those needed after the last seal. Followers that are
 //!    too far behind to take over also make them take less.

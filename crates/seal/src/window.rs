@@ -8,6 +8,8 @@ use std::time::Duration;
 const GAIN_EVERY: Duration = Duration::from_millis(300);
 /// Gateways see the wait as overload, and refuse the excess.
 const WAIT_MAX: Duration = Duration::from_secs(2);
+/// Calls settle at their close's time. Once that is this old, they wait for the next.
+const CLOSE_AGE_MAX: Duration = Duration::from_secs(1);
 /// How often to look at the executor's progress while waiting.
 const POLL: Duration = Duration::from_millis(2);
 
@@ -68,10 +70,14 @@ impl Window {
             self.phase = Phase::Waiting { closed_at, look_at: now + POLL };
             return None;
         }
+        self.lost = self.lost.saturating_add(1);
+        if !owed && now > closed_at + CLOSE_AGE_MAX {
+            self.phase = Phase::Over;
+            return None;
+        }
         let share = if owed && !behind { self.length } else { self.length / 3 };
         let offer = Offer { deadline: (closed_at + self.length).max(now + share), owed };
         self.phase = Phase::Open { offer, seal_at: offer.deadline + self.grace };
-        self.lost = self.lost.saturating_add(1);
         Some(offer)
     }
 

@@ -4,14 +4,20 @@
 //! - When a block is first published, a majority of its voters' disks hold its closing entry.
 
 use crate::{
+    Trouble,
+    budget::each,
     env::{Env, Event, Place, Wire, ms},
     faults::Fault,
     host::{Death, Harm, Host},
+    ledger,
 };
 use kestrel_check::Record;
 use kestrel_log::Doubt;
 use kestrel_types::{node_wire::*, *};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The id of its first query of the records. Those of the closing are lower.
+const FIRST_PAGE_ID: u64 = 1 << 32;
 
 /// A block's whole output, however it was cut into pieces.
 #[derive(Debug, Default, PartialEq)]
@@ -31,6 +37,8 @@ pub(crate) struct Watch {
     hashed: Option<Boundary>,
     /// Answers to [`Auditor::query`], by id.
     pub replies: BTreeMap<u64, QueryResult>,
+    /// The whole subjects whose records it has given.
+    pub subjects_read: BTreeSet<Subject>,
 }
 
 #[derive(Default)]
@@ -40,6 +48,12 @@ pub(crate) struct Auditor {
     term: u64,
     /// The operator's commands. Each one's place is its id.
     commands: Vec<Control>,
+    /// Its queries of the records, likewise.
+    pages: Vec<RecordsQuery>,
+    /// The blocks whose heads it has found only in an archive.
+    missed: BTreeSet<BlockId>,
+    /// Since when it knows of such blocks, and has not looked for them.
+    gap_since: Option<std::time::Duration>,
 }
 
 impl Auditor {
@@ -71,6 +85,26 @@ impl Auditor {
         self.send(node, ToReplica::Query { id, at_least, finish_at: at_least, query }, env);
     }
 
+    /// Asks one replica, whose word no gateway would take alone.
+    pub fn ask_for_page(
+        &mut self,
+        node: NodeId,
+        at_least: BlockId,
+        query: RecordsQuery,
+        env: &mut Env,
+    ) {
+        let id = FIRST_PAGE_ID + self.pages.len() as u64;
+        self.pages.push(query.clone());
+        self.query(node, id, at_least, Query::Records(query.into()), env);
+    }
+
+    /// Forgets the blocks after this one, which will be made anew.
+    pub fn take_back(&mut self, last: BlockId) {
+        self.blocks.retain(|id, _| *id <= last);
+        self.missed.retain(|id| *id <= last);
+        self.term = 0;
+    }
+
     /// Stops watching processes that have died, so that nothing stale is said of their heirs.
     pub fn forget_the_dead(&mut self, hosts: &BTreeMap<NodeId, Host>) {
         self.watches.retain(|id, _| hosts[id].process.is_some());
@@ -91,12 +125,17 @@ impl Auditor {
 
     fn poll(&mut self, hosts: &BTreeMap<NodeId, Host>, env: &mut Env) {
         env.after(ms(100), Place::Auditor, Event::Tick);
+        if self.gap_since.take_if(|since| env.now > *since + ms(300)).is_some() {
+            self.record_missed(hosts, None, env);
+        }
         for &node in hosts.keys() {
             if !self.watches.contains_key(&node)
                 && let Some(wire) = env.dial(Place::Auditor, Place::Replica(node))
             {
-                let (follows, open, pulse, status, hashed, replies) = Default::default();
-                let watch = Watch { wire, follows, open, pulse, status, hashed, replies };
+                let (follows, open, pulse, status, hashed, replies, subjects_read) =
+                    Default::default();
+                let watch =
+                    Watch { wire, follows, open, pulse, status, hashed, replies, subjects_read };
                 self.watches.insert(node, watch);
             }
             if self.watches.get_mut(&node).is_some_and(|w| !std::mem::replace(&mut w.follows, true))
@@ -104,6 +143,16 @@ impl Auditor {
                 self.send(node, ToReplica::Follow { from: None }, env);
             }
             self.send(node, ToReplica::Control { id: 0, control: Control::Status }, env);
+            let executed = self.watches.get(&node).map(|watch| watch.pulse.executed);
+            let odds = if env.weather.has(Trouble::Ageing) && env.now >= env.lull_until {
+                0.1
+            } else {
+                0.005
+            };
+            if let Some(executed) = executed.filter(|_| env.chance(odds)) {
+                let subject = env.pick(&Vec::from_iter(ledger::subjects()));
+                self.ask_for_page(node, executed, ledger::draw_query(subject, executed, env), env);
+            }
         }
     }
 
@@ -139,6 +188,17 @@ impl Auditor {
                     }
                 }
             }
+            FromReplica::Reply { id: id @ FIRST_PAGE_ID.., result } => {
+                let query = self.pages[(id - FIRST_PAGE_ID) as usize].clone();
+                let Ok((head, Reply::Records(page))) = result else { return };
+                if query == RecordsQuery::new(query.subject, RecordKinds::ALL) {
+                    watch.subjects_read.insert(query.subject);
+                }
+                if !hosts[&node].errs {
+                    let asked = (query, BlockId::FIRST..head.id.next());
+                    env.ledger.read(format!("replica {node}"), asked, page);
+                }
+            }
             FromReplica::Reply { id, result } => _ = watch.replies.insert(id, result),
             FromReplica::Controlled { result: Ok(ControlReply::Status(status)), .. } => {
                 if status.pulse.leads && status.pulse.term == self.term {
@@ -165,7 +225,7 @@ impl Auditor {
                 });
             }
             FromReplica::Controlled { result: Err(_), .. } | FromReplica::History(_) => {}
-            FromReplica::Vouches(_) => unreachable!("it asks for none"),
+            FromReplica::Vouches(_) | FromReplica::Parts(_) => unreachable!("it asks for none"),
             FromReplica::Compressed(_) | FromReplica::Members(_) => unreachable!("only nodes do"),
         }
     }
@@ -189,6 +249,10 @@ impl Auditor {
             env.record(Record::Block(head));
             env.check_not_ahead(head);
         }
+        let newest = self.blocks.last_key_value().map_or(BlockId::default(), |(newest, _)| *newest);
+        if id > newest.next() {
+            self.gap_since.get_or_insert(env.now);
+        }
         self.blocks.insert(id, output);
         if id.lane == Lane::Fast && id.number.boundary().is_some() {
             env.cue("boundaries");
@@ -203,13 +267,26 @@ impl Auditor {
         }
     }
 
-    /// Records the blocks that were published while it watched nobody, from the leader's archive.
-    /// The model needs every block's time.
-    pub fn record_missed(&self, hosts: &BTreeMap<NodeId, Host>, env: &mut Env) {
-        let leader = &hosts[&self.leader().expect("the cluster has recovered")];
-        for head in leader.archived_heads(|id| !self.blocks.contains_key(&id)) {
-            env.count("heads that only an archive had");
-            env.record(Record::Block(head));
+    /// Records the blocks that were published while it watched nobody, from the archives. The
+    /// model needs every block's time. `leader` is given once the cluster has recovered.
+    pub fn record_missed(
+        &mut self,
+        hosts: &BTreeMap<NodeId, Host>,
+        leader: Option<NodeId>,
+        env: &mut Env,
+    ) {
+        let newest = self.blocks.last_key_value().map(|it| *it.0);
+        for host in hosts.values().filter(|host| !host.errs || Some(host.id) == leader) {
+            let is_new = |id| !self.blocks.contains_key(&id) && !self.missed.contains(&id);
+            let is_leader = Some(host.id) == leader;
+            if !is_leader && !each(BlockId::FIRST..newest.unwrap_or_default()).any(is_new) {
+                continue;
+            }
+            for head in host.archived_heads(|id| is_new(id) && (is_leader || Some(id) < newest)) {
+                env.count("heads that only an archive had");
+                env.record(Record::Block(head));
+                self.missed.insert(head.id);
+            }
         }
     }
 }
@@ -266,7 +343,18 @@ impl Watch {
             }
             _ => {}
         }
-        let rebuilt = status.pulse.serves && status.waiting_for.is_none() && status.checkpoints > 1;
+        let is_ready = |it: &ReplicaStatus| it.pulse.serves && it.waiting_for.is_none();
+        let turns_ready = is_ready(&status) && !self.status.as_ref().is_some_and(is_ready);
+        if turns_ready && env.weather.has(Trouble::Ageing) && host.harm != Harm::Lasting {
+            env.count("disks searched for the records of a ready replica");
+            if let Some(block) = host.unrecorded(env) {
+                env.violation(format!(
+                    "replica {} is ready without the records of {block:?}",
+                    host.id
+                ));
+            }
+        }
+        let rebuilt = is_ready(&status) && status.checkpoints > 1;
         // The status can be ahead of the disk.
         let is_stored = |(last, doubt): (BlockId, _)| {
             doubt != Doubt::Lost && last.number.0 + 1 >= status.pulse.executed.number.0

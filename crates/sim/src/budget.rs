@@ -6,6 +6,8 @@
 //! - Any number of archives may rot, while each block keeps a good copy with a voter.
 
 use crate::{
+    Trouble,
+    env::Env,
     host::{Harm, Host},
     marks,
     roster::Ids,
@@ -15,9 +17,8 @@ use kestrel_archive::{Archive, ArchiveReader, Blocks};
 use kestrel_checkpoint::Manifest;
 use kestrel_disk::{Disk, SimDisk};
 use kestrel_log::Doubt;
-use kestrel_replica::history::Claim;
 use kestrel_types::{BlockHead, BlockId, NodeId};
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 const HARMED_MAX: usize = 2;
 
@@ -26,13 +27,33 @@ const HARMED_MAX: usize = 2;
 pub(crate) enum Cost {
     Disk(NodeId),
     Voter(NodeId),
-    Copy(NodeId, BlockId),
+    /// Its copies of the blocks from one to before another.
+    Copies(NodeId, BlockId, BlockId),
+}
+
+pub(crate) fn each(blocks: Range<BlockId>) -> impl Iterator<Item = BlockId> {
+    let all = std::iter::successors(Some(blocks.start), |block| Some(block.next()));
+    all.take_while(move |block| *block < blocks.end)
+}
+
+/// Harms one file whose name starts with a prefix, and gives that file and the place.
+type Damage = fn(&SimDisk, &str) -> Option<(String, u64)>;
+
+pub(crate) fn draw_damage(env: &mut Env) -> Damage {
+    if !(env.weather.has(Trouble::BadSector) && env.chance(0.7)) {
+        return SimDisk::flip_bit;
+    }
+    env.count("fault: unreadable sector");
+    SimDisk::spoil_sector
 }
 
 impl Simulation {
     pub(crate) fn affords(&mut self, cost: Cost) -> bool {
-        let harmed =
-            self.hosts.values().filter(|host| host.harm != Harm::None || host.is_unfounded());
+        // Restored folders have promised nothing, so one may suffer while all still wait.
+        let is_early = self.env.restore.as_ref().is_some_and(|it| it.joined.is_empty());
+        let is_early = is_early && matches!(cost, Cost::Disk(_));
+        let harmed = (self.hosts.values())
+            .filter(|host| host.harm != Harm::None || host.is_unfounded() && !is_early);
         let mut harmed: Ids = harmed.map(|host| host.id).collect();
         let mut keepers = self.env.roster.staying.clone();
         let rotten = self.hosts.values().flat_map(|it| it.rotten.iter().map(|b| (it.id, *b)));
@@ -40,7 +61,7 @@ impl Simulation {
         match cost {
             Cost::Disk(id) => _ = harmed.insert(id),
             Cost::Voter(id) => _ = keepers.remove(&id),
-            Cost::Copy(id, block) => rotten.push((id, block)),
+            Cost::Copies(id, from, end) => rotten.extend(each(from..end).map(|block| (id, block))),
         }
         // The worst membership is a core with all the harmed promoted into it.
         let is_minority = |core: &Ids| harmed.len() <= core.union(&harmed).count() / 2;
@@ -57,24 +78,29 @@ impl Simulation {
         })
     }
 
-    /// Flips a bit in a replica's archive, unless that would spoil a block's last good copy.
+    /// Damages a replica's archive, unless that would spoil a block's last good copy.
     pub(crate) fn rot(&mut self, id: NodeId) -> bool {
         let host = self.hosts.get_mut(&id).expect("all machines exist");
         let before = intact(&host.disk);
         host.intact.extend(before.iter().cloned());
         // A copy shares the disk's seed, so it shows where the flip would land.
-        let trial = host.disk.copy();
-        let Some((name, at)) = trial.flip_bit("archive") else { return false };
+        let (trial, damage) = (host.disk.copy(), draw_damage(&mut self.env));
+        let Some((name, at)) = damage(&trial, "archive") else { return false };
         // A bit is in one block, and if the product loses others for it, that is its own fault.
         let after = intact(&trial);
-        let hit = before.iter().flat_map(|run| after.gaps(run)).map(|gap| gap.start).next();
-        if hit.is_some_and(|block| !self.affords(Cost::Copy(id, block))) {
+        // A sector may be in several, and hide where the next begins.
+        let gaps = Vec::from_iter(before.iter().flat_map(|run| after.gaps(run)));
+        let hit = gaps.first().zip(gaps.last()).map(|(first, last)| {
+            let is_sector = self.env.weather.has(Trouble::BadSector);
+            first.start..if is_sector { last.end } else { first.start.next() }
+        });
+        if hit.as_ref().is_some_and(|it| !self.affords(Cost::Copies(id, it.start, it.end))) {
             return false;
         }
         tracing::info!(name, at, ?hit, "rots");
         let host = self.hosts.get_mut(&id).expect("all machines exist");
-        assert_eq!(host.disk.flip_bit("archive"), Some((name, at)));
-        host.rotten.extend(hit);
+        assert_eq!(damage(&host.disk, "archive"), Some((name, at)));
+        host.rotten.extend(hit.into_iter().flat_map(each));
         true
     }
 }
@@ -94,10 +120,16 @@ impl Host {
 
     /// After a start: the first block that no fault has touched, and that this disk held but lacks
     /// now, although its checkpoint has passed that block. Later ones may have been unsynced.
-    pub(crate) fn discarded(&mut self) -> Option<BlockId> {
+    pub(crate) fn discarded(&mut self, env: &Env) -> Option<BlockId> {
         let mut accounted_for = intact(&self.disk);
         let before = std::mem::replace(&mut self.intact, accounted_for.clone());
         let manifest = Manifest::read(&self.disk).ok()?.filter(|_| self.harm == Harm::None)?;
+        if env.weather.has(Trouble::Ageing) {
+            if env.counted("path: dropping a block that no peer can confirm any more") > 0 {
+                return None;
+            }
+            accounted_for.extend(self.stored(env));
+        }
         accounted_for.extend(self.rotten.iter().map(|block| *block..block.next()));
         let mut gaps = before.iter().flat_map(|run| accounted_for.gaps(run));
         gaps.next().map(|gap| gap.start).filter(|it| it.number <= manifest.stamp.boundary.block())
@@ -106,8 +138,8 @@ impl Host {
     /// The heads of those of its archived blocks that are `wanted`.
     pub(crate) fn archived_heads(&self, wanted: impl Fn(BlockId) -> bool) -> Vec<BlockHead> {
         let archive = open_archive(&self.disk.copy());
-        let all = std::iter::successors(Some(BlockId::FIRST), |block| Some(block.next()));
-        let missed = all.take_while(|it| Some(*it) < archive.next()).filter(|it| wanted(*it));
+        let missed =
+            each(BlockId::FIRST..archive.next().unwrap_or_default()).filter(|it| wanted(*it));
         missed.filter_map(|id| archive.blocks(id, 0).ok()?.first()?.last()?.close).collect()
     }
 
@@ -121,10 +153,6 @@ impl Host {
     fn is_unfounded(&self) -> bool {
         self.awaits_founding() || (self.founds && self.logged().1 == Doubt::Lost)
     }
-
-    pub(crate) fn awaits_founding(&self) -> bool {
-        matches!(self.claim(), Claim::Founder(_))
-    }
 }
 
 /// The blocks of a disk's archive that pass their checks.
@@ -137,7 +165,7 @@ fn intact(disk: &SimDisk) -> Blocks {
     open_archive(&copy).held()
 }
 
-fn open_archive(copy: &SimDisk) -> ArchiveReader {
+pub(crate) fn open_archive(copy: &SimDisk) -> ArchiveReader {
     let open = || Archive::open(Arc::new(copy.clone()), u64::MAX);
     marks::unheard(open).expect("a copy works").reader()
 }

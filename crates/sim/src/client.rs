@@ -3,6 +3,7 @@
 use crate::{
     env::{Env, Event, Place, Wire, ms},
     gateway::GATEWAYS,
+    ledger,
     weather::Trouble,
     workload::{MARKET, PARTS, Part, deposit_batch, query},
 };
@@ -29,6 +30,8 @@ pub(crate) struct Client {
     number: usize,
     part: Part,
     session: Session<Request>,
+    /// The block that acknowledged its first request.
+    pub opened_in: Option<BlockId>,
     wire: Option<Wire>,
     progress: Progress,
     /// A request that must be acknowledged before the next, while it is unanswered.
@@ -42,22 +45,38 @@ pub(crate) struct Client {
     updated: (u64, BlockId),
 }
 
+/// A session that goes on after what `history` has of its streams.
+fn session(number: usize, id: u64, history: &[(Millis, Record)]) -> Session<Request> {
+    let (part, reader) = (PARTS[number], number as u32);
+    let (mut update, mut trade, mut book) = Default::default();
+    for (_, record) in history {
+        match record {
+            Record::Update { update: it, .. } if it.head.account == part.account() => {
+                update = it.head.seq
+            }
+            Record::Trade { reader: by, trade: it, .. } if *by == reader => trade = it.seq.0,
+            Record::Book { reader: by, delta, .. } if *by == reader => book = delta.seq.0,
+            _ => {}
+        }
+    }
+    let identity = Identity { account: part.account(), key: part.key().clone() };
+    let updates = if part.follows() { Updates::After(update) } else { Updates::AnswersOnly };
+    let mut session = Session::new(identity, SessionId(id), updates);
+    session.watch_blocks(true);
+    if let Part::Trader(AccountId(2 | 3)) = part {
+        session.subscribe(Stream::Trades(MARKET), Some(trade));
+        session.subscribe(Stream::Book(MARKET), Some(book));
+    }
+    session
+}
+
 impl Client {
     pub fn new(number: usize) -> Self {
-        let part = PARTS[number];
-        let identity = Identity { account: part.account(), key: part.key().clone() };
-        let updates =
-            if part.follows() { Updates::After(UpdateSeq(0)) } else { Updates::AnswersOnly };
-        let mut session = Session::new(identity, SessionId(1 + number as u64), updates);
-        session.watch_blocks(true);
-        if let Part::Trader(AccountId(2 | 3)) = part {
-            session.subscribe(Stream::Trades(MARKET), Some(0));
-            session.subscribe(Stream::Book(MARKET), Some(0));
-        }
         Self {
             number,
-            part,
-            session,
+            part: PARTS[number],
+            session: session(number, 1 + number as u64, &[]),
+            opened_in: None,
             wire: None,
             progress: Progress::Opening,
             awaited: None,
@@ -66,6 +85,20 @@ impl Client {
             orders: 0,
             updated: Default::default(),
         }
+    }
+
+    /// After a restore that abandoned blocks: gives up its unanswered requests and its session.
+    pub fn start_afresh(&mut self, env: &mut Env) {
+        self.hang_up(env);
+        self.session = session(self.number, 100 + self.number as u64, &env.history);
+        let mut updates = env.history.iter().filter_map(|(_, record)| match record {
+            Record::Update { block, update } if update.head.account == self.part.account() => {
+                Some((update.head.seq.0, block.id))
+            }
+            _ => None,
+        });
+        self.updated = updates.next_back().unwrap_or_default();
+        (self.progress, self.awaited, self.submitted) = (Progress::Trading, None, Vec::new());
     }
 
     /// What it still needs of the venue.
@@ -136,7 +169,13 @@ impl Client {
                 self.submit(ops, expires, env);
                 if env.chance(0.15) {
                     let (id, at_least) = (self.asked.len() as u64, self.session.seen());
-                    let query = query(self.part.account(), env);
+                    let (account, query) = (self.part.account(), query(self.part.account(), env));
+                    let query = match self.part.follows() && env.chance(0.2) {
+                        true => Query::Records(
+                            ledger::draw_query(Subject::Account(account), at_least, env).into(),
+                        ),
+                        false => query,
+                    };
                     self.asked.push((query.clone(), at_least));
                     self.session.send(&ToGateway::Query { id, at_least, query: query.into() });
                 }
@@ -165,6 +204,14 @@ impl Client {
             SessionError::Bye(why) if why.is_transient() => {}
             // Its account may not be open yet.
             SessionError::Bye(Goodbye::UnknownKey) if self.submitted.is_empty() => {}
+            SessionError::Bye(Goodbye::Abandoned { .. })
+                if env.counted("restores begun again") > 0 =>
+            {
+                env.cut_short("a client had heard from a restore that was begun again");
+            }
+            SessionError::Bye(Goodbye::CannotResume(QueryError::TooOld)) => {
+                env.outlived(format!("{:?} was cut off: {error}", self.part));
+            }
             _ => env.violation(format!("{:?} was cut off: {error}", self.part)),
         }
         self.hang_up(env);
@@ -206,17 +253,26 @@ impl Client {
                 if block.id < at_least {
                     env.violation(format!("{query:?} was answered before {at_least:?}: {block:?}"));
                 }
-                env.record(Record::Reply { block, query: query.into(), reply: reply.into() });
+                match (query, reply) {
+                    (Query::Records(query), Reply::Records(page)) => {
+                        let asked = (*query, BlockId::FIRST..block.id.next());
+                        env.ledger.read("a gateway".into(), asked, page);
+                    }
+                    (query, reply) => env.record(Record::Reply {
+                        block,
+                        query: query.into(),
+                        reply: reply.into(),
+                    }),
+                }
             }
             // Sending the reference again settles it.
             Notice::InDoubt { why: Doubt::RulesNotActive, .. }
                 if env.weather.has(Trouble::Upgrade) => {}
-            // The archive's retention is never reached here.
             Notice::InDoubt { seq, tag: Some(_), why } => {
-                env.violation(format!("{:?} was left in doubt of request {seq}: {why}", self.part));
+                env.outlived(format!("{:?} was left in doubt of request {seq}: {why}", self.part));
             }
             Notice::Ended { stream, why } => {
-                env.violation(format!("{:?} lost {stream:?}: {why}", self.part));
+                env.outlived(format!("{:?} lost {stream:?}: {why}", self.part));
             }
             Notice::Closed(head) => env.record(Record::Block(head)),
             _ => {}
@@ -226,6 +282,7 @@ impl Client {
     fn acknowledged(&mut self, seq: u64, block: BlockHead, env: &mut Env) {
         env.check_not_behind(block, self.submitted[seq as usize - 1]);
         if self.awaited.take_if(|awaited| *awaited == seq).is_some() {
+            self.opened_in.get_or_insert(block.id);
             self.progress = match self.progress {
                 Progress::Opening => Progress::Depositing(0),
                 Progress::Depositing(done) => Progress::Depositing(done + 1),

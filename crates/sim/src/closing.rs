@@ -2,20 +2,32 @@
 //!
 //! Recovered means: every request has its answer, every client has had a new one acknowledged, no
 //! call is queued, and every member serves, gives the same readings and has every stream in its
-//! archive.
+//! archive, and all the records.
 
 use crate::{
+    Trouble,
     auditor::Auditor,
     client::Client,
     env::Env,
     histories::Histories,
+    host::Host,
+    ledger,
     workload::{FIRST_DEPOSITS, MARKET, PROBE},
 };
 use kestrel_check::Record;
 use kestrel_types::*;
+use std::collections::BTreeMap;
 
 /// Alarms whose causes the calm ends.
-const PASSING_ALARMS: [&str; 3] = ["archive_short", "diverged", "no_agreement"];
+const PASSING_ALARMS: [&str; 7] = [
+    "archive_short",
+    "diverged",
+    "no_agreement",
+    "records_away",
+    "records_full",
+    "records_partial",
+    "records_short",
+];
 
 #[derive(Default)]
 pub(crate) struct Closing {
@@ -31,7 +43,7 @@ fn readings() -> impl Iterator<Item = Query> {
         [Query::Account(account), orders, Query::StreamEnd(Stream::Account(account))]
     });
     let market = [Stream::Trades(MARKET), Stream::Book(MARKET)].map(Query::StreamEnd);
-    [Query::Venue].into_iter().chain(market).chain(accounts)
+    [Query::Venue, Query::Fund].into_iter().chain(market).chain(accounts)
 }
 
 impl Closing {
@@ -39,7 +51,7 @@ impl Closing {
     pub fn attempt(
         &mut self,
         auditor: &mut Auditor,
-        clients: &[Client],
+        (clients, hosts): (&[Client], &BTreeMap<NodeId, Host>),
         env: &mut Env,
     ) -> Result<(), String> {
         let leader = auditor.leader().ok_or("no replica leads")?;
@@ -54,6 +66,10 @@ impl Closing {
         let last = blocks.iter().copied().max_by_key(|block| block.id).unwrap_or_default();
         let problem = match &first[..] {
             _ if all.iter().any(|(_, other)| other != first) => "members give different readings",
+            // The fund sells at a close with no request, which may fall between two readings.
+            _ if blocks.iter().any(|it| it.id != last.id) && !self.is_at_rest(last, first) => {
+                "the readings span blocks"
+            }
             [Reply::Venue(venue), ..] if venue.queued_calls > 0 => "calls are still queued",
             // An account that finds no buyer may stay pending, so look for rest and not for zero.
             [Reply::Venue(venue), ..]
@@ -72,12 +88,18 @@ impl Closing {
                 let ends = stream_ends(first);
                 let mut short = members.clone();
                 short.retain(|id| !self.histories.read(*id, from, &ends, auditor, env));
+                let mut unread = members.clone();
+                unread.retain(|id| !read_records(*id, from, auditor, env));
                 if !short.is_empty() {
                     return Err(format!("the archives of {short:?} are short or wrong"));
+                }
+                if !unread.is_empty() {
+                    return Err(format!("replicas {unread:?} do not give their records"));
                 }
                 if any_client(clients, blocks, first, |seen, end| seen.0 < end.0) {
                     return Err("a client's streams are behind".to_owned());
                 }
+                members.iter().try_for_each(|id| hosts[id].read_store(env))?;
                 record(blocks, first, env);
                 return Ok(());
             }
@@ -94,6 +116,16 @@ impl Closing {
     }
 }
 
+/// Whether a member has given every subject's records. It asks for those that are missing.
+fn read_records(node: NodeId, from: BlockId, auditor: &mut Auditor, env: &mut Env) -> bool {
+    let read = &auditor.watches[&node].subjects_read;
+    let unread = Vec::from_iter(ledger::subjects().filter(|it| !read.contains(it)));
+    for subject in &unread {
+        auditor.ask_for_page(node, from, RecordsQuery::new(*subject, RecordKinds::ALL), env);
+    }
+    unread.is_empty()
+}
+
 /// One member's readings with their blocks. It asks for those that are missing.
 fn read(
     node: NodeId,
@@ -106,8 +138,15 @@ fn read(
         return Err(format!("replica {node} is not level"));
     }
     let mut alarms = watch.status.iter().flat_map(|status| &status.alarms);
-    if let Some(alarm) = alarms.find(|alarm| PASSING_ALARMS.contains(&&*alarm.name)) {
+    // A hole that peers have aged out stays until this archive ages past it too.
+    let may_stay = |name| name == "archive_short" && env.weather.has(Trouble::Ageing);
+    if let Some(alarm) =
+        alarms.find(|it| PASSING_ALARMS.contains(&&*it.name) && !may_stay(&*it.name))
+    {
         return Err(format!("replica {node} still has {alarm:?}"));
+    }
+    if let Some(what) = watch.status.as_ref().and_then(|status| status.waiting_for.as_ref()) {
+        return Err(format!("replica {node} waits for {what}"));
     }
     let have: Vec<_> =
         (0..).zip(readings()).map(|(id, _)| watch.replies.get(&id).cloned()?.ok()).collect();
@@ -149,6 +188,7 @@ fn record(blocks: &[BlockHead], replies: &[Reply], env: &mut Env) {
     for (pair, &block) in readings().zip(replies.iter().cloned()).zip(blocks) {
         env.record(match pair {
             (_, Reply::Venue(venue)) => Record::ClosingVenue(venue),
+            (_, Reply::Fund(fund)) => Record::ClosingFund(fund),
             (_, Reply::Account(info)) => Record::ClosingAccount { block, info },
             // Nobody follows the program's account.
             (Query::Orders { account, .. }, Reply::Orders(orders)) if account != PROBE => {

@@ -1,13 +1,11 @@
 //! What all parts of a run share: true time, chance, the events to come and the findings.
 
-use crate::{Outcome, faults::Fault, marks, network::Network, roster::Roster, weather::Weather};
+use crate::{Outcome, Trouble, faults::Fault, ledger::Ledger, marks};
+use crate::{network::Network, restores::Restore, roster::Roster, weather::Weather};
 use kestrel_check::{Checker, Record, Replay};
-use kestrel_replica::{
-    PeerMessage, StageId,
-    history::{Claim, Origin},
-};
+use kestrel_replica::{PeerMessage, StageId, history::Claim};
 use kestrel_types::{
-    Lineage, Millis, NodeId,
+    BlockId, Lineage, Millis, NodeId,
     node_wire::{FromReplica, ToReplica},
 };
 use rand::{
@@ -67,18 +65,21 @@ pub(crate) struct Env {
     pub weather: Weather,
     pub network: Network,
     pub roster: Roster,
-    /// Where the run's restore ended, and the history that it began.
-    pub origin: Option<Origin>,
+    /// The run's restore, and the history that it began.
+    pub restore: Option<Restore>,
     pub lineage: Option<Lineage>,
     /// No new fault is drawn until then.
     pub lull_until: Duration,
+    pub ledger: Ledger,
+    /// Set once the run has gone beyond the promises, so that nothing more can be judged.
+    pub is_cut_short: bool,
     /// The rare events that the last step brought.
     pub cues: Vec<Cow<'static, str>>,
     /// Ordered by time, and then by when they were scheduled.
     agenda: BTreeMap<(Duration, u64), Box<(Place, Event)>>,
     scheduled: u64,
-    checker: Checker,
-    replay: Replay,
+    /// What clients sent and got, each with its time.
+    pub history: Vec<(Millis, Record)>,
     outcome: Outcome,
 }
 
@@ -86,7 +87,7 @@ impl Env {
     pub fn new(seed: u64, adjust: impl FnOnce(Weather) -> Weather) -> Self {
         marks::listen();
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let weather = adjust(Weather::draw(&mut random));
+        let weather = adjust(Weather::draw(&mut random)).begin();
         tracing::info!(?weather);
         Self {
             now: Duration::ZERO,
@@ -94,14 +95,15 @@ impl Env {
             weather,
             network: Network::default(),
             roster: Roster::new(weather.founders),
-            origin: None,
+            restore: None,
             lineage: None,
-            lull_until: Duration::ZERO,
+            lull_until: weather.youth,
+            ledger: Ledger::default(),
+            is_cut_short: false,
             cues: Vec::new(),
             agenda: BTreeMap::new(),
             scheduled: 0,
-            checker: Checker::default(),
-            replay: Replay::default(),
+            history: Vec::new(),
             outcome: Outcome::default(),
         }
     }
@@ -119,7 +121,7 @@ impl Env {
     }
 
     pub fn forget_peer_messages(&mut self) {
-        self.agenda.retain(|_, it| !matches!(it.1, Event::Peer(..)));
+        self.agenda.retain(|_, it| !matches!(it.1, Event::Peer(..) | Event::Claims(_)));
     }
 
     pub fn wall(&self) -> Millis {
@@ -170,6 +172,20 @@ impl Env {
         self.outcome.violations.push(format!("at {:.3?}: {what}", self.now));
     }
 
+    /// A client cannot learn something. That is allowed only if an archive may have dropped it.
+    pub fn outlived(&mut self, what: String) {
+        if !self.weather.has(Trouble::Ageing) {
+            return self.violation(what);
+        }
+        tracing::info!(what);
+        self.cut_short("a client was away for longer than the archive keeps");
+    }
+
+    pub fn cut_short(&mut self, why: &str) {
+        self.add(format!("runs cut short, as {why}"), 1);
+        self.is_cut_short = true;
+    }
+
     pub fn has_violation(&self) -> bool {
         !self.outcome.violations.is_empty()
     }
@@ -177,17 +193,48 @@ impl Env {
     /// Adds to the history that the checker judges.
     pub fn record(&mut self, record: Record) {
         tracing::trace!(?record);
-        self.replay.observe(record.clone());
-        self.checker.observe(self.wall(), record);
+        self.history.push((self.wall(), record));
+    }
+
+    /// Strikes all that was seen after a slow block from the history.
+    pub fn take_back(&mut self, last: BlockId) {
+        self.ledger.take_back(last);
+        self.history.retain(|(_, record)| match record {
+            Record::Block(block)
+            | Record::Update { block, .. }
+            | Record::FirstAnswer { block, .. }
+            | Record::Trade { block, .. }
+            | Record::Book { block, .. }
+            | Record::Reply { block, .. } => block.id <= last,
+            Record::Hash { boundary, .. } => boundary.block() <= last.number,
+            _ => true,
+        });
     }
 
     pub fn judge(mut self) -> Outcome {
         self.add("events", self.scheduled);
         self.add("simulated ms", self.now.as_millis() as u64);
+        let (mut checker, mut replay) = (Checker::default(), Replay::default());
+        let forks = self.lineage.iter().flat_map(|it| &it.0);
+        forks.for_each(|fork| replay.observe(Record::Restored(*fork)));
+        for (time, record) in std::mem::take(&mut self.history) {
+            if let Record::Update { block, update } = &record {
+                self.ledger.tell(*block, update);
+            }
+            replay.observe(record.clone());
+            checker.observe(time, record);
+        }
+        match self.ledger.judge() {
+            Ok(count) => self.add("records compared with what clients were told", count),
+            Err(wrong) => self.violation(wrong),
+        }
+        if self.is_cut_short {
+            return self.outcome;
+        }
         let Outcome { mut violations, mut tally } = self.outcome;
-        let mut verdict = self.checker.finish();
+        let mut verdict = checker.finish();
         // A run that was cut short has an incomplete history.
-        if let (Err(gap), true) = (self.replay.finish(&mut verdict), violations.is_empty()) {
+        if let (Err(gap), true) = (replay.finish(&mut verdict), violations.is_empty()) {
             violations.push(format!("a request ran, but its client was never told: {gap}"));
         }
         violations.extend(verdict.violations.iter().map(ToString::to_string));

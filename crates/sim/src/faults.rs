@@ -2,7 +2,7 @@
 //! happens to data stays within the [budget](crate::budget).
 
 use crate::{
-    budget::Cost,
+    budget::{Cost, draw_damage},
     env::{Event, Place, ms},
     host::{Death, Harm, Host},
     roster,
@@ -56,17 +56,24 @@ pub(crate) enum Fault {
     HandOver(Option<NodeId>),
     /// Any change of members, and after a while the next.
     Change,
+    Ask(Control),
+    /// From now on it is started as it first was, with `--create` and the first cluster file.
+    LeaveCreateOn(NodeId),
     /// Any step of an upgrade, and after a while the next.
     Upgrade,
     Err(NodeId, node_wire::Fault),
     /// A gateway gets SIGTERM.
     DrainGateway(usize),
     Restore,
+    MendRestore,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Loss {
     Wipe,
+    /// Only the data folder, or only the records.
+    Data,
+    Records,
     Rollback,
     /// Starts on a folder that a move left behind, where it was left. Without one, rolls back.
     OldFolder,
@@ -85,6 +92,8 @@ impl Fault {
             Self::WildClock(..) => "fault: wild clock",
             Self::FillDisk(..) => "fault: full disk",
             Self::Harm(_, Loss::Wipe, _) => "fault: wiped disk",
+            Self::Harm(_, Loss::Data, _) => "fault: wiped data folder",
+            Self::Harm(_, Loss::Records, _) => "fault: wiped records",
             Self::Harm(_, Loss::Rollback, _) => "fault: rolled-back disk",
             Self::Harm(_, Loss::OldFolder, _) => "fault: old folder brought back",
             Self::FlipBit(..) => "fault: flipped bit",
@@ -105,7 +114,10 @@ impl Fault {
             Self::DrainGateway(_) => "fault: gateway stop",
             Self::FreeDisk(_)
             | Self::Upgrade
+            | Self::Ask(_)
+            | Self::LeaveCreateOn(_)
             | Self::Restore
+            | Self::MendRestore
             | Self::Backup
             | Self::Resume(_)
             | Self::HandOver(_)
@@ -119,12 +131,6 @@ impl Fault {
 impl Simulation {
     pub(crate) fn inflict(&mut self, fault: Fault) {
         let fault = match fault {
-            // A restore whose folders suffer before they have joined needs the operator again.
-            Fault::Harm(id, ..) | Fault::FlipBit(id, _) | Fault::Move(id, _)
-                if self.hosts[&id].awaits_founding() =>
-            {
-                return;
-            }
             Fault::Harm(id, ..) | Fault::FlipBit(id, _) | Fault::Err(id, _)
                 if !self.affords(Cost::Disk(id)) =>
             {
@@ -171,8 +177,10 @@ impl Simulation {
             }
             Fault::HandOver(to) => self.auditor.command(Control::HandOver { to }, env),
             Fault::Change => self.change_members(),
+            Fault::Ask(control) => self.ask_for(control),
             Fault::Upgrade => self.upgrade(),
             Fault::Restore => self.restore(),
+            Fault::MendRestore => self.mend_restore(),
             Fault::Err(id, wrong) => {
                 let host = self.hosts.get_mut(&id).expect("all machines exist");
                 env.count("wrong results");
@@ -189,6 +197,7 @@ impl Simulation {
             | Fault::FailDisk(id, _)
             | Fault::FailSync(id, _)
             | Fault::Evict(id)
+            | Fault::LeaveCreateOn(id)
             | Fault::FreeDisk(id)
             | Fault::WildClock(id, _)
             | Fault::FillDisk(id, _)
@@ -204,6 +213,10 @@ impl Simulation {
         let pause = self.env.up_to(self.env.weather.change_gap);
         self.env.after(pause, Place::Fate, Event::Fault(Fault::Change));
         let control = roster::draw_change(&mut self.env);
+        self.ask_for(control);
+    }
+
+    fn ask_for(&mut self, control: Control) {
         match control {
             _ if self.auditor.leader().is_none() || self.env.now < self.env.lull_until => return,
             Control::Remove(id) if !self.affords(Cost::Voter(id)) => return,
@@ -239,6 +252,7 @@ impl Simulation {
                 host.disk.fail_sync_after(Some(syncs));
                 host.disk_may_fail = true;
             }
+            (Fault::LeaveCreateOn(_), _) => host.founds = true,
             (Fault::Evict(_), _) => host.disk.evict(),
             (&Fault::WildClock(_, error_ms), process) => {
                 host.wild_error_ms = Some(error_ms);
@@ -258,7 +272,7 @@ impl Simulation {
                 host.lose(loss, env);
             }
             (&Fault::FlipBit(_, prefix), _) => {
-                if let Some(flipped) = host.disk.flip_bit(prefix) {
+                if let Some(flipped) = draw_damage(env)(&host.disk, prefix) {
                     tracing::info!(?flipped);
                     host.harm = Harm::Lasting;
                 }

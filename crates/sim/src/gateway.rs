@@ -67,7 +67,11 @@ impl GatewayHost {
 impl Running {
     fn new(number: usize, env: &mut Env) -> Self {
         let (feeds, history_page) = (env.draw(1..=2), env.pick(&[3, 2_000]));
-        let settings = Settings { feeds, history_page, ..Settings::default() };
+        // A gateway of an even number narrows its feed whenever it can.
+        let share_from_bytes = if number.is_multiple_of(2) { 0 } else { usize::MAX };
+        let share_period = Duration::from_millis(150);
+        let settings =
+            Settings { feeds, history_page, share_from_bytes, share_period, ..Settings::default() };
         let logic = Gateway::new(env.now, number as u32, &machines().collect::<Vec<_>>(), settings);
         Self { logic, links: BTreeMap::new(), clients: BTreeMap::new(), is_draining: false }
     }

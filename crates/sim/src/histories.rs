@@ -30,6 +30,10 @@ impl Histories {
         let mut is_whole = true;
         for (id, &(stream, end)) in (FIRST_ID..).zip(ends) {
             let reply = auditor.watches.get_mut(&node).and_then(|watch| watch.replies.remove(&id));
+            // Its records must have what is too old.
+            if reply == Some(Err(QueryError::TooOld)) && env.weather.has(crate::Trouble::Ageing) {
+                self.given.entry((node, stream)).or_default().1 = u64::MAX;
+            }
             if let Some(Ok((_, Reply::History(page)))) = reply {
                 page.into_iter().for_each(|item| self.take(node, item, env));
             }
@@ -52,7 +56,7 @@ impl Histories {
         let (stream, number) = item.1.place();
         let (given, known) =
             (self.given.entry((node, stream)).or_default(), self.items.entry(stream).or_default());
-        if !follows(given.1, number) {
+        if given.1 == u64::MAX || !follows(given.1, number) {
             return;
         }
         // One that was made to err is asked again, until it has been put right.

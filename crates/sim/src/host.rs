@@ -7,6 +7,7 @@ use crate::{
     marks,
     process::Process,
     roster::machines,
+    stores,
     weather::{self, Trouble},
     workload,
 };
@@ -14,7 +15,8 @@ use kestrel_archive::Blocks;
 use kestrel_consensus::Start;
 use kestrel_disk::{Disk, SimDisk};
 use kestrel_log::{Doubt, Finding, Log, Options, Position, Recovered, Witness};
-use kestrel_replica::{Config, Kind};
+use kestrel_replica::history::{Claim, Ticket};
+use kestrel_replica::{Config, Kind, RecordsConfig};
 use kestrel_types::{BlockId, Lane, Millis, NodeId, Rules};
 use rand::Rng;
 use std::{
@@ -82,9 +84,12 @@ pub(crate) struct Host {
     pub wild_error_ms: Option<i64>,
     /// It is started as a founder until it has been seen to work.
     pub founds: bool,
-    /// Whether it was removed before a restore emptied it. Founders like that, all with their old
-    /// cluster file and `--create`, would found another venue.
-    pub is_retired: bool,
+    /// What it tells peers of its history, once there has been a restore.
+    pub claim: Claim,
+    /// The ticket that it last waited with, until it joins or its folder is replaced.
+    pub ticket: Option<Ticket>,
+    /// Whether it has said that its folder must be restored again.
+    pub cannot_begin: bool,
     /// Unset on a machine that was never used.
     pub starts_at: Option<Duration>,
 }
@@ -93,7 +98,7 @@ impl Host {
     pub fn new(id: NodeId, env: &mut Env) -> Self {
         let founds = env.roster.founders.contains(&id);
         let is_old = env.weather.has(Trouble::Upgrade) && (founds || env.chance(0.5));
-        let build = if is_old { Rules::FIRST } else { Rules::NEWEST };
+        let build = if is_old { env.weather.old_rules } else { Rules::NEWEST };
         Self {
             id,
             disk: SimDisk::new(env.random.random()),
@@ -115,7 +120,9 @@ impl Host {
             errs: false,
             wild_error_ms: None,
             founds,
-            is_retired: false,
+            claim: Claim::Blank,
+            ticket: None,
+            cannot_begin: false,
             starts_at: None,
         }
     }
@@ -128,7 +135,7 @@ impl Host {
     pub fn handle(&mut self, event: Event, env: &mut Env) {
         let result = match (&mut self.process, event) {
             (None, Event::Claims(claims)) if self.is_in_lobby => match self.settle(claims, env) {
-                Ok(_) => self.start(env).map(|()| None),
+                Ok(()) => self.start(env).map(|()| None),
                 Err(error) => Err(error.into()),
             },
             (None, Event::Tick)
@@ -156,7 +163,7 @@ impl Host {
     }
 
     fn start(&mut self, env: &mut Env) -> kestrel_replica::Result<()> {
-        self.is_in_lobby = env.origin.is_some() && self.claim().begun().is_none();
+        self.is_in_lobby = self.enter_lobby(env)?;
         if self.is_in_lobby {
             env.after(Duration::ZERO, Place::Replica(self.id), Event::AskForClaims);
             return Ok(());
@@ -169,12 +176,21 @@ impl Host {
         let is_listed = peers.contains(&id);
         let mut consensus = kestrel_consensus::Config::new(id, seed, peers, workload::genesis());
         // Operators leave the flag on, too.
-        if self.founds || (is_listed && env.chance(0.2) && !self.is_retired) {
+        if self.founds || (is_listed && env.chance(0.2)) {
             consensus.start = Start::Create;
         }
         consensus.rules = self.build;
-        let mut config = Config { allow_faults: true, ..Config::new(consensus) };
-        weather::shrink(&mut config, &mut env.random);
+        env.network.old_builds.remove(&id);
+        env.network.old_builds.extend((self.build < Rules::NEWEST).then_some(id));
+        let records = Some(RecordsConfig {
+            store: stores::store(&self.disk),
+            lineage: env.lineage.clone().unwrap_or_default(),
+            given_up_before: BlockId::FIRST,
+        });
+        let archive_bytes = env.weather.has(Trouble::Ageing).then_some(env.weather.archive_bytes);
+        let mut config =
+            Config { allow_faults: true, records, archive_bytes, ..Config::new(consensus) };
+        weather::shrink(&mut config, env.weather.has_narrow_log, &mut env.random);
         let options =
             Options { segment_bytes: env.pick(&[1_000, 8_000]), ..Options::new(id, seed) };
         self.disk.set_capacity(self.capacity);
@@ -188,10 +204,10 @@ impl Host {
         let mut clock = Clock::draw(env);
         clock.wall_error_ms = self.wild_error_ms.unwrap_or(clock.wall_error_ms);
         let stages = kestrel_replica::open(config, disk, log, clock.read(env.now))?;
-        if let Some(block) = self.discarded() {
+        if let Some(block) = self.discarded(env) {
             env.violation(format!("replica {id} has thrown away {block:?}, which was intact"));
         }
-        self.process = Some(Process::new(id, clock, stages, env));
+        self.process = Some(Process::new(id, (clock, self.disk.clone()), stages, env));
         env.plug(Place::Replica(id));
         env.count("starts");
         Ok(())
@@ -282,29 +298,32 @@ impl Host {
         self.site = to;
     }
 
-    /// Copies the disk, for a later rollback. Nothing tells a restored folder that has yet to join
-    /// its history from a copy of it, so the operator must keep none.
+    /// Copies the disk, for a later rollback.
     pub fn keep_image(&mut self) {
-        if !self.awaits_founding() {
-            self.backup = Some(self.disk.copy());
-        }
+        self.backup = Some(self.disk.copy());
     }
 
     /// Moves every folder of the old history away.
     pub fn replace_folders(&mut self, folder: SimDisk, harm: Harm) {
         (self.disk, self.harm, self.founds, self.backup) = (folder, harm, false, None);
-        (self.left_behind, self.rotten, self.intact) = Default::default();
+        (self.left_behind, self.rotten, self.intact, self.ticket, self.cannot_begin) =
+            Default::default();
     }
 
     pub fn lose(&mut self, loss: Loss, env: &mut Env) {
         self.harm = self.harm.max(Harm::Passing);
-        self.intact.clear();
+        (self.intact, self.ticket, self.cannot_begin) = Default::default();
         match (loss, &self.backup) {
             (Loss::OldFolder, _) => {
                 let site = env.pick(&Vec::from_iter(self.left_behind.keys().copied()));
                 self.go(site, self.left_behind[&site].clone());
             }
             (Loss::Rollback, Some(backup)) => self.disk = backup.copy(),
+            (Loss::Records, _) => stores::remove(&self.disk),
+            (Loss::Data, _) => {
+                let old = std::mem::replace(&mut self.disk, SimDisk::new(env.random.random()));
+                stores::copy(&old, &self.disk);
+            }
             _ => self.disk = SimDisk::new(env.random.random()),
         }
     }

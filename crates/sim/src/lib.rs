@@ -6,7 +6,7 @@
 //!
 //! What clients sent and got is judged by `kestrel-check` and replayed through the reference
 //! model. An auditor also compares every replica's feed, and looks at the disks when a block is
-//! first published.
+//! first published. Every reading of the records must equal what clients were told.
 
 mod auditor;
 mod budget;
@@ -18,6 +18,8 @@ mod faults;
 mod gateway;
 mod histories;
 mod host;
+mod ledger;
+mod lobby;
 mod marks;
 mod network;
 mod plots;
@@ -26,6 +28,7 @@ mod restores;
 mod roster;
 mod scripts;
 mod simulation;
+mod stores;
 mod upgrades;
 mod weather;
 mod workload;
@@ -57,7 +60,7 @@ pub fn run(seed: u64, without: &[Trouble]) -> Outcome {
 
 /// Runs a seed whose only faults are a script's.
 pub fn run_script(seed: u64, script: Script) -> Outcome {
-    let env = env::Env::new(seed, |weather| weather.for_script(script.founders()));
+    let env = env::Env::new(seed, |weather| weather.for_script(script));
     let mut simulation = simulation::Simulation::new(env);
     simulation.hatch(script.plot(), env::ms(0));
     simulation.run()

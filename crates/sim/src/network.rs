@@ -4,7 +4,7 @@
 use crate::env::{Env, Event, Place, Wire};
 use kestrel_check::Record;
 use kestrel_replica::PeerMessage;
-use kestrel_types::{Millis, NodeId};
+use kestrel_types::{LinkMessage, LinkVersion, LinkVersions, Millis, NodeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -16,6 +16,8 @@ pub(crate) struct Network {
     pub cuts: BTreeMap<(Place, Place), Duration>,
     /// The places that accept connections.
     listening: BTreeSet<Place>,
+    /// The replicas that last ran an old build, and so speak the link version before this one's.
+    pub old_builds: BTreeSet<NodeId>,
     wires: BTreeMap<Wire, [End; 2]>,
     dialled: u64,
     /// Since when too few replicas have run, and none has started.
@@ -33,9 +35,14 @@ impl Env {
         self.network.cuts.get(&(from, to)).is_some_and(|until| self.now < *until)
     }
 
-    pub fn send_to_peer(&mut self, from: NodeId, to: NodeId, message: PeerMessage) {
+    pub fn send_to_peer(&mut self, from: NodeId, to: NodeId, mut message: PeerMessage) {
         if self.is_cut(Place::Replica(from), Place::Replica(to)) || self.chance(self.weather.loss) {
             return;
+        }
+        if [from, to].iter().any(|id| self.network.old_builds.contains(id)) {
+            let (version, mut bytes) = (LinkVersion(LinkVersions::SPOKEN.newest.0 - 1), Vec::new());
+            message.encode(version, &mut bytes);
+            message = PeerMessage::decode(version, &bytes).expect("it was just encoded");
         }
         let copy = self.chance(self.weather.repeat).then(|| message.clone());
         for message in copy.into_iter().chain([message]) {

@@ -15,7 +15,7 @@ use kestrel_types::{NodeId, node_wire};
 use rand::seq::SliceRandom;
 use std::time::Duration;
 
-const STAGES: [Kind; 8] = [
+const STAGES: [Kind; 9] = [
     Kind::Orderer,
     Kind::LogWriter,
     Kind::Executor,
@@ -24,6 +24,7 @@ const STAGES: [Kind; 8] = [
     Kind::Keeper,
     Kind::Checkpointer,
     Kind::Archivist,
+    Kind::Recorder,
 ];
 
 const BLINK: Death = Death { power: false, down_for: ms(5) };
@@ -90,7 +91,7 @@ pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
         }
         Trouble::LostDisk => Fault::Harm(victim, loss(env), death),
         Trouble::FlippedBit => {
-            let flip = Fault::FlipBit(victim, env.pick(&["log", "checkpoint"]));
+            let flip = Fault::FlipBit(victim, env.pick(&["log", "checkpoint", "records"]));
             return then_kill(vec![(ms(0), flip)], env);
         }
         Trouble::Rot if env.chance(0.2) => return each(&Fault::Rot),
@@ -126,6 +127,8 @@ pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
         Trouble::Handover => Fault::HandOver(env.chance(0.5).then_some(victim)),
         // The operator goes by a clock of its own.
         Trouble::Members | Trouble::Upgrade => return Plot::new(),
+        // These change what the others do.
+        Trouble::Ageing | Trouble::BadSector => return Plot::new(),
         Trouble::Absence => {
             let (absent, mut plot) = (&cast[..env.draw(1..=cast.len().div_ceil(2))], Plot::new());
             let lasts = absence(ms(0), &mut plot, env);
@@ -190,6 +193,9 @@ fn wrong_result(cast: &[NodeId], lasts: Duration, env: &mut Env) -> Plot {
 fn loss(env: &mut Env) -> Loss {
     match env.weather.has(Trouble::Move) && env.chance(0.6) {
         true => Loss::OldFolder,
+        false if env.weather.has(Trouble::Ageing) && env.chance(0.3) => {
+            env.pick(&[Loss::Data, Loss::Records])
+        }
         false => env.pick(&[Loss::Wipe, Loss::Wipe, Loss::Rollback]),
     }
 }

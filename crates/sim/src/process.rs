@@ -4,9 +4,11 @@ use crate::{
     clocks::Clock,
     env::{Env, Event, Place, Wire},
 };
+use kestrel_disk::SimDisk;
 use kestrel_replica::{Input, Kind, LinkId, Now, PeerMessage, Stage, StageId, World};
 use kestrel_types::{NodeId, node_wire::FromReplica};
 use std::{
+    cell::Cell,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -16,6 +18,8 @@ struct Thread {
     inbox: Vec<Input>,
     /// Its next step. An [`Event::Step`] at any other time is stale.
     runs_at: Option<Duration>,
+    /// When the work of its last step is paid for.
+    busy_until: Duration,
 }
 
 /// A process but for its stages, which see it as their [`World`].
@@ -31,16 +35,22 @@ pub(crate) struct Shell {
 
 pub(crate) struct Process {
     stages: BTreeMap<StageId, Stage>,
+    disk: SimDisk,
     pub shell: Shell,
 }
 
 impl Process {
-    pub fn new(id: NodeId, clock: Clock, stages: Vec<Stage>, env: &mut Env) -> Self {
+    pub fn new(
+        id: NodeId,
+        (clock, disk): (Clock, SimDisk),
+        stages: Vec<Stage>,
+        env: &mut Env,
+    ) -> Self {
         let stages: BTreeMap<_, _> = stages.into_iter().map(|stage| (stage.id(), stage)).collect();
         let (threads, links) = Default::default();
         let mut shell = Shell { id, clock, threads, stall: None, links, has_exited: false };
         stages.keys().for_each(|stage| shell.wake(*stage, Duration::ZERO, env));
-        Self { stages, shell }
+        Self { stages, disk, shell }
     }
 
     /// Takes an event, and returns the kind of stage that it ran, if any.
@@ -54,7 +64,7 @@ impl Process {
             Event::Opened(wire) => {
                 shell.links.insert(wire);
                 if let Some(lineage) = env.lineage.clone() {
-                    Surroundings { shell, env }.send(wire, FromReplica::History(lineage));
+                    Surroundings::new(shell, None, env).send(wire, FromReplica::History(lineage));
                 }
             }
             Event::ToReplica(wire, message) if shell.links.contains(&wire) => {
@@ -77,15 +87,21 @@ impl Process {
         if thread.runs_at.take_if(|at| *at <= env.now).is_none() {
             return Ok(None);
         }
-        if let Some((_, until)) = shell.stall.filter(|(kind, at)| *kind == id.kind && env.now < *at)
-        {
+        let stalled_until = shell.stall.filter(|(kind, _)| *kind == id.kind).map(|it| it.1);
+        let until = thread.busy_until.max(stalled_until.unwrap_or_default());
+        if env.now < until {
             shell.wake(id, until - env.now, env);
             return Ok(None);
         }
         let inbox = std::mem::take(&mut thread.inbox);
-        let world = &mut Surroundings { shell, env };
+        let world = &mut Surroundings::new(shell, Some(id.kind), env);
+        world.charge(inbox.len() as u64);
+        self.disk.take_traffic();
         inbox.into_iter().try_for_each(|input| stage.handle(input, world))?;
-        if let Some(at) = stage.work(world)? {
+        let wake = stage.work(world)?;
+        let spent = world.charge(self.disk.take_traffic() >> 10);
+        shell.threads.entry(id).or_default().busy_until = env.now + spent;
+        if let Some(at) = wake {
             let wait = shell.clock.when(at).saturating_sub(env.now);
             shell.wake(id, wait, env);
         }
@@ -105,7 +121,9 @@ impl Shell {
     /// A step's whole effect happens at its end, so its duration is a delay before it.
     fn wake(&mut self, stage: StageId, wait: Duration, env: &mut Env) {
         let longest = match stage.kind {
-            Kind::LogWriter | Kind::Checkpointer | Kind::Archivist => env.weather.sync,
+            Kind::LogWriter | Kind::Checkpointer | Kind::Archivist | Kind::Recorder => {
+                env.weather.sync
+            }
             Kind::Orderer => env.weather.step / 4,
             _ => env.weather.step,
         };
@@ -121,24 +139,42 @@ impl Shell {
 struct Surroundings<'a> {
     shell: &'a mut Shell,
     env: &'a mut Env,
+    stage: Option<Kind>,
+    spent: Cell<Duration>,
 }
 
-impl Surroundings<'_> {
+impl<'a> Surroundings<'a> {
+    fn new(shell: &'a mut Shell, stage: Option<Kind>, env: &'a mut Env) -> Self {
+        Self { shell, env, stage, spent: Cell::default() }
+    }
+
+    /// Gives what the step has cost so far.
+    fn charge(&self, units: u64) -> Duration {
+        self.spent.update(|spent| spent + self.env.weather.work * units as u32);
+        self.spent.get()
+    }
+
     fn send(&mut self, wire: Wire, message: FromReplica) {
+        self.charge(1);
         self.env.send(Place::Replica(self.shell.id), wire, Event::FromReplica(wire, message));
     }
 }
 
 impl World for Surroundings<'_> {
     fn now(&self) -> Now {
-        self.shell.clock.read(self.env.now)
+        // The executor looks at the clock between calls, which so use up a trial's window.
+        let spent =
+            if self.stage == Some(Kind::Executor) { self.charge(2) } else { Duration::ZERO };
+        self.shell.clock.read(self.env.now + spent)
     }
 
     fn post(&mut self, input: Input) {
+        self.charge(1);
         self.shell.post([input], self.env);
     }
 
     fn to_peer(&mut self, peer: NodeId, message: PeerMessage) {
+        self.charge(1);
         self.env.send_to_peer(self.shell.id, peer, message);
     }
 

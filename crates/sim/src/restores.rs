@@ -1,132 +1,173 @@
-//! An operator who restores the cluster, and the wait of restored and empty folders for a history.
+//! An operator who restores the cluster, and sees to it that every folder joins the new history.
 //!
-//! The backup is of the best log that any disk has. So nothing that was acknowledged is abandoned,
-//! and every promise must hold across the restore.
+//! The backup is of the best log that any disk has. If it is restored whole, nothing that was
+//! acknowledged is abandoned. If to an earlier boundary, every promise must hold of what it kept.
 
 use crate::{
+    Trouble,
+    budget::Cost,
     env::{Env, Event, Place, ms},
-    host::{Death, Harm, Host},
+    faults::{Fault, Loss},
+    host::{Death, Harm},
+    lobby::Standing,
     marks,
+    roster::Ids,
     simulation::Simulation,
+    stores,
 };
-use kestrel_check::Record;
-use kestrel_disk::{Disk, SimDisk};
+use kestrel_checkpoint::Manifest;
+use kestrel_disk::SimDisk;
 use kestrel_log::Options;
-use kestrel_replica::{Copying, Verified, history::*};
-use kestrel_types::{NodeId, codec};
+use kestrel_replica::{Copied, Copying, Verified, history::*};
+use kestrel_types::{BlockId, Boundary, Lane, NodeId};
 use rand::Rng;
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::sync::Arc;
 
-/// Stands for what a node keeps in `identity.json` and `tickets.json`.
-const CLAIM_FILE: &str = "claim.json";
+/// How often the operator looks for folders that cannot join.
+const MEND_EVERY: std::time::Duration = ms(1_500);
+
+/// The run's one backup, and what has become of it.
+pub(crate) struct Restore {
+    backup: SimDisk,
+    pub origin: Origin,
+    voters: Ids,
+    pub without: Vec<NodeId>,
+    /// The founders that have begun the history, and the tickets that they began it with.
+    pub joined: Ids,
+    pub tickets: Vec<Ticket>,
+}
+
+impl Restore {
+    fn founders(&self) -> Ids {
+        self.voters.iter().copied().filter(|id| !self.without.contains(id)).collect()
+    }
+}
 
 impl Simulation {
     /// Does nothing unless that log's folder is whole, or if there has been a restore already.
     pub(crate) fn restore(&mut self) {
+        let env = &mut self.env;
         let best =
             self.hosts.values().max_by_key(|host| host.last_entry()).expect("there are hosts");
-        if self.env.origin.is_some() || best.harm != Harm::None || best.errs {
+        let is_sound = best.harm == Harm::None && !best.errs;
+        if env.restore.is_some() || !is_sound || best.unrecorded(env).is_some() {
             return;
         }
-        let Some((backup, verified)) = copy(&best.disk, best.id, &mut self.env) else { return };
-        let (origin, voters) = (Origin::of(&verified), &verified.end.membership.voters);
+        let Some(mut copy) = copy(&best.disk, best.id, None, env) else { return };
+        // The operator's idea of the members and of the rules does not go back.
+        let may_abandon = !env.weather.has(Trouble::Members) && !env.weather.has(Trouble::Upgrade);
+        let opened = self.clients.iter().map(|it| it.opened_in.map(|block| block.number));
+        let opened = opened.collect::<Option<Vec<_>>>().and_then(|all| all.into_iter().max());
+        let checkpoint = Manifest::read(&best.disk).ok().flatten().map(|it| it.stamp.boundary.0);
+        let earlier = (copy.1.earliest.0..=checkpoint.unwrap_or(0)).map(Boundary);
+        let earlier =
+            Vec::from_iter(earlier.filter(|it| opened.is_some_and(|at| at <= it.block())));
+        let until =
+            (may_abandon && !earlier.is_empty() && env.chance(0.8)).then(|| env.pick(&earlier));
+        if until.is_some() {
+            let Some(shorter) = self::copy(&best.disk, best.id, until, env) else { return };
+            copy = shorter;
+        }
+        let (backup, _, verified) = copy;
         if verified.end.cursor.block.0 == 0 {
             return;
         }
-        let env = &mut self.env;
+        stores::back_up(&best.disk, &backup, &verified);
+        let (origin, voters) = (Origin::of(&verified), verified.end.membership.voters);
         let absent = env.pick(&Vec::from_iter(voters.iter().copied()));
         let without = Vec::from_iter((voters.len() > 2 && env.chance(0.4)).then_some(absent));
-        tracing::info!(%origin, ?without, "restores");
-        for host in self.hosts.values_mut().filter(|host| host.starts_at.is_some()) {
-            host.die(Death { power: false, down_for: env.millis(1..600) }, env);
-            host.is_retired = verified.end.membership.removed.contains(&host.id);
-            if voters.contains(&host.id) && !without.contains(&host.id) {
-                let (folder, _) = copy(&backup, host.id, env).expect("a whole backup restores");
-                let ticket = Ticket { number: env.random.random(), time: host.wall(env) };
-                let founder =
-                    Founder::new(origin.clone(), &without, ticket).expect("most found it");
-                store(&folder, &Claim::Founder(founder)).expect("a new disk works");
-                host.replace_folders(folder, Harm::None);
-            } else {
-                let harm = if voters.contains(&host.id) { Harm::Passing } else { Harm::None };
-                host.replace_folders(SimDisk::new(env.random.random()), harm);
-            }
-        }
+        let (joined, tickets) = Default::default();
+        env.restore = Some(Restore { backup, origin, voters, without, joined, tickets });
+        env.after(MEND_EVERY, Place::Fate, Event::Cure(Fault::MendRestore));
+        self.restore_all();
+        until.into_iter().for_each(|boundary| self.abandon_after(boundary));
+        self.env.cue("done: restored");
+    }
+
+    fn restore_all(&mut self) {
+        let restore = self.env.restore.as_mut().expect("there is a backup");
+        tracing::info!(origin = %restore.origin, without = ?restore.without, "restores");
+        (restore.joined, restore.tickets, self.env.lineage) = Default::default();
+        let used = self.hosts.values().filter(|host| host.starts_at.is_some());
+        Vec::from_iter(used.map(|host| host.id)).into_iter().for_each(|id| self.restore_one(id));
         // Links keep histories apart, and a gateway starts afresh in a new one.
-        env.forget_peer_messages();
-        self.paused.values_mut().for_each(|held| held.retain(|it| !matches!(it, Event::Peer(..))));
-        self.gateways.iter_mut().for_each(|gateway| gateway.die(ms(10), env));
-        self.auditor.forget_the_dead(&self.hosts);
-        env.origin = Some(origin);
-        env.cue("done: restored");
+        self.env.forget_peer_messages();
+        let is_of_peers = |it: &Event| matches!(it, Event::Peer(..) | Event::Claims(_));
+        self.paused.values_mut().for_each(|held| held.retain(|it| !is_of_peers(it)));
+        self.gateways.iter_mut().for_each(|gateway| gateway.die(ms(10), &mut self.env));
     }
 
-    /// One round of a waiting replica's questions. It acts on the answers a little later.
-    pub(crate) fn gather_claims(&mut self, id: NodeId) {
-        let (env, own) = (&mut self.env, Place::Replica(id));
-        let mut claims = BTreeMap::new();
-        for host in self.hosts.values().filter(|it| it.process.is_some() || it.is_in_lobby) {
-            let peer = Place::Replica(host.id);
-            let is_cut =
-                env.is_cut(own, peer) || env.is_cut(peer, own) || env.chance(env.weather.loss);
-            if host.id == id || !(is_cut || self.paused.contains_key(&peer)) {
-                claims.insert(host.id, host.claim());
+    fn restore_one(&mut self, id: NodeId) {
+        let (host, env) = (self.hosts.get_mut(&id).expect("all machines exist"), &mut self.env);
+        host.die(Death { power: false, down_for: env.millis(1..600) }, env);
+        let restore = env.restore.as_ref().expect("there is a backup");
+        if restore.founders().contains(&id) {
+            let backup = restore.backup.clone();
+            let (folder, _, verified) =
+                copy(&backup, id, None, env).expect("a whole backup restores");
+            if host.harm == Harm::None && env.chance(0.7) {
+                stores::copy(&host.disk, &folder);
+            }
+            stores::restore(&backup, &folder, &verified);
+            Standing::Restored.store(&folder).expect("a new disk works");
+            host.replace_folders(folder, Harm::None);
+        } else {
+            let harm = if restore.voters.contains(&id) { Harm::Passing } else { Harm::None };
+            host.replace_folders(SimDisk::new(env.random.random()), harm);
+        }
+        self.auditor.forget_the_dead(&self.hosts);
+    }
+
+    /// Clients read afresh, and all that was seen after the boundary is struck from the history.
+    fn abandon_after(&mut self, boundary: Boundary) {
+        let last = BlockId { number: boundary.block(), lane: Lane::Slow };
+        tracing::info!(%boundary, "abandons all after");
+        self.env.count("restores that abandon blocks");
+        self.env.take_back(last);
+        self.auditor.take_back(last);
+        self.clients.iter_mut().for_each(|client| client.start_afresh(&mut self.env));
+    }
+
+    /// Does what the runbook says for a restored folder that cannot join.
+    pub(crate) fn mend_restore(&mut self) {
+        self.env.after(MEND_EVERY, Place::Fate, Event::Cure(Fault::MendRestore));
+        let restore = self.env.restore.as_ref().expect("there is a backup");
+        let (has_begun, could_commit) =
+            (!restore.joined.is_empty(), restore.joined.len() > restore.voters.len() / 2);
+        let is_stuck = |id: &NodeId| match (&self.hosts[id], has_begun) {
+            (host, _) if host.awaits_founding() && host.cannot_begin => true,
+            (host, true) => host.ticket.is_some_and(|it| !restore.tickets.contains(&it)),
+            (host, false) => !host.awaits_founding(),
+        };
+        for id in Vec::from_iter(restore.founders().into_iter().filter(is_stuck)) {
+            if !has_begun {
+                self.env.count("folders restored again");
+                self.restore_one(id);
+            } else if !could_commit {
+                self.env.count("restores begun again");
+                return self.restore_all();
+            } else if self.affords(Cost::Disk(id)) {
+                self.env.count("restored folders emptied");
+                self.inflict(Fault::Harm(id, Loss::Wipe, Death { power: false, down_for: ms(10) }));
+            } else if self.env.now > self.env.weather.storm + 4 * MEND_EVERY {
+                self.env.cut_short("too many restored folders were lost");
             }
         }
-        let delay = env.millis(10..100);
-        env.after(delay, own, Event::Claims(claims));
     }
-}
-
-impl Host {
-    /// What its folder says of its history, once there has been a restore.
-    pub(crate) fn claim(&self) -> Claim {
-        let bytes = self.disk.copy().read(CLAIM_FILE).expect("a copy works");
-        bytes.map_or(Claim::Blank, |bytes| codec::decode(&bytes).expect("no fault touches it"))
-    }
-
-    /// Joins a history if these claims allow it, and says whether it did.
-    pub(crate) fn settle(
-        &mut self,
-        mut claims: BTreeMap<NodeId, Claim>,
-        env: &mut Env,
-    ) -> io::Result<bool> {
-        let (begun, tickets) = if let Claim::Founder(founder) = self.claim() {
-            let Ok((begun, tickets)) = founder.hear(&claims) else { return Ok(false) };
-            let end = env.origin.as_ref().expect("it was restored").end();
-            let log = (Arc::new(self.disk.clone()) as _, self.witness());
-            kestrel_replica::begin_history(log, (self.id, env.random.random()), end, begun.id)?;
-            env.cue("a restored folder begins its history");
-            (begun, tickets)
-        } else {
-            claims.remove(&self.id);
-            let voters = env.roster.voters.iter().copied().collect();
-            let Ok(begun) = for_blank(&claims, (self.id, &voters), false) else { return Ok(false) };
-            env.cue("an empty folder joins a restored history");
-            (begun, Vec::new())
-        };
-        let lineage = begun.lineage();
-        match env.lineage.replace(lineage.clone()) {
-            None => lineage.0.iter().for_each(|fork| env.record(Record::Restored(*fork))),
-            Some(first) if first == lineage => {}
-            Some(first) => env.violation(format!("one restore began {first:?} and {lineage:?}")),
-        }
-        store(&self.disk, &Claim::Founded(begun, tickets)).map(|()| true)
-    }
-}
-
-fn store(disk: &SimDisk, claim: &Claim) -> io::Result<()> {
-    disk.replace(CLAIM_FILE, &codec::encode(claim))
 }
 
 /// Backs a folder up or restores one, unless the result would lack something.
-fn copy(from: &SimDisk, owner: NodeId, env: &mut Env) -> Option<(SimDisk, Verified)> {
+fn copy(
+    from: &SimDisk,
+    owner: NodeId,
+    until: Option<Boundary>,
+    env: &mut Env,
+) -> Option<(SimDisk, Copied, Verified)> {
     let (to, log) = (SimDisk::new(env.random.random()), Options::new(owner, env.random.random()));
-    let copying =
-        Copying { from: Arc::new(from.copy()), to: Arc::new(to.clone()), log, until: None };
-    marks::unheard(|| copying.run()).ok().filter(|copied| copied.lacks.is_empty())?;
+    let copying = Copying { from: Arc::new(from.copy()), to: Arc::new(to.clone()), log, until };
+    let copied = marks::unheard(|| copying.run()).ok().filter(|copied| copied.lacks.is_empty())?;
     match marks::unheard(|| kestrel_replica::verify(Arc::new(to.clone()), 1, |_, _| {})) {
-        Ok(verified) if verified.lacks.is_empty() => Some((to, verified)),
+        Ok(verified) if verified.lacks.is_empty() => Some((to, copied, verified)),
         other => {
             env.violation(format!("a copy passed for whole, but verifying it gives {other:?}"));
             None

@@ -7,7 +7,7 @@ use crate::{
     plots::Plot,
 };
 use kestrel_replica::Kind;
-use kestrel_types::NodeId;
+use kestrel_types::{NodeId, node_wire::Control};
 
 /// A run's only faults.
 #[derive(Clone, Copy, Debug)]
@@ -20,11 +20,19 @@ pub enum Script {
     LoneState,
     /// A replica fetches a checkpoint while its archive is stuck, and then loses power.
     HastyCheckpoint,
+    /// A replica is away for over a minute, and the log can reach it only in tiny pieces.
+    LongWayBehind,
+    /// Both founders are replaced. After a restore they are started empty, as they first were.
+    RetiredFounders,
 }
 
 impl Script {
     pub(crate) fn founders(self) -> usize {
-        if matches!(self, Self::LoneState) { 2 } else { 5 }
+        if matches!(self, Self::LoneState | Self::RetiredFounders) { 2 } else { 5 }
+    }
+
+    pub(crate) fn storm(self) -> std::time::Duration {
+        ms(if matches!(self, Self::LongWayBehind) { 80_000 } else { 8_000 })
     }
 
     pub(crate) fn plot(self) -> Plot {
@@ -44,6 +52,23 @@ impl Script {
                 (5_500, Fault::FlipBit(first, "checkpoint")),
                 (5_500, Fault::Away(first, down(false, 10))),
             ],
+            Self::LongWayBehind => vec![(1_000, Fault::Away(first, down(false, 80_000)))],
+            Self::RetiredFounders => {
+                let add = |id| Fault::Ask(Control::AddObserver { id, address: "spare".into() });
+                let [third, fourth] = [3, 4].map(NodeId);
+                vec![
+                    (900, add(third)),
+                    (1_200, add(fourth)),
+                    (3_000, Fault::Ask(Control::Promote(third))),
+                    (3_500, Fault::Ask(Control::Promote(fourth))),
+                    (4_000, Fault::HandOver(Some(third))),
+                    (5_000, Fault::Ask(Control::Remove(first))),
+                    (5_500, Fault::Ask(Control::Remove(second))),
+                    (6_500, Fault::Restore),
+                    (6_500, Fault::LeaveCreateOn(first)),
+                    (6_500, Fault::LeaveCreateOn(second)),
+                ]
+            }
             Self::HastyCheckpoint => {
                 let (one, rest) = (vec![Place::Replica(first)], others.map(Place::Replica));
                 vec![

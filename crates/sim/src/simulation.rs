@@ -16,7 +16,7 @@ use crate::{
 };
 use kestrel_check::Record;
 use kestrel_types::{
-    Boundary, NodeId, Rules, STEP_BACK_MIN,
+    Boundary, NodeId, STEP_BACK_MIN,
     node_wire::{self, Control},
 };
 use std::{borrow::Cow, collections::BTreeMap, time::Duration};
@@ -28,7 +28,7 @@ pub(crate) struct Simulation {
     pub env: Env,
     pub hosts: BTreeMap<NodeId, Host>,
     pub gateways: Vec<GatewayHost>,
-    clients: Vec<Client>,
+    pub clients: Vec<Client>,
     pub auditor: Auditor,
     /// The events that each paused process has yet to see.
     pub paused: BTreeMap<Place, Vec<Event>>,
@@ -53,7 +53,7 @@ impl Simulation {
         let first_fault = env.pick(&[0, 1_000, 1_000, 2_000]);
         env.after(ms(first_fault), Place::Fate, Event::Tick);
         if env.weather.has(Trouble::Upgrade) {
-            env.record(Record::Rules { since: Boundary(0), rules: Rules::FIRST });
+            env.record(Record::Rules { since: Boundary(0), rules: env.weather.old_rules });
         }
         if env.time_tolerance().is_none_or(|tolerance| tolerance >= STEP_BACK_MIN) {
             env.record(Record::WrongClocks);
@@ -75,7 +75,7 @@ impl Simulation {
     pub fn run(mut self) -> Outcome {
         let prologue = plots::prologue(&mut self.env);
         self.hatch(prologue, Duration::ZERO);
-        while !self.over && !self.env.has_violation() {
+        while !self.over && !self.env.has_violation() && !self.env.is_cut_short {
             let (place, event) = self.env.next_event();
             self.deliver(place, event);
             marks::take().into_iter().for_each(|message| self.env.cue(format!("path: {message}")));
@@ -200,9 +200,9 @@ impl Simulation {
         }
         let (closing, env) = (self.closing.get_or_insert_default(), &mut self.env);
         env.after(ms(150), Place::Fate, Event::Tick);
-        match closing.attempt(&mut self.auditor, &self.clients, env) {
+        match closing.attempt(&mut self.auditor, (&self.clients, &self.hosts), env) {
             Ok(()) => {
-                self.auditor.record_missed(&self.hosts, env);
+                self.auditor.record_missed(&self.hosts, self.auditor.leader(), env);
                 self.over = true;
             }
             Err(problem) if env.now > env.weather.storm + RECOVERY_MAX => {

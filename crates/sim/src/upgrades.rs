@@ -1,5 +1,5 @@
 //! An operator who upgrades, rolls back and activates in any order, on a cluster that was founded
-//! under the first rules.
+//! under any earlier rules.
 
 use crate::{
     env::{Event, Place},
@@ -26,7 +26,7 @@ impl Simulation {
             0..8 if !old.is_empty() => (env.pick(&old), Rules::NEWEST, "fault: upgrade"),
             // Once an activation is logged, the old build must stop by itself.
             8 if !new.is_empty() && env.chance(0.5) => {
-                (env.pick(&new), Rules::FIRST, "fault: rollback of a build")
+                (env.pick(&new), env.weather.old_rules, "fault: rollback of a build")
             }
             _ if env.counted("done: activated") > 0 => return,
             _ => {

@@ -3,11 +3,11 @@
 //! Most seeds turn most troubles off. That reaches deep states which a little of everything
 //! never would, because the cluster gets far enough between faults.
 
-use crate::env::ms;
+use crate::{Script, env::ms};
 use kestrel_checkpoint::Tuning;
 use kestrel_consensus::Limits;
 use kestrel_replica::Config;
-use kestrel_types::NodeId;
+use kestrel_types::{NodeId, Rules};
 use rand::{Rng, seq::IndexedRandom};
 use std::time::Duration;
 
@@ -37,7 +37,7 @@ troubles! {
     FullDisk,
     /// A disk is wiped or goes back in time.
     LostDisk,
-    /// A bit flips in a log or a checkpoint.
+    /// A bit flips in a log, a checkpoint or the records.
     FlippedBit,
     /// Bits flip in any number of archives.
     Rot,
@@ -69,6 +69,10 @@ troubles! {
     Turnabout,
     /// The operator restores the whole cluster from a backup.
     Restore,
+    /// Archives keep only seconds, and the storm comes once they have dropped the first blocks.
+    Ageing,
+    /// Where a bit would flip, a sector may become unreadable instead.
+    BadSector,
 }
 
 impl Trouble {
@@ -82,7 +86,13 @@ pub(crate) struct Weather {
     pub founders: usize,
     /// The operator removes no voter below this.
     pub voters_min: usize,
-    /// How long faults go on.
+    /// How long the venue runs before the first fault.
+    pub youth: Duration,
+    /// The archives' retention, if it is ever reached.
+    pub archive_bytes: u64,
+    /// The rules that an old build supports.
+    pub old_rules: Rules,
+    /// When faults end.
     pub storm: Duration,
     /// The storm is prolonged until replicas have started this often.
     pub starts_min: u64,
@@ -104,6 +114,11 @@ pub(crate) struct Weather {
     pub delay: Duration,
     pub sync: Duration,
     pub step: Duration,
+    /// What a stage is charged for each message that it takes or sends, and for each kilobyte that
+    /// it reads or writes.
+    pub work: Duration,
+    /// Whether every replica has the smallest window for the log, and keeps the most of it.
+    pub has_narrow_log: bool,
     /// How far a clock's rate may be off, in thousandths.
     pub drift: u64,
     /// The replica that may compute wrong results.
@@ -128,6 +143,8 @@ impl Weather {
             Trouble::Members | Trouble::Turnabout => random.random_bool(0.5),
             // One rules out others, and the other undoes them.
             Trouble::WildClock | Trouble::Restore => random.random_bool(0.25),
+            // It makes a run twice as long.
+            Trouble::Ageing => random.random_bool(0.3),
             _ => random.random_bool(density),
         });
         let troubles = troubles.map(|trouble| trouble.bit()).sum();
@@ -144,6 +161,9 @@ impl Weather {
             change_gap: ms(one_of(random, &[200, 600, 2_000])),
             aim: one_of(random, &[0.0, 0.1, 0.3, 0.6]),
             long_absence,
+            youth: ms(random.random_range(11_000..20_000)),
+            archive_bytes: one_of(random, &[15_000, 40_000]),
+            old_rules: Rules(random.random_range(1..Rules::NEWEST.0)),
             storm: ms(random.random_range(3_000..9_000)),
             fault_gap: ms(one_of(random, &[300, 800, 1_500, 3_000, 3_000])),
             loss: one_of(random, &[0.0, 0.0, 0.0, 0.01, 0.1, 0.3]),
@@ -152,6 +172,8 @@ impl Weather {
             delay: ms(one_of(random, &[1, 1, 5, 30])),
             sync: ms(one_of(random, &[1, 5, 20, 80])),
             step: Duration::from_micros(one_of(random, &[100, 1_000, 8_000])),
+            work: Duration::from_micros(one_of(random, &[0, 5, 50, 200])),
+            has_narrow_log: false,
             drift: one_of(random, &[0, 0, 10, 250]),
             think: ms(one_of(random, &[60, 200, 400])),
             erring: NodeId(random.random_range(1..=3)),
@@ -183,6 +205,12 @@ impl Weather {
         self.without(&[Trouble::ClockJump])
     }
 
+    /// Puts the youth before the storm, in a run that has one.
+    pub fn begin(self) -> Self {
+        let youth = if self.has(Trouble::Ageing) { self.youth } else { Duration::ZERO };
+        Self { youth, storm: youth + self.storm, ..self }
+    }
+
     pub fn has(&self, trouble: Trouble) -> bool {
         self.troubles & trouble.bit() != 0
     }
@@ -207,21 +235,27 @@ impl Weather {
     }
 
     /// Calm, and without random faults.
-    pub fn for_script(mut self, founders: usize) -> Self {
+    pub fn for_script(mut self, script: Script) -> Self {
         self.calm();
-        Self { storm: ms(8_000), troubles: 0, founders, voters_min: founders, ..self }
+        let founders = script.founders();
+        if matches!(script, Script::LongWayBehind) {
+            (self.has_narrow_log, self.delay, self.think) = (true, ms(30), ms(100));
+            (self.sync, self.step) = (ms(20), ms(8));
+        }
+        Self { storm: script.storm(), troubles: 0, founders, voters_min: founders, ..self }
     }
 
-    /// Ends the network's troubles and the slowest disks.
+    /// Ends the network's troubles and the slowest disks and processors.
     pub fn calm(&mut self) {
         (self.loss, self.repeat, self.straggle) = (0.0, 0.0, 0.0);
         self.sync = self.sync.min(ms(20));
+        self.work = self.work.min(Duration::from_micros(20));
     }
 }
 
 /// Shrinks a replica's sizes, so that a few seconds of light traffic cross all of them. None may
 /// change a result, so each start of each replica draws its own.
-pub(crate) fn shrink(config: &mut Config, random: &mut impl Rng) {
+pub(crate) fn shrink(config: &mut Config, is_narrow: bool, random: &mut impl Rng) {
     config.consensus.limits = Limits {
         piece_bytes: one_of(random, &[200, 2_000, 256 << 10]),
         appends_in_flight: one_of(random, &[8, 64]),
@@ -230,6 +264,10 @@ pub(crate) fn shrink(config: &mut Config, random: &mut impl Rng) {
         retain_bytes: one_of(random, &[0, 5_000, 256 << 20]),
         retain_entries: one_of(random, &[0, 30, 20_000]),
     };
+    if is_narrow {
+        config.consensus.limits =
+            Limits { piece_bytes: 200, appends_in_flight: 8, ..Limits::default() };
+    }
     config.consensus.timing.settle_window = ms(one_of(random, &[20, 72]));
     config.planners = random.random_range(0..3);
     config.checkpoint_boundaries = random.random_range(1..4);

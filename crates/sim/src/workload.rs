@@ -193,6 +193,10 @@ fn call(sender: AccountId, orders: &mut u64, env: &mut Env) -> Op {
             if script.len() == 4 { probe::Ending::RetryIfRefused } else { probe::Ending::Retry };
         let handed = script.split_off(2);
         script.push(probe::scripted(&handed, ending));
+    } else if script.len() == 3 {
+        // Before rules 4 this traps.
+        let left = script.split_off(1);
+        script.insert(0, probe::deferred(&left));
     }
     if env.chance(0.3) {
         script.push(if env.chance(0.5) { probe::abort("no") } else { probe::trap() });

@@ -136,6 +136,17 @@ fn the_only_replica_with_a_state_gets_a_second_witness_by_lending_its_log() {
 }
 
 #[test]
+fn a_replica_is_not_sent_more_log_than_it_can_fetch_in_time() {
+    assert!(run_script(Script::LongWayBehind, 1, "path: skipped ahead in the log") > 0);
+}
+
+#[test]
+fn founders_that_were_replaced_found_no_second_venue() {
+    let ignored = "path: ignoring --create, as the venue has run before";
+    assert!(run_script(Script::RetiredFounders, 8, ignored) > 0);
+}
+
+#[test]
 fn a_fetched_checkpoint_waits_until_the_archive_is_durable() {
     assert!(run_script(Script::HastyCheckpoint, 24, "path: fetched a checkpoint") > 0);
 }

@@ -1,9 +1,9 @@
-//! Actions: a program's messages to the fast lane, and additions to its counters.
+//! Actions: a program's messages to the fast lane.
 
-use crate::{block::Block, host::Host, storage::StorageKey};
-use kestrel_exchange::HINT_DISTANCE;
+use crate::{block::Block, host::Host};
+use kestrel_exchange::Foresight;
 use kestrel_types::*;
-use kestrel_vm::{OpResult, Traded, draft_value, gas, limits::COUNTERS_MAX};
+use kestrel_vm::{OpResult, Traded, gas};
 
 /// What the exchange counts for an operation itself, which the host call's fixed gas has paid for.
 pub const OWN_WORK: u64 = 1;
@@ -17,11 +17,12 @@ impl Host<'_> {
         work_left: u64,
     ) -> Traded {
         let mut traded = Traded { results: Vec::with_capacity(ops.len()), ..Traded::default() };
-        ops.iter().take(HINT_DISTANCE).for_each(|op| self.exchange.expect(account, op));
-        for (at, op) in ops.iter().enumerate() {
-            if let Some(ahead) = ops.get(at + HINT_DISTANCE) {
-                self.exchange.expect(account, ahead);
-            }
+        // A few operations have nothing to overlap their waits with.
+        let foresight: Option<Foresight> =
+            (ops.len() >= 4).then(|| ops.iter().map(|op| (account, op)).collect());
+        let mut ahead = foresight.as_ref().map(|it| Box::new(it.start()));
+        for op in ops {
+            ahead.iter_mut().for_each(|ahead| self.exchange.look_ahead(ahead));
             let stakes = || self.exchange.stake_count(account);
             traded.work += gas::searching(op, stakes, self.snapshot.rules);
             let Some(left) = work_left.checked_sub(traded.work) else { return too_much(work_left) };
@@ -30,12 +31,17 @@ impl Host<'_> {
                 return too_much(work_left);
             };
             traded.work += work - OWN_WORK;
-            let result = match self.block.output.raw.events[first].1 {
-                Event::Gone(_) => OpResult::Gone,
-                Event::Rejected { reason, .. } => OpResult::Rejected(reason),
-                _ => OpResult::Done,
-            };
+            let mut events = self.block.output.raw.events[first..].iter().map(|it| &it.1);
+            let result =
+                match events.find(|it| matches!(it, Event::Gone(_) | Event::Rejected { .. })) {
+                    Some(Event::Gone(_)) => OpResult::Gone,
+                    Some(&Event::Rejected { reason, .. }) => OpResult::Rejected(reason),
+                    _ => OpResult::Done,
+                };
             traded.results.push(result);
+            if let Op::Quote(ladder) = op {
+                traded.results.extend(std::iter::repeat_n(result, ladder.levels()));
+            }
             self.collect_fills(account, None, first, &mut traded);
             if strict && result.refusal().is_some() {
                 break;
@@ -73,33 +79,18 @@ impl Host<'_> {
         for (at, (account, event)) in (first as u32..).zip(&self.block.output.raw.events[first..]) {
             let Event::Filled(fill) = event else { continue };
             if *account == actor {
+                if traded.fills.is_empty() {
+                    // Each trade has an event for either side.
+                    let most = (self.block.output.raw.events.len() - first).div_ceil(2);
+                    traded.fills.reserve_exact(most);
+                    self.fills.reserve(most);
+                }
                 traded.fills.push(**fill);
             }
             if *account == actor || Some(*account) == liquidated {
                 self.fills.push(at);
             }
         }
-    }
-
-    pub fn add(&mut self, key: &StorageKey, amounts: &[i128]) -> Result<(), Reject> {
-        let storage = &self.snapshot.storage;
-        self.block.storage.update(key, |written| {
-            let at_boundary = written.is_none().then(|| storage.get(key)).flatten();
-            let zeroes = &[0; COUNTERS_MAX * size_of::<i128>()][..size_of_val(amounts)];
-            let old = written.unwrap_or(&at_boundary).as_deref().unwrap_or(zeroes);
-            if old.len() != zeroes.len() {
-                return Err(Reject::AmountOutOfRange);
-            }
-            let add = |value: &mut [u8]| {
-                for (counter, amount) in value.as_chunks_mut().0.iter_mut().zip(amounts) {
-                    let sum = i128::from_le_bytes(*counter).checked_add(*amount);
-                    let sum = sum.filter(|sum| *sum >= 0).ok_or(Reject::AmountOutOfRange)?;
-                    *counter = sum.to_le_bytes();
-                }
-                Ok(())
-            };
-            draft_value(old, add).map(Some)
-        })
     }
 
     pub fn take(
@@ -109,7 +100,7 @@ impl Host<'_> {
         amount: Atoms,
     ) -> Result<(), Reject> {
         let Self { exchange, block: Block { cash, output, .. }, snapshot, .. } = self;
-        cash.update(&program, |written| {
+        cash.update(program, |_, written| {
             exchange.debit(from, amount, TransferReason::Program(program), &mut output.raw)?;
             Ok(snapshot.cash(program, written) + amount)
         })
@@ -117,7 +108,7 @@ impl Host<'_> {
 
     pub fn pay(&mut self, program: AccountId, to: AccountId, amount: Atoms) -> Result<(), Reject> {
         let Self { exchange, block: Block { cash, output, .. }, snapshot, .. } = self;
-        cash.update(&program, |written| {
+        cash.update(program, |_, written| {
             let left = snapshot.cash(program, written) - amount;
             if left < Atoms::ZERO {
                 return Err(Reject::CashShort);

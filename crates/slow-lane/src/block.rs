@@ -3,11 +3,28 @@
 //! This is the one undo journal over both lanes. Actions change the real books at once, behind a
 //! savepoint; storage, cash, new programs and output stay here.
 
-use crate::{draft::Draft, output::*, storage::StorageKey, touched::*, trace::Ended};
+use crate::{
+    draft::Draft, output::*, prefetch, prefetch_end, storage::StorageKey, touched::*, trace::*,
+};
 use bytes::Bytes;
+use foldhash::HashMap;
 use kestrel_exchange::{Appraiser, Exchange, Savepoint};
 use kestrel_types::*;
 use kestrel_vm::{Code, Run};
+
+/// The most calls of one slow block. However long the queue, a seal looks at no more of it.
+pub(crate) const BLOCK_CALLS_MAX: usize = 65_536;
+/// A trial starts no call once its receipts hold this much. Feeds keep twice as much to resume from.
+const RECEIPT_BYTES_MAX: usize = 64 << 20;
+
+/// Nor once so many calls have used this much. It bounds heavy computing, which every replica must
+/// repeat, and not a crowd of light calls.
+pub(crate) fn gas_max(calls: usize) -> Gas {
+    Gas(4_000_000_000).max(Gas(120_000 * calls as u64))
+}
+
+/// How many calls ahead a block learns of their keys.
+pub(crate) const KEYS_AHEAD: usize = 8;
 
 /// A point between two calls, or within one.
 #[derive(Clone, Copy)]
@@ -16,6 +33,8 @@ pub(crate) struct Mark {
     output: OutputMark,
     deployed: usize,
     storage: usize,
+    growth: usize,
+    memory: usize,
     cash: usize,
 }
 
@@ -33,32 +52,85 @@ pub(crate) struct Block {
     /// The point before each call.
     pub calls: Vec<Mark>,
     pub deployed: Vec<Deployed>,
-    pub gas: Gas,
+    gas: Gas,
+    receipt_bytes: usize,
     pub storage: Draft<StorageKey, Option<Bytes>>,
+    /// What each write of the running call has added to its program's memory.
+    pub growth: Vec<(AccountId, i32)>,
+    /// The bytes that each deployer's programs use.
+    pub memory: Draft<AccountId, MemoryInfo>,
+    /// By program, as far as the block has asked.
+    pub deployers: HashMap<AccountId, Option<AccountId>>,
     pub cash: Draft<AccountId, Atoms>,
     pub output: BlockOutput,
+    /// The keys of the next calls, by their places in the block.
+    coming: [KeyHashes; KEYS_AHEAD],
     pub touched: Touched,
     pub appraiser: Appraiser,
     /// Finished runs, which take microseconds each to free.
     pub spent: Vec<Run>,
 }
 
+/// What one block leaves to the next.
+#[derive(Default)]
+pub(crate) struct Room {
+    output: Spare,
+    /// The keys and writes of storage for each call, rounded down.
+    per_call: (usize, usize),
+}
+
+impl Room {
+    pub fn fit(&mut self, block: &Block) {
+        const PER_CALL_MAX: usize = 8;
+        let (keys, writes) = block.storage.size();
+        let per_call = |count: usize| PER_CALL_MAX.min(count / block.calls.len().max(1));
+        self.per_call = (per_call(keys), per_call(writes));
+    }
+}
+
 impl Block {
     /// Makes room for about `calls` calls, since growing by copying would use up the window.
-    pub fn new(exchange: &Exchange, calls: usize) -> Self {
+    pub fn new(exchange: &Exchange, calls: usize, room: &Room) -> Self {
+        let (keys, writes) = room.per_call;
         Self {
             start: exchange.savepoint(),
             calls: Vec::with_capacity(calls),
             gas: Gas::ZERO,
-            storage: Draft::with_capacity(calls, 2 * calls),
+            receipt_bytes: 0,
+            storage: Draft::with_capacity((keys + 1) * calls, (writes + 2) * calls),
             // Few programs have cash, and a small table stays in the cache.
-            cash: Draft::with_capacity(0, calls),
-            output: BlockOutput::with_capacity(calls),
+            cash: Draft::with_capacity(0, 2 * calls),
+            memory: Draft::with_capacity(0, 0),
+            output: BlockOutput::with_capacity(calls, room.output.clone()),
+            growth: Vec::new(),
+            deployers: HashMap::default(),
+            coming: <_>::default(),
             deployed: Vec::new(),
             touched: Touched::default(),
             appraiser: Appraiser::default(),
             spent: Vec::with_capacity(calls),
         }
+    }
+
+    /// Takes the keys of the call [`KEYS_AHEAD`] after the next. Their slots are loaded now, and in
+    /// later steps their entries and their bytes.
+    pub fn expect_keys(&mut self, keys: KeyHashes) {
+        let next = self.calls.len();
+        keys.each().for_each(|hash| self.storage.prefetch_slot(hash));
+        self.coming[next % KEYS_AHEAD] = keys;
+        let entries = |ahead: usize| {
+            let keys = &self.coming[(next + ahead) % KEYS_AHEAD];
+            keys.each().filter_map(|hash| self.storage.likely(hash))
+        };
+        entries(KEYS_AHEAD / 2).for_each(prefetch);
+        for value in entries(1).filter_map(|(_, written)| written.value.as_ref()?.as_deref()) {
+            prefetch(&value[..value.len().min(64)]);
+        }
+    }
+
+    /// Whether a trial may start another call.
+    pub fn has_room(&self) -> bool {
+        self.gas < gas_max(self.calls.len()) && self.receipt_bytes < RECEIPT_BYTES_MAX
     }
 
     pub fn mark(&self, exchange: &Exchange) -> Mark {
@@ -67,26 +139,34 @@ impl Block {
             output: self.output.mark(),
             deployed: self.deployed.len(),
             storage: self.storage.mark(),
+            growth: self.growth.len(),
+            memory: self.memory.mark(),
             cash: self.cash.mark(),
         }
     }
 
     /// Commits or reverts the call that began at `before`.
     pub fn end_call(&mut self, exchange: &mut Exchange, before: Mark, ended: Ended) {
-        let Ended { committed, meter, payout } = ended;
+        let Ended { committed, meter, payout, receipt_bytes } = ended;
         self.storage.end_call(before.storage, committed, meter.is_late());
+        self.growth.clear();
+        self.memory.end_call(before.memory, committed, false);
         self.cash.end_call(before.cash, committed, meter.is_late());
         if !committed {
             self.undo_actions(exchange, before);
         }
         self.output.end_call(payout);
         self.gas += meter.used();
+        self.receipt_bytes += receipt_bytes as usize;
         self.calls.push(before);
+        prefetch_end(&self.calls);
     }
 
     /// Leaves no trace of anything since `mark`.
     pub fn rollback(&mut self, exchange: &mut Exchange, mark: Mark) {
         self.storage.rollback(mark.storage);
+        self.growth.truncate(mark.growth);
+        self.memory.rollback(mark.memory);
         self.cash.rollback(mark.cash);
         self.undo_actions(exchange, mark);
     }

@@ -61,7 +61,7 @@ impl<'a> Host<'a> {
             | HostCall::Code(_)
             | HostCall::UnixTime => self.snapshot.read(program, &call, self.wait)?,
             HostCall::Set { key, value } => {
-                self.block.storage.set(StorageKey::new(program, &key), value);
+                self.set(StorageKey::new(program, &key), value, None);
                 Reply::Stored
             }
             HostCall::Orders { account, ops, strict } => {
@@ -81,7 +81,7 @@ impl<'a> Host<'a> {
             },
             HostCall::CurrentTotals(account) => {
                 match self.block.appraiser.totals(self.exchange, account) {
-                    Some((info, ..)) if !self.exchange.can_value(&info) => UNPRICED,
+                    Some((info, _, worth)) if !self.exchange.is_sure(&info, worth) => UNPRICED,
                     totals => Reply::Totals(totals.map(|(info, positions, _)| (info, positions))),
                 }
             }
@@ -100,10 +100,16 @@ impl<'a> Host<'a> {
                 self.fills.truncate(fills);
                 Reply::Stored
             }
-            HostCall::Risk(action) => self.manage_risk(program, action, work_left),
-            HostCall::Add { key, amounts } => {
-                Reply::Acted(self.add(&StorageKey::new(program, &key), &amounts))
+            HostCall::Sees { account, viewer } => {
+                let sees = account == viewer || self.snapshot.is_open(account, Some(viewer));
+                Reply::Acted(sees.then_some(()).ok_or(Reject::NotPermitted))
             }
+            HostCall::Risk(action) => self.manage_risk(program, action, work_left),
+            HostCall::Add { key, amounts, prunes } => Reply::Acted(self.add(
+                StorageKey::new(program, &key),
+                (&amounts, prunes),
+                &mut None,
+            )),
         };
         Some(reply.after_walking(stakes).into())
     }
@@ -124,8 +130,8 @@ impl<'a> Host<'a> {
                 };
                 same && late.is_none_or(|late| late == written.is_some_and(|written| written.late))
             }
-            Stop::Set { key, value } => {
-                self.block.storage.set(key.clone(), value.take());
+            Stop::Set { key, value, replaces } => {
+                self.set(std::mem::take(key), value.take(), Some(*replaces));
                 true
             }
             Stop::CashUnmoved(program) => {
@@ -135,7 +141,9 @@ impl<'a> Host<'a> {
             Stop::Untouched(account) => !self.is_touched(*account),
             Stop::Take { program, from, amount } => self.take(*program, *from, *amount).is_ok(),
             Stop::Pay { program, to, amount } => self.pay(*program, *to, *amount).is_ok(),
-            Stop::Add { key, amounts } => self.add(key, amounts).is_ok(),
+            Stop::Add { key, amounts, prunes, first } => {
+                self.add(std::mem::take(key), (amounts, *prunes), first).is_ok()
+            }
             Stop::RequireMargin { account, free } => {
                 self.exchange.require_free_margin(*account, *free).is_ok()
             }

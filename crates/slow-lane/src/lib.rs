@@ -9,6 +9,7 @@ mod block;
 mod draft;
 mod host;
 mod lane;
+mod memory;
 mod output;
 mod plan;
 mod programs;
@@ -20,6 +21,7 @@ mod storage;
 mod touched;
 mod trace;
 mod viewers;
+mod writes;
 
 pub use lane::{BlockWork, Changes, DryRun, SealedBlock, SlowLane, TABLES};
 pub use output::{BlockOutput, Digest, Payout};
@@ -29,9 +31,20 @@ pub use snapshot::ViewSource;
 
 /// Starts to load a value, or the start of a large one.
 fn prefetch<T: ?Sized>(value: &T) {
-    let (start, size) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value).min(512));
+    let (start, size) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value).min(1_024));
     let lines = (0..size).step_by(64).chain([size.saturating_sub(1)]);
     lines.for_each(|offset| kestrel_exchange::prefetch_line(start.wrapping_add(offset)));
+}
+
+/// Starts to load the room for an item that will be pushed soon. Without this, the next locked
+/// instruction waits until each store to a cold line is done.
+#[inline]
+fn prefetch_end<T>(items: &[T]) {
+    const AHEAD_BYTES: usize = 512;
+    let end = items.as_ptr_range().end.cast::<u8>();
+    for offset in (0..size_of::<T>()).step_by(64) {
+        kestrel_exchange::prefetch_line(end.wrapping_add(AHEAD_BYTES + offset));
+    }
 }
 
 /// A monotonic clock, used only to report what slow blocks cost.

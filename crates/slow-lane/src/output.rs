@@ -3,12 +3,15 @@
 //! The matching thread only notes what each receipt will hold. Encoding and hashing it are left to
 //! the threads that need those, unless a planner has done both.
 
+use crate::prefetch_end;
 use kestrel_exchange::Output;
 use kestrel_types::*;
+use parking_lot::Mutex;
+use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 /// More than the longest encoding of an [`Event::Filled`].
-const FILL_BYTES_MAX: usize = 128;
+const FILL_BYTES_MAX: usize = 160;
 /// Room for a usual receipt.
 const RECEIPT_BYTES: usize = 128;
 
@@ -121,28 +124,59 @@ pub struct BlockOutput {
     /// Whose each event of the calls that have ended is. The seal reads these, not the events.
     owners: Vec<AccountId>,
     payouts: Vec<Payout>,
+    home: Spare,
+}
+
+/// The room for events, trades and fills that the last block's readers are done with.
+#[derive(Clone, Default)]
+pub(crate) struct Spare(Arc<Mutex<Option<Output>>>);
+
+impl Drop for BlockOutput {
+    fn drop(&mut self) {
+        /// What a flood has needed is not kept.
+        const EVENTS_MAX: usize = 1 << 21;
+        if (1..=EVENTS_MAX).contains(&self.raw.events.capacity()) {
+            self.raw.clear();
+            let other = self.home.0.lock().replace(std::mem::take(&mut self.raw));
+            drop(other);
+        }
+    }
 }
 
 impl BlockOutput {
-    pub(crate) fn with_capacity(calls: usize) -> Self {
+    pub(crate) fn with_capacity(calls: usize, home: Spare) -> Self {
         const EVENTS_PER_CALL: usize = 16;
-        let events = Vec::with_capacity(EVENTS_PER_CALL * calls);
-        Self {
-            owners: Vec::with_capacity(events.capacity()),
-            raw: Output { events, trades: Vec::with_capacity(calls), books: Vec::new() },
-            payouts: Vec::with_capacity(calls),
-        }
+        // The thread that has the lock may have lost its core.
+        let mut raw = home.0.try_lock().and_then(|mut spare| spare.take()).unwrap_or_default();
+        raw.events.reserve(EVENTS_PER_CALL * calls);
+        raw.trades.reserve(2 * calls);
+        let owners = Vec::with_capacity(raw.events.capacity());
+        Self { raw, owners, payouts: Vec::with_capacity(calls), home }
     }
 
     /// Ends the call that is running.
     pub(crate) fn end_call(&mut self, payout: Payout) {
-        self.owners.extend(self.raw.events[self.owners.len()..].iter().map(|event| event.0));
+        self.keep_events();
         self.payouts.push(Payout { events_end: self.owners.len() as u32, ..payout });
+        prefetch_end(&self.payouts);
+        prefetch_end(&self.owners);
+        prefetch_end(&self.raw.trades);
+    }
+
+    /// Counts the events since the last call ended as the block's.
+    pub fn keep_events(&mut self) {
+        self.owners.extend(self.raw.events[self.owners.len()..].iter().map(|event| event.0));
     }
 
     /// The events of the calls that have ended.
     pub(crate) fn events(&self) -> &[(AccountId, Event)] {
         &self.raw.events[..self.owners.len()]
+    }
+
+    /// Those of the first `calls` calls.
+    pub(crate) fn events_of_first(&self, calls: usize) -> &[(AccountId, Event)] {
+        let end = self.payouts[..calls].last().map_or(0, |it| it.events_end);
+        &self.raw.events[..end as usize]
     }
 
     /// What each call's sender gets.
@@ -162,10 +196,10 @@ impl BlockOutput {
         self.payouts.truncate(mark.payouts);
     }
 
-    /// Whose each event, refund and receipt is, in order.
-    pub fn accounts(&self) -> Vec<AccountId> {
-        let mut accounts = Vec::with_capacity(self.owners.len() + 2 * self.payouts.len());
-        accounts.extend_from_slice(&self.owners);
+    /// Whose each event from the `first` on is, and then each refund and receipt.
+    pub fn accounts(&self, first: usize) -> Vec<AccountId> {
+        let mut accounts = Vec::with_capacity(self.owners.len() - first + 2 * self.payouts.len());
+        accounts.extend_from_slice(&self.owners[first..]);
         for payout in &self.payouts {
             accounts
                 .extend(std::iter::repeat_n(payout.sender, 1 + usize::from(payout.has_refund())));

@@ -13,17 +13,22 @@ use kestrel_vm::Code;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
+
+/// So many are compiled without starting threads.
+const FEW_MODULES: usize = 8;
 
 /// WebAssembly that was valid when it was deployed, kept under the first program to use it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Wasm {
     bytes: Bytes,
-    /// For each version of the rules. Filled on first use after a load or an activation, so that
-    /// neither waits for the compiler.
+    /// In each form. [`Programs::compile`] fills them, so that no call waits for the compiler.
     #[serde(skip)]
-    compiled: [OnceLock<Code>; Rules::NEWEST.0 as usize],
+    compiled: [OnceLock<Code>; Code::FORMS],
 }
 
 impl Wasm {
@@ -34,7 +39,7 @@ impl Wasm {
     }
 
     fn compiled(&self, rules: Rules) -> &OnceLock<Code> {
-        &self.compiled[rules.place()]
+        &self.compiled[Code::form(rules)]
     }
 }
 
@@ -45,7 +50,7 @@ impl CodeRow {
     pub fn code(&self, rules: Rules) -> Code {
         let compile =
             || Code::compile(self.0.bytes.clone(), rules).expect("deployed code compiles");
-        self.0.compiled(rules).get_or_init(compile).clone()
+        self.0.compiled(rules).get_or_init(compile).under(rules)
     }
 }
 
@@ -119,7 +124,31 @@ impl Programs {
     }
 
     pub fn bytes(&self) -> usize {
-        self.code_bytes + self.programs.len() * size_of::<(AccountId, ProgramRow)>()
+        crate::memory::BYTES_PER_CODE_BYTE * self.code_bytes
+            + self.programs.len() * size_of::<(AccountId, ProgramRow)>()
+    }
+
+    /// The code that is not yet compiled for these rules.
+    pub fn uncompiled(&self, rules: Rules) -> Vec<&CodeRow> {
+        self.code.values().filter(|row| row.0.compiled(rules).get().is_none()).collect()
+    }
+
+    /// Compiles all of that, on every core. No call pays for compiling but the one that deployed.
+    pub fn compile(&self, rules: Rules) {
+        let rows = self.uncompiled(rules);
+        let threads = || std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = if rows.len() > FEW_MODULES { threads() } else { 1 };
+        let next = AtomicUsize::new(0);
+        let work = || {
+            while let Some(row) = rows.get(next.fetch_add(1, Relaxed)) {
+                row.code(rules);
+            }
+        };
+        std::thread::scope(|scope| {
+            // A thread that cannot start leaves its part to the others.
+            (1..threads).for_each(|_| drop(std::thread::Builder::new().spawn_scoped(scope, work)));
+            work();
+        });
     }
 
     /// Adds the program that a deployment opened.

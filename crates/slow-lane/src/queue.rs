@@ -9,8 +9,17 @@ use kestrel_vm::{gas, limits};
 use serde::{Deserialize, Serialize};
 use std::{collections::VecDeque, sync::Arc};
 
-const SENDER_LOAD_MAX: Load = Load { weight: 10_000_000_000, late: 2_000_000_000 };
-const LOAD_MAX: Load = Load { weight: 250_000_000_000, late: 40_000_000_000 };
+/// The bounds for one sender and for all. Limits are several times what most calls use, so a bound
+/// on everyone's late gas would refuse calls for which the window has room.
+const LOADS_MAX: [Load; 2] = [
+    Load { weight: 10_000_000_000, late: 1_000_000_000 },
+    Load { weight: 250_000_000_000, late: u64::MAX },
+];
+/// The same up to rules 3.
+const LOADS_MAX_3: [Load; 2] = [
+    Load { weight: 10_000_000_000, late: 2_000_000_000 },
+    Load { weight: 250_000_000_000, late: 40_000_000_000 },
+];
 /// Counting bytes as gas lets one bound cover the queue's memory too.
 const WEIGHT_PER_BYTE: u64 = 1_000;
 const BYTES_PER_CALL: u64 = 200;
@@ -103,6 +112,10 @@ impl Load {
         Self { weight: self.weight - other.weight, late: self.late - other.late }
     }
 
+    fn tenths_of(self, bound: Self) -> u64 {
+        (10 * self.weight / bound.weight).max(10 * self.late / bound.late)
+    }
+
     fn within(self, bound: Self) -> bool {
         self.weight <= bound.weight && self.late <= bound.late
     }
@@ -126,6 +139,19 @@ impl Queue {
         &self.calls
     }
 
+    /// Its oldest calls. Counting a reference waits for the call's memory, so that is loaded ahead.
+    pub fn first(&self, most: usize) -> Vec<Arc<Queued>> {
+        const AHEAD: usize = 16;
+        let share = |(at, call): (usize, &Arc<Queued>)| {
+            if let Some(later) = self.calls.get(at + AHEAD) {
+                // The counts lie just before the value.
+                kestrel_exchange::prefetch_line(Arc::as_ptr(later).cast::<u8>().wrapping_sub(1));
+            }
+            call.clone()
+        };
+        self.calls.iter().take(most).enumerate().map(share).collect()
+    }
+
     pub fn escrow(&self) -> Atoms {
         self.escrow
     }
@@ -134,15 +160,22 @@ impl Queue {
         self.bytes
     }
 
-    /// The price for the next call.
-    pub fn price(&self) -> u64 {
-        1 + self.load.weight / WEIGHT_PER_PRICE
+    /// The price for a sender's next call. A tenth of its bound on late gas is about one window, and
+    /// each call waits for all before it, so the harm of a flood grows with the square.
+    pub fn price(&self, sender: AccountId, rules: Rules) -> u64 {
+        let tenths =
+            if rules.prices_floods() { self.own_load(sender).tenths_of(LOADS_MAX[0]) } else { 0 };
+        1 + self.load.weight / WEIGHT_PER_PRICE + tenths * tenths
     }
 
-    pub fn has_room_for(&self, call: &Queued) -> bool {
-        let own = self.by_sender.get(call.sender.0 as usize).copied().unwrap_or_default();
-        own.plus(call.load()).within(SENDER_LOAD_MAX)
-            && self.load.plus(call.load()).within(LOAD_MAX)
+    pub fn has_room_for(&self, call: &Queued, rules: Rules) -> bool {
+        let [own_max, all_max] = if rules.prices_floods() { LOADS_MAX } else { LOADS_MAX_3 };
+        self.own_load(call.sender).plus(call.load()).within(own_max)
+            && self.load.plus(call.load()).within(all_max)
+    }
+
+    fn own_load(&self, sender: AccountId) -> Load {
+        self.by_sender.get(sender.0 as usize).copied().unwrap_or_default()
     }
 
     /// Starts to load what queueing or removing one of this sender's calls needs.

@@ -3,7 +3,7 @@
 use crate::actions::{OWN_WORK, too_much};
 use crate::host::Host;
 use kestrel_abi::{Figures, manner};
-use kestrel_types::AccountId;
+use kestrel_types::{AccountId, Event, TransferReason};
 use kestrel_vm::{Reply, RiskAction, RiskReply, Traded};
 
 impl Host<'_> {
@@ -13,6 +13,10 @@ impl Host<'_> {
                 let traded = self.orders(program, &ops, true, work_left);
                 let totals = self.exchange.total(&traded.fills);
                 RiskReply::traded(traded, &totals, prints)
+            }
+            RiskAction::TryTrade(ops, prints) => {
+                let traded = self.orders(program, &ops, false, work_left);
+                RiskReply::tried(&traded, &self.exchange.total(&traded.fills), prints)
             }
             RiskAction::Measure { sure } => {
                 let figures = self.block.appraiser.figures(self.exchange, program);
@@ -27,7 +31,15 @@ impl Host<'_> {
                 let (first, positions) = (out.events.len(), self.exchange.position_count(program));
                 let done = self.exchange.unwind([program, heir], (&ask, &carries), bound, out);
                 let Ok((unwound, work)) = done else { return Reply::Traded(too_much(work_left)) };
-                let other = (ask.manner == manner::IN_KIND).then_some(heir);
+                if ask.has(manner::FREES)
+                    && let Some((_, Event::Transfer { amount, reason })) =
+                        out.events[first..].last()
+                    && *reason == TransferReason::Program(program)
+                {
+                    let freed = -**amount;
+                    self.block.cash.set(program, self.cash(program) + freed);
+                }
+                let other = (ask.way() == manner::IN_KIND).then_some(heir);
                 self.collect_fills(program, other, first, &mut Traded::default());
                 RiskReply::unwound(&unwound, positions, work - OWN_WORK)
             }

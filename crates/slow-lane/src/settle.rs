@@ -33,11 +33,19 @@ impl<'a> Attempt<'a> {
     }
 
     /// Settles the call, or gives false and leaves no trace of it if the allowance is too small.
-    pub fn settle(&mut self, trace: &mut Trace) -> bool {
-        let Some(ended) = self.run(trace) else {
+    pub fn settle(&mut self, trace: &mut Trace, has_expired: bool) -> bool {
+        let Some(mut ended) = self.run(trace) else {
             self.host.rollback();
             return false;
         };
+        if has_expired {
+            ended = self.end(Err(Revert::Expired), ended.meter);
+        } else if ended.committed
+            && self.host.snapshot.rules.counts_memory()
+            && !self.host.count_memory(self.queued.sender, &self.queued.call.target)
+        {
+            ended = self.end(Err(Revert::Refused(Reject::MemoryFull)), ended.meter);
+        }
         self.host.block.end_call(self.host.exchange, self.host.before, ended);
         true
     }
@@ -130,6 +138,7 @@ impl<'a> Attempt<'a> {
                 Step::Done(outcome) => {
                     let meter = *run.meter();
                     self.host.block.spent.push(run);
+                    crate::prefetch_end(&self.host.block.spent);
                     return Some(self.end(outcome, meter));
                 }
             }

@@ -24,6 +24,7 @@ pub(crate) struct Snapshot {
     pub rules: Rules,
     pub programs: Arc<RwLock<Programs>>,
     /// As they are now, and not at the boundary.
+    pub memory: Arc<RwLock<crate::memory::Memory>>,
     pub viewers: Arc<RwLock<Viewers>>,
     pub paused: Arc<std::collections::BTreeSet<AccountId>>,
     pub storage: Storage,

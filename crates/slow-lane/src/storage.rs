@@ -3,9 +3,9 @@
 //! A seal only hands over its block's writes. The first thread to read the new boundary applies
 //! them, and that is almost never the matching thread.
 
+use crate::draft::Hashed;
 use bytes::Bytes;
 use foldhash::{HashMap, fast::RandomState};
-use indexmap::IndexMap;
 use kestrel_types::{
     AccountId,
     table::{Edits, Key, Row},
@@ -26,7 +26,7 @@ const SHARDS: usize = 256;
 
 /// A program and a key of its storage. Short keys are inline, since they are copied and compared
 /// several times for each host call.
-#[derive(Clone, Eq, PartialOrd, Ord)]
+#[derive(Clone, Default, Eq, PartialOrd, Ord)]
 pub(crate) struct StorageKey {
     pub program: AccountId,
     key: SmallVec<[u8; 16]>,
@@ -47,11 +47,25 @@ impl Hash for StorageKey {
     }
 }
 
+impl Hashed for StorageKey {
+    fn hashed(&self) -> u32 {
+        self.hash
+    }
+}
+
 impl StorageKey {
+    pub fn len(&self) -> usize {
+        self.key.len()
+    }
+
     pub fn new(program: AccountId, key: &[u8]) -> Self {
         static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
         let hash = HASHER.hash_one((program, key)) as u32;
         Self { program, key: SmallVec::from_slice(key), hash }
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.key
     }
 }
 
@@ -89,7 +103,7 @@ impl<T> Default for Written<T> {
 }
 
 /// The writes of one slow block, in order of first write. A value of `None` is a deletion.
-pub(crate) type BlockWrites = IndexMap<StorageKey, Written<Option<Bytes>>, RandomState>;
+pub(crate) type BlockWrites = Vec<(StorageKey, Written<Option<Bytes>>)>;
 
 struct Values {
     shards: Vec<RwLock<HashMap<StorageKey, Bytes>>>,
@@ -166,6 +180,11 @@ impl Storage {
 
     pub fn get(&self, key: &StorageKey) -> Option<Bytes> {
         self.values().shard(key).read().get(key).cloned()
+    }
+
+    /// Looks at a value without counting a reference to it, which is a miss of its own.
+    pub fn peek<T>(&self, key: &StorageKey, look: impl FnOnce(Option<&[u8]>) -> T) -> T {
+        look(self.values().shard(key).read().get(key).map(|value| &value[..]))
     }
 
     /// What changed since the boundary before.

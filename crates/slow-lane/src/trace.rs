@@ -1,9 +1,10 @@
 //! What planning leaves for settling: the answers that it assumed, and how far they took the call.
 
-use crate::{output::*, queue::Queued, storage::StorageKey};
+use crate::{draft::Hashed, output::*, queue::Queued, storage::StorageKey, writes::Sum};
 use bytes::Bytes;
 use kestrel_types::*;
 use kestrel_vm::{Code, HostCall, Meter, Output, Reply, Run, Step};
+use smallvec::SmallVec;
 
 /// The answer to a host call.
 pub(crate) struct Response {
@@ -47,9 +48,11 @@ pub(crate) enum Stop {
         value: Assumed,
         late: Option<bool>,
     },
+    /// `replaces` is the size of the key's value at the boundary.
     Set {
         key: StorageKey,
         value: Option<Bytes>,
+        replaces: i32,
     },
     /// The program read its cash as at the boundary.
     CashUnmoved(AccountId),
@@ -75,9 +78,12 @@ pub(crate) enum Stop {
         account: AccountId,
         free: Atoms,
     },
+    /// `first` is what it gives if the block has not written the key.
     Add {
         key: StorageKey,
-        amounts: Vec<i128>,
+        amounts: SmallVec<[i128; 2]>,
+        prunes: bool,
+        first: Option<Sum>,
     },
 }
 
@@ -86,6 +92,8 @@ pub(crate) struct Ended {
     pub committed: bool,
     pub meter: Meter,
     pub payout: Payout,
+    /// Of its output and events.
+    pub receipt_bytes: u32,
 }
 
 impl Ended {
@@ -99,6 +107,8 @@ impl Ended {
     ) -> Self {
         let gas = meter.used().max(queued.gas_min);
         let (committed, fee) = (outcome.is_ok(), queued.fee(gas, meter.late()));
+        let size = |it: &Output| it.events.iter().fold(it.output.len(), |sum, it| sum + it.1.len());
+        let receipt_bytes = outcome.as_ref().map_or(0, size) as u32;
         let (outcome, events, fills, deployed) = match outcome {
             Ok(output) => (Ok(output.output), output.events, fills, deployed),
             Err(revert) => (Err(revert), Vec::new(), Vec::new(), None),
@@ -120,6 +130,7 @@ impl Ended {
         Self {
             committed,
             meter,
+            receipt_bytes,
             payout: Payout::new(queued.sender, queued.escrow() - fee, receipt, fills),
         }
     }
@@ -142,6 +153,29 @@ pub(crate) struct Trace {
     pub standing: Option<Standing>,
     /// That of a parked run, noted while it was still in the cache.
     pub working_set: [std::ops::Range<usize>; 5],
+    pub keys: KeyHashes,
+}
+
+/// The hashes of the first keys that a call's stops name. Zero stands for none.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct KeyHashes([u32; 12]);
+
+impl KeyHashes {
+    pub fn of(stops: &[Stop]) -> Self {
+        let mut hashes = Self::default();
+        for stop in stops {
+            if let Stop::Get { key, .. } | Stop::Set { key, .. } | Stop::Add { key, .. } = stop
+                && let Some(place) = hashes.0.iter_mut().find(|it| [0, key.hashed()].contains(it))
+            {
+                *place = key.hashed();
+            }
+        }
+        hashes
+    }
+
+    pub fn each(&self) -> impl Iterator<Item = u32> {
+        self.0.iter().copied().take_while(|hash| *hash != 0)
+    }
 }
 
 impl Standing {

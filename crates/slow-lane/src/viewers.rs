@@ -8,9 +8,10 @@ use kestrel_types::{
     table::{Edits, Row},
     *,
 };
-use kestrel_vm::{HostCall, OpResult, Reply, Run, gas};
+use kestrel_vm::{Appraisal, HostCall, OpResult, Reply, Run, gas};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::collections::BTreeMap;
 
 /// The most viewers of one account.
 const VIEWERS_MAX: usize = 64;
@@ -34,7 +35,8 @@ impl ViewersRow {
 pub(crate) struct Viewers {
     /// By account, as far as any has had a viewer.
     rows: Vec<ViewersRow>,
-    edits: Edits<ViewersRow>,
+    /// What the changed ones were at the last boundary.
+    before: BTreeMap<AccountId, Option<ViewersRow>>,
 }
 
 impl Viewers {
@@ -51,7 +53,7 @@ impl Viewers {
             (Ok(at), false) => _ = new.0.remove(at),
             (Ok(_), true) | (Err(_), false) => return Ok(()),
         }
-        self.edits.note(account, old.stored(), new.stored());
+        self.before.entry(account).or_insert_with(|| old.stored());
         self.load(account, new);
         Ok(())
     }
@@ -64,7 +66,11 @@ impl Viewers {
     }
 
     pub fn take_edits(&mut self) -> Edits<ViewersRow> {
-        std::mem::take(&mut self.edits)
+        let mut edits = Edits::default();
+        for (account, old) in std::mem::take(&mut self.before) {
+            edits.note(account, old, self.rows[account.0 as usize].stored());
+        }
+        edits
     }
 
     pub fn all(&self) -> Edits<ViewersRow> {
@@ -93,11 +99,68 @@ impl Snapshot {
 impl Host<'_> {
     /// Answers a host call as far as its program may see, or gives `None` as [`Host::answer`] does.
     pub fn answer_if_shown(&mut self, run: &mut Run, call: HostCall) -> Option<Response> {
+        if !self.snapshot.rules.hides_sound_pools() {
+            return self.answer_if_shown_3(run, call);
+        }
+        let (program, work_left) = (run.program(), run.work_left());
+        let target =
+            if let HostCall::Liquidate { account, .. } = call { Some(account) } else { None };
+        let Some(account) = target.or(call.reveals()).filter(|it| self.is_closed(run, *it)) else {
+            let stakes = target.map_or(0, |account| self.exchange.stake_count(account));
+            let Response { reply, late } = self.answer(program, call, work_left)?;
+            return Some(Response { reply: reply.after_walking(stakes), late });
+        };
+        run.charge_for_closed_account(self.exchange.market_count());
+        if target.is_none() {
+            return Some(self.look_at_closed(account, &call).into());
+        }
+        let mut reply = self.answer(program, call, work_left)?.reply;
+        if let Some(why) = wait_in(&mut reply) {
+            *why = Reject::NotLiquidatable;
+        }
+        Some(reply.into())
+    }
+
+    /// Neither the reply nor its gas may depend on a pool that cannot be liquidated.
+    fn look_at_closed(&mut self, id: AccountId, call: &HostCall) -> Reply {
+        let refusal = |why| Reply::Acted(Err(why));
+        match (call, self.exchange.liquidatable_part(id)) {
+            (&HostCall::Appraise { positions: is_full, .. }, Some((mut account, true))) => {
+                let positions = account.positions.len();
+                account.positions.retain(|_| is_full);
+                let totals = self.block.appraiser.totals(self.exchange, id);
+                let appraisal = totals.map(|(.., worth)| Appraisal { account, positions, worth });
+                Reply::Appraisal(appraisal.map(Box::new))
+            }
+            // Programs count on it never to be refused.
+            (HostCall::Appraise { .. }, _) => Reply::Appraisal(None),
+            (&HostCall::RequireMargin { free, .. }, Some((_, true))) => {
+                Reply::Acted(self.exchange.require_free_margin(id, free))
+            }
+            (HostCall::RequireMargin { .. }, _) | (_, None) => refusal(Reject::NotPermitted),
+            (_, Some((info, true))) if !self.exchange.can_value(&info) => {
+                refusal(Reject::StalePrice)
+            }
+            (HostCall::CurrentTotals(_), Some((mut info, _))) => {
+                let positions = std::mem::take(&mut info.positions).len();
+                Reply::Totals(Some((info, positions)))
+            }
+            (_, Some((info, _))) => Reply::Account(Some(info)),
+        }
+    }
+
+    /// As rules 1 to 3 answer.
+    fn answer_if_shown_3(&mut self, run: &mut Run, call: HostCall) -> Option<Response> {
         let (program, work_left) = (run.program(), run.work_left());
         if let HostCall::Liquidate { account, .. } = call {
             let stakes = gas::private_stakes(self.exchange.stake_count(account));
             let mut reply = self.answer(program, call, work_left)?.reply;
-            self.hide_why_not(run, account, &mut reply);
+            if let Some(why) = wait_in(&mut reply)
+                && self.is_closed(run, account)
+                && !self.exchange.is_liquidatable(account)
+            {
+                *why = Reject::NotLiquidatable;
+            }
             return Some(reply.after_walking(stakes).into());
         }
         let Some(account) = call.reveals().filter(|account| self.is_closed(run, *account)) else {
@@ -106,21 +169,8 @@ impl Host<'_> {
         run.charge_for_closed_account(self.exchange.market_count());
         match call {
             _ if self.exchange.is_liquidatable(account) => self.answer(program, call, work_left),
-            // Programs count on it never to be refused.
             HostCall::Appraise { .. } => Some(Reply::Appraisal(None).into()),
             _ => Some(Reply::Acted(Err(Reject::NotPermitted)).into()),
-        }
-    }
-
-    /// That a liquidation waits only for a mark or a market would show a private position.
-    fn hide_why_not(&mut self, run: &Run, account: AccountId, reply: &mut Reply) {
-        if let Reply::Traded(traded) = reply
-            && let [OpResult::Rejected(why @ (Reject::StalePrice | Reject::MarketNotOpen))] =
-                &mut traded.results[..]
-            && self.is_closed(run, account)
-            && !self.exchange.is_liquidatable(account)
-        {
-            *why = Reject::NotLiquidatable;
         }
     }
 
@@ -130,5 +180,14 @@ impl Host<'_> {
         self.snapshot.is_stranger(run, account)
             && account.0 < first_new.unwrap_or(self.exchange.account_count())
             && !self.snapshot.is_open(account, Some(run.program()))
+    }
+}
+
+/// The reason, if a liquidation waits only for a mark or a market. That shows a position.
+fn wait_in(reply: &mut Reply) -> Option<&mut Reject> {
+    let Reply::Traded(traded) = reply else { return None };
+    match &mut traded.results[..] {
+        [OpResult::Rejected(why @ (Reject::StalePrice | Reject::MarketNotOpen))] => Some(why),
+        _ => None,
     }
 }

@@ -198,7 +198,7 @@ pub struct OrderStory {
     pub lots: Lots,
     /// What it asks for.
     pub terms: Option<OrderTerms>,
-    /// When it was placed or last replaced, and with what size.
+    /// When it was placed or last replaced, and its size from then on, with what had filled before.
     pub stated: Option<(Millis, Lots)>,
     /// The block of its last event, and that block's time.
     pub changed: Option<(BlockId, Millis)>,
@@ -251,7 +251,10 @@ impl OrderStory {
             _ => {}
         }
         let is_stated = begun.is_some() || matches!(event, Event::Replaced { .. });
-        let stated = is_stated.then_some((head.time, lots)).or(before.and_then(|it| it.stated));
+        let earlier = before.filter(|_| begun.is_none());
+        let filled = earlier.and_then(|it| Some(Lots(it.stated?.1.0.saturating_sub(it.lots.0))));
+        let size = lots + filled.unwrap_or_default();
+        let stated = is_stated.then_some((head.time, size)).or(before.and_then(|it| it.stated));
         Some(Self { id, market, fate, lots, terms, stated, changed: Some((head.id, head.time)) })
     }
 
@@ -266,7 +269,12 @@ impl OrderStory {
             one.zip(other).map_or(Some(None), |(one, other)| (one == other).then_some(Some(one)))
         }
         let present = |it: Self| (it.id, it.market, it.lots, it.fate.is_live());
-        let (terms, stated) = (both(self.terms, other.terms)?, both(self.stated, other.stated)?);
+        let stated = match self.stated.zip(other.stated) {
+            // The archive that reaches further back may know of more fills before a replace.
+            Some((one, other)) if one.0 == other.0 => Some(one.min(other)),
+            _ => both(self.stated, other.stated)?,
+        };
+        let terms = both(self.terms, other.terms)?;
         let changed = both(self.changed, other.changed)?;
         (present(self) == present(other)).then_some(Self { terms, stated, changed, ..self })
     }

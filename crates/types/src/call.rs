@@ -1,6 +1,6 @@
 //! Slow-lane calls and their receipts.
 
-use crate::{event::*, units::*};
+use crate::{Fill, event::*, units::*};
 use serde::{Deserialize, Serialize};
 
 /// What a call runs.
@@ -102,4 +102,22 @@ fn advice(trap: &str) -> &'static str {
         }
         false => "",
     }
+}
+
+/// The memory that each account's programs may use together without a deposit.
+pub const MEMORY_FREE: u64 = 16 << 20;
+/// The deposit for each further byte.
+pub const MEMORY_BYTE_DEPOSIT: Atoms = Atoms(10);
+/// The least that one account may reserve for another's programs, unless it is nothing.
+pub const MEMORY_RESERVE_MIN: u64 = 1 << 20;
+/// The most.
+pub const MEMORY_RESERVE_MAX: u64 = 1 << 40;
+
+/// The bytes that an account's programs keep, and may keep.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemoryInfo {
+    /// Since rules 4 began.
+    pub used: u64,
+    /// The free share, and all that is reserved.
+    pub limit: u64,
 }

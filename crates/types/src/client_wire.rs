@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 /// since clients of that version accept no other.
 pub const CLIENT_PROTOCOL: u16 = 1;
 /// The newest version that a logon may ask for.
-pub const CLIENT_PROTOCOL_NEWEST: u16 = 3;
+pub const CLIENT_PROTOCOL_NEWEST: u16 = 4;
 /// The largest frame from a client that has not proved a key.
 pub const GUEST_FRAME_BYTES_MAX: usize = 4 << 10;
 /// The largest frame from a client that has. The rest of a request's room is for its identity.
@@ -121,15 +121,17 @@ pub enum FromGateway {
     /// Answers a control.
     Controlled { id: u64, result: Result<ControlReply, String> },
     /// Stands for [`Self::Status`] in version 1.
-    Status1 { id: u64, status: crate::status_1::ClusterStatus1 },
+    Status1 { id: u64, status: crate::older_statuses::ClusterStatus1 },
     /// Answers a ping. A client should try another gateway if this one is not `serving`.
     Pong { serving: bool },
     /// A followed market's next trades. It means the same as an item for each.
     Trades(TradeRun),
-    /// Answers [`ToGateway::Status`].
-    Status { id: u64, status: ClusterStatus },
+    /// Stands for [`Self::Status`] in versions 2 and 3.
+    Status3 { id: u64, status: crate::older_statuses::ClusterStatus3 },
     /// The blocks from here on are of this history, which keeps all that the client has seen.
     History(crate::HistoryId),
+    /// Answers [`ToGateway::Status`].
+    Status { id: u64, status: ClusterStatus },
 }
 
 /// Consecutive trades of one market and block, in a third of the bytes that their items take.
@@ -182,7 +184,7 @@ pub enum Refusal {
     Unreachable,
     #[error("it needs newer rules than those in force; see `kestrel cluster activate`")]
     RulesNotActive,
-    #[error("the venue cannot store its records, and takes only what reduces risk")]
+    #[error("the venue is short of room for its records; cancels and withdrawals still go through")]
     RecordsFull,
 }
 
@@ -299,6 +301,8 @@ pub struct ClusterStatus {
     pub head_age_ms: u64,
     /// The gateway's open connections.
     pub connections: u64,
+    /// The gateway's own, as in [`ReplicaStatus::loads`].
+    pub loads: Vec<(String, u8)>,
 }
 
 /// Takes the first frame off `bytes` once all of it has arrived, and returns its body.

@@ -3,16 +3,8 @@
 use crate::{client_wire::*, *};
 
 impl FromGateway {
-    /// The same message, with nothing in it that is newer than `version`.
-    pub fn for_version(self, version: u16) -> Self {
-        match version {
-            1 => self.for_version_2().for_version_1(),
-            2 => self.for_version_2(),
-            _ => self,
-        }
-    }
-
-    fn for_version_2(mut self) -> Self {
+    /// A message of version 3, with nothing in it that is newer than version 2.
+    pub(crate) fn for_version_2(mut self) -> Self {
         self.each_update(Update::age_to_version_2);
         if let Self::Refused { why: why @ Refusal::RecordsFull, .. } = &mut self {
             *why = Refusal::Overloaded;

@@ -36,6 +36,19 @@ pub enum Entry {
     Fork(crate::HistoryId),
     /// The leader's trial ended at a call that needed more computing than fitted. The seal follows.
     Overran { boundary: Boundary, overrun: Overrun },
+    /// The members or the rules have changed. The open fast block's close tells the venue's account.
+    Lineup(Lineup),
+}
+
+/// Who runs the venue, and under which rules.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineup {
+    /// The rules in force.
+    pub rules: Rules,
+    /// The replicas that vote, in order.
+    pub voters: Vec<NodeId>,
+    /// Those that only follow, in order.
+    pub observers: Vec<NodeId>,
 }
 
 /// What a call had used when a trial gave it up. It pays for that much, whatever it then does.

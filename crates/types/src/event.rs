@@ -1,50 +1,9 @@
 //! What happens to an account. Its events are enough to rebuild its orders and positions.
 
-use crate::{accounting::*, call::Receipt, movement::Moved, op::*, rules::Rules, units::*};
+use crate::{
+    accounting::*, call::Receipt, fill::*, movement::Moved, op::*, rules::Rules, units::*,
+};
 use serde::{Deserialize, Serialize};
-
-/// An account's part in a trade.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fill {
-    /// The order that traded; none if the venue closed the position.
-    pub client_id: Option<ClientOrderId>,
-    /// Where.
-    pub market: MarketId,
-    /// The trade's number in that market.
-    pub trade: TradeSeq,
-    /// The account's side.
-    pub side: Side,
-    /// The price.
-    pub price: Ticks,
-    /// The size.
-    pub lots: Lots,
-    /// What is left of the order.
-    pub lots_left: Lots,
-    /// How the account came to trade.
-    pub kind: FillKind,
-    /// What the account paid, or earned if negative.
-    pub fee: Atoms,
-    /// The profit that this fill realised, before the fee.
-    pub realised: Atoms,
-    /// The account's position afterwards.
-    pub position: NetLots,
-}
-
-/// How an account came to trade.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum FillKind {
-    /// Its order was resting.
-    Maker,
-    /// Its order was incoming.
-    Taker,
-    /// It was liquidated.
-    Liquidated,
-    /// It was closed against a bankrupt account.
-    Deleveraged,
-    /// The market was settled.
-    Settled,
-}
 
 /// Why an order was removed other than by a cancel that named it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +33,10 @@ pub enum RemoveReason {
     StalePrice,
     /// Its fill would have taken a program's account past the loss limit that the program set.
     LossLimit,
+    /// The account's maker protection pulled its quotes.
+    Protection,
+    /// A session that had asked for this was cut off.
+    Disconnected,
 }
 
 /// Why collateral changed other than by a fill.
@@ -86,7 +49,8 @@ pub enum TransferReason {
     Withdrawal,
     /// A funding payment, as rules 1 and 2 tell it.
     Funding(MarketId),
-    /// The insurance fund covered a loss, or took a share of the gain that caused one.
+    /// The insurance fund covered a loss, or took a share of the gain that caused one. In the
+    /// fund's own account: a block's fees and deposits, less the losses that it covered.
     Insurance,
     /// Money moved to or from this program's cash.
     Program(AccountId),
@@ -193,6 +157,12 @@ pub enum Reject {
     TooManySmallWithdrawals,
     #[error("the account has no such call in the queue")]
     UnknownCall,
+    #[error("withdrawals wait until the engine has caught up with liquidations; try again")]
+    LiquidationsPending,
+    #[error("maker protection has frozen the account's quotes")]
+    Frozen,
+    #[error("the deployer's programs have used their memory; see `kestrel program reserve`")]
+    MemoryFull,
 }
 
 /// Something that happened to an account.
@@ -252,6 +222,14 @@ pub enum Event {
     Custody(Box<Custody>),
     /// Consequence: the order that has just been rejected, so that its story can be told.
     Declined { order: Order, extras: Option<Box<OrderExtras>>, reason: Reject },
+    /// Result: a ladder is set. `kept` orders stay as they were, and the next `changes` results are
+    /// those of its cancels, replaces and places.
+    Quoted { kept: u16, changes: u16 },
+    /// Consequence: maker protection has pulled the quotes in a market, or in all. New ones are
+    /// refused until this time, or else until it is set again.
+    Frozen { market: Option<MarketId>, until: Option<Millis> },
+    /// Consequence, for the venue's account: the members or the rules have changed.
+    Lineup(Box<crate::Lineup>),
 }
 
 impl Event {
@@ -269,7 +247,9 @@ impl Event {
                 | Self::Marked(_)
                 | Self::Administered(_)
                 | Self::Custody(_)
+                | Self::Lineup(_)
                 | Self::Declined { .. }
+                | Self::Frozen { .. }
         )
     }
 }

@@ -162,6 +162,15 @@ pub enum StreamItem {
 }
 
 impl StreamItem {
+    /// Its events or levels, or 1.
+    pub fn rows(&self) -> usize {
+        match self {
+            Self::Update(update) => update.events.len(),
+            Self::Trade(_) => 1,
+            Self::Book(delta) => delta.bids.len() + delta.asks.len(),
+        }
+    }
+
     /// The stream that this item belongs to, and its number there.
     pub fn place(&self) -> (Stream, u64) {
         match self {

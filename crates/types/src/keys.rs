@@ -9,8 +9,7 @@ use serde::{Deserialize, Serialize};
 pub enum PublicKey {
     /// Logs on over the native protocol.
     Ed25519([u8; 32]),
-    /// An Ethereum-style address, which signs Hyperliquid API requests. It belongs to at most
-    /// one account, because those requests do not name theirs.
+    /// An Ethereum-style address, which signs Hyperliquid API requests.
     Address([u8; 20]),
 }
 

@@ -5,7 +5,7 @@
 //! [`LinkMessage`]. Raise `oldest`, and delete that form, a release later.
 
 use crate::codec::{self, Malformed};
-use crate::node_wire::{FromReplica, ToReplica};
+use crate::node_wire::{ControlReply, FromReplica, ToReplica};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// One version of every message between nodes.
@@ -23,7 +23,7 @@ pub struct LinkVersions {
 
 impl LinkVersions {
     /// This build's.
-    pub const SPOKEN: Self = Self { newest: LinkVersion(3), oldest: LinkVersion(2) };
+    pub const SPOKEN: Self = Self { newest: LinkVersion(4), oldest: LinkVersion(2) };
 
     /// The highest version in both ranges.
     pub fn agree(self, other: Self) -> Option<LinkVersion> {
@@ -54,6 +54,25 @@ pub trait LinkMessage: Serialize + DeserializeOwned {
 }
 
 impl LinkMessage for ToReplica {}
-impl LinkMessage for FromReplica {}
+impl LinkMessage for FromReplica {
+    fn encode(&self, version: LinkVersion, out: &mut Vec<u8>) {
+        match self {
+            Self::Controlled { id, result: Ok(ControlReply::Status(new)) } if version.0 < 4 => {
+                let result = Ok(ControlReply::Status3(Box::new((**new).clone().into())));
+                codec::encode_into(&Self::Controlled { id: *id, result }, out);
+            }
+            _ => codec::encode_into(self, out),
+        }
+    }
+
+    fn decode(_version: LinkVersion, bytes: &[u8]) -> Result<Self, Malformed> {
+        Ok(match codec::decode(bytes)? {
+            Self::Controlled { id, result: Ok(ControlReply::Status3(old)) } => {
+                Self::Controlled { id, result: Ok(ControlReply::Status(Box::new((*old).into()))) }
+            }
+            same => same,
+        })
+    }
+}
 /// A sign of life.
 impl LinkMessage for () {}

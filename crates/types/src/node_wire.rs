@@ -28,6 +28,10 @@ pub enum ToReplica {
     /// Asks for [`FromReplica::Vouches`]: at once for the blocks from `from` on that the replica
     /// remembers, and then for each block that it closes.
     Vouch { from: Option<BlockId> },
+    /// As `Follow`, for only a share of the output. It needs rules 4.
+    FollowShare { from: Option<BlockId>, share: crate::Share },
+    /// As `Vouch`, with [`FromReplica::Parts`] ahead of each. It needs rules 4.
+    VouchParts { from: Option<BlockId> },
 }
 
 /// What a replica sends.
@@ -52,6 +56,8 @@ pub enum FromReplica {
     Members(Members),
     /// A link's first message, unless the replica has yet to join a history.
     History(crate::Lineage),
+    /// The parts of the blocks that it is about to vouch for.
+    Parts(Vec<(BlockId, crate::PartDigests)>),
 }
 
 /// The committed members, as one replica knows them.
@@ -150,11 +156,13 @@ pub enum ControlReply {
     /// It is done.
     Done,
     /// Stands for [`Self::Status`] in version 1 of the client protocol.
-    Status1(Box<crate::status_1::ReplicaStatus1>),
-    /// How the replica is.
-    Status(Box<ReplicaStatus>),
+    Status1(Box<crate::older_statuses::ReplicaStatus1>),
+    /// Stands for it in versions 2 and 3, of links too.
+    Status3(Box<crate::older_statuses::ReplicaStatus3>),
     /// What to sign with the next control on this link.
     Challenge(crate::Challenge),
+    /// How the replica is.
+    Status(Box<ReplicaStatus>),
 }
 
 /// A replica's part in the cluster.
@@ -219,9 +227,17 @@ pub struct ReplicaStatus {
     pub build: String,
     /// The newest rules that it supports. Those in force are in its pulse.
     pub newest_rules: Rules,
+    /// Each job, and the percentage of the last ten seconds for which its threads were busy.
+    pub loads: Vec<(String, u8)>,
     /// The venue as of its last seal.
     pub vitals: Vitals,
+    /// How long its records can grow as they have of late, before it wants new risk refused. None
+    /// if they do not grow on its volume, or until it has measured that.
+    pub room_lasts: Option<Millis>,
 }
+
+/// A block that leaves a replica this long after it was due to close gets a line in its log.
+pub const SLOW_BLOCK_MS: u64 = 50;
 
 /// Signs of trouble in the venue itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -240,11 +256,53 @@ pub struct Vitals {
     pub has_bad_debt: bool,
 }
 
-/// The alarm of a replica that has no room for more history which its records lack. Gateways refuse
-/// new risk unless a majority is without it.
+/// The alarm of a replica that has too little room for its records. See [`Shortage`].
 pub const RECORDS_FULL: &str = "records_full";
+/// The alarm of a replica whose volume is all but full.
+pub const DISK_FULL: &str = "disk_full";
 /// The alarm of a replica that is copying records from its peers, and so is no whole copy yet.
 pub const RECORDS_SHORT: &str = "records_short";
+
+/// What gateways refuse for lack of room.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Shortage {
+    /// Nothing.
+    #[default]
+    None,
+    /// New risk.
+    Risk,
+    /// All but cancels, withdrawals and the operator's actions.
+    Most,
+}
+
+impl Shortage {
+    /// Goes by the running replicas. A voter whose disk is full waits, so a majority must have room.
+    pub fn of<'a>(statuses: impl Iterator<Item = &'a ReplicaStatus> + Clone) -> Self {
+        let voters = statuses.filter(|status| status.voters.contains(&status.id));
+        let leaves_no_majority = |name| {
+            let has_it = |status: &&ReplicaStatus| status.alarms.iter().any(|it| it.name == name);
+            let with_room = voters.clone().filter(|status| !has_it(status)).count();
+            voters.clone().filter(has_it).any(|status| with_room <= status.voters.len() / 2)
+        };
+        match [DISK_FULL, RECORDS_FULL].map(leaves_no_majority) {
+            [true, _] => Self::Most,
+            [_, true] => Self::Risk,
+            _ => Self::None,
+        }
+    }
+
+    /// Whether it refuses an operation.
+    pub fn refuses(self, op: &crate::Op) -> bool {
+        use crate::Op::*;
+        match self {
+            Self::None => false,
+            Self::Risk => op.adds_risk(),
+            Self::Most => {
+                !op.is_cancel() && !matches!(op, Withdraw(_) | Move(_) | Admin(_) | RevokeKey(_))
+            }
+        }
+    }
+}
 
 /// Trouble that lasts until its cause is gone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! Rewrites updates for clients of earlier protocols, which could not decode newer events.
 
 use crate::client_wire::FromGateway;
-use crate::{Event, Receipt, Reject, Reply, Revert, Rules, StreamItem, Update};
+use crate::{Admin, Event, FillKind, Receipt, Reject, Reply, Revert, Rules, StreamItem, Update};
 
 impl FromGateway {
     /// Changes every update in this message.
@@ -22,7 +22,59 @@ impl FromGateway {
     }
 }
 
+impl Event {
+    /// Leaves nothing that version 3 of the client protocol lacks. False if it lacks the whole event.
+    pub(crate) fn age_to_version_3(&mut self) -> bool {
+        match self {
+            Self::Lineup(_) => return false,
+            Self::Filled(fill) => {
+                (fill.order_id, fill.tag) = (None, None);
+                if fill.kind == FillKind::Takeover {
+                    fill.kind = FillKind::Maker;
+                }
+            }
+            Self::Rejected { reason: reason @ Reject::LiquidationsPending, .. } => {
+                *reason = Reject::RateLimit
+            }
+            Self::Administered(admin) => {
+                return !matches!(
+                    **admin,
+                    Admin::SetPositionCap { .. }
+                        | Admin::HoldTakers { .. }
+                        | Admin::SetAccountLimits { .. }
+                );
+            }
+            Self::Rejected { reason, .. } | Self::Declined { reason, .. }
+                if matches!(reason, Reject::Frozen | Reject::MemoryFull) =>
+            {
+                *reason = Reject::RateLimit
+            }
+            Self::Removed { reason, .. } => *reason = reason.in_version_3(),
+            Self::Quoted { .. } => *self = Self::Done,
+            Self::Frozen { .. } => return false,
+            Self::Receipt(receipt) => receipt.age_to_version_3(),
+            _ => {}
+        }
+        true
+    }
+}
+
+impl crate::RemoveReason {
+    pub(crate) fn in_version_3(self) -> Self {
+        if matches!(self, Self::Protection | Self::Disconnected) { Self::CancelAll } else { self }
+    }
+}
+
 impl Receipt {
+    pub(crate) fn age_to_version_3(&mut self) {
+        if let Err(Revert::Refused(reason @ (Reject::Frozen | Reject::MemoryFull))) =
+            &mut self.outcome
+        {
+            *reason = Reject::TableFull;
+        }
+        self.fills.iter_mut().for_each(|(_, fill)| (fill.order_id, fill.tag) = (None, None));
+    }
+
     pub(crate) fn age_to_version_2(&mut self) {
         let refusal = match self.outcome {
             Err(Revert::Expired) => Reject::Expired,
@@ -34,6 +86,10 @@ impl Receipt {
 }
 
 impl Update {
+    pub(crate) fn age_to_version_3(&mut self) {
+        self.drop_events(|event| !event.age_to_version_3());
+    }
+
     /// Leaves nothing that version 2 of the client protocol lacks.
     pub(crate) fn age_to_version_2(&mut self) {
         self.drop_events(|event| {
@@ -58,8 +114,8 @@ impl Update {
         }
     }
 
-    pub(crate) fn drop_events(&mut self, is_unknown: fn(&Event) -> bool) {
-        self.events.retain(|event| !is_unknown(event));
+    pub(crate) fn drop_events(&mut self, is_unknown: fn(&mut Event) -> bool) {
+        self.events.retain_mut(|event| !is_unknown(event));
         // The update has to stay, since its number is part of the stream, and none was ever empty.
         if self.events.is_empty() {
             self.events.push(Event::Done);

@@ -1,6 +1,6 @@
 //! What a request can ask for. Each operation gets exactly one result [`crate::Event`].
 
-use crate::{call::*, keys::*, market::*, movement::Movement, units::*};
+use crate::{call::*, keys::*, making::*, market::*, movement::Movement, units::*};
 use serde::{Deserialize, Serialize};
 
 /// How long an order lives.
@@ -72,6 +72,16 @@ pub enum OrderRef {
     Tag(Box<OrderTag>),
 }
 
+impl OrderRef {
+    /// Whether it is the name of this order.
+    pub fn names(&self, order: &Order, extras: Option<&OrderExtras>) -> bool {
+        match self {
+            Self::Id(id) => *id == order.client_id,
+            Self::Tag(tag) => extras.is_some_and(|it| it.tag == Some(**tag)),
+        }
+    }
+}
+
 /// How a position is backed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -120,9 +130,19 @@ pub enum Op {
     /// Shows the account's margin and positions to `viewer` and the programs that `viewer` has
     /// deployed, or stops.
     SetViewer { viewer: AccountId, sees: bool },
-    /// Keeps one of the account's queued calls from running on any boundary later than `at`. Time 0
+    /// Keeps one of the account's queued calls from committing at any time later than `at`. Time 0
     /// cancels it. `None` is the last call that this request has queued. An expiry is never put off.
     ExpireCall { call: Option<crate::CallId>, at: Millis },
+    /// Makes the account's post-only quotes in a market these. Unchanged ones keep their place.
+    Quote(Box<Ladder>),
+    /// Sets or ends the protection of the quotes in a market, or in all together. It ends a freeze.
+    Protect { market: Option<MarketId>, protection: Option<Box<Protection>> },
+    /// Has the account's quotes pulled when this session is cut off, or no longer.
+    CancelOnDisconnect(Option<Box<Lease>>),
+    /// Says that a session of this key was cut off after its request `seq`. Gateways send it.
+    Disconnect { session: SessionId, seq: u64 },
+    /// Sets how much memory the sender pays a deposit for, for the programs that an account deploys.
+    ReserveMemory { deployer: AccountId, bytes: u64 },
 }
 
 /// A live order as its sender wants it to be. Only its price and open size may differ.
@@ -171,13 +191,21 @@ impl Op {
         match self {
             Self::Place { order, .. } => !order.reduce_only,
             Self::Replace { .. } | Self::Modify(_) | Self::Call(_) => true,
+            Self::Quote(ladder) => ladder.levels() > 0,
             _ => false,
         }
     }
 
     /// Whether this only takes risk away, and so passes throttles and goes first under overload.
     pub fn is_cancel(&self) -> bool {
-        matches!(self, Self::Cancel(_) | Self::CancelAll { .. } | Self::SetDeadMan { .. })
+        matches!(
+            self,
+            Self::Cancel(_)
+                | Self::CancelAll { .. }
+                | Self::SetDeadMan { .. }
+                | Self::CancelOnDisconnect(_)
+                | Self::Disconnect { .. }
+        )
     }
 }
 
@@ -208,4 +236,10 @@ pub enum Admin {
     WithdrawFees(Atoms),
     /// From the next boundary on, runs a program for nobody, or lets it run again.
     PauseProgram { program: AccountId, paused: bool },
+    /// Changes the most that one account's position in a market may be worth at the mark.
+    SetPositionCap { market: MarketId, value: Atoms },
+    /// Chooses whether a market's takers wait for their block's close, behind cancels and quotes.
+    HoldTakers { market: MarketId, holds: bool },
+    /// Raises one account's limits above the venue's. Zeroes take that back.
+    SetAccountLimits { account: AccountId, limits: AccountLimits },
 }

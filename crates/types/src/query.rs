@@ -14,7 +14,8 @@ pub const PAGE_MAX: u32 = 5_000;
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each variant's text covers its fields")]
 pub enum Query {
-    /// A key's rights. An address needs no `account`, and is then found even if revoked. Gives [`Reply::Key`].
+    /// A key's rights. An address needs no `account`, and is then found as by [`Query::Holder`].
+    /// Gives [`Reply::Key`].
     Key { account: Option<AccountId>, key: PublicKey },
     /// An account's live keys. Gives [`Reply::Keys`].
     Keys(AccountId),
@@ -74,6 +75,27 @@ pub enum Query {
     Funded(AccountId),
     /// From the permanent records: a page of them. Gives [`Reply::Records`].
     Records(Box<crate::RecordsQuery>),
+    /// A key, even if it is revoked, in the account that has the best claim to it: see
+    /// `docs/requests.md`. A gateway asks this for its HTTP clients. Gives [`Reply::Key`].
+    Holder { key: PublicKey, among: Among },
+    /// When live orders took their places, for [`PAGE_MAX`] at most. Gives [`Reply::OrderTimes`].
+    OrderTimes { account: AccountId, orders: Vec<ClientOrderId> },
+    /// The insurance fund's account and positions. Gives [`Reply::Fund`].
+    Fund,
+    /// An account's limits and maker protection, and who holds takers. Gives [`Reply::Maker`].
+    Maker(AccountId),
+    /// The memory of the programs that an account has deployed. Gives [`Reply::Memory`].
+    Memory(AccountId),
+}
+
+/// The accounts in which to look for a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Among {
+    /// This one.
+    Only(AccountId),
+    /// Those of which [`Query::ShownAccount`] shows this viewer anything.
+    ShownTo(Option<AccountId>),
 }
 
 impl Query {
@@ -82,9 +104,29 @@ impl Query {
         matches!(self, Self::ShownAccount { .. } | Self::Viewers(_) | Self::Liquidatable(_))
     }
 
+    /// Whether its reply may have a whole page of rows.
+    pub fn is_paged(&self) -> bool {
+        use Query::*;
+        match self {
+            History { limit, .. } | Orders { limit, .. } | Book { depth: limit, .. } => {
+                *limit > 100
+            }
+            _ => matches!(self, Activity { .. } | Stories { .. } | Records(_)),
+        }
+    }
+
+    /// Whether a logon or a request may be waiting for its reply, which is small.
+    pub fn is_pressing(&self) -> bool {
+        use Query::*;
+        matches!(self, Key { .. } | Holder { .. } | StreamEnd(_) | FirstAnswer(_) | Rules)
+    }
+
     /// The first version of the links on which a replica understands it.
     pub fn first_link(&self) -> crate::LinkVersion {
         use Query::*;
+        if matches!(self, Holder { .. } | OrderTimes { .. } | Fund | Maker(_) | Memory(_)) {
+            return crate::LinkVersion(4);
+        }
         let is_new = matches!(
             self,
             Activity { .. } | Stories { .. } | Depth { .. } | Contexts | Funded(_) | Records(_)
@@ -129,6 +171,30 @@ pub enum Reply {
     /// In market order.
     Funded(Vec<(MarketId, Funded)>),
     Records(crate::RecordsPage),
+    /// None for one that is not live, and before rules 4.
+    OrderTimes(Vec<Option<Millis>>),
+    Fund(FundInfo),
+    Maker(crate::MakerInfo),
+    Memory(MemoryInfo),
+}
+
+impl Reply {
+    /// About how many items it has, by which the work of passing it on can be judged.
+    pub fn rows(&self) -> usize {
+        match self {
+            Self::Orders(it) => it.len(),
+            Self::Markets(it) => it.len(),
+            Self::Contexts(it) => it.len(),
+            Self::Marks(it) => it.markets.len(),
+            Self::Book(it) => it.bids.len() + it.asks.len(),
+            Self::Depth([bids, asks]) => bids.len() + asks.len(),
+            Self::History(it) => it.iter().map(|(_, item)| item.rows()).sum(),
+            Self::Activity(it) => it.items.len(),
+            Self::Stories(it) => it.orders.len(),
+            Self::Records(it) => it.records.len(),
+            _ => 1,
+        }
+    }
 }
 
 /// Why a query has no answer.
@@ -290,7 +356,7 @@ pub struct VenueInfo {
     pub open_orders: u64,
     /// All deposits, less all withdrawals.
     pub net_deposits: Atoms,
-    /// The insurance fund; or, if negative, the venue's [debt](Self::debt).
+    /// The insurance fund's equity at the marks; or, if negative, the venue's [debt](Self::debt).
     pub insurance: Atoms,
     /// Trading and gas fees earned, and not withdrawn.
     pub fees: Atoms,
@@ -321,6 +387,19 @@ impl VenueInfo {
     pub fn fund(&self) -> Atoms {
         self.insurance.max(Atoms::ZERO)
     }
+}
+
+/// What the insurance fund holds, and how much it may be left with.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FundInfo {
+    /// Its account, from its first takeover on. [`VenueInfo::insurance`] is then that account's equity.
+    pub account: Option<AccountId>,
+    /// In market order.
+    pub positions: Vec<PositionInfo>,
+    /// Whether liquidations are carried over to the next block, and hold back withdrawals.
+    pub is_behind: bool,
+    /// By market, the most that any other account's position may be worth.
+    pub position_caps: Vec<Option<Atoms>>,
 }
 
 /// A deployed program.

@@ -46,7 +46,7 @@ impl RecordKind {
             Event::Moved(moved) if !moved.repeat => Self::Reference,
             Event::Balance(_) => Self::Balance,
             Event::KeyAdded(_) | Event::KeyRevoked(_) => Self::Key,
-            Event::Administered(_) => Self::Action,
+            Event::Administered(_) | Event::Lineup(_) => Self::Action,
             Event::Custody(_) => Self::Custody,
             Event::Marked(marks) if marks.first()?.funding_rate.is_some() => Self::FundingRate,
             Event::Marked(_) => Self::Mark,
@@ -66,6 +66,11 @@ impl RecordKinds {
     /// These kinds.
     pub fn of(kinds: &[RecordKind]) -> Self {
         Self(kinds.iter().fold(0, |all, kind| all | 1 << *kind as u32))
+    }
+
+    /// The same, but for these.
+    pub fn without(self, kinds: &[RecordKind]) -> Self {
+        Self(self.0 & !Self::of(kinds).0)
     }
 
     /// Whether it has this one.

@@ -12,7 +12,7 @@ pub const REQUEST_BYTES_MAX: usize = 512 << 10;
 /// A request's identity within its account.
 ///
 /// A request runs only if `seq` is above every `seq` that has run in its session. So it runs at
-/// most once, and never after a later one. A key remembers only so many sessions; a
+/// most once, and never after a later one, but for cancels that pass its held takers. A key remembers only so many sessions; a
 /// new one needs an id above any that it has forgotten, so clients derive ids from the time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestId {
@@ -81,8 +81,15 @@ pub struct Update {
 }
 
 impl Update {
-    /// The events split by operation: each slice is a result followed by its consequences.
+    /// The events split by operation: each slice is a result followed by its consequences. A
+    /// ladder's has the results of its changes too.
     pub fn per_op(&self) -> impl Iterator<Item = &[Event]> {
-        self.events.chunk_by(|_, next| !next.is_result())
+        let mut rest = &self.events[..];
+        std::iter::from_fn(move || {
+            let own = if let Event::Quoted { changes, .. } = rest.first()? { *changes } else { 0 };
+            let mut results = (1..rest.len()).filter(|&at| rest[at].is_result());
+            let end = results.nth(own.into()).unwrap_or(rest.len());
+            rest.split_off(..end)
+        })
     }
 }

@@ -14,7 +14,7 @@ impl Rules {
     /// What a log runs under until its first [`crate::Entry::Activate`].
     pub const FIRST: Self = Self(1);
     /// The newest that this build can execute.
-    pub const NEWEST: Self = Self(3);
+    pub const NEWEST: Self = Self(4);
 
     /// Every version that this build can execute, oldest first.
     pub fn supported() -> impl Iterator<Item = Self> {
@@ -64,6 +64,11 @@ impl Rules {
             Op::Modify(_) => Self::FIRST_WITH_MODIFY,
             Op::SetViewer { .. } => Self::FIRST_WITH_PRIVACY,
             Op::ExpireCall { .. } => Self::FIRST_WITH_STAYS,
+            Op::Quote(_)
+            | Op::Protect { .. }
+            | Op::CancelOnDisconnect(_)
+            | Op::Disconnect { .. } => Self::FIRST_FOR_MAKERS,
+            Op::ReserveMemory { .. } => Self::FIRST_WITH_DEPOSITS,
             Op::Admin(admin) => match **admin {
                 Admin::WithdrawFees(_) => Self::FIRST_WITH_REFERENCES,
                 Admin::OpenAccount { .. }
@@ -76,6 +81,8 @@ impl Rules {
                 | Admin::SetLimits(_) => Self::FIRST,
                 Admin::PauseProgram { .. } => Self::FIRST_WITH_STAYS,
                 Admin::SetGuards(_) => Self::FIRST_WITH_GUARDS,
+                Admin::SetPositionCap { .. } => Self::FIRST_WITH_CAPS,
+                Admin::HoldTakers { .. } | Admin::SetAccountLimits { .. } => Self::FIRST_FOR_MAKERS,
             },
         }
     }
@@ -88,11 +95,67 @@ impl Rules {
     const FIRST_WITH_PRIVACY: Self = Self(3);
     const FIRST_WITH_MODIFY: Self = Self(3);
     const FIRST_WITH_STAYS: Self = Self(3);
+    const FIRST_WITH_CAPS: Self = Self(4);
+    const FIRST_FOR_MAKERS: Self = Self(4);
+    const FIRST_WITH_DEPOSITS: Self = Self(4);
+
+    /// Programs' memory needs a deposit beyond a free share. Before, gas alone bought it for good.
+    pub fn counts_memory(self) -> bool {
+        self >= Self::FIRST_WITH_DEPOSITS
+    }
+
+    /// A sender's price of gas rises with its own calls in the queue, and only its own late gas has a
+    /// bound. Before, one sender could hold up all calls for many seconds at the lowest price.
+    pub fn prices_floods(self) -> bool {
+        self >= Self(4)
+    }
+
+    /// There are held takers, mass quotes, maker protection and cancel on disconnect.
+    pub fn serves_makers(self) -> bool {
+        self >= Self::FIRST_FOR_MAKERS
+    }
+
+    /// Every operation but a cancel counts towards its account's rate limit. Before, calls and
+    /// changes of keys and viewers were free.
+    pub fn counts_all_operations(self) -> bool {
+        self >= Self(4)
+    }
+
+    /// A market caps the value of a position, and there is [`Admin::SetPositionCap`].
+    pub fn caps_positions(self) -> bool {
+        self >= Self::FIRST_WITH_CAPS
+    }
+
+    /// The exchange runs them with the code of earlier releases, which asks the gates up to version 3.
+    pub fn are_frozen(self) -> bool {
+        self <= Self(3)
+    }
 
     /// An account is private, and has viewers and read-only keys. Before, any program could read
     /// any account, and so any key could.
     pub fn hides_accounts(self) -> bool {
         self >= Self::FIRST_WITH_PRIVACY
+    }
+
+    /// Only the pools that can be liquidated are public, and no gas counts a closed account's stakes.
+    /// Before, one such pool showed the whole account.
+    pub fn hides_sound_pools(self) -> bool {
+        self >= Self(4)
+    }
+
+    /// Any number of accounts can have an address. Before, the first to name one kept it for good.
+    pub fn shares_addresses(self) -> bool {
+        self >= Self(4)
+    }
+
+    /// Every replica can feed a [`crate::Share`] of its output, and vouch for each part.
+    pub fn has_shares(self) -> bool {
+        self >= Self(4)
+    }
+
+    /// The state knows when each order id was given out.
+    pub fn dates_orders(self) -> bool {
+        self >= Self(4)
     }
 
     /// There is [`Op::Modify`].
@@ -143,6 +206,16 @@ impl Rules {
     /// A leader logs [`crate::Entry::Overran`]. Before, a call that ended a slow block slipped for free.
     pub fn charges_overruns(self) -> bool {
         self >= Self(3)
+    }
+
+    /// A leader logs [`crate::Entry::Lineup`]. Before, changes of members and of rules reached no stream.
+    pub fn tells_lineups(self) -> bool {
+        self >= Self(4)
+    }
+
+    /// A call's expiry counts when it settles. Before, only the boundary that it read did.
+    pub fn expires_calls_at_settling(self) -> bool {
+        self >= Self(4)
     }
 
     /// A trap or a refused deployment gives a number and our own words. Before, it quoted the
@@ -219,6 +292,16 @@ impl Rules {
     /// Programs have the host calls from `Trade` to `UnixTime`, and so accounts can have loss limits.
     pub fn has_risk_actions(self) -> bool {
         self >= Self(3)
+    }
+
+    /// Programs have the host call `Sees` and the options of `Unwind`, and a pause pulls their orders.
+    pub fn serves_funds(self) -> bool {
+        self >= Self(4)
+    }
+
+    /// Programs have the host calls `Defer` and `Tally`, and can handle a refusal in `Trade`.
+    pub fn scripts_compose(self) -> bool {
+        self >= Self(4)
     }
 
     /// Events alone give every account's equity: funding is paid out as it falls due, and marks,

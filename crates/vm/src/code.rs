@@ -12,11 +12,10 @@ use wasmparser::{ElementItems, Parser, Payload};
 
 /// A valid, compiled program. Cheap to clone; equal if the WebAssembly and the rules are.
 #[derive(Clone)]
-pub struct Code(Arc<Compiled>);
+pub struct Code(Arc<Compiled>, Rules);
 
 struct Compiled {
     wasm: Bytes,
-    rules: Rules,
     module: Module,
     shape: Shape,
 }
@@ -40,7 +39,7 @@ impl Code {
     /// Checks and compiles WebAssembly.
     pub fn compile(wasm: Bytes, rules: Rules) -> Result<Self, BadCode> {
         let (module, shape) = compile(&wasm, rules).map_err(|fault| BadCode { fault, rules })?;
-        Ok(Self(Arc::new(Compiled { wasm, rules, module, shape })))
+        Ok(Self(Arc::new(Compiled { wasm, module, shape }), rules))
     }
 
     /// Charges for deploying WebAssembly, and only then checks and compiles it.
@@ -63,7 +62,24 @@ impl Code {
 
     /// The rules under which it runs. Compiling builds the instructions' prices into the code.
     pub fn rules(&self) -> Rules {
-        self.0.rules
+        self.1
+    }
+
+    /// How many different forms the rules compile code to.
+    pub const FORMS: usize = 2;
+
+    /// Which of those these rules run.
+    pub fn form(rules: Rules) -> usize {
+        rules.gas_bounds_time().into()
+    }
+
+    /// The same code under other rules.
+    ///
+    /// # Panics
+    /// If they run another form.
+    pub fn under(&self, rules: Rules) -> Self {
+        assert_eq!(Self::form(rules), Self::form(self.rules()), "it must be compiled again");
+        Self(self.0.clone(), rules)
     }
 
     /// What every start of this program costs, before its first instruction.
@@ -93,8 +109,8 @@ impl Code {
 
 impl PartialEq for Code {
     fn eq(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
-            || (self.rules(), self.wasm()) == (other.rules(), other.wasm())
+        self.rules() == other.rules()
+            && (Arc::ptr_eq(&self.0, &other.0) || self.wasm() == other.wasm())
     }
 }
 
@@ -132,8 +148,15 @@ fn compile_metered(wasm: &[u8], shape: &Shape) -> Result<Module, Fault> {
     let engine = Engine::new(&config(metering::fuel()));
     Module::validate(&engine, wasm).map_err(|error| Cause::Invalid.quoting(error))?;
     let metered = metering::insert_charges(wasm).map_err(|error| Cause::Invalid.quoting(error))?;
-    Module::new(&engine, &metered).map_err(|error| Cause::Invalid.quoting(error))
+    let module = Module::new(&engine, &metered).map_err(|error| Cause::Invalid.quoting(error));
+    // The engine keeps its translator's buffers, which can be 70 times the code. A failure frees them.
+    _ = Module::new(&engine, ONE_INVALID_FUNCTION);
+    module
 }
+
+/// A module whose only function adds with nothing on the stack.
+const ONE_INVALID_FUNCTION: &[u8] =
+    b"\0asm\x01\0\0\0\x01\x04\x01\x60\0\0\x03\x02\x01\0\x0a\x05\x01\x03\0\x6a\x0b";
 
 fn within(what: &str, count: u64, limit: u64) -> Result<(), Fault> {
     if count > limit {

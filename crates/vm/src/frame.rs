@@ -9,8 +9,7 @@ use zerocopy::IntoBytes;
 
 #[derive(Debug)]
 pub struct Frame {
-    /// Boxed, so that a script touches none of it.
-    pub instance: Box<Instance>,
+    pub program: Program,
     pub script: Option<Script>,
     /// What a retry of the script goes back to.
     pub before_script: Before,
@@ -20,18 +19,53 @@ pub struct Frame {
     pub unfetched: Vec<u8>,
 }
 
+#[derive(Debug)]
+pub enum Program {
+    /// Boxed, so that a script touches none of it.
+    Running(Box<Instance>),
+    /// With this output. The frame now runs the scripts that were deferred until then.
+    Ended(Vec<u8>),
+}
+
+/// A script that waits for a program's end.
+#[derive(Debug)]
+pub struct Deferred {
+    /// How deep that program is, from 1.
+    pub depth: usize,
+    /// That of the program which left it.
+    pub context: Context,
+    pub script: Script,
+}
+
 /// The part of a run's own state that a script can change.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Before {
     pub spend: Atoms,
     pub events: usize,
     pub event_bytes: usize,
+    pub deferred: usize,
 }
 
+const NO_SCRIPT: &str = "the frame of a program that has ended holds a script";
+
 impl Frame {
+    pub fn has_ended(&self) -> bool {
+        matches!(self.program, Program::Ended(_))
+    }
+
+    fn instance(&self) -> &Instance {
+        let Program::Running(instance) = &self.program else { unreachable!("{NO_SCRIPT}") };
+        instance
+    }
+
+    pub fn instance_mut(&mut self) -> &mut Instance {
+        let Program::Running(instance) = &mut self.program else { unreachable!("{NO_SCRIPT}") };
+        instance
+    }
+
     /// The memory that the last request points into.
     pub fn memory(&self) -> &[u8] {
-        self.script.as_ref().map_or_else(|| self.instance.memory(), Script::memory)
+        self.script.as_ref().map_or_else(|| self.instance().memory(), Script::memory)
     }
 
     /// Hands the script or else the program its answer, and runs it on.
@@ -48,7 +82,7 @@ impl Frame {
         };
         match &mut self.script {
             Some(script) => script.resume(status, meter),
-            None => self.instance.resume(status, meter),
+            None => self.instance_mut().resume(status, meter),
         }
     }
 
@@ -61,7 +95,7 @@ impl Frame {
         meter.charge(gas::copy(bytes.len()))?;
         let fitted = match &mut self.script {
             Some(script) => script.write_reply(bytes),
-            None => self.instance.write_reply(bytes),
+            None => self.instance_mut().write_reply(bytes),
         };
         if !fitted.map_err(|revert| as_host_call(revert, rules))? {
             self.unfetched = bytes.to_vec();
@@ -73,12 +107,16 @@ impl Frame {
     pub fn working_set(&self) -> [Range<usize>; 5] {
         let [a, b, c, d] = match self.script.as_ref().map(Script::working_set) {
             Some(memory) => [memory, 0..0, 0..0, 0..0],
-            None => self.instance.working_set(),
+            None => self.instance().working_set(),
         };
         [addresses(self), a, b, c, d]
     }
 
     pub fn size(&self) -> usize {
-        self.instance.size() + self.script.as_ref().map_or(0, Script::size) + self.unfetched.len()
+        let program = match &self.program {
+            Program::Running(instance) => instance.size(),
+            Program::Ended(output) => output.len(),
+        };
+        program + self.script.as_ref().map_or(0, Script::size) + self.unfetched.len()
     }
 }

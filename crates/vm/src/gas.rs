@@ -66,8 +66,11 @@ pub(crate) fn request(call: &HostCall) -> Gas {
         HostCall::Set { key, value } => {
             WRITE + kept(key.len() + value.as_ref().map_or(0, |value| value.len())).0
         }
-        HostCall::Add { key, amounts } => ACTION + kept(key.len() + size_of_val(&amounts[..])).0,
-        HostCall::Orders { ops, .. } | HostCall::Risk(RiskAction::Trade(ops, _)) => {
+        HostCall::Add { key, amounts, .. } => {
+            ACTION + kept(key.len() + size_of_val(&amounts[..])).0
+        }
+        HostCall::Orders { ops, .. }
+        | HostCall::Risk(RiskAction::Trade(ops, _) | RiskAction::TryTrade(ops, _)) => {
             ACTION + ORDER * ops.len() as u64
         }
         HostCall::Mark(_) => SCRIPT_HOST_CALL,
@@ -91,8 +94,7 @@ pub(crate) fn reply(reply: &Reply, rules: Rules) -> Gas {
     Gas(rest.saturating_add(POSITION * reply.positions() as u64))
 }
 
-/// How many of an account's stakes a liquidator pays for. They are rounded down, so that gas
-/// tells nothing of a private account in fewer markets than this.
+/// How many of an account's stakes a liquidator pays for, up to rules 3.
 pub fn private_stakes(stakes: usize) -> usize {
     stakes - stakes % 64
 }
@@ -103,6 +105,7 @@ pub fn searching(op: &Op, stakes: impl FnOnce() -> usize, rules: Rules) -> u64 {
         Op::CancelAll { market: None } if rules.gas_bounds_time() => {
             (stakes() / STAKES_PER_WORK) as u64
         }
+        Op::Quote(ladder) => ladder.levels() as u64 / 8,
         _ => 0,
     }
 }

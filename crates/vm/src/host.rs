@@ -47,14 +47,16 @@ pub enum HostCall {
     /// [`Reply::Appraisal`].
     Appraise { account: AccountId, positions: bool },
     /// Action: adds to each of the counters that a value holds. No value is all zeroes. Refused if
-    /// the value has another length, or a counter would overflow or end below zero. Gives
-    /// [`Reply::Acted`].
-    Add { key: StoredKey, amounts: Vec<i128> },
+    /// the value has another length, or a counter would overflow or end below zero. If it `prunes`, a
+    /// value that ends as all zeroes is deleted. Gives [`Reply::Acted`].
+    Add { key: StoredKey, amounts: Vec<i128>, prunes: bool },
     /// Action: the program liquidates an account's position. Gives [`Reply::Traded`], with one
     /// result.
     Liquidate { account: AccountId, market: MarketId },
     /// Action: one on the program's own account, whose variant says what it gives.
     Risk(RiskAction),
+    /// Action: refused unless the account is open to the viewer. Gives [`Reply::Acted`].
+    Sees { account: AccountId, viewer: AccountId },
     /// The venue's time at the boundary. Gives [`Reply::Time`].
     UnixTime,
     /// Action: notes the state, for the program at this depth of the call. Gives [`Reply::Stored`].
@@ -85,6 +87,7 @@ impl HostCall {
             | Self::Pay { .. }
             | Self::Liquidate { .. }
             | Self::Risk(_)
+            | Self::Sees { .. }
             | Self::Mark(_)
             | Self::Undo(_)
             | Self::UnixTime => None,
@@ -117,6 +120,7 @@ impl HostCall {
                 | Self::Add { .. }
                 | Self::Liquidate { .. }
                 | Self::Risk(_)
+                | Self::Sees { .. }
                 | Self::Mark(_)
                 | Self::Undo(_)
         )

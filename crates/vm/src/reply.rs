@@ -148,7 +148,7 @@ fn traded(reply: &Traded) -> Vec<u8> {
     bytes
 }
 
-fn refusal(reason: Reject) -> Refusal {
+pub fn refusal(reason: Reject) -> Refusal {
     macro_rules! same_name {
         ($($name:ident)*) => {
             match reason {

@@ -11,6 +11,7 @@ pub enum Request {
     Context,
     Fetch,
     Script,
+    Defer,
     MulDiv(abi::MulDiv),
     Return(Vec<u8>),
     Abort(String),
@@ -30,9 +31,11 @@ pub fn decode(
         .and_then(|op| abi::Op::try_read_from_bytes(&[op]).ok())
         .filter(|op| *op != abi::Op::Appraise || rules.doubts_marks())
         .filter(|op| (*op as u8) < abi::Op::Trade as u8 || rules.has_risk_actions())
+        .filter(|op| *op != abi::Op::Sees || rules.serves_funds())
+        .filter(|op| (*op as u8) < abi::Op::Defer as u8 || rules.scripts_compose())
         .ok_or_else(|| Revert::Trapped(format!("unknown host call {}", raw.op)))?;
-    // The orders before a refused one stay, and totals could not tell which those are.
-    let handles_refusal = raw.op & abi::HANDLE_REFUSAL != 0 && op != abi::Op::Trade;
+    let handles_refusal =
+        raw.op & abi::HANDLE_REFUSAL != 0 && (op != abi::Op::Trade || rules.scripts_compose());
     let (head, tail) = (raw.head.of(memory)?, raw.tail.of(memory)?);
     let key = || bounded::<StoredKey>("a key", head, KEY_MAX);
     let money = || read::<abi::Money>(head).map(|m| (AccountId(m.account), Atoms(m.amount)));
@@ -46,6 +49,7 @@ pub fn decode(
         abi::Op::Context => return Ok(Request::Context),
         abi::Op::Fetch => return Ok(Request::Fetch),
         abi::Op::Script => return Ok(Request::Script),
+        abi::Op::Defer => return Ok(Request::Defer),
         abi::Op::MulDiv => return read(head).map(Request::MulDiv),
         abi::Op::Return => return bounded("the output", tail, INPUT_MAX).map(Request::Return),
         abi::Op::Abort => return Ok(Request::Abort(message(tail))),
@@ -68,10 +72,12 @@ pub fn decode(
             account => HostCall::CurrentTotals(account),
         },
         abi::Op::Appraise => HostCall::Appraise { account: account()?, positions },
-        abi::Op::Add => HostCall::Add { key: key()?, amounts: amounts(tail)? },
+        abi::Op::Add | abi::Op::Tally => {
+            HostCall::Add { key: key()?, amounts: amounts(tail)?, prunes: op == abi::Op::Tally }
+        }
         abi::Op::Orders => HostCall::Orders {
             account: AccountId(read(head)?),
-            ops: ops(tail)?,
+            ops: ops(tail, rules)?,
             strict: !handles_refusal,
         },
         abi::Op::Take => money().map(|(from, amount)| HostCall::Take { from, amount })?,
@@ -80,10 +86,17 @@ pub fn decode(
             money().map(|(account, free)| HostCall::RequireMargin { account, free })?
         }
         abi::Op::UnixTime => HostCall::UnixTime,
-        abi::Op::Trade => HostCall::Risk(RiskAction::Trade(ops(tail)?, read(head)?)),
+        abi::Op::Trade if handles_refusal => {
+            HostCall::Risk(RiskAction::TryTrade(ops(tail, rules)?, read(head)?))
+        }
+        abi::Op::Trade => HostCall::Risk(RiskAction::Trade(ops(tail, rules)?, read(head)?)),
         abi::Op::Measure => HostCall::Risk(RiskAction::Measure { sure: read::<u32>(head)? != 0 }),
         abi::Op::LimitLoss => HostCall::Risk(RiskAction::LimitLoss(Atoms(read(head)?))),
-        abi::Op::Unwind => HostCall::Risk(RiskAction::unwind(read(head)?, tail, sender)?),
+        abi::Op::Unwind => HostCall::Risk(RiskAction::unwind(read(head)?, tail, sender, rules)?),
+        abi::Op::Sees => {
+            let [account, viewer] = read::<[u32; 2]>(head)?.map(AccountId);
+            HostCall::Sees { account, viewer }
+        }
         abi::Op::Liquidate => {
             let abi::Liquidate { account, market, .. } = read(head)?;
             HostCall::Liquidate { account: AccountId(account), market: MarketId(market) }
@@ -109,10 +122,12 @@ pub fn permit(call: &HostCall, context: &Context) -> Result<Atoms, Reject> {
         HostCall::Orders { account, .. } if account != program => {
             (account == sender && grant.trade).then_some(Atoms::ZERO).ok_or(Reject::NotPermitted)
         }
-        HostCall::Risk(RiskAction::Unwind { ref ask, .. })
-            if ask.manner == abi::manner::IN_KIND =>
-        {
+        HostCall::Risk(RiskAction::Unwind { ref ask, .. }) if ask.way() == abi::manner::IN_KIND => {
             grant.trade.then_some(Atoms::ZERO).ok_or(Reject::NotPermitted)
+        }
+        // Who else may see an account is that account's secret.
+        HostCall::Sees { viewer, .. } if viewer != program && viewer != sender => {
+            Err(Reject::NotPermitted)
         }
         _ => Ok(Atoms::ZERO),
     }
@@ -160,16 +175,32 @@ fn amounts(bytes: &[u8]) -> Result<Vec<i128>, Revert> {
     amounts.map(read).collect()
 }
 
-fn ops(bytes: &[u8]) -> Result<Vec<Op>, Revert> {
-    let orders = bytes.chunks(size_of::<abi::Order>());
+fn ops(bytes: &[u8], rules: Rules) -> Result<Vec<Op>, Revert> {
+    let mut orders = bytes.chunks(size_of::<abi::Order>());
     if orders.len() > BATCH_MAX {
         return Err(Revert::Trapped(format!("a batch has more than {BATCH_MAX} operations")));
     }
     let mut ops = Vec::with_capacity(orders.len());
-    for order in orders {
-        ops.push(op(read(order)?)?);
+    while let Some(order) = orders.next() {
+        let order: abi::Order = read(order)?;
+        let is_ladder = order.kind == kind::LADDER && rules.serves_makers();
+        ops.push(if is_ladder { ladder(order, &mut orders)? } else { op(order)? });
     }
     Ok(ops)
+}
+
+fn ladder<'a>(head: abi::Order, rest: &mut impl Iterator<Item = &'a [u8]>) -> Result<Op, Revert> {
+    let mut sides = [Vec::new(), Vec::new()];
+    for _ in 0..head.lots {
+        let level = rest.next().map(read::<abi::Order>).transpose()?;
+        let Some(level) = level.filter(|it| it.kind == kind::POST_ONLY) else {
+            return Err(Revert::Trapped("a ladder lacks some of its post-only orders".into()));
+        };
+        let (price, lots) = (Ticks(level.price), Lots(level.lots));
+        sides[usize::from(level.flags & flag::SELL != 0)].push(Level { price, lots });
+    }
+    let ([bids, asks], first_id) = (sides, ClientOrderId(head.client_id));
+    Ok(Op::Quote(Ladder { market: MarketId(head.market), first_id, bids, asks }.into()))
 }
 
 fn op(order: abi::Order) -> Result<Op, Revert> {

@@ -11,6 +11,8 @@ use zerocopy::{FromBytes, IntoBytes};
 pub enum RiskAction {
     /// Runs orders, up to the first refusal. Gives [`RiskReply::traded`], with so many fills.
     Trade(Vec<Op>, u32),
+    /// Runs all the orders, refused or not. Gives [`RiskReply::tried`].
+    TryTrade(Vec<Op>, u32),
     /// Gives [`RiskReply::measured`].
     Measure { sure: bool },
     /// Gives [`Reply::Acted`].
@@ -28,18 +30,29 @@ pub struct RiskReply {
 }
 
 impl RiskAction {
-    pub(crate) fn unwind(ask: Unwind, tail: &[u8], heir: AccountId) -> Result<Self, Revert> {
+    pub(crate) fn unwind(
+        ask: Unwind,
+        tail: &[u8],
+        heir: AccountId,
+        rules: Rules,
+    ) -> Result<Self, Revert> {
         let chunks = tail.chunks(size_of::<Carry>()).take(CARRIES_MAX + 1);
         let carries: Vec<Carry> = chunks.flat_map(Carry::read_from_bytes).collect();
         let amounts = [ask.cost_max, ask.lot_value_max, ask.specks_max];
+        let (manners, least) = match rules.serves_funds() {
+            true => (2 * abi::manner::FREES, 1 - abi::WHOLE as i64),
+            false => (abi::manner::MAY_DEFER, 0),
+        };
         let is_valid = amounts.iter().all(|amount| (0..=AMOUNT_MAX).contains(amount))
             && (1..=abi::WHOLE).contains(&ask.part)
             && ask.arrears <= ask.part
             && ask.band_ppm < 1_000_000
-            && ask.manner <= abi::manner::IN_KIND
+            && ask.manner < manners
             && carries.len() <= CARRIES_MAX
             && size_of_val(&carries[..]) == tail.len()
-            && carries.iter().all(|carry| carry.fraction < abi::WHOLE)
+            && carries
+                .iter()
+                .all(|carry| (least..abi::WHOLE as i64).contains(&(carry.fraction as i64)))
             && carries.is_sorted_by(|one, next| one.market < next.market);
         let action = is_valid.then(|| Self::Unwind { ask: ask.into(), carries, heir });
         action.ok_or_else(|| Revert::Trapped("an unwinding is out of range".into()))
@@ -52,6 +65,14 @@ impl RiskReply {
         if traded.results.iter().any(|result| result.refusal().is_some()) {
             return Reply::Traded(traded);
         }
+        Self::tried(&traded, totals, prints)
+    }
+
+    /// The same to a program that handles refusals.
+    pub fn tried(traded: &Traded, totals: &Totals, prints: u32) -> Reply {
+        let refusals = traded.results.iter().filter_map(|result| result.refusal());
+        let refusal = refusals.clone().next().map_or(0, |why| crate::reply::refusal(why) as u32);
+        let totals = &Totals { refused: refusals.count() as u32, refusal, ..*totals };
         let fills = &traded.fills[..traded.fills.len().min(abi::PRINTS_MAX).min(prints as usize)];
         let mut bytes =
             Vec::with_capacity(size_of::<Totals>() + fills.len() * size_of::<abi::Print>());

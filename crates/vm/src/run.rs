@@ -1,7 +1,7 @@
 //! One call, from its start to its end.
 
 use crate::fault::{Cause, as_host_call};
-use crate::frame::{Before, Frame};
+use crate::frame::{Before, Deferred, Frame, Program};
 use crate::guest::{RawRequest, Stop};
 use crate::instance::Instance;
 use crate::reply::Answer;
@@ -9,6 +9,7 @@ use crate::request::Request;
 use crate::script::Script;
 use crate::*;
 use bytes::Bytes;
+use kestrel_abi::script::DEFERRED_MAX;
 use kestrel_types::{AccountId, Atoms, Boundary, Gas, Grant, Millis, Reject, Revert, Rules};
 
 /// Which of a program's two functions runs.
@@ -64,6 +65,8 @@ pub struct Run {
     waiting: Option<Waiting>,
     events: Vec<(AccountId, Bytes)>,
     event_bytes: usize,
+    /// In the order in which they were left.
+    deferred: Vec<Deferred>,
 }
 
 /// What to do with the driver's reply.
@@ -99,8 +102,9 @@ impl Run {
         meter: Meter,
     ) -> (Self, Step) {
         let (rules, frames) = (code.rules(), Vec::with_capacity(1));
+        let (events, deferred) = Default::default();
         let mut run =
-            Self { rules, meter, frames, waiting: None, events: Vec::new(), event_bytes: 0 };
+            Self { rules, meter, frames, waiting: None, events, event_bytes: 0, deferred };
         let stop = run.enter(code, entry, context, input.to_vec());
         let step = run.drive(stop);
         (run, step)
@@ -173,7 +177,9 @@ impl Run {
 
     /// Roughly the memory that the run holds while it waits.
     pub fn memory_bytes(&self) -> usize {
-        self.frames.iter().map(Frame::size).sum::<usize>() + self.event_bytes
+        self.frames.iter().map(Frame::size).sum::<usize>()
+            + self.deferred.iter().map(|it| it.script.size()).sum::<usize>()
+            + self.event_bytes
     }
 
     /// Addresses that a driver may start to load before it resumes the run.
@@ -194,16 +200,11 @@ impl Run {
     ) -> Result<Stop, Revert> {
         assert_eq!(code.rules(), self.rules, "a call runs under one version of the rules");
         self.meter.charge(code.start_gas() + gas::copy(input.len()))?;
-        let (instance, before_script) = (Instance::new(code)?.into(), Before::default());
-        self.frames.push(Frame {
-            instance,
-            script: None,
-            before_script,
-            context,
-            unfetched: input,
-        });
+        let (program, before_script) =
+            (Program::Running(Instance::new(code)?.into()), Before::default());
+        self.frames.push(Frame { program, script: None, before_script, context, unfetched: input });
         let frame = self.frames.last_mut().expect("just pushed");
-        frame.instance.start(entry, &mut self.meter)
+        frame.instance_mut().start(entry, &mut self.meter)
     }
 
     /// Hands the running program its answer, and runs it on.
@@ -226,10 +227,7 @@ impl Run {
 
     /// Frees only what this thread's next script can use at once.
     fn end(&mut self, outcome: Result<Output, Revert>) -> Step {
-        self.frames
-            .iter_mut()
-            .flat_map(|frame| &mut frame.script)
-            .for_each(|it| _ = it.take_memory());
+        self.frames.iter_mut().flat_map(|frame| &mut frame.script).for_each(Script::free_memory);
         Step::Done(outcome)
     }
 
@@ -238,6 +236,10 @@ impl Run {
         let raw = match stop {
             Stop::Asked(raw) => raw,
             Stop::Retry => return Ok(self.retry()),
+            Stop::Finished if let Program::Ended(output) = &mut self.top().program => {
+                let output = std::mem::take(output);
+                return self.leave(output);
+            }
             Stop::Finished => {
                 let Some(mut script) = self.top().script.take() else {
                     return self.leave(Vec::new());
@@ -249,6 +251,11 @@ impl Run {
         let (rules, sender) = (self.rules, self.top().context.sender);
         let request = request::decode(&raw, self.top().memory(), rules, sender);
         match request.map_err(|revert| as_host_call(revert, rules))? {
+            Request::Call { .. } | Request::Return(_) | Request::Defer
+                if self.top().has_ended() =>
+            {
+                Err(self.bad_script("a deferred script cannot call, return or defer"))
+            }
             Request::Context => {
                 let frame = self.top();
                 Ok(Next::Continue(reply::context(&frame.context, frame.unfetched.len())))
@@ -261,6 +268,7 @@ impl Run {
                 Ok(Next::Continue(sum.result().map_or(Answer::NONE, Answer::Number)))
             }
             Request::Script => self.hand_over(raw),
+            Request::Defer => self.defer(raw),
             Request::Return(output) => self.leave(output),
             Request::Abort(message) => Err(Revert::Aborted(message)),
             Request::Emit(event) => self.emit(event),
@@ -272,20 +280,18 @@ impl Run {
     }
 
     fn hand_over(&mut self, raw: RawRequest) -> Result<Next, Revert> {
-        let depth = self.frames.len();
-        let frame = self.frames.last_mut().expect("a program has started");
-        if frame.script.is_some() {
-            return Err(Cause::BadScript
-                .because("a script cannot start another")
-                .trapped(self.rules));
+        if self.top().script.is_some() {
+            return Err(self.bad_script("a script cannot start another"));
         }
+        let (depth, deferred) = (self.frames.len(), self.deferred.len());
+        let frame = self.frames.last_mut().expect("a program has started");
         let (code, memory) = (raw.head.of(frame.memory())?, raw.tail.of(frame.memory())?);
         let script = frame.script.insert(Script::new(code, memory, self.rules, &mut self.meter)?);
         if !script.may_retry() {
             return Ok(Next::Continue(Answer::DONE));
         }
         let (spend, events) = (frame.context.grant.spend, self.events.len());
-        frame.before_script = Before { spend, events, event_bytes: self.event_bytes };
+        frame.before_script = Before { spend, events, event_bytes: self.event_bytes, deferred };
         let call = HostCall::Mark(depth);
         self.meter.mark_late();
         self.meter.charge(gas::request(&call))?;
@@ -293,19 +299,48 @@ impl Run {
         Ok(Next::Stop(Step::Host(call)))
     }
 
+    /// The script is for the caller's sake, so it runs before any other program sees what that did.
+    fn defer(&mut self, raw: RawRequest) -> Result<Next, Revert> {
+        let frame = self.frames.last().expect("a program has started");
+        let (code, memory) = (raw.head.of(frame.memory())?, raw.tail.of(frame.memory())?);
+        let script = Script::new(code, memory, self.rules, &mut self.meter)?;
+        if script.may_retry() {
+            return Err(self.bad_script("a deferred script cannot retry"));
+        } else if self.deferred.len() == DEFERRED_MAX {
+            return Err(self.bad_script(format!("{DEFERRED_MAX} scripts are deferred already")));
+        }
+        let context = Context { grant: Grant::default(), ..frame.context };
+        self.deferred.push(Deferred { depth: (self.frames.len() - 1).max(1), context, script });
+        Ok(Next::Continue(Answer::DONE))
+    }
+
+    fn bad_script(&self, why: impl Into<String>) -> Revert {
+        Cause::BadScript.because(why).trapped(self.rules)
+    }
+
     /// Undoes the script. Its actions have paid for that.
     fn retry(&mut self) -> Next {
         let frame = self.top();
-        let Before { spend, events, event_bytes } = frame.before_script;
+        let Before { spend, events, event_bytes, deferred } = frame.before_script;
         (frame.script, frame.context.grant.spend) = (None, spend);
         self.events.truncate(events);
+        self.deferred.truncate(deferred);
         self.event_bytes = event_bytes;
         self.waiting = Some(Waiting::Status(kestrel_abi::script::RETRY));
         Next::Stop(Step::Host(HostCall::Undo(self.frames.len())))
     }
 
     fn leave(&mut self, output: Vec<u8>) -> Result<Next, Revert> {
-        if self.frames.len() > 1 {
+        let depth = self.frames.len();
+        if let Some(at) = self.deferred.iter().position(|it| it.depth == depth) {
+            // This frees the program, so a call that parks from here on holds little.
+            let Deferred { context, script, .. } = self.deferred.remove(at);
+            let (program, script) = (Program::Ended(output), Some(script));
+            let (before_script, unfetched) = Default::default();
+            *self.top() = Frame { program, script, before_script, context, unfetched };
+            return Ok(Next::Continue(Answer::DONE));
+        }
+        if depth > 1 {
             self.frames.pop();
             return Ok(Next::Continue(Answer::Bytes(output.into())));
         }

@@ -3,7 +3,7 @@
 use bytes::{Bytes, BytesMut};
 use std::cell::RefCell;
 
-const CHUNK_BYTES: usize = 32 << 10;
+const CHUNK_BYTES: usize = 4 << 10;
 
 /// Makes a value, in a chunk that this thread fills in order. The allocator would give memory that
 /// another thread freed a second ago, which is in no cache.
@@ -18,7 +18,11 @@ pub fn draft_value<E>(
     }
     CHUNK.with_borrow_mut(|chunk| {
         if chunk.capacity() < first.len() {
-            *chunk = BytesMut::with_capacity(CHUNK_BYTES);
+            // One sweep brings it into the cache. Each value would otherwise wait for its own line.
+            *chunk = BytesMut::with_capacity(CHUNK_BYTES.max(first.len()));
+            chunk.resize(chunk.capacity(), 0);
+            std::hint::black_box(&chunk);
+            chunk.clear();
         }
         chunk.extend_from_slice(first);
         let mut value = chunk.split();

@@ -1,23 +1,32 @@
 //! Credit lines that were written off, and who owns what is still repaid on them.
 //!
-//! A borrower can look dead at will, by moving its margin away. If a later repayment went to the
-//! pool, it could buy shares cheaply in between. So it goes to those who bore the loss.
+//! A borrower can look dead at will, by hiding or by moving its margin away. If a later repayment went
+//! to the pool, it could buy shares cheaply in between. So it goes to those who bore the loss. And
+//! the debt runs on at the pool's highest rate, so that looking dead saves no interest.
 
-use crate::pool::Debt;
+use crate::Lender;
+use crate::pool::{self, Debt};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kestrel_example_messages::lender::CREDIT_LINES_MAX;
 use kestrel_program::math::{Round, mul_div};
-use kestrel_program::storage::Cell;
+use kestrel_program::storage::{Cell, Map};
 use kestrel_program::{AccountId, Atoms, require};
 
 /// Oldest first. A line defaults only once, and later loses what its collateral stood for, which bounds the list.
-const DEFAULTS: Cell<Vec<Unpaid>> = Cell::new(b'w');
+const DEFAULTS: Cell<Vec<Loss>> = Cell::new(b'w');
+const UNPAID: Map<AccountId, Vec<Unpaid>> = Map::new(b'u');
 
+/// What a borrower owed at some time, of the default at this place.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Unpaid {
-    borrower: AccountId,
+    place: u8,
     amount: Atoms,
+    time: u64,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Loss {
     /// This is in the program's cash until it is claimed, but is no part of the pool.
     recovered: Atoms,
     /// The pool's shares when it was written off.
@@ -45,40 +54,46 @@ impl Claims {
     }
 }
 
-pub fn record(borrower: AccountId, amount: Atoms, shares: i128) {
-    DEFAULTS.update(|defaults| {
+impl Lender<'_> {
+    pub fn record_default(&self, borrower: AccountId, amount: Atoms) {
+        let (time, shares) = (self.context.time, self.pool.totals().shares.max(1));
+        let place = DEFAULTS.update(|it| it.push(Loss { recovered: 0, shares })).len() - 1;
         // Only a pool that lends to everyone can get this far.
-        require(
-            defaults.len() < 2 * CREDIT_LINES_MAX,
-            "too many credit lines are written off already",
-        );
-        defaults.push(Unpaid { borrower, amount, recovered: 0, shares: shares.max(1) });
-    });
-}
+        require(place < 2 * CREDIT_LINES_MAX, "too many credit lines are written off already");
+        UNPAID.update(&borrower, |it| it.push(Unpaid { place: place as u8, amount, time }));
+    }
 
-/// Takes a repayment of up to what is [`unpaid`], for the oldest write-off first.
-pub fn recover(borrower: AccountId, mut amount: Atoms) {
-    if amount > 0 {
-        DEFAULTS.update(|defaults| {
-            for unpaid in defaults.iter_mut().filter(|it| it.borrower == borrower) {
-                let part = amount.min(unpaid.amount - unpaid.recovered);
-                (unpaid.recovered, amount) = (unpaid.recovered + part, amount - part);
+    /// Takes a repayment of up to what is [`Self::unpaid`], for the oldest write-off first.
+    pub fn recover(&self, borrower: AccountId, mut amount: Atoms) {
+        if amount == 0 {
+            return;
+        }
+        UNPAID.update(&borrower, |all| {
+            for unpaid in all {
+                let owed = self.with_interest(unpaid);
+                let part = amount.min(owed);
+                (unpaid.amount, unpaid.time, amount) =
+                    (owed - part, self.context.time, amount - part);
+                DEFAULTS.update(|defaults| defaults[usize::from(unpaid.place)].recovered += part);
             }
         });
     }
-}
 
-/// What a borrower still owes of what was written off.
-pub fn unpaid(debt: &Debt) -> Atoms {
-    if !debt.loan.defaulted {
-        return 0;
+    /// What a borrower still owes of what was written off.
+    pub fn unpaid(&self, debt: &Debt) -> Atoms {
+        if !debt.loan.defaulted {
+            return 0;
+        }
+        UNPAID.get(&debt.account).iter().flatten().map(|it| self.with_interest(it)).sum()
     }
-    let defaults = DEFAULTS.get().unwrap_or_default();
-    let own = defaults.iter().filter(|it| it.borrower == debt.account);
-    own.map(|it| it.amount - it.recovered).sum()
-}
 
-/// A borrower's debt, on the books and written off.
-pub fn all_owed(debt: &Debt) -> Atoms {
-    debt.owed + unpaid(debt)
+    /// A borrower's debt, on the books and written off.
+    pub fn all_owed(&self, debt: &Debt) -> Atoms {
+        debt.owed + self.unpaid(debt)
+    }
+
+    fn with_interest(&self, unpaid: &Unpaid) -> Atoms {
+        let rate = i128::from(self.terms.base_rate_ppm) + i128::from(self.terms.slope_ppm);
+        pool::compounded(unpaid.amount, rate, self.context.time - unpaid.time)
+    }
 }

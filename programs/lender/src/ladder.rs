@@ -1,70 +1,82 @@
 //! Sums the secured loans that are short of collateral, without visiting any.
 //!
 //! All loans share one interest index and one vault's share price, so their order by pledged shares
-//! per unit of debt holds whatever prices do. A Fenwick tree over that ratio keeps the sums. Any
-//! number of borrowers costs at most 33 values to read or change, so none can crowd the others out.
+//! per unit of debt holds whatever prices do. A tree over that ratio, with 256 ways at each of four
+//! levels, keeps the sums. A loan adds to four tallies and reads none, so loans are planned side by side.
+//! A sum reads at most a thousand, for any number of borrowers.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use kestrel_program::storage::Map;
+use kestrel_program::require;
+use kestrel_program::storage::{Cell, Tallies};
 
-/// Node `n` sums the rungs above `n - lowest_bit(n)`, up to `n`. Empty nodes are not stored.
-const NODES: Map<u64, Secured> = Map::new(b'l');
-const TOP: u64 = 1 << 32;
+/// By level and node. A node sums the rungs that begin with its bits.
+const NODES: Tallies<(u8, u32), 2> = Tallies::new(b'l');
+/// How many bits of a rung each level leaves out.
+const LEVELS: [u8; 4] = [24, 16, 8, 0];
+/// No loan has ever been below this rung. So a sum reads no node until the vault has fallen that far.
+const FLOOR: Cell<u32> = Cell::new(b'f');
+/// It is lowered by a quarter or more at a time, since the loans of that block must all read it.
+const FLOOR_SLACK: u32 = 1 << 23;
 
 /// The debt units and pledged shares of one loan, or of several.
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default)]
 pub struct Secured {
     pub units: i128,
     pub shares: i128,
 }
 
-pub fn insert(loan: Secured) {
-    add(rung(loan), loan);
+/// Puts a loan in place of another. Either has no shares if it is not on the ladder.
+pub fn replace(old: Secured, new: Secured) {
+    if new.shares > 0 {
+        let rung = rung(new);
+        make_room(rung);
+        add(rung, [new.units, new.shares]);
+    }
+    if old.shares > 0 {
+        add(rung(old), [-old.units, -old.shares]);
+    }
 }
 
-pub fn remove(loan: Secured) {
-    add(rung(loan), Secured { units: -loan.units, shares: -loan.shares });
-}
-
-pub fn all() -> Secured {
-    sum_up_to(TOP)
+/// Readies the ladder for loans like this one, so that the first of them need not wait for each other.
+pub fn expect(loan: Secured) {
+    make_room(rung(loan));
 }
 
 /// The loans with no more shares for each unit than `limit` has.
 pub fn no_better_than(limit: Secured) -> Secured {
-    sum_up_to(if limit.units == 0 { TOP } else { rung(limit) })
-}
-
-/// Shares per unit, as a binary floating-point number with 8 bits of exponent and 24 of fraction.
-/// Loans on one rung differ by under a part in 16 million.
-fn rung(Secured { units, shares }: Secured) -> u64 {
-    let leading_bits = |number: i128| ((number as u128) << number.leading_zeros() >> 96) as u64;
-    let ratio = (leading_bits(shares) << 32) / leading_bits(units);
-    let exponent = 96 + shares.ilog2() + ratio.ilog2() - units.ilog2();
-    let fraction = (ratio >> (ratio.ilog2() - 24)) - (1 << 24);
-    u64::from(exponent) << 24 | fraction
-}
-
-fn add(mut node: u64, change: Secured) {
-    while node <= TOP {
-        match plus_node(change, node) {
-            Secured { units: 0, .. } => NODES.remove(&node),
-            sum => NODES.set(&node, &sum),
-        }
-        node += 1 << node.trailing_zeros();
-    }
-}
-
-fn sum_up_to(mut node: u64) -> Secured {
+    let (last, floor) = (rung(limit), FLOOR.get().unwrap_or(u32::MAX));
     let mut sum = Secured::default();
-    while node > 0 {
-        sum = plus_node(sum, node);
-        node &= node - 1;
+    for level in LEVELS {
+        let (node, lowest) = (last >> level, floor >> level);
+        let whole = (node >> 8 << 8).max(lowest)..node + u32::from(level == 0);
+        for [units, shares] in whole.map(|node| NODES.get(&(level, node))) {
+            sum = Secured { units: sum.units + units, shares: sum.shares + shares };
+        }
+        if node < lowest || NODES.get(&(level, node)) == [0; 2] {
+            break;
+        }
     }
     sum
 }
 
-fn plus_node(sum: Secured, node: u64) -> Secured {
-    let stored = NODES.get(&node).unwrap_or_default();
-    Secured { units: sum.units + stored.units, shares: sum.shares + stored.shares }
+/// Shares per unit, as a binary floating-point number with 8 bits of exponent and 24 of fraction.
+/// Loans on one rung differ by under a part in 16 million.
+fn rung(Secured { units, shares }: Secured) -> u32 {
+    let leading_bits = |number: i128| ((number as u128) << number.leading_zeros() >> 96) as u64;
+    let ratio = (leading_bits(shares) << 32) / leading_bits(units);
+    let exponent = 96 + shares.ilog2() + ratio.ilog2() - units.ilog2();
+    let fraction = (ratio >> (ratio.ilog2() - 24)) - (1 << 24);
+    exponent << 24 | fraction as u32
+}
+
+fn make_room(rung: u32) {
+    let is_below = |floor: Option<u32>| floor.is_none_or(|floor| rung < floor);
+    if is_below(FLOOR.get_at_boundary()) && is_below(FLOOR.get()) {
+        FLOOR.set(&rung.saturating_sub(FLOOR_SLACK));
+    }
+}
+
+fn add(rung: u32, change: [i128; 2]) {
+    for level in LEVELS {
+        require(NODES.add(&(level, rung >> level), change), "the loans' sums are out of range");
+    }
 }

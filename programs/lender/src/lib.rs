@@ -15,15 +15,19 @@ mod collateral;
 mod defaults;
 mod enforcing;
 mod ladder;
+mod lines;
+mod listing;
 mod pool;
 mod suppliers;
 
+use collateral::Haircut;
+use core::cell::OnceCell;
 use kestrel_example_messages::Input;
 use kestrel_example_messages::lender::{
     CREDIT_LINES_MAX, Collateral, Command, Credit, Outcome, SALE_COST_PPM, Terms,
 };
 use kestrel_program::storage::Constant;
-use kestrel_program::{Context, require};
+use kestrel_program::{Context, reply, require};
 use pool::Pool;
 
 const TERMS: Constant<Terms> = Constant::new(b't');
@@ -33,7 +37,7 @@ kestrel_program::program!(init, call);
 
 fn init(context: &Context, mut terms: Terms) {
     if let Some(Collateral { borrow_ppm, seize_ppm, .. }) = terms.collateral {
-        // Any higher, and suppliers would lose on a loan that nobody may enforce yet.
+        // The books never count collateral at more than that.
         let ordered = borrow_ppm <= seize_ppm && seize_ppm <= 1_000_000 - SALE_COST_PPM;
         require(ordered, "the ratio for seizing must be between that for borrowing and 97%");
     }
@@ -49,28 +53,32 @@ fn init(context: &Context, mut terms: Terms) {
     }
     require(terms.credit_limit >= 0, "the credit limit is negative");
     TERMS.init(&terms);
-    Pool::open(context);
+    Lender { context, terms, pool: Pool::open(context), haircut: OnceCell::new() }.meet_vault();
 }
 
 fn call(context: &Context, Input { command, load }: Input<Command>) -> Outcome {
     let terms = TERMS.get();
     let pool = Pool::accrue(context, &terms);
     load.compute(pool.index() as u64);
-    let (lender, sender) = (Lender { context, terms, pool }, context.sender);
+    let (lender, sender) =
+        (Lender { context, terms, pool, haircut: OnceCell::new() }, context.sender);
     let outcome = match command {
         Command::Supply { amount } => lender.supply(amount),
         Command::Withdraw { shares } => lender.withdraw(shares, 0),
         Command::WithdrawAtLeast { shares, min_amount } => lender.withdraw(shares, min_amount),
+        Command::Abandon { shares, min_amount } => lender.abandon(shares, min_amount),
         Command::Claim => lender.claim(),
         Command::Balance { account } => lender.balance(account),
         Command::Borrow { amount } => lender.borrow(&pool.debt(sender), amount),
         Command::Repay => lender.repay(&pool.debt(sender)),
         Command::BorrowOrRepay { amount } => match pool.debt(sender) {
-            debt if defaults::all_owed(&debt) > 0 => lender.repay(&debt),
+            debt if lender.all_owed(&debt) > 0 => lender.repay(&debt),
             debt => lender.borrow(&debt, amount),
         },
         Command::Release => lender.release(),
         Command::Enforce { borrower } => lender.enforce(borrower),
+        Command::Enforceable { from } => reply(&lender.list(from)),
+        Command::Terms => reply(&lender.terms),
     };
     require(!load.abort, "asked to abort");
     outcome
@@ -81,4 +89,6 @@ struct Lender<'a> {
     context: &'a Context,
     terms: Terms,
     pool: Pool,
+    /// Found once: no call looks at it again after a sale. With none, the vault is asked for no price.
+    haircut: OnceCell<Option<Haircut>>,
 }

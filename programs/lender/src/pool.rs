@@ -10,8 +10,9 @@ use kestrel_program::math::{MILLION, Round, mul_div};
 use kestrel_program::storage::{Cell, Counters, Map};
 use kestrel_program::{AccountId, Atoms, Context, require};
 
-/// The cash that is not lent out, the units of all debts, and the shares.
-const TOTALS: Counters<3> = Counters::new(b'p');
+/// The cash that is not lent out, the units of all debts, the shares, and the units and pledged shares of
+/// the loans on the ladder.
+const TOTALS: Counters<5> = Counters::new(b'p');
 /// The index, and when it was that.
 const INDEX: Cell<(i128, u64)> = Cell::new(b'i');
 const LOANS: Map<AccountId, Loan> = Map::new(b'd');
@@ -31,6 +32,7 @@ pub struct Totals {
     pub idle: Atoms,
     pub debt_units: i128,
     pub shares: i128,
+    pub secured: Secured,
 }
 
 /// What the books hold on one borrower.
@@ -46,6 +48,12 @@ pub struct Loan {
     pub defaulted: bool,
 }
 
+impl Loan {
+    fn secured(self) -> Secured {
+        Secured { units: if self.pledged > 0 { self.units } else { 0 }, shares: self.pledged }
+    }
+}
+
 /// One account's loan, and what that comes to now.
 #[derive(Clone, Copy)]
 pub struct Debt {
@@ -55,8 +63,9 @@ pub struct Debt {
 }
 
 impl Pool {
-    pub fn open(context: &Context) {
+    pub fn open(context: &Context) -> Self {
         INDEX.set(&(INDEX_ONE, context.time));
+        Self { index: INDEX_ONE, time: context.time }
     }
 
     /// Adds the interest since the last slow block that changed the pool.
@@ -64,7 +73,7 @@ impl Pool {
         let Some((index, time)) = INDEX.get_at_boundary() else {
             return Self { index: INDEX_ONE, time: context.time };
         };
-        let [idle, debt_units, _] = TOTALS.get_at_boundary();
+        let [idle, debt_units, ..] = TOTALS.get_at_boundary();
         let lent = mul_div(debt_units, index, INDEX_ONE, Round::Down);
         let slope = mul_div(terms.slope_ppm.into(), lent, (lent + idle).max(1), Round::Up);
         let rate = i128::from(terms.base_rate_ppm) + slope;
@@ -78,12 +87,19 @@ impl Pool {
     }
 
     pub fn totals(self) -> Totals {
-        let [idle, debt_units, shares] = TOTALS.get();
-        Totals { idle, debt_units, shares }
+        let [idle, debt_units, shares, units, pledged] = TOTALS.get();
+        Totals { idle, debt_units, shares, secured: Secured { units, shares: pledged } }
     }
 
     pub fn debt(self, account: AccountId) -> Debt {
-        let loan = LOANS.get(&account).unwrap_or_default();
+        self.debt_of(account, LOANS.get(&account).unwrap_or_default())
+    }
+
+    pub fn debt_at_boundary(self, account: AccountId) -> Option<Debt> {
+        LOANS.get_at_boundary(&account).map(|loan| self.debt_of(account, loan))
+    }
+
+    fn debt_of(self, account: AccountId, loan: Loan) -> Debt {
         Debt { account, loan, owed: self.atoms(loan.units, Round::Up) }
     }
 
@@ -97,28 +113,28 @@ impl Pool {
     pub fn book(self, debt: &Debt, loan: Loan, cash_in: Atoms, actions: impl FnOnce()) -> Debt {
         let (account, old) = (debt.account, debt.loan);
         let loan = if loan.units == 0 { Loan { pledged: 0, ..loan } } else { loan };
-        if old.pledged > 0 {
-            ladder::remove(Secured { units: old.units, shares: old.pledged });
-        }
-        if loan.pledged > 0 {
-            ladder::insert(Secured { units: loan.units, shares: loan.pledged });
-        }
         if loan.units == 0 && !loan.defaulted {
             LOANS.remove(&account);
         } else {
             LOANS.set(&account, &loan);
         }
-        let owed = self.atoms(loan.units, Round::Up);
-        self.add([cash_in, loan.units - old.units, 0], actions);
-        Debt { account, loan, owed }
+        let new = self.debt_of(account, loan);
+        let [was, is] = [old, loan].map(Loan::secured);
+        let amounts =
+            [cash_in, loan.units - old.units, 0, is.units - was.units, is.shares - was.shares];
+        self.add(amounts, || {
+            ladder::replace(was, is);
+            actions();
+        });
+        new
     }
 
     /// Books cash that came in for new shares, or left for old ones if both are negative.
     pub fn swap(self, cash_in: Atoms, shares: i128) {
-        self.add([cash_in, 0, shares], || ());
+        self.add([cash_in, 0, shares, 0, 0], || ());
     }
 
-    fn add(self, amounts: [i128; 3], actions: impl FnOnce()) {
+    fn add(self, amounts: [i128; 5], actions: impl FnOnce()) {
         INDEX.set(&(self.index, self.time));
         actions();
         require(TOTALS.add(amounts), "too much of the pool is lent out");
@@ -131,4 +147,19 @@ impl Pool {
     pub fn units(self, atoms: Atoms, round: Round) -> i128 {
         if atoms == 0 { 0 } else { mul_div(atoms, INDEX_ONE, self.index, round) }
     }
+}
+
+/// An amount with interest at a yearly rate, compounded every millisecond. No pool's index grows faster
+/// at that rate. It stops at a billion times, short of any overflow.
+pub fn compounded(amount: Atoms, rate_ppm: i128, mut elapsed_ms: u64) -> Atoms {
+    let times = |one, other| mul_div(one, other, INDEX_ONE, Round::Up).min(INDEX_ONE << 30);
+    let mut factor = INDEX_ONE + mul_div(INDEX_ONE, rate_ppm, MILLION * YEAR_MS, Round::Up);
+    let mut growth = INDEX_ONE;
+    while elapsed_ms > 0 {
+        if elapsed_ms & 1 == 1 {
+            growth = times(growth, factor);
+        }
+        (factor, elapsed_ms) = (times(factor, factor), elapsed_ms >> 1);
+    }
+    mul_div(amount, growth, INDEX_ONE, Round::Up)
 }

@@ -1,12 +1,13 @@
 //! Suppliers' shares, and their price. Each loan counts for what stands behind it now.
 
-use crate::collateral::after_sale;
-use crate::defaults::{self, Claims};
+use crate::collateral::Haircut;
+use crate::defaults::Claims;
 use crate::ladder::{self, Secured};
+use crate::pool::Totals;
 use crate::{Lender, UNPRICED};
 use borsh::{BorshDeserialize, BorshSerialize};
+use core::cell::OnceCell;
 use kestrel_example_messages::lender::{Credit, Outcome};
-use kestrel_example_messages::vault;
 use kestrel_program::math::{Round, mul_div, ppm};
 use kestrel_program::shares::SharePrice;
 use kestrel_program::storage::Map;
@@ -84,6 +85,13 @@ impl Lender<'_> {
         Outcome { shares, amount, debt: 0 }
     }
 
+    /// A call to a paused vault reverts, and no program can see a pause. So the leaver must say so.
+    pub fn abandon(self, shares: i128, min_amount: Atoms) -> Outcome {
+        require(min_amount > 0, "name the least amount that you will take");
+        require(self.terms.collateral.is_some(), "this pool has no vault");
+        Self { haircut: OnceCell::from(None), ..self }.withdraw(shares, min_amount)
+    }
+
     pub fn claim(&self) -> Outcome {
         let (_, amount) = change_holding(self.context.sender, 0);
         require(amount > 0, "there is nothing to claim");
@@ -92,10 +100,11 @@ impl Lender<'_> {
     }
 
     pub fn balance(&self, account: AccountId) -> Outcome {
+        act::require_sender_sees(self.context, account);
         let price = self.value().priced().exit_price();
         let Holding { shares, mut claims } = HOLDINGS.get(&account).unwrap_or_default();
         let amount = price.value(shares) + claims.settle(shares);
-        Outcome { shares, amount, debt: defaults::all_owed(&self.pool.debt(account)) }
+        Outcome { shares, amount, debt: self.all_owed(&self.pool.debt(account)) }
     }
 
     /// Closes the credit lines that are dead, and values the pool.
@@ -109,21 +118,23 @@ impl Lender<'_> {
                 }
             }
         }
-        match ladder::all() {
-            Secured { shares: 0, .. } => {}
-            all if self.vault_in_doubt() => unpriced += self.pool.atoms(all.units, Round::Up),
-            all => shortfall = self.shortfall(all.shares),
+        let totals @ Totals { secured, .. } = self.pool.totals();
+        if secured.shares > 0 {
+            match self.try_haircut() {
+                Some(haircut) => shortfall = self.shortfall(secured, haircut),
+                None => unpriced += self.pool.atoms(secured.units, Round::Up),
+            }
         }
-        let totals = self.pool.totals();
         let assets = totals.idle + self.pool.atoms(totals.debt_units, Round::Down) - shortfall;
         Valuation { assets, shares: totals.shares, shortfall, unpriced }
     }
 
     /// One borrower's spare collateral does not cover another's loan, so only short ones count.
-    fn shortfall(&self, shares: i128) -> Atoms {
-        let worth = after_sale(self.ask_vault(vault::Command::Appraise { shares }).amount);
+    fn shortfall(&self, all @ Secured { shares, .. }: Secured, haircut: Haircut) -> Atoms {
+        let worth = haircut.after_sale(self.worth(shares));
         let just_covered = Secured { units: self.pool.units(worth, Round::Down), shares };
-        let short = ladder::no_better_than(just_covered);
+        let short =
+            if just_covered.units == 0 { all } else { ladder::no_better_than(just_covered) };
         let backing = mul_div(worth, short.shares, shares, Round::Down);
         (self.pool.atoms(short.units, Round::Down) - backing).max(0)
     }

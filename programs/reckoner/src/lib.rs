@@ -15,18 +15,18 @@ kestrel_program::program!(init, call);
 
 fn init(_: &Context, (): ()) {}
 
-fn call(_: &Context, sum: Sum) {
+fn call(context: &Context, sum: Sum) {
     let work = || {
         let mut list: alloc::vec::Vec<Num> = sum.given.iter().map(|&it| it.into()).collect();
         for step in &sum.steps {
-            list.push(take(step, &list));
+            list.push(take(context, step, &list));
         }
         list[list.len() - 1]
     };
     if sum.scripted { script::finish(work) } else { script::leave(work()) }
 }
 
-fn take(step: &Step, list: &[Num]) -> Num {
+fn take(context: &Context, step: &Step, list: &[Num]) -> Num {
     let at = |place: u16| list[usize::from(place)];
     match *step {
         Step::Add(a, b) => at(a) + at(b),
@@ -46,7 +46,8 @@ fn take(step: &Step, list: &[Num]) -> Num {
             first - second
         }),
         Step::Either { condition, ref steps } => {
-            either(at(condition).above(0), || take(&steps[0], list), || take(&steps[1], list))
+            let arm = |place: usize| take(context, &steps[place], list);
+            either(at(condition).above(0), || arm(0), || arm(1))
         }
         Step::Rarely(a) if rarely(at(a).above(0)) => (2 * at(a).get()).into(),
         Step::Rarely(a) => at(a),
@@ -54,6 +55,7 @@ fn take(step: &Step, list: &[Num]) -> Num {
             script::require(at(a).above(0), "it is not positive");
             at(a)
         }
+        Step::TryTake(a) => script::try_take(context.sender, at(a)).select(1, 0),
         Step::Look(a) => at(a).get().into(),
         Step::Cash => read::cash().into(),
     }

@@ -1,7 +1,7 @@
 //! Deposits and redemptions, and whose turn it is. The supply is the sum of all balances, pledges
 //! and queued redemptions.
 
-use crate::queue::{Queue, Request};
+use crate::queue::{PLACES_SEEN_MAX, Queue, Request};
 use kestrel_program::fund::{Exit, Fund, Plan, Redeemed, State, Trade, holders};
 use kestrel_program::script::{self, Bytes, Cell, Num, Values, either, rarely, require, when};
 use kestrel_program::{Atoms, Context, math::Round, values};
@@ -62,8 +62,7 @@ impl Ledger {
         fund.debit(&self.fund, shares);
         // A leaver in kind takes nothing from the books that the queue waits for.
         if !matches!(exit, Exit::InKind { .. }) && rarely(self.queue.waiting.above(0)) {
-            self.serve_round(context, fund);
-            require(self.queue.waiting.equals(0), "others are waiting: join the queue");
+            require(self.serve_round(context, fund).into(), "others are waiting: join the queue");
         }
         fund.redeem(&mut self.fund, (context.sender.into(), shares.into()), exit, None).into()
     }
@@ -102,7 +101,7 @@ impl Ledger {
         require(self.queue.waiting.above(0), "no redemption is queued");
         let stuck = (self.queue.moved_at + PASS_AFTER_MS).at_most(context.time);
         require(stuck, "the queue has moved within a minute");
-        if let Some(request) = self.queue.pop(context.time) {
+        if let Some(request) = self.queue.pop(context.time, PLACES_SEEN_MAX) {
             self.queue.push(request, context.time);
         }
         Outcome::ZERO
@@ -117,7 +116,7 @@ impl Ledger {
     ) -> Outcome {
         let redeem = || {
             let mut ledger = *self;
-            let request = ledger.queue.pop(context.time);
+            let request = ledger.queue.pop(context.time, PLACES_SEEN_MAX);
             let trade = take.map(|take| fund.trade(&mut ledger.fund, take));
             let paid =
                 request.map_or(Outcome::ZERO, |it| ledger.turn(context, fund, it, trade, false));
@@ -142,16 +141,18 @@ impl Ledger {
         outcome
     }
 
-    /// Gives those who wait a turn each, ahead of the sender. Says whether that reached them all, or
-    /// else left the books with nothing for the rest.
+    /// Gives the first who wait a turn each, ahead of the sender. Says whether none had to go to the back.
     pub fn serve_round(&mut self, context: &Context, fund: &Fund) -> bool {
-        let (waiting, mut is_dry) = (self.queue.waiting.get(), false);
-        for _ in 0..waiting.min(TURNS_MAX) {
-            if let Some(request) = self.queue.pop(context.time) {
-                is_dry = self.turn(context, fund, request, None, true).shares.get() == 0;
+        let mut is_liquid = true;
+        for _ in 0..self.queue.waiting.get().min(TURNS_MAX) {
+            if let Some(request) = self.queue.pop(context.time, PLACES_SEEN_MAX / TURNS_MAX as u64)
+            {
+                let others = self.queue.waiting.get();
+                self.turn(context, fund, request, None, true);
+                is_liquid &= self.queue.waiting.get() == others;
             }
         }
-        waiting <= TURNS_MAX || is_dry
+        is_liquid
     }
 
     fn turn(
@@ -166,7 +167,7 @@ impl Ledger {
             Exit::Part { shared: self.queue.waiting.above(0) | sender_waits, cost_ppm: u32::MAX };
         let paid = fund.redeem(&mut self.fund, (holder.u32(), shares), exit, trade);
         // The event is the messages' `Served`.
-        when(paid.shares.above(0), || script::emit([holder.u32()]));
+        when(paid.shares.above(0), || script::emit(paid.amount));
         when(paid.too_small, || holders::credit(holder.u32(), shares));
         let go_to_the_back = || {
             let mut queue = self.queue;

@@ -18,7 +18,9 @@ use kestrel_example_messages::vault::{Command, Report, Terms};
 use kestrel_example_messages::{Input, Load};
 use kestrel_program::fund::{Batch, Exit, Fund, holders};
 use kestrel_program::script::{self, Values};
-use kestrel_program::{AccountId, Context, act, math::MILLION, read, require, storage::Constant};
+use kestrel_program::{
+    AccountId, Context, act, math::MILLION, read, require, risk, storage::Constant,
+};
 use ledger::{LEDGER, Outcome};
 use trading::Manager;
 
@@ -33,7 +35,7 @@ fn init(_: &Context, terms: Terms) {
     Fund::found(terms.manager, terms.limits);
 }
 
-/// Every command but `Report` ends the call itself, with an `Outcome`.
+/// Every command but `Report` ends the call itself.
 fn call(context: &Context, Input { command, load }: Input<Command>) -> Report {
     // A rebalance computes from the book, so it does that itself.
     if !matches!(command, Command::Rebalance(_)) {
@@ -43,7 +45,12 @@ fn call(context: &Context, Input { command, load }: Input<Command>) -> Report {
     match command {
         Command::Report { account } => {
             require(!load.abort, ASKED_TO_ABORT);
+            act::require_sender_sees(context, account);
             report(context, fund, account)
+        }
+        Command::Recover { holder, amount, cost_ppm } => {
+            require(!load.abort, ASKED_TO_ABORT);
+            kestrel_program::reply(&liens::recover(context, fund, holder, amount, cost_ppm))
         }
         Command::Rebalance(plan) => Manager::check(context, fund).rebalance(&plan, load),
         Command::Trade(orders) => Manager::check(context, fund).trade(&orders, load),
@@ -76,15 +83,19 @@ fn call(context: &Context, Input { command, load }: Input<Command>) -> Report {
             finish(load, &|| LEDGER.update(|it| it.enqueue(context, fund, shares)))
         }
         Command::Balance { account } => {
+            act::require_sender_sees(context, account);
             finish(load, &|| ledger::appraise(fund, holders::balance(account)))
         }
         Command::Appraise { shares } => finish(load, &|| ledger::appraise(fund, shares.into())),
+        Command::Assets => {
+            finish(load, &|| Outcome { amount: risk::measure().assets(), ..Outcome::ZERO })
+        }
         Command::Lien { holder } => {
             let shares = liens::lien(holder, context.sender);
-            finish(load, &|| ledger::appraise(fund, shares.into()))
+            finish(load, &|| Outcome { lots: 1.into(), ..ledger::appraise(fund, shares.into()) })
         }
-        seldom => {
-            let outcome = run_plainly(context, fund, &seldom);
+        plain => {
+            let outcome = run_plainly(context, fund, &plain);
             require(!load.abort, ASKED_TO_ABORT);
             script::leave(outcome)
         }
@@ -101,7 +112,7 @@ fn finish(load: Load, ending: &dyn Fn() -> Outcome) -> ! {
     })
 }
 
-/// The commands that loop, or are too seldom sent to be worth a script.
+/// The commands that loop, need no reply, or are too seldom sent to be worth a script.
 fn run_plainly(context: &Context, fund: &Fund, command: &Command) -> Outcome {
     match *command {
         Command::Unqueue { skip } => LEDGER.update(|ledger| ledger.unqueue(context, skip)),
@@ -115,6 +126,7 @@ fn run_plainly(context: &Context, fund: &Fund, command: &Command) -> Outcome {
             Outcome { amount: amount.into(), ..Outcome::ZERO }
         }
         Command::Pledge { lender, shares } => liens::pledge(context, fund, lender, shares),
+        Command::Secure { holder, value } => liens::secure(context, fund, holder, value),
         Command::Release { holder } => liens::release(holder, context.sender),
         Command::Seize { holder, amount } => {
             liens::foreclose(context, fund, holder, amount, u32::MAX)

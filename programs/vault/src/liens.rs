@@ -1,8 +1,9 @@
 //! Shares that are pledged to lenders. Only its lender can make a lien smaller.
 
 use crate::ledger::{LEDGER, Outcome};
-use kestrel_program::fund::{Exit, Fund, holders};
-use kestrel_program::script::Values;
+use kestrel_example_messages::vault::Recovered;
+use kestrel_program::fund::{Exit, ForcedSale, Fund, Sold, holders};
+use kestrel_program::script::{self, Values};
 use kestrel_program::{AccountId, Atoms, Context, math::Round, require, storage::Map};
 
 /// By holder and lender.
@@ -10,6 +11,16 @@ const LIENS: Map<(AccountId, AccountId), i128> = Map::new(b'l');
 
 pub fn lien(holder: AccountId, lender: AccountId) -> i128 {
     LIENS.get(&(holder, lender)).unwrap_or(0)
+}
+
+/// Only the sender can shrink the lien, so that is read at once.
+pub fn secure(context: &Context, fund: &Fund, holder: AccountId, value: Atoms) -> Outcome {
+    let shares = lien(holder, context.sender);
+    script::defer(|| {
+        let worth = fund.price(&LEDGER.get().fund).value(shares);
+        script::require(worth.at_least(value), "not enough collateral or credit");
+    });
+    Outcome::of_shares(shares)
 }
 
 pub fn pledge(context: &Context, fund: &Fund, lender: AccountId, shares: i128) -> Outcome {
@@ -25,7 +36,8 @@ pub fn release(holder: AccountId, lender: AccountId) -> Outcome {
     Outcome::of_shares(shares)
 }
 
-/// Takes one turn after those who are queued, so a sham lender is no way round the queue.
+/// Takes one turn after the first of the queue. So a sham lender gains little on them, and no number of
+/// requests keeps a real one waiting.
 pub fn foreclose(
     context: &Context,
     fund: &Fund,
@@ -37,13 +49,39 @@ pub fn foreclose(
     let lender = context.sender;
     let pledged = lien(holder, lender);
     LEDGER.update(|ledger| {
-        if pledged == 0 || !ledger.serve_round(context, fund) {
+        if pledged == 0 {
             return Outcome::ZERO;
         }
+        ledger.serve_round(context, fund);
         let shares = fund.price(&ledger.fund).shares_worth(amount, Round::Up).min(pledged);
         let exit = Exit::Part { shared: ledger.queue.waiting.above(0), cost_ppm };
         let paid = fund.redeem(&mut ledger.fund, (lender.into(), shares), exit, None);
         LIENS.set(&(holder, lender), &(pledged - paid.shares.get()));
         paid.into()
     })
+}
+
+pub fn recover(
+    context: &Context,
+    fund: &Fund,
+    holder: AccountId,
+    wanted: Atoms,
+    cost_ppm: u32,
+) -> Recovered {
+    require(wanted > 0, "the amount must be positive");
+    require(cost_ppm < 1_000_000, "the cost must be below 100%");
+    let (to, pledged) = (context.sender, lien(holder, context.sender));
+    if pledged == 0 {
+        return Recovered::default();
+    }
+    let Sold { shares, amount, left } = LEDGER.update(|ledger| {
+        ledger.serve_round(context, fund);
+        let shared = ledger.queue.waiting.get() > 0;
+        fund.force_sale(
+            &mut ledger.fund,
+            ForcedSale { to, shares: pledged, wanted, shared, cost_ppm },
+        )
+    });
+    LIENS.set(&(holder, to), &(pledged - shares));
+    Recovered { shares, amount, left }
 }

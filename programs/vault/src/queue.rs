@@ -12,7 +12,7 @@ const PLAIN_PLACES: storage::Map<u64, (i128, i128)> = storage::Map::new(b'q');
 const AFTER_SMALL: Map<Num> = Map::new(b'c');
 
 /// How many places one call looks at.
-const PLACES_SEEN_MAX: u64 = 2_000;
+pub const PLACES_SEEN_MAX: u64 = 2_000;
 
 values! {
     /// A holder, and the shares that it wants redeemed.
@@ -47,11 +47,11 @@ impl Queue {
         AFTER_SMALL.set(holder, self.back + 1);
     }
 
-    /// The front request. After a long run of empty places it gives none, having moved past them.
-    pub fn pop(&mut self, time: u64) -> Option<Request> {
+    /// The front request. After `places_max` empty places it gives none, having moved past them.
+    pub fn pop(&mut self, time: u64, places_max: u64) -> Option<Request> {
         let mut request = PLACES.get(self.front.u64());
         if rarely(request.shares.equals(0)) {
-            let places = self.places(0);
+            let places = self.places(0, places_max);
             let found = places.clone().find(|place| PLAIN_PLACES.get(place).is_some());
             self.front = found.unwrap_or(places.end).into();
             request = PLACES.get(found?);
@@ -87,11 +87,11 @@ impl Queue {
         let own = move |place| {
             Some((place, PLAIN_PLACES.get(&place).filter(|it| it.0 == holder.into())?.1))
         };
-        self.places(skip).filter_map(own)
+        self.places(skip, PLACES_SEEN_MAX).filter_map(own)
     }
 
-    fn places(&self, skip: u64) -> Range<u64> {
+    fn places(&self, skip: u64, count: u64) -> Range<u64> {
         let start = (self.front.get() as u64).saturating_add(skip);
-        start..(self.back.get() as u64).min(start.saturating_add(PLACES_SEEN_MAX))
+        start..(self.back.get() as u64).min(start.saturating_add(count))
     }
 }

@@ -19,11 +19,14 @@ struct Search {
     live: Option<OrderStory>,
     /// The last event of each [`Part`], newest first.
     found: Vec<(Part, BlockHead, Event)>,
+    /// What it traded before it was last replaced.
+    filled: Lots,
 }
 
 impl Search {
     fn new((id, as_of): (ClientOrderId, BlockId)) -> Self {
-        Self { id, as_of, ended: None, tag: None, live: None, found: Vec::new() }
+        let (found, filled) = Default::default();
+        Self { id, as_of, ended: None, tag: None, live: None, found, filled }
     }
 
     fn has(&self, part: Part) -> bool {
@@ -31,11 +34,11 @@ impl Search {
     }
 
     fn is_done(&self) -> bool {
-        self.has(Part::Begun) || (self.live.is_some() && self.has(Part::Replaced))
+        self.has(Part::Begun)
     }
 
     fn wants(&self, part: Part) -> bool {
-        !self.is_done() && !self.has(part)
+        !self.is_done() && (!self.has(part) || (part == Part::Used && self.has(Part::Replaced)))
     }
 
     /// Takes an event with its id. They come newest first.
@@ -45,15 +48,23 @@ impl Search {
         if is_later || !self.wants(part) {
             return;
         }
+        if part == Part::Used && self.has(Part::Replaced) {
+            self.filled += if let Event::Filled(fill) = event { fill.lots } else { Lots::ZERO };
+            return;
+        }
         self.found.push((part, *head, event.clone()));
         let begun = OrderTerms::of(event);
         if self.tag.is_some() && begun.is_some_and(|it| it.extras.tag != self.tag) {
-            self.found.clear();
+            (self.found, self.filled) = Default::default();
         }
     }
 
     fn story(&self) -> Option<OrderStory> {
-        let step = |story, (_, head, event): &(_, _, _)| OrderStory::after(story, *head, event);
+        let step = |story, (part, head, event): &(_, _, _)| {
+            let story = OrderStory::after(story, *head, event)?;
+            let replaced = (*part == Part::Replaced).then(|| (head.time, story.lots + self.filled));
+            Some(OrderStory { stated: replaced.or(story.stated), ..story })
+        };
         self.found.iter().rev().fold(self.live, step)
     }
 }

@@ -43,6 +43,8 @@ fn next_event(random: &mut ChaCha8Rng, id: ClientOrderId, open: Option<Lots>) ->
         2..5 => Event::Replaced { client_id, market, order_id, price, lots: size },
         _ => Event::Filled(Box::new(Fill {
             client_id: Some(id),
+            order_id: None,
+            tag: None,
             market,
             trade: TradeSeq(random.random()),
             side,

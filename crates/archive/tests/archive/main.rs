@@ -68,6 +68,25 @@ fn a_first_answer_is_found_exactly_when_the_request_ran() {
 }
 
 #[test]
+fn a_first_answer_is_found_although_a_blocks_answers_are_out_of_order() {
+    let reverse = |block: &Vec<Chunk>| {
+        let mut own = of_account(std::slice::from_ref(block), 1);
+        let answers: Vec<_> = own.iter().rev().map(|it| it.head.answer).collect();
+        own.iter_mut().zip(answers).for_each(|(update, answer)| update.head.answer = answer);
+        vec![Chunk { updates: own.iter().collect(), ..block[1].clone() }]
+    };
+    let blocks: Vec<_> = blocks_of(3, 6, 30_000).iter().map(reverse).collect();
+    let archive = filled(&Arc::new(SimDisk::new(3)), u64::MAX, &blocks);
+    let all = of_account(&blocks, 1);
+    let (account, first, last) = (AccountId(1), UpdateSeq(1), UpdateSeq(all.len() as u64));
+    for update in all.iter().step_by(997) {
+        let id = update.head.answer.unwrap().id;
+        let found = archive.reader().first_answer(NotRun { account, id, first, last }).unwrap();
+        assert_eq!(found.map(|it| it.1).as_ref(), Some(update));
+    }
+}
+
+#[test]
 fn what_retention_dropped_is_too_old_and_never_said_not_to_have_run() {
     let (disk, blocks) = (Arc::new(SimDisk::new(1)), blocks(1, 60));
     let archive = filled(&disk, 200_000, &blocks);

@@ -7,6 +7,7 @@ mod witness;
 
 pub use witness::{Witness, wall_clock};
 
+use crate::measure::Waits;
 use crate::swarm::{Gateway, Swarm};
 use crate::workload::Ops;
 use anyhow::{Result, bail};
@@ -49,9 +50,14 @@ impl<T> Desk<T> {
         Ok(Self { swarm: Swarm::new(gateways)?, books: Books::new(witness), window })
     }
 
-    /// Connects a client of an account, and returns its number. Clients with consecutive
-    /// `spread`s go to different gateways.
-    pub fn seat(&mut self, identity: Identity, updates: Updates, spread: usize) -> usize {
+    /// Connects a client of an account, at the home that the client library would choose.
+    pub fn seat(&mut self, identity: Identity, updates: Updates) {
+        let home = home_of(identity.account, self.swarm.gateway_count());
+        self.seat_at(identity, updates, home);
+    }
+
+    /// Returns its number. Clients with consecutive `spread`s go to different gateways.
+    fn seat_at(&mut self, identity: Identity, updates: Updates, spread: usize) -> usize {
         let follows_account = updates != Updates::AnswersOnly;
         let seat = Seat { account: identity.account, follows_account, ..Seat::default() };
         self.add(seat, Session::new(identity, SessionId(wall_clock().0), updates), spread)
@@ -67,7 +73,7 @@ impl<T> Desk<T> {
 
     /// Connects a client that asks the queued questions.
     pub fn seat_reader(&mut self, operator: Identity, spread: usize) {
-        let client = self.seat(operator, Updates::AnswersOnly, spread);
+        let client = self.seat_at(operator, Updates::AnswersOnly, spread);
         self.books.questions.asked.entry(client).or_default();
     }
 
@@ -132,6 +138,11 @@ impl<T> Desk<T> {
     /// See [`Swarm::hold`].
     pub fn hold_decoding(&mut self, hold: Duration) {
         self.swarm.hold = hold;
+    }
+
+    /// See [`Swarm::read_lateness`].
+    pub fn take_read_lateness(&mut self) -> Waits {
+        std::mem::take(&mut self.swarm.read_lateness)
     }
 
     pub fn flush(&mut self) {

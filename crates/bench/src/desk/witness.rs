@@ -12,8 +12,8 @@ use std::{thread, time::SystemTime};
 
 /// Records are handed over once they hold this many operations and events.
 const BATCH_WEIGHT: usize = 512;
-/// Several seconds of one load thread's records.
-const BATCHES_MAX: usize = 512;
+/// About twenty seconds of one load thread's records at its busiest.
+const BATCHES_MAX: usize = 4_096;
 
 /// The wall clock, which every observer of a run shares.
 pub fn wall_clock() -> Millis {
@@ -34,6 +34,8 @@ pub struct Witness {
     summaries: Receiver<Result<Summary>>,
     checker: thread::JoinHandle<()>,
     now: Millis,
+    /// The null venue keeps no promise, so nothing of it is shown.
+    pub is_blind: bool,
 }
 
 impl Witness {
@@ -44,12 +46,13 @@ impl Witness {
         let (batches, inbox) = crossbeam_channel::bounded(BATCHES_MAX);
         let (outbox, summaries) = crossbeam_channel::unbounded();
         let checker = thread::Builder::new().name("checker".into()).spawn(move || {
-            kestrel_priority::Priority::Soon.take();
+            kestrel_priority::Priority::Spare.take();
             let checker = Checker::with_exact_orders_max(exact_orders);
             let last = check(checker, history, &inbox, &outbox);
             _ = outbox.send(last.context("cannot write the history"));
         })?;
-        Ok(Self { records: Vec::new(), weight: 0, batches, summaries, checker, now: wall_clock() })
+        let (records, weight, is_blind) = Default::default();
+        Ok(Self { records, weight, batches, summaries, checker, now: wall_clock(), is_blind })
     }
 
     /// Reads the clock for the records that follow. Called between reading sockets and decoding,
@@ -59,6 +62,9 @@ impl Witness {
     }
 
     pub fn see(&mut self, record: Record) {
+        if self.is_blind {
+            return;
+        }
         self.weight += match &record {
             Record::Sent(request) => request.ops.len(),
             Record::Update { update, .. } | Record::FirstAnswer { update, .. } => {

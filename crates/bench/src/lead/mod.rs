@@ -67,6 +67,7 @@ struct Lead<'a> {
     crew: Crew,
     venue: Venue<'a>,
     replicas: Replicas,
+    is_null: bool,
     began: Instant,
     inspected: Instant,
     /// Set during the timed run, when a node's death is a finding and not a reason to stop.
@@ -78,7 +79,7 @@ struct Lead<'a> {
 /// Leads a run, and reports on it. Fails if a promise was broken.
 pub fn run(args: &BenchArgs, workload: &Workload) -> Result<()> {
     let scenario = &workload.scenario;
-    if args.cluster.is_some() && !args.no_replica_faults {
+    if args.cluster.is_some() && !args.no_replica_faults && !args.null {
         faults::check_remote(scenario)?;
     }
     let report_file = args.report.as_ref().map(|path| {
@@ -98,7 +99,10 @@ pub fn run(args: &BenchArgs, workload: &Workload) -> Result<()> {
 fn measure(args: &BenchArgs, workload: &Workload) -> Result<Report> {
     let (scenario, began) = (&workload.scenario, Instant::now());
     // Before anything else runs on this machine.
-    let programs = Programs::calibrate();
+    let spins_per_us =
+        scenario.spins_per_us.unwrap_or_else(kestrel_examples::spins_per_microsecond);
+    // Later, working them out would hold up the oracle.
+    workload.thin_funds();
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let _entered = runtime.enter();
@@ -107,7 +111,7 @@ fn measure(args: &BenchArgs, workload: &Workload) -> Result<Report> {
     runtime.spawn(async move { interrupted().await.map(|()| mail.send(Mail::Interrupted).ok()) });
 
     let builds = Arc::new(upgrade::Builds::new(args.next_binary.clone())?);
-    let (config, local) = match &args.cluster {
+    let (mut config, local) = match &args.cluster {
         Some(file) => (ClusterConfig::load(file)?, None),
         None => {
             let cluster = start_cluster(args, workload, &builds.old)?;
@@ -115,13 +119,15 @@ fn measure(args: &BenchArgs, workload: &Workload) -> Result<Report> {
         }
     };
     let (linker, roster) = (Linker::new(&config, NodeName::Tool)?, Roster::new(workload, &config)?);
+    config.replicas.retain(|_| !args.null);
     let mut address = args.lead.clone().unwrap_or(Address::loopback(0));
     let listener = runtime.block_on(TcpListener::bind(address.listen()?));
     let listener = listener.with_context(|| format!("cannot listen at {address}"))?;
     address.port = listener.local_addr()?.port();
     runtime.spawn(crew::accept(listener, linker.clone(), mailbox.0.clone()));
 
-    let witness = Witness::new(args.history.as_deref(), 0)?;
+    let mut witness = Witness::new(args.history.as_deref(), 0)?;
+    witness.is_blind = args.null;
     let mut lead = Lead {
         loaders: Loaders::start(args, scenario, &config, &address)?,
         crew: Crew::new(scenario.fingerprint(), args.own_part().of),
@@ -136,6 +142,7 @@ fn measure(args: &BenchArgs, workload: &Workload) -> Result<Report> {
         local,
         builds,
         guest: None,
+        is_null: args.null,
         began,
         inspected: began,
         zero: None,
@@ -144,15 +151,11 @@ fn measure(args: &BenchArgs, workload: &Workload) -> Result<Report> {
     let (replicas, gateways) = (lead.config.replicas.len(), lead.config.gateways.len());
     let threads = args.layout(scenario).threads();
     lead.say(format!("{replicas} replicas, {gateways} gateways, {threads} load threads here"));
-    let programs = lead.set_up(programs)?;
+    let programs = lead.set_up(Programs::at_speed(spins_per_us))?;
     lead.guest = args.beside.as_ref().map(|it| Guest::start(it, &lead.config)).transpose()?;
-    let mut observed = lead.run_timed(programs.clone(), !args.no_replica_faults)?;
+    let mut observed = lead.run_timed(programs.clone(), !args.no_replica_faults && !args.null)?;
     lead.await_guest()?;
-    // The measurements stand even if the venue cannot be read afterwards.
-    match lead.close().and_then(|()| lead.vault_position_left(&programs)) {
-        Ok(left) => observed.vault_position_left = left,
-        Err(error) => lead.problems.push(format!("the closing checks did not finish: {error:#}")),
-    }
+    observed.vault_position_left = lead.finish(&programs);
 
     let Lead { mut crew, venue, replicas, problems, .. } = lead;
     crew.summary.merge(venue.desk.books.witness.finish()?);
@@ -184,7 +187,16 @@ fn start_cluster(
         gateway_args: args.gateway_arg.clone(),
         ..Options::new(std::env::current_exe()?)
     };
-    LocalCluster::start(options.allowing_faults())
+    if !args.null {
+        return LocalCluster::start(options.allowing_faults());
+    }
+    let mut cluster = LocalCluster::stopped(options)?;
+    for id in 1..=args.gateway_count(&workload.scenario) {
+        let mut command = std::process::Command::new(std::env::current_exe()?);
+        command.args(["bench", "none", &format!("--null-gateway={id}")]);
+        cluster.run_as(NodeName::Gateway(id), command)?;
+    }
+    Ok(cluster)
 }
 
 impl Lead<'_> {

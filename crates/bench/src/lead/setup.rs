@@ -3,9 +3,9 @@
 use super::Lead;
 use crate::link::Cue;
 use crate::programs::{Deployment, Programs};
-use crate::roster::{AMPLE, flaky_floor, flaky_swing};
+use crate::roster::AMPLE;
 use crate::shard::JOIN_PATIENCE;
-use crate::workload::{Holder, START_PRICE, TICK_VALUE};
+use crate::workload::Holder;
 use anyhow::{Result, anyhow, bail, ensure};
 use kestrel_types::{client_wire::Updates, *};
 use std::time::{Duration, Instant};
@@ -19,23 +19,32 @@ impl Lead<'_> {
         if !self.wait_up_to(JOIN_PATIENCE, |lead| lead.crew.missing_parts().is_empty())? {
             bail!("parts {:?} did not join within {JOIN_PATIENCE:?}", self.crew.missing_parts());
         }
+        if self.is_null {
+            for cue in [Cue::Opened { rules: Rules::NEWEST, is_null: true }, Cue::Funded] {
+                self.crew.cue(&cue);
+                self.await_crew()?;
+            }
+            return Ok(programs.pretended(self.workload));
+        }
         self.open_venue()?;
         let Reply::Rules(rules) = self.ask(Query::Rules)?.1 else { bail!("expected the rules") };
-        self.crew.cue(&Cue::Opened { rules });
+        self.crew.cue(&Cue::Opened { rules, is_null: false });
         let scenario = &self.workload.scenario;
         let (makers, holders, orders) =
             (scenario.makers, scenario.holders, scenario.resting_orders);
         self.say(format!(
             "connecting {makers} makers and {holders} holders, and deploying programs"
         ));
-        let mut deployment = Deployment::new(programs, self.workload, self.roster.deployer());
+        let mut deployment =
+            Deployment::new(programs, self.workload, self.roster.deployer(), rules);
+        deployment.reservation().into_iter().for_each(|op| self.send_as_deployer(vec![op]));
         let mut under_way = self.deploy_round(&mut deployment, 0)?;
         self.await_crew()?;
 
         // Only now, so that every sender sees its stream from the first update.
         let deposits = (0..self.workload.senders()).map(|sender| Admin::Deposit {
             account: self.roster.sender(sender),
-            amount: if sender < makers { AMPLE } else { flaky_floor() + flaky_swing() },
+            amount: self.workload.funds_of(sender),
         });
         self.venue.administer(deposits);
         self.finish_chores("funding makers")?;
@@ -48,6 +57,11 @@ impl Lead<'_> {
         self.finish_chores("funding programs")?;
         self.await_crew()?;
         self.open_vault_positions(&deployment.programs)?;
+        if self.workload.scenario.has_secured_loans() {
+            self.say("pledging vault shares");
+            self.crew.cue(&Cue::Pledge(deployment.programs.clone()));
+            self.await_crew()?;
+        }
         self.await_level(LEVEL_PATIENCE)?;
         Ok(deployment.programs)
     }
@@ -58,16 +72,9 @@ impl Lead<'_> {
             empty && self.venue_info()?.1.accounts == 1,
             "the venue already has markets or accounts; a benchmark needs a newly created cluster"
         );
+        let Reply::Rules(rules) = self.ask(Query::Rules)?.1 else { anyhow::bail!("no rules came") };
         let Self { workload, roster, venue, .. } = self;
-        let list = |market| {
-            let (name, terms) = (format!("M{market}"), MarketTerms::default());
-            let spec = MarketSpec { name, tick_value: TICK_VALUE, lot_decimals: 0, terms };
-            Admin::ListMarket { spec, mark: START_PRICE }
-        };
-        // The load keeps to its schedule through an outage, and cannot wait for the next prices.
-        let limits = Limits { price_age_max: Millis(u64::MAX), ..Limits::default() };
-        let listings = (0..workload.scenario.markets).map(list);
-        venue.administer(listings.chain([Admin::SetLimits(limits)]));
+        venue.administer(workload.openings(rules));
         // All alike, so that their numbers do not depend on which requests had to be retried.
         let open = Admin::OpenAccount { owners: vec![roster.owner_key()], deposit: Atoms::ZERO };
         venue.administer(std::iter::repeat_n(open, roster.deployer().0 as usize));
@@ -75,7 +82,7 @@ impl Lead<'_> {
 
         let Self { workload, roster, venue, .. } = self;
         venue.prices_due = Some(Instant::now());
-        venue.desk.seat(roster.identity(roster.deployer()), Updates::FromNow, 0);
+        venue.desk.seat(roster.identity(roster.deployer()), Updates::FromNow);
         let holders = (0..workload.scenario.holders)
             .map(|number| (roster.holder(number), Holder::new(workload, number).collateral));
         self.finish_chores("connecting the deployer")?;

@@ -29,9 +29,11 @@ impl Lead<'_> {
     ) -> Result<Observed> {
         let scenario = &self.workload.scenario;
         let (first, zero) = self.next_boundary()?;
-        self.crew
-            .cue(&Cue::Start { after: zero.saturating_duration_since(Instant::now()), programs });
-        self.venue.start(zero);
+        let (after, spins_per_us) = (zero - Instant::now(), programs.spins_per_us);
+        self.crew.cue(&Cue::Start { after, programs });
+        if !self.is_null {
+            self.venue.start(zero);
+        }
         let saboteur = Saboteur {
             local: self.local.clone(),
             config: self.config.clone(),
@@ -76,6 +78,8 @@ impl Lead<'_> {
         let liquidation_waits = std::mem::take(&mut self.venue.liquidation_waits);
         let processes = usage.report(length);
         Ok(Observed {
+            null_venue: self.is_null,
+            spins_per_us,
             vault_position_left: None,
             state_bytes,
             replicas,
@@ -88,8 +92,21 @@ impl Lead<'_> {
         })
     }
 
+    /// Gives what is left of the vaults' positions. The measurements stand even if the venue
+    /// cannot be read.
+    pub(super) fn finish(&mut self, programs: &Programs) -> Option<f64> {
+        if self.is_null {
+            self.crew.cue(&Cue::Done);
+            return None;
+        }
+        self.close().and_then(|()| self.vault_position_left(programs)).unwrap_or_else(|error| {
+            self.problems.push(format!("the closing checks did not finish: {error:#}"));
+            None
+        })
+    }
+
     /// Stops all trading, has every account read, and waits for the replicas' last hashes.
-    pub(super) fn close(&mut self) -> Result<()> {
+    fn close(&mut self) -> Result<()> {
         self.zero = None;
         self.say("reading the accounts, and waiting for every replica to be level");
         let deadline = Instant::now() + QUEUE_PATIENCE;
@@ -113,6 +130,12 @@ impl Lead<'_> {
         }
         self.crew.cue(&Cue::Quiet { since: head.id, accounts: venue.accounts });
         self.venue.desk.books.witness.see(Record::ClosingVenue(venue));
+        if let (_, Reply::Rules(rules)) = self.ask(Query::Rules)?
+            && rules.caps_positions()
+            && let (_, Reply::Fund(fund)) = self.ask(Query::Fund)?
+        {
+            self.venue.desk.books.witness.see(Record::ClosingFund(fund));
+        }
         if let (block, Reply::Account(info)) = self.ask(Query::Account(self.roster.deployer()))? {
             self.venue.desk.books.witness.see(Record::ClosingAccount { block, info });
         }

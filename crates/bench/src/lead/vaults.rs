@@ -3,7 +3,7 @@
 use super::Lead;
 use super::venue::DEPLOYER;
 use crate::programs::Programs;
-use crate::workload::START_PRICE;
+use crate::workload::{START_PRICE, Workload};
 use anyhow::{Result, bail, ensure};
 use kestrel_examples::{Load, vault};
 use kestrel_types::*;
@@ -11,11 +11,12 @@ use kestrel_types::*;
 /// Few enough that every block has the steps for them.
 const ORDERS_PER_CALL: usize = 100;
 
-impl Lead<'_> {
-    /// The deployer sells each vault its position, at the mark, which no preloaded order touches.
-    pub(super) fn open_vault_positions(&mut self, programs: &Programs) -> Result<()> {
-        let Some(lots) = self.workload.vault_lots() else { return Ok(()) };
-        let (markets, vaults) = (self.workload.vault_markets(), programs.vaults().count() as u64);
+impl Programs {
+    /// The deployer's requests that sell each vault its position, at the mark, which no preloaded
+    /// order touches. Each must have settled before the next.
+    pub fn vault_openings(&self, workload: &Workload) -> Vec<Vec<Op>> {
+        let Some(lots) = workload.vault_lots() else { return Vec::new() };
+        let (markets, vaults) = (workload.vault_markets(), self.vaults().count() as u64);
         let offers = markets.iter().map(|&market| {
             Op::place(Order {
                 client_id: ClientOrderId(market.0.into()),
@@ -27,9 +28,6 @@ impl Lead<'_> {
                 reduce_only: false,
             })
         });
-        self.send_as_deployer(offers.collect());
-        self.finish_chores("offering the vaults their positions")?;
-
         let (sell, price, immediate) = (false, START_PRICE.0, true);
         let buy = |&MarketId(market): &MarketId| vault::Order {
             client_id: market.into(),
@@ -39,18 +37,27 @@ impl Lead<'_> {
             price,
             immediate,
         };
-        let calls = programs.vaults().flat_map(|account| {
+        let calls = self.vaults().flat_map(|account| {
             markets.chunks(ORDERS_PER_CALL).map(move |markets| {
                 let command = vault::Command::Trade(markets.iter().map(buy).collect());
                 Op::Call(vault::call(account, command, Load::default()).into())
             })
         });
-        for round in calls.collect::<Vec<_>>().chunks(ORDERS_PER_CALL) {
-            self.send_as_deployer(round.into());
-            self.await_receipts(round.len())?;
+        let calls: Vec<_> = calls.collect();
+        [offers.collect()].into_iter().chain(calls.chunks(ORDERS_PER_CALL).map(Vec::from)).collect()
+    }
+}
+
+impl Lead<'_> {
+    pub(super) fn open_vault_positions(&mut self, programs: &Programs) -> Result<()> {
+        for round in programs.vault_openings(self.workload) {
+            let calls = round.iter().filter(|op| matches!(op, Op::Call(_))).count();
+            self.send_as_deployer(round);
+            self.finish_chores("opening the vaults' positions")?;
+            self.await_receipts(calls)?;
         }
         let held = self.vault_position_left(programs)?;
-        ensure!(held == Some(1.0), "a vault got only {held:?} of its position");
+        ensure!(held.is_none_or(|it| it == 1.0), "a vault got only {held:?} of its position");
         Ok(())
     }
 

@@ -63,8 +63,8 @@ impl<'a> Venue<'a> {
         let operator = roster.identity(AccountId::VENUE);
         let oracle =
             Identity { key: KeyFile::load(&config.oracle_key())?.signing_key(), ..operator };
-        desk.seat(operator.clone(), Updates::FromNow, 0);
-        desk.seat(oracle, Updates::AnswersOnly, 0);
+        desk.seat(operator.clone(), Updates::FromNow);
+        desk.seat(oracle, Updates::AnswersOnly);
         desk.seat_reader(operator, 0);
         desk.watch_blocks(OPERATOR);
         let restores: Box<dyn Iterator<Item = _>> =
@@ -100,7 +100,7 @@ impl<'a> Venue<'a> {
         let since_zero =
             |at: Instant| at.checked_duration_since(self.zero?).map(|d| d.as_secs_f64());
         if let Some(due) = self.prices_due.filter(|due| *due <= now) {
-            let prices = self.workload.prices.all(since_zero(due).unwrap_or(0.0));
+            let prices = self.workload.oracle_prices(since_zero(due).unwrap_or(0.0));
             self.desk.submit(ORACLE, smallvec![Op::SetPrices(prices)], Duty::Prices { due });
             self.prices_due = Some(due + SECOND);
         }

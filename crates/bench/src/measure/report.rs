@@ -10,10 +10,14 @@ use std::io::Write;
 
 /// The version of the report's format.
 const REPORT_VERSION: u32 = 1;
+/// A generator that sends or reads later than a tenth of a block, at p99, shows in the waits.
+const LATENESS_MAX_MS: f64 = 10.0;
 
 /// What the lead saw for itself.
 #[derive(Debug)]
 pub struct Observed {
+    pub null_venue: bool,
+    pub spins_per_us: f64,
     pub state_bytes: u64,
     pub replicas: Vec<ReplicaReport>,
     pub elections: u64,
@@ -40,6 +44,10 @@ pub struct Report {
     pub recoveries: Vec<RecoveryReport>,
     pub violations: Vec<String>,
     pub send_lateness_ms: Quantiles,
+    pub read_lateness_ms: Quantiles,
+    pub generator_was_late: bool,
+    pub null_venue: bool,
+    pub spins_per_us: f64,
     pub bystander_wait_ms: Quantiles,
     pub liquidation_ms: Quantiles,
     pub holders_liquidated: u64,
@@ -180,6 +188,12 @@ impl Report {
             recoveries,
             violations,
             send_lateness_ms: (&tally.send_lateness).into(),
+            read_lateness_ms: (&tally.read_lateness).into(),
+            generator_was_late: [&tally.send_lateness, &tally.read_lateness]
+                .iter()
+                .any(|it| it.quantile_ms(0.99) > Some(LATENESS_MAX_MS)),
+            null_venue: observed.null_venue,
+            spins_per_us: observed.spins_per_us,
             bystander_wait_ms: (&tally.bystander_waits).into(),
             liquidation_ms: (&observed.liquidation_waits).into(),
             holders_liquidated: tally.holders_liquidated,

@@ -88,6 +88,8 @@ pub struct Tally {
     pub seconds: BTreeMap<u32, Second>,
     /// From when a request fell due until the generator had handed it to its socket.
     pub send_lateness: Waits,
+    /// How long answers can have lain in a socket before the generator read them.
+    pub read_lateness: Waits,
     /// If some makers are faulted, the order waits of the others.
     pub bystander_waits: Waits,
     /// Preloaded orders.
@@ -123,6 +125,7 @@ impl Tally {
             sum.call_waits.merge(&second.call_waits);
         }
         self.send_lateness.merge(&other.send_lateness);
+        self.read_lateness.merge(&other.read_lateness);
         self.bystander_waits.merge(&other.bystander_waits);
         self.preloaded += other.preloaded;
         self.holders_liquidated += other.holders_liquidated;

@@ -86,6 +86,7 @@ impl fmt::Display for Report {
             ("bystanders", &self.bystander_wait_ms),
             ("liquidation", &self.liquidation_ms),
             ("sent late by", &self.send_lateness_ms),
+            ("read late by", &self.read_lateness_ms),
         ];
         for (name, waits) in waits.into_iter().filter(|(_, waits)| waits.max.is_some()) {
             row(name, waits)?;
@@ -107,6 +108,14 @@ impl fmt::Display for Report {
         self.reasons.iter().try_for_each(|(why, count)| row("", &format!("{count} x {why}")))?;
         self.violations.iter().try_for_each(|line| row("VIOLATION", line))?;
         let p99 = show_ms(self.order_wait_ms.p99);
-        writeln!(f, "order p99 {p99}, {} violations", self.violations.len())
+        write!(f, "order p99 {p99}, {} violations", self.violations.len())?;
+        if self.null_venue {
+            write!(f, "; on the null venue")?;
+        }
+        if self.generator_was_late {
+            let [sent, read] = [self.send_lateness_ms.p99, self.read_lateness_ms.p99].map(show_ms);
+            write!(f, "; THE GENERATOR WAS LATE: at p99 it sent {sent} and read {read} late")?;
+        }
+        writeln!(f)
     }
 }

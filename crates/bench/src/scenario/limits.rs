@@ -23,10 +23,12 @@ pub fn check(scenario: &Scenario) -> Result<()> {
     within("watchers", scenario.watchers, 0..=100_000)?;
     within("holders", scenario.holders, 0..=4_000_000)?;
     ensure!(scenario.holders.is_multiple_of(2), "`holders` come in pairs, so it must be even");
-    // The markets allow a leverage of 20, and a holder must also pay its opening fee.
-    scenario.holder_leverage.values().try_for_each(|x| within("holder_leverage", x, 0.1..=19.0))?;
+    scenario.holder_leverage.values().try_for_each(|x| within("holder_leverage", x, 0.1..=50.0))?;
     let resting_max = (u64::from(scenario.makers) * 500_000).min(1_000_000_000);
     within("resting_orders", scenario.resting_orders, 0..=resting_max)?;
+    scenario.maker_headroom.iter().try_for_each(|x| within("maker_headroom", *x, 0.1..=1e6))?;
+    within("quiet_markets", scenario.quiet_markets, 0..=scenario.markets)?;
+    scenario.spins_per_us.iter().try_for_each(|x| within("spins_per_us", *x, 0.001..=10_000.0))?;
     within("programs", scenario.programs, 0..=10_000)?;
     let vault_markets = scenario.vault_markets.unwrap_or(scenario.markets);
     within("vault_markets", vault_markets, 1..=scenario.markets)?;
@@ -72,6 +74,8 @@ fn check_calls(scenario: &Scenario, phase: &Phase) -> Result<()> {
     within("calls_per_s", phase.calls_per_s, 0.0..=1_000_000.0)?;
     phase.rebalance_orders.values().try_for_each(|x| within("rebalance_orders", x, 0..=1_000))?;
     phase.compute_us.values().try_for_each(|x| within("compute_us", x, 0.0..=200_000.0))?;
+    phase.loan_lots.values().try_for_each(|x| within("loan_lots", x, 1..=10_000))?;
+    within("secured_share", phase.secured_share, 0.0..=1.0)?;
     within("program_skew", phase.program_skew, 0.0..=20.0)?;
     within("revert_share", phase.revert_share, 0.0..=1.0)?;
     within("flaky_share", phase.flaky_share, 0.0..=1.0)?;

@@ -28,7 +28,12 @@ pub struct Scenario {
     pub holders: u32,
     pub holder_leverage: Draw<f64>,
     pub resting_orders: u64,
+    pub maker_headroom: Option<f64>,
+    pub quiet_markets: u16,
+    /// Whether takers wait for the close.
+    pub hold_takers: bool,
     pub programs: u32,
+    pub spins_per_us: Option<f64>,
     pub vault_value: Option<u64>,
     pub vault_markets: Option<u16>,
     #[serde(rename = "phase", deserialize_with = "inherit")]
@@ -47,7 +52,11 @@ impl Default for Scenario {
             holders: 0,
             holder_leverage: Draw::one(5.0),
             resting_orders: 1_000_000,
+            maker_headroom: None,
+            quiet_markets: 0,
+            hold_takers: false,
             programs: 100,
+            spins_per_us: None,
             vault_value: None,
             vault_markets: None,
             phases: vec![Phase::default()],
@@ -57,6 +66,11 @@ impl Default for Scenario {
 }
 
 impl Scenario {
+    /// Whether any loan is against pledged shares.
+    pub fn has_secured_loans(&self) -> bool {
+        self.phases.iter().any(|phase| phase.secured_share > 0.0 && phase.calls(CallKind::Lend))
+    }
+
     /// Whether its cluster changes build or rules.
     pub fn upgrades(&self) -> bool {
         self.faults.iter().any(|fault| fault.action.is_operation())
@@ -145,6 +159,8 @@ phase_keys! {
     ]),
     rebalance_orders: Draw<u32> = Draw::one(200),
     compute_us: Draw<f64> = Draw::one(60.0),
+    loan_lots: Draw<u32> = Draw::one(1),
+    secured_share: f64 = 0.0,
     program_skew: f64 = 1.0,
     revert_share: f64 = 0.0,
     flaky_share: f64 = 0.0,

@@ -24,7 +24,10 @@ impl Shard<'_> {
         // The lead follows the deployer's stream, and reads it.
         let others: Vec<_> = others.filter(|&id| id != roster.deployer()).collect();
         for reader in 0..(1 + (senders.len() + others.len()) / 1_000).min(READERS_MAX) {
-            self.desk.seat_reader(roster.identity(AccountId::VENUE), self.spread(reader));
+            self.desk.seat_reader(
+                roster.identity(AccountId::VENUE),
+                reader + self.share.first() as usize,
+            );
         }
         self.desk.books.catch_up_to(since);
         self.read_stream_ends(&senders)?;

@@ -18,8 +18,8 @@ pub enum Offer {
         due: Duration,
         may_revert: bool,
     },
-    /// A flaky account's withdrawal, which is not measured.
-    Swing,
+    /// A flaky account's withdrawal, or a call to the null venue.
+    Unmeasured,
 }
 
 #[derive(Debug)]
@@ -81,7 +81,7 @@ impl Meter {
                 self.calls_waiting += 1;
                 self.tally.calls.offered += 1;
             }
-            Offer::Swing => {}
+            Offer::Unmeasured => {}
         }
     }
 

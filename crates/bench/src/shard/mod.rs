@@ -2,11 +2,13 @@
 
 mod closing;
 mod meter;
+mod pledging;
 mod process;
 mod schedule;
 mod timed;
 
 pub use process::{JOIN_PATIENCE, run_process};
+pub use schedule::Schedule;
 
 use crate::desk::Desk;
 use crate::layout::Share;
@@ -18,7 +20,6 @@ use anyhow::{Context, Result, bail};
 use crossbeam_channel::{Receiver, TryRecvError};
 use kestrel_types::{Op, Rules, client_wire::Updates};
 use meter::Offer;
-use schedule::Schedule;
 use std::time::{Duration, Instant};
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -37,22 +38,35 @@ struct Shard<'a> {
     /// Not yet reported.
     tally: Tally,
     reported: Instant,
+    /// Whether the venue is the null one.
+    is_null: bool,
 }
 
 impl Shard<'_> {
     fn live(mut self, holder_wave: usize) -> Result<()> {
-        let Cue::Opened { rules } = self.await_cue()? else { bail!("expected the opening") };
+        let Cue::Opened { rules, is_null } = self.await_cue()? else {
+            bail!("expected the opening")
+        };
+        (self.is_null, self.desk.books.witness.is_blind) = (is_null, is_null);
         self.open_holders(holder_wave, rules)?;
         self.connect()?;
         self.barrier()?;
         let makers = self.preload()?;
         // Built before time zero is known, because it can take a while.
         let mut schedule = Schedule::new(self.workload, self.roster, self.share, makers);
-        let Cue::Start { after, programs } = self.barrier()? else { bail!("expected the start") };
+        let mut cue = self.barrier()?;
+        if let Cue::Pledge(programs) = cue {
+            self.pledge(&programs)?;
+            cue = self.barrier()?;
+        }
+        let Cue::Start { after, programs } = cue else { bail!("expected the start") };
         schedule.programs = programs;
         self.run_timed(schedule, Instant::now() + after)?;
-        let Cue::Quiet { since, accounts } = self.barrier()? else { bail!("expected the end") };
-        self.close(since, accounts)?;
+        match self.barrier()? {
+            Cue::Quiet { since, accounts } => self.close(since, accounts)?,
+            Cue::Done => return Ok(()),
+            _ => bail!("expected the end"),
+        }
 
         let Self { desk, tally, to_lead, cues, .. } = self;
         let (summary, wrongs) = (desk.books.witness.finish()?, desk.books.wrongs);
@@ -65,9 +79,9 @@ impl Shard<'_> {
     fn open_holders(&mut self, wave: usize, rules: Rules) -> Result<()> {
         let holders: Vec<_> = self.share.among(self.workload.scenario.holders).collect();
         for wave in holders.chunks(wave.max(1)) {
-            for (place, &holder) in wave.iter().enumerate() {
+            for &holder in wave {
                 let identity = self.roster.identity(self.roster.holder(holder));
-                self.desk.seat(identity, Updates::FromNow, self.spread(place));
+                self.desk.seat(identity, Updates::FromNow);
             }
             self.wait_until("connecting holders", |shard| shard.desk.is_idle())?;
             // The bots are the deployer's programs.
@@ -84,9 +98,9 @@ impl Shard<'_> {
     }
 
     fn connect(&mut self) -> Result<()> {
-        for (place, sender) in self.share.among(self.workload.senders()).enumerate() {
+        for sender in self.share.among(self.workload.senders()) {
             let identity = self.roster.identity(self.roster.sender(sender));
-            self.desk.seat(identity, Updates::FromNow, self.spread(place));
+            self.desk.seat(identity, Updates::FromNow);
         }
         for watcher in self.share.among(self.workload.scenario.watchers) {
             self.desk.seat_watcher(watcher, self.workload.watched_market(watcher));
@@ -110,11 +124,6 @@ impl Shard<'_> {
         }
         self.wait_until("preloading orders", |shard| shard.desk.is_idle())?;
         Ok(makers)
-    }
-
-    /// Deals clients out over the gateways, starting each thread's busiest at a different one.
-    fn spread(&self, place: usize) -> usize {
-        place + self.share.first() as usize
     }
 
     fn turn(&mut self, patience: Duration) -> Result<()> {

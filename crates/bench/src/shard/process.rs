@@ -124,6 +124,7 @@ impl Process<'_> {
             cues,
             tally: Tally::default(),
             reported: Instant::now(),
+            is_null: false,
         })
     }
 }

@@ -86,7 +86,7 @@ impl<'a> Schedule<'a> {
         }
         if let Some((client, _)) = self.withdrawals.next_if(|(_, swing)| swing.at == time) {
             let ops = smallvec![Op::Withdraw(Box::new(flaky_swing()))];
-            return Some(Due { at, client, ops, offer: Offer::Swing });
+            return Some(Due { at, client, ops, offer: Offer::Unmeasured });
         }
         let mut turn = self.turns.peek_mut()?;
         let Reverse((_, client)) = *turn;

@@ -1,6 +1,6 @@
 //! The timed run on one load thread: an open loop that sends whatever is due, come what may.
 
-use super::meter::Meter;
+use super::meter::{Meter, Offer};
 use super::schedule::Schedule;
 use super::{IDLE_WAIT, Shard};
 use crate::link::Cue;
@@ -67,6 +67,7 @@ impl Shard<'_> {
             self.turn(zero.saturating_duration_since(Instant::now()).min(IDLE_WAIT))?;
         }
         self.desk.hold_decoding(DECODE_HOLD);
+        self.desk.take_read_lateness();
         let mut meter = Meter::new(zero);
         let mut dues = Vec::new();
         let mut last_change = (0, Duration::ZERO);
@@ -83,8 +84,11 @@ impl Shard<'_> {
             }
             let mut ops = 0;
             while ops < OPS_PER_TURN
-                && let Some(due) = schedule.pop(now)
+                && let Some(mut due) = schedule.pop(now)
             {
+                if self.is_null && matches!(due.offer, Offer::Call { .. }) {
+                    due.offer = Offer::Unmeasured;
+                }
                 ops += due.ops.len();
                 dues.push(due.at);
                 meter.offered(due.offer);
@@ -97,12 +101,14 @@ impl Shard<'_> {
             self.desk.turn(patience(next, meter.now()), |news| meter.hear(news))?;
             if self.report_is_due() {
                 self.tally = meter.take();
+                self.tally.read_lateness = self.desk.take_read_lateness();
                 self.report()?;
             }
             if now < end || next.is_some() || meter.waiting() != last_change.0 {
                 last_change = (meter.waiting(), clock);
             } else if meter.waiting() == 0 || clock > last_change.1 + DRAIN_PATIENCE {
                 self.tally = meter.finish();
+                self.tally.read_lateness = self.desk.take_read_lateness();
                 return Ok(());
             }
         }

@@ -9,13 +9,13 @@ mod socket;
 #[cfg(test)]
 mod tests;
 
-pub use socket::Gateway;
+pub use socket::{Gateway, Socket};
 
+use crate::measure::Waits;
 use anyhow::Result;
 use kestrel_client::{Goodbye, Itinerary, Notice, Session, SessionError};
 use kestrel_types::{SessionId, client_wire::ToGateway};
 use mio::{Events, Poll, Token};
-use socket::Socket;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
@@ -94,6 +94,10 @@ pub struct Swarm<T> {
     /// and decoding early would take cores from the gateways that are still writing them.
     pub hold: Duration,
     decode_from: Instant,
+    /// Nothing that is unread in a socket came before this.
+    drained_at: Instant,
+    /// How long each read's bytes can have waited for it.
+    pub read_lateness: Waits,
 }
 
 impl<T> Swarm<T> {
@@ -114,7 +118,13 @@ impl<T> Swarm<T> {
             patrol: (Instant::now(), 0),
             hold: Duration::ZERO,
             decode_from: Instant::now(),
+            drained_at: Instant::now(),
+            read_lateness: Waits::default(),
         })
+    }
+
+    pub fn gateway_count(&self) -> usize {
+        self.gateways.len()
     }
 
     /// Connects a session, whose home is the gateway that `spread` picks, and returns its number.
@@ -207,11 +217,19 @@ impl<T> Swarm<T> {
         }
         let patience =
             if self.arrivals.is_empty() { patience } else { patience.min(self.decode_from - now) };
+        let asked_at = Instant::now();
         match self.poll.poll(&mut self.events, Some(patience)) {
             Err(error) if error.kind() == std::io::ErrorKind::Interrupted => return Ok(()),
             other => other?,
         }
         let events = std::mem::replace(&mut self.events, Events::with_capacity(0));
+        // A poll ends with the first arrival, so waiting in it delayed nothing.
+        let (count, ended_at) = (events.iter().count(), Instant::now());
+        let away = (ended_at - self.drained_at).saturating_sub(patience.min(ended_at - asked_at));
+        self.read_lateness.record(away, count as u64);
+        if count < READS_PER_POLL {
+            self.drained_at = ended_at;
+        }
         for event in &events {
             let (number, closing) = (event.token().0, event.is_read_closed() || event.is_error());
             if let Some(number) = number.checked_sub(scouts::FIRST_TOKEN) {

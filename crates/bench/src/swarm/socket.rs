@@ -1,7 +1,7 @@
 //! A non-blocking connection to a gateway: TLS, unless it stays on loopback.
 
 use anyhow::{Context, Result};
-use kestrel_net::rustls::{ClientConfig, ClientConnection};
+use kestrel_net::rustls::{ClientConfig, ClientConnection, Connection, ServerConnection};
 use kestrel_net::{ClusterConfig, NodeName, client_tls};
 use mio::{Interest, Registry, Token, net::TcpStream};
 use std::io::{self, ErrorKind, Read, Write};
@@ -33,7 +33,7 @@ impl Gateway {
 #[derive(Debug)]
 pub struct Socket {
     tcp: TcpStream,
-    tls: Option<Box<ClientConnection>>,
+    tls: Option<Box<Connection>>,
 }
 
 impl Socket {
@@ -52,7 +52,17 @@ impl Socket {
         let tls = gateway.tls.as_ref().map(|(config, name)| {
             ClientConnection::new(config.clone(), name.server_name()).map_err(io::Error::other)
         });
-        Ok(Self { tcp, tls: tls.transpose()?.map(Box::new) })
+        Ok(Self { tcp, tls: tls.transpose()?.map(|tls| Box::new(tls.into())) })
+    }
+
+    /// The null venue's end of a connection.
+    pub fn accepted(
+        (mut tcp, tls): (TcpStream, Option<ServerConnection>),
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
+        registry.register(&mut tcp, token, Interest::READABLE | Interest::WRITABLE)?;
+        Ok(Self { tcp, tls: tls.map(|tls| Box::new(tls.into())) })
     }
 
     /// Appends all that has arrived. The end of the stream is an error, which is noticed at once
@@ -104,7 +114,7 @@ impl Socket {
     }
 }
 
-fn decrypt(tls: &mut ClientConnection, mut records: &[u8], out: &mut Vec<u8>) -> io::Result<()> {
+fn decrypt(tls: &mut Connection, mut records: &[u8], out: &mut Vec<u8>) -> io::Result<()> {
     while !records.is_empty() {
         if tls.read_tls(&mut records)? == 0 {
             return Err(ErrorKind::UnexpectedEof.into());

@@ -31,6 +31,9 @@ pub struct DrawnCall {
     pub sell_share: f64,
     pub compute_us: f64,
     pub aborts: bool,
+    pub loan_lots: u32,
+    /// Whether it is a `lend` against pledged shares.
+    pub is_secured: bool,
     /// For the program's own random choices.
     pub seed: u64,
 }
@@ -90,6 +93,11 @@ impl Iterator for Calls<'_> {
             compute_us: phase.compute_us.sample(rng),
             aborts: rng.random_bool(phase.revert_share),
             seed: rng.random(),
+            loan_lots: phase.loan_lots.sample(rng),
+            is_secured: kind == CallKind::Lend
+                && sender < scenario.makers
+                && rng_for(scenario.seed, Purpose::Borrower, sender.into()).random::<f64>()
+                    < phase.secured_share,
         })
     }
 }

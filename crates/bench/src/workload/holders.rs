@@ -1,7 +1,9 @@
 //! The accounts that hold a position and do nothing, and which of them bots go after.
 
 use super::{Purpose, START_PRICE, Seconds, Workload, lot_value, rng_for};
-use kestrel_types::{Atoms, ClientOrderId, Lots, MarketId, MarketTerms, Order, Side, TimeInForce};
+use kestrel_types::{
+    Atoms, ClientOrderId, Lots, MarketId, MarketTerms, Order, Ppm, Side, TimeInForce,
+};
 use std::collections::BTreeMap;
 
 /// The size of every holder's position.
@@ -45,8 +47,22 @@ impl Holder {
         let value = |price| lot_value(price).0 * i128::from(HOLDER_LOTS.0);
         let now = value(workload.prices.at(self.market, second.into()));
         let gain = (now - value(START_PRICE)) * if self.side == Side::Buy { 1 } else { -1 };
-        let maintenance = i128::from(MarketTerms::default().maintenance.0);
+        let maintenance = i128::from(workload.terms().maintenance.0);
         (self.collateral.0 + gain) * 1_000_000 < now * maintenance
+    }
+}
+
+impl Workload {
+    /// Every market's terms: the default ones, unless a holder needs more leverage than they allow.
+    pub fn terms(&self) -> MarketTerms {
+        let usual = MarketTerms::default();
+        let highest = self.scenario.holder_leverage.values().fold(0.0, f64::max);
+        // A holder must also pay its opening fee.
+        let needed = 1.0 / (1.0 / highest - f64::from(usual.taker_fee.0) / 1e6);
+        let leverage_max = usual.leverage_max.max(needed as u16 + 1);
+        let of_initial = |ppm: i32| Ppm(ppm / i32::from(leverage_max));
+        let (maintenance, backstop) = (of_initial(600_000), of_initial(400_000));
+        MarketTerms { leverage_max, maintenance, backstop, ..usual }
     }
 }
 

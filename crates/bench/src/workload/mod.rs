@@ -5,6 +5,7 @@
 //! processes and machines.
 
 mod calls;
+mod headroom;
 mod holders;
 mod maker;
 mod pool;
@@ -47,6 +48,7 @@ pub enum Purpose {
     Calls,
     Flaky,
     Faults,
+    Borrower,
 }
 
 /// The random stream of one actor.
@@ -99,6 +101,7 @@ pub struct Workload {
     pub prices: Prices,
     timeline: Timeline,
     tables: Vec<Tables>,
+    thin_funds: std::sync::OnceLock<Vec<Atoms>>,
 }
 
 impl Workload {
@@ -111,7 +114,20 @@ impl Workload {
                 / (0..scenario.makers).map(|rank| weight(rank, phase.maker_skew)).sum::<f64>(),
         });
         let (prices, timeline) = (Prices::new(&scenario), Timeline::new(&scenario));
-        Self { tables: tables.collect(), prices, timeline, scenario }
+        Self { tables: tables.collect(), prices, timeline, scenario, thin_funds: <_>::default() }
+    }
+
+    /// The prices that the oracle sends at a time. In the second half of every 16 s, it leaves out
+    /// the markets that are least busy in the first phase.
+    pub fn oracle_prices(&self, at: Seconds) -> Vec<(MarketId, Ticks)> {
+        let Scenario { markets, quiet_markets, .. } = self.scenario;
+        let hot = self.scenario.phases[0].hot_market;
+        let others = (0..markets - 1).map(|rank| other_market(hot, rank));
+        let count = if at % 16.0 < 8.0 { markets } else { markets - quiet_markets };
+        let mut priced =
+            Vec::from_iter([MarketId(hot)].into_iter().chain(others).take(count.into()));
+        priced.sort();
+        priced.into_iter().map(|market| (market, self.prices.at(market, at))).collect()
     }
 
     /// The market that a watcher follows.

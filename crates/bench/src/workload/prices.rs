@@ -56,9 +56,4 @@ impl Prices {
         let price = (level + change * self.timeline.progress(phase, at)) * walk;
         Ticks(price.clamp(1.0, PRICE_MAX).round() as u32)
     }
-
-    /// Every market's price at a time.
-    pub fn all(&self, at: Seconds) -> Vec<(MarketId, Ticks)> {
-        (0..self.markets as u16).map(|id| (MarketId(id), self.at(MarketId(id), at))).collect()
-    }
 }

@@ -126,3 +126,62 @@ fn only_lends_come_from_flaky_accounts_which_swing_both_ways() {
     let swings: Vec<_> = workload.swings().filter(|swing| swing.sender == 5).collect();
     assert!(swings[0].withdraws && swings.windows(2).all(|w| w[0].withdraws != w[1].withdraws));
 }
+
+#[test]
+fn a_makers_funds_are_its_headroom_times_the_most_that_its_orders_need() {
+    let text = "markets = 2\nmakers = 2\nresting_orders = 40\nmaker_headroom = 1.5
+        [[phase]]\nduration_s = 2\nops_per_s = 200\nvolatility = 0\ncalls_per_s = 0
+        op_mix = [[\"place\", 20], [\"cancel\", 20], [\"replace\", 5], [\"cancel_all\", 1]]";
+    let workload = workload(text);
+    for rank in 0..2 {
+        let (mut live, mut most) = (HashMap::new(), 0);
+        for (_, op) in flow(&workload, rank) {
+            match op {
+                Op::Place { order, .. } => _ = live.insert(order.client_id, order),
+                Op::Cancel(OrderRef::Id(id)) => _ = live.remove(&id),
+                Op::CancelAll { .. } => live.clear(),
+                _ => {}
+            }
+            let lots = |market, side| -> u64 {
+                let own = live.values().filter(|it| (it.market.0, it.side) == (market, side));
+                own.map(|it| it.lots.0).sum()
+            };
+            most = most.max((0..2).map(|it| lots(it, Side::Buy).max(lots(it, Side::Sell))).sum());
+        }
+        let due = i128::from(most) * lot_value(START_PRICE).0 / 20 * 3 / 2;
+        assert_eq!(workload.thin_funds().unwrap()[rank as usize], Atoms(due));
+    }
+}
+
+#[test]
+fn the_least_busy_markets_get_no_price_for_half_of_the_time() {
+    let workload = workload("markets = 5\nquiet_markets = 2\n[[phase]]\nhot_market = 4");
+    let priced = |at| Vec::from_iter(workload.oracle_prices(at).iter().map(|it| it.0.0));
+    assert_eq!([0.0, 7.0, 16.0].map(priced), [[0, 1, 2, 3, 4]; 3]);
+    assert_eq!([8.0, 15.0, 24.0].map(priced), [[0, 1, 4]; 3]);
+}
+
+#[test]
+fn markets_allow_just_over_the_highest_leverage_of_a_holder() {
+    let terms =
+        |leverage| workload(&format!("holder_leverage = [[2, 1], [{leverage}, 1]]")).terms();
+    assert_eq!(terms(19), kestrel_types::MarketTerms::default());
+    let high = terms(50);
+    assert_eq!((high.leverage_max, high.maintenance.0, high.backstop.0), (52, 11_538, 7_692));
+}
+
+#[test]
+fn a_share_of_the_senders_always_borrow_against_shares_and_pledge_to_each_lender_that_they_call() {
+    let workload =
+        workload("[[phase]]\nduration_s = 2\nsecured_share = 0.7\nloan_lots = [[1, 1], [20, 1]]");
+    let (secured, open): (Vec<_>, Vec<_>) = Calls::new(&workload)
+        .filter(|call| call.kind == CallKind::Lend)
+        .partition(|call| call.is_secured);
+    assert_near(secured.len(), 30_000.0 * 0.49 * 0.7);
+    assert_near(secured.iter().filter(|call| call.loan_lots == 20).count(), 30_000.0 * 0.49 * 0.35);
+    let pledgers = workload.pledgers();
+    assert!(secured.iter().all(|call| pledgers.contains(&(call.sender, call.instance))));
+    assert!(
+        open.iter().all(|call| pledgers.range((call.sender, 0)..(call.sender + 1, 0)).count() == 0)
+    );
+}

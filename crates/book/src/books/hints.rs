@@ -1,42 +1,131 @@
-//! Loads what coming operations will touch, while earlier ones run.
+//! The steps of loading what an operation will touch, while earlier ones run.
 //!
-//! An operation follows a chain of dependent cache misses. Each hint starts the first link of its
-//! own chain, and the next link of a few hints ago, whose last link has arrived by now. A stale
-//! hint only wastes a load.
+//! An operation follows a chain of dependent cache misses. Each step here reads one link, which has
+//! arrived by now, and starts to load the next. A stale or wrong guess only wastes a load.
 
-use super::{Books, client_hash};
+use super::Books;
+use crate::Hash;
+use crate::ladder::LineId;
 use crate::levels::{Key, LevelId};
 use crate::nodes::{GROUP, Links, QUEUE};
 use crate::order::*;
-use crate::{Delay, Hash};
 use kestrel_types::*;
 
-#[derive(Default)]
-pub(super) struct Hints {
-    ids: Delay<Hash>,
-    slots: Delay<Slot>,
-    keys: Delay<Hash>,
-    levels: Delay<LevelId>,
+/// The hashes that inserting an order looks up, and the last price that it would trade with.
+#[derive(Clone, Copy, Default)]
+pub struct Arrival {
+    client_id: Hash,
+    level: Hash,
+    line: LineId,
+    pub(super) limit: Key,
+    pub(super) lots: u32,
 }
 
+impl Arrival {
+    /// Any thread can work it out.
+    #[inline]
+    pub fn new(account: AccountId, order: &Order) -> Self {
+        let key = Key::new(order.market, order.side, order.price);
+        Self {
+            line: LineId::home_of(key),
+            client_id: Hash::of_order(account, order.client_id),
+            level: Hash::of((key.0, 0)),
+            limit: Key::new(order.market, order.side.opposite(), order.price),
+            lots: order.lots.0.min(u32::MAX.into()) as u32,
+        }
+    }
+}
+
+impl Hash {
+    /// What finds an order.
+    #[inline]
+    pub fn of_order(account: AccountId, client_id: ClientOrderId) -> Self {
+        Self::of((account.0.into(), client_id.0))
+    }
+}
+
+/// A guess at a level.
+#[derive(Clone, Copy, Default)]
+pub struct Likely(LevelId);
+
 impl Books {
-    /// Says that an order will soon be looked up and removed. Returns the group of one that was
-    /// hinted at earlier, for the caller to load.
+    /// The first step for an insert.
     #[inline(always)]
-    pub fn expect_removal(&mut self, account: AccountId, client_id: ClientOrderId) -> u32 {
-        let hash = self.prefetch_entry(account, client_id);
+    pub fn expect_arrival(&self, arrival: &Arrival) {
+        self.by_client_id.prefetch(arrival.client_id);
+        self.levels.prefetch_entry(arrival.level);
+        self.levels.ladders.prefetch_home(arrival.line);
+    }
 
-        let likely = self.by_client_id.get(self.hints.ids.swap(hash), |_| true);
-        let slot = Slot(likely.unwrap_or_default());
+    /// The second.
+    #[inline(always)]
+    pub fn expect_level_of(&self, arrival: &Arrival) -> Likely {
+        Likely(self.levels.prefetch_likely(arrival.level))
+    }
+
+    /// The third.
+    #[inline(always)]
+    pub fn expect_in_level(&self, level: Likely) {
+        self.expect_in_group(&self.levels[level.0].chain);
+    }
+
+    /// Says that an order will soon join this list.
+    #[inline(always)]
+    pub fn expect_in_group(&self, group: &Chain) {
+        self.nodes.prefetch_links(group.tail);
+    }
+
+    /// The first step for a removal.
+    #[inline(always)]
+    pub fn expect_entry(&self, order: Hash) {
+        self.by_client_id.prefetch(order);
+    }
+
+    /// The second.
+    #[inline(always)]
+    pub fn expect_order(&self, order: Hash) -> Slot {
+        let slot = Slot(self.by_client_id.likely(order));
         self.nodes.0.prefetch_whole(slot.0 as usize);
+        slot
+    }
 
-        let node = &self.nodes[self.hints.slots.swap(slot)];
+    /// The third. It gives the order's group, for the caller to load.
+    #[inline(always)]
+    pub fn expect_neighbours(&self, slot: Slot) -> u32 {
+        let node = &self.nodes[slot];
         self.levels.prefetch(node.level);
         for Links { prev, next } in node.links {
             self.nodes.prefetch_links(prev);
             self.nodes.prefetch_links(next);
         }
         node.group
+    }
+
+    /// The fourth, since its level may empty.
+    #[inline(always)]
+    pub fn expect_line(&self, slot: Slot) {
+        self.levels.prefetch_line_of(self.nodes[slot].level);
+    }
+
+    /// What an order will look up at another price, and its group.
+    #[inline]
+    pub fn moved(&self, slot: Slot, price: Ticks) -> (Arrival, u32) {
+        let order = self.get(slot);
+        (Arrival::new(order.account, &Order { price, ..order.order() }), order.group)
+    }
+
+    /// Loads what removing the first few orders of some groups touches. Each order of a list waits
+    /// for the one before, so the lists are walked side by side.
+    pub fn expect_sweeps(&self, fronts: &mut [Slot], orders_max: usize) {
+        fronts.iter().for_each(|front| self.nodes.0.prefetch_whole(front.0 as usize));
+        let mut count = fronts.len();
+        for _ in 0..orders_max {
+            for at in 0..std::mem::take(&mut count) {
+                let next = self.expect_sweep(fronts[at]);
+                fronts[count] = next.unwrap_or_default();
+                count += usize::from(next.is_some());
+            }
+        }
     }
 
     /// Says that a group's orders are being removed from its front, and that this one's turn is
@@ -56,50 +145,14 @@ impl Books {
         node.links[GROUP].prev.some().filter(|_| node.id > self.nodes[front].id)
     }
 
-    /// Says that a queue is trading from its front, and that this order's turn is near. Returns its
-    /// account and group, for the caller to load, and the order after it.
-    #[inline]
-    pub fn expect_fill(&self, slot: Slot) -> (AccountId, u32, Option<Slot>) {
-        self.expect_walk(slot, QUEUE, GROUP);
-        let node = &self.nodes[slot];
-        (node.account(), node.group, node.links[QUEUE].next.some())
-    }
-
     /// Loads what removing an order touches, and the next order of the list that is being walked.
     #[inline(always)]
-    fn expect_walk(&self, slot: Slot, along: usize, across: usize) {
+    pub(super) fn expect_walk(&self, slot: Slot, along: usize, across: usize) {
         let node = &self.nodes[slot];
         self.nodes.0.prefetch_whole(node.links[along].next.0 as usize);
-        self.prefetch_entry(node.account(), node.client_id);
+        self.expect_entry(super::client_hash(&self.by_client_id, node.account(), node.client_id));
         self.levels.prefetch(node.level);
         self.nodes.prefetch_links(node.links[across].prev);
         self.nodes.prefetch_links(node.links[across].next);
-    }
-
-    /// Says that an order will soon be inserted.
-    #[inline(always)]
-    pub fn expect_insert(&mut self, account: AccountId, order: &Order) {
-        self.prefetch_entry(account, order.client_id);
-        self.expect_level(Key::new(order.market, order.side, order.price));
-    }
-
-    #[inline(always)]
-    fn expect_level(&mut self, key: Key) {
-        let hash = self.levels.prefetch_entry(key);
-        let likely = self.levels.prefetch_likely(self.hints.keys.swap(hash));
-        self.nodes.prefetch_links(self.levels[self.hints.levels.swap(likely)].chain.tail);
-    }
-
-    /// Says that an order will soon join this group.
-    #[inline]
-    pub fn expect_in_group(&self, group: &Chain) {
-        self.nodes.prefetch_links(group.tail);
-    }
-
-    #[inline(always)]
-    fn prefetch_entry(&self, account: AccountId, client_id: ClientOrderId) -> Hash {
-        let hash = client_hash(&self.by_client_id, account, client_id);
-        self.by_client_id.prefetch(hash);
-        hash
     }
 }

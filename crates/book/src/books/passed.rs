@@ -9,6 +9,7 @@ use crate::nodes::QUEUE;
 use crate::order::*;
 use kestrel_types::*;
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 /// The levels that are walked side by side, so that their cache misses overlap.
 const LANES: usize = 16;
@@ -29,31 +30,44 @@ struct Lane {
 }
 
 impl Books {
-    /// As [`Self::facing`], among the orders that are not dead. One that has been called dead must
-    /// stay so until it is removed, or until [`Self::forget_passed`].
+    /// As [`Self::facing`] or [`Self::behind`], among the orders that are not dead. One that has been
+    /// called dead must stay so until it is removed, or until [`Self::forget_passed`].
     pub fn facing_alive(
         &mut self,
         market: MarketId,
         incoming: Side,
         limit: Ticks,
-        mut is_dead: impl FnMut(AccountId, OrderId) -> bool,
+        after: Option<Slot>,
+        mut is_dead: impl FnMut(AccountId, OrderId, Flags) -> bool,
     ) -> Option<Slot> {
         let (side, best) = (incoming.opposite(), self.crossed(market, incoming, limit)?);
         let (at, limit) = (ladder_of(market, side), Key::new(market, side, limit));
         self.passed.resize_with(self.passed.len().max(at + 1), Passed::default);
-        let mut is_dead = |slot| is_dead(self.nodes[slot].account(), self.nodes[slot].id);
-        let Passed { reached, ahead } = &mut self.passed[at];
-        while let Some(first) = ahead.first_entry() {
-            if !is_dead(*first.get()) {
-                return (first.key().0 <= limit).then_some(*first.get());
+        let (nodes, levels) = (&self.nodes, &self.levels);
+        let mut is_dead =
+            |slot| is_dead(nodes[slot].account(), nodes[slot].id, nodes[slot].flags());
+        let place = |slot| (levels[nodes[slot].level].key, nodes[slot].id);
+        let (best, after) = (Key::new(market, side, best), after.map(place));
+        let later = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        while let Some((&first, &slot)) = self.passed[at].ahead.range(later).next() {
+            if !is_dead(slot) {
+                return (first.0 <= limit).then_some(slot);
             }
-            first.remove();
+            self.passed[at].ahead.remove(&first);
         }
-        let best = Key::new(market, side, best);
-        let (key, last) = if reached.0 < best { (best, Slot::NONE) } else { *reached };
-        let end = (key <= limit).then(|| self.pass(self.lane(key, last), limit, is_dead))?;
-        self.passed[at].reached = (end.key, end.last);
-        end.next.some()
+        loop {
+            let reached = self.passed[at].reached;
+            let (key, last) = if reached.0 < best { (best, Slot::NONE) } else { reached };
+            let end =
+                (key <= limit).then(|| self.pass(self.lane(key, last), limit, &mut is_dead))?;
+            self.passed[at].reached = (end.key, end.last);
+            let found = end.next.some()?;
+            if Some(place(found)) > after {
+                return Some(found);
+            }
+            self.passed[at].ahead.insert(place(found), found);
+            self.passed[at].reached.1 = found;
+        }
     }
 
     /// Call it once no order is dead, as adding and removing are slower until then.
@@ -71,9 +85,7 @@ impl Books {
 
     /// Goes on to just before the first living order, or to the end of the last level within `limit`.
     fn pass(&self, from: Lane, limit: Key, mut is_dead: impl FnMut(Slot) -> bool) -> Lane {
-        let (market, side, price) = from.key.parts();
-        let later = self.levels.ladder(market, side).after(price);
-        let mut later = later.map(|it| Key::new(market, side, it)).take_while(|&it| it <= limit);
+        let mut later = self.levels.ladders.worse_than(from.key).take_while(|&it| it <= limit);
         let mut lanes = vec![from];
         loop {
             let mut found = None;
@@ -149,8 +161,19 @@ mod tests {
                 let limit = Ticks(rng.random_range(30..150));
                 let is_dead = |who: AccountId, id: OrderId| id.0 <= dead_through[who.0 as usize];
                 let within = |it: &Resting| Key::of(it) <= Key::new(MARKET, side, limit);
-                let walked = books.orders(MARKET, side).find(|it| !is_dead(it.account, it.id));
-                let found = books.facing_alive(MARKET, side.opposite(), limit, is_dead);
+                let skipped = rng.random_range(0..4usize) * rng.random_range(0..4usize);
+                let after = books.orders(MARKET, side).take_while(within).take(skipped).last();
+                let is_after = |it: &Resting| {
+                    Some((Key::of(it), it.id)) > after.map(|it| (Key::of(&it), it.id))
+                };
+                let walked = books
+                    .orders(MARKET, side)
+                    .find(|it| is_after(it) && !is_dead(it.account, it.id));
+                let after = after.and_then(|it| books.find(it.account, it.client_id));
+                let found =
+                    books.facing_alive(MARKET, side.opposite(), limit, after, |who, id, _| {
+                        is_dead(who, id)
+                    });
                 assert_eq!(found.map(|it| books.get(it)), walked.filter(within), "seed {seed}");
                 match rng.random_range(0..100) {
                     0..8 => dead_through[usize::from(rng.random_ratio(1, 8))] = id,

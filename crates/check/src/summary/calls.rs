@@ -24,13 +24,14 @@ type Place = (BlockNumber, u32);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Seen {
-    queued: Option<Place>,
+    /// And whether its request may have been held, and so have run after later ones of its block.
+    queued: Option<(Place, bool)>,
     settled: Option<Boundary>,
 }
 
 impl Calls {
-    pub fn queued(&mut self, call: CallId, block: BlockId, ordinal: u32, verdict: &mut Verdict) {
-        self.see(call, Seen { queued: Some((block.number, ordinal)), settled: None }, verdict);
+    pub fn queued(&mut self, call: CallId, place: Place, may_be_held: bool, verdict: &mut Verdict) {
+        self.see(call, Seen { queued: Some((place, may_be_held)), settled: None }, verdict);
     }
 
     pub fn settled(&mut self, receipt: &Receipt, block: BlockId, verdict: &mut Verdict) {
@@ -85,10 +86,10 @@ impl Calls {
 
     fn retire_first(&mut self, verdict: &mut Verdict) {
         let Some((call, Seen { queued, settled })) = self.calls.pop_first() else { return };
-        if let Some(place) = queued
+        if let Some((place, may_be_held)) = queued
             && let Some((earlier, other)) = self.last_queued.replace((call, place))
         {
-            let ordered = earlier >= call || other <= place;
+            let ordered = earlier >= call || other <= place || may_be_held && other.0 == place.0;
             require!(verdict, CallOrder, ordered, "call {call} was logged before call {earlier}");
         }
         if let Some(boundary) = settled
@@ -97,7 +98,7 @@ impl Calls {
             let ordered = earlier >= call || other <= boundary;
             require!(verdict, CallOrder, ordered, "call {call} settled before call {earlier}");
         }
-        if let (Some((block, _)), Some(boundary)) = (queued, settled) {
+        if let (Some(((block, _), _)), Some(boundary)) = (queued, settled) {
             require!(
                 verdict,
                 CallOrder,

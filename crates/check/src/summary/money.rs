@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 pub(crate) struct Money {
     accounts: BTreeMap<AccountId, Holdings>,
     pub venue: Option<VenueInfo>,
+    pub fund: Option<FundInfo>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -34,10 +35,18 @@ impl Money {
     pub fn merge(&mut self, other: Self) {
         self.accounts.extend(other.accounts);
         self.venue = other.venue.or(self.venue.take());
+        self.fund = other.fund.or(self.fund.take());
     }
 
-    pub fn finish(&self, verdict: &mut Verdict) {
-        let Some(venue) = &self.venue else { return };
+    pub fn finish(mut self, verdict: &mut Verdict) {
+        let Some(mut venue) = self.venue.take() else { return };
+        if let Some(FundInfo { account: Some(id), positions, .. }) = self.fund.take() {
+            // `insurance` is then the equity of an account like any other.
+            let gains = positions.iter().flat_map(|it| [it.unrealised, it.funding]);
+            let equity = std::mem::take(&mut venue.insurance).0;
+            let collateral = Atoms(gains.fold(equity, |rest, gain| rest.saturating_sub(gain.0)));
+            self.account(&AccountInfo { id, collateral, positions, ..AccountInfo::default() });
+        }
         // The venue's own account holds keys, and need not be read.
         if !(1..venue.accounts).all(|id| self.accounts.contains_key(&AccountId(id))) {
             return;

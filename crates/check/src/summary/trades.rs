@@ -50,7 +50,7 @@ impl Trades {
         verdict: &mut Verdict,
     ) {
         let taker_side = match fill.kind {
-            FillKind::Maker => Some(fill.side.opposite()),
+            FillKind::Maker | FillKind::Takeover => Some(fill.side.opposite()),
             FillKind::Taker => Some(fill.side),
             FillKind::Liquidated | FillKind::Deleveraged | FillKind::Settled => None,
         };

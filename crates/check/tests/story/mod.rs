@@ -48,6 +48,8 @@ fn placed(order: Order) -> Event {
 fn fill(trade: u64, side: Side, lots: u64, left: u64, position: i64) -> Fill {
     Fill {
         client_id: Some(ClientOrderId(1)),
+        order_id: None,
+        tag: None,
         market: MARKET,
         trade: TradeSeq(trade),
         side,

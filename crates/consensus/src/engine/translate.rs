@@ -40,7 +40,7 @@ pub(super) fn inward(from: NodeId, to: NodeId, term: u64, says: Says) -> (Messag
             MsgAppendResponse
         }
         Says::Heartbeat { .. } => MsgHeartbeat,
-        Says::Alive(_) => MsgHeartbeatResponse,
+        Says::Alive(_) | Says::Short(_) => MsgHeartbeatResponse,
         Says::AskVote { ballot, last, commit } => {
             (m.index, m.log_term) = (last.index, last.term);
             (m.commit, m.commit_term) = (commit.index, commit.term);
@@ -79,7 +79,8 @@ pub(super) fn outward(m: &Message, engine: &Engine) -> Says {
         MsgHeartbeatResponse => {
             // One in doubt is not level, so it is neither promoted nor handed the lead.
             let lag = engine.health.lag.filter(|_| engine.doubt() == Doubt::None);
-            Says::Alive(Health { lag, ..engine.health })
+            let says = if engine.is_whole { Says::Alive } else { Says::Short };
+            says(Health { lag, ..engine.health })
         }
         MsgRequestPreVote => ask(Ballot::Pre),
         MsgRequestVote if m.context == CAMPAIGN_TRANSFER => ask(Ballot::Handover),

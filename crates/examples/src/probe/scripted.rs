@@ -22,6 +22,15 @@ pub enum Ending {
 
 /// Makes the host calls among `steps` from a script.
 pub fn scripted(steps: &[Step], ending: Ending) -> Step {
+    hand_over(HostOp::Script, steps, ending)
+}
+
+/// Leaves the host calls among `steps` until the probe's caller ends.
+pub fn deferred(steps: &[Step]) -> Step {
+    hand_over(HostOp::Defer, steps, Ending::Resume)
+}
+
+fn hand_over(op: HostOp, steps: &[Step], ending: Ending) -> Step {
     let (mut code, mut memory) = (Vec::new(), Vec::new());
     let mut push =
         |what: Code, to, a, b| code.push(Instruction { code: what as u16, to, a, b, c: 0 });
@@ -48,7 +57,7 @@ pub fn scripted(steps: &[Step], ending: Ending) -> Step {
             push(Code::RetryIf, 0, one, 0);
         }
     }
-    host(HostOp::Script, code.as_bytes(), &memory)
+    host(op, code.as_bytes(), &memory)
 }
 
 /// Gives the bytes' offset and length.

@@ -52,7 +52,7 @@ fn open_holders(exchange: &mut Exchange, markets: u16) {
     }
 }
 
-/// Without `bids`, every failing long is deleveraged.
+/// Without `bids`, the fund takes every failing long.
 pub fn crash(markets: u16, bids: bool, rules: Rules) {
     let mut exchange = Venue::new(markets, 2).exchange;
     exchange.set_rules(rules);
@@ -62,13 +62,10 @@ pub fn crash(markets: u16, bids: bool, rules: Rules) {
     for second in 1..=SECONDS {
         let mark = PRICE - PRICE / 3 * second / SECONDS;
         let ids = (0..markets).map(MarketId);
-        let mut ops = vec![
-            (AccountId::VENUE, Op::SetPrices(ids.clone().map(|id| (id, Ticks(mark))).collect())),
-            (BIDDER, Op::CancelAll { market: None }),
-        ];
-        ops.extend(
-            ids.filter(|_| bids).map(|id| (BIDDER, order(id, Side::Buy, mark - 1, 2_000_000))),
-        );
+        let bid = |id| (BIDDER, order(id, Side::Buy, mark - 1, 2_000_000));
+        let mut ops = vec![(BIDDER, Op::CancelAll { market: None })];
+        ops.extend(ids.clone().filter(|_| bids).map(bid));
+        ops.push((AccountId::VENUE, Op::SetPrices(ids.map(|id| (id, Ticks(mark))).collect())));
         for _ in 0..BLOCKS_PER_BOUNDARY {
             let (time, out) = timed_block(&mut exchange, |exchange, out| {
                 ops.drain(..).for_each(|(account, op)| exchange.apply(account, &op, out));

@@ -1,36 +1,13 @@
-//! Four crowds that a bystander must not wait for: failing accounts, healthy ones, stops and
-//! cancelled orders.
+//! Two crowds that a bystander must not wait for: stops, and cancelled orders.
 
 use crate::crash::{open, order, run, timed_block};
+use crate::failing::prices;
 use crate::flow::PRICE;
-use crate::stalls::{LOT, RICH, settle, trade, venue};
-use kestrel_exchange::{Exchange, Output};
+use crate::stalls::{LOT, RICH, settle, venue};
+use kestrel_exchange::Exchange;
 use kestrel_types::*;
 use rand::prelude::*;
-use std::ops::Range;
 use std::time::Duration;
-
-fn prices(markets: Range<u16>, price: u32) -> Op {
-    Op::SetPrices(markets.map(|id| (MarketId(id), Ticks(price))).collect())
-}
-
-fn admin(admin: Admin) -> Op {
-    Op::Admin(admin.into())
-}
-
-/// Times twenty blocks, each with the operator's operation, if any.
-fn blocks(what: &str, exchange: &mut Exchange, op: impl Fn(u32) -> Option<Op>) {
-    let block = |at| {
-        let work = |it: &mut Exchange, out: &mut Output| {
-            op(at).iter().for_each(|op| it.apply(AccountId::VENUE, op, out));
-        };
-        timed_block(exchange, work).0
-    };
-    let mut times: Vec<_> = (0..20).map(block).collect();
-    times.sort();
-    println!("{what}: median {:.1?}, longest {:.1?}", times[10], times[19]);
-    exchange.take_changes();
-}
 
 /// Blocks until the bystander is told what it waits for, and prints how many that took.
 fn wait(what: &str, exchange: &mut Exchange, ops: impl Fn(u32) -> Vec<(AccountId, Op)>) {
@@ -45,57 +22,6 @@ fn wait(what: &str, exchange: &mut Exchange, ops: impl Fn(u32) -> Vec<(AccountId
             return println!("{what}: filled in block {}; longest {longest:.1?}", at + 1);
         }
         exchange.take_changes();
-    }
-}
-
-/// Accounts with 1,000 positions fail, and one of those is halted and might save them. With
-/// marks at 930 of 1,000 they have deficits too.
-fn failing(accounts: u32, per_mille: u32, rules: Rules) {
-    let mut exchange = venue(1_000, rules);
-    for _ in 0..accounts {
-        let holder = open(&mut exchange, 1_100 * LOT * 6 / 100);
-        (0..1_000).for_each(|id| {
-            trade(&mut exchange, [holder, RICH], id, if id == 0 { 101 } else { 1 });
-        });
-        if holder.0.is_multiple_of(100) {
-            settle(&mut exchange);
-        }
-    }
-    let status = |status| admin(Admin::SetStatus { market: MarketId(0), status });
-    let low = PRICE / 1_000 * per_mille;
-    run(&mut exchange, AccountId::VENUE, status(MarketStatus::Halted));
-    run(&mut exchange, AccountId::VENUE, prices(1..1_000, low));
-    settle(&mut exchange);
-    assert_eq!(exchange.venue().liquidations_pending, accounts);
-    let each_second =
-        |at: u32| at.is_multiple_of(10).then(|| prices(1..1_000, low + (at + 10) % 20 * 30));
-    blocks(&format!("{accounts} failing at {per_mille}, in doubt"), &mut exchange, each_second);
-    run(&mut exchange, AccountId::VENUE, status(MarketStatus::Open));
-    blocks(&format!("{accounts} failing at {per_mille}, reopened"), &mut exchange, each_second);
-}
-
-/// Healthy accounts have ten positions each. Of three other markets, 0, 1 and 1 in 100 hold one.
-fn healthy(accounts: u32, rules: Rules) {
-    let mut exchange = venue(13, rules);
-    for number in 0..accounts {
-        let holder = open(&mut exchange, 2 * LOT);
-        let rare = [(11, number == 0), (12, number % 100 == 0)].into_iter().filter(|it| it.1);
-        for id in (0..10).chain(rare.map(|it| it.0)) {
-            trade(&mut exchange, [holder, RICH], id, 1);
-        }
-        if number % 10_000 == 0 {
-            settle(&mut exchange);
-        }
-    }
-    settle(&mut exchange);
-    for (id, who) in [(10, "nobody"), (11, "one"), (12, "1%"), (0, "all")] {
-        let swing = |at| Some(prices(id..id + 1, PRICE + (1 - at % 2) * PRICE / 100 * 9));
-        blocks(&format!("{accounts} healthy, moves where {who} holds"), &mut exchange, swing);
-        let terms = |at| {
-            let terms = MarketTerms { leverage_max: 19 + at as u16 % 2, ..MarketTerms::default() };
-            Some(admin(Admin::SetTerms { market: MarketId(id), terms }))
-        };
-        blocks(&format!("{accounts} healthy, terms where {who} holds"), &mut exchange, terms);
     }
 }
 
@@ -148,9 +74,5 @@ pub fn crowds(rules: Rules) {
     [100_000, 1_000_000].into_iter().for_each(|count| stops(count, rules));
     for count in [1_000_000, 10_000_000] {
         [1, 2_000].into_iter().for_each(|levels| cancelled(count, levels, rules));
-    }
-    healthy(400_000, rules);
-    for accounts in [3_000, 10_000] {
-        [950, 930].into_iter().for_each(|per_mille| failing(accounts, per_mille, rules));
     }
 }

@@ -76,6 +76,12 @@ impl Flow {
         Item { account, market, op }
     }
 
+    /// A taker of this size.
+    pub fn sweep(&mut self, lots: Lots) -> Item {
+        let market = self.market();
+        Item { account: TAKER, market, op: Op::place(Order { lots, ..self.order(market, true) }) }
+    }
+
     fn passive(&mut self, side: Side) -> (Ticks, Lots) {
         let behind = self.rng.random_range(1..=self.depth);
         let price = if side == Side::Buy { PRICE - behind } else { PRICE + behind };

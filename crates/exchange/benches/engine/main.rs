@@ -3,12 +3,15 @@
 //! All engines run the same flow in turns, a block at a time, and must trade the same value.
 //! Times are the thread's CPU time, page faults included.
 
+mod bare;
 mod crash;
 mod crowds;
+mod failing;
 mod flow;
 mod rebalance;
 mod rivals;
 mod stalls;
+mod units;
 mod venue;
 
 use clap::Parser;
@@ -56,16 +59,22 @@ struct Args {
     /// Run only the exchange, and also time boundaries and loading.
     #[arg(long)]
     alone: bool,
+    /// Time each unit of matching beside its floor instead.
+    #[arg(long)]
+    units: bool,
     /// Time the closes of a crash instead, with bids and without.
     #[arg(long)]
     crash: bool,
     /// Time orders beside doubted marks, a flood of exits and a wide bankruptcy instead.
     #[arg(long)]
     stalls: bool,
-    /// Time a bystander among crowds of failing accounts, healthy ones, stops and cancels instead.
+    /// Time a bystander among crowds of stops and cancels instead.
     #[arg(long)]
     crowds: bool,
-    /// The rules for `--crash`, `--stalls` and `--crowds`.
+    /// Time prices among failing accounts, healthy ones and halted markets instead, at this scale.
+    #[arg(long, value_name = "SCALE", num_args = 0..=1, default_missing_value = "1")]
+    failing: Option<u32>,
+    /// The rules for `--crash`, `--stalls`, `--crowds` and `--failing`.
     #[arg(long, default_value_t = Rules::NEWEST.0)]
     rules: u32,
     /// Time programs' rebalances between the blocks instead.
@@ -84,8 +93,12 @@ fn main() {
     if args.crash {
         let crash = |bids| crash::crash(args.markets, bids, Rules(args.rules));
         return [true, false].into_iter().for_each(crash);
+    } else if args.units {
+        return units::units(&args);
     } else if args.stalls {
         return stalls::stalls(Rules(args.rules));
+    } else if let Some(scale) = args.failing {
+        return failing::failing(scale, Rules(args.rules));
     } else if args.crowds {
         return crowds::crowds(Rules(args.rules));
     }

@@ -5,7 +5,7 @@ use crate::Engine;
 use crate::flow::Flow;
 use crate::venue::Venue;
 use cpu_time::ThreadTime;
-use kestrel_exchange::{HINT_DISTANCE, Output};
+use kestrel_exchange::{Foresight, Output};
 use kestrel_types::*;
 use std::time::Duration;
 
@@ -31,11 +31,10 @@ pub fn rebalance(venue: &mut Venue, flow: &mut Flow, block: usize, blocks: usize
         let calls: Vec<Vec<Op>> = programs.iter().map(&mut draw).collect();
         let start = ThreadTime::now();
         for (&(account, _), ops) in programs.iter().zip(&calls) {
-            ops.iter().take(HINT_DISTANCE).for_each(|op| venue.exchange.expect(account, op));
-            for (at, op) in ops.iter().enumerate() {
-                if let Some(later) = ops.get(at + HINT_DISTANCE) {
-                    venue.exchange.expect(account, later);
-                }
+            let foresight: Foresight = ops.iter().map(|op| (account, op)).collect();
+            let mut ahead = foresight.start();
+            for op in ops {
+                venue.exchange.look_ahead(&mut ahead);
                 venue.exchange.act(account, op, u64::MAX, &mut out).expect("work is unlimited");
             }
             out.events.clear();

@@ -1,9 +1,9 @@
 //! Books without accounts or margin: Kestrel's alone, and the `matchcore` crate.
 
 use crate::Engine;
-use crate::flow::{Item, number_in_market};
+use crate::flow::{Item, PRICE, number_in_market};
 use cpu_time::ThreadTime;
-use kestrel_book::{Books, Chain, Flags, HINT_DISTANCE, Resting};
+use kestrel_book::{Arrival, Books, Chain, Flags, Hash, Likely, Resting, Slot};
 use kestrel_types::*;
 use matchcore as mc;
 use std::time::Duration;
@@ -68,28 +68,47 @@ impl BookAlone {
         }
     }
 
-    fn expect(&mut self, item: &Item) {
-        match item.op {
-            Op::Place { ref order, .. } => {
-                self.books.expect_insert(item.account, order);
-                self.books.expect_in_group(&self.chains[item.account.0 as usize]);
-            }
-            Op::Cancel(OrderRef::Id(id)) | Op::Replace { order: OrderRef::Id(id), .. } => {
-                self.books.expect_removal(item.account, id);
-            }
-            _ => unreachable!("the flow has nothing else"),
+    /// Starts to load what the items one, two and three batches after this one need.
+    fn expect(&self, hints: &[Hint], at: usize, guesses: &mut [(Likely, Slot)]) {
+        let batch = |ahead: usize| (at + ahead * BATCH..hints.len()).take(BATCH);
+        batch(3).for_each(|at| self.books.expect_arrival(&hints[at].0));
+        for at in batch(2) {
+            let (arrival, order, account) = &hints[at];
+            guesses[at] = (self.books.expect_level_of(arrival), self.books.expect_order(*order));
+            self.books.expect_in_group(&self.chains[account.0 as usize]);
+        }
+        for (level, slot) in batch(1).map(|at| guesses[at]) {
+            self.books.expect_in_level(level);
+            self.books.expect_neighbours(slot);
         }
     }
 }
 
+const BATCH: usize = 8;
+
+type Hint = (Arrival, Hash, AccountId);
+
+fn hint(&Item { account, market, ref op }: &Item) -> Hint {
+    let (client_id, price) = match *op {
+        Op::Place { order, .. } => (order.client_id, order.price),
+        Op::Cancel(OrderRef::Id(id)) => (id, Ticks(0)),
+        Op::Replace { order: OrderRef::Id(id), price, .. } => (id, price),
+        _ => unreachable!("the flow has nothing else"),
+    };
+    let side = if price.0 < PRICE { Side::Buy } else { Side::Sell };
+    let (lots, tif) = (Lots(1), TimeInForce::GoodTillCancel);
+    let order = Order { client_id, market, side, price, lots, tif, reduce_only: false };
+    (Arrival::new(account, &order), Hash::of_order(account, client_id), account)
+}
+
 impl Engine for BookAlone {
     fn run_block(&mut self, items: &[Item]) -> Duration {
+        let hints: Vec<_> = items.iter().map(hint).collect();
+        let mut guesses = vec![Default::default(); items.len()];
         let start = ThreadTime::now();
-        for (at, item) in items.iter().enumerate() {
-            if let Some(later) = items.get(at + HINT_DISTANCE) {
-                self.expect(later);
-            }
-            self.apply(item);
+        for (number, batch) in items.chunks(BATCH).enumerate() {
+            self.expect(&hints, number * BATCH, &mut guesses);
+            batch.iter().for_each(|item| self.apply(item));
         }
         self.books.drain_changes(|_, _, level| _ = std::hint::black_box(level));
         self.traded +=

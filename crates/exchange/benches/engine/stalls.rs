@@ -1,4 +1,4 @@
-//! Three ways in which one event could hold up everybody: doubt, exits and a wide bankruptcy.
+//! Ways in which one event could hold up everybody: doubt, exits, failing orders, a wide bankruptcy.
 
 use crate::crash::{open, order, run, timed_block};
 use crate::flow::PRICE;
@@ -88,6 +88,84 @@ fn exits(stops: u64, rules: Rules) {
     });
 }
 
+/// Accounts with settings in 250 markets and no free margin send closes that the book cannot fill.
+fn failing_closes(senders: u32, rules: Rules) {
+    const ORDERS: u32 = 20_000;
+    let mut exchange = venue(250, rules);
+    let senders: Vec<_> = (0..senders).map(|_| open(&mut exchange, 2_000 * LOT / 20)).collect();
+    for &sender in &senders {
+        for market in (0..250).map(MarketId) {
+            let mode = MarginMode::Cross;
+            run(&mut exchange, sender, Op::SetLeverage { market, leverage: 20, mode });
+        }
+        run(&mut exchange, sender, order(MarketId(0), Side::Buy, PRICE, 1_990));
+        run(&mut exchange, RICH, order(MarketId(0), Side::Sell, PRICE, 1_990));
+    }
+    let mark = PRICE * 99 / 100;
+    run(&mut exchange, AccountId::VENUE, Op::SetPrices([(MarketId(0), Ticks(mark))].into()));
+    let Op::Place { order: bid, .. } = order(MarketId(0), Side::Buy, mark, 1) else { return };
+    for client_id in (0..999).map(ClientOrderId) {
+        run(&mut exchange, RICH, Op::place(Order { client_id, ..bid }));
+    }
+    settle(&mut exchange);
+    let (side, lots, tif) = (Side::Sell, Lots(1_990), TimeInForce::FillOrKill);
+    let close = Op::place(Order { side, lots, tif, reduce_only: true, ..bid });
+    aftermath(&format!("failing closes from {}", senders.len()), &mut exchange, |exchange, out| {
+        let senders = senders.iter().cycle().take(ORDERS as usize);
+        senders.for_each(|&sender| exchange.apply(sender, &close, out));
+    });
+}
+
+/// A maker in 250 markets cancels all again and again, in a block whose removals are used up.
+fn repeated_cancels(count: u32, rules: Rules) {
+    let mut exchange = venue(250, rules);
+    for id in 0..60_000 {
+        let Op::Place { order, .. } = order(MarketId((id % 250) as u16), Side::Buy, PRICE - 1, 1)
+        else {
+            return;
+        };
+        run(&mut exchange, RICH, Op::place(Order { client_id: ClientOrderId(id), ..order }));
+    }
+    // The second account's own orders outlast the block's removals in every market.
+    let maker = open(&mut exchange, 1_000 * LOT);
+    (0..250).for_each(|market| {
+        let Op::Place { order, .. } = order(MarketId(market), Side::Buy, PRICE - 1, 1) else {
+            return;
+        };
+        run(
+            &mut exchange,
+            maker,
+            Op::place(Order { client_id: ClientOrderId(market.into()), ..order }),
+        );
+    });
+    settle(&mut exchange);
+    aftermath(&format!("{count} cancel-alls"), &mut exchange, |exchange, out| {
+        let all = Op::CancelAll { market: None };
+        exchange.apply(RICH, &all, out);
+        (0..count).for_each(|_| exchange.apply(maker, &all, out));
+    });
+}
+
+/// A page of accounts with 250 positions each, which lack initial margin but not maintenance.
+fn liquidatable_page(rules: Rules) {
+    let mut exchange = venue(250, rules);
+    let holders: Vec<_> =
+        (0..PAGE_MAX).map(|_| open(&mut exchange, 250 * LOT * 51 / 1_000)).collect();
+    for market in 0..250 {
+        holders.iter().for_each(|&holder| trade(&mut exchange, [holder, RICH], market, 1));
+        settle(&mut exchange);
+    }
+    let fall = (0..250).map(|id| (MarketId(id), Ticks(PRICE * 99 / 100))).collect();
+    run(&mut exchange, AccountId::VENUE, Op::SetPrices(fall));
+    settle(&mut exchange);
+    let times = [(); 3].map(|()| {
+        let start = ThreadTime::now();
+        assert!(!holders.iter().any(|&holder| exchange.is_liquidatable(holder)));
+        start.elapsed()
+    });
+    println!("a page of liquidatable accounts, three times after a price: {times:.1?}");
+}
+
 /// One account is long every market against all the holders, and the fund is empty.
 fn bankruptcy(markets: u16, rules: Rules) {
     let mut exchange = venue(markets, rules);
@@ -107,5 +185,11 @@ fn bankruptcy(markets: u16, rules: Rules) {
 pub fn stalls(rules: Rules) {
     [0, 125].into_iter().for_each(|halted| doubt(halted, rules));
     [0, 1, 16].into_iter().for_each(|stops| exits(stops, rules));
+    [100_000]
+        .into_iter()
+        .chain((rules > Rules(3)).then_some(1_000_000))
+        .for_each(|it| repeated_cancels(it, rules));
+    liquidatable_page(rules);
+    [1, 100].into_iter().for_each(|senders| failing_closes(senders, rules));
     [250, 2_500].into_iter().for_each(|markets| bankruptcy(markets, rules));
 }

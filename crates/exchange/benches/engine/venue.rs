@@ -3,7 +3,7 @@
 use crate::flow::{Item, PRICE};
 use crate::{Engine, PIECE};
 use cpu_time::ThreadTime;
-use kestrel_exchange::{Changes, Exchange, HINT_DISTANCE, Output};
+use kestrel_exchange::{AMOUNT_MAX, Changes, Exchange, Foresight, Output};
 use kestrel_types::*;
 use std::time::Duration;
 
@@ -16,6 +16,10 @@ pub struct Venue {
     pub prefetch: bool,
     pub longest_close: Duration,
     pub longest_piece: Duration,
+    /// How many of each there have been.
+    pub ops: u64,
+    pub trades: u64,
+    pub events: u64,
     out: Output,
     blocks: u64,
     traded: u64,
@@ -35,6 +39,7 @@ impl Venue {
                 terms,
             };
             admin(Admin::ListMarket { spec, mark: Ticks(PRICE) });
+            admin(Admin::SetPositionCap { market: MarketId(at), value: AMOUNT_MAX });
         }
         (1..accounts).for_each(|_| {
             admin(Admin::OpenAccount { owners: Vec::new(), deposit: Atoms(1 << 56) })
@@ -46,16 +51,27 @@ impl Venue {
             prefetch: true,
             longest_close: Duration::ZERO,
             longest_piece: Duration::ZERO,
+            ops: 0,
+            trades: 0,
+            events: 0,
             out,
             blocks: 0,
             traded: 0,
         }
     }
 
+    /// A replica's encoder empties the output, so this is not timed.
+    fn count_and_clear(&mut self) {
+        let Output { events, trades, .. } = &self.out;
+        self.events += events.len() as u64;
+        self.trades += trades.len() as u64;
+        self.traded += trades.iter().map(|it| u64::from(it.price.0) * it.lots.0).sum::<u64>();
+        self.out.clear();
+    }
+
     fn close(&mut self) -> Option<Changes> {
         self.blocks += 1;
         self.exchange.close_block(Millis(self.blocks * BLOCK_MS), &mut self.out);
-        self.out.books.clear();
         let boundary = BlockNumber(self.blocks).boundary()?;
         let changes = self.exchange.take_changes();
         let mark = Ticks(PRICE + boundary.0 as u32 % 2 * 30);
@@ -67,29 +83,26 @@ impl Venue {
 
 impl Engine for Venue {
     fn run_block(&mut self, items: &[Item]) -> Duration {
-        let start = ThreadTime::now();
-        let (mut last, mut ahead) = (start, items.iter().skip(HINT_DISTANCE));
+        // A replica's decoder does this.
+        let hinted = items.iter().filter(|_| self.prefetch);
+        let foresight: Foresight = hinted.map(|it| (it.account, &it.op)).collect();
+        let (mut spent, mut last, mut ahead) =
+            (Duration::ZERO, ThreadTime::now(), foresight.start());
         for piece in items.chunks(PIECE) {
             for item in piece {
-                if let Some(later) = ahead.next().filter(|_| self.prefetch) {
-                    self.exchange.expect(later.account, &later.op);
-                }
+                self.exchange.look_ahead(&mut ahead);
                 self.exchange.apply(item.account, &item.op, &mut self.out);
-                self.out.events.clear();
             }
-            let now = ThreadTime::now();
-            self.longest_piece = self.longest_piece.max(now.duration_since(last));
-            last = now;
+            let took = last.elapsed();
+            (spent, self.longest_piece) = (spent + took, self.longest_piece.max(took));
+            self.count_and_clear();
+            last = ThreadTime::now();
         }
-        self.traded += self
-            .out
-            .trades
-            .drain(..)
-            .map(|trade| u64::from(trade.price.0) * trade.lots.0)
-            .sum::<u64>();
+        self.ops += items.len() as u64;
         let changes = self.close();
         self.longest_close = self.longest_close.max(last.elapsed());
-        let elapsed = start.elapsed();
+        let elapsed = spent + last.elapsed();
+        self.count_and_clear();
         // A replica frees old changes on another thread.
         self.changes = changes.or(self.changes.take());
         elapsed

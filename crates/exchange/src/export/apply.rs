@@ -1,19 +1,21 @@
 //! Advancing the state by records, through the same primitives as execution.
 
-use super::records::{Key, read_market, read_order, read_position, read_venue};
-use crate::Exchange;
+use super::records::{Key, read_market, read_order, read_position, read_turns, read_venue};
 use crate::limits::{MARKETS_MAX, check_guards, check_size, check_spec};
-use crate::state::{Market, StakeId, Venue};
-use kestrel_book::{Flags, HINT_DISTANCE, ORDERS_MAX, Resting};
+use crate::state::{ALL_MARKETS, Market, StakeId, Venue};
+use crate::{Engine, Foresight};
+use kestrel_book::{Flags, ORDERS_MAX, Resting};
 use kestrel_types::codec::decode;
 use kestrel_types::record::Change;
 use kestrel_types::*;
-use std::collections::VecDeque;
 
 /// A record that no exchange of this version wrote. The state is then partly changed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the exchange record with key {0:02x?} is damaged, or from another version")]
 pub struct BadRecord(pub(super) Vec<u8>);
+
+/// The orders that are decoded, and then applied, together.
+const ORDERS_AT_ONCE: usize = 4_096;
 
 /// An order's record, decoded and waiting for its cache lines.
 struct OrderRecord<'a> {
@@ -24,7 +26,7 @@ struct OrderRecord<'a> {
     value: Option<(Order, OrderExtras)>,
 }
 
-impl Exchange {
+impl Engine {
     /// Applies one boundary's changes, in key order, to the boundary before. They are journalled,
     /// so [`Self::take_changes`] then gives them with their old values.
     pub fn apply_records<'a>(
@@ -39,6 +41,7 @@ impl Exchange {
         self.note_all_trust();
         // The blocks that moved these marks have told of it.
         self.block.lot_values.clear();
+        self.block.is_waterfall_due = self.venue.fund.is_behind;
         applied
     }
 
@@ -48,7 +51,7 @@ impl Exchange {
     ) -> Result<(), BadRecord> {
         // Markets change together, so that only the largest price move counts as drift.
         let mut markets = Vec::new();
-        let mut orders = VecDeque::with_capacity(HINT_DISTANCE);
+        let mut orders = Vec::new();
         for (bytes, value) in records {
             let bad = || BadRecord(bytes.to_vec());
             let key = Key::read(bytes).ok_or_else(bad)?;
@@ -58,18 +61,16 @@ impl Exchange {
             if let Key::Order(id, account, client_id) = key {
                 let value = value.map(|value| read_order(client_id, value).ok_or_else(bad));
                 let value = value.transpose()?;
-                match &value {
-                    Some((order, _)) => self.expect_insert(account, order),
-                    None => self.expect_removal(account, client_id),
+                orders.push(OrderRecord { key: bytes, id, account, client_id, value });
+                if orders.len() == ORDERS_AT_ONCE {
+                    self.apply_orders(&mut orders)?;
                 }
-                orders.push_back(OrderRecord { key: bytes, id, account, client_id, value });
-                self.apply_orders(&mut orders, HINT_DISTANCE - 1)?;
             } else {
                 self.apply_row(key, value, &mut markets).ok_or_else(bad)?;
             }
         }
         self.update_markets(&mut markets);
-        self.apply_orders(&mut orders, 0)
+        self.apply_orders(&mut orders)
     }
 
     fn apply_row(
@@ -80,13 +81,12 @@ impl Exchange {
     ) -> Option<()> {
         match key {
             Key::Venue => {
-                let Venue { for_programs, turns, .. } = self.venue;
-                self.venue = Venue { for_programs, turns, ..read_venue(value?)? };
+                let Venue { for_programs, turns, fund, .. } = self.venue;
+                self.venue = Venue { for_programs, turns, fund, ..read_venue(value?)? };
             }
+            Key::Fund => self.venue.fund = value.map(decode).transpose().ok()?.unwrap_or_default(),
             Key::ForPrograms => self.venue.for_programs = decode(value?).ok()?,
-            Key::Turns => {
-                self.venue.turns = value.map(decode).transpose().ok()?.unwrap_or_default()
-            }
+            Key::Turns => self.venue.turns = value.map_or(Some(<_>::default()), read_turns)?,
             Key::Levying => self.levying = value.map(decode).transpose().ok()?.unwrap_or_default(),
             Key::Meter(id) => {
                 self.check_account(id).ok()?;
@@ -107,7 +107,9 @@ impl Exchange {
                 }
             }
             Key::Account(id) => {
-                if id.0 == self.account_count() {
+                if id.0 == self.account_count() && self.is_fund(id) {
+                    self.add_account();
+                } else if id.0 == self.account_count() {
                     self.open_account().ok()?;
                 }
                 self.check_account(id).ok()?;
@@ -117,21 +119,17 @@ impl Exchange {
                 let id = self.checked_stake(account, market)?;
                 self.set_position(id, value.map_or(Some(<_>::default()), read_position)?);
             }
-            Key::Doom((account, market)) => {
-                self.checked_stake(account, market)?;
-                self.set_doom((account, market), value.map(decode).transpose().ok()?);
-            }
-            Key::ExitDoom(key) => {
-                self.checked_stake(key.0, key.1)?;
-                self.set_exit_doom(key, value.map(decode).transpose().ok()?);
-            }
-            Key::Funded(key) => {
-                self.checked_stake(key.0, key.1)?;
-                self.set_funded(key, value.map(decode).transpose().ok()?);
-            }
-            Key::Levy(key) => {
-                self.checked_stake(key.0, key.1)?;
-                self.set_levy(key, value.map(decode).transpose().ok()?);
+            Key::Note(letter, key) => {
+                match key {
+                    (account, ALL_MARKETS) if letter.is_some() => {
+                        self.check_account(account).ok()?
+                    }
+                    (account, market) => _ = self.checked_stake(account, market)?,
+                }
+                let doomed = self.doomed_lots(key);
+                self.tables_mut().into_iter().find(|it| it.letter() == letter)?.load(key, value)?;
+                self.discount_doomed(key, doomed);
+                self.note_protections(key.0);
             }
             Key::Order(..) => unreachable!("orders are applied apart"),
         }
@@ -151,23 +149,22 @@ impl Exchange {
         self.revalue(|markets| {
             for (id, new) in updates.drain(..) {
                 let market = markets.market(id);
-                *market = Market { open_interest: market.open_interest, ..new };
+                let Market { open_interest, holders, .. } = *market;
+                *market = Market { open_interest, holders, ..new };
             }
         });
     }
 
-    #[inline]
-    fn apply_orders(
-        &mut self,
-        records: &mut VecDeque<OrderRecord>,
-        keep: usize,
-    ) -> Result<(), BadRecord> {
-        while records.len() > keep
-            && let Some(record) = records.pop_front()
-        {
-            self.apply_order(&record).ok_or_else(|| BadRecord(record.key.to_vec()))?;
+    fn apply_orders(&mut self, records: &mut Vec<OrderRecord>) -> Result<(), BadRecord> {
+        let mut foresight = Foresight::default();
+        for OrderRecord { account, client_id, value, .. } in &*records {
+            foresight.push(*account, &value.map_or(Op::cancel(*client_id), |it| Op::place(it.0)));
         }
-        Ok(())
+        let mut ahead = foresight.start();
+        records.drain(..).try_for_each(|record| {
+            self.look_ahead(&mut ahead);
+            self.apply_order(&record).ok_or_else(|| BadRecord(record.key.to_vec()))
+        })
     }
 
     /// New orders have the highest ids and come last, so appending keeps every queue in order.

@@ -1,10 +1,10 @@
 //! An account's totals while a slow block settles, without a look at all its stakes each time.
 //!
-//! A busy vault is valued thousands of times in one block. Marks stand still meanwhile, so a stake's
+//! A busy vault is valued thousands of times in one block. Marks and their trust stand still meanwhile, so a stake's
 //! part in the totals changes only with an [`Effect`] in its market.
 
 use super::queries::account_totals;
-use crate::state::{Effect, Exchange, Pool, Savepoint, Stake, StakeId, Standing};
+use crate::state::{Doubt, Effect, Engine, Savepoint, Stake, StakeId, Standing};
 use kestrel_abi::Figures;
 use kestrel_types::*;
 use std::collections::BTreeMap;
@@ -17,6 +17,7 @@ const ACCOUNTS_MAX: usize = 1_024;
 struct Part {
     standing: Standing,
     exposure: Atoms,
+    doubt: Doubt,
     /// Funding that has yet to leave the collateral, which is negative, and what the next would cost.
     funding: Atoms,
     funding_due: Atoms,
@@ -28,6 +29,8 @@ impl Part {
     fn swap(&mut self, old: Self, new: Self) {
         self.standing = self.standing - old.standing + new.standing;
         self.exposure += new.exposure - old.exposure;
+        self.doubt.loss += new.doubt.loss - old.doubt.loss;
+        self.doubt.gain += new.doubt.gain - old.doubt.gain;
         self.funding += new.funding - old.funding;
         self.funding_due += new.funding_due - old.funding_due;
     }
@@ -48,7 +51,7 @@ struct Appraisal {
 }
 
 impl Appraisal {
-    fn of(exchange: &Exchange, account: AccountId, has_parts: bool) -> Self {
+    fn of(exchange: &Engine, account: AccountId, has_parts: bool) -> Self {
         exchange.stakes.prefetch_all(exchange.stake_ids(account));
         let (mut sum, mut count) = (Part::default(), 0);
         let parts = exchange.stake_ids(account).filter_map(|id| {
@@ -71,10 +74,10 @@ pub struct Appraiser {
 }
 
 impl Appraiser {
-    /// [`Exchange::account`] without its positions, how many those are, and the account's worth.
+    /// [`Engine::account`] without its positions, how many those are, and the account's worth.
     pub fn totals(
         &mut self,
-        exchange: &Exchange,
+        exchange: &Engine,
         id: AccountId,
     ) -> Option<(AccountInfo, usize, Worth)> {
         exchange.check_account(id).ok()?;
@@ -105,14 +108,14 @@ impl Appraiser {
         }
         let account = &exchange.accounts[id.0 as usize];
         let mut info = account_totals(id, &account.row, account.open_orders, sum.standing);
-        let doubt = exchange.doubt(Pool::Cross(id));
+        let doubt = sum.doubt;
         doubt.withhold(&mut info);
         let (worst, best) = (info.equity - doubt.loss, info.equity + doubt.gain);
         Some((info, *count, Worth { worst, best, notional: sum.standing.notional }))
     }
 
     /// A program's own figures, but for its cash.
-    pub fn figures(&mut self, exchange: &Exchange, id: AccountId) -> Figures {
+    pub fn figures(&mut self, exchange: &Engine, id: AccountId) -> Figures {
         let (info, markets, worth) = self.totals(exchange, id).expect("a program has an account");
         let Appraisal { parts, sum, lost_largest, .. } =
             self.accounts.get_mut(&id).expect("it has just been appraised");
@@ -133,12 +136,12 @@ impl Appraiser {
             largest: sum.size.0,
             orders: info.open_orders,
             markets: markets as u16,
-            sure: exchange.can_value(&info).into(),
+            sure: exchange.is_sure(&info, worth).into(),
         }
     }
 
     /// Call it just before the exchange rolls back to `to`.
-    pub fn will_roll_back(&mut self, exchange: &Exchange, to: Savepoint) {
+    pub fn will_roll_back(&mut self, exchange: &Engine, to: Savepoint) {
         let undone = exchange.effects_since(to);
         if self.noted.is_some_and(|noted| exchange.effects_since(noted).len() < undone.len()) {
             self.note(undone);
@@ -165,13 +168,16 @@ impl Appraiser {
     }
 }
 
-fn part(exchange: &Exchange, id: StakeId) -> Option<Part> {
+fn part(exchange: &Engine, id: StakeId) -> Option<Part> {
     let slot = exchange.slot(id);
     let (stake, market) = (slot.stake, exchange.market_row(slot.market));
     let position = &stake.position;
+    let is_doubted =
+        !exchange.is_trusted(slot.market) && !position.isolated && exchange.rules.doubts_marks();
     (stake != Stake::default()).then(|| Part {
         standing: stake.cross_standing(market),
         exposure: market.value(stake.exposure(), market.mark),
+        doubt: if is_doubted { exchange.doubt_of_position(id, market) } else { Doubt::default() },
         funding: position.funding(market).min(Atoms::ZERO),
         funding_due: market.funding_due(position.lots, None),
         size: position.size(),

@@ -1,8 +1,8 @@
 //! What happened between two boundaries: handed over in one move, and netted on another thread.
 
 use super::records::{Key, Value, stored};
-use crate::Exchange;
-use crate::state::{Journal, NoteChange, SmallTables, Spares, StakeKey};
+use crate::Engine;
+use crate::state::{Journal, SmallTables, Spares, StakeKey};
 use kestrel_book::{Resting, prefetch};
 use kestrel_types::record::ChangeSink;
 use kestrel_types::*;
@@ -20,14 +20,15 @@ pub struct Changes {
     pub(super) quotes: Vec<BookLevels>,
 }
 
-impl Exchange {
+impl Engine {
     /// Hands over the journal at a sealed boundary. It looks at the markets, and at the accounts
     /// that have changed since the last close.
     pub fn take_changes(&mut self) -> Changes {
         self.count_pending();
         let after = self.small_tables();
         let before = std::mem::replace(&mut self.sealed, after.clone());
-        let journal = Some(std::mem::replace(&mut self.journal, self.spare_journals.take()));
+        let spare = self.spare_journals.take();
+        let journal = Some(std::mem::replace(self.gather_journal(), spare));
         let moved = |id: &MarketId| {
             let was = before.markets.get(usize::from(id.0));
             was.is_none_or(|was| was.book_seq != self.market_row(*id).book_seq)
@@ -63,14 +64,14 @@ impl Changes {
         writer.put(Key::Venue, self.before.venue.as_ref(), self.after.venue.as_ref());
         writer.put(Key::Guards, stored(&self.before.guards), stored(&self.after.guards));
         let [was, is] = [&self.before, &self.after].map(|it| it.venue.unwrap_or_default());
+        writer.put(Key::Fund, stored(&was.fund), stored(&is.fund));
         writer.put(Key::ForPrograms, stored(&was.for_programs), stored(&is.for_programs));
         writer.put(Key::Turns, stored(&was.turns), stored(&is.turns));
         writer.put(Key::Levying, stored(&self.before.levying), stored(&self.after.levying));
         for (at, market) in self.after.markets.iter().enumerate() {
             writer.put(Key::Market(MarketId(at as u16)), self.before.markets.get(at), Some(market));
         }
-        let Journal { accounts, positions, dooms, exit_dooms, levies, orders, extras, .. } =
-            self.journal();
+        let Journal { accounts, positions, notes, orders, extras, .. } = self.journal();
         by_key(
             accounts,
             |change| change.0.0.into(),
@@ -85,10 +86,9 @@ impl Changes {
                 writer.put(Key::Position(first.key), stored(&first.old), stored(&last.new));
             },
         );
-        writer.put_notes(Key::Doom, dooms);
-        writer.put_notes(Key::ExitDoom, exit_dooms);
-        writer.put_notes(Key::Funded, &self.journal().funded);
-        writer.put_notes(Key::Levy, levies);
+        for log in notes {
+            log.net(&mut |letter, key, [old, new]| writer.put(Key::Note(letter, key), old, new));
+        }
         by_key(
             &self.journal().meters,
             |change| change.0.0.into(),
@@ -110,12 +110,12 @@ impl Changes {
     }
 }
 
-fn in_order((account, market): StakeKey) -> u64 {
+pub fn in_order((account, market): StakeKey) -> u64 {
     u64::from(account.0) << 16 | u64::from(market.0)
 }
 
 /// Gives the first and the last entry of each key, in key order.
-fn by_key<T>(log: &[T], key: impl Fn(&T) -> u64, mut each: impl FnMut(&T, &T)) {
+pub fn by_key<T>(log: &[T], key: impl Fn(&T) -> u64, mut each: impl FnMut(&T, &T)) {
     const LOOK_AHEAD: usize = 16;
     let mut sorted: Vec<(u64, usize)> = log.iter().map(key).zip(0..).collect();
     radsort::sort_by_key(&mut sorted, |&(key, _)| key);
@@ -132,16 +132,11 @@ struct Writer<'a> {
 }
 
 impl Writer<'_> {
-    fn put_notes<V: Value>(&mut self, key: fn(StakeKey) -> Key, log: &[NoteChange<V>]) {
-        by_key(
-            log,
-            |change| in_order(change.0),
-            |first, last| self.put(key(first.0), first.1.as_ref(), last.2.as_ref()),
-        );
-    }
-
-    fn put<V: Value>(&mut self, key: Key, old: Option<&V>, new: Option<&V>) {
-        fn write<'a>(value: Option<&impl Value>, out: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+    fn put<V: Value + ?Sized>(&mut self, key: Key, old: Option<&V>, new: Option<&V>) {
+        fn write<'a, V: Value + ?Sized>(
+            value: Option<&V>,
+            out: &'a mut Vec<u8>,
+        ) -> Option<&'a [u8]> {
             out.clear();
             value?.write(out);
             Some(out)

@@ -1,10 +1,12 @@
 //! What is shown of a market beyond what programs read.
 
-use crate::Exchange;
-use crate::limits::FUNDING_LEVELS;
+use crate::Engine;
 use kestrel_types::*;
 
-impl Exchange {
+/// The most levels in which depth is looked for.
+const FUNDING_LEVELS: usize = 128;
+
+impl Engine {
     /// Each market, with what stands behind its mark and its next funding.
     pub fn contexts(&self) -> Vec<MarketContext> {
         let describe = |info: MarketInfo| {

@@ -5,7 +5,7 @@
 
 use super::BadRecord;
 use super::records::{Key, is_order, read_order};
-use crate::Exchange;
+use crate::Engine;
 use crate::limits::check_size;
 use kestrel_book::bulk::{Draft, Stage};
 use kestrel_book::{Flags, Resting};
@@ -16,7 +16,7 @@ use std::sync::mpsc;
 const BATCH: usize = 1_024;
 const BATCHES_IN_FLIGHT: usize = 64;
 
-impl Exchange {
+impl Engine {
     /// Loads one piece of a checkpoint, in key order, into an exchange that holds only the pieces
     /// before it. Nothing is journalled: take a new view afterwards.
     pub fn load_records<'a>(
@@ -27,10 +27,10 @@ impl Exchange {
         while records.peek().is_some_and(|(key, _)| !is_order(key)) {
             let rows = std::iter::from_fn(|| records.next_if(|(key, _)| !is_order(key)));
             self.apply_records(rows.take(BATCH))?;
-            self.journal.clear();
+            self.gather_journal().clear();
         }
         let loaded = self.load_orders(records.filter_map(|(key, value)| Some((key, value?))));
-        self.journal.clear();
+        self.gather_journal().clear();
         self.sealed = self.small_tables();
         loaded
     }

@@ -1,7 +1,7 @@
 //! Answers to questions about the present state.
 
-use crate::Exchange;
-use crate::state::{AccountRow, Market, Pool, Stake, Standing, Venue};
+use crate::Engine;
+use crate::state::{AccountRow, Doubt, Fund, Market, Pool, Risk, Stake, Standing, Venue};
 use kestrel_book::Slot;
 use kestrel_types::*;
 use std::cmp::Reverse;
@@ -14,7 +14,7 @@ pub struct Money {
     pub net_deposits: Atoms,
     /// All collateral, less the cost of all positions.
     pub accounts: Atoms,
-    /// The insurance fund.
+    /// The insurance fund's money that is not in its account.
     pub insurance: Atoms,
     /// Trading fees, less all fees withdrawn.
     pub fees: Atoms,
@@ -95,7 +95,7 @@ pub(super) fn market_info(id: MarketId, market: &Market, best: [Option<Ticks>; 2
     }
 }
 
-impl Exchange {
+impl Engine {
     /// An account's money and positions.
     pub fn account(&self, id: AccountId) -> Result<AccountInfo, Reject> {
         self.check_account(id)?;
@@ -105,6 +105,27 @@ impl Exchange {
         let mut info = account_info(id, &account.row, account.open_orders, stakes, &self.markets);
         self.doubt(Pool::Cross(id)).withhold(&mut info);
         Ok(info)
+    }
+
+    /// What anyone may see of an account from rules 4 on: the pools that can be liquidated, if it has
+    /// any. It also says whether the cross pool is among them.
+    pub fn liquidatable_part(&mut self, id: AccountId) -> Option<(AccountInfo, bool)> {
+        let has_cross = self.is_pool_liquidatable(Pool::Cross(id));
+        let mut isolated: Vec<Pool> = self.isolated_pools(id).collect();
+        isolated.retain(|pool| self.is_pool_liquidatable(*pool));
+        if !has_cross && isolated.is_empty() {
+            return None;
+        }
+        let mut whole = self.account(id).ok()?;
+        let mut positions = std::mem::take(&mut whole.positions);
+        positions.retain(|it| match it.isolated {
+            None => has_cross,
+            Some(_) => self
+                .find_stake(id, it.market)
+                .is_some_and(|stake| isolated.contains(&self.pool_of(stake))),
+        });
+        let totals = if has_cross { whole } else { AccountInfo::default() };
+        Some((AccountInfo { id, open_orders: 0, dead_man: None, positions, ..totals }, has_cross))
     }
 
     /// The funding of each of an account's positions, paid or not, in market order.
@@ -122,6 +143,12 @@ impl Exchange {
     pub fn can_value(&self, account: &AccountInfo) -> bool {
         let pool = Pool::Cross(account.id);
         self.is_priced(pool) && self.doubt(pool).is_slight(account.equity)
+    }
+
+    /// [`Self::can_value`], for an account whose worth is known.
+    pub fn is_sure(&self, account: &AccountInfo, Worth { worst, best, .. }: Worth) -> bool {
+        let doubt = Doubt { loss: account.equity - worst, gain: best - account.equity };
+        self.is_priced(Pool::Cross(account.id)) && doubt.is_slight(account.equity)
     }
 
     /// Each market's mark, and how far it is trusted.
@@ -189,7 +216,7 @@ impl Exchange {
             accounts: self.account_count(),
             open_orders: self.books.order_count() as u64,
             net_deposits: self.venue.net_deposits,
-            insurance: self.venue.insurance,
+            insurance: self.insurance(),
             fees: self.venue.fees,
             funding: self.venue.funding,
             liquidations_pending: self.watch.pending,
@@ -197,6 +224,15 @@ impl Exchange {
             limits: self.venue.limits,
             ..VenueInfo::default()
         }
+    }
+
+    /// The insurance fund's account and positions.
+    pub fn fund(&self) -> FundInfo {
+        let Fund { account, is_behind, .. } = self.venue.fund;
+        let positions = account.and_then(|id| self.account(id).ok()).unwrap_or_default().positions;
+        let is_set = |cap: &Atoms| !self.rules.are_frozen() && *cap != Risk::UNCAPPED;
+        let caps = self.markets.iter().map(|it| Some(it.risk.position_cap).filter(is_set));
+        FundInfo { account, positions, is_behind, position_caps: caps.collect() }
     }
 
     /// Adds up every account, so it is for tests and audits.

@@ -4,31 +4,35 @@
 //! |---|---|---|
 //! | `0x10` | | version, [`Venue`]; [`SteppedBack`] and then [`Round`], up to the last that is not the default |
 //! | `0x10` | `g` | [`Guards`], unless they are the default |
+//! | `0x10` | `i` | [`Fund`], unless it is the default |
 //! | `0x10` | `p` | [`ForPrograms`], unless it is the default |
-//! | `0x10` | `t` | [`Turns`], unless they are the default |
+//! | `0x10` | `t` | [`Turns`], unless they are the default; their last field likewise |
 //! | `0x10` | `u` | [`Levying`], unless it is the default |
-//! | `0x11` | market | [`Market`]; [`Feed`] unless it is empty |
+//! | `0x11` | market | [`Market`]; [`Feed`] and then [`Risk`], up to the last that is not the default |
 //! | `0x12` | account | [`AccountRow`] |
 //! | `0x13` | account, market | [`Position`], unless it is the default; its last two fields likewise |
-//! | `0x14` | account, market | [`Doom`] |
+//! | `0x14` | account, market | [`Doom`]; its last three fields unless they are empty |
+//! | `0x14` | `b`, account, market | What an isolated stake has borrowed |
 //! | `0x14` | `e`, account, market | [`ExitDoom`] |
 //! | `0x14` | `f`, account, market | [`Funded`] |
 //! | `0x14` | `l`, account, market | A levy that may yet be returned |
+//! | `0x14` | `m`, account, `0xffff` | [`AccountLimits`] |
+//! | `0x14` | `p`, account, market or `0xffff` | [`crate::state::Guard`] |
 //! | `0x14` | `0xff`, account | [`Meter`] |
 //! | `0x15` | order id; then account and client id as varints | [`OrderValue`]; extras if flagged |
 //!
 //! Other key parts are big-endian. So orders sort last and in queue order, and an order's key alone
 //! finds it in a live exchange.
 
-use crate::Exchange;
+use crate::Engine;
 use crate::state::{
-    AccountRow, Doom, ExitDoom, Feed, ForPrograms, Levying, Market, Meter, Position, Round,
-    SteppedBack, Turns, Venue,
+    AccountRow, Doom, ExitDoom, Feed, ForPrograms, Fund, Letter, Levying, Market, Meter, Note,
+    Position, Risk, Round, StakeKey, SteppedBack, Turns, Venue,
 };
 use kestrel_book::{Flags, Resting};
 use kestrel_types::codec::{decode, decode_prefix, encode_into};
 use kestrel_types::*;
-use serde::Serialize;
+use serde::{Serialize, de::DeserializeOwned};
 
 /// The first bytes of the exchange's record keys.
 pub const TABLES: std::ops::Range<u8> = 0x10..0x80;
@@ -36,6 +40,7 @@ pub const TABLES: std::ops::Range<u8> = 0x10..0x80;
 const VERSION: u8 = 1;
 const VENUE: u8 = 0x10;
 const GUARDS: u8 = b'g';
+const FUND: u8 = b'i';
 const FOR_PROGRAMS: u8 = b'p';
 const TURNS: u8 = b't';
 const LEVYING: u8 = b'u';
@@ -44,11 +49,7 @@ const METER: u8 = 0xff;
 const MARKET: u8 = 0x11;
 const ACCOUNT: u8 = 0x12;
 const POSITION: u8 = 0x13;
-const DOOM: u8 = 0x14;
-/// No account's number starts with these bytes.
-const EXITS: u8 = b'e';
-const FUNDED: u8 = b'f';
-const LEVY: u8 = b'l';
+const NOTE: u8 = 0x14;
 const ORDER: u8 = 0x15;
 
 type OrderValue = (MarketId, Side, u8, Ticks, Lots);
@@ -57,6 +58,7 @@ type OrderValue = (MarketId, Side, u8, Ticks, Lots);
 pub enum Key {
     Venue,
     Guards,
+    Fund,
     ForPrograms,
     Turns,
     Levying,
@@ -64,10 +66,7 @@ pub enum Key {
     Account(AccountId),
     Meter(AccountId),
     Position((AccountId, MarketId)),
-    Doom((AccountId, MarketId)),
-    ExitDoom((AccountId, MarketId)),
-    Funded((AccountId, MarketId)),
-    Levy((AccountId, MarketId)),
+    Note(Letter, StakeKey),
     Order(OrderId, AccountId, ClientOrderId),
 }
 
@@ -83,17 +82,16 @@ impl Key {
         match self {
             Self::Venue => out.push(VENUE),
             Self::Guards => out.extend([VENUE, GUARDS]),
+            Self::Fund => out.extend([VENUE, FUND]),
             Self::ForPrograms => out.extend([VENUE, FOR_PROGRAMS]),
             Self::Turns => out.extend([VENUE, TURNS]),
             Self::Levying => out.extend([VENUE, LEVYING]),
             Self::Market(market) => encode_into(&(MARKET, market.0.to_be_bytes()), out),
             Self::Account(account) => encode_into(&(ACCOUNT, account.0.to_be_bytes()), out),
-            Self::Meter(account) => encode_into(&(DOOM, METER, account.0.to_be_bytes()), out),
+            Self::Meter(account) => encode_into(&(NOTE, METER, account.0.to_be_bytes()), out),
             Self::Position(stake) => encode_into(&(POSITION, pair(stake)), out),
-            Self::Doom(stake) => encode_into(&(DOOM, pair(stake)), out),
-            Self::ExitDoom(stake) => encode_into(&(DOOM, EXITS, pair(stake)), out),
-            Self::Funded(stake) => encode_into(&(DOOM, FUNDED, pair(stake)), out),
-            Self::Levy(stake) => encode_into(&(DOOM, LEVY, pair(stake)), out),
+            Self::Note(None, stake) => encode_into(&(NOTE, pair(stake)), out),
+            Self::Note(Some(letter), stake) => encode_into(&(NOTE, letter, pair(stake)), out),
             Self::Order(id, account, client_id) => {
                 out.push(ORDER);
                 out.extend_from_slice(&id.0.to_be_bytes());
@@ -110,18 +108,18 @@ impl Key {
         match table {
             VENUE if rest.is_empty() => Some(Self::Venue),
             VENUE if rest == [GUARDS] => Some(Self::Guards),
+            VENUE if rest == [FUND] => Some(Self::Fund),
             VENUE if rest == [FOR_PROGRAMS] => Some(Self::ForPrograms),
             VENUE if rest == [TURNS] => Some(Self::Turns),
             VENUE if rest == [LEVYING] => Some(Self::Levying),
             MARKET => market(rest).map(Self::Market),
             ACCOUNT => account(rest).map(Self::Account),
             POSITION => pair(rest).map(Self::Position),
-            DOOM => match rest {
-                [EXITS, stake @ ..] => pair(stake).map(Self::ExitDoom),
-                [FUNDED, stake @ ..] => pair(stake).map(Self::Funded),
-                [LEVY, stake @ ..] => pair(stake).map(Self::Levy),
+            NOTE => match rest {
                 [METER, id @ ..] => account(id).map(Self::Meter),
-                _ => pair(rest).map(Self::Doom),
+                [0, ..] => Some(Self::Note(None, pair(rest)?)),
+                [letter, stake @ ..] => Some(Self::Note(Some(*letter), pair(stake)?)),
+                [] => None,
             },
             ORDER => {
                 let (id, names) = rest.split_first_chunk()?;
@@ -147,18 +145,54 @@ trait Plain: Serialize {}
 impl Plain for Guards {}
 impl Plain for AccountRow {}
 impl Plain for ForPrograms {}
+impl Plain for Fund {}
 impl Plain for Meter {}
+impl Plain for AccountLimits {}
+impl Plain for crate::state::Guard {}
 impl Plain for Funded {}
-impl Plain for Doom {}
 impl Plain for ExitDoom {}
 impl Plain for Atoms {}
 impl Plain for Levying {}
-impl Plain for Turns {}
 
 impl<T: Plain> Value for T {
     fn write(&self, out: &mut Vec<u8>) {
         encode_into(self, out);
     }
+}
+
+impl<T: Plain + DeserializeOwned + Copy + Send + Sync + 'static> Note for T {
+    fn read(value: &[u8]) -> Option<Self> {
+        decode(value).ok()
+    }
+}
+
+impl Value for Doom {
+    fn write(&self, out: &mut Vec<u8>) {
+        encode_into(&(self.through, self.reason), out);
+        stored(&(self.unfit, self.lots, self.looked)).inspect(|it| encode_into(it, out));
+    }
+}
+
+impl Note for Doom {
+    fn read(value: &[u8]) -> Option<Self> {
+        let ((through, reason), rest) = decode_prefix(value).ok()?;
+        let (unfit, lots, looked) =
+            if rest.is_empty() { <_>::default() } else { decode(rest).ok()? };
+        Some(Self { through, reason, unfit, lots, looked })
+    }
+}
+
+impl Value for Turns {
+    fn write(&self, out: &mut Vec<u8>) {
+        encode_into(self, out);
+        stored(&self.unfinished).inspect(|it| encode_into(it, out));
+    }
+}
+
+pub fn read_turns(value: &[u8]) -> Option<Turns> {
+    let (turns, rest) = decode_prefix(value).ok()?;
+    let unfinished = if rest.is_empty() { <_>::default() } else { decode(rest).ok()? };
+    Some(Turns { unfinished, ..turns })
 }
 
 impl Value for Venue {
@@ -199,7 +233,9 @@ pub fn read_position(value: &[u8]) -> Option<Position> {
 impl Value for Market {
     fn write(&self, out: &mut Vec<u8>) {
         encode_into(self, out);
-        if self.feed != Feed::default() {
+        if self.risk != Risk::default() {
+            encode_into(&(&self.feed, self.risk), out);
+        } else if self.feed != Feed::default() {
             encode_into(&self.feed, out);
         }
     }
@@ -207,8 +243,10 @@ impl Value for Market {
 
 pub fn read_market(value: &[u8]) -> Option<Market> {
     let (market, rest) = decode_prefix(value).ok()?;
-    let feed = if rest.is_empty() { Feed::default() } else { decode(rest).ok()? };
-    Some(Market { feed, ..market })
+    let (feed, rest) =
+        if rest.is_empty() { (Feed::default(), rest) } else { decode_prefix(rest).ok()? };
+    let risk = if rest.is_empty() { Risk::default() } else { decode(rest).ok()? };
+    Some(Market { feed, risk, ..market })
 }
 
 impl Value for (Resting, OrderExtras) {
@@ -234,7 +272,7 @@ pub fn stored<T: Default + PartialEq>(value: &T) -> Option<&T> {
     (*value != T::default()).then_some(value)
 }
 
-impl Exchange {
+impl Engine {
     /// Gives every record in key order. It sorts all orders, so it is for tests and audits.
     pub fn dump(&self, each: &mut dyn FnMut(&[u8], &[u8])) {
         let (mut key_bytes, mut value_bytes) = (Vec::new(), Vec::new());
@@ -248,6 +286,7 @@ impl Exchange {
         let accounts = || (0..self.account_count()).map(AccountId);
         put(Key::Venue, &self.venue);
         stored(&self.guards).into_iter().for_each(|guards| put(Key::Guards, guards));
+        stored(&self.venue.fund).into_iter().for_each(|it| put(Key::Fund, it));
         stored(&self.venue.for_programs).into_iter().for_each(|it| put(Key::ForPrograms, it));
         stored(&self.venue.turns).into_iter().for_each(|it| put(Key::Turns, it));
         stored(&self.levying).into_iter().for_each(|it| put(Key::Levying, it));
@@ -258,10 +297,9 @@ impl Exchange {
                 put(Key::Position((slot.account, slot.market)), position);
             }
         }
-        self.dooms.iter().for_each(|(&stake, doom)| put(Key::Doom(stake), doom));
-        self.exit_dooms.iter().for_each(|(&stake, doom)| put(Key::ExitDoom(stake), doom));
-        self.funded.iter().for_each(|(&stake, funded)| put(Key::Funded(stake), funded));
-        self.levies.iter().for_each(|(&stake, paid)| put(Key::Levy(stake), paid));
+        for table in self.tables() {
+            table.dump(&mut |stake, value| put(Key::Note(table.letter(), stake), value));
+        }
         self.meters.iter().for_each(|(&id, meter)| put(Key::Meter(id), meter));
         let mut orders: Vec<_> =
             self.books.slots().map(|slot| (self.books.get(slot).id, slot)).collect();

@@ -6,7 +6,7 @@
 
 use super::queries::market_info;
 use super::{Changes, Mirror};
-use crate::Exchange;
+use crate::Engine;
 use crate::state::*;
 use kestrel_types::*;
 use std::sync::Arc;
@@ -28,7 +28,7 @@ pub struct View {
     stakes: Stakes,
 }
 
-impl Exchange {
+impl Engine {
     pub(super) fn quote(&self, market: MarketId) -> BookLevels {
         self.book(market, VIEW_DEPTH as u32).expect("only listed markets are quoted")
     }
@@ -142,8 +142,7 @@ impl View {
 
     /// A view knows no single order, so it holds only the stakes that a program would see.
     fn refile(&mut self, id: StakeId) {
-        let is_held = self.stakes.reach(id).sides != [0; 2]
-            || *self.stakes.position(id) != Position::default();
+        let is_held = (self.stakes.reach(id).sides != [0; 2]) | self.stakes.has_position(id);
         if is_held != self.stakes.is_held(id) {
             let account = self.stakes.key(id).0;
             self.stakes_of[account.0 as usize].refile(&mut self.stakes, id, is_held);
@@ -168,9 +167,16 @@ impl View {
                 self.stakes.add(account, market);
             }
         }
-        for change in journal.positions.iter() {
-            self.stakes.set_position(change.id, change.new);
-            self.refile(change.id);
+        for group in journal.positions.chunks(LOOK_AHEAD) {
+            self.stakes.prefetch_all(group.iter().map(|change| change.id));
+            for change in group {
+                self.stakes.set_position(change.id, change.new);
+                self.refile(change.id);
+            }
+        }
+        for &(stake, side, lots) in &journal.discounts {
+            self.stakes.add_open(stake, side, lots);
+            self.refile(stake);
         }
         for (at, change) in journal.orders.iter().enumerate() {
             if let Some(later) = journal.orders.get(at + LOOK_AHEAD) {

@@ -2,35 +2,33 @@
 
 use crate::limits::*;
 use crate::state::{Action, Effect, Pool};
-use crate::{Exchange, Output};
+use crate::{Engine, Liquidated, OutOfWork, Output};
 use kestrel_types::*;
 
-/// An action needed more work than it was allowed. It had no effect and put out nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct OutOfWork;
-
-/// What a program's liquidation achieved.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Liquidated {
-    /// How much of the position the book took.
-    pub lots: Lots,
-    /// Paid into the liquidator's margin.
-    pub reward: Atoms,
-}
-
-impl Exchange {
+impl Engine {
     /// A program's place, replace, cancel or cancel-all, with its result first. Returns its work:
     /// 1, plus 1 for each resting order that it meets or sweeps. It never does over `work_max`.
-    pub fn act(
+    pub(crate) fn act(
         &mut self,
         account: AccountId,
         op: &Op,
         work_max: u64,
         out: &mut Output,
     ) -> Result<u64, OutOfWork> {
+        // What is plain takes one unit of work, and never needs undoing.
+        self.action = Some(Action::within(work_max));
+        let is_done = work_max > 0 && self.apply_plainly(account, op, out);
+        self.action = None;
+        if is_done {
+            return Ok(1);
+        }
         let metered = self.metered(work_max, out, |this, out| match op {
-            Op::Place { .. } | Op::Replace { .. } | Op::Cancel(_) | Op::CancelAll { .. } => {
-                this.apply(account, op, out);
+            Op::Place { .. }
+            | Op::Replace { .. }
+            | Op::Cancel(_)
+            | Op::CancelAll { .. }
+            | Op::Quote(_) => {
+                this.apply_in_full(account, op, out);
             }
             _ => this.reject(account, op, Reject::NotPermitted, out),
         });
@@ -39,7 +37,7 @@ impl Exchange {
 
     /// Closes `target`'s position against the book, and pays the fee to `liquidator`. It emits
     /// consequences only, and returns its work as [`Self::act`] does.
-    pub fn liquidate(
+    pub(crate) fn liquidate(
         &mut self,
         liquidator: AccountId,
         target: AccountId,
@@ -57,15 +55,12 @@ impl Exchange {
             this.check_below_maintenance(pool)?;
             this.check_closable(market)?;
 
-            let (matched, reward) = if this.rules.counts_losses_from_marks() {
-                this.close_into_book(stake, this.standing(pool), ORDER_STEPS, out)
-            } else {
-                this.close_for_program_2(stake, out)
-            };
+            let (matched, reward) =
+                this.close_into_book(stake, &mut this.judge(pool).at_marks, ORDER_STEPS, out);
             if reward > Atoms::ZERO {
                 this.journal.effects.push((target, Effect::Charge { market, amount: reward }));
                 this.add_collateral(Pool::Cross(liquidator), reward);
-                let reason = TransferReason::LiquidationReward(target).under(this.rules);
+                let reason = TransferReason::LiquidationReward(target);
                 this.report_cash(liquidator, reward, reason, out);
             }
             this.clear_leftovers(out);
@@ -74,23 +69,28 @@ impl Exchange {
     }
 
     /// Whether [`Self::liquidate`] would take on any position of an account that exists.
-    pub fn is_liquidatable(&mut self, account: AccountId) -> bool {
+    pub(crate) fn is_liquidatable(&mut self, account: AccountId) -> bool {
         let isolated: Vec<Pool> = self.isolated_pools(account).collect();
-        std::iter::once(Pool::Cross(account)).chain(isolated).any(|pool| {
-            self.check_below_maintenance(pool).is_ok()
-                && self.stakes_in(pool).into_iter().any(|stake| {
-                    self.position(stake).lots != 0
-                        && self.check_closable(self.slot(stake).market).is_ok()
-                })
-        })
+        let mut pools = std::iter::once(Pool::Cross(account)).chain(isolated);
+        pools.any(|pool| self.is_pool_liquidatable(pool))
+    }
+
+    pub(crate) fn is_pool_liquidatable(&mut self, pool: Pool) -> bool {
+        self.check_below_maintenance(pool).is_ok()
+            && self.stakes_in(pool).into_iter().any(|stake| {
+                self.position(stake).lots != 0
+                    && self.check_closable(self.slot(stake).market).is_ok()
+            })
     }
 
     fn check_below_maintenance(&mut self, pool: Pool) -> Result<(), Reject> {
         // Initial margin covers maintenance, so most targets need no look at their stakes.
         check(!self.has_free(pool, Atoms::ZERO), Reject::NotLiquidatable)?;
-        let standing = self.standing_to_liquidate(pool);
-        check(standing.is_below_maintenance(), Reject::NotLiquidatable)?;
-        check(self.is_priced(pool), Reject::StalePrice)
+        check(!self.is_fund(self.owner(pool)), Reject::NotLiquidatable)?;
+        // Anyone may ask again and again, and this is remembered. Judging only ever favours a pool.
+        check(self.solvency(pool).is_below_maintenance(), Reject::NotLiquidatable)?;
+        let judged = self.judge(pool);
+        check(judged.is_below_maintenance() && !judged.is_bankrupt(), Reject::NotLiquidatable)
     }
 
     fn check_closable(&self, market: MarketId) -> Result<(), Reject> {
@@ -98,14 +98,8 @@ impl Exchange {
         check(self.is_trusted(market), Reject::StalePrice)
     }
 
-    /// Opens the next account, with nothing in it.
-    pub fn open_account(&mut self) -> Result<AccountId, Reject> {
-        check(self.accounts.len() < ACCOUNTS_MAX, Reject::TableFull)?;
-        Ok(self.add_account())
-    }
-
     /// Adds to cross collateral, and emits a `Transfer` unless `amount` is zero.
-    pub fn credit(
+    pub(crate) fn credit(
         &mut self,
         account: AccountId,
         amount: Atoms,
@@ -120,7 +114,7 @@ impl Exchange {
     }
 
     /// Takes at most what is withdrawable, and emits a `Transfer` unless `amount` is zero.
-    pub fn debit(
+    pub(crate) fn debit(
         &mut self,
         account: AccountId,
         amount: Atoms,
@@ -135,9 +129,12 @@ impl Exchange {
     }
 
     /// Succeeds if cross equity less initial margin is at least `amount`, even at its worst.
-    pub fn require_free_margin(&mut self, account: AccountId, amount: Atoms) -> Result<(), Reject> {
+    pub(crate) fn require_free_margin(
+        &mut self,
+        account: AccountId,
+        amount: Atoms,
+    ) -> Result<(), Reject> {
         self.check_account(account)?;
-        check(self.is_priced(Pool::Cross(account)), Reject::StalePrice)?;
         self.check_free(Pool::Cross(account), amount)
     }
 
@@ -148,7 +145,7 @@ impl Exchange {
         Ok(amount > Atoms::ZERO)
     }
 
-    fn report_cash(
+    pub(super) fn report_cash(
         &mut self,
         account: AccountId,
         amount: Atoms,
@@ -166,7 +163,7 @@ impl Exchange {
         run: impl FnOnce(&mut Self, &mut Output) -> T,
     ) -> Result<(T, u64), OutOfWork> {
         self.all_or_nothing(out, |this, out| {
-            this.action = Some(Action { work: 0, work_max, steps: None, exits: 0 });
+            this.action = Some(Action::within(work_max));
             let result = this.spend_work().then(|| run(this, out));
             let work = this.action.take().map_or(0, |action| action.work);
             result.filter(|_| work <= work_max).map(|result| (result, work)).ok_or(OutOfWork)

@@ -2,11 +2,11 @@
 
 use super::names;
 use crate::limits::*;
-use crate::state::{Market, Pool};
-use crate::{Exchange, Output};
+use crate::state::{ALL_MARKETS, Market, Pool, Risk};
+use crate::{Engine, Output};
 use kestrel_types::*;
 
-impl Exchange {
+impl Engine {
     pub(super) fn administer(
         &mut self,
         operator: AccountId,
@@ -22,8 +22,7 @@ impl Exchange {
             }
             Admin::Deposit { account, amount } => {
                 self.check_account(account)?;
-                let is_slip = account == AccountId::VENUE && self.rules.refuses_operator_slips();
-                check(!is_slip, Reject::UnknownAccount)?;
+                check(account != AccountId::VENUE, Reject::UnknownAccount)?;
                 check_amount(amount)?;
                 deposited = Some((account, amount));
             }
@@ -40,10 +39,10 @@ impl Exchange {
             Admin::SetStatus { market, status } => {
                 self.unsettled_market(market)?;
                 check(status != MarketStatus::Settled, Reject::SettingOutOfRange)?;
-                let (now, keeps_mark) = (self.venue.time, self.rules.counts_losses_from_marks());
+                let now = self.venue.time;
                 let row = self.market_mut(market);
                 row.status = status;
-                if status == MarketStatus::Halted && keeps_mark {
+                if status == MarketStatus::Halted {
                     row.feed.leave(row.mark, now);
                 }
                 self.note_trust(market);
@@ -57,7 +56,23 @@ impl Exchange {
                 check_terms(&terms)?;
                 self.revalue(|markets| markets.market(market).spec.terms = terms);
             }
+            Admin::SetPositionCap { market, value } => {
+                self.known_market(market)?;
+                check_amount(value)?;
+                self.market_mut(market).risk.position_cap = value;
+            }
+            Admin::HoldTakers { market, holds } => {
+                self.known_market(market)?;
+                self.market_mut(market).risk.holds_takers = holds;
+            }
+            Admin::SetAccountLimits { account, limits } => {
+                self.check_account(account)?;
+                let limits = (limits != AccountLimits::default()).then_some(limits);
+                self.own_limits.set((account, ALL_MARKETS), limits);
+                self.block.swept.clear();
+            }
             Admin::SetLimits(limits) => {
+                self.block.swept.clear();
                 check_limits(&limits)?;
                 self.venue.limits = limits;
                 self.note_all_trust();
@@ -68,6 +83,13 @@ impl Exchange {
                 self.note_all_trust();
             }
         }
+        self.block.is_waterfall_due |= matches!(
+            admin,
+            Admin::SetStatus { .. }
+                | Admin::SetTerms { .. }
+                | Admin::SetLimits(_)
+                | Admin::SetGuards(_)
+        );
         out.events.push((operator, result));
         if let Some((account, amount)) = deposited {
             self.add_collateral(Pool::Cross(account), amount);
@@ -79,16 +101,17 @@ impl Exchange {
 
     /// Pays out fees, of which the slow lane has earned `gas_fees`. It emits its result unless it
     /// fails. Whatever was paid into the venue's own account goes first, having no other way out.
-    pub fn withdraw_fees(
+    pub(crate) fn withdraw_fees(
         &mut self,
         amount: Atoms,
         gas_fees: Atoms,
         out: &mut Output,
     ) -> Result<(), Reject> {
         check_amount(amount)?;
+        self.check_caught_up()?;
         let own = Pool::Cross(AccountId::VENUE);
         // While there is debt, that much of the fees is all that backs the users' money.
-        let debt = (-self.venue.insurance).max(Atoms::ZERO);
+        let debt = (-self.insurance()).max(Atoms::ZERO);
         check(
             amount <= self.collateral(own) + self.venue.fees + gas_fees - debt,
             Reject::CashShort,
@@ -104,12 +127,11 @@ impl Exchange {
 
     fn list(&mut self, spec: &MarketSpec, mark: Ticks) -> Result<MarketId, Reject> {
         check_spec(spec)?;
-        let is_strict = self.rules.refuses_operator_slips();
-        check(!is_strict || names::is_a_name(&spec.name), Reject::SettingOutOfRange)?;
-        let market = Market::new(spec.clone(), mark, self.venue.time);
+        check(names::is_a_name(&spec.name), Reject::SettingOutOfRange)?;
+        let mut market = Market::new(spec.clone(), mark, self.venue.time);
         market.check_price(mark)?;
-        let clashes =
-            |other: &str| other == spec.name || is_strict && names::alike(other, &spec.name);
+        market.risk = Risk::at_listing(&market);
+        let clashes = |other: &str| other == spec.name || names::alike(other, &spec.name);
         check(!self.markets.iter().any(|other| clashes(&other.spec.name)), Reject::AlreadyInUse)?;
         check(self.markets.len() < MARKETS_MAX, Reject::TableFull)?;
         self.block.listed += 1;

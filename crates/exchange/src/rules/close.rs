@@ -1,30 +1,29 @@
 //! The close of a block: time passes, and everything that waits for it gets its bounded turn.
 
-use super::earlier::Losses;
-use crate::state::BlockUse;
-use crate::{Exchange, Output};
+use crate::state::{BlockUse, Phase};
+use crate::{Engine, Output};
 use kestrel_types::*;
 
-impl Exchange {
+impl Engine {
     /// Sets the time, does the block's bounded work, and ends with [`Self::publish_books`].
-    pub fn close_block(&mut self, time: Millis, out: &mut Output) {
-        if time < self.venue.time && self.rules.time_steps_back() {
+    pub(crate) fn close_block(&mut self, time: Millis, out: &mut Output) {
+        if time < self.venue.time {
             self.step_back(time);
         }
-        // Requests must not be able to use up what liquidations need.
-        self.block.dust = 0;
+        // Requests must not be able to use up what triggers need.
+        self.block.work.dust = Phase::CloseDust;
         let before = self.venue.time;
         self.venue.time = time.max(before);
         self.advance_program_time(Millis(BLOCK_MS));
         self.let_jumps_stand(self.venue.time - before);
         self.note_all_trust();
-        self.answer_moves(out);
+        self.run_waterfall(out);
         self.fire_dead_men(out);
         self.remove_doomed(out);
         self.remove_doomed_exits(out);
-        let mut losses = Losses::default();
-        let items_left = self.wind_down_settled(&mut losses, out);
+        self.wind_down_settled(out);
         self.return_vacated();
+        self.measure_premiums(out);
         self.review_loss_limits();
         let crowded = self.close_payers_past_limits(out);
         self.sample_premiums(&crowded);
@@ -32,44 +31,19 @@ impl Exchange {
         let interval_ended = self.venue.time.0 / interval > before.0 / interval
             && !std::mem::take(&mut self.venue.stepped_back.skips_funding);
         let funded = self.pay_funding(interval_ended);
-        self.answer_moves(out);
-        if self.rules.keeps_ledger() {
-            self.keep_ledger(before, &funded, out);
-        }
-        if !self.rules.counts_losses_from_marks() {
-            self.liquidate_failing(|it, pool, work| {
-                it.liquidate_pool_2(pool, work, &mut losses, out)
-            });
-            self.resolve_bankruptcies(losses, out);
-        } else {
-            self.liquidate_failing(|it, pool, work| it.liquidate_pool(pool, work, out));
-            self.return_levies(&[], &[], out);
-        }
-        self.release_settled(items_left, out);
+        self.keep_ledger(before, &funded, out);
+        self.run_waterfall(out);
+        self.release_settled(out);
         self.fire_triggers(out);
+        self.note_exposed_orders();
         self.hold_further_jumps();
+        self.bank_insurance(out);
+        self.drop_final_levies();
         self.count_pending();
         self.publish_books(out);
-        self.block = BlockUse { stamp: self.block.stamp + 1, ..BlockUse::default() };
-    }
-
-    /// Emits book deltas. Call it when a slow block's seal commits, before taking the changes.
-    pub fn publish_books(&mut self, out: &mut Output) {
-        let mut current = None;
-        self.books.drain_changes(|market, side, level| {
-            if current.replace(market) != Some(market) {
-                let seq = &mut self.markets[usize::from(market.0)].book_seq;
-                seq.0 += 1;
-                out.books.push(BookLevels {
-                    market,
-                    seq: *seq,
-                    bids: Vec::new(),
-                    asks: Vec::new(),
-                });
-            }
-            let delta = out.books.last_mut().expect("a market's first level starts its delta");
-            if side == Side::Buy { &mut delta.bids } else { &mut delta.asks }.push(level);
-        });
+        self.block = BlockUse { stamp: self.block.stamp.wrapping_add(1), ..BlockUse::default() };
+        // Work that waited for the next close would hold up all of that block's answers.
+        self.block.is_waterfall_due = self.venue.fund.is_behind;
     }
 
     /// The mark of a market that is open, if it is trusted.

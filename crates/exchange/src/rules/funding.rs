@@ -1,12 +1,13 @@
 //! Funding: a sample of each book's premium at every close, and a payment at each interval's end.
 
-use crate::Exchange;
 use crate::limits::*;
 use crate::math::{self, MILLION};
 use crate::state::counted_lots;
+use crate::{Engine, Output};
 use kestrel_types::*;
+use std::collections::BTreeMap;
 
-impl Exchange {
+impl Engine {
     /// A `crowded` book shows no premium, as the orders that make it may be unable to trade.
     pub(super) fn sample_premiums(&mut self, crowded: &[MarketId]) {
         for id in self.market_ids() {
@@ -17,40 +18,75 @@ impl Exchange {
         }
     }
 
-    /// The sample that a market would give now, in parts per million.
+    /// The sample that a market gives at this close, in parts per million.
     pub(super) fn premium(&self, id: MarketId) -> Option<i64> {
+        self.block.premiums[usize::from(id.0)]
+    }
+
+    pub(super) fn measure_premiums(&mut self, out: &mut Output) {
+        self.block.premiums = self.market_ids().map(|id| self.measure_premium(id, out)).collect();
+    }
+
+    /// Call it when the close has traded in a market since.
+    pub(super) fn measure_premium_again(&mut self, id: MarketId, out: &mut Output) {
+        self.block.premiums[usize::from(id.0)] = self.measure_premium(id, out);
+    }
+
+    /// It removes the orders that would make a premium, but could not trade.
+    fn measure_premium(&mut self, id: MarketId, out: &mut Output) -> Option<i64> {
         let mark = self.live_mark(id)?;
-        let through = self.depth_through(id, Side::Buy) - self.depth_through(id, Side::Sell);
-        let premium = through * MILLION / i64::from(mark.0);
+        let [bid, ask] = [Side::Buy, Side::Sell].map(|side| self.depth_price(id, side, out));
+        self.return_vacated();
+        let through = |price: Option<Ticks>| i64::from(price.unwrap_or(mark).0) - i64::from(mark.0);
+        let premium = (through(bid) + through(ask)) * MILLION / i64::from(mark.0);
         Some(premium.clamp((-PREMIUM_MAX.0).into(), PREMIUM_MAX.0.into()))
     }
 
-    /// By how many ticks one side's real depth is through the mark.
-    fn depth_through(&self, id: MarketId, side: Side) -> i64 {
+    /// The price at which one side has its depth, if that is through the mark.
+    fn depth_price(&mut self, id: MarketId, side: Side, out: &mut Output) -> Option<Ticks> {
         let market = self.market_row(id);
-        let through = |price: Ticks| {
-            (math::sign(side) * (i64::from(price.0) - i64::from(market.mark.0))).max(0)
-        };
-        let touch = self.books.best(id, side).map_or(0, through);
-        if touch == 0 || !self.rules.guards_prices() {
-            return touch;
-        }
-        let mut wanted = self.guards.funding_depth;
-        let is_last = |level: &Level| {
-            // At the mark, so that a wild price does not make one lot look deep.
-            wanted -= Atoms(i128::from(level.lots.0) * i128::from(market.lot_value(market.mark)));
-            wanted <= Atoms::ZERO || through(level.price) == 0
-        };
-        let last = if self.rules.clears_the_book() {
+        let limit = Ticks(market.mark.0.checked_add_signed(math::sign(side) as i32)?);
+        // At the mark, so that a wild price does not make one lot look deep.
+        let lot_value = market.lot_value(market.mark) as i64;
+        let mut wanted = math::ceil(self.guards.funding_depth.0, lot_value);
+        let (mut last, mut added) = (None, BTreeMap::<AccountId, Lots>::new());
+        // A quote that comes just before a close and is cancelled in the next block beats all takers.
+        let exposed =
+            if market.risk.holds_takers { market.risk.exposed } else { OrderId(u64::MAX) };
+        for _ in 0..FUNDING_ORDERS {
+            let (slot, order) = loop {
+                let slot = self.next_alive(id, side.opposite(), limit, last)?;
+                match self.books.get(slot) {
+                    order if order.id <= exposed => break (slot, order),
+                    _ => last = Some(slot),
+                }
+            };
             // A reduce-only order needs no margin, and can be far larger than what it can trade.
-            let orders = self.books.orders(id, side).take(FUNDING_ORDERS);
-            let mut backed =
-                orders.map(|it| Level { price: it.price, lots: Lots(counted_lots(&it) as u64) });
-            backed.find(is_last)
-        } else {
-            self.books.walk(id, side).take(FUNDING_LEVELS).find(is_last)
-        };
-        last.map_or(0, |level| through(level.price))
+            let lots = Lots(wanted.min(counted_lots(&order).into()) as u64);
+            let before = added.get(&order.account).copied().unwrap_or_default();
+            if lots > Lots::ZERO && !self.would_pull_after(&order, before) {
+                // The same money must not back each of many orders.
+                let all = before + lots;
+                let (maker, deal) = self.offer(slot, &self.books.get(slot), all);
+                if let Err(reason) = self.check_fit(&order, &maker, &deal) {
+                    self.remove_unfit(slot, (&maker, &deal), reason, out);
+                    continue;
+                }
+                wanted -= i128::from(lots.0);
+                if wanted == 0 {
+                    return Some(order.price);
+                }
+                added.insert(order.account, all);
+            }
+            last = Some(slot);
+        }
+        None
+    }
+
+    /// Call it at the end of a close.
+    pub(super) fn note_exposed_orders(&mut self) {
+        let holding = self.markets.iter_mut().filter(|market| market.risk.holds_takers);
+        holding.for_each(|market| market.risk.exposed = self.venue.last_order);
     }
 
     /// Moves each market's index, which pays every position without touching one. The amount is
@@ -61,13 +97,12 @@ impl Exchange {
         for id in self.market_ids() {
             if interval_ended || self.market_row(id).feed.funding_due {
                 let trust = self.trust(self.market_row(id));
-                let waits =
-                    self.rules.doubts_marks() && matches!(trust, Trust::Halted | Trust::Jumping);
+                let waits = matches!(trust, Trust::Halted | Trust::Jumping);
                 self.market_mut(id).feed.funding_due = waits;
                 paying.extend((!waits).then_some(id));
             }
         }
-        self.move_marks(|markets| {
+        self.revalue(|markets| {
             for &id in &paying {
                 let market = markets.market(id);
                 let rate = i64::from(market.next_rate().0);

@@ -2,13 +2,12 @@
 
 use crate::limits::{check, check_amount};
 use crate::state::{Pool, Position, Stake};
-use crate::{Exchange, Output};
+use crate::{Engine, Output};
 use kestrel_types::*;
 
-impl Exchange {
+impl Engine {
     /// Takes a positive amount from a pool, if that much is withdrawable.
     pub(super) fn draw(&mut self, pool: Pool, amount: Atoms) -> Result<(), Reject> {
-        check(self.is_priced(pool), Reject::StalePrice)?;
         check(self.collateral(pool) >= amount, Reject::MarginShort)?;
         self.check_free(pool, amount)?;
         self.add_collateral(pool, -amount);
@@ -22,6 +21,7 @@ impl Exchange {
         out: &mut Output,
     ) -> Result<(), Reject> {
         check_amount(amount)?;
+        self.check_caught_up()?;
         self.draw(Pool::Cross(account), amount)?;
         self.venue.net_deposits -= amount;
         out.done(account);
@@ -45,7 +45,6 @@ impl Exchange {
         let (from, to) = if amount > Atoms::ZERO { (cross, isolated) } else { (isolated, cross) };
         self.draw(from, magnitude)?;
         self.add_collateral(to, magnitude);
-        self.set_position(stake, Position { is_self_funded: false, ..*self.position(stake) });
         out.done(account);
         Ok(())
     }
@@ -63,7 +62,7 @@ impl Exchange {
         let id = self.stake_id(account, market);
         let (old, isolated) = (self.slot(id).stake, mode == MarginMode::Isolated);
         let idle = old.position.lots == 0
-            && self.slot(id).orders.first().is_none()
+            && self.has_no_orders(id)
             && old.position.collateral >= Atoms::ZERO;
         check(idle || isolated == old.position.isolated, Reject::MarginMode)?;
 

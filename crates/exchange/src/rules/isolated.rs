@@ -1,26 +1,38 @@
-//! An isolated stake takes the margin of its orders and fills from its account's cross pool. It
-//! never takes more than each needs itself, so the cross pool pays for none of its losses.
+//! An isolated stake takes from its account's cross pool when an order comes in, and never later.
+//! What it takes for an order that rests is only borrowed, and goes back if that does not fill. So
+//! the cross pool pays for none of its losses.
 
-use super::orders::Incoming;
-use super::trade::Party;
-use crate::state::{Effect, Pool, Position, Stake, StakeId};
-use crate::{Exchange, math};
+use super::trade::Doubts;
+use crate::limits::BACKED_ORDERS;
+use crate::state::{Effect, Pool, StakeId, counted_lots};
+use crate::{Engine, math};
+use kestrel_book::Resting;
 use kestrel_types::*;
 
-impl Exchange {
-    /// What a stake would take for something that lowers its free margin by `cost`, and whose own
-    /// margin and costs are `own`. None if it may not.
+impl Engine {
+    /// Whether a stake could take what it lacks, up to `most`, for something that lowers its free
+    /// margin by `cost`.
     #[cold]
-    pub(super) fn backing(&mut self, stake: StakeId, cost: Atoms, own: Atoms) -> Option<Atoms> {
-        if !self.stakes.is_isolated(stake) || !self.rules.backs_isolated_positions() {
-            return None;
+    pub(super) fn can_back(
+        &mut self,
+        stake: StakeId,
+        cost: Atoms,
+        most: Atoms,
+        doubts: Doubts,
+    ) -> bool {
+        self.stakes.is_isolated(stake) && {
+            let standing = self.standing(Pool::Isolated(stake));
+            let amount = (cost - standing.free()).min(most);
+            !standing.is_below_maintenance() && self.spared(stake, amount, doubts) >= amount
         }
-        let (cross, standing) =
-            (Pool::Cross(self.stakes.key(stake).0), self.standing(Pool::Isolated(stake)));
-        let amount = (cost - standing.free()).min(own).max(Atoms::ZERO);
-        let can_spare = amount == Atoms::ZERO
-            || self.collateral(cross) >= amount && self.surely_has_free(cross, amount);
-        (can_spare && standing.above_maintenance() >= Atoms::ZERO).then_some(amount)
+    }
+
+    /// How much of an amount a stake's cross pool can give.
+    fn spared(&mut self, stake: StakeId, amount: Atoms, doubts: Doubts) -> Atoms {
+        let account = self.stakes.key(stake).0;
+        let cross = Pool::Cross(account);
+        let (amount, doubt) = (amount.min(self.collateral(cross)), self.doubt_if(doubts, cross));
+        (self.free_up_to(account, amount + doubt) - doubt).max(Atoms::ZERO)
     }
 
     /// The initial margin of some lots alone.
@@ -29,46 +41,87 @@ impl Exchange {
         self.stakes.reach(stake).initial(market, lots.0 as i64)
     }
 
-    /// Takes an accepted order's [`Self::backing`]. One that cannot rest waits for its fills.
-    #[cold]
-    pub(super) fn back_order(&mut self, &Incoming { stake, order, .. }: &Incoming, amount: Atoms) {
-        let position = *self.position(stake);
-        if position.lots == 0 && position.collateral == Atoms::ZERO {
-            self.set_position(stake, Position { is_self_funded: true, ..position });
-        }
-        if !order.tif.is_immediate() {
-            self.isolate(stake, amount);
-            self.vacated.push(stake);
-        }
+    fn maker_fee_on(&self, market: MarketId, lots: i64) -> Atoms {
+        let market = self.market_row(market);
+        math::share(market.value(lots, market.mark), market.terms().maker_fee.max(Ppm(0)))
     }
 
-    /// Takes the [`Self::backing`] of a fill that has just made an isolated position grow.
-    #[cold]
-    pub(super) fn back_fill(&mut self, party: &Party, own: Atoms) {
-        let (mut stake, market) = (self.slot(party.stake).stake, self.stakes.key(party.stake).1);
-        if party.kind == FillKind::Taker {
-            stake.open[party.side as usize] += party.lots_left.0 as i64;
-        }
-        let amount = (-stake.free(self.market_row(market))).min(own);
-        if amount > Atoms::ZERO && self.rules.backs_isolated_positions() {
-            self.isolate(party.stake, amount);
-        }
+    /// What an order that counts for margin would lose against the mark.
+    fn cost_of_resting(&self, order: &Resting) -> Atoms {
+        let market = self.market_row(order.market);
+        let bought = math::sign(order.side) * counted_lots(order);
+        (market.value(bought, order.price) - market.value(bought, market.mark)).max(Atoms::ZERO)
     }
 
-    /// Gives back what a stake took for orders that have gone. Collateral that its owner has
-    /// adjusted is left alone.
-    pub(super) fn release(&mut self, id: StakeId) {
-        let stake @ Stake { position, .. } = self.slot(id).stake;
-        if !position.is_self_funded {
+    /// What a stake's resting orders need, beyond its position's initial margin.
+    fn need_of_orders(&self, id: StakeId) -> Atoms {
+        let (stake, market) = (self.slot(id).stake, self.stakes.key(id).1);
+        let row = self.market_row(market);
+        let margin = stake.initial(row) - self.margin_of(id, stake.position.size());
+        let is_through = |side: Side| {
+            let best = self.books.crossed(market, side.opposite(), row.mark);
+            stake.open[side as usize] > 0 && best.is_some_and(|price| price != row.mark)
+        };
+        let newest = self.stakes.orders(id).last();
+        let newest = newest.filter(|_| is_through(Side::Buy) || is_through(Side::Sell));
+        let orders = std::iter::successors(newest, |&slot| self.books.previous_in_group(slot));
+        let orders = orders.take(BACKED_ORDERS).map(|slot| self.books.get(slot));
+        let alive = orders.filter(|order| self.doom_of(order).is_none());
+        let costs: Atoms = alive.map(|order| self.cost_of_resting(&order)).sum();
+        margin + self.maker_fee_on(market, stake.open[0] + stake.open[1]) + costs
+    }
+
+    /// Borrows for an order that has just come to rest.
+    #[cold]
+    pub(super) fn borrow_for(&mut self, order: &Resting) {
+        let (stake, key) = (StakeId(order.group), (order.account, order.market));
+        let standing = self.standing(Pool::Isolated(stake));
+        if counted_lots(order) == 0 || standing.is_below_maintenance() {
             return;
         }
-        let (market, reach) = (self.market_row(self.stakes.key(id).1), stake.reach());
-        let for_orders = stake.initial(market) - self.margin_of(id, position.size());
-        let at_entry = Atoms(math::ceil(position.cost.0.abs(), reach.leverage(market).into()));
-        let spare = stake.free(market) - self.doubt(Pool::Isolated(id)).loss;
-        let amount = (position.collateral - at_entry - for_orders).min(spare);
+        let need = self.need_of_orders(stake);
+        let lack = self.margin_of(stake, self.position(stake).size()) + need - standing.equity;
+        let own = self.margin_of(stake, order.lots)
+            + self.maker_fee_on(order.market, counted_lots(order))
+            + self.cost_of_resting(order);
+        let borrowed = self.borrowed.get(&key).copied().unwrap_or_default();
+        let amount = self.spared(stake, lack.min(own).min(need - borrowed), Doubts::Counted);
         if amount > Atoms::ZERO {
-            self.isolate(id, -amount);
+            self.isolate(stake, amount);
+            self.borrowed.set(key, Some(borrowed + amount));
+        }
+    }
+
+    /// Takes what a stake lacks after an incoming order's fill, up to `own`.
+    #[cold]
+    pub(super) fn back_fill(&mut self, stake: StakeId, own: Atoms) {
+        let amount = (-self.standing(Pool::Isolated(stake)).free()).min(own);
+        if amount > Atoms::ZERO {
+            self.isolate(stake, amount);
+        }
+    }
+
+    /// Stops counting as borrowed what a stake's orders no longer need. Gives that and their need.
+    #[cold]
+    pub(super) fn trim_borrowed(&mut self, stake: StakeId) -> Option<[Atoms; 2]> {
+        let key = self.stakes.key(stake);
+        let (borrowed, need) = (*self.borrowed.get(&key)?, self.need_of_orders(stake));
+        (borrowed > need).then(|| {
+            self.borrowed.set(key, (need > Atoms::ZERO).then_some(need));
+            [borrowed - need, need]
+        })
+    }
+
+    /// Gives back what a stake borrowed for orders that have gone. The position may have lived on
+    /// that, and must not be left to the fund.
+    pub(super) fn release(&mut self, stake: StakeId) {
+        let Some([spare, need]) = self.trim_borrowed(stake) else { return };
+        let pool = Pool::Isolated(stake);
+        let standing = self.standing(pool);
+        let safe = standing.equity - self.doubt(pool).loss - standing.backstop - need;
+        let amount = spare.min(safe).min(self.collateral(pool));
+        if amount > Atoms::ZERO {
+            self.isolate(stake, -amount);
         }
     }
 

@@ -4,15 +4,14 @@
 //! Funding counts in equity at once, through its market's index. Telling each account of it takes
 //! time in proportion to the accounts, so a *round* does that over as many closes as it needs.
 
-use crate::limits::CLOSE_ROUND_WORK;
-use crate::state::{Errand, Position, StakeId};
-use crate::{Exchange, Output};
+use crate::state::{Errand, Phase, Position, StakeId};
+use crate::{Engine, Output};
 use kestrel_types::*;
 
-impl Exchange {
+impl Engine {
     /// Makes the next close tell every mark and start on every balance, as a new day does. Call it
     /// when rules that keep a ledger come into force.
-    pub fn open_ledger(&mut self) {
+    pub(crate) fn open_ledger(&mut self) {
         self.venue.round.opens_day = self.account_count() > 1 || !self.markets.is_empty();
     }
 
@@ -29,11 +28,11 @@ impl Exchange {
         if round.running.is_none() {
             round.running = round.due.take().map(|errand| (errand, AccountId(0)));
         }
-        let mut work = 0;
         while let Some((errand, account)) = self.venue.round.running
-            && work < CLOSE_ROUND_WORK
+            && !self.block.work.is_spent(Phase::Ledger)
         {
-            work += 1 + self.visit(account, errand, out);
+            let positions = self.visit(account, errand, out);
+            self.block.work.spend(Phase::Ledger, 1 + positions as u32);
             let next = AccountId(account.0 + 1);
             self.venue.round.running = (next.0 < self.account_count()).then_some((errand, next));
         }
@@ -108,6 +107,6 @@ impl Exchange {
     ) {
         let (rate, position) = (self.market_row(market).funding_rate, NetLots(lots));
         let reason = TransferReason::FundingPaid { market, rate, position };
-        out.transfer(account, amount, reason.under(self.rules));
+        out.transfer(account, amount, reason);
     }
 }

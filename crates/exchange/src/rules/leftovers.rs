@@ -4,12 +4,11 @@
 //! the stake can hold another position on the same side.
 
 use crate::limits::*;
-use crate::state::StakeId;
-use crate::{Exchange, Output};
-use kestrel_book::Slot;
+use crate::state::{Phase, StakeId};
+use crate::{Engine, Output};
 use kestrel_types::*;
 
-impl Exchange {
+impl Engine {
     #[inline]
     pub(super) fn clear_leftovers(&mut self, out: &mut Output) {
         self.clear_exits(out);
@@ -20,12 +19,8 @@ impl Exchange {
     pub(super) fn clear_exits(&mut self, out: &mut Output) {
         for at in 0..self.ended.len() {
             let (stake, side) = self.ended[at];
-            if self.rules.bounds_leftovers() {
-                self.remove_exits(stake, side, out);
-            } else {
-                self.remove_exits_2(stake, side, out);
-            }
-            self.vacated.push(stake);
+            self.remove_exits(stake, side, out);
+            self.vacate(stake);
         }
         self.ended.clear();
     }
@@ -33,31 +28,31 @@ impl Exchange {
     fn remove_exits(&mut self, stake: StakeId, side: Side, out: &mut Output) {
         while let Some(slot) = self.first_reducing(stake, side) {
             // Were an action to pay for them all, a maker with enough could revert whoever met it.
-            let (removed, most) = match &mut self.action {
-                Some(action) => (&mut action.exits, ACTION_EXITS),
-                None => (&mut self.block.exits, BLOCK_EXITS),
+            let is_allowed = match &mut self.action {
+                Some(action) => {
+                    action.exits += 1;
+                    action.exits <= ACTION_EXITS
+                }
+                None => self.block.work.take(Phase::Exits),
             };
-            if *removed == most {
+            if !is_allowed {
                 return self.doom_exits(stake, side, self.venue.last_order);
             }
-            *removed += 1;
-            self.spend_work();
+            // It costs no work, since gas would count a stranger's stops.
             self.evict(slot, RemoveReason::ReduceOnly, out);
         }
     }
 
     pub(super) fn remove_doomed_exits(&mut self, out: &mut Output) {
-        let mut left = BLOCK_EXITS;
         while let Some((&key, &through)) = self.exit_dooms.first_key_value() {
             let stake = self.stake_id(key.0, key.1);
             for side in [Side::Buy, Side::Sell] {
                 while let Some(slot) = self.first_reducing(stake, side)
                     && self.books.get(slot).id <= through[side as usize]
                 {
-                    if left == 0 {
+                    if !self.block.work.take(Phase::DoomedExits) {
                         return;
                     }
-                    left -= 1;
                     self.evict(slot, RemoveReason::ReduceOnly, out);
                 }
             }
@@ -65,35 +60,10 @@ impl Exchange {
         }
     }
 
-    /// Puts newer rules in force, at a boundary of a running venue.
-    ///
-    /// Rules 1 let exits outlive their position. Those look like exits that wait for one, so all go
-    /// that have neither a position nor an older order that could open it.
-    pub fn activate(&mut self, rules: Rules, out: &mut Output) {
-        if rules.bounds_leftovers() && !self.rules.bounds_leftovers() {
-            for (stake, side) in self.sides_with_exits() {
-                let first = self.stakes.orders(stake).first();
-                let orders = std::iter::successors(first, |&slot| self.books.next_in_group(slot));
-                let mut orders = orders.map(|slot| self.books.get(slot));
-                if self.position(stake).closable(side) == Lots::ZERO {
-                    let entry = orders.find(|it| it.side != side && !it.flags.reduce_only());
-                    self.doom_exits(stake, side, entry.map_or(self.venue.last_order, |it| it.id));
-                }
-            }
-        }
-        let inherits = rules.counts_losses_from_marks() && !self.rules.counts_losses_from_marks();
-        self.set_rules(rules);
-        if inherits {
-            self.answer_open_deficits(out);
-        }
-    }
-
-    /// Removes an order that has not been filled.
-    #[inline]
-    pub(super) fn withdraw_order(&mut self, slot: Slot) {
-        let stake = StakeId(self.books.get(slot).group);
-        self.remove_order(slot);
-        if self.stakes.is_isolated(stake) && self.rules.bounds_leftovers() {
+    /// Notes that a stake has less to back.
+    #[inline(always)]
+    pub(super) fn vacate(&mut self, stake: StakeId) {
+        if self.stakes.is_isolated(stake) {
             self.vacated.push(stake);
         }
     }
@@ -108,13 +78,9 @@ impl Exchange {
 
     /// Its orders may open the next position, which the same collateral is then to back.
     fn return_if_idle(&mut self, stake: StakeId) {
-        if !self.stakes.is_isolated(stake) {
-            return;
-        }
-        if self.position(stake).lots == 0 && self.stakes.orders(stake).first().is_none() {
+        self.release(stake);
+        if self.position(stake).lots == 0 && self.has_no_orders(stake) {
             self.return_isolated(stake);
-        } else {
-            self.release(stake);
         }
     }
 

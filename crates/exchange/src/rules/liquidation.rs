@@ -1,171 +1,158 @@
-//! Closing the positions of failing pools: into the book, and a bankrupt's by deleveraging.
+//! Closing one pool: into the book, and to the insurance fund.
 //!
-//! Closing a part of a pool never costs more than that part's share of its equity, and a pool without
-//! equity closes at the mark. So nobody can take money from the fund by bidding for it.
+//! Closing a part of a pool never costs more than that part's share of its equity, and a bankrupt's
+//! positions never meet the book. So nobody can take money from the fund by bidding for them.
 
 use super::matching::{Matched, Taker};
 use super::trade::Deal;
-use crate::limits::*;
 use crate::math;
-use crate::state::{Pool, StakeId, Standing};
-use crate::{Exchange, Output};
+use crate::state::{Judged, Pool, StakeId, Standing};
+use crate::{Engine, Output};
 use kestrel_types::*;
 
-impl Exchange {
-    /// Accounts in many markets cost far more to look at, so they have a round of their own.
-    pub(super) fn liquidate_failing(
-        &mut self,
-        mut liquidate: impl FnMut(&mut Self, Pool, &mut u64),
-    ) {
-        self.ring_alarms();
-        let (cursor, wide) = (self.venue.liquidation_cursor, self.venue.turns.wide);
-        self.venue.liquidation_cursor = self.go_round(cursor, false, &mut liquidate);
-        self.venue.turns.wide = self.go_round(wide, true, &mut liquidate);
-        // Any sooner, the order of the round would decide whether it pays for its owner's cross pool.
-        self.return_vacated();
+impl Engine {
+    /// Whether a bankrupt goes to the fund now. One with only doubted positions may yet recover.
+    pub(super) fn can_forfeit(&self, pool: Pool) -> bool {
+        let held = self.positions_in(pool);
+        held.is_empty() || held.iter().any(|&it| self.is_trusted(self.stakes.key(it).1))
     }
 
-    /// Goes once round the suspects from a cursor, or as far as its work allows. Gives the next cursor.
-    fn go_round(
-        &mut self,
-        cursor: AccountId,
-        is_wide: bool,
-        liquidate: &mut impl FnMut(&mut Self, Pool, &mut u64),
-    ) -> AccountId {
-        let count = self.account_count();
-        let start = if cursor.0 < count { cursor.0 } else { 0 };
-        let (mut cursor, mut work) = (AccountId(start), 0);
-        for mut range in [start..count, 0..start] {
-            let mut expected = 0;
-            while work < CLOSE_LIQUIDATION_WORK
-                && let Some(account) = self.watch.first_suspect(range.clone())
-            {
-                range.start = account.0 + 1;
-                let stakes = if self.rules.takes_turns() { self.stake_count(account) } else { 0 };
-                if (stakes >= WIDE_STAKES) != is_wide {
-                    continue;
-                }
-                if account.0 >= expected {
-                    expected = self.expect_suspects(account.0..range.end);
-                }
-                if self.acquit_if_healthy(account) {
-                    continue;
-                }
-                cursor = AccountId(account.0 + 1);
-                let isolated: Vec<Pool> = self.isolated_pools(account).collect();
-                for pool in std::iter::once(Pool::Cross(account)).chain(isolated) {
-                    liquidate(self, pool, &mut work);
-                }
-                work += (stakes / STAKES_PER_WORK) as u64;
-            }
+    pub(super) fn can_close(&self, pool: Pool) -> bool {
+        match pool {
+            Pool::Isolated(stake) => self.is_closable(stake),
+            Pool::Cross(account) => self
+                .stake_ids(account)
+                .any(|it| !self.stakes.is_isolated(it) && self.is_closable(it)),
         }
-        cursor
     }
 
-    pub(super) fn liquidate_pool(&mut self, pool: Pool, work: &mut u64, out: &mut Output) {
-        let mut at_marks = self.standing(pool);
-        if !at_marks.is_failing() {
-            return;
+    pub(super) fn is_closable(&self, stake: StakeId) -> bool {
+        let market = self.stakes.key(stake).1;
+        self.position(stake).lots != 0
+            && self.market_row(market).liquidates()
+            && self.is_trusted(market)
+    }
+
+    /// Gives a bankrupt pool to the fund, with its deficit.
+    pub(super) fn forfeit(&mut self, pool: Pool, judged: Judged, out: &mut Output) {
+        for stake in self.positions_in(pool) {
+            self.take_over(stake, self.market_row(self.stakes.key(stake).1).mark, out);
         }
-        *work += 1;
-        // Only trusted positions are closed, so this stays the same.
-        let doubted = self.standing_at_best(pool) - at_marks;
-        if !(at_marks + doubted).is_failing() {
-            return;
-        }
-        let stakes = self.stakes_in(pool);
+        self.insure(pool, judged.at_marks.deficit(), out);
+    }
+
+    /// Closes a failing pool into the book, and then to the fund. Returns the steps that it took.
+    pub(super) fn close_pool(
+        &mut self,
+        pool: Pool,
+        mut judged: Judged,
+        steps_max: u32,
+        out: &mut Output,
+    ) -> u32 {
+        let (stakes, mut steps) = (self.stakes_in(pool), 0);
         for &stake in &stakes {
-            self.sweep_stake(stake, RemoveReason::Liquidation, out);
-        }
-        let mut is_cut_short = false;
-        for stake in stakes {
-            let market = self.stakes.key(stake).1;
-            let can_close = self.market_row(market).liquidates() && self.is_trusted(market);
-            if self.position(stake).lots == 0 || !can_close {
-                continue;
-            }
-            if *work < CLOSE_LIQUIDATION_WORK && (at_marks + doubted).is_below_maintenance() {
-                let steps_max = (CLOSE_LIQUIDATION_WORK - *work) as u32;
-                let others = at_marks - self.part_with_collateral(stake);
-                let (matched, fee) = self.close_into_book(stake, at_marks, steps_max, out);
+            if self.is_closable(stake)
+                && judged.is_below_maintenance()
+                && self.may_meet_book(stake, &judged.at_marks)
+            {
+                let (matched, fee) =
+                    self.close_into_book(stake, &mut judged.at_marks, steps_max - steps, out);
                 self.venue.insurance += fee;
-                *work += 1 + u64::from(matched.steps);
-                if (others + self.part_with_collateral(stake) + doubted).equity < Atoms::ZERO {
-                    self.deleverage(stake, work, out);
-                }
-                at_marks = others + self.part_with_collateral(stake);
+                steps += matched.steps;
             }
-            is_cut_short |= self.position(stake).lots != 0;
         }
-        // Paid any sooner, a bankrupt would keep what its positions might yet win back.
-        if !is_cut_short {
-            self.insure(pool, (at_marks + doubted).deficit(), out);
+        if !judged.is_failing() {
+            return steps;
         }
-        self.clear_exits(out);
+        for &stake in &stakes {
+            if self.is_closable(stake) {
+                let held = self.position(stake).lots;
+                let value = self.take_over(stake, self.cushion_price(stake, &judged.at_marks), out);
+                let fee = self.charge_fee(stake, &mut judged.at_marks, held, value, out);
+                self.venue.insurance += fee;
+            }
+        }
+        steps
     }
 
-    /// Matches a whole position of a pool with these totals, and takes the liquidation fee, which
-    /// the caller pays out.
+    /// In a crash most positions find no order in reach, which this tells without their exact limit.
+    fn may_meet_book(&self, stake: StakeId, pool: &Standing) -> bool {
+        let (id, position) = (self.stakes.key(stake).1, self.position(stake));
+        let (market, side) = (self.market_row(id), position.closing_side());
+        let ticks = market.ticks_in(pool.equity.max(Atoms::ZERO), position.size());
+        self.books.crossed(id, side, market.through_mark(side, ticks)).is_some()
+    }
+
+    /// Matches a whole position of a pool, and brings its totals up to date. It takes the liquidation
+    /// fee, which the caller pays out.
     pub(super) fn close_into_book(
         &mut self,
         stake: StakeId,
-        pool: Standing,
+        pool: &mut Standing,
         steps_max: u32,
         out: &mut Output,
     ) -> (Matched, Atoms) {
-        let ((account, id), position) = (self.stakes.key(stake), *self.position(stake));
-        let (market, side, lots) = (self.market_row(id), position.closing_side(), position.size());
-        let cushion = pool.cushion(market, lots, lots).0;
-        let ticks = math::floor(math::floor(cushion, lots.0 as i64), market.spec.tick_value.into());
-        let limit = i128::from(market.mark.0) + ticks * i128::from(math::sign(side));
-        let limit = Ticks(limit.clamp(1, market.price_max().0.into()) as u32);
-        let taker = Taker {
-            stake,
-            market: id,
-            side,
-            limit,
-            lots,
-            client_id: None,
-            reduce_only: true,
-            rests: false,
-        };
-        let matched = self.take_within(&taker, steps_max, out);
-
-        let (market, closed) = (self.market_row(id), lots - matched.left);
-        let over_mark = matched.value - market.value(closed.0 as i64, market.mark);
-        let cost = Atoms(over_mark.0 * i128::from(math::sign(side)));
-        // A bankrupt that the book pays over the mark owes that to the fund already.
-        let unspent = pool.cushion(market, lots, closed).min(pool.equity) - cost;
-        let due = math::share(matched.value, market.terms().liquidation_fee);
-        let fee = due.min(unspent.max(Atoms::ZERO));
-        self.add_collateral(self.pool_of(stake), -fee);
-        out.transfer(account, -fee, TransferReason::LiquidationFee(id));
+        let held = self.position(stake).lots;
+        let matched = self.match_position(stake, self.cushion_price(stake, pool), steps_max, out);
+        let fee = self.charge_fee(stake, pool, held, matched.value, out);
         (matched, fee)
     }
 
-    /// Closes a position at the mark against the largest of the other side, while work is left.
-    fn deleverage(&mut self, stake: StakeId, work: &mut u64, out: &mut Output) {
-        let (market, taker_side) = (self.stakes.key(stake).1, self.position(stake).closing_side());
-        while *work < CLOSE_LIQUIDATION_WORK && self.position(stake).lots != 0 {
-            *work += 1;
-            let other = self.first_ranked(market, taker_side).expect("positions sum to zero");
-            let lots = self.position(stake).size().min(self.position(other).size());
-            let deal = Deal { market, price: self.market_row(market).mark, lots, taker_side };
-            self.offset(
-                [(other, FillKind::Deleveraged), (stake, FillKind::Liquidated)],
-                &deal,
-                out,
-            );
-        }
+    /// Matches a whole position as an immediate order that pays no fee and need afford nothing.
+    pub(super) fn match_position(
+        &mut self,
+        stake: StakeId,
+        limit: Ticks,
+        steps_max: u32,
+        out: &mut Output,
+    ) -> Matched {
+        let (market, position) = (self.stakes.key(stake).1, self.position(stake));
+        let (side, lots) = (position.closing_side(), position.size());
+        let taker = Taker { stake, market, side, limit, lots, order: None, reduce_only: true };
+        self.take_within(&taker, steps_max, out)
     }
 
-    /// All of a pool's totals that closing one stake can change.
-    pub(super) fn part_with_collateral(&self, stake: StakeId) -> Standing {
-        let slot = self.slot(stake);
-        let shared = match self.pool_of(stake) {
-            pool @ Pool::Cross(_) => self.collateral(pool),
-            Pool::Isolated(_) => Atoms::ZERO,
-        };
-        slot.stake.standing(self.market_row(slot.market)) + Standing::of_collateral(shared)
+    /// The worst price at which a whole position stays within its cushion.
+    fn cushion_price(&self, stake: StakeId, pool: &Standing) -> Ticks {
+        let (market, position) = (self.market_row(self.stakes.key(stake).1), self.position(stake));
+        let cushion = pool.cushion(market, position.size(), position.size());
+        market.through_mark(position.closing_side(), market.ticks_in(cushion, position.size()))
+    }
+
+    /// Takes the fee for what a position of `held` lots has just closed, for this value.
+    fn charge_fee(
+        &mut self,
+        stake: StakeId,
+        pool: &mut Standing,
+        held: i64,
+        value: Atoms,
+        out: &mut Output,
+    ) -> Atoms {
+        let ((account, id), closed) = (self.stakes.key(stake), held - self.position(stake).lots);
+        if closed == 0 {
+            return Atoms::ZERO;
+        }
+        let market = self.market_row(id);
+        let cost = market.cost_of_closing(closed, value);
+        let [held, closed] = [held, closed].map(|lots| Lots(lots.unsigned_abs()));
+        let unspent = pool.cushion(market, held, closed).min(pool.equity) - cost;
+        let fee = math::share(value, market.terms().liquidation_fee).min(unspent.max(Atoms::ZERO));
+        *pool = pool.after_closing(market, held, closed, cost + fee);
+        self.add_collateral(self.pool_of(stake), -fee);
+        out.transfer(account, -fee, TransferReason::LiquidationFee(id));
+        fee
+    }
+
+    /// Moves a position to the fund, and returns its value at this price.
+    fn take_over(&mut self, stake: StakeId, price: Ticks, out: &mut Output) -> Atoms {
+        let (market, position) = (self.stakes.key(stake).1, *self.position(stake));
+        let (own, taker_side) = (self.fund_stake(market), position.closing_side());
+        let lots = position.size().min(self.room_in_fund(own, taker_side.opposite()));
+        if lots == Lots::ZERO {
+            return Atoms::ZERO;
+        }
+        let deal = Deal { market, price, lots, taker_side };
+        self.offset([(own, FillKind::Takeover), (stake, FillKind::Liquidated)], &deal, out);
+        self.market_row(market).value(lots.0 as i64, price)
     }
 }

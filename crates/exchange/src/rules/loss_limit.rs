@@ -6,9 +6,9 @@
 
 use super::trade::{Deal, Party};
 use crate::limits::*;
-use crate::math::{self, MILLION};
-use crate::state::{Market, Meter, Pool};
-use crate::{Exchange, Output};
+use crate::math;
+use crate::state::{Market, Meter, Phase, Pool, Samples};
+use crate::{Engine, Output};
 use kestrel_abi::Totals;
 use kestrel_types::*;
 
@@ -17,23 +17,10 @@ fn loss(market: &Market, bought: i64, price: Ticks, fee: Atoms) -> Atoms {
     (market.value(bought, price) - market.value(bought, market.mark) + fee).max(Atoms::ZERO)
 }
 
-impl Market {
-    /// What the next funding would cost a position, by the samples so far and perhaps one more.
-    pub(crate) fn funding_due(&self, lots: i64, sample: Option<i64>) -> Atoms {
-        let sum = self.premium_sum + sample.unwrap_or(0);
-        if sum.signum() * lots.signum() <= 0 {
-            return Atoms::ZERO;
-        }
-        let samples = self.premium_samples + i64::from(sample.is_some());
-        let rate = sum / (PREMIUM_PER_RATE * samples);
-        Atoms(math::ceil(self.value(lots, self.mark).0 * i128::from(rate), MILLION))
-    }
-}
-
-impl Exchange {
+impl Engine {
     /// Sets the most that an account's running total of losses may come to, and starts the total if
     /// it has none.
-    pub fn limit_loss(&mut self, account: AccountId, limit: Atoms) {
+    pub(crate) fn limit_loss(&mut self, account: AccountId, limit: Atoms) {
         let limit = limit.clamp(-LOSS_LIMIT_MAX, LOSS_LIMIT_MAX);
         self.set_meter(
             account,
@@ -43,7 +30,7 @@ impl Exchange {
 
     /// Notes the equity that the limits set in a slow block are meant for, before a mark can move.
     /// Call it when the seal commits, before taking the changes.
-    pub fn anchor_loss_limits(&mut self) {
+    pub(crate) fn anchor_loss_limits(&mut self) {
         let changed: Vec<AccountId> = self.journal.meters.iter().map(|it| it.0).collect();
         for account in changed {
             if let Some(meter @ Meter { low: None, .. }) = self.meter(account) {
@@ -53,16 +40,31 @@ impl Exchange {
     }
 
     fn following_equity(&self, account: AccountId, mut meter: Meter) -> Meter {
-        let unpaid = self.stake_ids(account).fold(Atoms::ZERO, |sum, stake| {
-            let market = self.market_row(self.stakes.key(stake).1);
-            sum - self.position(stake).funding(market).min(Atoms::ZERO)
+        let equity = self.standing(Pool::Cross(account)).equity;
+        meter.follow(equity, self.unpaid_funding(account), |left, is, was| {
+            left - math::pro_rata(Atoms(left), Atoms(was - is), Atoms(was)).0
         });
-        meter.follow(self.standing(Pool::Cross(account)).equity, unpaid);
         meter
     }
 
+    /// The funding that an account's positions owe, and that has not left its collateral.
+    fn unpaid_funding(&self, account: AccountId) -> Atoms {
+        self.stake_ids(account).fold(Atoms::ZERO, |sum, stake| {
+            let market = self.market_row(self.stakes.key(stake).1);
+            sum - self.position(stake).funding(market).min(Atoms::ZERO)
+        })
+    }
+
+    /// Cancels a paused program's orders, since nobody can leave it. That takes nothing of the block's
+    /// budget, which must stand untouched at a boundary.
+    pub fn pull_orders(&mut self, program: AccountId, out: &mut Output) {
+        let work = self.block.work.clone();
+        self.sweep_account(program, RemoveReason::CancelAll, out);
+        self.block.work = work;
+    }
+
     /// Adds up fills that were made at the present marks.
-    pub fn total(&self, fills: &[Fill]) -> Totals {
+    pub(crate) fn total(&self, fills: &[Fill]) -> Totals {
         let mut totals = Totals::default();
         for fill in fills {
             let (sign, lots) = (math::sign(fill.side), fill.lots.0);
@@ -79,10 +81,25 @@ impl Exchange {
     /// Whether a resting order's fill would take its account past its limit.
     #[inline(always)]
     pub(super) fn passes_loss_limit(&self, account: AccountId, maker: &Party, deal: &Deal) -> bool {
+        self.is_metered(account) && self.passes_limit_of(account, &{ *maker }, &{ *deal })
+    }
+
+    #[inline(never)]
+    fn passes_limit_of(&self, account: AccountId, maker: &Party, deal: &Deal) -> bool {
         self.meter(account).is_some_and(|meter| {
             let value = self.market_row(deal.market).value(deal.lots.0 as i64, deal.price);
-            let (lost, owed) = self.costs(maker, deal, math::share(value, maker.fee));
-            lost + owed > meter.room().max(Atoms::ZERO)
+            let (lost, owed) = self.costs(
+                self.position(maker.stake).lots,
+                maker.side,
+                deal,
+                math::share(value, maker.fee),
+            );
+            // The last review may be long ago. Funding is unpaid only until the ledger's round is over.
+            let round = &self.venue.round;
+            let may_owe =
+                lost + owed > Atoms::ZERO && (round.running.is_some() || round.due.is_some());
+            let unpaid = if may_owe { self.unpaid_funding(account) } else { Atoms::ZERO };
+            lost + owed > Meter { owed: meter.owed.max(unpaid), ..meter }.room().max(Atoms::ZERO)
         })
     }
 
@@ -95,8 +112,16 @@ impl Exchange {
         deal: &Deal,
         fee: Atoms,
     ) {
+        if self.is_metered(account) {
+            let held = self.position(party.stake).lots;
+            self.add_losses(account, self.costs(held, party.side, &{ *deal }, fee));
+        }
+    }
+
+    /// Counts some [`Self::costs`].
+    #[inline(never)]
+    pub(super) fn add_losses(&mut self, account: AccountId, (lost, owed): (Atoms, Atoms)) {
         if let Some(meter) = self.meter(account) {
-            let (lost, owed) = self.costs(party, deal, fee);
             self.set_meter(
                 account,
                 Meter { lost: meter.lost + lost, owed: meter.owed + owed, ..meter },
@@ -116,39 +141,39 @@ impl Exchange {
     }
 
     /// What a fill loses at once, and what it adds to the next funding.
-    fn costs(&self, party: &Party, deal: &Deal, fee: Atoms) -> (Atoms, Atoms) {
-        let (market, held) = (self.market_row(deal.market), self.position(party.stake).lots);
-        let bought = math::sign(party.side) * deal.lots.0 as i64;
+    #[inline(never)]
+    pub(super) fn costs(&self, held: i64, side: Side, deal: &Deal, fee: Atoms) -> (Atoms, Atoms) {
+        let (market, bought) =
+            (self.market_row(deal.market), math::sign(side) * deal.lots.0 as i64);
         let due = market.funding_due(held + bought, None) - market.funding_due(held, None);
         (loss(market, bought, deal.price, fee), due.max(Atoms::ZERO))
     }
 
-    /// Finds which of the next few accounts are past their limit.
+    /// Brings the next few limits up to their accounts' equity, and to the funding that is coming.
     pub(super) fn review_loss_limits(&mut self) {
-        let (cursor, mut work) = (self.venue.for_programs.review_cursor, 0);
+        let cursor = self.venue.for_programs.review_cursor;
         let round = self.meters.range(cursor..).chain(self.meters.range(..cursor));
         let round: Vec<AccountId> = round.map(|(id, _)| *id).take(CLOSE_REVIEWS).collect();
         for account in round {
-            if work >= CLOSE_REVIEW_WORK {
+            if self.block.work.is_spent(Phase::Reviews) {
                 break;
             }
             self.venue.for_programs.review_cursor = AccountId(account.0 + 1);
-            work += self.review(account);
+            let positions = self.review(account);
+            self.block.work.spend(Phase::Reviews, positions);
         }
     }
 
     /// Gives the number of positions.
-    fn review(&mut self, account: AccountId) -> u64 {
+    fn review(&mut self, account: AccountId) -> u32 {
         let (mut owed, mut count) = (Atoms::ZERO, 0);
         for stake in self.stake_ids(account).filter(|&id| self.position(id).lots != 0) {
             let (id, position) = (self.stakes.key(stake).1, self.position(stake));
-            let market = self.market_row(id);
-            owed += market.funding_due(position.lots, self.premium(id))
-                - position.funding(market).min(Atoms::ZERO);
+            owed += position.will_owe(self.market_row(id), self.premium(id));
             count += 1;
         }
         let meter = self.following_equity(account, Meter { owed, ..self.meters[&account] });
-        self.set_meter(account, Meter { is_past: meter.room() < Atoms::ZERO, ..meter });
+        self.set_meter(account, Meter { is_past: false, ..meter });
         count
     }
 
@@ -159,12 +184,16 @@ impl Exchange {
     /// Only positions that a premium charges take work, and that closes them. So nothing that merely
     /// stands can hide a payer, or keep a market's premium from counting.
     pub(super) fn close_payers_past_limits(&mut self, out: &mut Output) -> Vec<MarketId> {
-        let (mut work, mut crowded) = (0, Vec::new());
+        if self.meters.is_empty() {
+            return Vec::new();
+        }
+        let samples = &Samples(self.market_ids().map(|id| self.premium(id)).collect());
+        self.find_payers_past_limits(samples);
+        let mut crowded = Vec::new();
         for id in self.market_ids() {
             let mut from = AccountId(0);
-            while let Some(account) = self.next_payer(id, from) {
-                work += 1;
-                if work > CLOSE_PAYERS || self.runs_out_closing(account, id, out) {
+            while let Some(account) = self.next_payer(id, from, samples) {
+                if !self.block.work.take(Phase::Payers) || self.runs_out_closing(account, id, out) {
                     crowded.push(id);
                     break;
                 }
@@ -175,27 +204,35 @@ impl Exchange {
     }
 
     /// The next account past its limit that a market's premium would charge.
-    fn next_payer(&self, id: MarketId, from: AccountId) -> Option<AccountId> {
-        self.past_limits.range((id, -1, AccountId(0))..).next().filter(|it| it.0 == id)?;
-        let sign = self.premium(id)?.signum();
-        let payers = (id, sign, from)..=(id, sign, AccountId(u32::MAX));
-        self.past_limits.range(payers).next().map(|it| it.2)
+    fn next_payer(
+        &mut self,
+        id: MarketId,
+        from: AccountId,
+        samples: &Samples,
+    ) -> Option<AccountId> {
+        let sign = samples.of(id).map(i64::signum).filter(|sign| *sign != 0)?;
+        self.refile_payers(samples);
+        while let Some(account) = self.payers.next_past(id, sign, from)
+            && self.premium(id).map(i64::signum) == Some(sign)
+        {
+            // It may have been found so at an earlier close, when more was due.
+            if self.is_past_limit(account, samples) {
+                return Some(account);
+            }
+        }
+        None
     }
 
     /// Closes what the book takes of a position, and says whether that ran out of steps.
     fn runs_out_closing(&mut self, account: AccountId, id: MarketId, out: &mut Output) -> bool {
-        let (meter, stake) = (self.meters[&account], self.stake_id(account, id));
-        if meter.room() >= Atoms::ZERO {
-            // The limit has risen since the review.
-            self.set_meter(account, Meter { is_past: false, ..meter });
-            return false;
-        }
+        let stake = self.stake_id(account, id);
         // The position may have offset them.
         self.sweep_stake(stake, RemoveReason::LossLimit, out);
         let (position, first) = (self.position(stake), out.events.len());
         let better =
             self.market_row(id).mark.0.saturating_add_signed(position.lots.signum() as i32);
         self.close_some(stake, position.size(), Ticks(better), out);
+        self.measure_premium_again(id, out);
         out.events[first..].iter().any(|(_, event)| {
             matches!(event, Event::Removed { reason: RemoveReason::WorkLimit, .. })
         })

@@ -1,9 +1,8 @@
 //! Matching one incoming order against the book, within a bound on its steps.
 
 use super::trade::{Deal, Party};
-use crate::limits::{BLOCK_DUST, BLOCK_STEPS, ORDER_STEPS, ORDER_STEPS_WHEN_BUSY};
 use crate::state::StakeId;
-use crate::{Exchange, Output};
+use crate::{Engine, Output};
 use kestrel_book::{Resting, Slot};
 use kestrel_types::*;
 
@@ -15,90 +14,76 @@ pub(super) struct Taker {
     pub limit: Ticks,
     pub lots: Lots,
     /// None for a liquidation, which pays no taker fee and need not afford its fills.
-    pub client_id: Option<ClientOrderId>,
+    pub order: Option<TakingOrder>,
     pub reduce_only: bool,
-    /// Whether what is left of it is to rest, and so must cross nothing.
-    pub rests: bool,
 }
 
-impl Taker {
-    pub fn of_order(stake: StakeId, order: &Order) -> Self {
-        let Order { market, side, price, lots, client_id, reduce_only, .. } = *order;
-        let (client_id, rests) = (Some(client_id), !order.tif.is_immediate());
-        Self { stake, market, side, limit: price, lots, client_id, reduce_only, rests }
-    }
+#[derive(Clone, Copy)]
+pub(super) struct TakingOrder {
+    pub id: OrderId,
+    pub client_id: ClientOrderId,
+    pub tag: Option<OrderTag>,
+    pub tif: TimeInForce,
 }
 
+#[derive(Default)]
 pub(super) struct Matched {
     pub left: Lots,
     /// Why it stopped although the book may have had more.
     pub stop: Option<RemoveReason>,
     pub value: Atoms,
     pub steps: u32,
+    /// The orders that it met, dust included, and those of them that it left as they were.
+    pub met: u32,
+    pub passed: u32,
+    last_passed: Option<Slot>,
 }
 
-impl Exchange {
-    pub(super) fn take(&mut self, taker: &Taker, out: &mut Output) -> Matched {
-        let busy = self.action.is_none() && self.block.steps >= BLOCK_STEPS;
-        let usual = if busy { ORDER_STEPS_WHEN_BUSY } else { ORDER_STEPS };
-        let steps_max = self.action.and_then(|action| action.steps).map_or(usual, |it| it as u32);
-        self.take_within(taker, steps_max, out)
-    }
-
+impl Engine {
     pub(super) fn take_within(
         &mut self,
         taker: &Taker,
         steps_max: u32,
         out: &mut Output,
     ) -> Matched {
-        let mut matched = Matched { left: taker.lots, stop: None, value: Atoms::ZERO, steps: 0 };
+        self.scouts.books.note_taken(taker.market, taker.side, taker.lots);
+        let mut matched = Matched { left: taker.lots, ..Matched::default() };
         while matched.left > Lots::ZERO && matched.stop.is_none() {
+            self.take_plainly(taker, steps_max, &mut matched, out);
+            if matched.left == Lots::ZERO {
+                break;
+            }
             if self.tradable(taker.stake, taker.side, taker.reduce_only, matched.left) == Lots::ZERO
             {
                 matched.stop = Some(RemoveReason::ReduceOnly);
                 break;
             }
-            let Some(slot) = self.next_to_meet(taker) else {
+            let Some(slot) = self.next_to_meet(taker, matched.last_passed) else {
+                matched.stop = matched.last_passed.map(|_| RemoveReason::StalePrice);
                 break;
             };
             if matched.steps == steps_max || !self.spend_work() {
                 matched.stop = Some(RemoveReason::WorkLimit);
                 break;
             }
-            matched.steps += 1;
-            self.expect_fills(slot);
+            (matched.steps, matched.met) = (matched.steps + 1, matched.met + 1);
+            self.expect_fills();
             self.meet(taker, slot, &mut matched, out);
         }
-        match &mut self.action {
-            None => self.block.steps += u64::from(matched.steps),
-            Some(action) => action.steps = action.steps.map(|it| it - u64::from(matched.steps)),
+        if let Some(action) = &mut self.action {
+            action.steps = action.steps.map(|it| it - u64::from(matched.steps));
         }
         matched
     }
 
+    /// An order that is to rest must cross nothing, so it removes the doomed ones last.
     #[inline(always)]
-    fn next_to_meet(&mut self, taker: &Taker) -> Option<Slot> {
-        let first = self.books.facing(taker.market, taker.side, taker.limit)?;
-        if self.dooms.is_empty() { Some(first) } else { self.first_past_doomed(taker, first) }
-    }
-
-    /// Doomed orders cost a taker no steps while a live one is within its limit.
-    #[inline(never)]
-    fn first_past_doomed(&mut self, taker: &Taker, first: Slot) -> Option<Slot> {
-        let Resting { account, market, id, .. } = self.books.get(first);
-        let through = |account| self.dooms.get(&(account, market)).map(|doom| doom.through);
-        let mut known = (account, through(account));
-        if known.1 < Some(id) || !self.rules.passes_doomed_orders() {
-            return Some(first);
-        }
-        let is_doomed = |account, id| {
-            if known.0 != account {
-                known = (account, through(account));
-            }
-            Some(id) <= known.1
-        };
-        let alive = self.books.facing_alive(market, taker.side, taker.limit, is_doomed);
-        alive.or(taker.rests.then_some(first))
+    fn next_to_meet(&mut self, taker: &Taker, passed: Option<Slot>) -> Option<Slot> {
+        let Taker { market, side, limit, order, .. } = *taker;
+        self.next_alive(market, side, limit, passed).or_else(|| {
+            let rests = passed.is_none() && order.is_some_and(|it| !it.tif.is_immediate());
+            self.books.facing(market, side, limit).filter(|_| rests)
+        })
     }
 
     /// How much of an order its position lets it trade.
@@ -107,6 +92,7 @@ impl Exchange {
         if reduce_only { self.position(stake).closable(side).min(lots) } else { lots }
     }
 
+    #[inline(always)]
     fn maker_tradable(&self, maker: &Resting) -> Lots {
         self.tradable(StakeId(maker.group), maker.side, maker.flags.reduce_only(), maker.lots)
     }
@@ -120,76 +106,142 @@ impl Exchange {
         }
     }
 
-    /// One step: trades with a resting order, removes it, or stops the taker.
+    /// One step: trades with a resting order, removes it, passes over it, or stops the taker.
     fn meet(&mut self, taker: &Taker, slot: Slot, matched: &mut Matched, out: &mut Output) {
         let resting = self.books.get(slot);
-        let offered = self.maker_tradable(&resting);
-        let market = self.market_row(taker.market);
-        if self.guards.is_dust(market.value(offered.0 as i64, resting.price.max(market.mark))) {
+        let (offered, doom) = (self.maker_tradable(&resting), self.doom_of(&resting));
+        let is_dust = doom.is_some() || self.is_dust(taker.market, offered, resting.price);
+        if is_dust {
             self.excuse_step(matched);
         }
-        let unfit = self
-            .doom_of(&resting)
-            .or((resting.group == taker.stake.0).then_some(RemoveReason::SelfTrade))
-            .or((offered == Lots::ZERO).then_some(RemoveReason::ReduceOnly));
-        if let Some(reason) = unfit {
+        let is_own = resting.group == taker.stake.0;
+        if let Some(reason) = (doom.or(is_own.then_some(RemoveReason::SelfTrade)))
+            .or((offered == Lots::ZERO).then_some(RemoveReason::ReduceOnly))
+        {
             return self.evict(slot, reason, out);
         }
         let mut lots =
             self.tradable(taker.stake, taker.side, taker.reduce_only, matched.left).min(offered);
-        if !self.is_trusted(taker.market) && self.rules.doubts_marks() {
-            let closing = self.tradable_in_doubt(taker.stake, taker.side);
-            lots =
-                lots.min(closing).min(self.tradable_in_doubt(StakeId(resting.group), resting.side));
+        let is_trusted = self.is_trusted(taker.market);
+        if !is_trusted {
+            lots = lots.min(self.tradable_in_doubt(taker.stake, taker.side));
             if lots == Lots::ZERO {
-                // Left in place, it would keep those behind it from closing too.
-                if closing > Lots::ZERO && self.rules.clears_the_book() {
-                    return self.evict(slot, RemoveReason::StalePrice, out);
-                }
                 matched.stop = Some(RemoveReason::StalePrice);
                 return;
             }
+            lots = lots.min(self.tradable_in_doubt(StakeId(resting.group), resting.side));
         }
-        if self.rules.clears_the_book() && self.within_band(&resting.order()) != resting.price {
-            return self.evict(slot, RemoveReason::PriceBand, out);
+        let (maker, deal) = self.offer(slot, &resting, lots);
+        match self.check_fit(&resting, &maker, &deal) {
+            Ok(()) => self.deal_with(taker, (slot, &resting), (&maker, &deal), matched, out),
+            // A mark that may be wrong is no ground for taking an order from the book.
+            Err(_) if !is_trusted => {
+                (matched.last_passed, matched.passed) = (Some(slot), matched.passed + 1);
+                if !is_dust {
+                    self.excuse_step(matched);
+                }
+            }
+            // Such an order is undone at no cost, and passing over a doom's orders anew is not free.
+            Err(reason) if taker.order.is_some_and(|it| it.tif == TimeInForce::FillOrKill) => {
+                self.evict(slot, reason, out);
+            }
+            Err(reason) => self.remove_unfit(slot, (&maker, &deal), reason, out),
         }
-        let deal =
-            Deal { market: taker.market, price: resting.price, lots, taker_side: taker.side };
-        let terms = *self.market_row(taker.market).terms();
+    }
+
+    /// A resting order's side of a fill of some lots.
+    pub(super) fn offer(&self, slot: Slot, resting: &Resting, lots: Lots) -> (Party, Deal) {
+        self.offer_with(self.extras_of(slot).tag, resting, lots)
+    }
+
+    #[inline(always)]
+    pub(super) fn offer_with(
+        &self,
+        tag: Option<OrderTag>,
+        resting: &Resting,
+        lots: Lots,
+    ) -> (Party, Deal) {
+        let Resting { id, client_id, market, side, price, group, lots: open, .. } = *resting;
         let maker = Party {
-            stake: StakeId(resting.group),
-            side: resting.side,
+            stake: StakeId(group),
+            side,
             kind: FillKind::Maker,
-            fee: terms.maker_fee,
-            client_id: Some(resting.client_id),
-            lots_left: resting.lots - lots,
+            fee: self.market_row(market).terms().maker_fee,
+            client_id: Some(client_id),
+            order_id: Some(id),
+            tag,
+            lots_left: open - lots.min(open),
         };
-        let (kind, fee) = match taker.client_id {
-            Some(_) => (FillKind::Taker, terms.taker_fee),
+        (maker, Deal { market, price, lots, taker_side: side.opposite() })
+    }
+
+    /// Why a resting order cannot have a fill, if it cannot.
+    #[inline(always)]
+    pub(super) fn check_fit(
+        &mut self,
+        resting: &Resting,
+        maker: &Party,
+        deal: &Deal,
+    ) -> Result<(), RemoveReason> {
+        let counted = if resting.flags.reduce_only() { 0 } else { deal.lots.0 as i64 };
+        if deal.lots == Lots::ZERO {
+            Err(RemoveReason::StalePrice)
+        } else if !self.affords(maker, deal, -counted) {
+            Err(RemoveReason::MarginShort)
+        } else if self.passes_loss_limit(resting.account, maker, deal) {
+            Err(RemoveReason::LossLimit)
+        } else if self.within_band(&resting.order()) != resting.price {
+            Err(RemoveReason::PriceBand)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// A taker's side of a fill that leaves it so many lots.
+    #[inline(always)]
+    pub(super) fn party_of(&self, taker: &Taker, lots_left: Lots) -> Party {
+        let (kind, fee) = match taker.order {
+            Some(_) => (FillKind::Taker, self.market_row(taker.market).terms().taker_fee),
             None => (FillKind::Liquidated, Ppm(0)),
         };
-        let Taker { stake, side, client_id, .. } = *taker;
-        let incoming = Party { stake, side, kind, fee, client_id, lots_left: matched.left - lots };
+        Party {
+            stake: taker.stake,
+            side: taker.side,
+            kind,
+            fee,
+            client_id: taker.order.map(|it| it.client_id),
+            order_id: taker.order.map(|it| it.id),
+            tag: taker.order.and_then(|it| it.tag),
+            lots_left,
+        }
+    }
 
-        let counted = |lots: Lots, reduce_only: bool| if reduce_only { 0 } else { lots.0 as i64 };
-        if !self.affords(&maker, &deal, -counted(lots, resting.flags.reduce_only())) {
-            return self.evict(slot, RemoveReason::MarginShort, out);
-        }
-        if self.passes_loss_limit(resting.account, &maker, &deal) {
-            return self.evict(slot, RemoveReason::LossLimit, out);
-        }
-        let still_open = counted(incoming.lots_left, taker.reduce_only);
-        if kind == FillKind::Taker && !self.affords(&incoming, &deal, still_open) {
-            matched.stop = Some(RemoveReason::MarginShort);
+    /// Trades with a fit order, unless the taker cannot afford to.
+    #[inline(always)]
+    fn deal_with(
+        &mut self,
+        taker: &Taker,
+        (slot, resting): (Slot, &Resting),
+        (maker, deal): (&Party, &Deal),
+        matched: &mut Matched,
+        out: &mut Output,
+    ) {
+        let incoming = self.party_of(taker, matched.left - deal.lots);
+        let still_open = if taker.reduce_only { 0 } else { incoming.lots_left.0 as i64 };
+        if incoming.kind == FillKind::Taker && !self.affords(&incoming, deal, still_open) {
+            matched.stop = Some(self.why_unaffordable(&incoming, deal, still_open));
             return;
         }
         match maker.lots_left {
             Lots::ZERO => self.remove_order(slot),
             left => self.resize_order(slot, left),
         }
-        matched.value += self.trade(&deal, &maker, &incoming, out);
+        matched.value += self.trade(deal, maker, &incoming, out);
         matched.left = incoming.lots_left;
-        if maker.lots_left > Lots::ZERO && self.maker_tradable(&resting) == Lots::ZERO {
+        if self.is_protected(resting.account) {
+            self.count_quote_fill(resting, deal, out);
+        }
+        if maker.lots_left > Lots::ZERO && self.maker_tradable(resting) == Lots::ZERO {
             self.evict(slot, RemoveReason::ReduceOnly, out);
         }
     }
@@ -198,8 +250,7 @@ impl Exchange {
     /// no margin. It costs the taker no step, or enough of it would keep everyone from what is behind.
     #[cold]
     fn excuse_step(&mut self, matched: &mut Matched) {
-        if self.rules.clears_the_book() && self.action.is_none() && self.block.dust < BLOCK_DUST {
-            self.block.dust += 1;
+        if self.action.is_none() && self.block.work.take(self.block.work.dust) {
             matched.steps -= 1;
         }
     }

@@ -3,10 +3,12 @@
 //! Every check comes before the first change, so a rejected operation leaves no trace.
 
 mod actions;
+mod activation;
 mod admin;
-mod bankruptcy;
 mod close;
-mod earlier;
+mod dooms;
+mod entry;
+mod fund;
 mod funding;
 mod funds;
 mod isolated;
@@ -18,26 +20,38 @@ mod matching;
 mod modify;
 mod names;
 mod orders;
+mod plain;
+mod plain_fills;
 mod prices;
+mod protection;
+mod quote;
+mod rate;
 mod settlement;
 mod step_back;
 mod sweep;
+mod takers;
 mod trade;
 mod triggers;
 mod unwind;
+mod waterfall;
 
-pub use actions::{Liquidated, OutOfWork};
-
-use crate::limits::check;
-use crate::{Exchange, Output};
+use crate::{Engine, Output};
 use kestrel_types::*;
 
-impl Exchange {
+impl Engine {
     /// Runs one operation whose rights the caller has checked, and emits exactly one result
     /// first. Opening an account ignores its owners; keys, calls and references are
     /// `NotPermitted` here, and prices count as those of key 0.
     #[inline]
-    pub fn apply(&mut self, account: AccountId, op: &Op, out: &mut Output) {
+    pub(crate) fn apply(&mut self, account: AccountId, op: &Op, out: &mut Output) {
+        if !self.apply_plainly(account, op, out) {
+            self.apply_in_full(account, op, out);
+        }
+    }
+
+    /// The same, for an operation that [`Self::apply_plainly`] has declined.
+    pub(crate) fn apply_in_full(&mut self, account: AccountId, op: &Op, out: &mut Output) {
+        self.make_way(account, op, out);
         let stakes = self.stakes.len();
         if let Err(reason) = self.run(account, op, out) {
             self.reject(account, op, reason, out);
@@ -69,6 +83,10 @@ impl Exchange {
                 self.modify(account, modify, out)
             }
             Op::CancelAll { market } => self.cancel_all(account, *market, out),
+            Op::Quote(ladder) => self.quote_ladder(account, ladder, out),
+            Op::Protect { market, protection } => {
+                self.protect(account, *market, protection.as_deref().copied(), out)
+            }
             Op::SetDeadMan { at } => self.set_dead_man(account, *at, out),
             Op::SetLeverage { market, leverage, mode } => {
                 self.count_op(account)?;
@@ -91,6 +109,9 @@ impl Exchange {
             | Op::Call(_)
             | Op::Move(_)
             | Op::SetViewer { .. }
+            | Op::CancelOnDisconnect(_)
+            | Op::Disconnect { .. }
+            | Op::ReserveMemory { .. }
             | Op::ExpireCall { .. } => Err(Reject::NotPermitted),
         }
     }
@@ -105,47 +126,6 @@ impl Exchange {
         out.events.push((account, Event::Rejected { client_id, reason }));
     }
 
-    /// Counts an operation towards the account's rate limit. Programs pay gas instead.
-    #[inline]
-    fn count_op(&mut self, account: AccountId) -> Result<(), Reject> {
-        if self.action.is_some() {
-            return Ok(());
-        }
-        let account = &mut self.accounts[account.0 as usize];
-        let before = if account.ops_stamp == self.block.stamp { account.ops } else { 0 };
-        (account.ops, account.ops_stamp) = (before.saturating_add(1), self.block.stamp);
-        check(before < self.venue.limits.ops_per_block_max, Reject::RateLimit)
-    }
-}
-
-impl Output {
-    /// Builds an event in place, by making room first. Building it on the stack and copying it
-    /// stalls the processor, which cannot forward narrow stores to a wide load.
-    #[inline(always)]
-    fn emit(&mut self, account: AccountId, event: impl FnOnce() -> Event) {
-        while self.events.len() == self.events.capacity() {
-            self.events.reserve(1);
-        }
-        self.events.push((account, event()));
-    }
-
-    fn done(&mut self, account: AccountId) {
-        self.events.push((account, Event::Done));
-    }
-
-    fn transfer(&mut self, account: AccountId, amount: Atoms, reason: TransferReason) {
-        if amount != Atoms::ZERO {
-            self.events.push((account, Event::Transfer { amount: Box::new(amount), reason }));
-        }
-    }
-
-    fn removed(&mut self, account: AccountId, order: &Order, reason: RemoveReason) {
-        let Order { client_id, market, lots, .. } = *order;
-        self.emit(account, || Event::Removed { client_id, market, lots, reason });
-    }
-}
-
-impl Exchange {
     /// Runs `attempt`, and undoes it and its output if it fails.
     fn all_or_nothing<T, E>(
         &mut self,

@@ -1,21 +1,21 @@
 //! A replace that states the whole order, and only ever adds liquidity.
 
 use crate::limits::check;
-use crate::{Exchange, Output};
+use crate::{Engine, Output};
 use kestrel_types::*;
 
-impl Exchange {
+impl Engine {
     pub(super) fn modify(
         &mut self,
         account: AccountId,
         modify: &Modify,
         out: &mut Output,
     ) -> Result<(), Reject> {
-        let Order { market, side, price, lots, .. } = modify.order;
+        let Order { price, lots, .. } = modify.order;
         if let Some(live) = self.order(account, &modify.name) {
             check(modify.fits(&live.order, &live.extras), Reject::SettingOutOfRange)?;
             let waits = live.extras.trigger.is_some();
-            check(waits || self.books.crossed(market, side, price).is_none(), Reject::WouldCross)?;
+            check(waits || !self.would_trade(&modify.order), Reject::WouldCross)?;
         }
         self.replace(account, &modify.name, price, lots, out)
     }

@@ -1,18 +1,12 @@
 //! What the oracle keys do, and the jumps that count at a close.
 
-use crate::state::{Feed, Market, Quote};
-use crate::{Exchange, Output};
+use crate::state::{Feed, Market};
+use crate::{Engine, Output};
 use kestrel_types::*;
 
-impl Market {
-    fn take_mark(&mut self, quote: Quote) {
-        (self.mark, self.mark_time) = (quote.price, quote.time.max(self.mark_time));
-    }
-}
-
-impl Exchange {
+impl Engine {
     /// Takes one oracle key's prices. The caller tells of a rejection.
-    pub fn quote_prices(
+    pub(crate) fn quote_prices(
         &mut self,
         key: KeyId,
         prices: &[(MarketId, Ticks)],
@@ -21,22 +15,17 @@ impl Exchange {
         for &(market, price) in prices {
             self.known_market(market)?.check_price(price)?;
         }
-        let (time, is_guarded) = (self.venue.time, self.rules.guards_prices());
-        let count = self.counter();
+        let (time, count) = (self.venue.time, self.counter());
         self.reprice(prices.iter().copied(), |market, price| {
-            if is_guarded {
-                market.feed.vote(Vote { key, price, time });
-                count(market);
-            } else {
-                (market.mark, market.mark_time) = (price, time);
-            }
+            market.feed.vote(Vote { key, price, time });
+            count(market);
         });
         out.done(AccountId::VENUE);
         Ok(())
     }
 
     /// Drops a revoked key's prices, and with them any jump that rested on them.
-    pub fn forget_oracle(&mut self, key: KeyId) {
+    pub(crate) fn forget_oracle(&mut self, key: KeyId) {
         let has_voted =
             |id: &MarketId| self.market_row(*id).feed.votes.iter().any(|it| it.key == key);
         let (voted, count): (Vec<_>, _) =
@@ -59,7 +48,7 @@ impl Exchange {
     /// Makes marks of the jumps that have stood, now that this much more time has passed.
     pub(super) fn let_jumps_stand(&mut self, passed: Millis) {
         let (now, wait) = (self.venue.time, self.guards.jump_wait);
-        let confirmed_since = self.rules.confirms_jumps().then_some(self.trust_rule().since);
+        let confirmed_since = Some(self.trust_rule().since);
         let stand = |(id, market): (MarketId, &mut Market)| {
             Some((id, market.feed.stand(market.mark, now, passed, wait, confirmed_since)?))
         };
@@ -81,7 +70,9 @@ impl Exchange {
     fn counter(&self) -> impl Fn(&mut Market) + use<> {
         let (now, since, guards) = (self.venue.time, self.trust_rule().since, self.guards);
         move |market| {
-            if let Some(quote) = market.feed.count(market.mark, now, since, &guards) {
+            if let Some(quote) =
+                market.feed.count(market.mark, now, since, &guards, Some(guards.jump))
+            {
                 market.take_mark(quote);
             }
         }
@@ -93,7 +84,8 @@ impl Exchange {
         items: impl Iterator<Item = (MarketId, T)> + Clone,
         change: impl Fn(&mut Market, T),
     ) {
-        self.move_marks(|markets| {
+        self.block.is_waterfall_due = true;
+        self.revalue(|markets| {
             for (id, item) in items.clone() {
                 let market = markets.market(id);
                 if market.status != MarketStatus::Settled {

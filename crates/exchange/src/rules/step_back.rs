@@ -1,10 +1,10 @@
 //! Brings back a venue whose time has run ahead. See `docs/time.md`.
 
-use crate::Exchange;
+use crate::Engine;
 use crate::state::{AccountRow, SteppedBack};
 use kestrel_types::*;
 
-impl Exchange {
+impl Engine {
     /// Sets the time back, along with every time that the state holds.
     pub(super) fn step_back(&mut self, to: Millis) {
         let (from, limits) = (self.venue.time, self.venue.limits);
@@ -29,15 +29,10 @@ impl Exchange {
         }
     }
 
-    /// The time that programs see, which never goes back.
-    pub fn program_time(&self) -> Millis {
-        self.venue.program_time()
-    }
-
     /// Each close does this. A test bench may too, in place of a day's closes. The count starts from
     /// the first close at which there is an account, whose time a client has seen and can replay.
-    pub fn advance_program_time(&mut self, by: Millis) {
-        if self.rules.programs_count_blocks() && self.account_count() > 1 {
+    pub(crate) fn advance_program_time(&mut self, by: Millis) {
+        if self.account_count() > 1 {
             let counted = self.venue.for_programs.time.map(|time| time + by);
             self.venue.for_programs.time = counted.or(Some(self.program_time()));
         }

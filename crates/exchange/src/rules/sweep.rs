@@ -1,8 +1,8 @@
 //! Removing many orders at once: cancel-all, the dead-man switch, and what they carry over.
 
 use crate::limits::*;
-use crate::state::{AccountRow, Doom, StakeId};
-use crate::{Exchange, Output};
+use crate::state::{AccountRow, Phase, StakeId};
+use crate::{Engine, HINT_DISTANCE, Output};
 use kestrel_book::Books;
 use kestrel_types::*;
 use smallvec::SmallVec;
@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 /// How many orders ahead of a sweep their cache misses start.
 const SCOUT_LEAD: usize = 6;
 
-impl Exchange {
+impl Engine {
     pub(super) fn cancel_all(
         &mut self,
         account: AccountId,
@@ -20,21 +20,50 @@ impl Exchange {
         market.map(|market| self.known_market(market)).transpose()?;
         out.done(account);
         match market.map(|market| self.find_stake(account, market)) {
-            None => self.sweep_account(account, RemoveReason::CancelAll, out),
+            None => self.cancel_everywhere(account, out),
             Some(Some(stake)) => self.sweep_stake(stake, RemoveReason::CancelAll, out),
             Some(None) => {}
         }
         Ok(())
     }
 
-    fn sweep_account(&mut self, account: AccountId, reason: RemoveReason, out: &mut Output) {
+    /// It is never refused. But it counts, and has nothing to look for unless an order came since.
+    fn cancel_everywhere(&mut self, account: AccountId, out: &mut Output) {
+        let is_repeat = self.block.swept.get(&account).is_some_and(|&ops| {
+            ops == self.ops_of(account) || ops >= self.limits_of(account).ops_per_block_max
+        });
+        _ = self.count_ops(account, self.ops_to_walk(account));
+        if !is_repeat || self.action.is_some() {
+            self.sweep_account(account, RemoveReason::CancelAll, out);
+        }
+        if self.action.is_none() && self.accounts[account.0 as usize].open_orders > 0 {
+            self.block.swept.insert(account, self.ops_of(account));
+        }
+    }
+
+    pub(super) fn sweep_account(
+        &mut self,
+        account: AccountId,
+        reason: RemoveReason,
+        out: &mut Output,
+    ) {
         if self.accounts[account.0 as usize].open_orders == 0 {
             return;
         }
+        self.stake_ids(account).for_each(|stake| self.stakes.prefetch(stake));
         // Sweeping changes the account's list.
         let has_orders = |&stake: &StakeId| self.stakes.orders(stake).first().is_some();
         let stakes: SmallVec<[_; 16]> = self.stake_ids(account).filter(has_orders).collect();
-        stakes.into_iter().for_each(|stake| self.sweep_stake(stake, reason, out));
+        for group in stakes.chunks(HINT_DISTANCE) {
+            if !self.block.work.is_spent(Phase::Removals) {
+                let fronts = group.iter().filter_map(|&stake| self.stakes.orders(stake).first());
+                self.books.expect_sweeps(
+                    &mut fronts.collect::<SmallVec<[_; HINT_DISTANCE]>>(),
+                    SCOUT_LEAD,
+                );
+            }
+            group.iter().for_each(|&stake| self.sweep_stake(stake, reason, out));
+        }
     }
 
     /// Removes a stake's orders while the block has removals left, and dooms the rest.
@@ -51,52 +80,11 @@ impl Exchange {
             if !self.spend_work() {
                 return;
             }
-            if self.action.is_none() {
-                if self.block.removals == BLOCK_REMOVALS {
-                    let key = self.stakes.key(stake);
-                    return self
-                        .set_doom(key, Some(Doom { through: self.venue.last_order, reason }));
-                }
-                self.block.removals += 1;
+            if self.action.is_none() && !self.block.work.take(Phase::Removals) {
+                return self.doom_all(stake, reason);
             }
             self.evict(slot, reason, out);
         }
-    }
-
-    /// Stakes take turns, so that a small cancel-all does not wait for the end of a huge one.
-    pub(super) fn remove_doomed(&mut self, out: &mut Output) {
-        let turn = if self.rules.takes_turns() { DOOMED_TURN } else { CLOSE_DOOMED };
-        let (mut left, mut from) = (CLOSE_DOOMED, std::mem::take(&mut self.venue.turns.doomed));
-        while let Some((&key, &doom)) =
-            self.dooms.range(from..).next().or(self.dooms.first_key_value())
-        {
-            let (stake, left_after) = (self.stake_id(key.0, key.1), left.saturating_sub(turn));
-            let first = |it: &Self| {
-                it.stakes
-                    .orders(stake)
-                    .first()
-                    .filter(|&slot| it.books.get(slot).id <= doom.through)
-            };
-            if left == 0 && first(self).is_some() {
-                if self.rules.takes_turns() {
-                    self.venue.turns.doomed = key;
-                }
-                return;
-            }
-            while left > left_after
-                && let Some(slot) = first(self)
-            {
-                left -= 1;
-                self.evict(slot, doom.reason, out);
-            }
-            if first(self).is_none() {
-                self.set_doom(key, None);
-            }
-            if self.rules.takes_turns() {
-                from = (key.0, MarketId(key.1.0 + 1));
-            }
-        }
-        self.books.forget_passed();
     }
 
     pub(super) fn set_dead_man(
@@ -112,10 +100,12 @@ impl Exchange {
     }
 
     pub(super) fn fire_dead_men(&mut self, out: &mut Output) {
-        for _ in 0..CLOSE_DEAD_MEN {
+        while !self.block.work.is_spent(Phase::DeadMen) {
             let due = self.dead_men.first().filter(|(at, _)| *at <= self.venue.time);
             let Some(&(_, account)) = due else { return };
             self.set_account(account, AccountRow { dead_man: None, ..*self.account_row(account) });
+            let stakes = self.stake_count(account) / WIDE_STAKES;
+            self.block.work.spend(Phase::DeadMen, 1 + stakes as u32);
             self.sweep_account(account, RemoveReason::DeadMan, out);
         }
     }

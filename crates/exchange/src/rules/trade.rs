@@ -2,10 +2,11 @@
 
 use crate::limits::NEAR_THE_MARK;
 use crate::math;
-use crate::state::{Effect, Reach, StakeId, Standing};
-use crate::{Exchange, Output};
+use crate::state::{Effect, Market, Pool, Reach, StakeId, Standing};
+use crate::{Engine, Output};
 use kestrel_types::*;
 
+#[derive(Clone, Copy)]
 pub(super) struct Deal {
     pub market: MarketId,
     pub price: Ticks,
@@ -14,54 +15,134 @@ pub(super) struct Deal {
 }
 
 /// One side of a deal.
+#[derive(Clone, Copy)]
 pub(super) struct Party {
     pub stake: StakeId,
     pub side: Side,
     pub kind: FillKind,
     pub fee: Ppm,
     pub client_id: Option<ClientOrderId>,
+    pub order_id: Option<OrderId>,
+    pub tag: Option<OrderTag>,
     pub lots_left: Lots,
 }
 
-impl Exchange {
+/// Whether a check takes off the loss in doubt.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Doubts {
+    Counted,
+    Ignored,
+}
+
+impl Party {
+    #[inline(always)]
+    fn bought(&self, deal: &Deal) -> i64 {
+        math::sign(self.side) * deal.lots.0 as i64
+    }
+
+    /// What it pays over the mark. Realised profit and funding only move within its pool.
+    #[inline(always)]
+    fn loss(&self, deal: &Deal, market: &Market) -> Atoms {
+        market.value(self.bought(deal), deal.price) - market.value(self.bought(deal), market.mark)
+    }
+
+    #[inline(always)]
+    fn fee(&self, deal: &Deal, market: &Market) -> Atoms {
+        math::share(market.value(deal.lots.0 as i64, deal.price), self.fee)
+    }
+
+    fn is_resting(&self) -> bool {
+        self.kind == FillKind::Maker && self.client_id.is_some()
+    }
+}
+
+impl Engine {
+    #[inline(always)]
+    pub(super) fn doubt_if(&mut self, doubts: Doubts, pool: Pool) -> Atoms {
+        if doubts == Doubts::Counted { self.loss_in_doubt(pool) } else { Atoms::ZERO }
+    }
+
     /// Whether a party can afford a deal, after which its open size differs by `open`.
+    #[inline(always)]
     pub(super) fn affords(&mut self, party: &Party, deal: &Deal, open: i64) -> bool {
-        let (position, market) = (self.position(party.stake), self.market_row(deal.market));
-        let bought = math::sign(party.side) * deal.lots.0 as i64;
-        let shrinks = deal.lots <= position.closable(party.side);
-        if !shrinks && (position.lots + bought).unsigned_abs() > market.terms().position_max.0 {
+        self.affords_with(Doubts::Counted, party, deal, open)
+    }
+
+    /// Whether the market's limits would let the deal add to a position.
+    #[inline(always)]
+    pub(super) fn has_room_to_open(&self, party: &Party, deal: &Deal) -> bool {
+        let market = self.market_row(deal.market);
+        // Open interest rises only with a fill that opens for both parties.
+        market.allows((self.position(party.stake).lots + party.bought(deal)).abs())
+            && (party.kind != FillKind::Taker || market.has_room_for(deal.lots))
+    }
+
+    #[inline(always)]
+    fn more_margin(&self, party: &Party, deal: &Deal, open: i64) -> Atoms {
+        let (before, bought) = (self.stakes.reach(party.stake), party.bought(deal));
+        let after = Reach { sides: [before.sides[0] + bought, before.sides[1] - bought], ..before };
+        let market = self.market_row(deal.market);
+        before.more_initial(market, before.exposure(), after.exposure_with(party.side, open))
+    }
+
+    #[cold]
+    pub(super) fn why_unaffordable(
+        &mut self,
+        party: &Party,
+        deal: &Deal,
+        open: i64,
+    ) -> RemoveReason {
+        match self.affords_with(Doubts::Ignored, party, deal, open) {
+            true => RemoveReason::StalePrice,
+            false => RemoveReason::MarginShort,
+        }
+    }
+
+    fn affords_with(&mut self, doubts: Doubts, party: &Party, deal: &Deal, open: i64) -> bool {
+        let shrinks = deal.lots <= self.position(party.stake).closable(party.side);
+        if !shrinks && !self.has_room_to_open(party, deal) {
             return false;
         }
-        let before = self.stakes.reach(party.stake);
-        let after = Reach { sides: [before.sides[0] + bought, before.sides[1] - bought], ..before };
-        let margin = after.initial(market, after.exposure_with(party.side, open))
-            - before.initial(market, before.exposure());
-        // Realised profit and funding only move within the pool. It loses what it pays over the mark.
-        let loss = market.value(bought, deal.price) - market.value(bought, market.mark);
-        let fee = math::share(market.value(deal.lots.0 as i64, deal.price), party.fee);
+        let (market, bought) = (self.market_row(deal.market), party.bought(deal));
+        let (loss, fee) = (party.loss(deal, market), party.fee(deal, market));
+        let margin = self.more_margin(party, deal, open);
         let pool = self.pool_of(party.stake);
-        if self.surely_has_free(pool, margin + loss + fee) {
+        let doubt = self.doubt_if(doubts, pool);
+        if self.has_free(pool, margin + loss + fee + doubt) {
             return true;
-        }
-        if !self.rules.counts_losses_from_marks() {
-            return shrinks && self.may_shrink_2(party, deal, fee);
         }
         // A price that is soon corrected must neither take a resting order from the book nor keep
         // anyone from closing. So doubt only stops a fill that gives money away.
         let market = self.market_row(deal.market);
         let is_near = loss <= math::share(market.value(bought.abs(), market.mark), NEAR_THE_MARK);
-        let rests = party.kind == FillKind::Maker && party.client_id.is_some();
-        if rests && is_near && self.has_free(pool, margin + loss + fee) {
-            return true;
+        let doubt = if is_near { Atoms::ZERO } else { doubt };
+        if party.is_resting() {
+            let cost = loss + fee + doubt;
+            if self.has_free(pool, margin + cost)
+                || self.stays_isolated_and_sound(party, bought, cost)
+            {
+                return true;
+            }
         }
         if !shrinks {
-            let own = self.margin_of(party.stake, deal.lots) + loss + fee;
-            return self.backing(party.stake, margin + loss + fee, own).is_some();
+            let most = self.margin_of(party.stake, deal.lots + party.lots_left) + loss + fee;
+            return !party.is_resting()
+                && self.can_back(party.stake, margin + loss + fee, most, doubts);
         }
-        let doubt = if is_near { Atoms::ZERO } else { self.loss_in_doubt(pool) };
+        let standing = self.solvency(pool) - Standing::of_collateral(doubt);
         let (market, held) = (self.market_row(deal.market), self.position(party.stake).size());
-        let standing = self.standing(pool) - Standing::of_collateral(doubt);
         loss + fee <= standing.cushion(market, held, deal.lots)
+            && (standing.equity >= Atoms::ZERO || !self.judge(pool).is_bankrupt())
+    }
+
+    /// A resting order's fill takes nothing from the cross pool, so maintenance margin is enough.
+    fn stays_isolated_and_sound(&self, party: &Party, bought: i64, cost: Atoms) -> bool {
+        self.stakes.is_isolated(party.stake) && {
+            let market = self.market_row(self.stakes.key(party.stake).1);
+            let value = market.value((self.position(party.stake).lots + bought).abs(), market.mark);
+            let equity = self.standing(Pool::Isolated(party.stake)).equity;
+            equity - cost >= math::share(value, market.terms().maintenance)
+        }
     }
 
     /// Settles a deal, and returns its value.
@@ -72,29 +153,78 @@ impl Exchange {
         taker: &Party,
         out: &mut Output,
     ) -> Atoms {
+        self.note_trade(deal, out);
+        self.fill(deal, maker, out);
+        self.fill(deal, taker, out);
+        self.market_row(deal.market).value(deal.lots.0 as i64, deal.price)
+    }
+
+    #[inline(always)]
+    pub(super) fn note_trade(&mut self, deal: &Deal, out: &mut Output) {
         let Deal { market, price, lots, taker_side } = *deal;
         self.journal.trades.push(market);
         let row = self.market_mut(market);
         row.last_trade.0 += 1;
         out.trades.push(Trade { market, seq: row.last_trade, price, lots, taker_side });
-        let value = row.value(lots.0 as i64, price);
-        self.fill(deal, maker, math::share(value, maker.fee), out);
-        self.fill(deal, taker, math::share(value, taker.fee), out);
-        value
     }
 
-    fn fill(&mut self, deal: &Deal, party: &Party, fee: Atoms, out: &mut Output) {
+    /// `closable` is how much of its position the party could close before the deal.
+    #[inline(always)]
+    pub(super) fn note_if_ending(&mut self, party: &Party, deal: &Deal, closable: Lots) {
+        if (Lots(1)..=deal.lots).contains(&closable) {
+            self.ended.push((party.stake, party.side));
+        }
+    }
+
+    /// Notes a fill for the reads of later calls.
+    #[inline(always)]
+    pub(super) fn note_fill(&mut self, account: AccountId, party: &Party, deal: &Deal, fee: Atoms) {
+        if self.action.is_some() {
+            let (Deal { market, price, lots, .. }, side) = (*deal, party.side);
+            self.journal.effects.push((account, Effect::Fill { market, side, price, lots, fee }));
+        }
+    }
+
+    /// A party's part in the market's last trade, which has left it a position of `held` lots.
+    #[inline(always)]
+    pub(super) fn fill_of(
+        &self,
+        party: &Party,
+        deal: &Deal,
+        [fee, realised]: [Atoms; 2],
+        held: i64,
+    ) -> Fill {
         let Deal { market, price, lots, .. } = *deal;
-        let Party { stake, side, kind, client_id, lots_left, .. } = *party;
+        let Party { side, kind, client_id, order_id, tag, lots_left, .. } = *party;
+        let (trade, position) = (self.market_row(market).last_trade, NetLots(held));
+        Fill {
+            client_id,
+            order_id,
+            tag,
+            market,
+            trade,
+            side,
+            price,
+            lots,
+            lots_left,
+            kind,
+            fee,
+            realised,
+            position,
+        }
+    }
+
+    fn fill(&mut self, deal: &Deal, party: &Party, out: &mut Output) {
+        let fee = party.fee(deal, self.market_row(deal.market));
+        let Deal { market, price, lots, .. } = *deal;
+        let Party { stake, side, .. } = *party;
         let funding = self.position(stake).funding(self.market_row(market));
         if funding != Atoms::ZERO {
             self.count_funding(stake, funding);
         }
         let (account, mut position) = (self.stakes.key(stake).0, *self.position(stake));
-        let needs_backing = position.isolated && lots > position.closable(side);
-        if (Lots(1)..=lots).contains(&position.closable(side)) && self.rules.clears_leftovers() {
-            self.ended.push((stake, side));
-        }
+        let grows = lots > position.closable(side);
+        self.note_if_ending(party, deal, position.closable(side));
         let proceeds = position.fill(self.market_row(market), side, price, lots);
         self.meter_fill(account, party, deal, fee);
         self.meter_funding(account, proceeds.funding);
@@ -103,33 +233,19 @@ impl Exchange {
         self.add_collateral(pool, proceeds.funding + proceeds.realised - fee);
         self.venue.funding -= proceeds.funding;
         self.venue.fees += fee;
-        if self.action.is_some() {
-            self.journal.effects.push((account, Effect::Fill { market, side, price, lots, fee }));
-        }
-        if needs_backing {
-            let (row, bought) = (self.market_row(market), math::sign(side) * lots.0 as i64);
-            let loss = row.value(bought, price) - row.value(bought, row.mark);
-            self.back_fill(party, self.margin_of(stake, lots) + loss + fee);
+        self.note_fill(account, party, deal, fee);
+        if position.isolated {
+            if grows && !party.is_resting() {
+                let loss = party.loss(deal, self.market_row(market));
+                self.back_fill(stake, self.margin_of(stake, lots) + loss + fee);
+            }
+            self.trim_borrowed(stake);
         }
         if proceeds.funding != Atoms::ZERO {
             let before = position.lots - math::sign(side) * lots.0 as i64;
             self.tell_funding(account, market, before, proceeds.funding, out);
         }
-        let fill = Fill {
-            client_id,
-            market,
-            trade: self.market_row(market).last_trade,
-            side,
-            price,
-            lots,
-            lots_left,
-            kind,
-            fee,
-            realised: proceeds.realised,
-            position: NetLots(position.lots),
-        };
-        let fill = Box::new(fill);
-        out.emit(account, || Event::Filled(fill));
+        out.filled(account, self.fill_of(party, deal, [fee, proceeds.realised], position.lots));
     }
 
     /// Closes two opposite positions against each other, without fees.
@@ -150,10 +266,14 @@ impl Exchange {
                 kind,
                 fee: Ppm(0),
                 client_id: None,
+                order_id: None,
+                tag: None,
                 lots_left,
             }
         };
         let (first, second) = (party(first), party(second));
+        // In a takeover the first party has no position to close.
+        let first = Party { side: second.side.opposite(), ..first };
         self.trade(deal, &first, &second, out);
     }
 }

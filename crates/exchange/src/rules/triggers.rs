@@ -1,9 +1,9 @@
 //! Firing stops and take-profits. Markets take turns, and within a market accounts do.
+//! One that is held up waits as *unfinished*, and goes on at the next close.
 
-use super::orders::Incoming;
-use crate::limits::CLOSE_TRIGGER_WORK;
-use crate::state::{Firing, StakeId};
-use crate::{Exchange, Output};
+use super::entry::Incoming;
+use crate::state::{Firing, Phase, StakeId};
+use crate::{Engine, Output};
 use kestrel_book::{Resting, Slot};
 use kestrel_types::*;
 use std::collections::{BTreeSet, VecDeque};
@@ -16,8 +16,16 @@ struct Pass {
     served: BTreeSet<AccountId>,
 }
 
-impl Exchange {
+impl Incoming<'_> {
+    /// Whether it waits for the next close once its matching has stopped for this reason.
+    pub fn goes_on_after(&self, stop: RemoveReason) -> bool {
+        self.fired.is_some() && matches!(stop, RemoveReason::WorkLimit | RemoveReason::StalePrice)
+    }
+}
+
+impl Engine {
     pub(super) fn fire_triggers(&mut self, out: &mut Output) {
+        self.finish_triggers(out);
         let pass = |market| {
             let mark = self.live_mark(market)?;
             Some(Pass { market, mark, from: Firing::START, served: BTreeSet::new() })
@@ -25,29 +33,19 @@ impl Exchange {
         let mut passes: VecDeque<Pass> = self.market_ids().filter_map(pass).collect();
         let first = std::mem::take(&mut self.venue.turns.triggers);
         passes.rotate_left(passes.partition_point(|pass| pass.market < first));
-        let (steps_before, mut fired) = (self.block.steps, 0);
         while let Some(mut pass) = passes.pop_front() {
             let Some(slot) = self.next_due(&mut pass) else { continue };
-            if fired + self.block.steps - steps_before >= CLOSE_TRIGGER_WORK {
-                if self.rules.takes_turns() {
-                    self.venue.turns.triggers = pass.market;
-                }
+            if !self.block.work.take(Phase::Triggers) {
+                self.venue.turns.triggers = pass.market;
                 return;
             }
-            fired += 1;
-            if let Err(reason) = self.fire(slot, out) {
-                self.evict(slot, reason, out);
-            }
-            self.return_vacated();
-            if self.rules.takes_turns() { passes.push_back(pass) } else { passes.push_front(pass) }
+            self.fire(slot, out);
+            passes.push_back(pass);
         }
     }
 
     /// At the end of a pass it begins the next.
     fn next_due(&self, pass: &mut Pass) -> Option<Slot> {
-        if !self.rules.takes_turns() {
-            return self.first_waiting(pass.market, Some(pass.mark));
-        }
         loop {
             match self.waiting.first(pass.market, pass.from, Some(pass.mark)) {
                 Some((place, slot)) => {
@@ -62,24 +60,103 @@ impl Exchange {
         }
     }
 
-    fn fire(&mut self, slot: Slot, out: &mut Output) -> Result<(), RemoveReason> {
-        let waiting @ Resting { account, client_id, market, .. } = self.books.get(slot);
-        self.doom_of(&waiting).map_or(Ok(()), Err)?;
-        let incoming = Incoming {
+    /// They have a budget of their own, as doubt can hold up any number of them for days.
+    fn finish_triggers(&mut self, out: &mut Output) {
+        let first = std::mem::take(&mut self.venue.turns.unfinished);
+        let mut skipped = None;
+        for (mut from, to) in [(first, None), (Default::default(), Some(first))] {
+            while let Some((place @ (market, id), slot)) = self.waiting.first_unfinished(from)
+                && to.is_none_or(|to| place < to)
+            {
+                if !self.block.work.take(Phase::Unfinished) {
+                    self.venue.turns.unfinished = place;
+                    return;
+                }
+                from = (market, OrderId(id.0 + 1));
+                if self.live_mark(market).is_none() {
+                    continue;
+                }
+                let is_retry = self.books.get(slot).flags.tif() == TimeInForce::FillOrKill;
+                if is_retry && self.block.work.is_spent(Phase::Retries) {
+                    skipped.get_or_insert(place);
+                } else {
+                    self.fire(slot, out);
+                }
+            }
+        }
+        self.venue.turns.unfinished = skipped.unwrap_or_default();
+    }
+
+    fn fire(&mut self, slot: Slot, out: &mut Output) {
+        let waiting @ Resting { account, client_id, market, lots, .. } = self.books.get(slot);
+        let extras = self.extras_of(slot);
+        let incoming = &Incoming {
             account,
             stake: StakeId(waiting.group),
             order: &waiting.order(),
-            extras: &OrderExtras { trigger: None, ..self.extras_of(slot) },
+            extras: &OrderExtras { trigger: None, ..extras },
             replaces: Some(slot),
+            fired: extras.trigger,
         };
         let triggered = |order_id| Event::Triggered { client_id, market, order_id };
-        self.enter(&incoming, triggered, out).map_err(|reject| match reject {
-            Reject::WouldIncrease => RemoveReason::ReduceOnly,
-            Reject::StalePrice if self.rules.doubts_marks() => RemoveReason::StalePrice,
-            Reject::MarginShort | Reject::PositionLimit | Reject::StalePrice => {
-                RemoveReason::MarginShort
+        let is_new = !extras.trigger.is_some_and(Firing::is_unfinished);
+        if let Some(reason) = self.doom_of(&waiting) {
+            self.evict(slot, reason, out);
+        } else if let Err(reject) = match is_new {
+            true => self.enter(incoming, triggered, out),
+            false => self.go_on(incoming, slot, triggered, out),
+        } {
+            match reject {
+                Reject::StalePrice if is_new => {
+                    self.accept(incoming, triggered, out);
+                    self.leave_unfinished(incoming, lots);
+                }
+                Reject::StalePrice => {}
+                Reject::WouldIncrease => self.evict(slot, RemoveReason::ReduceOnly, out),
+                Reject::MarginShort | Reject::PositionLimit => {
+                    self.evict(slot, RemoveReason::MarginShort, out);
+                }
+                _ => self.evict(slot, RemoveReason::Unfilled, out),
             }
-            _ => RemoveReason::Unfilled,
-        })
+        }
+        self.return_vacated();
+    }
+
+    /// Lets the rest of the order that has just been accepted wait for the next close.
+    #[cold]
+    pub(super) fn leave_unfinished(&mut self, incoming: &Incoming, lots: Lots) {
+        let trigger = incoming.fired.map(Firing::unfinished);
+        self.rest(
+            &Incoming { extras: &OrderExtras { trigger, ..*incoming.extras }, ..*incoming },
+            lots,
+        );
+    }
+
+    /// It keeps its id and tells nothing, so that one which doubt holds up fills no stream.
+    fn go_on(
+        &mut self,
+        incoming: &Incoming,
+        slot: Slot,
+        triggered: impl FnOnce(OrderId) -> Event,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        let Resting { id, lots: before, .. } = self.books.get(slot);
+        self.check_entry(incoming)?;
+        let (lots, stop) = self.execute(incoming, |_, _| id, out)?;
+        if Lots::ZERO < lots && lots < before {
+            self.resize_order(slot, lots);
+        }
+        match stop {
+            _ if lots == Lots::ZERO => self.withdraw_order(slot),
+            Some(why) if incoming.goes_on_after(why) => {}
+            Some(why) => self.evict(slot, why, out),
+            // A queue is in the order of its ids.
+            None => {
+                self.accept(incoming, triggered, out);
+                self.rest(incoming, lots);
+            }
+        }
+        self.clear_leftovers(out);
+        Ok(())
     }
 }

@@ -1,18 +1,22 @@
 //! Closing the same part of every position of an account, as a fund does for a leaver.
 //!
 //! Only matching knows what a book can take. So all of the part is tried, and if a book falls short,
-//! that is undone and the part that it did take is closed everywhere.
+//! that is undone and the part that it did take is closed everywhere. A part is first moved to where
+//! whole lots keep the positions in proportion, or rounding could take one leg of a hedge.
 
-use super::actions::OutOfWork;
 use super::trade::{Deal, Party};
 use crate::limits::*;
 use crate::math::{self, MILLION};
-use crate::state::StakeId;
-use crate::{Exchange, Output};
-use kestrel_abi::{CARRIES_MAX, CLOSING_ID, Carry, Unwind, Unwound, WHOLE, manner};
+use crate::state::{Pool, StakeId};
+use crate::{Engine, OutOfWork, Output};
+use kestrel_abi::{CARRIES_MAX, CLOSING_ID, Carry, DEFERRED, Unwind, Unwound, WHOLE, manner};
 use kestrel_types::*;
 
 const ONE: i128 = WHOLE as i128;
+/// Rounding up may take this fraction of the equity that stays from one position.
+const UNEVEN_RATIO: i128 = 50;
+/// How often a part is moved, before it goes to all or nothing.
+const EVENING_ROUNDS: usize = 16;
 
 /// One position. What is due of it is counted in parts of a lot.
 struct Leg {
@@ -20,8 +24,9 @@ struct Leg {
     market: MarketId,
     held: i128,
     lot_value: i128,
+    /// Negative if earlier unwindings were rounded up.
     carried: i128,
-    /// Whether a fraction of a lot may be carried on.
+    /// Whether it is rounded down.
     carries: bool,
     limit: Ticks,
     /// What the last attempt closed, and whether it ran out of steps.
@@ -31,12 +36,26 @@ struct Leg {
 }
 
 impl Leg {
+    /// What was carried, and this part of the rest.
     fn due(&self, part: i128) -> i128 {
-        (self.held * part + self.carried).min(self.held * ONE)
+        let due = self.held * part + math::ceil(self.carried * (ONE - part), WHOLE as i64);
+        due.min(self.held * ONE)
     }
 
     fn lots(&self, part: i128) -> i128 {
-        (self.due(part) + if self.carries { 0 } else { ONE - 1 }) / ONE
+        (self.due(part).max(0) + if self.carries { 0 } else { ONE - 1 }) / ONE
+    }
+
+    /// The largest part of which no more than these lots are due.
+    fn part_at(&self, lots: i128) -> i128 {
+        let (stays, rest) = ((self.held - lots) * ONE, self.held * ONE - self.carried);
+        if stays <= 0 {
+            ONE
+        } else if stays >= rest {
+            0
+        } else {
+            ONE - math::pro_rata(Atoms(ONE), Atoms(stays), Atoms(rest)).0
+        }
     }
 
     fn value(&self, parts: i128) -> Atoms {
@@ -52,9 +71,31 @@ struct Unwinding<'a> {
     heir: AccountId,
     legs: Vec<Leg>,
     steps: u64,
+    /// The account's before, or 0 if that was less.
+    equity: Atoms,
 }
 
 impl Unwinding<'_> {
+    /// The nearest part, up or down, at which rounding takes little of any position.
+    fn evened(&self, mut part: i128, is_up: bool) -> i128 {
+        for _ in 0..=EVENING_ROUNDS {
+            let stays = self.equity - math::pro_rata(self.equity, Atoms(part), Atoms(ONE));
+            let moved = |leg: &Leg| {
+                let lots = leg.lots(part);
+                let is_uneven = UNEVEN_RATIO * leg.value(lots * ONE - leg.due(part)).0 > stays.0
+                    && leg.part_at(lots) > part;
+                is_uneven.then(|| leg.part_at(lots - i128::from(!is_up)))
+            };
+            let large = self.legs.iter().filter(|leg| UNEVEN_RATIO * leg.lot_value > stays.0);
+            let moves = large.filter_map(moved);
+            match if is_up { moves.max() } else { moves.min() } {
+                Some(next) => part = next,
+                None => return part,
+            }
+        }
+        if is_up { ONE } else { 0 }
+    }
+
     fn value_of_lots(&self, part: i128) -> i128 {
         self.legs.iter().map(|leg| leg.lots(part) * leg.lot_value).sum()
     }
@@ -62,7 +103,7 @@ impl Unwinding<'_> {
     /// A smaller part may cost less, in proportion to what it has beyond the arrears.
     fn cost_max(&self, part: i128) -> Atoms {
         let Unwind { cost_max, part: asked, arrears, .. } = *self.ask;
-        let (forgone, own) = (i128::from(asked) - part, i128::from(asked - arrears));
+        let (forgone, own) = ((i128::from(asked) - part).max(0), i128::from(asked - arrears));
         Atoms(cost_max) - math::pro_rata(Atoms(cost_max), Atoms(forgone), Atoms(own))
     }
 
@@ -75,9 +116,9 @@ impl Unwinding<'_> {
             if leg.is_speck {
                 specks_left -= leg.held * leg.lot_value;
             } else if is_short {
-                let shares_book = self.ask.manner == manner::HALF && !leg.is_crowded;
+                let shares_book = self.ask.way() == manner::HALF && !leg.is_crowded;
                 let lots = leg.closed >> u8::from(shares_book);
-                reached = reached.min((lots * ONE - leg.carried).max(0) / leg.held);
+                reached = reached.min(leg.part_at(lots));
             }
         }
         reached
@@ -87,24 +128,34 @@ impl Unwinding<'_> {
     fn is_worth_closing(&self, part: i128) -> bool {
         let own = part - i128::from(self.ask.arrears);
         let exact = || self.legs.iter().map(|leg| leg.value(leg.held * own).0).sum::<i128>();
-        matches!(self.ask.manner, manner::MOST | manner::HALF)
+        matches!(self.ask.way(), manner::MOST | manner::HALF)
             && own > 0
             && self.value_of_lots(part) <= 2 * exact()
     }
 
     fn carries(&self, part: i128) -> Vec<Carry> {
         let carry = |leg: &Leg| {
-            let fraction = if leg.carries { leg.due(part) % ONE } else { 0 } as u64;
-            (fraction > 0).then_some(Carry { fraction, market: leg.market.0, reserved: [0; 3] })
+            let (lots, market) = (leg.lots(part), leg.market.0);
+            let fraction = (leg.due(part) - lots * ONE) as u64;
+            (fraction != 0 && lots < leg.held).then_some(Carry {
+                fraction,
+                market,
+                reserved: [0; 3],
+            })
         };
-        self.legs.iter().filter_map(carry).collect()
+        self.legs.iter().take(CARRIES_MAX).filter_map(carry).collect()
+    }
+
+    /// The value of this part of the positions, as far as it was not closed.
+    fn unclosed(&self, part: i128) -> Atoms {
+        self.legs.iter().map(|leg| leg.value((leg.held * part - leg.closed * ONE).max(0))).sum()
     }
 }
 
-impl Exchange {
+impl Engine {
     /// Does a checked [`Unwind`] for a program, whose sender is `heir`. It emits consequences only.
     /// Gives the new carries too, and its work as [`Self::act`] does.
-    pub fn unwind(
+    pub(crate) fn unwind(
         &mut self,
         [account, heir]: [AccountId; 2],
         (ask, carries): (&Unwind, &[Carry]),
@@ -112,28 +163,50 @@ impl Exchange {
         out: &mut Output,
     ) -> Result<((Unwound, Vec<Carry>), u64), OutOfWork> {
         self.metered(work_max, out, |this, out| {
-            let legs = this.legs(account, ask, carries);
-            let mut job = Unwinding { ask, account, heir, legs, steps: 0 };
-            let band_ppm = this.set_limits(&mut job);
-            let all = i128::from(ask.part);
-            let done = this.attempt(&mut job, all, out).or_else(|part| {
+            let (legs, pool) = (this.legs(account, ask, carries), Pool::Cross(account));
+            let (equity, doubt) =
+                (this.standing(pool).equity.max(Atoms::ZERO), this.loss_in_doubt(pool));
+            let mut job = Unwinding { ask, account, heir, legs, steps: 0, equity };
+            let all = job.evened(ask.part.into(), true);
+            if ask.has(manner::MAY_DEFER) && all > 2 * i128::from(ask.part) {
+                let band_ppm = ask.band_ppm.into();
+                return (
+                    Unwound { part: DEFERRED, band_ppm, ..Unwound::default() },
+                    carries.to_vec(),
+                );
+            }
+            let band_ppm = this.set_limits(&mut job, all);
+            let done = this.attempt(&mut job, all, out).or_else(|reached| {
+                let part = job.evened(reached, false);
                 let again = job.is_worth_closing(part).then(|| this.attempt(&mut job, part, out));
                 again.and_then(Result::ok).ok_or(())
             });
-            let (unwound, carries) = match done {
-                Ok(done) => (done, job.carries(done.part.into())),
-                Err(()) => {
-                    this.clear_crowds(&mut job, out);
-                    (Unwound::default(), carries.to_vec())
-                }
+            let Ok(done) = done else {
+                this.clear_crowds(&mut job, all, out);
+                return (
+                    Unwound { band_ppm, steps: job.steps, ..Unwound::default() },
+                    carries.to_vec(),
+                );
             };
-            (Unwound { band_ppm, steps: job.steps, ..unwound }, carries)
+            let unwound =
+                Unwound { band_ppm, steps: job.steps, part: done.part.min(ask.part), ..done };
+            if ask.has(manner::FREES) {
+                this.free(&job, (equity - doubt).max(Atoms::ZERO), &unwound, out);
+            }
+            (unwound, job.carries(done.part.into()))
         })
     }
 
-    /// How many positions an account has.
-    pub fn position_count(&self, account: AccountId) -> usize {
-        self.stake_ids(account).filter(|&id| self.position(id).lots != 0).count()
+    /// Takes the closed part of `equity` from collateral, for the caller to add to the program's cash. It
+    /// needs no free margin, since what stays is backed as well as it was before.
+    fn free(&mut self, job: &Unwinding, equity: Atoms, done: &Unwound, out: &mut Output) {
+        let part = i128::from(done.part);
+        let stays = math::pro_rata(equity, Atoms(ONE - part), Atoms(ONE));
+        let freed = equity - stays - Atoms(done.cost) - job.unclosed(part);
+        if freed > Atoms::ZERO {
+            self.add_collateral(Pool::Cross(job.account), -freed);
+            self.report_cash(job.account, -freed, TransferReason::Program(job.account), out);
+        }
     }
 
     fn legs(&self, account: AccountId, ask: &Unwind, carries: &[Carry]) -> Vec<Leg> {
@@ -143,12 +216,14 @@ impl Exchange {
             let market = self.market_row(id);
             let lot_value = market.lot_value(market.mark).into();
             let found = carries.binary_search_by_key(&id.0, |carry| carry.market);
+            let carried = found.map_or(0, |at| carries[at].fraction as i64);
             Leg {
                 stake,
                 market: id,
                 held: self.position(stake).size().0.into(),
                 lot_value,
-                carried: found.map_or(0, |at| carries[at].fraction.into()),
+                // An account without margin to spare must close its part in full.
+                carried: if ask.lot_value_max == 0 { carried.max(0) } else { carried }.into(),
                 carries: lot_value <= ask.lot_value_max && place < CARRIES_MAX,
                 limit: market.mark,
                 closed: 0,
@@ -160,8 +235,8 @@ impl Exchange {
     }
 
     /// Narrows the band to what the cost allows, and gives the narrowest.
-    fn set_limits(&self, job: &mut Unwinding) -> i64 {
-        let (value, asked) = (job.value_of_lots(job.ask.part.into()), job.ask.band_ppm.into());
+    fn set_limits(&self, job: &mut Unwinding, part: i128) -> i64 {
+        let (value, asked) = (job.value_of_lots(part), job.ask.band_ppm.into());
         if value == 0 {
             return asked;
         }
@@ -191,7 +266,7 @@ impl Exchange {
         self.all_or_nothing(out, |this, out| {
             let (first, count) = (out.events.len(), job.legs.len());
             // Half are for the second attempt, if there may be one.
-            let halved = u8::from(job.ask.manner != manner::ALL);
+            let halved = u8::from(job.ask.way() != manner::ALL);
             let last_step = job.steps + u64::from(job.ask.steps_max >> halved);
             for at in 0..count {
                 // One crowded book must not starve the others.
@@ -234,7 +309,7 @@ impl Exchange {
         if lots == Lots::ZERO || self.live_mark(leg.market).is_none() || !self.spend_work() {
             return;
         }
-        if job.ask.manner == manner::IN_KIND {
+        if job.ask.way() == manner::IN_KIND {
             self.hand_over(leg.stake, job.heir, lots, out);
         } else {
             let left =
@@ -247,13 +322,13 @@ impl Exchange {
 
     /// Orders that cannot trade leave a book when they are met. Undoing that would let enough of them
     /// block every later attempt.
-    fn clear_crowds(&mut self, job: &mut Unwinding, out: &mut Output) {
+    fn clear_crowds(&mut self, job: &mut Unwinding, part: i128, out: &mut Output) {
         let Some(at) = job.legs.iter().position(|leg| leg.is_crowded && leg.closed == 0) else {
             return;
         };
         let steps = u64::from(job.ask.steps_max) - job.steps;
         _ = self.all_or_nothing(out, |this, out| {
-            this.close_leg(job, at, job.ask.part.into(), steps, out);
+            this.close_leg(job, at, part, steps, out);
             if job.legs[at].closed == 0 { Ok(()) } else { Err(()) }
         });
     }
@@ -290,6 +365,8 @@ impl Exchange {
             kind,
             fee,
             client_id: None,
+            order_id: None,
+            tag: None,
             lots_left: Lots::ZERO,
         };
         let maker =
@@ -299,16 +376,5 @@ impl Exchange {
             self.trade(&deal, &maker, &taker, out);
             self.clear_leftovers(out);
         }
-    }
-}
-
-impl Output {
-    /// An account's fills among the events from `first` on.
-    fn fills_of(&self, account: AccountId, first: usize) -> Vec<Fill> {
-        let fill = |(to, event): &(AccountId, Event)| match event {
-            Event::Filled(fill) if *to == account => Some(**fill),
-            _ => None,
-        };
-        self.events[first..].iter().filter_map(fill).collect()
     }
 }

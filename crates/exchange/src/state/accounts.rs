@@ -4,9 +4,9 @@
 
 use super::headroom::Headroom;
 use super::stakes::StakeSlot;
-use super::{Exchange, Market, Position, Stake, StakeChange, StakeList, Standing};
-use crate::limits::check;
-use kestrel_book::Hash;
+use super::{Engine, Market, Opening, Position, Stake, StakeChange, StakeKey, StakeList, Standing};
+use crate::limits::{ACCOUNTS_MAX, check};
+use kestrel_book::{Hash, Resting};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -26,10 +26,12 @@ pub struct Account {
     pub open_orders: u32,
     /// Operations counted in the block with this stamp.
     pub ops: u32,
-    pub ops_stamp: u64,
+    pub ops_stamp: u32,
+    pub is_metered: bool,
+    pub has_solvency: bool,
+    pub is_protected: bool,
     pub row: AccountRow,
     pub isolated_stakes: u32,
-    pub is_metered: bool,
     /// The version of the doubted marks for which the cross pool's loss in doubt is known.
     pub doubt_version: u64,
     pub loss_in_doubt: Atoms,
@@ -48,6 +50,12 @@ impl StakeId {
     }
 }
 
+/// What the index of stakes hashes.
+#[inline(always)]
+pub fn stake_key(account: AccountId, market: MarketId) -> (u64, u64) {
+    (account.0.into(), market.0.into())
+}
+
 /// Collateral, and the stakes that it backs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pool {
@@ -55,7 +63,7 @@ pub enum Pool {
     Isolated(StakeId),
 }
 
-impl Exchange {
+impl Engine {
     #[inline]
     pub(crate) fn check_account(&self, account: AccountId) -> Result<(), Reject> {
         check(account.0 < self.account_count(), Reject::UnknownAccount)
@@ -78,7 +86,7 @@ impl Exchange {
 
     #[inline]
     pub(super) fn stake_hash(&self, account: AccountId, market: MarketId) -> Hash {
-        self.stake_index.hash((account.0.into(), market.0.into()))
+        self.stake_index.hash(stake_key(account, market))
     }
 
     #[inline(always)]
@@ -93,8 +101,8 @@ impl Exchange {
         self.find_stake(account, market).unwrap_or_else(|| self.add_stake(account, market))
     }
 
-    #[cold]
-    fn add_stake(&mut self, account: AccountId, market: MarketId) -> StakeId {
+    #[inline(never)]
+    pub(crate) fn add_stake(&mut self, account: AccountId, market: MarketId) -> StakeId {
         let id = self.stakes.add(account, market);
         self.stake_index.insert(self.stake_hash(account, market), id.0);
         self.journal.stakes.push((id, account, market));
@@ -114,8 +122,7 @@ impl Exchange {
     /// Call it after a change to a stake's orders or position.
     #[inline(always)]
     pub(super) fn refile(&mut self, id: StakeId) {
-        let is_held =
-            self.stakes.orders(id).first().is_some() || *self.position(id) != Position::default();
+        let is_held = self.stakes.orders(id).first().is_some() | self.stakes.has_position(id);
         if is_held != self.stakes.is_held(id) {
             self.set_held(id, is_held);
         }
@@ -189,6 +196,13 @@ impl Exchange {
         }
     }
 
+    /// Those of them that have a position.
+    pub(crate) fn positions_in(&self, pool: Pool) -> SmallVec<[StakeId; 8]> {
+        let mut stakes = self.stakes_in(pool);
+        stakes.retain(|id| self.position(*id).lots != 0);
+        stakes
+    }
+
     pub(crate) fn collateral(&self, pool: Pool) -> Atoms {
         match pool {
             Pool::Cross(account) => self.account_row(account).collateral,
@@ -251,14 +265,16 @@ impl Exchange {
             self.watch.doubt_if_failing(account);
         }
         if old.dead_man != new.dead_man {
-            if let Some(time) = old.dead_man {
-                self.dead_men.remove(&(time, account));
-            }
-            self.dead_men.extend(new.dead_man.map(|time| (time, account)));
+            self.refile_dead_man(account, old.dead_man);
         }
     }
 
-    #[inline(always)]
+    #[cold]
+    fn refile_dead_man(&mut self, account: AccountId, old: Option<Millis>) {
+        old.inspect(|&time| _ = self.dead_men.remove(&(time, account)));
+        self.dead_men.extend(self.account_row(account).dead_man.map(|time| (time, account)));
+    }
+
     pub(crate) fn set_position(&mut self, id: StakeId, new: Position) {
         let (key, old) = (self.stakes.key(id), *self.position(id));
         self.journal.positions.push(StakeChange { id, key, old, new });
@@ -267,37 +283,79 @@ impl Exchange {
 
     pub(super) fn put_position(&mut self, id: StakeId, new: Position) {
         let StakeSlot { account, market: market_id, stake: before, .. } = self.slot(id);
-        let market = self.market_row(market_id);
-        let in_cross = |stake: Stake| match stake.position.isolated {
-            true => (Atoms::ZERO, Atoms::ZERO),
-            false => (stake.free(market), market.value(stake.exposure(), market.mark)),
-        };
-        let (was, is) = (in_cross(before), in_cross(Stake { position: new, ..before }));
-        let headroom = self.headroom(account);
-        headroom.free_at_least += is.0 - was.0;
-        headroom.exposed_at_most += is.1 - was.1;
-        self.stakes.set_position(id, new);
+        let (old, after) = (before.position, Stake { position: new, ..before });
+        self.move_headroom(account, market_id, [&before, &after]);
+        if self.accounts[account.0 as usize].has_solvency {
+            self.adjust_solvency(account, market_id, [before, after]);
+        }
+        if self.is_trusted(market_id) {
+            self.stakes.set_position(id, new);
+        } else {
+            self.set_doubted_position(id, new);
+        }
         self.refile(id);
 
-        let old = before.position;
-        let long = |position: Position| position.closable(Side::Sell);
-        let interest = &mut self.market_mut(market_id).open_interest;
-        *interest = *interest + long(new) - long(old);
-        let isolated = &mut self.accounts[account.0 as usize].isolated_stakes;
-        *isolated = *isolated + u32::from(new.isolated) - u32::from(old.isolated);
-        match (old.leverage != 0, new.leverage != 0) {
-            (false, true) => _ = self.chosen.insert((market_id, account)),
-            (true, false) => _ = self.chosen.remove(&(market_id, account)),
-            _ => {}
+        if (old.isolated, old.leverage) != (new.isolated, new.leverage) {
+            self.refile_settings(id, old.isolated);
         }
-        if self.accounts[account.0 as usize].is_metered && old.lots.signum() != new.lots.signum() {
-            self.list_if_past_limit(id);
-        }
-        if !self.is_trusted(market_id) {
-            self.accounts[account.0 as usize].doubt_version = 0;
+        self.note_size(id, (account, market_id), [old.lots, new.lots]);
+    }
+
+    /// Moves some lots of a plain order into its stake's position, at a loss against the mark and a
+    /// fee. The mark must be trusted, no funding due and no solvency kept, and the order must then
+    /// shrink *uncounted*. Gives the realised profit, and the position's lots.
+    #[inline(always)]
+    pub(crate) fn fill_resting(
+        &mut self,
+        order: &Resting,
+        lots: Lots,
+        loss: Atoms,
+        fee: Atoms,
+    ) -> (Atoms, i64) {
+        let (id, key @ (account, market_id)) =
+            (StakeId(order.group), (order.account, order.market));
+        // The order's own side reaches as far as before.
+        let (reach, other) = (self.stakes.reach(id), order.side.opposite());
+        let less = Opening::new(self.market_row(market_id), reach, other, -(lots.0 as i64));
+        self.open(account, id, other, less);
+        let market = &self.markets[usize::from(market_id.0)];
+        let (realised, sizes) = self.stakes.change_position(id, |position| {
+            let old = *position;
+            let realised = position.trade(market, order.side, order.price, lots);
+            self.journal.positions.push(StakeChange { id, key, old, new: *position });
+            (realised, [old.lots, position.lots])
+        });
+        let Account { headroom, row, .. } = &mut self.accounts[account.0 as usize];
+        let old = *row;
+        headroom.free_at_least -= loss + fee;
+        row.collateral += realised - fee;
+        self.journal.accounts.push((account, Some(old), *row));
+        self.note_size(id, key, sizes);
+        (realised, sizes[1])
+    }
+
+    /// Keeps up all that follows from the lots of a position, which have just changed.
+    #[inline(always)]
+    fn note_size(&mut self, id: StakeId, (account, market): StakeKey, [old, new]: [i64; 2]) {
+        let Market { open_interest, holders, .. } = self.market_mut(market);
+        open_interest.0 = open_interest.0.strict_add_signed(new.max(0) - old.max(0));
+        *holders = *holders + u32::from(new != 0) - u32::from(old != 0);
+        if self.is_metered(account) {
+            self.note_metered_position(id, old);
         }
         self.watch.suspect(account);
         self.rerank(id);
+    }
+
+    #[cold]
+    fn refile_settings(&mut self, id: StakeId, was_isolated: bool) {
+        let ((account, market), position) = (self.stakes.key(id), *self.position(id));
+        let isolated = &mut self.accounts[account.0 as usize].isolated_stakes;
+        *isolated = *isolated + u32::from(position.isolated) - u32::from(was_isolated);
+        match position.leverage {
+            0 => self.chosen.remove(&(market, account)),
+            _ => self.chosen.insert((market, account)),
+        };
     }
 
     #[inline(always)]
@@ -312,5 +370,16 @@ impl Exchange {
                 self.set_position(id, Position { collateral, ..*self.position(id) })
             }
         }
+    }
+
+    /// Opens the next account, with nothing in it.
+    pub fn open_account(&mut self) -> Result<AccountId, Reject> {
+        check(self.accounts.len() < ACCOUNTS_MAX, Reject::TableFull)?;
+        Ok(self.add_account())
+    }
+
+    /// How many positions an account has.
+    pub fn position_count(&self, account: AccountId) -> usize {
+        self.stake_ids(account).filter(|&id| self.position(id).lots != 0).count()
     }
 }

@@ -3,26 +3,34 @@
 //! A stake's orders are a linked list. Once an account has many, a sample of its new ones is also
 //! filed by id, so that a page of a million orders starts after a short walk.
 
-use super::{Exchange, StakeId};
+use super::{Engine, StakeId};
 use kestrel_book::{Resting, Slot};
 use kestrel_types::OrderId;
 
 /// An account with fewer orders is walked.
 const WALKED_MAX: u32 = 4_096;
 
-impl Exchange {
-    #[inline]
+impl Engine {
+    #[inline(always)]
     pub(super) fn add_bookmark(&mut self, order: &Resting, slot: Slot) {
         if slot.is_sample() && self.accounts[order.account.0 as usize].open_orders > WALKED_MAX {
-            self.bookmarks.insert((order.group, order.id), slot);
+            self.set_bookmark((order.group, order.id), Some(slot));
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn remove_bookmark(&mut self, order: &Resting, slot: Slot) {
         if slot.is_sample() {
-            self.bookmarks.remove(&(order.group, order.id));
+            self.set_bookmark((order.group, order.id), None);
         }
+    }
+
+    #[cold]
+    fn set_bookmark(&mut self, key: (u32, OrderId), slot: Option<Slot>) {
+        match slot {
+            Some(slot) => self.bookmarks.insert(key, slot),
+            None => self.bookmarks.remove(&key),
+        };
     }
 
     /// A stake's oldest order with an id above `after`.

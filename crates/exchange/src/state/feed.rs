@@ -12,7 +12,7 @@ const PERIOD: Millis = Millis(1_000);
 /// No correction can arrive while the venue is down, so a long gap does not make a jump stand.
 const STOOD_PER_CLOSE_MAX: Millis = Millis(1_000);
 /// How long a key that was left alone is held near the last agreed mark. Silencing the others must
-/// not hand it the mark before anybody can react, but nor may dead keys stop liquidations for good.
+/// not hand it the mark before anybody can react, but nor may dead keys make every move stale.
 const LEASH_KEPT: Millis = Millis(60_000);
 /// The time that an operator has to halt a market and have its earlier mark count as plausible.
 const LEFT_KEPT: Millis = Millis(600_000);
@@ -76,15 +76,17 @@ impl Feed {
         }
     }
 
-    /// The mark that follows from the votes sent `since`, unless it stays as it is.
+    /// The mark that follows from the votes sent `since`, unless it stays as it is. A key that has
+    /// long been alone is followed as far as `reach`, or anywhere without one.
     pub fn count(
         &mut self,
         mark: Ticks,
         now: Millis,
         since: Millis,
         guards: &Guards,
+        reach: Option<Ppm>,
     ) -> Option<Quote> {
-        match self.median(mark, since, guards.tolerance) {
+        match self.median(mark, since, guards.tolerance, reach) {
             Some(quote) if self.is_wild(quote.price, mark, now, guards) => {
                 self.hold(quote, mark, guards.jump);
                 None
@@ -96,15 +98,22 @@ impl Feed {
         }
     }
 
-    fn median(&mut self, mark: Ticks, since: Millis, tolerance: Ppm) -> Option<Quote> {
+    fn median(
+        &mut self,
+        mark: Ticks,
+        since: Millis,
+        tolerance: Ppm,
+        reach: Option<Ppm>,
+    ) -> Option<Quote> {
         let live = self.votes.iter().filter(|vote| vote.time >= since);
         let mut live: SmallVec<[&Vote; 8]> = live.collect();
         if let [alone] = live[..]
             && self.votes.len() > 1
         {
             let agreed = *self.last_agreed.get_or_insert(Quote { price: mark, time: alone.time });
-            let is_free = alone.time >= agreed.time + LEASH_KEPT;
-            let is_followed = is_free || !is_beyond(alone.price, agreed.price, tolerance);
+            let leash = if alone.time < agreed.time + LEASH_KEPT { Some(tolerance) } else { reach };
+            let is_followed =
+                leash.is_none_or(|leash| !is_beyond(alone.price, agreed.price, leash));
             return is_followed.then_some(Quote { price: alone.price, time: alone.time });
         }
         // The mark is as old as the second key that vouches for it.
@@ -193,6 +202,11 @@ impl Feed {
     pub fn leave(&mut self, mark: Ticks, now: Millis) {
         let [low, high] = self.left.map_or([mark; 2], |left| left.span);
         self.left = Some(Left { span: [low.min(mark), high.max(mark)], time: now });
+    }
+
+    /// The lowest and the highest of the marks that recent jumps and halts have left.
+    pub fn left(&self) -> Option<[Ticks; 2]> {
+        self.left.map(|left| left.span)
     }
 
     /// Ends a close. A jump that stood has had this one close of trust, although a further one

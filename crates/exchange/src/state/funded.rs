@@ -2,8 +2,7 @@
 //!
 //! Only a payment touches the totals. A fill just notes in the position which of them it has ended.
 
-use super::notes::set;
-use super::{Exchange, Position, StakeId};
+use super::{Engine, Position, StakeId};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +15,7 @@ pub enum Counting {
     Both,
 }
 
-impl Exchange {
+impl Engine {
     /// A stake's totals with one more payment.
     pub(crate) fn funded_with(&self, stake: StakeId, amount: Atoms) -> Funded {
         let old = self.funded.get(&self.stakes.key(stake)).copied().unwrap_or_default();
@@ -33,21 +32,11 @@ impl Exchange {
     #[cold]
     pub(crate) fn count_funding(&mut self, stake: StakeId, amount: Atoms) {
         if self.rules.keeps_ledger() {
-            self.set_funded(self.stakes.key(stake), Some(self.funded_with(stake, amount)));
+            self.funded.set(self.stakes.key(stake), Some(self.funded_with(stake, amount)));
             self.set_position(
                 stake,
                 Position { counting: Counting::Both, ..*self.position(stake) },
             );
-        }
-    }
-
-    pub(crate) fn set_funded(&mut self, key: (AccountId, MarketId), new: Option<Funded>) {
-        self.journal.funded.push(set(&mut self.funded, key, new));
-    }
-
-    pub(super) fn undo_funded(&mut self, len: usize) {
-        for (key, old, _) in self.journal.funded.drain(len..).rev() {
-            set(&mut self.funded, key, old);
         }
     }
 }

@@ -6,7 +6,7 @@
 //! exposure. Its own changes adjust both exactly; drift widens both. A check that the bound passes
 //! is right, and one that it fails is made again from scratch. So answers are always exact.
 
-use super::{Exchange, Market, Pool, Stake, StakeId, market::Valuation};
+use super::{Engine, Market, Pool, Reach, Stake, StakeId, market::Valuation};
 use crate::math::{self, MILLION};
 use kestrel_types::*;
 
@@ -15,7 +15,7 @@ use kestrel_types::*;
 pub struct Drift(pub u64);
 
 impl Drift {
-    const BITS: u32 = 24;
+    pub const BITS: u32 = 24;
     /// From here on, no bound is worth keeping.
     const WHOLE: Self = Self(1 << Self::BITS);
     /// The most that an account is trusted to survive without another look.
@@ -66,18 +66,12 @@ pub struct Headroom {
     pub free_at_least: Atoms,
     pub exposed_at_most: Atoms,
     as_of: Drift,
-    exact: bool,
+    pub exact: bool,
 }
 
 impl Headroom {
-    /// The drift that the pool survives, if the bounds show that it has its initial margin.
-    pub fn safe_for(&self) -> Option<Drift> {
-        let (free, exposed) = (self.free_at_least, self.exposed_at_most);
-        (free >= Atoms::ZERO).then(|| Drift::within(free, exposed + exposed))
-    }
-
     /// The bounds at a later drift, unless too much has happened to tell.
-    fn widened(self, now: Drift) -> Option<Self> {
+    pub(super) fn widened(self, now: Drift) -> Option<Self> {
         let drift = Drift(now.0 - self.as_of.0);
         if self.exposed_at_most == Atoms::ZERO || drift == Drift::default() {
             return Some(Self { as_of: now, ..self });
@@ -90,9 +84,29 @@ impl Headroom {
     }
 }
 
-impl Exchange {
+/// A change in the size that one side of a stake has open.
+#[derive(Clone, Copy)]
+pub struct Opening {
+    lots: i64,
+    /// The stake's, afterwards.
+    pub exposure: i64,
+    /// How much more initial margin and exposed value that is.
+    pub margin: Atoms,
+    exposed: Atoms,
+}
+
+impl Opening {
+    #[inline(always)]
+    pub fn new(market: &Market, reach: Reach, side: Side, lots: i64) -> Self {
+        let (before, exposure) = (reach.exposure(), reach.exposure_with(side, lots));
+        let margin = reach.more_initial(market, before, exposure);
+        Self { lots, exposure, margin, exposed: market.value(exposure - before, market.mark) }
+    }
+}
+
+impl Engine {
     /// The bounds at present marks. Call it before a change, and then adjust them for the change.
-    #[inline]
+    #[inline(always)]
     pub(super) fn headroom(&mut self, account: AccountId) -> &mut Headroom {
         if self.accounts[account.0 as usize].headroom.as_of != self.drift {
             self.widen_headroom(account);
@@ -128,17 +142,16 @@ impl Exchange {
 
     #[cold]
     fn measure_headroom(&mut self, account: AccountId) {
+        self.accounts[account.0 as usize].headroom = self.exact_headroom(account);
+    }
+
+    pub(super) fn exact_headroom(&self, account: AccountId) -> Headroom {
         let (mut free, mut exposed) = (self.account_row(account).collateral, Atoms::ZERO);
         for (stake, market) in self.cross_stakes(account) {
             free += stake.free(market);
             exposed += market.value(stake.exposure(), market.mark);
         }
-        self.accounts[account.0 as usize].headroom = Headroom {
-            free_at_least: free,
-            exposed_at_most: exposed,
-            as_of: self.drift,
-            exact: true,
-        };
+        Headroom { free_at_least: free, exposed_at_most: exposed, as_of: self.drift, exact: true }
     }
 
     /// Whether the bounds alone show that a pool's free margin is at least `amount`.
@@ -150,30 +163,66 @@ impl Exchange {
     /// Whether a pool's free margin is at least `amount`.
     #[inline]
     pub(crate) fn has_free(&mut self, pool: Pool, amount: Atoms) -> bool {
-        let account = match pool {
-            Pool::Cross(account) => account,
-            Pool::Isolated(_) => return self.standing(pool).free() >= amount,
-        };
+        match pool {
+            Pool::Cross(account) => self.free_up_to(account, amount) == amount,
+            Pool::Isolated(_) => self.standing(pool).free() >= amount,
+        }
+    }
+
+    /// The lower of a cross pool's free margin and `amount`.
+    #[inline(always)]
+    pub(crate) fn free_up_to(&mut self, account: AccountId, amount: Atoms) -> Atoms {
         let headroom = self.headroom(account);
         if headroom.free_at_least < amount && !headroom.exact {
             self.measure_headroom(account);
         }
-        self.headroom(account).free_at_least >= amount
+        self.headroom(account).free_at_least.min(amount)
+    }
+
+    /// Adjusts the bounds for a change in a stake's position.
+    #[inline(always)]
+    pub(super) fn move_headroom(&mut self, account: AccountId, id: MarketId, stakes: [&Stake; 2]) {
+        #[inline(always)]
+        fn in_cross(stake: &Stake, market: &Market) -> (Atoms, i64) {
+            if stake.position.isolated {
+                (Atoms::ZERO, 0)
+            } else {
+                (stake.free(market), stake.exposure())
+            }
+        }
+        let market = self.market_row(id);
+        let (was, is) = (in_cross(stakes[0], market), in_cross(stakes[1], market));
+        let exposed = market.value(is.1 - was.1, market.mark);
+        let headroom = self.headroom(account);
+        headroom.free_at_least += is.0 - was.0;
+        headroom.exposed_at_most += exposed;
+    }
+
+    /// A lower bound on a cross pool's free margin, were all doubts true.
+    #[inline(always)]
+    pub(crate) fn free_at_worst(&mut self, account: AccountId) -> Atoms {
+        let doubt = self.loss_in_doubt(Pool::Cross(account));
+        self.headroom(account).free_at_least - doubt
     }
 
     /// Changes the size that one side of a stake has open.
     #[inline(always)]
     pub(super) fn add_open(&mut self, id: StakeId, side: Side, lots: i64) {
-        if !self.stakes.is_isolated(id) {
-            let ((account, market), reach) = (self.stakes.key(id), self.stakes.reach(id));
-            let market = self.market_row(market);
-            let (before, after) = (reach.exposure(), reach.exposure_with(side, lots));
-            let needed = reach.initial(market, after) - reach.initial(market, before);
-            let exposed = market.value(after - before, market.mark);
-            let headroom = self.headroom(account);
-            headroom.free_at_least -= needed;
-            headroom.exposed_at_most += exposed;
+        if self.stakes.is_isolated(id) {
+            return self.stakes.add_open(id, side, lots);
         }
+        let (account, market) = self.stakes.key(id);
+        let opening = Opening::new(self.market_row(market), self.stakes.reach(id), side, lots);
+        self.open(account, id, side, opening);
+    }
+
+    /// The same for a cross stake, once what that takes is known.
+    #[inline(always)]
+    pub(crate) fn open(&mut self, account: AccountId, id: StakeId, side: Side, opening: Opening) {
+        let Opening { lots, margin, exposed, .. } = opening;
+        let headroom = self.headroom(account);
+        headroom.free_at_least -= margin;
+        headroom.exposed_at_most += exposed;
         self.stakes.add_open(id, side, lots);
     }
 }

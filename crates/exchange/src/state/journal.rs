@@ -4,9 +4,8 @@
 //! holds no derived data, so placing or cancelling an order appends a single entry. Tables are
 //! independent of one another, so each has its own log, and a savepoint is their lengths.
 
-use super::{
-    AccountRow, Doom, Exchange, ExitDoom, Meter, NoteChange, Position, StakeId, counted_lots,
-};
+use super::notes::{AnyLog, TABLE_COUNT};
+use super::{AccountRow, Engine, Meter, Position, StakeId, counted_lots};
 use kestrel_book::{Arena, Place, Resting};
 use kestrel_types::*;
 use parking_lot::Mutex;
@@ -79,11 +78,11 @@ pub struct Journal {
     pub extras: Vec<(OrderId, OrderExtras)>,
     pub positions: Arena<StakeChange>,
     pub accounts: Arena<(AccountId, Option<AccountRow>, AccountRow)>,
-    pub funded: Vec<NoteChange<Funded>>,
     pub meters: Vec<(AccountId, Option<Meter>, Meter)>,
-    pub dooms: Vec<NoteChange<Doom>>,
-    pub exit_dooms: Vec<NoteChange<ExitDoom>>,
-    pub levies: Vec<NoteChange<Atoms>>,
+    /// The rare tables keep their own logs until the boundary.
+    pub notes: Vec<Box<dyn AnyLog>>,
+    /// How dooms changed open sizes.
+    pub discounts: Vec<(StakeId, Side, i64)>,
     /// The market of each trade, which took a number there.
     pub trades: Vec<MarketId>,
     pub effects: Vec<(AccountId, Effect)>,
@@ -98,11 +97,9 @@ impl Journal {
             extras: Vec::new(),
             positions: Arena::new(ENTRIES_RESERVED),
             accounts: Arena::new(ENTRIES_RESERVED),
-            dooms: Vec::new(),
-            funded: Vec::new(),
             meters: Vec::new(),
-            exit_dooms: Vec::new(),
-            levies: Vec::new(),
+            notes: Vec::new(),
+            discounts: Vec::new(),
             trades: Vec::new(),
             effects: Vec::new(),
             stakes: Vec::new(),
@@ -115,11 +112,9 @@ impl Journal {
         self.extras.clear();
         self.positions.clear();
         self.accounts.clear();
-        self.dooms.clear();
-        self.funded.clear();
         self.meters.clear();
-        self.exit_dooms.clear();
-        self.levies.clear();
+        self.notes.clear();
+        self.discounts.clear();
         self.trades.clear();
         self.effects.clear();
         self.stakes.clear();
@@ -148,7 +143,7 @@ impl Spares {
 }
 
 /// A point to return to. Any number may be held, and none needs releasing. It is void once the
-/// exchange has gone back past it, closed a block, run [`Exchange::apply`] or given up its changes.
+/// exchange has gone back past it, closed a block, run [`crate::Exchange::apply`] or given up its changes.
 #[derive(Clone, Copy, Debug)]
 pub struct Savepoint {
     /// All of the venue's own row that an action can change. Each call of a slow block keeps one.
@@ -157,14 +152,14 @@ pub struct Savepoint {
     orders: u32,
     positions: u32,
     accounts: u32,
-    funded: u32,
     meters: u32,
-    exit_dooms: u32,
+    notes: [u32; TABLE_COUNT],
+    discounts: u32,
     trades: u32,
     effects: u32,
 }
 
-impl Exchange {
+impl Engine {
     /// Marks the present, before programs' actions.
     pub fn savepoint(&self) -> Savepoint {
         let Journal { orders, positions, accounts, trades, effects, .. } = &self.journal;
@@ -174,9 +169,9 @@ impl Exchange {
             orders: orders.len() as u32,
             positions: positions.len() as u32,
             accounts: accounts.len() as u32,
-            funded: self.journal.funded.len() as u32,
             meters: self.journal.meters.len() as u32,
-            exit_dooms: self.journal.exit_dooms.len() as u32,
+            notes: self.tables().map(|table| table.change_count() as u32),
+            discounts: self.journal.discounts.len() as u32,
             trades: trades.len() as u32,
             effects: effects.len() as u32,
         }
@@ -191,14 +186,18 @@ impl Exchange {
         while let Some(change) = self.journal.positions.pop_above(to.positions as usize) {
             self.put_position(change.id, change.old);
         }
-        self.undo_funded(to.funded as usize);
         while self.journal.meters.len() > to.meters as usize
             && let Some((account, old, _)) = self.journal.meters.pop()
         {
             self.put_meter(account, old);
         }
-        for (key, old, _) in self.journal.exit_dooms.drain(to.exit_dooms as usize..).rev() {
-            super::notes::set(&mut self.exit_dooms, key, old);
+        for (table, count) in self.tables_mut().into_iter().zip(to.notes) {
+            table.undo_to(count as usize);
+        }
+        while self.journal.discounts.len() > to.discounts as usize
+            && let Some((stake, side, lots)) = self.journal.discounts.pop()
+        {
+            self.add_open(stake, side, -lots);
         }
         // Last, because it may drop the owner of the others.
         while let Some((account, old, _)) = self.journal.accounts.pop_above(to.accounts as usize) {
@@ -217,11 +216,17 @@ impl Exchange {
         self.venue.last_order = to.last_order;
     }
 
+    /// Moves the rare tables' logs into the journal, at a boundary.
+    pub(crate) fn gather_journal(&mut self) -> &mut Journal {
+        self.journal.notes = self.tables_mut().map(|table| table.take_log()).into();
+        &mut self.journal
+    }
+
     fn undo_order(&mut self, OrderChange { order, step }: OrderChange) {
         let extras = order.flags.has_extras().then(|| self.journal.extras.pop()).flatten();
         let live = || self.books.find(order.account, order.client_id).expect("undoing is in order");
         match step {
-            OrderStep::Added => _ = self.take_order(live()),
+            OrderStep::Added => self.take_order(live()),
             OrderStep::Resized { from } => self.size_order(live(), from),
             OrderStep::Removed(place) => {
                 self.put_order(order, &extras.unwrap_or_default().1, Some(place));

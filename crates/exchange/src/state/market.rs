@@ -1,8 +1,9 @@
 //! A market's replicated state, and what follows from it alone.
 
-use super::{Exchange, Feed};
-use crate::limits::{LOT_VALUE_MAX, check};
-use crate::math::MILLION;
+use super::{Engine, Feed, Quote, Risk};
+use crate::Output;
+use crate::limits::{LOT_VALUE_MAX, OPEN_INTEREST_MAX, PREMIUM_PER_RATE, check};
+use crate::math::{self, MILLION};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
 
@@ -22,16 +23,20 @@ pub struct Market {
     /// Stored after the rest, unless it is empty.
     #[serde(skip)]
     pub feed: Feed,
-    /// Follows from the positions.
+    /// Stored last, unless it is the default.
+    #[serde(skip)]
+    pub risk: Risk,
+    /// These two follow from the positions.
     #[serde(skip)]
     pub open_interest: Lots,
+    #[serde(skip)]
+    pub holders: u32,
 }
 
 impl Market {
     /// The funding rate that the samples so far give.
     pub fn next_rate(&self) -> Ppm {
-        let rate =
-            self.premium_sum.checked_div(crate::limits::PREMIUM_PER_RATE * self.premium_samples);
+        let rate = self.premium_sum.checked_div(PREMIUM_PER_RATE * self.premium_samples);
         Ppm(rate.filter(|_| self.status != MarketStatus::Settled).unwrap_or(0) as i32)
     }
 
@@ -48,7 +53,9 @@ impl Market {
             last_trade: TradeSeq(0),
             book_seq: BookSeq(0),
             feed: Feed::default(),
+            risk: Risk::default(),
             open_interest: Lots::ZERO,
+            holders: 0,
         }
     }
 
@@ -74,6 +81,50 @@ impl Market {
         i128::from(self.lot_value(self.mark)) * i128::from(MILLION) - self.funding_index
     }
 
+    /// What the next funding would cost a position, by the samples so far and perhaps one more.
+    pub fn funding_due(&self, lots: i64, sample: Option<i64>) -> Atoms {
+        let sum = self.premium_sum + sample.unwrap_or(0);
+        if sum.signum() * lots.signum() <= 0 {
+            return Atoms::ZERO;
+        }
+        let samples = self.premium_samples + i64::from(sample.is_some());
+        let rate = sum / (PREMIUM_PER_RATE * samples);
+        Atoms(math::ceil(self.value(lots, self.mark).0 * i128::from(rate), MILLION))
+    }
+
+    pub fn take_mark(&mut self, quote: Quote) {
+        (self.mark, self.mark_time) = (quote.price, quote.time.max(self.mark_time));
+    }
+
+    /// What closing a position of these signed lots, for this value, has cost against the mark.
+    pub fn cost_of_closing(&self, lots: i64, value: Atoms) -> Atoms {
+        self.value(lots, self.mark) - Atoms(value.0 * i128::from(lots.signum()))
+    }
+
+    /// The whole ticks that an amount pays for, on each of some lots.
+    pub fn ticks_in(&self, amount: Atoms, lots: Lots) -> i128 {
+        math::floor(math::floor(amount.0, lots.0 as i64), self.spec.tick_value.into())
+    }
+
+    /// The price in range that is so many ticks worse than the mark, for this side.
+    pub fn through_mark(&self, side: Side, ticks: i128) -> Ticks {
+        let price = i128::from(self.mark.0) + ticks * i128::from(math::sign(side));
+        Ticks(price.clamp(1, self.price_max().0.into()) as u32)
+    }
+
+    /// Whether a position of this size is within its limits.
+    #[inline]
+    pub fn allows(&self, size: i64) -> bool {
+        size as u64 <= self.terms().position_max.0
+            && self.value(size, self.mark) <= self.risk.position_cap
+    }
+
+    /// Whether its open interest may rise by this much.
+    #[inline]
+    pub fn has_room_for(&self, lots: Lots) -> bool {
+        self.open_interest + lots <= OPEN_INTEREST_MAX
+    }
+
     pub fn price_max(&self) -> Ticks {
         Ticks((LOT_VALUE_MAX / u64::from(self.spec.tick_value)).try_into().unwrap_or(u32::MAX))
     }
@@ -94,7 +145,7 @@ impl Market {
     }
 }
 
-impl Exchange {
+impl Engine {
     #[inline]
     pub(crate) fn known_market(&self, market: MarketId) -> Result<&Market, Reject> {
         self.markets.get(usize::from(market.0)).ok_or(Reject::UnknownMarket)
@@ -135,6 +186,9 @@ impl Exchange {
     }
 
     pub(crate) fn add_market(&mut self, market: Market) -> MarketId {
+        self.watch.alarms.add_market();
+        self.watch.allow_for_terms(&market);
+        self.lot_doubts.push([0; 2]);
         self.markets.push(market);
         self.books.add_market();
         self.rankings.push(Default::default());
@@ -142,14 +196,10 @@ impl Exchange {
         MarketId(self.markets.len() as u16 - 1)
     }
 
-    /// Changes marks or funding indexes. [`Self::answer_moves`] must follow before any trade.
-    pub(crate) fn move_marks(&mut self, change: impl FnOnce(&mut Revaluation)) {
-        let before = self.revalue(change);
-        if self.rules.counts_losses_from_marks() {
-            for (id, old) in before {
-                self.unanswered.entry(id).or_insert(old.long_worth);
-            }
-        }
+    /// Changes something that no margin depends on in each market with a fresh mark.
+    pub(crate) fn each_fresh_market(&mut self, change: impl Fn(&mut Market)) {
+        let rule = self.trust_rule();
+        self.markets.iter_mut().filter(|it| rule.trust(it) == Trust::Fresh).for_each(change);
     }
 
     /// Changes marks, funding indexes or terms, and records how far that can move any margin.
@@ -166,8 +216,30 @@ impl Exchange {
                 self.block.lot_values.entry(*id).or_insert(old.lot_value);
             }
         }
+        if !before.is_empty() {
+            self.forget_solvencies();
+        }
         self.spread_moves(&before);
         before
+    }
+
+    /// Emits book deltas. Call it when a slow block's seal commits, before taking the changes.
+    pub fn publish_books(&mut self, out: &mut Output) {
+        let mut current = None;
+        self.books.drain_changes(|market, side, level| {
+            if current.replace(market) != Some(market) {
+                let seq = &mut self.markets[usize::from(market.0)].book_seq;
+                seq.0 += 1;
+                out.books.push(BookLevels {
+                    market,
+                    seq: *seq,
+                    bids: Vec::new(),
+                    asks: Vec::new(),
+                });
+            }
+            let delta = out.books.last_mut().expect("a market's first level starts its delta");
+            if side == Side::Buy { &mut delta.bids } else { &mut delta.asks }.push(level);
+        });
     }
 }
 
@@ -177,7 +249,7 @@ pub struct Valuation {
     pub lot_value: u64,
     pub funding_index: i128,
     pub terms: MarketTerms,
-    long_worth: i128,
+    pub long_worth: i128,
 }
 
 impl Valuation {

@@ -1,6 +1,6 @@
 //! What the accounts that have set a loss limit have lost.
 
-use super::{Exchange, StakeId};
+use super::{Engine, StakeId};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,7 @@ pub struct Meter {
     pub limit: Atoms,
     /// Its least equity at the seal that set the limit or a review since, before all counted losses.
     pub low: Option<Atoms>,
-    /// Whether its last review found it past that.
+    /// Up to rules 3, whether its last review found it past that.
     pub is_past: bool,
 }
 
@@ -26,23 +26,28 @@ impl Meter {
 
     /// A limit was meant for the equity of its time. So what is left of it falls in proportion with
     /// each new low, unless the losses that it counts made that. `unpaid` is funding among those.
-    pub fn follow(&mut self, equity: Atoms, unpaid: Atoms) {
+    /// `scale` gives `left × is / was`.
+    pub fn follow(&mut self, equity: Atoms, unpaid: Atoms, scale: fn(i128, i128, i128) -> i128) {
         let lost = self.lost + unpaid;
         let was = self.low.map_or(equity, |low| low - lost);
         if equity < was && lost < self.limit {
             let (left, is, was) = ((self.limit - lost).0, equity.0.max(0), was.0.max(1));
-            self.limit =
-                lost + Atoms(left.checked_mul(is).map_or_else(|| left / was * is, |it| it / was));
+            self.limit = lost + Atoms(scale(left, is, was));
         }
         self.low = Some(equity.min(was) + lost);
     }
 }
 
-impl Exchange {
+impl Engine {
     /// The flag spares every other account's fills the search.
     #[inline(always)]
+    pub(crate) fn is_metered(&self, account: AccountId) -> bool {
+        self.accounts[account.0 as usize].is_metered
+    }
+
+    #[inline]
     pub(crate) fn meter(&self, account: AccountId) -> Option<Meter> {
-        self.accounts[account.0 as usize].is_metered.then(|| self.meters[&account])
+        self.is_metered(account).then(|| self.meters[&account])
     }
 
     pub(crate) fn set_meter(&mut self, account: AccountId, new: Meter) {
@@ -54,6 +59,7 @@ impl Exchange {
 
     pub(super) fn put_meter(&mut self, account: AccountId, new: Option<Meter>) -> Option<Meter> {
         self.accounts[account.0 as usize].is_metered = new.is_some();
+        self.payers.note(account, None);
         let old = match new {
             Some(new) => self.meters.insert(account, new),
             None => self.meters.remove(&account),
@@ -65,9 +71,18 @@ impl Exchange {
         old
     }
 
+    /// Call it when the position of an account with a limit has changed, and had these lots before.
+    pub(super) fn note_metered_position(&mut self, stake: StakeId, before: i64) {
+        let (account, market) = self.stakes.key(stake);
+        self.payers.note(account, Some(market));
+        if before.signum() != self.position(stake).lots.signum() {
+            self.list_if_past_limit(stake);
+        }
+    }
+
     /// Call it when a position's side changes, or whether its account is past its limit.
     #[cold]
-    pub(super) fn list_if_past_limit(&mut self, stake: StakeId) {
+    fn list_if_past_limit(&mut self, stake: StakeId) {
         let (account, market) = self.stakes.key(stake);
         let is_past = self.meter(account).is_some_and(|it| it.is_past);
         for sign in [-1, 1] {

@@ -1,8 +1,12 @@
 //! The exchange's data, and the only code that changes it.
 
 mod accounts;
+mod alarms;
 mod bookmarks;
+mod dooms;
+mod examine;
 mod feed;
+mod fund;
 mod funded;
 mod headroom;
 mod hints;
@@ -12,32 +16,44 @@ mod meters;
 mod moves;
 mod notes;
 mod orders;
+mod payers;
+mod protections;
 mod ranking;
+mod solvency;
 mod stake;
 mod stake_list;
 mod stakes;
 mod trust;
 mod waiting;
 mod watch;
+mod work;
 
-pub use accounts::{AccountRow, Pool, StakeId};
+pub use accounts::{AccountRow, Pool, StakeId, stake_key};
+pub use dooms::{Doom, ExitDoom};
 pub use feed::{Feed, Quote};
+pub use fund::{Fund, Risk};
 pub use funded::Counting;
+pub use headroom::Opening;
 pub use journal::{Effect, Journal, OrderChange, OrderStep, Savepoint, Spares, StakeChange};
-pub use market::Market;
+pub use market::{Market, Revaluation};
 pub use meters::Meter;
-pub use notes::{ExitDoom, Levying, NoteChange, StakeKey};
-pub use orders::{Doom, counted_lots};
+pub use notes::{Letter, Levying, Note, StakeKey};
+pub use orders::counted_lots;
+pub use payers::Samples;
+pub use protections::{ALL_MARKETS, Guard};
 pub use stake::{Position, Reach, Stake, Standing};
 pub use stake_list::StakeList;
 pub use stakes::Stakes;
-pub use trust::TrustRule;
+pub use trust::{Doubt, Judged, TrustRule};
 pub use waiting::Firing;
+pub use watch::Suspects;
+pub use work::{Phase, Work};
 
 use crate::limits::ACCOUNTS_MAX;
 use accounts::Account;
 use kestrel_book::{Arena, Books, Index, Slot};
 use kestrel_types::*;
+use notes::Table;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -51,12 +67,13 @@ pub struct Venue {
     pub time: Millis,
     pub last_order: OrderId,
     pub net_deposits: Atoms,
+    /// The fund's money that is not in its account.
     pub insurance: Atoms,
     pub fees: Atoms,
     /// Funding paid and not yet collected.
     pub funding: Atoms,
     pub limits: Limits,
-    /// Where the next search for failing pools starts.
+    /// Where the frozen rules' next search for failing pools starts.
     pub liquidation_cursor: AccountId,
     /// Stored after the rest, and only once it has happened, as rules 1 have no such thing.
     #[serde(skip)]
@@ -70,6 +87,9 @@ pub struct Venue {
     /// In a record of its own.
     #[serde(skip)]
     pub turns: Turns,
+    /// In a record of its own.
+    #[serde(skip)]
+    pub fund: Fund,
 }
 
 /// Who is next, where a close ran out of work.
@@ -79,6 +99,9 @@ pub struct Turns {
     pub doomed: StakeKey,
     /// The liquidation cursor for accounts in many markets.
     pub wide: AccountId,
+    /// Among the unfinished triggers. Stored after the rest, unless it is the default.
+    #[serde(skip)]
+    pub unfinished: (MarketId, OrderId),
 }
 
 /// The walk through all accounts, a few at each close, that pays out their funding.
@@ -137,11 +160,23 @@ pub struct SmallTables {
 #[derive(Default)]
 pub struct BlockUse {
     /// Tells this block's rate counts from older ones.
-    pub stamp: u64,
+    pub stamp: u32,
+    pub work: Work,
+    /// The frozen rules count these four instead.
     pub steps: u64,
     pub removals: u32,
     pub exits: u32,
     pub dust: u32,
+    /// The orders that requests have met and left as they were, by account.
+    pub in_vain: BTreeMap<AccountId, u32>,
+    /// The accounts whose cancel-all has left doomed orders, with their rate counts after it.
+    pub swept: BTreeMap<AccountId, u32>,
+    /// By market, once its close has measured them.
+    pub premiums: Vec<Option<i64>>,
+    /// Whether work is left, or the running request has changed anything that pools are judged by.
+    pub is_waterfall_due: bool,
+    /// Set while a fill-or-kill order is matching.
+    pub is_trying: bool,
     /// How many markets it has listed.
     pub listed: usize,
     /// What a lot was worth when it began, in the markets whose mark it has moved.
@@ -159,8 +194,14 @@ pub struct Action {
     pub exits: u32,
 }
 
+impl Action {
+    pub fn within(work_max: u64) -> Self {
+        Self { work: 0, work_max, steps: None, exits: 0 }
+    }
+}
+
 /// The fast lane's whole state.
-pub struct Exchange {
+pub struct Engine {
     /// In no record here: the machine stores them for both lanes.
     pub(crate) rules: Rules,
     pub(crate) venue: Venue,
@@ -170,14 +211,19 @@ pub struct Exchange {
     pub(crate) stakes: Stakes,
     pub(crate) books: Books,
     pub(crate) extras: BTreeMap<Slot, OrderExtras>,
-    pub(crate) funded: BTreeMap<(AccountId, MarketId), Funded>,
+    pub(crate) funded: Table<Funded>,
     pub(crate) meters: BTreeMap<AccountId, Meter>,
-    /// The positions of the accounts that were found past their loss limit, with their signs.
+    pub(crate) payers: payers::Payers,
+    /// Up to rules 3, the positions of the accounts that were found past their loss limit, with their signs.
     pub(crate) past_limits: BTreeSet<(MarketId, i64, AccountId)>,
-    pub(crate) dooms: BTreeMap<StakeKey, Doom>,
-    pub(crate) exit_dooms: BTreeMap<StakeKey, ExitDoom>,
+    pub(crate) dooms: Table<Doom>,
+    /// What isolated stakes have taken from their cross pools for orders that still rest.
+    pub(crate) borrowed: Table<Atoms>,
+    pub(crate) own_limits: Table<AccountLimits>,
+    pub(crate) protections: Table<Guard>,
+    pub(crate) exit_dooms: Table<ExitDoom>,
     /// What gains have paid into the fund, and may yet get back.
-    pub(crate) levies: BTreeMap<StakeKey, Atoms>,
+    pub(crate) levies: Table<Atoms>,
     pub(crate) levying: Levying,
 
     stake_index: Index,
@@ -194,12 +240,18 @@ pub struct Exchange {
     pub(crate) ended: Vec<(StakeId, Side)>,
     /// Stakes that have just lost a position or an order. Empty between operations.
     pub(crate) vacated: Vec<StakeId>,
-    /// Each market's [`Market::long_worth`] before it moved. Empty between requests.
+    /// For the frozen rules, each market's [`Market::long_worth`] before it moved. Empty between requests.
     pub(crate) unanswered: BTreeMap<MarketId, i128>,
+    /// The dooms that the running slow block has added to, as they were before it.
+    pub(crate) firm_dooms: BTreeMap<StakeKey, Option<Doom>>,
+    /// The totals of the cross pools that have needed a cushion since the marks last moved.
+    solvencies: BTreeMap<AccountId, Standing>,
     pub(crate) dead_men: BTreeSet<(Millis, AccountId)>,
     drift: headroom::Drift,
     /// The markets whose mark is not trusted, in order. While it is empty, no check looks further.
     doubted: Vec<(MarketId, trust::Doubted)>,
+    /// By market, what a long lot and a short one could lose in doubt.
+    lot_doubts: Vec<[u64; 2]>,
     /// Rises whenever that list changes. It is never zero.
     doubt_version: u64,
     pub(crate) watch: watch::Watch,
@@ -207,7 +259,7 @@ pub struct Exchange {
     rankings: Vec<ranking::Ranking>,
     users: Vec<moves::Users>,
     held_stakes: u64,
-    hints: hints::Hints,
+    pub(crate) scouts: hints::Scouting,
 
     pub(crate) block: BlockUse,
     pub(crate) action: Option<Action>,
@@ -217,25 +269,28 @@ pub struct Exchange {
     pub(crate) sealed: Arc<SmallTables>,
 }
 
-impl Exchange {
-    /// A venue with account 0, no markets and the newest rules. Its first [`crate::Changes`]
-    /// create its records.
-    pub fn new(time: Millis) -> Self {
+impl Engine {
+    pub(crate) fn new(time: Millis) -> Self {
         let mut exchange = Self {
             rules: Rules::NEWEST,
             venue: Venue { time, ..Venue::default() },
             guards: Guards::default(),
             markets: Vec::new(),
-            accounts: Arena::new(ACCOUNTS_MAX),
+            // The fund finds room even in a full table.
+            accounts: Arena::new(ACCOUNTS_MAX + 1),
             stakes: Stakes::default(),
             books: Books::default(),
             extras: BTreeMap::new(),
-            dooms: BTreeMap::new(),
-            funded: BTreeMap::new(),
+            dooms: Table::new(None),
+            borrowed: Table::new(Some(b'b')),
+            funded: Table::new(Some(b'f')),
             meters: BTreeMap::new(),
+            payers: payers::Payers::default(),
             past_limits: BTreeSet::new(),
-            exit_dooms: BTreeMap::new(),
-            levies: BTreeMap::new(),
+            own_limits: Table::new(Some(b'm')),
+            protections: Table::new(Some(b'p')),
+            exit_dooms: Table::new(Some(b'e')),
+            levies: Table::new(Some(b'l')),
             levying: Levying::default(),
             stake_index: Index::default(),
             stakes_of: Vec::new(),
@@ -247,15 +302,18 @@ impl Exchange {
             ended: Vec::new(),
             vacated: Vec::new(),
             unanswered: BTreeMap::new(),
+            firm_dooms: BTreeMap::new(),
+            solvencies: BTreeMap::new(),
             dead_men: BTreeSet::new(),
             drift: headroom::Drift::default(),
             doubted: Vec::new(),
+            lot_doubts: Vec::new(),
             doubt_version: 1,
             watch: watch::Watch::default(),
             rankings: Vec::new(),
             users: Vec::new(),
             held_stakes: 0,
-            hints: hints::Hints::default(),
+            scouts: hints::Scouting::default(),
             block: BlockUse::default(),
             action: None,
             journal: Journal::new(),
@@ -275,6 +333,7 @@ impl Exchange {
     pub fn set_rules(&mut self, rules: Rules) {
         if std::mem::replace(&mut self.rules, rules) != rules {
             self.rankings.iter_mut().for_each(ranking::Ranking::forget_order);
+            self.watch.forget_findings();
             self.doubt_version += 1;
         }
     }
@@ -296,8 +355,7 @@ impl Exchange {
         let trees = self.extras.len()
             + self.tags.len()
             + self.waiting.entries()
-            + self.dooms.len()
-            + self.funded.len();
+            + self.tables().iter().map(|table| table.row_count()).sum::<usize>();
         let bytes = self.books.bytes()
             + self.accounts.bytes()
             + self.stakes.bytes()
@@ -307,8 +365,12 @@ impl Exchange {
             + size_of_val(&self.markets[..])
             + self.rankings.iter().map(ranking::Ranking::bytes).sum::<usize>()
             + (self.reducing.len() + self.chosen.len()) * TREE_ENTRY
-            + (self.exit_dooms.len() + self.levies.len()) * TREE_ENTRY
             + (trees + self.dead_men.len() + self.bookmarks.len()) * TREE_ENTRY;
         bytes as u64
+    }
+
+    /// The time that programs see, which never goes back.
+    pub fn program_time(&self) -> Millis {
+        self.venue.program_time()
     }
 }

@@ -6,7 +6,7 @@
 
 use super::headroom::Drift;
 use super::market::Valuation;
-use super::{Exchange, Market, StakeId, Stakes};
+use super::{Engine, Market, StakeId, Stakes};
 use crate::HINT_DISTANCE;
 use kestrel_types::*;
 
@@ -16,6 +16,8 @@ pub struct Users {
     /// All of them, and some that were.
     stakes: Vec<StakeId>,
     held: usize,
+    /// The stakes that had to be examined when they were last told. It fades with each move.
+    looks: u64,
 }
 
 impl Users {
@@ -29,7 +31,7 @@ impl Users {
     }
 }
 
-impl Exchange {
+impl Engine {
     /// Brings every bound and alarm up to date, given what the changed markets were before.
     pub(super) fn spread_moves(&mut self, before: &[(MarketId, Valuation)]) {
         let moved = |(id, old): &(MarketId, Valuation)| Drift::between(old, self.market_row(*id));
@@ -39,16 +41,28 @@ impl Exchange {
         moves.dedup_by_key(|it| it.0);
         moves.retain(|it| it.2 > Drift::default());
         moves.sort_by_key(|it| std::cmp::Reverse(it.2));
+        for &(id, old, _) in &moves {
+            let (market, watch) = (&self.markets[usize::from(id.0)], &mut self.watch);
+            if old.terms != *market.terms() {
+                watch.allow_for_terms(market);
+            }
+            watch.alarms.ring_levels(id, market, |account| watch.doubted.set(account, true));
+        }
+        if !before.is_empty() {
+            self.watch.end_excuses(false);
+        }
 
         // What it costs to tell the users of the furthest few, and leave the rest to drift.
         let drift = |told: usize| moves.get(told).map_or(Drift::default(), |it| it.2);
         let users = moves.iter().scan(0, |sum, it| {
-            *sum += self.users[usize::from(it.0.0)].held as u64;
+            let users = &mut self.users[usize::from(it.0.0)];
+            users.looks -= users.looks / 8;
+            *sum += users.held as u64 + users.looks;
             Some(*sum)
         });
         let costs = std::iter::once(0).chain(users).enumerate();
-        let cheapest =
-            costs.min_by_key(|&(told, users)| users + drift(told).cost(self.held_stakes));
+        let drifting = self.held_stakes.saturating_sub(self.watch.alarms.on_levels);
+        let cheapest = costs.min_by_key(|&(told, users)| users + drift(told).cost(drifting));
         let told = cheapest.map_or(0, |it| it.0);
         moves[..told].iter().for_each(|&(id, old, _)| self.tell_users(id, old));
         self.drift = self.drift.then(drift(told));
@@ -62,27 +76,32 @@ impl Exchange {
             is_held
         });
         let is = self.market_row(id).clone();
-        let was = old.of(is.clone());
+        let (was, mut looks) = (old.of(is.clone()), 0);
         for group in users.chunks(2 * HINT_DISTANCE) {
             self.stakes.prefetch_all(group.iter().copied());
             group.iter().for_each(|&stake| self.prefetch_account(self.stakes.key(stake).0));
-            group.iter().for_each(|&stake| self.tell_user(stake, &was, &is));
+            looks += group.iter().map(|&stake| self.tell_user(stake, &was, &is)).sum::<usize>();
         }
-        self.users[usize::from(id.0)].stakes = users;
+        let kept = &mut self.users[usize::from(id.0)];
+        (kept.stakes, kept.looks) = (users, looks as u64);
     }
 
-    fn tell_user(&mut self, id: StakeId, was: &Market, is: &Market) {
+    /// Returns how many stakes must now be examined.
+    fn tell_user(&mut self, id: StakeId, was: &Market, is: &Market) -> usize {
         let slot = self.slot(id);
         let bounds = match slot.stake.position.isolated {
             true => None,
             false => self.revalue_headroom(slot.account, &slot.stake, [was, is]),
         };
-        if slot.stake.position.lots == 0 {
-            return;
+        if slot.stake.position.lots == 0 || self.watch.alarms.is_on_levels(slot.account) {
+            return 0;
         }
-        match bounds.and_then(|it| it.safe_for()) {
-            Some(drift) => self.watch.recheck_by(slot.account, self.drift.then(drift)),
-            None => self.watch.suspect(slot.account),
+        let safe = bounds.and_then(|it| self.safe_with(it));
+        if let Some(drift) = safe.filter(|_| !self.watch.failing.has(slot.account)) {
+            self.watch.alarms.set_drift(slot.account, self.drift.then(drift));
+            return 0;
         }
+        self.watch.suspect(slot.account);
+        self.stake_count(slot.account)
     }
 }

@@ -1,15 +1,166 @@
-//! The tables that few stakes have a row in. Programs never change them, so they need no undoing.
+//! The tables that few stakes have a row in. One type changes, undoes, nets and loads them all.
 
-use super::{Doom, Exchange};
+use super::Engine;
+use crate::export::{Value, by_key, in_order};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 pub type StakeKey = (AccountId, MarketId);
-/// A row's key, and its value before and after a change.
-pub type NoteChange<T> = (StakeKey, Option<T>, Option<T>);
-/// The last order id that is doomed among a stake's reduce-only bids, and among such asks.
-pub type ExitDoom = [OrderId; 2];
+/// What follows the table byte in a row's key, if anything. No account's number starts with it.
+pub type Letter = Option<u8>;
+
+pub const TABLE_COUNT: usize = 7;
+
+impl Engine {
+    /// In the order of their records. A new one needs only its field and a place here.
+    #[inline(always)]
+    pub(crate) fn tables(&self) -> [&dyn AnyTable; TABLE_COUNT] {
+        [
+            &self.dooms,
+            &self.borrowed,
+            &self.exit_dooms,
+            &self.funded,
+            &self.levies,
+            &self.own_limits,
+            &self.protections,
+        ]
+    }
+
+    #[inline(always)]
+    pub(crate) fn tables_mut(&mut self) -> [&mut dyn AnyTable; TABLE_COUNT] {
+        let Self { dooms, borrowed, exit_dooms, funded, levies, own_limits, protections, .. } =
+            self;
+        [dooms, borrowed, exit_dooms, funded, levies, own_limits, protections]
+    }
+}
+
+/// A row's value.
+pub trait Note: Value + Copy + Send + Sync + 'static {
+    fn read(value: &[u8]) -> Option<Self>;
+}
+
+/// Rows, and their changes since the last boundary. It reads as a map.
+#[derive(derive_more::Deref)]
+pub struct Table<V> {
+    #[deref]
+    rows: BTreeMap<StakeKey, V>,
+    /// How many rows each account has, so that those with none are spared the search.
+    counts: Vec<u16>,
+    log: Log<V>,
+}
+
+struct Log<V> {
+    letter: Letter,
+    /// Each with its value before and after.
+    changes: Vec<(StakeKey, [Option<V>; 2])>,
+}
+
+impl<V: Note> Table<V> {
+    pub fn new(letter: Letter) -> Self {
+        Self { rows: BTreeMap::new(), counts: Vec::new(), log: Log { letter, changes: Vec::new() } }
+    }
+
+    #[inline(always)]
+    pub fn has_any_of(&self, account: AccountId) -> bool {
+        !self.rows.is_empty() && self.counts.get(account.0 as usize).is_some_and(|it| *it > 0)
+    }
+
+    #[inline(always)]
+    pub fn get(&self, key: &StakeKey) -> Option<&V> {
+        if self.has_any_of(key.0) { self.search(key) } else { None }
+    }
+
+    #[inline(never)]
+    fn search(&self, key: &StakeKey) -> Option<&V> {
+        self.rows.get(key)
+    }
+
+    pub fn set(&mut self, key: StakeKey, new: Option<V>) {
+        let old = self.put(key, new);
+        self.log.changes.push((key, [old, new]));
+    }
+
+    fn put(&mut self, key: StakeKey, new: Option<V>) -> Option<V> {
+        let old = match new {
+            Some(value) => self.rows.insert(key, value),
+            None => self.rows.remove(&key),
+        };
+        let at = key.0.0 as usize;
+        self.counts.resize(self.counts.len().max(at + 1), 0);
+        self.counts[at] = self.counts[at] + u16::from(new.is_some()) - u16::from(old.is_some());
+        old
+    }
+}
+
+/// A [`Table`], whatever it holds.
+pub trait AnyTable {
+    fn letter(&self) -> Letter;
+    fn row_count(&self) -> usize;
+    fn change_count(&self) -> usize;
+    fn undo_to(&mut self, change_count: usize);
+    fn take_log(&mut self) -> Box<dyn AnyLog>;
+    /// Applies a record, unless it is damaged.
+    fn load(&mut self, key: StakeKey, value: Option<&[u8]>) -> Option<()>;
+    fn dump(&self, each: &mut dyn FnMut(StakeKey, &dyn Value));
+}
+
+impl<V: Note> AnyTable for Table<V> {
+    fn letter(&self) -> Letter {
+        self.log.letter
+    }
+
+    fn row_count(&self) -> usize {
+        self.rows.len()
+    }
+
+    #[inline]
+    fn change_count(&self) -> usize {
+        self.log.changes.len()
+    }
+
+    fn undo_to(&mut self, change_count: usize) {
+        while self.log.changes.len() > change_count
+            && let Some((key, [old, _])) = self.log.changes.pop()
+        {
+            self.put(key, old);
+        }
+    }
+
+    fn take_log(&mut self) -> Box<dyn AnyLog> {
+        Box::new(Log { changes: std::mem::take(&mut self.log.changes), ..self.log })
+    }
+
+    fn load(&mut self, key: StakeKey, value: Option<&[u8]>) -> Option<()> {
+        self.set(key, value.map_or(Some(None), |it| V::read(it).map(Some))?);
+        Some(())
+    }
+
+    fn dump(&self, each: &mut dyn FnMut(StakeKey, &dyn Value)) {
+        self.rows.iter().for_each(|(&key, value)| each(key, value));
+    }
+}
+
+/// Takes a row's first and last value.
+pub type NetChange<'a> = dyn FnMut(Letter, StakeKey, [Option<&dyn Value>; 2]) + 'a;
+
+/// One table's changes between two boundaries.
+pub trait AnyLog: Send + Sync {
+    /// Gives each changed row once, in key order.
+    fn net(&self, each: &mut NetChange);
+}
+
+impl<V: Note> AnyLog for Log<V> {
+    fn net(&self, each: &mut NetChange) {
+        by_key(
+            &self.changes,
+            |change| in_order(change.0),
+            |(key, [old, _]), (_, [_, new])| {
+                each(self.letter, *key, [old, new].map(|it| it.as_ref().map(|it| it as _)));
+            },
+        );
+    }
+}
 
 /// What the levies have in common. The default has no record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,44 +175,16 @@ pub struct Levying {
     pub jumping: Vec<MarketId>,
 }
 
-pub(super) fn set<T: Copy>(
-    table: &mut BTreeMap<StakeKey, T>,
-    key: StakeKey,
-    new: Option<T>,
-) -> NoteChange<T> {
-    let old = match new {
-        Some(value) => table.insert(key, value),
-        None => table.remove(&key),
-    };
-    (key, old, new)
-}
-
-impl Exchange {
-    pub(crate) fn set_doom(&mut self, key: StakeKey, new: Option<Doom>) {
-        self.journal.dooms.push(set(&mut self.dooms, key, new));
-    }
-
-    pub(crate) fn set_exit_doom(&mut self, key: StakeKey, new: Option<ExitDoom>) {
-        self.journal.exit_dooms.push(set(&mut self.exit_dooms, key, new));
-    }
-
-    pub(crate) fn set_levy(&mut self, key: StakeKey, new: Option<Atoms>) {
-        self.journal.levies.push(set(&mut self.levies, key, new));
-    }
-
+impl Engine {
     pub(crate) fn add_levy(&mut self, key: StakeKey, amount: Atoms) {
-        let paid = self.levies.entry(key).or_default();
-        let [old, new] = [*paid, *paid + amount].map(|it| (it > Atoms::ZERO).then_some(it));
-        *paid += amount;
-        if new.is_none() {
-            self.levies.remove(&key);
-        }
-        self.journal.levies.push((key, old, new));
+        let paid = self.levies.get(&key).copied().unwrap_or_default() + amount;
+        self.levies.set(key, (paid > Atoms::ZERO).then_some(paid));
     }
 
     pub(crate) fn forget_levies(&mut self) {
         self.levying.jumping.clear();
-        let levies = std::mem::take(&mut self.levies).into_iter();
-        self.journal.levies.extend(levies.map(|(key, paid)| (key, Some(paid), None)));
+        while let Some(&key) = self.levies.keys().next() {
+            self.levies.set(key, None);
+        }
     }
 }

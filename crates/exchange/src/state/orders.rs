@@ -2,19 +2,10 @@
 //!
 //! Each journals and then calls its unjournalled half, which undoing calls directly.
 
-use super::{Effect, Exchange, Firing, OrderChange, OrderStep, StakeId};
+use super::{Effect, Engine, Firing, OrderChange, OrderStep, StakeId};
 use kestrel_book::bulk::Draft;
 use kestrel_book::{HINT_DISTANCE, Place, Resting, Slot};
 use kestrel_types::*;
-use serde::{Deserialize, Serialize};
-
-/// A cancel-all that a stake has yet to finish.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Doom {
-    /// The last order id that it covers.
-    pub through: OrderId,
-    pub reason: RemoveReason,
-}
 
 pub type ReducingKey = (u32, u8, OrderId);
 
@@ -28,7 +19,7 @@ pub fn counted_lots(order: &Resting) -> i64 {
     if order.flags.reduce_only() || order.flags.waiting() { 0 } else { order.lots.0 as i64 }
 }
 
-impl Exchange {
+impl Engine {
     #[inline]
     pub(crate) fn find_order(&self, account: AccountId, order: &OrderRef) -> Option<Slot> {
         match order {
@@ -48,7 +39,9 @@ impl Exchange {
 
     /// A market's first waiting order in firing order: of those that `mark` fires, or of all.
     pub(crate) fn first_waiting(&self, market: MarketId, mark: Option<Ticks>) -> Option<Slot> {
-        self.waiting.first(market, Firing::START, mark).map(|(_, slot)| slot)
+        let unfinished = self.waiting.first_unfinished((market, OrderId(0)));
+        (unfinished.filter(|it| it.0.0 == market).map(|it| it.1))
+            .or_else(|| self.waiting.first(market, Firing::START, mark).map(|it| it.1))
     }
 
     /// A stake's reduce-only orders on a side, resting or waiting, oldest first.
@@ -61,17 +54,6 @@ impl Exchange {
         self.reducing(stake, side).next()
     }
 
-    /// Why an order is doomed, if it is.
-    #[inline]
-    pub(crate) fn doom_of(&self, order: &Resting) -> Option<RemoveReason> {
-        let key = (order.account, order.market);
-        let swept = self.dooms.get(&key).filter(|doom| order.id <= doom.through);
-        swept.map(|doom| doom.reason).or_else(|| {
-            let through = self.exit_dooms.get(&key).filter(|_| order.flags.reduce_only())?;
-            (order.id <= through[order.side as usize]).then_some(RemoveReason::ReduceOnly)
-        })
-    }
-
     /// Each side of a stake that has reduce-only orders.
     pub(crate) fn sides_with_exits(&self) -> Vec<(StakeId, Side)> {
         let side = |(key, &slot): (&ReducingKey, _)| (StakeId(key.0), self.books.get(slot).side);
@@ -80,37 +62,52 @@ impl Exchange {
         sides
     }
 
-    /// Dooms the reduce-only orders on one side of a stake, up to this id.
-    pub(crate) fn doom_exits(&mut self, stake: StakeId, side: Side, through: OrderId) {
-        let key = self.stakes.key(stake);
-        let mut sides = self.exit_dooms.get(&key).copied().unwrap_or_default();
-        sides[side as usize] = through;
-        self.set_exit_doom(key, Some(sides));
+    pub(crate) fn add_order(&mut self, order: Resting, extras: &OrderExtras) {
+        self.add_open(StakeId(order.group), order.side, counted_lots(&order));
+        self.add_counted(order, extras);
     }
 
+    /// Adds an order that its stake's open size already counts.
     #[inline(always)]
-    pub(crate) fn add_order(&mut self, order: Resting, extras: &OrderExtras) {
-        self.put_order(order, extras, None);
+    pub(crate) fn add_counted(&mut self, order: Resting, extras: &OrderExtras) {
+        self.link_order(order, extras, None);
         self.log_order(OrderChange { order, step: OrderStep::Added }, Some(extras));
     }
 
-    #[inline]
     pub(crate) fn remove_order(&mut self, slot: Slot) {
-        let order = self.books.get(slot);
+        self.remove_known(slot, &self.books.get(slot));
+    }
+
+    /// The same, for an order that has just been read.
+    #[inline(always)]
+    pub(crate) fn remove_known(&mut self, slot: Slot, order: &Resting) {
+        self.add_open(StakeId(order.group), order.side, -counted_lots(order));
+        self.remove_uncounted(slot, order);
+    }
+
+    /// Removes an order that its stake's open size no longer counts.
+    #[inline(always)]
+    pub(crate) fn remove_uncounted(&mut self, slot: Slot, &order: &Resting) {
         let extras = order.flags.has_extras().then(|| self.extras_of(slot));
-        let place = self.take_order(slot);
+        let place = self.unlink_order(slot, &order);
         self.log_order(OrderChange { order, step: OrderStep::Removed(place) }, extras.as_ref());
     }
 
     /// Gives an order a size above zero, and keeps its place.
     #[inline]
     pub(crate) fn resize_order(&mut self, slot: Slot, lots: Lots) {
-        let step = OrderStep::Resized { from: self.books.get(slot).lots };
-        self.size_order(slot, lots);
-        self.log_order(
-            OrderChange { order: self.books.get(slot), step },
-            Some(&self.extras_of(slot)),
-        );
+        let old = self.books.get(slot);
+        self.recount(&old, lots);
+        self.resize_uncounted(slot, &old, lots);
+    }
+
+    /// The same, when its stake's open size already allows for that.
+    #[inline(always)]
+    pub(crate) fn resize_uncounted(&mut self, slot: Slot, old: &Resting, lots: Lots) {
+        let (order, step) = (Resting { lots, ..*old }, OrderStep::Resized { from: old.lots });
+        self.books.resize(slot, lots);
+        let extras = order.flags.has_extras().then(|| self.extras_of(slot));
+        self.log_order(OrderChange { order, step }, extras.as_ref());
     }
 
     #[inline(always)]
@@ -126,10 +123,15 @@ impl Exchange {
         }
     }
 
-    #[inline(always)]
     pub(super) fn put_order(&mut self, order: Resting, extras: &OrderExtras, place: Option<Place>) {
+        self.add_open(StakeId(order.group), order.side, counted_lots(&order));
+        self.link_order(order, extras, place);
+    }
+
+    #[inline(always)]
+    fn link_order(&mut self, order: Resting, extras: &OrderExtras, place: Option<Place>) {
         let stake = StakeId(order.group);
-        self.count_in(&order);
+        self.accounts[order.account.0 as usize].open_orders += 1;
         let slot = self.books.insert(order, self.stakes.orders_mut(stake), place);
         self.refile(stake);
         self.add_bookmark(&order, slot);
@@ -137,12 +139,6 @@ impl Exchange {
         if order.flags.has_extras() {
             self.file_extras(slot, extras);
         }
-    }
-
-    #[inline(always)]
-    fn count_in(&mut self, order: &Resting) {
-        self.add_open(StakeId(order.group), order.side, counted_lots(order));
-        self.accounts[order.account.0 as usize].open_orders += 1;
     }
 
     #[inline(always)]
@@ -155,13 +151,12 @@ impl Exchange {
     /// The accounts' part in adding orders in bulk. It leaves the books alone.
     pub(crate) fn adopt_drafts(&mut self, drafts: &mut [Draft]) {
         for group in drafts.chunks_mut(HINT_DISTANCE) {
-            let keys = group.iter().map(|draft| (draft.order.account, draft.order.market));
-            keys.clone().for_each(|key| self.prefetch_stake_entry(key));
-            keys.for_each(|key| _ = self.prefetch_likely_stake(key));
+            self.expect_stakes(group.iter().map(|draft| (draft.order.account, draft.order.market)));
             for draft in group {
                 let stake = self.stake_id(draft.order.account, draft.order.market);
                 draft.order.group = stake.0;
-                self.count_in(&draft.order);
+                self.add_open(stake, draft.order.side, counted_lots(&draft.order));
+                self.accounts[draft.order.account.0 as usize].open_orders += 1;
                 self.add_bookmark(&draft.order, draft.slot());
                 self.file_if_reducing(&draft.order, draft.slot());
                 draft.join_group(self.stakes.orders_mut(stake));
@@ -170,11 +165,15 @@ impl Exchange {
         }
     }
 
-    #[inline(always)]
-    pub(super) fn take_order(&mut self, slot: Slot) -> Place {
+    pub(super) fn take_order(&mut self, slot: Slot) {
         let order = self.books.get(slot);
+        self.add_open(StakeId(order.group), order.side, -counted_lots(&order));
+        self.unlink_order(slot, &order);
+    }
+
+    #[inline(always)]
+    fn unlink_order(&mut self, slot: Slot, &order: &Resting) -> Place {
         let stake = StakeId(order.group);
-        self.add_open(stake, order.side, -counted_lots(&order));
         self.accounts[order.account.0 as usize].open_orders -= 1;
         self.remove_bookmark(&order, slot);
         if order.flags.reduce_only() {
@@ -190,10 +189,13 @@ impl Exchange {
 
     #[inline]
     pub(super) fn size_order(&mut self, slot: Slot, lots: Lots) {
-        let old = self.books.get(slot);
-        let change = counted_lots(&Resting { lots, ..old }) - counted_lots(&old);
-        self.add_open(StakeId(old.group), old.side, change);
+        self.recount(&self.books.get(slot), lots);
         self.books.resize(slot, lots);
+    }
+
+    fn recount(&mut self, old: &Resting, lots: Lots) {
+        let change = counted_lots(&Resting { lots, ..*old }) - counted_lots(old);
+        self.add_open(StakeId(old.group), old.side, change);
     }
 
     #[inline(never)]

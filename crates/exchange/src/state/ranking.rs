@@ -5,7 +5,7 @@
 //! change adds an entry, and outdated ones are skipped, until so many have come that building the
 //! heap again would be cheaper.
 
-use super::{Exchange, Position, StakeId};
+use super::{Engine, Position, StakeId};
 use crate::math;
 use kestrel_types::*;
 use std::cmp::Reverse;
@@ -49,18 +49,24 @@ fn rank(position: &Position, rules: Rules) -> Option<(Side, u64)> {
     }
 }
 
-impl Exchange {
+impl Engine {
     /// Notes that a stake's position has changed.
-    #[inline]
+    #[inline(always)]
     pub(super) fn rerank(&mut self, id: StakeId) {
+        let market = usize::from(self.stakes.key(id).1.0);
+        if !self.stakes.set_holder(id, true) {
+            self.rankings[market].holders.push(id);
+        }
+        if self.rankings[market].changes_left > 0 {
+            self.file_rank(id);
+        }
+    }
+
+    #[inline(never)]
+    fn file_rank(&mut self, id: StakeId) {
         let (account, market) = self.stakes.key(id);
         let ranking = &mut self.rankings[usize::from(market.0)];
-        if !self.stakes.set_holder(id, true) {
-            ranking.holders.push(id);
-        }
-        if ranking.changes_left > 0
-            && let Some((side, rank)) = rank(self.stakes.position(id), self.rules)
-        {
+        if let Some((side, rank)) = rank(self.stakes.position(id), self.rules) {
             ranking.heaps[side as usize].push(Reverse((rank, account, id.0)));
             ranking.changes_left -= 1;
             if ranking.changes_left == 0 {

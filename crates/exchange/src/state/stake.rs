@@ -45,10 +45,15 @@ impl Position {
 
     #[inline(always)]
     pub fn funding(&self, market: &Market) -> Atoms {
-        match self.funding_index - market.funding_index {
-            0 => Atoms::ZERO,
-            per_lot => Atoms(math::floor(per_lot * i128::from(self.lots), MILLION)),
-        }
+        // Whether it is flat is a coin toss, and so must not be a branch of its own.
+        let is_due = (self.funding_index != market.funding_index) & (self.lots != 0);
+        if is_due { self.funding_since(market) } else { Atoms::ZERO }
+    }
+
+    #[inline(never)]
+    fn funding_since(&self, market: &Market) -> Atoms {
+        let per_lot = self.funding_index - market.funding_index;
+        Atoms(math::floor(per_lot * i128::from(self.lots), MILLION))
     }
 
     #[inline]
@@ -59,7 +64,12 @@ impl Position {
     /// Trades, and returns the funding and the profit that its pool's collateral is due.
     #[inline(always)]
     pub fn fill(&mut self, market: &Market, side: Side, price: Ticks, lots: Lots) -> Proceeds {
-        let funding = self.funding(market);
+        Proceeds { funding: self.funding(market), realised: self.trade(market, side, price, lots) }
+    }
+
+    /// The same, when no funding is due.
+    #[inline(always)]
+    pub fn trade(&mut self, market: &Market, side: Side, price: Ticks, lots: Lots) -> Atoms {
         let sign = math::sign(side);
         let closed = self.closable(side).min(lots).0 as i64;
         let goes_on =
@@ -74,7 +84,7 @@ impl Position {
         self.cost += market.value(sign * (lots.0 as i64 - closed), price);
         self.lots += sign * lots.0 as i64;
         self.funding_index = if self.lots == 0 { 0 } else { market.funding_index };
-        Proceeds { funding, realised }
+        realised
     }
 }
 
@@ -124,10 +134,17 @@ impl Reach {
     #[inline(always)]
     pub fn initial(&self, market: &Market, exposure: i64) -> Atoms {
         let (value, leverage) = (market.value(exposure, market.mark).0, self.leverage(market));
-        Atoms(match u64::try_from(value) {
-            Ok(small) => small.div_ceil(leverage.into()).into(),
-            Err(_) => math::ceil(value, leverage.into()),
-        })
+        match u64::try_from(value) {
+            Ok(small) => Atoms(small.div_ceil(leverage.into()).into()),
+            Err(_) => Atoms(math::ceil_wide(value, leverage.into())),
+        }
+    }
+
+    /// How much more of it one exposure needs than another.
+    #[inline(always)]
+    pub fn more_initial(&self, market: &Market, from: i64, to: i64) -> Atoms {
+        // Neither is negative, so this cannot overflow.
+        Atoms(self.initial(market, to).0.wrapping_sub(self.initial(market, from).0))
     }
 }
 
@@ -171,6 +188,17 @@ impl Stake {
         let solvency = self.solvency(market);
         let maintenance = math::share(solvency.notional, market.terms().maintenance);
         Standing { initial: self.initial(market), maintenance, ..solvency }
+    }
+
+    /// As much of that as a liquidation needs. A position in a settled market carries no more risk.
+    #[inline]
+    pub fn for_liquidation(&self, market: &Market) -> Standing {
+        if market.status == MarketStatus::Settled {
+            return Standing::of_collateral(self.equity(market));
+        }
+        let solvency = self.solvency(market);
+        let maintenance = math::share(solvency.notional, market.terms().maintenance);
+        Standing { maintenance, ..solvency }
     }
 
     /// As much of that as decides whether the pool is failing.
@@ -218,6 +246,18 @@ impl Standing {
         let equity = self.equity.max(Atoms::ZERO);
         let kept = math::pro_rata(equity, self.maintenance - before + after, self.maintenance);
         (equity - kept).min(share(closed, LIQUIDATION_BAND))
+    }
+
+    /// The totals after a liquidation has closed some lots of a position, at this cost.
+    pub fn after_closing(self, market: &Market, held: Lots, closed: Lots, cost: Atoms) -> Self {
+        let margins = |lots: Lots| {
+            let notional = market.value(lots.0 as i64, market.mark);
+            let MarketTerms { maintenance, backstop, .. } = *market.terms();
+            let [maintenance, backstop] =
+                [maintenance, backstop].map(|it| math::share(notional, it));
+            Self { maintenance, backstop, notional, ..Self::default() }
+        };
+        self - margins(held) + margins(held - closed) - Self::of_collateral(cost)
     }
 
     /// What it lacks to be solvent.

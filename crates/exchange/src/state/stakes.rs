@@ -19,7 +19,7 @@ pub struct StakeSlot {
     pub stake: Stake,
 }
 
-/// Sizes are below 2⁴³, which leaves the low bits of their words for small fields.
+/// Sizes are below 2⁴⁶, which leaves the low bits of their words for small fields.
 const SIZE_UNIT: i64 = 1 << 17;
 const MARKET_MASK: i64 = MARKETS_MAX as i64 - 1;
 const ISOLATED: i64 = MARKETS_MAX as i64;
@@ -30,6 +30,9 @@ const HELD: i64 = 2 * HOLDER;
 const LISTED: i64 = 2 * HELD;
 /// Whether it is among its market's users.
 const USER: i64 = 2 * LISTED;
+
+/// Above the leverage: whether its position is not the default.
+const POSITIONED: i64 = 1 << u16::BITS;
 
 const _: () = assert!(MARKETS_MAX.is_power_of_two() && USER < SIZE_UNIT);
 
@@ -114,6 +117,12 @@ impl Stakes {
         &self.rows[id.index()].orders
     }
 
+    /// The same, if there is such a stake and its account lists it.
+    #[inline(always)]
+    pub fn orders_if_listed(&self, id: StakeId) -> Option<&Chain> {
+        self.rows.get(id.index()).filter(|row| row.words[1] & LISTED != 0).map(|row| &row.orders)
+    }
+
     #[inline(always)]
     pub fn orders_mut(&mut self, id: StakeId) -> &mut Chain {
         &mut self.rows[id.index()].orders
@@ -131,15 +140,35 @@ impl Stakes {
 
     #[inline(always)]
     pub fn set_position(&mut self, id: StakeId, new: Position) {
+        let old = self.change_position(id, |position| std::mem::replace(position, new));
+        let (row, bought) = (&mut self.rows[id.index()], (new.lots - old.lots) * SIZE_UNIT);
+        row.words[0] += bought + i64::from(new.leverage) - i64::from(old.leverage);
+        row.words[1] -= bought + (i64::from(old.isolated) - i64::from(new.isolated)) * ISOLATED;
+    }
+
+    /// Changes a position in place. The caller sees to its reach and its settings.
+    #[inline(always)]
+    pub(super) fn change_position<T>(
+        &mut self,
+        id: StakeId,
+        change: impl FnOnce(&mut Position) -> T,
+    ) -> T {
         let row = &mut self.rows[id.index()];
         if row.position == 0 {
             row.position = self.positions.len() as u32;
             self.positions.push(Line::default());
         }
-        let old = std::mem::replace(&mut self.positions[row.position as usize].0, new);
-        let bought = (new.lots - old.lots) * SIZE_UNIT;
-        row.words[0] += bought + i64::from(new.leverage) - i64::from(old.leverage);
-        row.words[1] -= bought + (i64::from(old.isolated) - i64::from(new.isolated)) * ISOLATED;
+        let position = &mut self.positions[row.position as usize].0;
+        let result = change(position);
+        let is_positioned = position.lots != 0 || *position != Position::default();
+        row.words[0] = row.words[0] & !POSITIONED | (i64::from(is_positioned) * POSITIONED);
+        result
+    }
+
+    /// Whether its position is not the default.
+    #[inline(always)]
+    pub fn has_position(&self, id: StakeId) -> bool {
+        self.rows[id.index()].words[0] & POSITIONED != 0
     }
 
     /// Sets whether it is among its market's holders, and returns whether it was.

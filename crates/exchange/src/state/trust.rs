@@ -2,9 +2,9 @@
 //!
 //! Margin is kept at the last marks. A position on a doubted mark has a [`Doubt`] besides, which
 //! grows with its size. Money leaves a pool, and risk enters it, as if the worst were true; it is
-//! liquidated only if even the best would not save it. See `docs/marks.md`.
+//! liquidated only if no price that was really seen would save it. See `docs/marks.md`.
 
-use super::{Exchange, Market, Pool, StakeId, Standing, Venue};
+use super::{Engine, Market, Pool, Position, Stake, StakeId, Standing, Venue};
 use crate::limits::check;
 use crate::math::{self, MILLION};
 use kestrel_types::*;
@@ -36,6 +36,27 @@ impl Doubt {
     pub fn withhold(&self, account: &mut AccountInfo) {
         let free = account.equity - self.loss - account.initial_margin;
         account.withdrawable = account.withdrawable.min(free.max(Atoms::ZERO));
+    }
+}
+
+/// A pool's totals, and what its doubted positions gain at the most favourable prices seen.
+#[derive(Clone, Copy)]
+pub struct Judged {
+    pub at_marks: Standing,
+    gain: Atoms,
+}
+
+impl Judged {
+    pub fn is_below_maintenance(&self) -> bool {
+        self.at_marks.equity + self.gain < self.at_marks.maintenance
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.at_marks.equity + self.gain < self.at_marks.backstop
+    }
+
+    pub fn is_bankrupt(&self) -> bool {
+        self.at_marks.equity + self.gain < Atoms::ZERO
     }
 }
 
@@ -113,7 +134,7 @@ impl TrustRule {
     }
 }
 
-impl Exchange {
+impl Engine {
     #[inline]
     pub(crate) fn trust_rule(&self) -> TrustRule {
         TrustRule::new(&self.venue, &self.guards, self.rules)
@@ -124,9 +145,14 @@ impl Exchange {
         self.trust_rule().trust(market)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn is_trusted(&self, market: MarketId) -> bool {
-        self.doubted.is_empty() || self.trust(self.market_row(market)) == Trust::Fresh
+        self.doubted.is_empty() || self.is_fresh(market)
+    }
+
+    #[inline(never)]
+    fn is_fresh(&self, market: MarketId) -> bool {
+        self.trust(self.market_row(market)) == Trust::Fresh
     }
 
     /// Call it after changing anything that one market's trust or plausible prices depend on.
@@ -141,6 +167,10 @@ impl Exchange {
             (Ok(at), None) => _ = self.doubted.remove(at),
             (Err(at), Some(new)) => self.doubted.insert(at, (id, new)),
         }
+        let market = self.market_row(id);
+        let loss = |price| market.lot_value(market.mark).abs_diff(market.lot_value(price));
+        self.lot_doubts[usize::from(id.0)] = new.map_or([0; 2], |it| it.2.map(loss));
+        self.watch.end_excuses(new.is_none());
         self.doubt_version += 1;
     }
 
@@ -180,7 +210,7 @@ impl Exchange {
 
     /// A pool's positions on doubted marks. One halted market must not make every maker's order
     /// look at all its stakes, nor an outage make every holder's look at all markets.
-    fn doubted_positions(&self, pool: Pool) -> impl Iterator<Item = (StakeId, &Market)> {
+    pub(crate) fn doubted_positions(&self, pool: Pool) -> impl Iterator<Item = (StakeId, &Market)> {
         let (account, alone) = match pool {
             Pool::Cross(account) => (account, None),
             Pool::Isolated(id) => (self.stakes.key(id).0, Some((self.stakes.key(id).1, id))),
@@ -207,9 +237,23 @@ impl Exchange {
     }
 
     /// A pool's loss in doubt. It walks the positions only if they or their doubt have changed.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn loss_in_doubt(&mut self, pool: Pool) -> Atoms {
         if self.doubted.is_empty() { Atoms::ZERO } else { self.recall_loss_in_doubt(pool) }
+    }
+
+    /// Keeps a known loss in doubt up to date, as a fill must not walk the other positions.
+    #[cold]
+    pub(super) fn set_doubted_position(&mut self, id: StakeId, new: Position) {
+        let (account, market) = self.stakes.key(id);
+        let loss = |it: &Self| match it.rules.doubts_marks() && !it.stakes.is_isolated(id) {
+            true => it.doubt_of_position(id, it.market_row(market)).loss,
+            false => Atoms::ZERO,
+        };
+        let before = loss(self);
+        self.stakes.set_position(id, new);
+        let change = loss(self) - before;
+        self.accounts[account.0 as usize].loss_in_doubt += change;
     }
 
     #[inline(never)]
@@ -217,11 +261,28 @@ impl Exchange {
         let Pool::Cross(AccountId(account)) = pool else { return self.doubt(pool).loss };
         let at = account as usize;
         if self.accounts[at].doubt_version != self.doubt_version {
-            self.accounts[at].loss_in_doubt = self.doubt(pool).loss;
+            self.accounts[at].loss_in_doubt = match self.rules.counts_losses_from_marks() {
+                true => self.add_up_loss_in_doubt(AccountId(account)),
+                false => self.doubt(pool).loss,
+            };
             self.accounts[at].doubt_version = self.doubt_version;
         }
         debug_assert_eq!(self.accounts[at].loss_in_doubt, self.doubt(pool).loss);
         self.accounts[at].loss_in_doubt
+    }
+
+    /// Every maker needs this again after each price in a halted market.
+    fn add_up_loss_in_doubt(&self, account: AccountId) -> Atoms {
+        let of_lot = |market: MarketId| self.lot_doubts[usize::from(market.0)];
+        let entries = self.stakes_of[account.0 as usize].entries().iter();
+        let doubted = entries.filter(|it| of_lot(it.0) != [0; 2]);
+        self.stakes.prefetch_all(doubted.clone().map(|it| it.1));
+        let loss = |&(market, id): &(MarketId, StakeId)| {
+            let Position { lots, isolated, .. } = *self.position(id);
+            let lots = if isolated { 0 } else { lots };
+            Atoms(i128::from(lots.abs()) * i128::from(of_lot(market)[usize::from(lots < 0)]))
+        };
+        doubted.map(loss).sum()
     }
 
     #[cold]
@@ -233,19 +294,32 @@ impl Exchange {
         counted.map(|(id, market)| self.doubt_of_position(id, market)).sum()
     }
 
-    fn doubt_of_position(&self, id: StakeId, market: &Market) -> Doubt {
+    pub(crate) fn doubt_of_position(&self, id: StakeId, market: &Market) -> Doubt {
         let position = self.position(id);
         let profit = position.unrealised(market) + position.funding(market);
         self.trust_rule().doubt(market, position.lots, profit)
     }
 
-    /// A pool's totals with each doubted position at its best, and needing no margin.
-    pub(crate) fn standing_at_best(&self, pool: Pool) -> Standing {
-        self.doubted_positions(pool).fold(self.standing(pool), |sum, (id, market)| {
-            let own = self.slot(id).stake.standing(market);
-            sum - own
-                + Standing::of_collateral(own.equity + self.doubt_of_position(id, market).gain)
-        })
+    /// A pool's doubt between the prices that were really seen, with no guess beyond them.
+    pub(crate) fn doubt_seen(&self, pool: Pool) -> Doubt {
+        if self.doubted.is_empty() {
+            return Doubt::default();
+        }
+        let of_position = |(id, market): (StakeId, &Market)| {
+            let value = |price| market.value(self.position(id).lots, price);
+            let seen = market.feed.rivals(false).chain([market.risk.last_fresh]);
+            seen.map(|price| value(price) - value(market.mark)).fold(
+                Doubt::default(),
+                |it, gain| Doubt { loss: it.loss.max(-gain), gain: it.gain.max(gain) },
+            )
+        };
+        self.doubted_positions(pool).map(of_position).sum()
+    }
+
+    /// A pool as liquidation sees it.
+    pub(crate) fn judge(&self, pool: Pool) -> Judged {
+        let at_marks = self.total_of(pool, Stake::for_liquidation);
+        Judged { at_marks, gain: self.doubt_seen(pool).gain }
     }
 
     /// Whether a pool's free margin is at least `amount`, even at its worst.

@@ -29,6 +29,18 @@ pub struct Firing(Direction, u32, OrderId);
 impl Firing {
     pub const START: Self = Self::first(Direction::Up);
 
+    /// A trigger that has fired, and whose order goes on whatever the mark. No level can be 0.
+    pub fn unfinished(trigger: Trigger) -> Trigger {
+        match trigger {
+            Trigger::Stop(_) => Trigger::Stop(Ticks(0)),
+            Trigger::TakeProfit(_) => Trigger::TakeProfit(Ticks(0)),
+        }
+    }
+
+    pub fn is_unfinished(trigger: Trigger) -> bool {
+        trigger == Self::unfinished(trigger)
+    }
+
     fn of(order: &Resting, trigger: Trigger) -> Self {
         let (direction, level) = match (trigger, order.side) {
             (Trigger::Stop(at), Side::Buy) | (Trigger::TakeProfit(at), Side::Sell) => {
@@ -57,11 +69,13 @@ impl Firing {
 pub struct Triggers {
     by_stake: BTreeMap<(u32, Firing), Slot>,
     firsts: BTreeMap<(MarketId, Firing), Slot>,
+    /// These are in neither of the others.
+    unfinished: BTreeMap<(MarketId, OrderId), Slot>,
 }
 
 impl Triggers {
     pub fn entries(&self) -> usize {
-        self.by_stake.len() + self.firsts.len()
+        self.by_stake.len() + self.firsts.len() + self.unfinished.len()
     }
 
     fn first_of(&self, stake: StakeId, direction: Direction) -> Option<(Firing, Slot)> {
@@ -70,6 +84,10 @@ impl Triggers {
     }
 
     pub fn insert(&mut self, order: &Resting, trigger: Trigger, slot: Slot) {
+        if Firing::is_unfinished(trigger) {
+            self.unfinished.insert((order.market, order.id), slot);
+            return;
+        }
         let place = Firing::of(order, trigger);
         let first = self.first_of(StakeId(order.group), place.0).map(|it| it.0);
         self.by_stake.insert((order.group, place), slot);
@@ -80,6 +98,10 @@ impl Triggers {
     }
 
     pub fn remove(&mut self, order: &Resting, trigger: Trigger) {
+        if Firing::is_unfinished(trigger) {
+            self.unfinished.remove(&(order.market, order.id));
+            return;
+        }
         let place = Firing::of(order, trigger);
         self.by_stake.remove(&(order.group, place));
         if self.firsts.remove(&(order.market, place)).is_some()
@@ -87,6 +109,13 @@ impl Triggers {
         {
             self.firsts.insert((order.market, next), slot);
         }
+    }
+
+    pub fn first_unfinished(
+        &self,
+        from: (MarketId, OrderId),
+    ) -> Option<((MarketId, OrderId), Slot)> {
+        self.unfinished.range(from..).next().map(|(&place, &slot)| (place, slot))
     }
 
     /// From a place on, the first order that leads its stake's: of those that `mark` fires, or of all.

@@ -82,31 +82,28 @@ fn a_change_in_one_market_has_only_those_examined_whom_it_endangers() {
         desk.admin(Admin::SetTerms { market: MarketId(market), terms });
     }
     desk.script("mark 11 925\nclose");
-    assert_eq!(desk.exchange.venue().liquidations_pending, 1);
+    assert_eq!(desk.positions(2), []);
     assert!(desk.exchange.stakes_examined() - before < 100);
 }
 
 #[test]
 fn failing_accounts_in_many_markets_are_counted_by_size_and_delay_no_small_one() {
-    const WIDE: u32 = 500;
+    const WIDE: u32 = 300;
     let deposits = [vec![RICH], vec![200 * 50; WIDE as usize], vec![50]].concat();
     let mut desk = Desk::new(FREE, &[1_000; 200], &deposits);
     buy_everywhere(&mut desk, WIDE, 0..200);
     let small = WIDE + 2;
     desk.script(&format!("1 sell 1@1000\n{small} buy 1@1000"));
     let fall: String = (0..200).map(|market| format!(" {market} 960")).collect();
-    desk.script(&format!("mark{fall}\n1 buy 1@960"));
-    assert!(desk.close(100).contains(&format!("{small} Liquidated 1@960")));
-
-    // Each costs 1, 200 to try its books, and 25 for its size.
-    desk.script("1 buy 500@960");
-    desk.close(100);
-    assert_eq!(desk.out.trades.len(), 10_000usize.div_ceil(1 + 200 + 1 + 25));
-    desk.script("1 cancel #0\nclose");
+    desk.script(&format!("mark{fall}"));
+    // Each costs 1, and 200 for its size.
+    let taken = (50_000u32 - 2).div_ceil(1 + 200);
+    assert_eq!((desk.positions(small), desk.out.trades.len() as u32), (vec![], 1 + 200 * taken));
     let before = desk.exchange.stakes_examined();
-    (0..10).for_each(|at| desk.script(&format!("mark 1 {}\nclose", 961 - at % 2)));
-    assert_eq!(desk.exchange.venue().liquidations_pending, WIDE);
-    assert!(desk.exchange.stakes_examined() - before <= 2 * 200 * u64::from(WIDE));
+    (0..10).for_each(|at| desk.script(&format!("mark 1 {}", 961 - at % 2)));
+    desk.script("close");
+    assert_eq!(desk.exchange.venue().liquidations_pending, WIDE - taken);
+    assert!(desk.exchange.stakes_examined() - before <= 200 * u64::from(WIDE));
 }
 
 #[test]

@@ -19,6 +19,11 @@ pub fn since_2<T>(story: impl Fn(Rules) -> T) -> [T; 2] {
     [Rules(2), Rules::NEWEST].map(story)
 }
 
+/// Tells a story under rules 3, and under the newest.
+pub fn since_3<T>(story: impl Fn(Rules) -> T) -> [T; 2] {
+    [Rules(3), Rules::NEWEST].map(story)
+}
+
 pub struct Desk {
     pub exchange: Exchange,
     /// What the last step put out.
@@ -90,6 +95,7 @@ impl Desk {
         for (at, &mark) in marks.iter().enumerate() {
             let spec = MarketSpec { name: format!("M{at}"), tick_value: 1, lot_decimals: 0, terms };
             desk.admin(Admin::ListMarket { spec, mark: Ticks(mark) });
+            desk.admin(Admin::HoldTakers { market: MarketId(at as u16), holds: false });
         }
         for &deposit in deposits {
             let open = Admin::OpenAccount { owners: Vec::new(), deposit: Atoms(deposit) };
@@ -177,6 +183,40 @@ impl Desk {
 
     pub fn account(&self, account: u32) -> AccountInfo {
         self.exchange.account(AccountId(account)).unwrap()
+    }
+
+    /// An account's position in the first market.
+    pub fn held(&self, account: u32) -> i64 {
+        let first = self.account(account).positions.into_iter().find(|it| it.market.0 == 0);
+        first.map_or(0, |it| it.lots.0)
+    }
+
+    /// The equity of accounts from 1, and last of the insurance fund.
+    pub fn worth(&self) -> Vec<i128> {
+        let is_trader = |id: &u32| self.exchange.fund().account != Some(AccountId(*id));
+        let traders = (1..self.exchange.account_count()).filter(is_trader);
+        let equities = traders.map(|id| self.account(id).equity.0);
+        equities.chain([self.exchange.venue().insurance.0]).collect()
+    }
+
+    /// An account's positions, in market order.
+    pub fn positions(&self, account: u32) -> Vec<i64> {
+        self.account(account).positions.iter().map(|it| it.lots.0).filter(|it| *it != 0).collect()
+    }
+
+    pub fn fund_holds(&self) -> Vec<i64> {
+        self.exchange.fund().account.map_or(Vec::new(), |it| self.positions(it.0))
+    }
+
+    pub fn lift_cap(&mut self, market: u16) {
+        self.admin(Admin::SetPositionCap {
+            market: MarketId(market),
+            value: Atoms(10i128.pow(24)),
+        });
+    }
+
+    pub fn set_status(&mut self, market: u16, status: MarketStatus) {
+        self.admin(Admin::SetStatus { market: MarketId(market), status });
     }
 
     pub fn open_interest(&self) -> u64 {

@@ -87,7 +87,8 @@ fn many_accounts_reduce_only_dust_stops_no_seller_and_no_liquidation() {
 #[test]
 fn requests_that_use_up_the_blocks_dust_leave_liquidations_theirs() {
     let mut desk = behind_dust(1);
-    desk.bulk((0..2).map(|_| (3, "sell 5000@96001 fok".to_owned())));
+    // Two failed orders of two accounts meet 25,600 each.
+    desk.bulk([1, 3].into_iter().map(|account| (account, "sell 5000@96001 fok".to_owned())));
     desk.script("3 sell 5000@96000 ioc");
     assert_eq!(desk.account(3).positions[0].lots.0, -4);
     desk.script("mark 0 96500\n close");
@@ -122,7 +123,7 @@ fn orders_that_cannot_trade_on_a_stale_mark_keep_nobody_from_closing() {
         desk.script("2 sell 500@100000\n 1 buy 500@100000");
         desk.bulk((0..1_200).map(|id| (3, format!("buy 100@100000 #{id}"))));
         desk.close(6_000);
-        desk.script("2 buy 500@99900 reduce\n 1 sell 500@99900 ioc\n 1 sell 500@99900 ioc");
+        desk.script("2 buy 500@99900 reduce\n 1 sell 500@99900 ioc");
         desk.open_interest()
     });
     assert_eq!([second, newest], [500, 0]);
@@ -152,7 +153,8 @@ fn a_resting_order_that_the_mark_has_left_beyond_the_band_does_not_trade() {
     let [second, newest] = since_2(|rules| {
         let mut desk = desk(rules, &[RICH, RICH]);
         desk.script("1 buy 1000@99000\n 1 buy 1000@10000 #1");
-        desk.jump_to(0, 10_000);
+        desk.admin(Admin::SetGuards(Guards { jump_wait: Millis(0), ..Guards::default() }));
+        desk.script("mark 0 10000");
         desk.apply(2, op("sell 1000@10000"))
     });
     assert_eq!(second, "2 placed 3, 1 Maker 1000@99000, 2 Taker 1000@99000");

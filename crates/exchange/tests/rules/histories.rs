@@ -46,7 +46,9 @@ impl Dice {
     }
 
     fn account(&mut self, exchange: &Exchange) -> AccountId {
-        AccountId(self.below(exchange.account_count() + 1))
+        // The fund has no keys, and runs no program.
+        let id = AccountId(self.below(exchange.account_count() + 1));
+        if exchange.fund().account == Some(id) { AccountId(1) } else { id }
     }
 
     fn market(&mut self, exchange: &Exchange) -> (MarketId, Ticks) {
@@ -145,13 +147,16 @@ fn play(exchange: &mut Exchange, dice: &mut Dice) -> Output {
     for _ in 0..3 {
         for _ in 0..dice.below(60) {
             let (account, op) = (dice.account(exchange), dice.op(exchange));
-            exchange.expect(account, &op);
+            exchange
+                .look_ahead(&mut kestrel_exchange::Foresight::from_iter([(account, &op)]).start());
             exchange.apply(account, &op, &mut out);
         }
         exchange.close_block(exchange.time() + Millis(dice.below(400).into()), &mut out);
         let failing =
             |id| exchange.account(AccountId(id)).is_ok_and(|account| account.equity < Atoms::ZERO);
-        let failing = (0..exchange.account_count()).filter(|&id| failing(id)).count();
+        let is_trader = |id| exchange.fund().account != Some(AccountId(id));
+        let failing =
+            (0..exchange.account_count()).filter(|&id| is_trader(id) && failing(id)).count();
         assert!(failing <= exchange.venue().liquidations_pending as usize);
     }
     let (view, start) = (exchange.view(), exchange.savepoint());
@@ -187,7 +192,7 @@ fn check_view(view: &View, exchange: &Exchange) {
     assert_eq!(exchange.money().held(), exchange.money().net_deposits);
 }
 
-fn history(seed: u64, fills: &mut [u32; 5]) {
+fn history(seed: u64, fills: &mut [u32; 6]) {
     let mut desk = Desk::new(
         MarketTerms::default(),
         &[1_000; MARKETS as usize],
@@ -233,7 +238,7 @@ fn history(seed: u64, fills: &mut [u32; 5]) {
 
 #[test]
 fn undoing_records_and_views_agree_with_execution() {
-    let mut fills = [0; 5];
+    let mut fills = [0; 6];
     for seed in 0..200 {
         println!("seed {seed}");
         history(seed, &mut fills);

@@ -39,7 +39,7 @@ fn a_settled_market_returns_isolated_collateral_even_if_it_settled_under_the_fir
 
 #[test]
 fn isolated_collateral_returns_after_a_close_or_a_liquidation() {
-    for ending in ["2 buy 10@61\n mark 0 61\n 1 sell 10@61", "2 buy 10@61\n mark 0 61\n close"] {
+    for ending in ["2 buy 10@61\n 1 sell 10@61", "2 buy 10@61\n mark 0 61\n close"] {
         let ended = |rules| {
             let mut desk = isolated_long(rules);
             desk.script(ending);

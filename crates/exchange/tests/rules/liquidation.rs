@@ -19,8 +19,8 @@ fn the_fund_covers_a_liquidation_of_the_whole_open_interest() {
     desk.script(
         "1 sell 1@120 #1
          2 buy 10@94
-         mark 0 94
-         close => 1 removed 1 Liquidation, 2 Maker 10@94, 1 Liquidated 10@94, 1 Insurance 10",
+         mark 0 94 => 0 Done, 1 removed 1 Liquidation, 4 Takeover 10@94, 1 Liquidated 10@94, 1 Insurance 10, 2 Maker 10@94, 4 Liquidated 10@94
+         close => 4 Insurance 90",
     );
     assert_eq!(desk.account(1).equity, Atoms(0));
     assert_eq!((desk.exchange.venue().insurance, desk.open_interest()), (Atoms(90), 0));
@@ -63,14 +63,19 @@ fn closing_a_part_costs_a_pool_without_free_margin_at_most_that_parts_share() {
 #[test]
 fn nobody_is_liquidated_on_a_stale_price() {
     let mut desk = lone_long(FREE, 100);
-    desk.script("2 buy 10@96\n mark 0 96");
+    desk.script("2 buy 10@96\n mark 0 97");
     assert_eq!(desk.close(60_000), "");
+    desk.admin(Admin::SetTerms {
+        market: MarketId(0),
+        terms: MarketTerms { backstop: Ppm(30_000), ..FREE },
+    });
+    desk.script("close =>");
     assert_eq!(desk.exchange.venue().liquidations_pending, 1);
-    desk.script("close =>\n mark 0 96\n close => 2 Maker 10@96, 1 Liquidated 10@96");
+    desk.script("mark 0 96 => 0 Done, 2 Maker 10@96, 1 Liquidated 10@96");
 }
 
 #[test]
-fn a_halted_position_shields_only_by_its_doubt_and_its_loss_liquidates_none() {
+fn a_halted_position_counts_at_its_last_trusted_mark_or_a_better_one_since() {
     let mut desk = Desk::new(FREE, &[100, 100], &[55, RICH]);
     desk.script("2 sell 10@100\n 1 buy 10@100\n 2 sell 1@100 m1\n 1 buy 1@100 m1");
     desk.admin(Admin::SetStatus { market: MarketId(1), status: MarketStatus::Halted });
@@ -79,10 +84,9 @@ fn a_halted_position_shields_only_by_its_doubt_and_its_loss_liquidates_none() {
         "2 buy 10@96
          mark 1 1
          close =>
-         mark 0 93
+         mark 1 150 0 92 => 0 Done
          close =>
-         mark 0 92
-         close => 2 Maker 10@96, 1 Liquidated 10@96
+         mark 0 96 1 1 => 0 Done, 2 Maker 10@96, 1 Liquidated 10@96
          close =>",
     );
     let account = desk.account(1);
@@ -90,15 +94,14 @@ fn a_halted_position_shields_only_by_its_doubt_and_its_loss_liquidates_none() {
 }
 
 #[test]
-fn a_pool_with_equity_waits_for_the_book_and_one_without_is_deleveraged() {
-    lone_long(FREE, 100).script(
-        "2 buy 10@91
-         mark 0 96
-         close =>
-         2 cancel-all
-         mark 0 93
-         close => 2 Deleveraged 10@93, 1 Liquidated 10@93, 1 Insurance 20",
+fn what_the_book_leaves_goes_to_the_fund_at_the_cushions_price_and_the_fee_takes_the_rest() {
+    let mut desk =
+        Desk::new(MarketTerms { liquidation_fee: Ppm(5_000), ..FREE }, &[100], &[53, RICH]);
+    desk.script(
+        "2 sell 10@100\n 1 buy 10@100\n 2 buy 2@95\n 2 buy 10@94 #1
+         mark 0 96 => 0 Done, 2 Maker 2@95, 1 Liquidated 2@95, 3 Takeover 8@95, 1 Liquidated 8@95, 1 Insurance -3",
     );
+    assert_eq!(desk.worth(), [0, RICH + 42, 11]);
 }
 
 #[test]
@@ -122,47 +125,47 @@ fn a_bot_may_act_between_maintenance_and_the_backstop_and_earns_the_fee() {
 
 /// Elsewhere, failed attempts have not counted towards the bound.
 #[test]
-fn a_crowd_that_the_book_cannot_take_is_visited_in_turns() {
-    const CROWD: u32 = 10_000;
+fn a_crowd_that_the_book_cannot_take_goes_to_the_fund_in_bounded_turns() {
+    const CROWD: u32 = 30_000;
     let deposits: Vec<i128> = (0..=CROWD).map(|at| if at == 0 { RICH } else { 50 }).collect();
     let mut desk = Desk::new(FREE, &[100], &deposits);
-    desk.script("1 sell 100000@100");
-    let crowd = || 2..2 + CROWD;
-    desk.bulk(crowd().flat_map(|id| [(id, "buy 10@100".into()), (id, "sell 1@200".into())]));
-    desk.script("mark 0 96");
-    let mut visited = Vec::new();
-    for _ in 0..2 {
-        desk.close(100);
-        desk.out.events.retain(|(account, _)| *account != AccountId::VENUE);
-        assert_eq!(desk.out.events.len(), 5_000);
-        visited.extend(desk.out.events.iter().map(|(account, _)| account.0));
+    desk.script("1 sell 600000@100");
+    desk.bulk((2..2 + CROWD).map(|id| (id, "buy 10@100".into())));
+    let mut counts = Vec::new();
+    for step in ["mark 0 96", "mark 0 96", "close", "mark 0 100", "close", "mark 0 96", "close"] {
+        desk.script(step);
+        counts.push(desk.out.trades.len() as u32);
+        if step == "close" {
+            let is_failing = |it: &AccountInfo| it.maintenance_margin.0 > 0 && it.equity.0 < 20;
+            let failing = (2..2 + CROWD).map(|id| desk.account(id)).filter(is_failing).count();
+            assert_eq!(desk.exchange.venue().liquidations_pending as usize, failing);
+        }
     }
-    assert!(visited.into_iter().eq(crowd()));
-    desk.script("1 buy 100000@96\n close\n close\n close\n close");
-    assert_eq!((desk.open_interest(), desk.exchange.venue().liquidations_pending), (0, 0));
+    assert_eq!(counts, [25_000, 0, 0, 0, 0, 5_000, 0]);
 }
 
 /// Elsewhere, a backstop that shared collateral with other vaults has never been deleveraged.
 #[test]
 fn a_squeezed_short_loses_only_its_own_and_the_largest_long_goes_first() {
-    let first =
-        "3 Deleveraged 600@199, 1 Liquidated 600@199, 2 Deleveraged 400@199, 1 Liquidated 400@199";
-    let newest = "3 Deleveraged 600@400, 1 Liquidated 600@400, 2 Deleveraged 400@400, 1 Liquidated 400@400, 1 Insurance 200200";
-    for (rules, events, left) in [(Rules::FIRST, first, 800), (Rules::NEWEST, newest, 0)] {
+    let first = "close => 3 Deleveraged 600@199, 1 Liquidated 600@199, 2 Deleveraged 400@199, 1 Liquidated 400@199";
+    let newest = "=> 0 Done, 5 Takeover 1000@400, 1 Liquidated 1000@400, 1 Insurance 200200, 3 Deleveraged 600@200, 5 Liquidated 600@200, 3 Insurance -120, 2 Deleveraged 400@200, 5 Liquidated 400@200, 2 Insurance -80";
+    for (rules, events, left) in
+        [(Rules::FIRST, format!("\n{first}"), 800), (Rules::NEWEST, newest.into(), 0)]
+    {
         let mut desk = Desk::new(FREE, &[100], &[100_000, RICH, RICH, 5_000_000]).under(rules);
         desk.script("2 buy 400@101\n 3 buy 600@99\n 1 sell 1000@99\n mark 0 150\n close =>");
-        desk.script(&format!("mark 0 400\n close => {events}"));
+        desk.script(&format!("mark 0 400 {events}"));
         assert_eq!([1, 4].map(|id| desk.account(id).equity.0), [left, 5_000_000]);
         assert_eq!((desk.exchange.venue().insurance, desk.open_interest()), (Atoms(0), 0));
     }
 }
 
 #[test]
-fn a_slow_slide_is_caught_at_the_first_close_below_the_backstop() {
+fn a_slow_slide_is_caught_at_the_first_mark_below_the_backstop() {
     let mut desk = Desk::new(FREE, &[100_000], &[500_000, RICH]);
     desk.script("2 sell 10@100000\n 1 buy 10@100000\n 2 buy 10@51000");
     let caught = (50_000..100_000).rev().find(|mark| {
-        desk.script(&format!("mark 0 {mark}\n close"));
+        desk.script(&format!("mark 0 {mark}"));
         !desk.out.trades.is_empty()
     });
     // Equity is 10 × mark − 500,000, and the backstop is 2% of 10 × mark.
@@ -176,29 +179,6 @@ fn a_settled_market_ends_with_no_orders_and_no_positions() {
     desk.admin(Admin::SettleMarket { market: MarketId(0), price: Ticks(90) });
     desk.script(
         "2 buy 1@80 => 2 MarketNotOpen
-         close => 2 removed 2 MarketSettled, 2 removed 1 MarketSettled, 2 removed 3 MarketSettled, 1 Settled 10@90, 2 Settled 10@90, 1 Insurance 50",
+         close => 4 Takeover 10@90, 1 Liquidated 10@90, 1 Insurance 50, 2 removed 2 MarketSettled, 2 removed 1 MarketSettled, 2 removed 3 MarketSettled, 4 Settled 10@90, 2 Settled 10@90, 4 Insurance 50",
     );
-}
-
-#[test]
-fn the_count_of_pending_liquidations_is_exact_while_closes_are_full() {
-    const LONGS: u32 = 24_000;
-    let deposits = (0..LONGS).map(|at| if at % 4 == 0 { 9 } else { 5 }).chain([RICH]);
-    let mut desk = Desk::new(FREE, &[100], &deposits.collect::<Vec<_>>());
-    let maker = LONGS + 1;
-    desk.script(&format!("{maker} sell {LONGS}@100"));
-    for longs in (1..=LONGS).collect::<Vec<_>>().chunks(1_000) {
-        desk.bulk(longs.iter().map(|long| (*long, "buy 1@100".into())));
-        desk.close(1);
-    }
-    desk.script(&format!("{maker} buy {LONGS}@96"));
-    let mut counts = Vec::new();
-    for mark in [96, 96, 100, 96, 96] {
-        desk.script(&format!("mark 0 {mark}\n close"));
-        let is_failing = |it: &AccountInfo| it.maintenance_margin.0 > 0 && it.equity.0 < 2;
-        let failing = (1..=LONGS).map(|id| desk.account(id)).filter(is_failing).count();
-        assert_eq!(desk.exchange.venue().liquidations_pending as usize, failing, "{counts:?}");
-        counts.push(failing);
-    }
-    assert!(counts[1] > 0 && counts[1] < counts[0] && counts[2] == 0, "{counts:?}");
 }

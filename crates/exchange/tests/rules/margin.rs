@@ -105,7 +105,7 @@ fn an_isolated_position_loses_only_its_own_collateral() {
     assert_eq!(desk.apply(1, set_leverage(10, MarginMode::Isolated)), "1 Done");
     desk.script("2 sell 10@100\n 1 buy 101@100 => 1 MarginShort\n 1 buy 10@100");
     assert_eq!(desk.apply(1, set_leverage(10, MarginMode::Cross)), "1 MarginMode");
-    desk.script("mark 0 50 => 0 Done, 2 Insurance -400\n close => 2 Deleveraged 10@50, 1 Liquidated 10@50, 1 Insurance 400");
+    desk.script("mark 0 50 => 0 Done, 3 Takeover 10@50, 1 Liquidated 10@50, 1 Insurance 400, 2 Deleveraged 10@90, 3 Liquidated 10@90");
     assert_eq!(desk.account(1).collateral, Atoms(900));
 }
 
@@ -125,7 +125,7 @@ fn an_isolated_order_holds_its_margin_until_it_goes() {
     let mut desk = new.1;
     assert_eq!(desk.apply(1, Op::Withdraw(Atoms(501).into())), "1 MarginShort");
     desk.script("2 sell 10@101");
-    assert_eq!(pools(&desk), [490, 510]);
+    assert_eq!(pools(&desk), [450, 550]);
     desk.script("1 cancel");
     assert_eq!(pools(&desk), [890, 110]);
     desk.apply(1, Op::AdjustIsolated { market: MarketId(0), amount: Atoms(300).into() });
@@ -142,8 +142,8 @@ fn a_fill_does_not_make_the_cross_pool_pay_an_isolated_loss() {
         desk.script(&format!("2 sell 2@{mark} ioc => 2 placed 4, {told}"));
         pools(&desk)[0]
     };
-    assert_eq!(after_a_fall_to(95, "1 Maker 2@95, 2 Taker 2@95"), 89_980 - 19);
-    assert_eq!(after_a_fall_to(92, "1 removed 2 MarginShort, 2 removed 2 Unfilled"), 89_980);
+    assert_eq!(after_a_fall_to(95, "1 Maker 2@95, 2 Taker 2@95"), 89_980);
+    assert_eq!(after_a_fall_to(92, "1 removed 2 MarginShort, 2 removed 2 Unfilled"), 90_000);
 }
 
 #[test]
@@ -165,6 +165,9 @@ fn the_largest_values_overflow_nothing() {
         MarketTerms { leverage_max: u16::MAX, maintenance: Ppm(15), backstop: Ppm(1), ..FREE };
     let spec = MarketSpec { name: "HUGE".into(), tick_value: 25_000, lot_decimals: 0, terms };
     desk.admin(Admin::ListMarket { spec, mark: Ticks(4_000_000_000) });
+    desk.admin(Admin::HoldTakers { market: MarketId(0), holds: false });
+    // Only a market of earlier rules is without a cap.
+    let mut desk = desk.under(Rules(3)).under(Rules::NEWEST);
     desk.admin(Admin::SetLimits(Limits { funding_interval: Millis(1_000), ..Limits::default() }));
     for _ in 0..16 {
         desk.script("1 sell 68719476735@4000000000\n 2 buy 68719476735@4000000000");
@@ -218,6 +221,7 @@ fn stale_holders_are_stopped(rules: Rules, cross: i128, isolated: i128) {
 #[test]
 fn open_sizes_cannot_be_ratcheted_up_without_end() {
     let mut desk = Desk::new(FREE, &[100], &[10i128.pow(24); 2]);
+    desk.lift_cap(0);
     let mut ids = 1..;
     let mut send = |account, count, text: &str| {
         let text = text.replace('@', " 68719476735@");

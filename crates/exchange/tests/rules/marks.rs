@@ -73,16 +73,19 @@ fn dust_without_a_trusted_mark_locks_no_more_than_its_value() {
 }
 
 #[test]
-fn a_large_hedge_without_a_trusted_mark_is_neither_liquidated_nor_drawn_on() {
+fn a_large_hedge_without_a_trusted_mark_is_not_drawn_on_and_fails_by_that_mark() {
     for doubt in DOUBTS {
         let mut desk = Desk::guarded(Rules::NEWEST, &[100, 100], &[20_000, RICH]);
         desk.script("2 sell 1000@100\n 1 buy 1000@100\n 2 buy 1000@100 m1\n 1 sell 1000@100 m1");
         doubt(&mut desk, 100);
         assert_eq!(withdraw(&mut desk, 1), "1 StalePrice");
-        desk.script("1 buy 1@90 => 1 StalePrice\n 2 buy 1000@80\n mark 0 80\n close => ");
-        assert_eq!(desk.account(1).equity, Atoms::ZERO);
+        desk.script("1 buy 1@90 => 1 StalePrice\n 2 buy 1000@85\n mark 0 85 => 0 Done");
         // Its owner can still close the live side.
-        desk.script("1 sell 1000@80 reduce ioc => 1 placed 6, 2 Maker 1000@80, 1 Taker 1000@80");
+        desk.script("1 sell 1@85 reduce ioc => 1 placed 6, 2 Maker 1@85, 1 Taker 1@85");
+        // Only the jump has shown a price that would save it.
+        desk.script("mark 0 83");
+        let is_jumping = desk.exchange.jumping_markets().next().is_some();
+        assert_eq!(desk.positions(1), [999, -1_000][usize::from(!is_jumping)..]);
     }
 }
 
@@ -95,7 +98,7 @@ fn no_fill_adds_risk_on_a_stale_mark() {
         (desk.apply(2, op("sell 1890@100 ioc")), desk)
     });
     assert_eq!(first.0, "2 placed 4, 1 Maker 1890@100, 2 Taker 1890@100");
-    assert_eq!(newest.0, "2 placed 4, 1 removed 1890 StalePrice, 2 removed 1890 Unfilled");
+    assert_eq!(newest.0, "2 placed 4, 2 removed 1890 StalePrice");
     let mut desk = newest.1;
     desk.script(
         "3 buy 1900@101
@@ -151,7 +154,7 @@ fn money_that_is_in_doubt_cannot_leave_by_closing_another_position() {
         "2 sell 500@1000\n 1 buy 500@1000\n 2 sell 100@1000 m1\n 1 buy 100@1000 m1\n mark 1 700
          1 sell 500@989 reduce
          2 buy 500@989 => 2 placed 6, 1 removed 500 MarginShort
-         1 sell 500@900 reduce ioc => 1 placed 7, 1 removed 500 MarginShort
+         1 sell 500@900 reduce ioc => 1 placed 7, 1 removed 500 StalePrice
          2 replace 500@990 #0
          1 sell 500@900 reduce ioc => 1 placed 9, 2 Maker 500@990, 1 Taker 500@990",
     );
@@ -161,14 +164,14 @@ fn money_that_is_in_doubt_cannot_leave_by_closing_another_position() {
 fn nothing_trades_or_is_liquidated_on_either_mark_of_a_jump() {
     let mut desk = Desk::guarded(Rules::NEWEST, &[100], &[500, RICH]);
     desk.script(
-        "2 sell 100@100\n 1 buy 100@100\n 2 buy 100@96\n mark 0 96\n mark 0 200
+        "2 sell 100@100\n 1 buy 100@100\n 2 buy 100@96\n mark 0 97\n mark 0 50 => 0 Done
          close =>
          1 sell 1@96 reduce ioc => 1 placed 4, 1 removed 1 StalePrice
          1 buy 1@90 => 1 StalePrice",
     );
     desk.step(|exchange, out| {
         let tried = exchange.liquidate(AccountId(2), AccountId(1), MarketId(0), 99, out);
-        assert_eq!(tried.unwrap().0, Err(Reject::NotLiquidatable));
+        assert_eq!(tried.unwrap().0, Err(Reject::StalePrice));
     });
 }
 

@@ -210,9 +210,9 @@ fn pages_of_orders_join_up_across_markets() {
 
 #[test]
 fn failed_fill_or_kill_orders_use_up_the_steps_of_their_block() {
-    let mut desk = desk();
+    let mut desk = Desk::new(FREE, &[100], &[RICH; 103]);
     desk.bulk((0..1_000).map(|id| (1, format!("sell 1@101 #{id}"))));
-    desk.bulk((0..100).map(|_| (2, "buy 1001@101 fok".into())));
+    desk.bulk((4..104).map(|account| (account, "buy 1001@101 fok".into())));
     assert!(desk.apply(3, op("buy 20@101 ioc")).ends_with("3 removed 4 WorkLimit"));
     desk.close(100);
     assert!(desk.apply(3, op("buy 20@101 ioc")).ends_with("3 Taker 1@101"));

@@ -72,13 +72,29 @@ fn a_key_left_alone_is_followed_only_a_little_until_the_others_are_revoked() {
 }
 
 #[test]
-fn dead_keys_hold_up_a_crash_for_a_minute_at_most() {
+fn dead_keys_hold_up_a_fall_for_a_minute_at_most() {
     let mut feeds = Feeds::new(2);
     for _ in 0..9 {
-        assert_eq!(feeds.hold(&[(0, 700)]), (1_000, Trust::Stale));
+        assert_eq!(feeds.hold(&[(0, 800)]), (1_000, Trust::Stale));
     }
-    assert_eq!(feeds.hold(&[(0, 700)]), (700, Trust::Fresh));
+    assert_eq!(feeds.hold(&[(0, 800)]), (800, Trust::Fresh));
     assert_eq!(feeds.0.exchange.silent_oracles(), [KeyId(1)].into());
+}
+
+#[test]
+fn a_key_left_alone_never_makes_a_jump_at_once_or_in_steps() {
+    let after_a_minute = |rules, steps: &[u32]| {
+        let mut feeds = Feeds::under(rules, 3);
+        (0..10).for_each(|_| _ = feeds.hold(&[(0, 1_000)]));
+        steps.iter().for_each(|price| _ = feeds.hold(&[(0, *price)]));
+        feeds
+    };
+    assert_eq!(after_a_minute(Rules(3), &[10]).mark(), (10, Trust::Fresh));
+    for (steps, mark) in [(&[10][..], 1_000), (&[9_000], 1_000), (&[800, 650, 520], 800)] {
+        let (mut feeds, last) = (after_a_minute(Rules::NEWEST, steps), steps[steps.len() - 1]);
+        assert_eq!(feeds.mark(), (mark, Trust::Stale));
+        assert_eq!(feeds.hold(&[(0, last), (1, last)]), (last, Trust::Fresh));
+    }
 }
 
 #[test]

@@ -71,6 +71,8 @@ pub(super) struct Connection {
     pub history: HistoryId,
     pub input: PartialFrame,
     pub last_seq: u64,
+    /// Whether it has ever asked for cancel on disconnect.
+    pub has_lease: bool,
     /// Its unanswered requests, by rising number.
     pub pending: VecDeque<(u64, Ticket)>,
     pub ops_in_flight: u64,
@@ -97,6 +99,7 @@ impl Connection {
             history: HistoryId::ORIGINAL,
             input: PartialFrame::default(),
             last_seq: 0,
+            has_lease: false,
             pending: VecDeque::new(),
             ops_in_flight: 0,
             deferred: Vec::new(),

@@ -2,6 +2,7 @@
 
 mod admission;
 mod connection;
+mod farewells;
 mod followed;
 mod history;
 mod in_flight;
@@ -9,12 +10,14 @@ mod inbound;
 mod leaving;
 mod logon;
 mod older;
+mod pages;
 mod publish;
 mod reads;
 mod recent;
 mod requests;
 mod rights;
 mod streams;
+mod wants;
 mod watchdog;
 
 pub use connection::{ConnId, Urgency};
@@ -54,11 +57,16 @@ pub struct Shard {
     open: Option<BlockId>,
     /// The block that history must reach to meet the feed.
     closed: BlockId,
+    closed_at: Millis,
+    /// The connections that speak for those that have been cut off.
+    stand_ins: Vec<ConnId>,
     blocks_published: u64,
     streams: streams::Streams,
+    wants: wants::Wants,
     staged: publish::Staged,
     recent: recent::Recent,
     reads: reads::Reads,
+    pages: pages::Pages,
     to_uplink: Vec<ToUplink>,
     scratch: Vec<u8>,
 }
@@ -109,6 +117,7 @@ impl Shard {
 
     /// Forgets a connection. Its requests are no longer forwarded: its client must resend them.
     pub fn disconnect(&mut self, conn: ConnId) {
+        self.say_farewell(conn);
         self.detach(conn);
         if self.connections.all.remove(conn).is_some() {
             self.stats.counters.connections_closed += 1;
@@ -124,6 +133,7 @@ impl Shard {
             ToShard::FeedStart(block) => self.start_feed(block),
             ToShard::Chunk(chunk) => self.stage(chunk),
             ToShard::Retract => self.retract(),
+            ToShard::Share(share) => self.set_share(share),
             ToShard::Reply { token, result } => self.replied(token, *result),
             ToShard::Controlled { token, result } => {
                 self.tell(token, |id| FromGateway::Controlled { id, result });
@@ -141,16 +151,21 @@ impl Shard {
             self.next_sweep = now + SWEEP_EVERY;
             self.admission.tick(now);
             self.excuse_executed();
+            self.release_replies();
             self.reads.wake();
             self.expire_logons();
+            self.review_wants();
             self.trim_backlogs();
+            self.drop_stand_ins();
         }
         self.send_some_away();
         // Without a feed, a request's answer could pass unseen.
         if self.open.is_some() {
             self.forward();
         }
+        self.take_large_replies();
         self.send_reads();
+        self.send_pages();
         std::mem::take(&mut self.to_uplink)
     }
 
@@ -205,6 +220,9 @@ impl Shard {
         self.stats.counters.slow_readers += u64::from(why == Goodbye::SlowReader);
         self.stats.counters.stuck += u64::from(why == Goodbye::Stuck);
         self.stats.counters.bad_clients += u64::from(!why.is_transient());
+        if why == Goodbye::SlowReader {
+            self.say_farewell(conn);
+        }
         self.connections.send(conn, &FromGateway::Bye(why));
         self.detach(conn);
     }

@@ -111,7 +111,8 @@ impl Staged {
 impl Shard {
     pub(super) fn start_feed(&mut self, block: BlockId) {
         if self.open.replace(block).is_some() {
-            (self.staged, self.recent) = Default::default();
+            self.staged = Staged::default();
+            self.recent.clear();
             self.streams.channels.clear();
             for conn in self.connections.all.keys().collect::<Vec<_>>() {
                 self.shut(conn, Goodbye::FeedLost);
@@ -181,6 +182,7 @@ impl Shard {
 
     fn publish(&mut self, head: BlockHead) {
         (self.closed, self.open) = (head.id, Some(head.id.next()));
+        self.closed_at = head.time;
         let mut staged = std::mem::take(&mut self.staged);
         let mut revoked = Vec::new();
         for (stream, batch) in staged.streams.drain(..).zip(&mut staged.batches) {
@@ -202,6 +204,7 @@ impl Shard {
         revoked.into_iter().for_each(|conn| self.shut(conn, Goodbye::Revoked));
         staged.not_run.drain(..).for_each(|lead| self.not_run(lead));
         self.staged = staged;
+        self.release_replies();
         self.watch();
         for conn in &self.block_watchers {
             self.connections.send(*conn, &FromGateway::Closed(head));

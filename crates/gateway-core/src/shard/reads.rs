@@ -1,11 +1,14 @@
 //! Queries under way: those of clients, and the shard's own, which wait their turn and are tried
 //! again until they get a real answer.
+//!
+//! Replies can overtake the feed, which is what tells of a revocation. So one that is private waits
+//! until the shard has published its block.
 
-use super::{ConnId, Shard, connection::Phase};
+use super::{ConnId, Shard, connection::Phase, rights::secret_of};
 use crate::{Leadership, ToUplink};
 use kestrel_types::{client_wire::*, *};
-use rustc_hash::FxHashMap;
-use std::collections::VecDeque;
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::{collections::VecDeque, time::Duration};
 
 /// The most of the shard's own queries at replicas at once.
 const OWN_SENT_MAX: usize = 1_024;
@@ -19,6 +22,13 @@ const CROWDED: usize = 50_000;
 const WAITING_MAX: usize = 250_000;
 /// The work on recent blocks in one poll, in items indexed: a millisecond or two.
 const RECALL_BUDGET: usize = 40_000;
+/// A reply with more rows waits its turn, and one poll passes on about this many.
+const SMALL_ROWS_MAX: usize = 64;
+const POLL_ROWS_MAX: usize = 1_000;
+/// Once half the places for clients' queries are taken, each connection has only so many.
+const QUESTIONS_WHEN_CROWDED: usize = 4;
+/// How long a private reply waits for the feed.
+const EARLY_MAX: Duration = Duration::from_secs(2);
 
 /// Why the shard asks.
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +57,12 @@ pub(super) struct Reads {
     /// Never iterated, so its order does not matter.
     own: FxHashMap<u64, (ConnId, Purpose)>,
     clients: FxHashMap<u64, (ConnId, u64)>,
+    /// The tokens of private queries.
+    private: FxHashSet<u64>,
+    /// Private replies that are ahead of the feed, each with its token and since when.
+    early: Vec<(u64, Duration, (BlockHead, Reply))>,
+    /// Large replies that may be passed on.
+    large: VecDeque<(u64, (BlockHead, Reply))>,
     waiting: VecDeque<(ConnId, Purpose)>,
     resting: Vec<(ConnId, Purpose)>,
 }
@@ -81,8 +97,12 @@ impl Shard {
         let connection = &self.connections.all[conn];
         let at_least = at_least.max(connection.seen);
         *query = connection.vet(*query, self.route.rules)?;
-        let asked = self.ask(conn, id, |token| ToUplink::Query { token, at_least, query });
-        if asked { Ok(()) } else { Err(QueryError::Busy.into()) }
+        let is_private = secret_of(&query).is_some();
+        if !self.ask(conn, id, |token| ToUplink::Query { token, at_least, query }) {
+            return Err(QueryError::Busy.into());
+        }
+        self.reads.private.extend(is_private.then_some(self.reads.last_token));
+        Ok(())
     }
 
     /// Passes on a client's question, unless too many are under way.
@@ -95,15 +115,24 @@ impl Shard {
         let connection = &mut self.connections.all[conn];
         let message = message(self.reads.last_token + 1);
         // A flood of queries must not keep out an operator who wants to see to it.
-        let has_room = (connection.trusted || connection.questions < QUERIES_MAX)
-            && (self.reads.clients.len() < CLIENTS_SENT_MAX
-                || !matches!(message, ToUplink::Query { .. }));
+        let own_max = match self.reads.clients.len() {
+            _ if !matches!(message, ToUplink::Query { .. }) => QUERIES_MAX,
+            CLIENTS_SENT_MAX.. => 0,
+            sent if sent >= CLIENTS_SENT_MAX / 2 => QUESTIONS_WHEN_CROWDED,
+            _ => QUERIES_MAX,
+        };
+        let has_room = connection.questions < own_max;
         if has_room {
             connection.questions += 1;
             self.stats.counters.queries += 1;
             self.reads.last_token += 1;
             self.reads.clients.insert(self.reads.last_token, (conn, id));
-            self.to_uplink.push(message);
+            match &message {
+                ToUplink::Query { token, query, .. } if query.is_paged() => {
+                    self.pages.add(conn, *token, self.now, message)
+                }
+                _ => self.to_uplink.push(message),
+            }
         }
         has_room
     }
@@ -149,6 +178,9 @@ impl Shard {
                 let token = self.reads.last_token;
                 let at_least = at_least.max(self.connections.all[conn].seen);
                 self.reads.own.insert(token, (conn, purpose));
+                // A logon looks out for revocations itself, and a first answer is of the key's own.
+                let is_stream = matches!(purpose, Purpose::Start { .. } | Purpose::History { .. });
+                self.reads.private.extend(secret_of(&query).filter(|_| is_stream).map(|_| token));
                 self.to_uplink.push(ToUplink::Query { token, at_least, query: Box::new(query) });
             }
         }
@@ -170,6 +202,51 @@ impl Shard {
     }
 
     pub(super) fn replied(&mut self, token: u64, result: QueryResult) {
+        match (self.reads.private.remove(&token), result) {
+            (true, Ok(reply)) if reply.0.id > self.closed => {
+                self.reads.early.push((token, self.now, reply));
+            }
+            (_, Ok(reply)) => self.take_in_turn(token, reply),
+            (_, error) => self.take_reply(token, error),
+        }
+    }
+
+    fn take_in_turn(&mut self, token: u64, reply: (BlockHead, Reply)) {
+        match reply.1.rows() {
+            ..=SMALL_ROWS_MAX => self.take_reply(token, Ok(reply)),
+            _ => self.reads.large.push_back((token, reply)),
+        }
+    }
+
+    /// Passes on a few large replies, so that no request or answer waits for many.
+    pub(super) fn take_large_replies(&mut self) {
+        let mut rows = 0;
+        while let Some((token, reply)) = self.reads.large.pop_front_if(|_| rows < POLL_ROWS_MAX) {
+            rows += reply.1.rows();
+            self.take_reply(token, Ok(reply));
+        }
+    }
+
+    /// Whether it has work left for another [`Shard::poll`] at once.
+    pub fn has_work(&self) -> bool {
+        !self.reads.large.is_empty()
+    }
+
+    /// Passes on the private replies that the feed has reached, and fails those that it is late for.
+    pub(super) fn release_replies(&mut self) {
+        for (token, since, reply) in std::mem::take(&mut self.reads.early) {
+            if reply.0.id <= self.closed {
+                self.take_in_turn(token, reply);
+            } else if self.now > since + EARLY_MAX {
+                self.take_reply(token, Err(QueryError::Unavailable));
+            } else {
+                self.reads.early.push((token, since, reply));
+            }
+        }
+    }
+
+    fn take_reply(&mut self, token: u64, result: QueryResult) {
+        self.pages.finish(token, &result);
         let Some((conn, purpose)) = self.reads.own.remove(&token) else {
             let result = Box::new(result.map_err(|error| match error {
                 QueryError::Rejected(Reject::NotPermitted) => ReadError::NotPermitted,

@@ -18,6 +18,7 @@ type Entry = (Stream, u32, u32);
 #[derive(Debug, Default)]
 struct Block {
     head: BlockHead,
+    share: Share,
     /// The updates, trades and book deltas of each piece in turn.
     runs: Vec<Packed<()>>,
     index: OnceCell<Vec<Entry>>,
@@ -81,21 +82,38 @@ pub(super) enum Recalled {
     Later,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Recent {
+    /// What the feed has now.
+    share: Share,
     /// Consecutive closed blocks, up to the last one.
     blocks: VecDeque<Block>,
     bytes: usize,
     open: Block,
 }
 
+impl Default for Recent {
+    fn default() -> Self {
+        Self { share: Share::ALL, blocks: VecDeque::new(), bytes: 0, open: Block::default() }
+    }
+}
+
 impl Recent {
+    /// Returns the old one.
+    pub fn set_share(&mut self, share: Share) -> Share {
+        std::mem::replace(&mut self.share, share)
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self { share: self.share, ..Self::default() };
+    }
+
     pub fn add(&mut self, chunk: &Chunk, bytes_max: usize) {
         let runs = [chunk.updates.bytes(), chunk.trades.bytes(), chunk.books.bytes()];
         self.open.runs.extend(runs.map(|bytes| Packed::from_bytes(bytes.clone())));
         let Some(head) = chunk.close else { return };
         self.bytes += self.open.bytes();
-        self.blocks.push_back(Block { head, ..std::mem::take(&mut self.open) });
+        self.blocks.push_back(Block { head, share: self.share, ..std::mem::take(&mut self.open) });
         while self.bytes > bytes_max || self.blocks.len() > BLOCKS_MAX {
             self.bytes -= self.blocks.pop_front().map_or(0, |block| block.bytes());
         }
@@ -108,7 +126,8 @@ impl Recent {
     /// Looks for a stream's items above `cursor`, and takes the work from `budget`.
     pub fn recall(&self, stream: Stream, cursor: u64, budget: &mut usize) -> Recalled {
         let mut missing = None;
-        for (at, block) in self.blocks.iter().enumerate().rev() {
+        let newest_first = self.blocks.iter().enumerate().rev();
+        for (at, block) in newest_first.take_while(|(_, it)| it.share.has(Part::of(stream))) {
             if block.index.get().is_none() {
                 if *budget == 0 {
                     return Recalled::Later;

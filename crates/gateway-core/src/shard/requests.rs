@@ -50,9 +50,7 @@ impl Shard {
             Some(_) if resend && is_full => return Err(Goodbye::Overloaded),
             Some(caller) if resend => Ok(caller),
             _ if self.route.leadership == Leadership::NoMajority => Err(Refusal::NoMajority),
-            _ if self.route.records_are_full && ops.iter().any(Op::adds_risk) => {
-                Err(Refusal::RecordsFull)
-            }
+            _ if ops.iter().any(|op| self.route.shortage.refuses(op)) => Err(Refusal::RecordsFull),
             _ if is_full || !self.has_room(urgent, own_ops) => Err(Refusal::Overloaded),
             Some(caller) => Ok(caller),
         };
@@ -63,6 +61,7 @@ impl Shard {
                 return Ok(());
             }
         };
+        let asks_for_lease = ops.iter().any(|op| matches!(op, Op::CancelOnDisconnect(Some(_))));
         self.scratch.clear();
         let id = RequestId { key: caller.key, session: caller.session, seq };
         codec::encode_into(&(caller.account, id), &mut self.scratch);
@@ -72,6 +71,7 @@ impl Shard {
         let connection = &mut self.connections.all[conn];
         connection.pending.push_back((seq, self.in_flight.admit(flight)));
         connection.ops_in_flight = own_ops;
+        connection.has_lease |= asks_for_lease;
         self.stats.counters.requests += 1;
         self.stats.counters.ops += u64::from(ops);
         if self.route.leadership == Leadership::NoMajority {
@@ -80,12 +80,13 @@ impl Shard {
         Ok(())
     }
 
-    fn has_room(&self, urgent: bool, own_ops: u64) -> bool {
+    fn has_room(&mut self, urgent: bool, own_ops: u64) -> bool {
         let oldest = self.in_flight.oldest_load().map_or(self.now, |flight| flight.admitted);
         let lag = Duration::from_millis(self.route.lag_ms.into());
         let load = Load {
             age: self.now.saturating_sub(oldest).max(lag),
             ops: self.in_flight.ops(urgent),
+            is_urgent: urgent,
             ops_if_all_alike: own_ops * self.connections.all.len() as u64,
         };
         self.admission.admits(&self.settings, self.now, load)

@@ -42,40 +42,52 @@ impl Connection {
     }
 
     fn may_ask(&self, query: &Query) -> bool {
-        match query {
-            Query::Markets
-            | Query::Book { .. }
-            | Query::Venue
-            | Query::Rules
-            | Query::Marks
-            | Query::Depth { .. }
-            | Query::Contexts
-            | Query::Program(_)
-            | Query::Storage { .. }
-            | Query::QueuePlace(_)
-            | Query::Liquidatable(_)
-            | Query::ShownAccount { viewer: None, .. } => true,
-            Query::Account(account)
-            | Query::ShownAccount { viewer: Some(account), .. }
-            | Query::Viewers(account)
-            | Query::Keys(account)
-            | Query::Key { account: Some(account), .. }
-            | Query::Orders { account, .. }
-            | Query::Order { account, .. }
-            | Query::Funded(account)
-            | Query::Activity { account, .. }
-            | Query::Stories { account, .. }
-            | Query::Movement { sender: account, .. }
-            | Query::DryRun { sender: account, .. }
-            | Query::FirstAnswer(NotRun { account, .. }) => self.may_read(*account),
-            Query::Records(query) => match query.subject {
-                Subject::Account(account) => self.may_read(account),
-                Subject::Market(_) => true,
-            },
-            Query::Key { account: None, .. } => self.is_operator(),
-            Query::StreamEnd(stream)
-            | Query::CursorBefore { stream, .. }
-            | Query::History { stream, .. } => self.may_follow(*stream),
-        }
+        secret_of(query).is_none_or(|account| self.may_read(account))
+    }
+}
+
+/// The account whose readers alone may ask it. The venue's are the operator's keys and tokens.
+pub(super) fn secret_of(query: &Query) -> Option<AccountId> {
+    match *query {
+        Query::Markets
+        | Query::Book { .. }
+        | Query::Venue
+        | Query::Rules
+        | Query::Marks
+        | Query::Fund
+        | Query::Depth { .. }
+        | Query::Contexts
+        | Query::Program(_)
+        | Query::QueuePlace(_)
+        | Query::Liquidatable(_) => None,
+        Query::ShownAccount { viewer, .. } => viewer,
+        Query::Account(account)
+        | Query::Viewers(account)
+        | Query::Keys(account)
+        | Query::Key { account: Some(account), .. }
+        | Query::Orders { account, .. }
+        | Query::Order { account, .. }
+        | Query::OrderTimes { account, .. }
+        | Query::Funded(account)
+        | Query::Maker(account)
+        | Query::Memory(account)
+        | Query::Activity { account, .. }
+        | Query::Stories { account, .. }
+        | Query::Movement { sender: account, .. }
+        | Query::DryRun { sender: account, .. }
+        | Query::FirstAnswer(NotRun { account, .. }) => Some(account),
+        Query::Records(ref query) => match query.subject {
+            Subject::Account(account) => Some(account),
+            Subject::Market(_) => None,
+        },
+        // A program keeps its users' figures there, and decides itself whom to tell.
+        Query::Storage { .. } => Some(AccountId::VENUE),
+        Query::Key { account: None, .. } | Query::Holder { .. } => Some(AccountId::VENUE),
+        Query::StreamEnd(stream)
+        | Query::CursorBefore { stream, .. }
+        | Query::History { stream, .. } => match stream {
+            Stream::Account(account) => Some(account),
+            Stream::Trades(_) | Stream::Book(_) => None,
+        },
     }
 }

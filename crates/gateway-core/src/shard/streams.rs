@@ -114,6 +114,7 @@ impl Shard {
         if let Some(old) = self.streams.follower(stream, conn) {
             *old = follower;
         } else {
+            self.want(stream);
             self.streams.open(stream).followers.push(follower);
             self.connections.all[conn].streams.push(stream);
         }

@@ -67,7 +67,7 @@ impl Uplink {
             self.fail(ask.shard, ask.token);
         }
         for (node, link) in &mut self.links {
-            if !link.awaits_status && now >= link.status_due {
+            if self.settings.feeds > 0 && !link.awaits_status && now >= link.status_due {
                 (link.awaits_status, link.status_due) = (true, now + STATUS_EVERY);
                 let message = ToReplica::Control { id: STATUS_ID, control: Control::Status };
                 self.effects.push_back(UplinkEffect::Send(*node, message));

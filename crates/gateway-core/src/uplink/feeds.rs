@@ -79,6 +79,7 @@ impl Uplink {
             return self.feed_failed(now, node);
         }
         if let (Some(chunk), Some(gate)) = (merged.merge(source, chunk), &mut self.gate) {
+            self.sharing.bytes += chunk.item_bytes();
             gate.push(chunk);
             self.release(now);
         }
@@ -118,11 +119,16 @@ impl Uplink {
         }
     }
 
-    fn follow(&mut self, node: NodeId) {
+    pub(super) fn follow(&mut self, node: NodeId) {
         if let Some(link) = self.links.get_mut(&node) {
-            link.source.wanted = true;
+            (link.source.wanted, link.source.place) = (true, None);
             link.source.unconfirmed += 1;
-            self.send(node, ToReplica::Follow { from: self.open_block() });
+            let (from, share) = (self.open_block(), self.sharing.share);
+            let whole = ToReplica::Follow { from };
+            self.send(
+                node,
+                if share == Share::ALL { whole } else { ToReplica::FollowShare { from, share } },
+            );
         }
     }
 
@@ -150,7 +156,7 @@ impl Uplink {
     }
 
     /// A replica's place in this gateway's own order: near followers, far ones, and the leader.
-    fn rank(&self, now: Duration, node: NodeId) -> usize {
+    pub(super) fn rank(&self, now: Duration, node: NodeId) -> usize {
         let is_far = self.links[&node].source.is_far;
         let alike = || self.followers(now).filter(|(_, link)| link.source.is_far == is_far);
         let Some(at) = alike().position(|(id, _)| *id == node) else { return usize::MAX };
@@ -224,7 +230,7 @@ impl Uplink {
         // The first feed decides where the merged one starts. And only a block that comes from one
         // feed shows which was wrong.
         let merges = self.merged.is_some() && !self.is_retaking;
-        let wanted = if merges { self.settings.feeds } else { 1 };
+        let wanted = if merges { self.settings.feeds } else { self.settings.feeds.min(1) };
         while self.links.values().filter(|link| link.source.wanted).count() < wanted {
             let Some((spare, _)) = self.spare_source(now) else { break };
             self.follow(spare);

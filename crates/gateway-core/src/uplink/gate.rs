@@ -12,18 +12,25 @@ pub(super) struct Gate {
     /// That block.
     pub block: BlockId,
     digester: Digester,
+    /// In its place, if the feed has only a share.
+    parts: Option<PartDigests>,
     /// What has not passed. Each close comes with its block's digest.
     held: VecDeque<(Chunk, Option<BlockDigest>)>,
     held_bytes: usize,
 }
 
 impl Gate {
-    pub fn at(block: BlockId) -> Self {
-        Self { block, digester: Digester::default(), held: VecDeque::new(), held_bytes: 0 }
+    pub fn at(block: BlockId, share: Share) -> Self {
+        let parts = (share != Share::ALL).then(PartDigests::default);
+        Self { block, digester: Digester::default(), parts, held: VecDeque::new(), held_bytes: 0 }
     }
 
     pub fn push(&mut self, chunk: Chunk) {
-        let digest = self.digester.add(&chunk);
+        let digest = match &mut self.parts {
+            // Every part counts, so that an item from outside the share shows too.
+            Some(parts) => parts.add(&chunk).map(|parts| parts.of(Share::ALL)),
+            None => self.digester.add(&chunk),
+        };
         self.held_bytes += size(&chunk);
         self.held.push_back((chunk, digest));
     }

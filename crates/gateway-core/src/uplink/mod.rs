@@ -1,11 +1,13 @@
 //! The half of a gateway that faces the replicas.
 
+mod awake;
 mod controls;
 mod feeds;
 mod gate;
 mod merge;
 mod queries;
 mod release;
+mod sharing;
 mod status;
 mod vouches;
 
@@ -57,7 +59,10 @@ impl Link {
 pub struct Uplink {
     /// How many connections the shards have. The owner counts them, for the status.
     pub connections: u64,
+    /// How busy the threads are, which the owner measures too.
+    pub loads: Vec<(String, u8)>,
     id: u32,
+    clock: awake::Awake,
     settings: Settings,
     replicas: Vec<NodeId>,
     links: BTreeMap<NodeId, Link>,
@@ -70,6 +75,7 @@ pub struct Uplink {
     /// There while `merged` is, and no further on.
     gate: Option<gate::Gate>,
     vouches: vouches::Tally,
+    sharing: sharing::Sharing,
     /// Whether the gate's block came wrong, and is being taken again.
     is_retaking: bool,
     /// Since when replicas have agreed on a later block than the gate's, but not on that.
@@ -78,6 +84,7 @@ pub struct Uplink {
     /// Up to when the replicas' delays have been counted.
     timed_at: Duration,
     head: Option<BlockHead>,
+    /// On the owner's clock, unlike every other time here.
     head_at: Duration,
     asks: BTreeMap<u64, controls::Ask>,
     inquiries: BTreeMap<u64, queries::Inquiry>,
@@ -90,7 +97,9 @@ impl Uplink {
     pub fn new(now: Duration, id: u32, replicas: &[NodeId], settings: Settings) -> Self {
         Self {
             connections: 0,
+            loads: Vec::new(),
             id,
+            clock: awake::Awake::new(now),
             settings,
             replicas: replicas.into(),
             links: BTreeMap::new(),
@@ -100,6 +109,7 @@ impl Uplink {
             merged: None,
             gate: None,
             vouches: vouches::Tally::default(),
+            sharing: sharing::Sharing::default(),
             is_retaking: false,
             overtaken_at: None,
             feeds_stay_until: now,
@@ -138,6 +148,7 @@ impl Uplink {
 
     /// Takes a replica's message.
     pub fn receive(&mut self, now: Duration, node: NodeId, message: FromReplica) {
+        let (real, now) = (now, self.clock.at(now));
         if matches!(message, FromReplica::Pulse(_)) {
             self.time_replicas(now);
         }
@@ -151,17 +162,19 @@ impl Uplink {
             FromReplica::Feed(start) => self.feed_started(now, node, start),
             FromReplica::Chunk(chunk) => self.chunk(now, node, chunk),
             FromReplica::Vouches(vouches) => self.vouched(now, node, vouches),
+            FromReplica::Parts(parts) => self.vouches.add_parts(node, parts),
             FromReplica::Reply { id, result } => self.replied(now, node, id, result),
             FromReplica::Controlled { id, result } => self.controlled(node, id, result),
             FromReplica::History(lineage) => {
                 self.effects.push_back(UplinkEffect::Broadcast(ToShard::History(lineage)));
             }
-            FromReplica::Compressed(_) | FromReplica::Members(_) => self.link_down(now, node),
+            FromReplica::Compressed(_) | FromReplica::Members(_) => self.link_down(real, node),
         }
     }
 
     /// Takes a shard's message.
     pub fn handle(&mut self, now: Duration, shard: usize, message: ToUplink) {
+        let (real, now) = (now, self.clock.at(now));
         match message {
             ToUplink::Forward { epoch, requests } => {
                 // If the epoch is over, the shard is about to hear so, and sends everything again.
@@ -175,8 +188,9 @@ impl Uplink {
             ToUplink::Control { token, node, control } => {
                 self.control(now, (shard, token), node, control);
             }
+            ToUplink::Wants(share) => self.want(shard, share),
             ToUplink::Status { token } => {
-                let status = self.status(now);
+                let status = self.status(real);
                 self.effects
                     .push_back(UplinkEffect::Shard(shard, ToShard::Status { token, status }));
             }
@@ -185,7 +199,12 @@ impl Uplink {
 
     /// Lets time pass. Call it at least every 20 ms.
     pub fn tick(&mut self, now: Duration) {
+        let now = self.clock.at(now);
+        if let Some(pause) = self.clock.take_news() {
+            tracing::warn!(ms = pause.as_millis() as u64, "the gateway did not run for a time");
+        }
         self.tend_route(now);
+        self.tend_share(now);
         self.tend_feeds(now);
         self.tend_queries(now);
         self.tend_controls(now);
@@ -225,22 +244,12 @@ impl Uplink {
         // A replica that is silent or still rebuilding would say the first rules.
         let informed = self.links.values().filter(|link| link.pulse.leads || link.pulse.serves);
         route.rules = informed.map(|link| link.pulse.rules).max().unwrap_or(route.rules);
-        route.records_are_full = self.records_are_full(now);
+        let alive = self.links.values().filter(|link| link.is_alive(now));
+        route.shortage = Shortage::of(alive.filter_map(|link| link.status.as_ref()));
         if route != self.route {
             self.route = route;
             self.effects.push_back(UplinkEffect::Broadcast(ToShard::Route(route)));
         }
-    }
-
-    /// A voter that fills its disk stops, so a majority must have room.
-    fn records_are_full(&self, now: Duration) -> bool {
-        let alive = self.links.values().filter(|link| link.is_alive(now));
-        let statuses = alive.filter_map(|link| link.status.as_ref());
-        let voters = statuses.filter(|status| status.voters.contains(&status.id));
-        let is_full =
-            |status: &&ReplicaStatus| status.alarms.iter().any(|it| it.name == RECORDS_FULL);
-        let with_room = voters.clone().filter(|status| !is_full(status)).count();
-        voters.filter(is_full).any(|status| with_room <= status.voters.len() / 2)
     }
 
     fn send(&mut self, node: NodeId, message: ToReplica) {

@@ -4,7 +4,7 @@
 //! stand at the same one. If they did not, they are asked again for a block that none has reached,
 //! and each answers as it passes that block, however far apart they are.
 
-use super::{Uplink, UplinkEffect};
+use super::{Link, Uplink, UplinkEffect};
 use crate::ToShard;
 use kestrel_types::{node_wire::*, *};
 use std::{cmp::Reverse, time::Duration};
@@ -14,6 +14,12 @@ const TIMEOUT: Duration = Duration::from_millis(QUERY_TIMEOUT_MS);
 const PASS_OVER: Duration = Duration::from_secs(1);
 /// A replica that is more blocks behind than this is not counted on.
 const LAG_BLOCKS_MAX: u64 = 2;
+
+impl Link {
+    fn is_level(&self, newest: BlockId) -> bool {
+        self.pulse.executed.number.0 + LAG_BLOCKS_MAX >= newest.number.0
+    }
+}
 
 /// A shard's query that has no agreed answer yet.
 #[derive(Debug)]
@@ -103,6 +109,11 @@ fn contradict(one: &QueryResult, other: &QueryResult) -> bool {
 }
 
 impl Uplink {
+    /// The last block that the shards have been given.
+    pub fn released(&self) -> BlockId {
+        self.head.unwrap_or_default().id
+    }
+
     pub(super) fn query(
         &mut self,
         now: Duration,
@@ -111,7 +122,7 @@ impl Uplink {
         query: Query,
     ) {
         // Even a client without a cursor reads whatever any gateway is known to have acknowledged.
-        let at_least = at_least.max(self.newest(now)).max(self.head.unwrap_or_default().id);
+        let at_least = at_least.max(self.newest(now)).max(self.released());
         let round = Round { started: now, at_least, ..Round::default() };
         let (deadline, answers, too_old) = (now + TIMEOUT, Vec::new(), Vec::new());
         let mut inquiry = Inquiry { shard, token, query, deadline, answers, too_old, round };
@@ -129,6 +140,9 @@ impl Uplink {
         let Some(mut inquiry) = self.inquiries.remove(&id) else { return };
         inquiry.round.awaited.retain(|awaited| *awaited != node);
         match result {
+            // One that stays behind counts as absent, whether its patience or the gateway's ends first.
+            Err(QueryError::Unavailable)
+                if self.links.get(&node).is_some_and(|link| !link.is_level(self.newest(now))) => {}
             Err(trouble @ (QueryError::Busy | QueryError::Unavailable)) => {
                 inquiry.round.trouble = Some(trouble);
             }
@@ -183,25 +197,25 @@ impl Uplink {
 
     /// Sees to it that enough answers can be expected, or says why there will be none.
     fn pursue(&mut self, now: Duration, id: u64, inquiry: &mut Inquiry) -> Result<(), QueryError> {
-        if now >= inquiry.deadline {
-            return Err(QueryError::Unavailable);
-        }
         let (newest, witnesses) = (self.newest(now), 2 - usize::from(self.sole_voter().is_some()));
         loop {
             let round = &inquiry.round;
             let awaited = round.awaited.iter().filter_map(|node| self.links.get(node));
             let awaited = awaited.filter(|link| link.serves(now));
-            let is_level =
-                |executed: BlockId| executed.number.0 + LAG_BLOCKS_MAX >= newest.number.0;
-            let expected = awaited.clone().filter(|link| is_level(link.pulse.executed)).count();
+            let expected = awaited.clone().filter(|link| link.is_level(newest)).count();
             let none_awaited = awaited.count() == 0;
             // The answers so far may differ because a replica is wrong, so each round asks more.
             let wanted = witnesses + round.number as usize;
-            if round.answered >= 2 && expected == 0 {
+            if now >= inquiry.deadline {
+                // One that stays behind, as a removed replica does, counts as absent.
+                let why = inquiry.failure(witnesses, self.replicas.len());
+                let is_final = expected == 0 && why == QueryError::TooOld;
+                return Err(if is_final { why } else { QueryError::Unavailable });
+            } else if round.answered >= 2 && expected == 0 {
                 inquiry.next_round(now, newest);
             } else if round.answered + expected >= wanted && expected > 0 {
                 return Ok(());
-            } else if let Some(node) = self.best_unasked(now, inquiry, is_level) {
+            } else if let Some(node) = self.best_unasked(now, inquiry, newest) {
                 let Round { at_least, finish_at, asked, awaited, .. } = &mut inquiry.round;
                 asked.push(node);
                 awaited.push(node);
@@ -215,22 +229,22 @@ impl Uplink {
         }
     }
 
-    fn best_unasked(
-        &self,
-        now: Duration,
-        inquiry: &Inquiry,
-        is_level: impl Fn(BlockId) -> bool,
-    ) -> Option<NodeId> {
+    fn best_unasked(&self, now: Duration, inquiry: &Inquiry, newest: BlockId) -> Option<NodeId> {
         let unasked = self.links.iter().filter(|(node, link)| {
             link.serves(now)
                 && !inquiry.round.asked.contains(node)
                 && !inquiry.too_old.contains(node)
         });
-        // A feed's source is watched for falling behind, and spares the leader where it can.
-        let best = unasked.max_by_key(|(_, link)| {
+        // A feed's source is watched for falling behind. Ranks spare the leader, and spread the rest.
+        let best = unasked.max_by_key(|(node, link)| {
             let trouble = link.failed_query_at.filter(|at| now < *at + PASS_OVER);
-            let is_level = is_level(link.pulse.executed);
-            (link.is_sole_voter, is_level, Reverse(trouble), link.source.wanted, !link.pulse.leads)
+            (
+                link.is_sole_voter,
+                link.is_level(newest),
+                Reverse(trouble),
+                link.source.wanted,
+                Reverse(self.rank(now, **node)),
+            )
         });
         best.map(|(node, _)| *node)
     }

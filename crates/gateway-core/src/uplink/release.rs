@@ -16,17 +16,31 @@ const UNVOUCHED_MAX: Duration = Duration::from_secs(2);
 impl Uplink {
     /// Starts the merged feed at a block.
     pub(super) fn start_feed(&mut self, block: BlockId) {
-        (self.merged, self.gate) = (Some(Place::start_of(block)), Some(Gate::at(block)));
+        self.restart_at(block);
         (self.is_retaking, self.overtaken_at) = (false, None);
         self.effects.push_back(UplinkEffect::Broadcast(ToShard::FeedStart(block)));
         // A link may have come up after its replica had passed this block.
+        self.ask_all_for_vouches();
+    }
+
+    pub(super) fn restart_at(&mut self, block: BlockId) {
+        self.merged = Some(Place::start_of(block));
+        self.gate = Some(Gate::at(block, self.sharing.share));
+    }
+
+    pub(super) fn ask_all_for_vouches(&mut self) {
         for node in self.links.keys().copied().collect::<Vec<_>>() {
             self.ask_for_vouches(node);
         }
     }
 
     pub(super) fn ask_for_vouches(&mut self, node: NodeId) {
-        self.send(node, ToReplica::Vouch { from: self.gate.as_ref().map(|gate| gate.block) });
+        let (from, has_all) =
+            (self.gate.as_ref().map(|it| it.block), self.sharing.share == Share::ALL);
+        self.send(
+            node,
+            if has_all { ToReplica::Vouch { from } } else { ToReplica::VouchParts { from } },
+        );
     }
 
     pub(super) fn vouched(&mut self, now: Duration, node: NodeId, vouches: Vouches) {
@@ -74,7 +88,7 @@ impl Uplink {
             self.effects.push_back(UplinkEffect::Broadcast(ToShard::Chunk(chunk)));
             if let Some(agreed) = agreed.filter(|_| close.is_some()) {
                 (self.head, self.is_retaking, self.overtaken_at) = (close, false, None);
-                self.head_at = now;
+                self.head_at = now + self.clock.paused;
                 self.shun_dissenters(now, block, agreed);
                 self.vouches.forget_before(block.next());
             }
@@ -86,7 +100,7 @@ impl Uplink {
         let sources: Vec<_> = self.sources().collect();
         tracing::warn!(?block, ?sources, "a feed was not what the replicas vouch for");
         sources.into_iter().for_each(|node| self.suspect(now, node));
-        (self.merged, self.gate) = (Some(Place::start_of(block)), Some(Gate::at(block)));
+        self.restart_at(block);
         self.is_retaking = true;
         self.effects.push_back(UplinkEffect::Broadcast(ToShard::Retract));
     }

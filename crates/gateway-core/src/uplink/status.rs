@@ -7,6 +7,7 @@ use std::time::Duration;
 impl Uplink {
     /// The cluster as it looks from here.
     pub fn status(&self, now: Duration) -> ClusterStatus {
+        let (real, now) = (now, { self.clock }.at(now));
         let newest = self.newest(now).max(self.head.unwrap_or_default().id).number;
         let status_of = |node| {
             let link = self.links.get(node).filter(|link| link.is_alive(now))?;
@@ -26,8 +27,9 @@ impl Uplink {
             build: self.settings.build.into(),
             newest_rules: Rules::NEWEST,
             rules: self.route.rules,
-            head_age_ms: now.saturating_sub(self.head_at).as_millis() as u64,
+            head_age_ms: real.saturating_sub(self.head_at).as_millis() as u64,
             connections: self.connections,
+            loads: self.loads.clone(),
         }
     }
 }

@@ -125,6 +125,35 @@ fn overload_keeps_throughput_bounds_the_queue_and_lets_cancels_through() {
 }
 
 #[test]
+fn once_the_excess_is_being_refused_a_cancel_waits_about_half_a_second() {
+    let mut rig = Rig::new(1, Settings { window_ops_min: 100, ..Settings::default() });
+    let quoter = rig.log_on(1, 0, Updates::FromNow);
+    rig.capacity = 10;
+    let mut longest = 0;
+    for step in 0..1_000 {
+        (0..30).for_each(|_| _ = rig.submit(quoter, order()));
+        rig.run_ms(10);
+        longest = if step < 300 { 0 } else { rig.venue.queue.len().max(longest) };
+    }
+    assert!(longest <= 550, "the queue holds {longest} ms of work");
+    assert!(rig.venue.ran.len() > 9_900, "only {} of 10,000 ran", rig.venue.ran.len());
+}
+
+#[test]
+fn a_backlog_that_the_venue_is_quickly_working_off_gets_nothing_refused() {
+    let mut rig = Rig::new(1, Settings { window_ops_min: 100, ..Settings::default() });
+    let user = rig.log_on(1, 0, Updates::FromNow);
+    rig.capacity = 50;
+    for step in 0..600 {
+        // Half a second of the venue's work comes at once, and is over twice a usual second's.
+        (0..if step == 400 { 2_500 } else { 10 }).for_each(|_| _ = rig.submit(user, order()));
+        rig.run_ms(10);
+    }
+    rig.run_ms(200);
+    assert_eq!(acknowledged(&rig, user).len(), 599 * 10 + 2_500);
+}
+
+#[test]
 fn one_clients_flood_gets_no_quiet_client_refused() {
     let mut rig = Rig::new(1, Settings { window_ops_min: 100, ..Settings::default() });
     let [flooder, quiet] = [1, 2].map(|account| rig.log_on(account, 0, Updates::FromNow));
@@ -201,4 +230,24 @@ fn links_that_have_yet_to_say_anything_do_not_take_the_rules_back() {
     rig.replicas.values_mut().for_each(|replica| replica.is_frozen = false);
     rig.run_ms(500);
     assert_eq!(acknowledged(&rig, user), [1]);
+}
+
+#[test]
+fn a_gateway_takes_its_own_pause_neither_for_an_outage_nor_for_overload() {
+    for pause_ms in [400, 1_500, 60_000] {
+        let mut rig = Rig::new(1, Settings { window_ops_min: 10, ..Settings::default() });
+        let user = rig.log_on(1, 0, Updates::FromNow);
+        rig.submit(user, order());
+        rig.run_ms(20);
+        // It wakes with a tick, before it has read what the replicas sent meanwhile.
+        rig.now += std::time::Duration::from_millis(pause_ms);
+        for (node, message) in rig.gateway.poll(rig.now) {
+            rig.replicas.get_mut(&node).unwrap().inbox.push_back(message);
+        }
+        let backlog = if pause_ms < 1_000 { 4 } else { 15 };
+        (0..backlog).for_each(|_| _ = rig.submit(user, order()));
+        rig.run_ms(500);
+        assert_eq!(acknowledged(&rig, user), Vec::from_iter(1..=backlog + 1), "{pause_ms} ms");
+        assert!(!rig.users[user].notices.iter().any(|it| matches!(it, Notice::InDoubt { .. })));
+    }
 }

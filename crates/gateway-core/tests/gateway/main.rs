@@ -3,6 +3,7 @@
 mod answers;
 mod rig;
 mod rights;
+mod shares;
 mod streams;
 mod venue;
 mod vouching;
@@ -53,15 +54,18 @@ fn heal(rig: &mut Rig) {
 
 #[test]
 fn every_answer_is_true_and_every_stream_whole_whatever_fails() {
-    for seed in 0..200 {
+    for seed in 0..400 {
         println!("seed {seed}");
         let settings = Settings {
             feeds: seed as usize % 3 + 1,
             history_page: 5,
             recent_bytes_max: [0, 500, 1 << 20][seed as usize / 3 % 3],
-            ..Settings::default()
+            ..shares::eager()
         };
         let mut rig = Rig::new(seed, settings);
+        // In the later seeds users stay away, so that the gateway's share keeps changing.
+        let is_shared = seed >= 200;
+        rig.activate(if is_shared { Rules::NEWEST } else { Rules::FIRST });
         for account in 1..=USERS as u32 {
             let updates =
                 if account == 1 { Updates::AnswersOnly } else { Updates::After(UpdateSeq(0)) };
@@ -70,6 +74,10 @@ fn every_answer_is_true_and_every_stream_whole_whatever_fails() {
         let wrong = WRONG.get(seed as usize % 7).copied();
         for _ in 0..600 {
             disturb(&mut rig);
+            if is_shared && rig.rng.random_ratio(1, 30) {
+                let user = rig.rng.random_range(0..USERS);
+                rig.disconnect(user);
+            }
             rig.replicas.get_mut(&NODES[seed as usize / 9 % 3]).unwrap().wrong = wrong;
             rig.run_ms(10);
         }

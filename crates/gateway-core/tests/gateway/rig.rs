@@ -70,6 +70,8 @@ pub struct Rig {
     pub capacity: usize,
     pub rng: ChaCha8Rng,
     pub now: Duration,
+    /// Those of the replicas that are linked from now on.
+    pub rules: Rules,
     term: u64,
 }
 
@@ -84,6 +86,7 @@ impl Rig {
             capacity: usize::MAX,
             rng: ChaCha8Rng::seed_from_u64(seed),
             now: Duration::ZERO,
+            rules: Rules::FIRST,
             term: 1,
         };
         NODES.into_iter().for_each(|node| rig.relink(node));
@@ -93,8 +96,22 @@ impl Rig {
 
     /// Replaces a link, losing whatever was under way on it.
     pub fn relink(&mut self, node: NodeId) {
-        self.replicas.insert(node, Replica::default());
+        let mut replica = Replica::default();
+        replica.rules = self.rules;
+        self.replicas.insert(node, replica);
         self.gateway.uplink.link_up(self.now, node);
+    }
+
+    pub fn activate(&mut self, rules: Rules) {
+        self.rules = rules;
+        self.replicas.values_mut().for_each(|replica| replica.rules = rules);
+    }
+
+    /// Drops a user's connection, until [`Rig::reconnect`].
+    pub fn disconnect(&mut self, user: usize) {
+        let user = &mut self.users[user];
+        user.conn.take().inspect(|conn| self.gateway.shard.disconnect(*conn));
+        user.session.disconnected();
     }
 
     /// Starts a new term. What the old leader had logged and not run is lost.
@@ -123,10 +140,8 @@ impl Rig {
     }
 
     pub fn reconnect(&mut self, user: usize) {
-        let user = &mut self.users[user];
-        user.conn.inspect(|conn| self.gateway.shard.disconnect(*conn));
-        user.session.disconnected();
-        user.conn = Some(self.gateway.shard.connect(self.now, self.rng.random()));
+        self.disconnect(user);
+        self.users[user].conn = Some(self.gateway.shard.connect(self.now, self.rng.random()));
     }
 
     pub fn submit(&mut self, user: usize, op: Op) -> u64 {

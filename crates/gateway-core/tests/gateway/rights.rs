@@ -59,6 +59,48 @@ fn a_revoked_key_sees_nothing_after_its_revocation_and_cannot_log_on() {
 }
 
 #[test]
+fn a_gateway_whose_feed_is_late_tells_a_revoked_key_nothing_newer() {
+    let mut rig = Rig::new(1, Settings::default());
+    let [owner, revoked, kept] = [0, 1, 0].map(|key| rig.log_on(1, key, Updates::AnswersOnly));
+    let withhold = |rig: &mut Rig, is_on| {
+        rig.replicas.values_mut().for_each(|it| it.withholds_feed = is_on);
+    };
+    withhold(&mut rig, true);
+    rig.submit(owner, Op::RevokeKey(KeyId(1)));
+    rig.submit(owner, order());
+    rig.run_ms(150);
+    let stream = Stream::Account(AccountId(1));
+    for user in [revoked, kept] {
+        let query = Query::History { stream, after: 0, limit: 9 }.into();
+        rig.users[user].session.send(&ToGateway::Query { id: 0, at_least: BlockId::FIRST, query });
+        rig.users[user].session.subscribe(stream, Some(0));
+    }
+    rig.run_ms(200);
+    withhold(&mut rig, false);
+    rig.run_ms(500);
+    let replies = |user: usize| {
+        rig.users[user].notices.iter().filter(|it| matches!(it, Notice::Reply { .. })).count()
+    };
+    assert_eq!(rig.users[revoked].error, Some(Goodbye::Revoked.into()));
+    assert!(rig.users[revoked].updates().len() <= 1, "it saw the order after its revocation");
+    assert_eq!((replies(revoked), replies(kept), rig.users[kept].updates().len()), (0, 1, 2));
+}
+
+#[test]
+fn only_the_operator_reads_a_programs_storage() {
+    let mut rig = Rig::new(1, Settings::default());
+    let guest = rig.add(Session::guest());
+    let [operator, trader] = [0, 1].map(|account| rig.log_on(account, 0, Updates::AnswersOnly));
+    for (user, may) in [(guest, false), (trader, false), (operator, true)] {
+        let query = Query::Storage { program: AccountId(2), key: "shares".into() }.into();
+        rig.users[user].session.send(&ToGateway::Query { id: 0, at_least: BlockId::FIRST, query });
+        rig.run_ms(300);
+        let last = rig.users[user].notices.last();
+        assert!(matches!(last, Some(Notice::Reply { result, .. }) if result.is_ok() == may));
+    }
+}
+
+#[test]
 fn a_key_revoked_while_its_look_up_is_under_way_does_not_log_on() {
     let mut rig = Rig::new(1, Settings::default());
     let owner = rig.log_on(1, 0, Updates::FromNow);
@@ -125,7 +167,7 @@ fn each_breach_of_the_protocol_is_named() {
     let request =
         |seq| ToGateway::Request { seq, resend: false, expires: None, ops: [order()].into() };
     for (bytes, expected) in [
-        (frames(&[logon(4)]), "the gateway speaks protocol version 3"),
+        (frames(&[logon(5)]), "the gateway speaks protocol version 4"),
         (frames(&[ToGateway::Ping]), "starts with one logon"),
         (frames(&[logon(1), logon(1)]), "starts with one logon"),
         (frames(&[logon(1), request(0)]), "must rise"),

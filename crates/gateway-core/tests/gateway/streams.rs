@@ -187,3 +187,25 @@ fn an_item_of_the_open_block_that_passed_before_a_subscription_is_not_lost() {
         assert_eq!(rig.users[operator].updates().len(), 1);
     }
 }
+
+#[test]
+fn a_reader_of_many_pages_takes_turns_with_others_and_gets_them_all() {
+    let mut rig = Rig::new(1, Settings::default());
+    (0..PAGE_MAX).for_each(|_| rig.venue.emit(AccountId(1), None, vec![Event::Done]));
+    let [greedy, modest] = [0, 1].map(|key| rig.log_on(1, key, Updates::AnswersOnly));
+    let query = Query::History { stream: Stream::Account(AccountId(1)), after: 0, limit: PAGE_MAX };
+    for (user, id) in (0..100).map(|id| (greedy, id)).chain([(modest, 0)]) {
+        let (at_least, query) = (BlockId::FIRST, query.clone().into());
+        rig.users[user].session.send(&ToGateway::Query { id, at_least, query });
+    }
+    let pages = |rig: &Rig, user: usize| {
+        let notices = rig.users[user].notices.iter();
+        notices.filter(|it| matches!(it, Notice::Reply { result, .. } if result.is_ok())).count()
+    };
+    while pages(&rig, modest) == 0 {
+        rig.run_ms(10);
+    }
+    assert!(pages(&rig, greedy) <= 40);
+    rig.run_ms(1_000);
+    assert_eq!(pages(&rig, greedy), 100);
+}

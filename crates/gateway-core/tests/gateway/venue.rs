@@ -30,8 +30,14 @@ pub enum Wrong {
 
 impl Block {
     /// Some of the block's items, as a replica has them.
-    fn piece(&self, updates: Range<usize>, not_run: Range<usize>, wrong: Option<Wrong>) -> Chunk {
+    fn piece(
+        &self,
+        [updates, not_run]: [Range<usize>; 2],
+        share: Share,
+        wrong: Option<Wrong>,
+    ) -> Chunk {
         let mut updates = self.updates[updates].to_vec();
+        updates.retain(|it| share.has(Part::of(Stream::Account(it.head.account))));
         if matches!(wrong, Some(Wrong::Output | Wrong::Feed)) {
             updates.iter_mut().for_each(|update| update.events.push(Event::KeyRevoked(KeyId(0))));
         }
@@ -44,10 +50,11 @@ impl Block {
         Chunk { block: self.head.id, updates, not_run, ..Chunk::default() }
     }
 
-    fn digest(&self, wrong: Option<Wrong>) -> BlockDigest {
+    /// The whole block, as a replica vouches for it.
+    fn vouched(&self, wrong: Option<Wrong>) -> Chunk {
         let wrong = wrong.filter(|it| matches!(it, Wrong::Output | Wrong::NotRun));
-        let whole = self.piece(0..self.updates.len(), 0..self.not_run.len(), wrong);
-        BlockDigest::of(&[Chunk { close: Some(self.head), ..whole }]).unwrap()
+        let whole = self.piece([0..self.updates.len(), 0..self.not_run.len()], Share::ALL, wrong);
+        Chunk { close: Some(self.head), ..whole }
     }
 }
 
@@ -179,11 +186,15 @@ impl Venue {
 pub struct Replica {
     pub is_frozen: bool,
     pub fails_queries: bool,
+    /// Its feed waits, as for a gateway that was frozen, while its replies go on.
+    pub withholds_feed: bool,
     pub is_sole_voter: bool,
     pub rules: Rules,
     pub wrong: Option<Wrong>,
     /// It closes no block from this one on, but is alive.
     pub stalled_at: Option<BlockId>,
+    /// It refuses the queries for blocks that it has not reached, as when they have waited too long.
+    pub is_impatient: bool,
     /// It vouches for no block before this one.
     pub skipped_before: BlockId,
     /// Its archive lacks the updates up to this number.
@@ -194,6 +205,9 @@ pub struct Replica {
     pub page_max: Option<u32>,
     /// The next block to vouch for.
     vouches: Option<usize>,
+    vouches_for_parts: bool,
+    /// What its feed has, once one was asked for.
+    pub share: Share,
     pub inbox: VecDeque<ToReplica>,
     pub outbox: VecDeque<FromReplica>,
     /// The block, and how many of its updates and of its requests not run have been sent.
@@ -205,10 +219,17 @@ impl Replica {
     pub fn step(&mut self, venue: &mut Venue, term: u64, leads: bool, rng: &mut ChaCha8Rng) {
         while let Some(message) = self.inbox.pop_front() {
             match message {
+                ToReplica::Follow { .. } => self.share = Share::ALL,
+                ToReplica::FollowShare { share, .. } => self.share = share,
+                ToReplica::Vouch { .. } => self.vouches_for_parts = false,
+                ToReplica::VouchParts { .. } => self.vouches_for_parts = true,
+                _ => {}
+            }
+            match message {
                 ToReplica::Forward { term: meant, requests } if leads && meant == term => {
                     venue.queue.extend(requests.iter().map(Result::unwrap));
                 }
-                ToReplica::Follow { from } => {
+                ToReplica::Follow { from } | ToReplica::FollowShare { from, .. } => {
                     let from = from.unwrap_or(venue.open_id());
                     let at = venue.blocks.iter().position(|block| block.head.id == from);
                     let floor = venue.feed_floor.max(self.skipped_before);
@@ -217,7 +238,7 @@ impl Replica {
                     self.outbox.push_back(FromReplica::Feed(start));
                 }
                 ToReplica::Unfollow => self.feed = None,
-                ToReplica::Vouch { from } => {
+                ToReplica::Vouch { from } | ToReplica::VouchParts { from } => {
                     let is_before = |block: &Block| block.head.id < from.unwrap_or(venue.open_id());
                     self.vouches = Some(venue.blocks.partition_point(is_before));
                 }
@@ -235,15 +256,25 @@ impl Replica {
             let result = self.answer(venue, query).map(|reply| (head, reply));
             self.outbox.push_back(FromReplica::Reply { id, result });
         }
+        for (id, ..) in self.queries.extract_if(.., |_| self.is_impatient) {
+            self.outbox.push_back(FromReplica::Reply { id, result: Err(QueryError::Unavailable) });
+        }
         if let Some(from) = self.vouches {
             let blocks = venue.blocks[from.min(open)..open].iter();
             let own = blocks.filter(|block| block.head.id >= self.skipped_before);
-            let digests = own.map(|block| (block.head.id, block.digest(self.wrong))).collect();
+            let own = Vec::from_iter(own.map(|block| block.vouched(self.wrong)));
+            if self.vouches_for_parts {
+                let parts =
+                    own.iter().map(|it| (it.block, PartDigests::default().add(it).unwrap()));
+                self.outbox.push_back(FromReplica::Parts(parts.collect()));
+            }
+            let digests =
+                own.into_iter().map(|it| (it.block, BlockDigest::of(&[it]).unwrap())).collect();
             let vouches = Vouches { is_sole_voter: self.is_sole_voter, digests };
             self.outbox.push_back(FromReplica::Vouches(vouches));
             self.vouches = Some(from.max(open));
         }
-        while self.send_piece(venue, open, rng) {}
+        while !self.withholds_feed && self.send_piece(venue, open, rng) {}
         let pulse = Pulse {
             term,
             leads,
@@ -286,7 +317,7 @@ impl Replica {
         let to_not_run = rng.random_range(not_run..=block.not_run.len());
         let is_whole = (to_update, to_not_run) == (block.updates.len(), block.not_run.len());
         let close = (is_whole && at < open).then_some(block.head);
-        let piece = block.piece(updates..to_update, not_run..to_not_run, self.wrong);
+        let piece = block.piece([updates..to_update, not_run..to_not_run], self.share, self.wrong);
         self.outbox.push_back(FromReplica::Chunk(Chunk { close, ..piece }));
         self.feed =
             Some(if close.is_some() { (at + 1, 0, 0) } else { (at, to_update, to_not_run) });

@@ -152,6 +152,34 @@ fn history_needs_any_two_archives_whatever_their_retention_and_pages() {
 }
 
 #[test]
+fn a_replica_that_stays_behind_does_not_hide_that_a_cursor_is_too_old() {
+    for is_impatient in [false, true] {
+        let mut rig = rig_with_history();
+        NODES.iter().for_each(|node| replica(&mut rig, *node).archive_floor = 10);
+        replica(&mut rig, NODES[2]).stalled_at = Some(rig.venue.open_id());
+        replica(&mut rig, NODES[2]).is_impatient = is_impatient;
+        rig.run_ms(1_000);
+        let user = rig.add(session(1, 0, FROM_START));
+        rig.run_ms(6_000);
+        let too_old = Some(Goodbye::CannotResume(QueryError::TooOld).into());
+        assert_eq!(rig.users[user].error, too_old, "impatient: {is_impatient}");
+    }
+}
+
+#[test]
+fn a_level_replica_that_cannot_answer_yet_keeps_a_cursor_from_being_too_old() {
+    let mut rig = rig_with_history();
+    let user = rig.add(session(1, 0, FROM_START));
+    NODES.iter().for_each(|node| replica(&mut rig, *node).archive_floor = 10);
+    replica(&mut rig, NODES[2]).fails_queries = true;
+    rig.run_ms(3_000);
+    assert_eq!(rig.users[user].error, None);
+    replica(&mut rig, NODES[2]).fails_queries = false;
+    rig.run_ms(1_000);
+    assert_eq!(rig.users[user].error, Some(Goodbye::CannotResume(QueryError::TooOld).into()));
+}
+
+#[test]
 fn a_cursor_is_too_old_only_once_no_second_archive_can_have_it() {
     let mut rig = rig_with_history();
     NODES[1..].iter().for_each(|node| replica(&mut rig, *node).archive_floor = 10);

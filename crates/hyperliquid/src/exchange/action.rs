@@ -7,6 +7,8 @@ use serde::{Deserialize, de::IgnoredAny};
 
 /// A triggered market order may trade a tenth beyond its trigger, as on Hyperliquid.
 const MARKET_SLIPPAGE_DIVISOR: u32 = 10;
+/// Clients send eight at most.
+const PRICE_PLACES_MAX: u32 = 16;
 
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
@@ -131,17 +133,16 @@ impl OrderWire {
         spec: &MarketSpec,
         client_id: ClientOrderId,
     ) -> Result<(Order, OrderExtras)> {
-        let price = |text: &str| match spec.prices().parse(text) {
-            Ok(ticks) => Ok(Ticks(ticks)),
-            Err(DecimalError::OffStep { .. }) => invalid("Price must be divisible by tick size."),
-            Err(_) => invalid("Order has invalid price."),
-        };
         let (tif, trigger) = match &self.kind {
             Kind::Limit { tif: Tif::Gtc } => (TimeInForce::GoodTillCancel, None),
             Kind::Limit { tif: Tif::Alo } => (TimeInForce::PostOnly, None),
             Kind::Limit { tif: Tif::Ioc } => (TimeInForce::ImmediateOrCancel, None),
             Kind::Trigger { is_market, trigger_px, tpsl } => {
-                let level = price(trigger_px).or_else(|_| invalid("Invalid TP/SL price."))?;
+                // Marks are on ticks, so it fires at exactly the same ones.
+                let waits_for_rise = self.buys == matches!(tpsl, Tpsl::Sl);
+                let Some(level) = on_tick(spec, trigger_px, waits_for_rise) else {
+                    return invalid("Invalid TP/SL price.");
+                };
                 let trigger = match tpsl {
                     Tpsl::Tp => Trigger::TakeProfit(level),
                     Tpsl::Sl => Trigger::Stop(level),
@@ -154,8 +155,10 @@ impl OrderWire {
                 (tif, Some(trigger))
             }
         };
-        let (side, mut limit) =
-            (if self.buys { Side::Buy } else { Side::Sell }, price(&self.price)?);
+        let side = if self.buys { Side::Buy } else { Side::Sell };
+        let Some(mut limit) = on_tick(spec, &self.price, !self.buys) else {
+            return invalid("Order has invalid price.");
+        };
         if let (
             TimeInForce::ImmediateOrCancel,
             Some(Trigger::Stop(level) | Trigger::TakeProfit(level)),
@@ -180,6 +183,15 @@ impl OrderWire {
         };
         Ok((order, OrderExtras { tag: self.cloid.map(tag), trigger }))
     }
+}
+
+/// A price, rounded to a tick. Clients round to five figures, since `meta` has no field for a tick.
+fn on_tick(spec: &MarketSpec, text: &str, rounds_up: bool) -> Option<Ticks> {
+    let fine = Scale::places(PRICE_PLACES_MAX);
+    let (price, tick): (u128, u128) =
+        (fine.parse(text).ok()?, fine.parse(&spec.prices().format(1)).ok()?);
+    let ticks = if rounds_up { price.div_ceil(tick) } else { price / tick };
+    ticks.try_into().ok().map(Ticks)
 }
 
 /// A call, for sending or for a dry run.

@@ -101,10 +101,7 @@ async fn modifies_of(
         let (order, extras) = order.to_order(spec, ClientOrderId::default())?;
         Ok(Modify { name: (*oid).into(), order, extras })
     });
-    // A gateway that has only just started has not heard of the rules yet.
-    let has_modify = venue.handle.rules().has_modify()
-        || ask!(venue, Query::Rules, Reply::Rules(it) => it)?.1.has_modify();
-    if has_modify {
+    if venue.rules().await?.has_modify() {
         return Ok(modifies.map(|modify| Ok(Op::Modify(Box::new(modify?)))).collect());
     }
     let replace = async |modify: Result<_>| replace_2(venue, account, modify?).await;

@@ -6,10 +6,13 @@
 
 pub mod action;
 mod items;
+mod signer;
 mod statuses;
 
+pub use signer::Scope;
+
 use crate::error::{ApiError, Result, invalid};
-use crate::signing::{SOURCES, Signed};
+use crate::signing::Signed;
 use crate::{Api, venue::Venue};
 use action::Action;
 use items::Batch;
@@ -17,6 +20,7 @@ use kestrel_client::{ClientError, Refusal};
 use kestrel_types::*;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use signer::Signer;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1_000;
 const NONCE_OUT_OF_RANGE: &str =
@@ -29,13 +33,18 @@ const ITEMS_MAX: usize = REQUEST_OPS_MAX - 1;
 /// Its new orders take them. An action that places none cancels the last, which no order has, and
 /// the engine echoes that id. They stay below 2^53, so JavaScript reads them exactly.
 #[derive(Clone, Copy)]
-struct Ids(u64);
+pub struct Ids(u64);
 
 impl Ids {
     const RUN: u64 = 1 << 10;
 
     fn of(hash: &[u8; 32]) -> Self {
         Self((u64::from_be_bytes(std::array::from_fn(|at| hash[at])) >> 11) & !(Self::RUN - 1))
+    }
+
+    /// For a fill that no order made, since clients need a number: the last of some run.
+    pub fn of_no_order(tid: u64) -> ClientOrderId {
+        ClientOrderId(tid % (1 << 43) * Self::RUN + Self::RUN - 1)
     }
 
     fn nth(self, index: usize) -> ClientOrderId {
@@ -58,22 +67,19 @@ impl Ids {
 
 /// The body of the response. What had no effect for a reason of its own is an `err` status, as on
 /// Hyperliquid; outages and doubts are HTTP errors, which clients do not take for a rejection.
-pub async fn answer(api: &Api, signed: Signed) -> Result<Value> {
+pub async fn answer(api: &Api, scope: Scope, signed: Signed) -> Result<Value> {
     let _permit = api.actions.try_acquire().map_err(|_| ApiError::Busy)?;
-    match run(&api.venue, signed).await {
+    match run(&api.venue, scope, signed).await {
         Ok(response) => Ok(json!({"status": "ok", "response": response})),
         Err(ApiError::Invalid(message)) => Ok(json!({"status": "err", "response": message})),
         Err(error) => Err(error),
     }
 }
 
-async fn run(venue: &Venue, mut signed: Signed) -> Result<Value> {
+async fn run(venue: &Venue, scope: Scope, mut signed: Signed) -> Result<Value> {
     let action = Action::deserialize(&signed.action)?;
     if matches!(action, Action::Unsupported) {
         return invalid(format!("Unsupported action {}.", signed.action["type"]));
-    }
-    if signed.vault_address.is_some() {
-        return invalid("vaultAddress is not supported: a vault is a program, so call it.");
     }
     let now = venue.head().await?.time.0;
     if signed.nonce >= now + DAY_MS {
@@ -83,7 +89,8 @@ async fn run(venue: &Venue, mut signed: Signed) -> Result<Value> {
     let hash = signed.hash();
     // Parsed JSON can be many times its text, and the signer is not known yet.
     signed.action = Value::Null;
-    let (key, ids) = (signer(venue, &signed, &hash).await?, Ids::of(&hash));
+    let Signer { key, unnamed } = Signer::of(venue, scope, &signed, &hash).await?;
+    let ids = Ids::of(&hash);
     let batch = Batch::of(venue, key.account, action, ids).await?;
     let mut ops = batch.ops();
     if !ops.iter().any(|op| matches!(op, Op::Place { .. })) {
@@ -101,6 +108,11 @@ async fn run(venue: &Venue, mut signed: Signed) -> Result<Value> {
         }
         other => other?,
     };
+    if let Some(address) = unnamed {
+        let first = ack.update.events.first();
+        let is_shut = matches!(first, Some(Event::Rejected { reason: Reject::NotPermitted, .. }));
+        venue.directory.set_home(address, Some(key).filter(|_| !is_shut));
+    }
     if !ids.appear_in(&ack.update) {
         return invalid(format!("Invalid nonce: duplicate nonce {}.", signed.nonce));
     }
@@ -110,22 +122,4 @@ async fn run(venue: &Venue, mut signed: Signed) -> Result<Value> {
         return invalid(NONCE_OUT_OF_RANGE);
     }
     statuses::response(&batch, &ack.update)
-}
-
-async fn signer(venue: &Venue, signed: &Signed, hash: &[u8; 32]) -> Result<KeyInfo> {
-    let mut strangers = Vec::new();
-    for source in SOURCES {
-        let Some(address) = signed.signature.signer(hash, source) else {
-            return invalid("Unable to recover signer.");
-        };
-        match venue.known_key(address) {
-            Some(key) => return Ok(key),
-            None => strangers.push(address),
-        }
-    }
-    let keys = strangers.iter().map(|address| venue.current_key(*address));
-    match futures_util::future::try_join_all(keys).await?.into_iter().flatten().next() {
-        Some(key) => Ok(key),
-        None => invalid(format!("User or API Wallet {} does not exist.", strangers[0])),
-    }
 }

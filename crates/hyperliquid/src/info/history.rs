@@ -1,9 +1,11 @@
 //! Reads of an account's orders and past. An address without an account has none, as on Hyperliquid.
 
+use super::Answer;
 use crate::error::Result;
-use crate::past::{Partial, Past, page_of};
+use crate::past::{OrderList, Partial, Past, page_of};
+use crate::shapes::{self, OrderShape};
 use crate::venue::ask;
-use crate::{Caller, Hex, shapes};
+use crate::{Caller, Hex};
 use kestrel_types::*;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -22,37 +24,49 @@ async fn past(caller: &Caller, user: Hex<20>) -> Result<Option<Past<'_>>> {
     Ok(caller.account(user).await?.map(|account| Past { venue: &caller.api.venue, account }))
 }
 
+fn nothing() -> Partial<Answer> {
+    Answer::Json(json!([])).into()
+}
+
+async fn listed(past: Past<'_>, list: OrderList, shape: OrderShape) -> Result<Answer> {
+    let markets = past.venue.listings(list.stories.iter().map(|it| it.market).max()).await?;
+    Ok(Answer::Orders(list, markets, shape))
+}
+
 /// Newest first.
-pub async fn open_orders(caller: &Caller, user: Hex<20>) -> Result<Value> {
-    let Some(past) = past(caller, user).await? else { return Ok(json!([])) };
+pub async fn open_orders(caller: &Caller, user: Hex<20>) -> Result<Partial<Answer>> {
+    let Some(past) = past(caller, user).await? else { return Ok(nothing()) };
     // A new gateway learns the markets meanwhile, and not afterwards.
-    let (mut open, _) = tokio::try_join!(past.open_orders(), past.venue.listings([MarketId(0)]))?;
-    open.reverse();
-    Ok(shapes::orders(past.venue, &open).await?.into())
+    let (open, _) = tokio::try_join!(past.open_orders(), past.venue.listings([MarketId(0)]))?;
+    Ok(listed(past, open, shapes::order).await?.into())
 }
 
 /// The live ones, and then those that have ended. Each newest first.
-pub async fn all_orders(caller: &Caller, user: Hex<20>) -> Result<Partial<Value>> {
-    let Some(past) = past(caller, user).await? else { return Ok(json!([]).into()) };
-    let Partial { value: mut orders, since } = past.all_orders().await?;
-    orders.reverse();
-    Ok(Partial { value: shapes::order_states(past.venue, &orders).await?.into(), since })
+pub async fn all_orders(caller: &Caller, user: Hex<20>) -> Result<Partial<Answer>> {
+    let Some(past) = past(caller, user).await? else { return Ok(nothing()) };
+    let Partial { value: orders, since } = past.all_orders().await?;
+    Ok(Partial { value: listed(past, orders, shapes::order_state).await?, since })
 }
 
-pub async fn order_status(caller: &Caller, user: Hex<20>, name: OrderRef) -> Result<Value> {
-    let story = match past(caller, user).await? {
+pub async fn order_status(
+    caller: &Caller,
+    user: Hex<20>,
+    name: OrderRef,
+) -> Result<Partial<Answer>> {
+    let Partial { value: story, since } = match past(caller, user).await? {
         Some(past) => past.order(name).await?,
-        None => None,
+        None => None.into(),
     };
-    Ok(match shapes::order_states(&caller.api.venue, story.as_slice()).await?.pop() {
+    let value = match shapes::order_states(&caller.api.venue, story.as_slice()).await?.pop() {
         Some(order) => json!({"status": "order", "order": order}),
         None => json!({"status": "unknownOid"}),
-    })
+    };
+    Ok(Partial { value: Answer::Json(value), since })
 }
 
 /// Oldest first from a start, and otherwise newest first.
-pub async fn fills(caller: &Caller, range: Range) -> Result<Partial<Value>> {
-    let Some(past) = past(caller, range.user).await? else { return Ok(json!([]).into()) };
+pub async fn fills(caller: &Caller, range: Range) -> Result<Partial<Answer>> {
+    let Some(past) = past(caller, range.user).await? else { return Ok(nothing()) };
     let wanted = page_of(Topic::Fills, range.start_time, range.end_time);
     let Partial { value: mut fills, since } =
         past.fills(wanted, range.aggregate_by_time == Some(true)).await?;
@@ -60,15 +74,17 @@ pub async fn fills(caller: &Caller, range: Range) -> Result<Partial<Value>> {
     if wanted.newest {
         fills.reverse();
     }
-    Ok(Partial { value: shapes::fills(past.venue, range.user, &fills).await?.into(), since })
+    let rows = shapes::fills(past.venue, range.user, &fills).await?;
+    Ok(Partial { value: Answer::Json(rows.into()), since })
 }
 
 /// Oldest first.
-pub async fn transfers(caller: &Caller, topic: Topic, range: Range) -> Result<Partial<Value>> {
-    let Some(past) = past(caller, range.user).await? else { return Ok(json!([]).into()) };
+pub async fn transfers(caller: &Caller, topic: Topic, range: Range) -> Result<Partial<Answer>> {
+    let Some(past) = past(caller, range.user).await? else { return Ok(nothing()) };
     let Happenings { items, since } =
         past.events(page_of(topic, range.start_time, range.end_time)).await?;
-    Ok(Partial { value: shapes::transfers(past.venue, past.account, &items).await?.into(), since })
+    let rows = shapes::transfers(past.venue, past.account, &items).await?;
+    Ok(Partial { value: Answer::Json(rows.into()), since })
 }
 
 pub async fn receipt(caller: &Caller, user: Hex<20>, call: CallId) -> Result<Value> {

@@ -12,6 +12,7 @@ pub fn meta<'a>(markets: impl Iterator<Item = &'a MarketInfo>) -> Value {
             "szDecimals": market.spec.lot_decimals,
             "maxLeverage": market.spec.terms.leverage_max,
             "isDelisted": market.status == MarketStatus::Settled,
+            "kestrelTick": shapes::price(&market.spec, Ticks(1)),
             "kestrelStatus": market.status,
         })
     };

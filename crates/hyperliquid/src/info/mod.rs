@@ -1,16 +1,17 @@
 //! `/info`: reads, each as of a closed block.
 
 mod account;
+mod answer;
 mod history;
 mod market;
+
+pub use answer::Answer;
 
 use crate::error::{ApiError, Result, invalid};
 use crate::exchange::action::{CallWire, OrderName};
 use crate::past::Partial;
 use crate::venue::ask;
 use crate::{Caller, Hex, shapes};
-use axum::response::{IntoResponse, Response};
-use axum::{Json, http::StatusCode};
 use history::Range;
 use kestrel_types::*;
 use serde::Deserialize;
@@ -76,18 +77,6 @@ enum Info {
     Unsupported,
 }
 
-/// An answer that may lack its oldest part has a status of its own, which clients take for success.
-impl IntoResponse for Partial<Value> {
-    fn into_response(self) -> Response {
-        let since =
-            self.since.map(|time| (StatusCode::PARTIAL_CONTENT, [("kestrel-since", time.0)]));
-        match since {
-            Some((status, header)) => (status, header, Json(self.value)).into_response(),
-            None => Json(self.value).into_response(),
-        }
-    }
-}
-
 /// The venue has only what Hyperliquid calls the first dex, whose name is empty.
 pub fn check_dex(request: &Value) -> Result<()> {
     match &request["dex"] {
@@ -96,7 +85,7 @@ pub fn check_dex(request: &Value) -> Result<()> {
     }
 }
 
-pub async fn answer(caller: &Caller, request: Value) -> Result<Partial<Value>> {
+pub async fn answer(caller: &Caller, request: Value) -> Result<Partial<Answer>> {
     let _permit = caller.api.reads.try_acquire().map_err(|_| ApiError::Busy)?;
     let venue = &caller.api.venue;
     let (info, kind) = (Info::deserialize(&request)?, request["type"].to_string());
@@ -116,15 +105,20 @@ pub async fn answer(caller: &Caller, request: Value) -> Result<Partial<Value>> {
         Info::PerpDexs => json!([null]),
         Info::UserAbstraction => json!("disabled"),
         Info::ClearinghouseState { user } => account::state(caller, user).await?,
-        Info::OpenOrders { user } => history::open_orders(caller, user).await?,
+        Info::OpenOrders { user } => return history::open_orders(caller, user).await,
         Info::HistoricalOrders { user } => return history::all_orders(caller, user).await,
-        Info::OrderStatus { user, oid } => history::order_status(caller, user, oid.into()).await?,
+        Info::OrderStatus { user, oid } => {
+            return history::order_status(caller, user, oid.into()).await;
+        }
         Info::UserFills(range) => return history::fills(caller, range).await,
         Info::UserFunding(range) => return history::transfers(caller, Topic::Funding, range).await,
         Info::UserNonFundingLedgerUpdates(range) => {
             return history::transfers(caller, Topic::Ledger, range).await;
         }
-        Info::KestrelAccount { user } => json!({"account": caller.account(user).await?}),
+        Info::KestrelAccount { user } => {
+            let account = caller.account(user).await?;
+            json!({"account": account, "address": account.map(|it| venue.address_of(it))})
+        }
         Info::KestrelLiquidatable { from } => {
             json!(ask!(venue, Query::Liquidatable(from), Reply::Accounts(it) => it)?.1)
         }
@@ -145,5 +139,5 @@ pub async fn answer(caller: &Caller, request: Value) -> Result<Partial<Value>> {
             return invalid(format!("Unsupported info request {kind}."));
         }
     };
-    Ok(whole.into())
+    Ok(Answer::Json(whole).into())
 }

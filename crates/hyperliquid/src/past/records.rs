@@ -6,7 +6,7 @@ use crate::venue::ask;
 use kestrel_types::*;
 
 /// The records do not index orders, so one is looked for among only so many pages of fills.
-const SEARCH_PAGES_MAX: usize = 4;
+pub(super) const SEARCH_PAGES_MAX: usize = 4;
 /// Rows beyond a page that are asked for with it, since they often share its last time.
 const SPARE_ROWS: u32 = 200;
 
@@ -77,19 +77,27 @@ impl Past<'_> {
         Ok(Happenings { items, since })
     }
 
-    /// The story of an order that was filled before a time, as far as its last fill tells it.
-    pub(super) async fn filled_before(
+    /// The story of an order that traded and ended before a time, as far as its last fill tells it.
+    pub(super) async fn traded_before(
         self,
-        id: ClientOrderId,
+        name: &OrderRef,
         mut time: Millis,
     ) -> Result<Option<OrderStory>> {
         for _ in 0..SEARCH_PAGES_MAX {
             let wanted = Activity { limit: PAGE_MAX, ..page_of(Topic::Fills, None, Some(time)) };
             let fills = self.recorded(wanted).await?.items;
-            let mut stories =
-                fills.iter().filter_map(|it| OrderStory::after(None, it.head, &it.event));
-            if let Some(story) = stories.rfind(|it| it.id == id) {
-                return Ok(Some(story).filter(|it| it.fate == OrderFate::Filled));
+            let is_its = |it: &&Happening| match (&it.event, name) {
+                (Event::Filled(fill), OrderRef::Id(id)) => fill.client_id == Some(*id),
+                (Event::Filled(fill), OrderRef::Tag(tag)) => fill.tag == Some(**tag),
+                _ => false,
+            };
+            if let Some(last) = fills.iter().rfind(is_its) {
+                let story = OrderStory::after(None, last.head, &last.event);
+                let ended = |it: OrderStory| match it.fate.is_live() {
+                    true => OrderStory { fate: OrderFate::Cancelled, ..it },
+                    false => it,
+                };
+                return Ok(story.map(ended));
             }
             let Some(oldest) = fills.first() else { break };
             time = Millis(oldest.head.time.0.saturating_sub(1));

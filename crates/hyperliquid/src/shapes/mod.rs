@@ -4,7 +4,7 @@ mod money;
 mod orders;
 
 pub use money::{Traded, fills, traded, transfers};
-pub use orders::{order_states, orders};
+pub use orders::{OrderShape, each_order, order, order_state, order_states};
 
 use crate::hex_text::{Hex, to_text};
 use crate::venue::Markets;
@@ -13,11 +13,22 @@ use serde_json::{Value, json};
 
 /// Hyperliquid names the transaction of each fill. Kestrel has blocks, but no such hashes.
 const NO_HASH: Hex<32> = Hex([0; 32]);
+/// What JavaScript keeps of a number, and how much of that a `tid` gives to its market.
+const ID_BITS: u32 = 53;
+const MARKET_BITS: u32 = 12;
 
 /// Some clients tell the places of a number by its point, so even a whole one has it.
 fn decimal(scale: Scale, steps: impl Into<i128>) -> String {
     let text = scale.format(steps);
     if text.contains('.') { text } else { text + ".0" }
+}
+
+/// With all the places that its scale has. Some clients count them to learn the smallest step.
+fn in_full(scale: Scale, steps: impl Into<i128>) -> String {
+    let places = |text: &str| text.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+    let text = decimal(scale, steps);
+    let missing = places(&scale.format(1)).saturating_sub(places(&text));
+    text + &"0".repeat(missing)
 }
 
 pub fn money(amount: Atoms) -> String {
@@ -80,8 +91,8 @@ pub fn context(it: &MarketContext) -> Value {
     let (market, spec) = (&it.info, &it.info.spec);
     json!({
         "funding": rate(it.next_rate.0),
-        "openInterest": size(spec, market.open_interest.0),
-        "markPx": price(spec, market.mark),
+        "openInterest": in_full(spec.sizes(), market.open_interest.0),
+        "markPx": in_full(spec.prices(), market.mark.0),
         "oraclePx": price(spec, it.oracle),
         "midPx": market.bid.and(market.ask).map(|_| mid(market)),
         "impactPxs": it.impact.map(|(bid, ask)| [price(spec, bid), price(spec, ask)]),
@@ -109,6 +120,7 @@ pub fn trade(spec: &MarketSpec, time: Millis, trade: &Trade) -> Value {
         "time": time,
         "hash": NO_HASH,
         "tid": trade_id(trade.market, trade.seq),
+        "kestrelTrade": trade.seq,
         "users": [Hex([0; 20]), Hex([0; 20])],
     })
 }
@@ -116,7 +128,18 @@ pub fn trade(spec: &MarketSpec, time: Millis, trade: &Trade) -> Value {
 /// Clients drop fills whose id they have seen, so it must differ between markets. Those in
 /// JavaScript keep only 53 bits, and the high numbers after a restore would round the market away.
 fn trade_id(market: MarketId, seq: TradeSeq) -> u64 {
-    (seq.0 << 12 | u64::from(market.0)) % (1 << 53)
+    (seq.0 << MARKET_BITS | u64::from(market.0)) % (1 << ID_BITS)
+}
+
+/// The numbers up to `last` that a market's trade with this `tid` may have: as they were first given
+/// out, or after the newest restore, whose high bits a `tid` lacks.
+pub fn trades_with_id(market: MarketId, tid: u64, last: TradeSeq) -> Vec<TradeSeq> {
+    let low = tid >> MARKET_BITS;
+    let behind = last.0.wrapping_sub(low) % (1 << (ID_BITS - MARKET_BITS));
+    let mut all = vec![TradeSeq(last.0.saturating_sub(behind)), TradeSeq(low)];
+    all.dedup();
+    all.retain(|seq| (1..=last.0).contains(&seq.0) && trade_id(market, *seq) == tid);
+    all
 }
 
 pub fn receipt(receipt: &Receipt) -> Value {
@@ -168,5 +191,8 @@ mod tests {
         let ids = trades.map(|(market, seq)| trade_id(MarketId(market), TradeSeq(seq)));
         let rounded = std::collections::BTreeSet::from(ids.map(|id| id as f64 as u64));
         assert_eq!((rounded.len(), ids[1]), (trades.len(), 4_097));
+        let back = |at: usize| trades_with_id(MarketId(1), ids[at], TradeSeq(floor + 9));
+        assert!(back(1).contains(&TradeSeq(1)) && back(3).contains(&TradeSeq(floor + 1)));
+        assert_eq!(back(0), []);
     }
 }

@@ -1,7 +1,7 @@
 //! Fills, funding payments and other movements of an account's money.
 
-use super::{NO_HASH, cloid, money, rate, side, size, trade_id, unit_price, value};
-use crate::{Hex, error::Result, venue::Venue};
+use super::{NO_HASH, cloid, money, price, rate, side, size, trade_id, unit_price, value};
+use crate::{Hex, error::Result, exchange::Ids, past::Marks, venue::Venue};
 use kestrel_types::*;
 use serde_json::{Value, json};
 use std::collections::HashMap;
@@ -31,7 +31,7 @@ pub fn traded(events: &[Happening], combine: bool) -> Vec<Traded> {
             all.push(Traded {
                 head: *head,
                 first: **fill,
-                tag: None,
+                tag: fill.tag,
                 lots,
                 lot_ticks,
                 fee,
@@ -48,10 +48,25 @@ pub fn traded(events: &[Happening], combine: bool) -> Vec<Traded> {
 
 pub async fn fills(venue: &Venue, user: Hex<20>, fills: &[Traded]) -> Result<Vec<Value>> {
     let markets = venue.listings(fills.iter().map(|it| it.first.market)).await?;
-    fills.iter().map(|it| Ok(fill(&markets.get(it.first.market)?.spec, user, it))).collect()
+    let marks =
+        Marks::read(venue, fills.iter().filter(|it| liquidation_method(it).is_some())).await;
+    let shape = |it: &Traded| {
+        let spec = &markets.get(it.first.market)?.spec;
+        let mut json = fill(spec, it);
+        if let Some(method) = liquidation_method(it) {
+            let mark = marks.at(it).map(|mark| price(spec, mark));
+            json["liquidation"] = json!({"liquidatedUser": user, "markPx": mark, "method": method});
+        }
+        Ok(json)
+    };
+    fills.iter().map(shape).collect()
 }
 
-fn fill(spec: &MarketSpec, user: Hex<20>, it: &Traded) -> Value {
+fn liquidation_method(it: &Traded) -> Option<&'static str> {
+    (it.first.kind == FillKind::Liquidated).then_some("market")
+}
+
+fn fill(spec: &MarketSpec, it: &Traded) -> Value {
     let Traded { head, first, .. } = it;
     let sign = if first.side == Side::Buy { 1 } else { -1 };
     let before = i128::from(first.position.0) - sign * i128::from(first.lots.0);
@@ -66,6 +81,7 @@ fn fill(spec: &MarketSpec, user: Hex<20>, it: &Traded) -> Value {
         (_, Side::Sell, 1, _) => "Close Long",
         (_, Side::Sell, ..) => "Open Short",
     };
+    let tid = trade_id(first.market, first.trade);
     let mut json = json!({
         "coin": spec.name,
         "px": unit_price(spec, Atoms(it.lot_ticks * value(spec, 1, Ticks(1)).0), it.lots),
@@ -76,17 +92,15 @@ fn fill(spec: &MarketSpec, user: Hex<20>, it: &Traded) -> Value {
         "dir": direction,
         "closedPnl": money(it.realised),
         "hash": NO_HASH,
-        "oid": first.client_id,
+        "oid": first.client_id.unwrap_or(Ids::of_no_order(tid)),
         "crossed": matches!(first.kind, FillKind::Taker | FillKind::Liquidated),
         "fee": money(it.fee),
-        "tid": trade_id(first.market, first.trade),
+        "tid": tid,
+        "kestrelTrade": first.trade,
         "feeToken": "USDC",
     });
     if let Some(tag) = it.tag {
         json["cloid"] = json!(cloid(tag));
-    }
-    if first.kind == FillKind::Liquidated {
-        json["liquidation"] = json!({"liquidatedUser": user, "markPx": null, "method": "market"});
     }
     json
 }

@@ -1,33 +1,37 @@
 //! Orders and their statuses.
 
 use super::{cloid, price, side, size};
-use crate::{error::Result, venue::Venue};
+use crate::error::Result;
+use crate::venue::{Markets, Venue};
 use kestrel_types::*;
 use serde_json::{Value, json};
 
-/// Each order alone.
-pub async fn orders(venue: &Venue, stories: &[OrderStory]) -> Result<Vec<Value>> {
-    // An order can be rejected for naming no market, and then its units mean nothing.
-    let markets = venue.listings(stories.iter().map(|it| it.market)).await?;
-    let shape = |it: &OrderStory| match markets.get(it.market) {
-        Ok(market) => order(&market.spec, it),
-        Err(_) => json!({"oid": it.id, "cloid": it.tag().map(cloid)}),
-    };
-    Ok(stories.iter().map(shape).collect())
+/// [`order`] or [`order_state`].
+pub type OrderShape = fn(&MarketSpec, &OrderStory) -> Value;
+
+/// Leaves out an order that was rejected for naming no market, since it has no coin or units.
+pub fn each_order<'a>(
+    markets: &Markets,
+    stories: impl Iterator<Item = &'a OrderStory>,
+    shape: OrderShape,
+) -> impl Iterator<Item = Value> {
+    stories.filter_map(move |it| Some(shape(&markets.get(it.market).ok()?.spec, it)))
 }
 
-/// Each order with its status.
 pub async fn order_states(venue: &Venue, stories: &[OrderStory]) -> Result<Vec<Value>> {
-    let state = |(order, it): (Value, &OrderStory)| {
-        let mut state = json!({"status": status(it), "statusTimestamp": it.changed.map(|it| it.1)});
-        state["order"] = order;
-        state
-    };
-    Ok(orders(venue, stories).await?.into_iter().zip(stories).map(state).collect())
+    let markets = venue.listings(stories.iter().map(|it| it.market)).await?;
+    Ok(each_order(&markets, stories.iter(), order_state).collect())
+}
+
+/// An order with its status.
+pub fn order_state(spec: &MarketSpec, it: &OrderStory) -> Value {
+    let mut state = json!({"status": status(it), "statusTimestamp": it.changed.map(|it| it.1)});
+    state["order"] = order(spec, it);
+    state
 }
 
 /// What only dropped events could tell is null.
-fn order(spec: &MarketSpec, it: &OrderStory) -> Value {
+pub fn order(spec: &MarketSpec, it: &OrderStory) -> Value {
     let trigger = it.terms.map(|terms| {
         let way = |rises_for: Side| if terms.side == rises_for { "above" } else { "below" };
         terms.extras.trigger.map(|trigger| match trigger {
@@ -38,8 +42,8 @@ fn order(spec: &MarketSpec, it: &OrderStory) -> Value {
     let tif = it.terms.map(|terms| match terms.tif {
         TimeInForce::GoodTillCancel => "Gtc",
         TimeInForce::PostOnly => "Alo",
-        TimeInForce::ImmediateOrCancel => "Ioc",
-        TimeInForce::FillOrKill => "Fok",
+        // Clients know no other word, and refuse a whole list for one.
+        TimeInForce::ImmediateOrCancel | TimeInForce::FillOrKill => "Ioc",
     });
     let words = trigger.as_ref().map(|trigger| match trigger {
         None => ("Limit".to_owned(), "0.0", "N/A".to_owned()),

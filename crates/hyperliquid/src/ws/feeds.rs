@@ -7,7 +7,8 @@ use crate::{Caller, Hex, past::Past, shapes};
 use kestrel_types::*;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::{convert::Infallible, time::Duration};
+use std::sync::{Arc, Weak};
+use std::{collections::HashMap, convert::Infallible, time::Duration};
 
 /// Books and prices are sent this often even if nothing changed, because bots act on their arrival.
 pub const REPEAT: Duration = Duration::from_millis(500);
@@ -27,12 +28,39 @@ pub enum Feed {
     KestrelStream { stream: Stream, after: Option<u64> },
 }
 
+/// The accounts that a socket follows, on channels whose messages do not say for which address.
+pub type Places = HashMap<(Kind, AccountId), Weak<()>>;
+
+/// One subscription's way to those. It holds its place until `life` ends.
+pub struct Place {
+    pub all: Arc<parking_lot::Mutex<Places>>,
+    pub life: Weak<()>,
+}
+
+impl Place {
+    fn take(&self, kind: Kind, account: AccountId) -> bool {
+        let mut all = self.all.lock();
+        all.retain(|_, life| life.strong_count() > 0);
+        all.entry((kind, account)).or_insert(self.life.clone()).ptr_eq(&self.life)
+    }
+}
+
 impl Feed {
+    /// It without its options. Two of one name would send the same things twice on one channel.
+    pub fn name(&self) -> Self {
+        match *self {
+            Self::UserFills { user, .. } => Self::UserFills { user, aggregate_by_time: None },
+            Self::KestrelStream { stream, .. } => Self::KestrelStream { stream, after: None },
+            _ => self.clone(),
+        }
+    }
+
     /// Confirms the subscription once nothing later can be missed, then sends until it fails.
     pub async fn run(
         self,
         caller: &Caller,
         subscription: Value,
+        place: &Place,
         outbox: &Outbox,
         confirmed: &mut bool,
     ) -> Result<Infallible> {
@@ -43,6 +71,16 @@ impl Feed {
         let confirm = async {
             *confirmed = true;
             outbox.send("subscriptionResponse", echo).await;
+        };
+        let follow = async |kind, user, confirm| {
+            let asked = venue.head().await?;
+            let Some(account) = caller.account(user).await? else {
+                return invalid(format!("User {user} does not exist."));
+            };
+            if matches!(kind, Kind::Events | Kind::Orders) && !place.take(kind, account) {
+                return invalid(format!("Already subscribed: {subscription}"));
+            }
+            UserFeed::new(kind, user, Past { venue, account }, outbox).run(asked, confirm).await
         };
         match self {
             Self::AllMids => {
@@ -80,19 +118,13 @@ impl Feed {
                     }
                 }
             }
-            Self::UserEvents { user } => follow(caller, Kind::Events, user, outbox, confirm).await,
-            Self::OrderUpdates { user } => {
-                follow(caller, Kind::Orders, user, outbox, confirm).await
-            }
-            Self::UserFundings { user } => {
-                follow(caller, Kind::Funding, user, outbox, confirm).await
-            }
-            Self::UserNonFundingLedgerUpdates { user } => {
-                follow(caller, Kind::Ledger, user, outbox, confirm).await
-            }
+            Self::UserEvents { user } => follow(Kind::Events, user, confirm).await,
+            Self::OrderUpdates { user } => follow(Kind::Orders, user, confirm).await,
+            Self::UserFundings { user } => follow(Kind::Funding, user, confirm).await,
+            Self::UserNonFundingLedgerUpdates { user } => follow(Kind::Ledger, user, confirm).await,
             Self::UserFills { user, aggregate_by_time } => {
                 let kind = Kind::Fills { combine: aggregate_by_time == Some(true) };
-                follow(caller, kind, user, outbox, confirm).await
+                follow(kind, user, confirm).await
             }
             Self::KestrelStream { stream, after } => {
                 caller.check_may_read(stream)?;
@@ -109,21 +141,6 @@ impl Feed {
             }
         }
     }
-}
-
-async fn follow(
-    caller: &Caller,
-    kind: Kind,
-    user: Hex<20>,
-    outbox: &Outbox,
-    confirm: impl Future<Output = ()>,
-) -> Result<Infallible> {
-    let venue = &caller.api.venue;
-    let asked = venue.head().await?;
-    let Some(account) = caller.account(user).await? else {
-        return invalid(format!("User {user} does not exist."));
-    };
-    UserFeed::new(kind, user, Past { venue, account }, outbox).run(asked, confirm).await
 }
 
 /// Each message stands alone, so an outage is no reason to close the socket.

@@ -12,13 +12,14 @@ pub use book::Books;
 use crate::error::{ApiError, Result, invalid};
 use crate::{Caller, exchange, info};
 use axum::extract::ws::{Message, WebSocket};
-use feeds::Feed;
+use feeds::{Feed, Place, Places};
 use futures_util::{SinkExt, StreamExt};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::{collections::HashMap, sync::Arc, time::Duration};
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::{sync::Semaphore, sync::mpsc, time::timeout};
+use tokio::time::{Instant, interval_at, timeout};
 
 const QUEUED_MESSAGES_MAX: usize = 64;
 /// Subscriptions and unanswered posts of one socket, together.
@@ -28,7 +29,8 @@ const READS_MAX: usize = 16;
 /// A subscription is kept for as long as it lasts, and echoed.
 const SUBSCRIBE_BYTES_MAX: usize = 1 << 10;
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// Clients ping at least once a minute.
+/// A client that only listens still answers the pings that it is sent.
+const PING_EVERY: Duration = Duration::from_secs(40);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Deserialize)]
@@ -68,7 +70,9 @@ struct Socket {
     caller: Caller,
     outbox: Outbox,
     tasks: JoinSet<()>,
-    feeds: HashMap<Feed, AbortHandle>,
+    /// By name, each with what keeps its [`Place`].
+    feeds: HashMap<Feed, (AbortHandle, Arc<()>)>,
+    places: Arc<parking_lot::Mutex<Places>>,
     reads: Arc<Semaphore>,
 }
 
@@ -80,11 +84,18 @@ pub async fn serve(caller: Caller, socket: WebSocket) {
         outbox: Outbox(outbox),
         tasks: JoinSet::new(),
         feeds: HashMap::new(),
+        places: Arc::default(),
         reads: Arc::new(Semaphore::new(READS_MAX)),
     };
     let write = async {
-        while let Some(Some(text)) = queue.recv().await {
-            if !matches!(timeout(STALL_TIMEOUT, sink.send(Message::text(text))).await, Ok(Ok(()))) {
+        let mut pings = interval_at(Instant::now() + PING_EVERY, PING_EVERY);
+        loop {
+            let message = tokio::select! {
+                text = queue.recv() => text.flatten().map(Message::text),
+                _ = pings.tick() => Some(Message::Ping(<_>::default())),
+            };
+            let Some(message) = message.filter(|_| caller.check_live().is_ok()) else { return };
+            if !matches!(timeout(STALL_TIMEOUT, sink.send(message)).await, Ok(Ok(()))) {
                 return;
             }
         }
@@ -106,7 +117,7 @@ pub async fn serve(caller: Caller, socket: WebSocket) {
 impl Socket {
     async fn handle(&mut self, text: &str) -> Result<()> {
         while self.tasks.try_join_next().is_some() {}
-        self.feeds.retain(|_, task| !task.is_finished());
+        self.feeds.retain(|_, (task, _)| !task.is_finished());
         let (caller, outbox) = (self.caller.clone(), self.outbox.clone());
         match serde_json::from_str(text)? {
             Method::Ping => outbox.send("pong", Value::Null).await,
@@ -116,7 +127,8 @@ impl Socket {
                 return invalid(format!("A subscription has at most {SUBSCRIBE_BYTES_MAX} bytes."));
             }
             Method::Unsubscribe { subscription } => {
-                let Some(task) = self.feeds.remove(&Feed::deserialize(&subscription)?) else {
+                let Some((task, _)) = self.feeds.remove(&Feed::deserialize(&subscription)?.name())
+                else {
                     return invalid(format!("Already unsubscribed: {subscription}"));
                 };
                 task.abort();
@@ -126,11 +138,13 @@ impl Socket {
             _ if self.tasks.len() >= TASKS_MAX => return Err(ApiError::Busy),
             Method::Subscribe { subscription } => {
                 let feed = Feed::deserialize(&subscription)?;
-                if self.feeds.contains_key(&feed) {
+                if self.feeds.contains_key(&feed.name()) {
                     return invalid(format!("Already subscribed: {subscription}"));
                 }
-                let task = self.tasks.spawn(follow(caller, feed.clone(), subscription, outbox));
-                self.feeds.insert(feed, task);
+                let (name, life) = (feed.name(), Arc::new(()));
+                let place = Place { all: self.places.clone(), life: Arc::downgrade(&life) };
+                let task = self.tasks.spawn(follow(caller, feed, subscription, place, outbox));
+                self.feeds.insert(name, (task, life));
             }
             Method::Post { id, request } => {
                 let turn = match request {
@@ -150,9 +164,9 @@ impl Socket {
     }
 }
 
-async fn follow(caller: Caller, feed: Feed, subscription: Value, outbox: Outbox) {
+async fn follow(caller: Caller, feed: Feed, subscription: Value, place: Place, outbox: Outbox) {
     let mut confirmed = false;
-    let Err(error) = feed.run(&caller, subscription, &outbox, &mut confirmed).await;
+    let Err(error) = feed.run(&caller, subscription, &place, &outbox, &mut confirmed).await;
     outbox.fail(&error).await;
     // A feed that broke has missed items. Clients reconnect and reload when a socket closes, but
     // would take an open, silent one for a quiet market.
@@ -166,14 +180,16 @@ async fn post(caller: &Caller, request: Post) -> Result<Value> {
         Post::Info(request) => {
             let kind = request["type"].clone();
             let answer = info::answer(caller, request).await?;
-            let mut payload = json!({"type": kind, "data": answer.value});
+            let mut payload = json!({"type": kind, "data": answer.value.into_json()?});
             if answer.since.is_some() {
                 payload["kestrelSince"] = json!(answer.since);
             }
             json!({"type": "info", "payload": payload})
         }
         Post::Action(signed) => {
-            let payload = exchange::answer(&caller.api, serde_json::from_value(signed)?).await?;
+            let payload =
+                exchange::answer(&caller.api, caller.scope(), serde_json::from_value(signed)?)
+                    .await?;
             json!({"type": "action", "payload": payload})
         }
     })

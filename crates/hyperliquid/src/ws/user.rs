@@ -12,7 +12,7 @@ use kestrel_types::*;
 use serde_json::{Value, json};
 use std::{collections::HashMap, convert::Infallible};
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Kind {
     Events,
     Fills { combine: bool },
@@ -73,10 +73,13 @@ impl<'a> UserFeed<'a> {
         let (past, mut news, mut since) = (self.past, News::default(), None);
         let orders = match self.kind {
             Kind::Orders => past.all_orders().await?.value,
-            Kind::Events | Kind::Fills { .. } => past.open_orders().await?,
-            Kind::Funding | Kind::Ledger => Vec::new(),
+            // Only for their tags, which newer fills have themselves.
+            Kind::Events | Kind::Fills { .. } if past.venue.rules().await?.are_frozen() => {
+                past.open_orders().await?
+            }
+            _ => <_>::default(),
         };
-        for story in orders {
+        for story in orders.stories {
             let is_later = story.changed.is_some_and(|(block, _)| block > start);
             if is_later || story.fate.is_live() {
                 self.orders.insert(story.id, story);
@@ -129,7 +132,9 @@ impl<'a> UserFeed<'a> {
             orders.push(story);
         }
         let mut fills = shapes::traded(&events, self.combines());
-        fills.iter_mut().for_each(|it| it.tag = self.tags.get(&trade_of(&it.first)).copied());
+        fills
+            .iter_mut()
+            .for_each(|it| it.tag = it.tag.or(self.tags.get(&trade_of(&it.first)).copied()));
         shapes::traded(&events, false)
             .iter()
             .for_each(|it| _ = self.tags.remove(&trade_of(&it.first)));

@@ -92,11 +92,27 @@ pub enum AdminCommand {
         #[command(flatten)]
         terms: TermsArgs,
     },
-    /// Change the venue's limits
+    /// Change the most that one account's position in a market may be worth
+    Cap {
+        /// A market's name or number
+        market: String,
+        /// The value at the mark. `kestrel fund` shows the present one
+        #[arg(value_parser = parse_money)]
+        value: Atoms,
+    },
+    /// Choose whether a market's takers wait for their block's close, behind cancels and quotes
+    HoldTakers {
+        /// A market's name or number
+        market: String,
+        /// on or off
+        #[arg(action = clap::ArgAction::Set, value_parser = clap::builder::BoolishValueParser::new())]
+        setting: bool,
+    },
+    /// Change the venue's limits, or raise one account's above them
     Limits(LimitsArgs),
     /// Change the guards on marks and prices, which `kestrel marks` shows
     Guards(marks::GuardsArgs),
-    /// Have every call to a program revert, from the next boundary on. Its orders stay
+    /// Have every call to a program revert, from the next boundary on, and cancel its orders
     PauseProgram {
         /// The program's account
         program: AccountId,
@@ -164,6 +180,9 @@ impl TermsArgs {
 
 #[derive(clap::Args)]
 pub struct LimitsArgs {
+    /// Only for this account. A limit below the venue's has no effect
+    #[arg(long, conflicts_with_all = ["price_age_ms", "funding_interval_ms"])]
+    account: Option<AccountId>,
     /// Live orders of one account
     #[arg(long)]
     open_orders: Option<u32>,
@@ -257,11 +276,25 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
             let market = markets.find(&market)?;
             set(Admin::SetTerms { market: market.id, terms: terms.over(&market.spec)? }).await
         }
+        AdminCommand::Cap { market, value } => {
+            set(Admin::SetPositionCap { market: markets.find(&market)?.id, value }).await
+        }
         AdminCommand::PauseProgram { program, resume } => {
             set(Admin::PauseProgram { program, paused: !resume }).await
         }
         AdminCommand::Guards(guards) => {
             set(Admin::SetGuards(guards.over(marks::load(&sender.client).await?.1.guards))).await
+        }
+        AdminCommand::HoldTakers { market, setting: holds } => {
+            set(Admin::HoldTakers { market: markets.find(&market)?.id, holds }).await
+        }
+        AdminCommand::Limits(new @ LimitsArgs { account: Some(account), .. }) => {
+            let old = ask!(sender.client, Query::Maker(account), Reply::Maker(it) => it.limits);
+            let limits = AccountLimits {
+                open_orders_max: new.open_orders.unwrap_or(old.open_orders_max),
+                ops_per_block_max: new.ops_per_block.unwrap_or(old.ops_per_block_max),
+            };
+            set(Admin::SetAccountLimits { account, limits }).await
         }
         AdminCommand::Limits(limits) => {
             let old = ask!(sender.client, Query::Venue, Reply::Venue(it) => it.limits);

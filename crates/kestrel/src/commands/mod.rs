@@ -6,6 +6,7 @@ pub mod cluster;
 pub mod gateway;
 pub mod init;
 pub mod key;
+pub mod making;
 mod marks;
 mod new_key;
 pub mod privacy;

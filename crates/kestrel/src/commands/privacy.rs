@@ -55,11 +55,18 @@ async fn new_token(sender: &Sender, connect: &ConnectArgs, output: Output) -> Re
     let Some(&Event::KeyAdded(id)) = answered.ack.update.events.first() else {
         return answered.report(&Markets(Vec::new()), output);
     };
-    let (token, gateways) = (secret.token(), connect.config()?.gateways);
-    let urls = Vec::from_iter(gateways.iter().map(|it| format!("{}/t/{token}", it.http_url())));
-    output.print(&json!({"id": id, "token": token, "urls": urls}), || {
+    let (token, config) = (secret.token(), connect.config()?);
+    let address = kestrel_hyperliquid::account_address(&config.id, secret.account).to_string();
+    // Without the last slash, resolving `info` against it would drop the token.
+    let urls = config.gateways.iter().map(|it| format!("{}/t/{token}/", it.http_url()));
+    let urls = Vec::from_iter(urls);
+    output.print(&json!({"id": id, "token": token, "address": address, "urls": urls}), || {
         let urls = urls.iter().map(|url| facts([("base URL", url.clone())]));
-        let head = facts([("id", id.to_string()), ("token", token.clone())]);
+        let head = facts([
+            ("id", id.to_string()),
+            ("token", token.clone()),
+            ("vaultAddress", address.clone()),
+        ]);
         Vec::from_iter([head].into_iter().chain(urls)).join("\n")
     })
 }

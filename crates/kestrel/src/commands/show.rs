@@ -38,6 +38,8 @@ pub enum ShowCommand {
     },
     /// Show the venue's totals and limits
     Venue(Plain),
+    /// Show the insurance fund's positions, and each market's cap on anyone else's
+    Fund(Plain),
 }
 
 pub async fn run(command: ShowCommand) -> Result<()> {
@@ -75,6 +77,12 @@ pub async fn run(command: ShowCommand) -> Result<()> {
             let client = common.connect.connect_guest().await?;
             let venue = ask!(client, Query::Venue, Reply::Venue(it) => it);
             common.output.print(&venue, || venue_text(&venue))
+        }
+        ShowCommand::Fund(common) => {
+            let client = common.connect.connect_guest().await?;
+            let fund = ask!(client, Query::Fund, Reply::Fund(it) => it);
+            let markets = Markets::load(&client).await?;
+            common.output.print(&fund, || fund_text(&fund, &markets))
         }
     }
 }
@@ -155,6 +163,24 @@ fn order_table(orders: &[OrderInfo], markets: &Markets) -> String {
         ]
     });
     table(["id", "market", "side", "open", "price", "kind", "trigger"], rows)
+}
+
+fn fund_text(fund: &FundInfo, markets: &Markets) -> String {
+    let totals = facts([
+        ("account", or_dash(fund.account)),
+        ("withdrawals", if fund.is_behind { "wait for liquidations" } else { "open" }.into()),
+    ]);
+    let rows = (0..).map(MarketId).zip(&fund.position_caps).map(|(market, cap)| {
+        let held = fund.positions.iter().find(|it| it.market == market);
+        [
+            markets.name(market),
+            markets.size(market, held.map_or(0, |it| it.lots.0)),
+            or_dash(held.map(|it| money(it.cost + it.unrealised))),
+            or_dash(held.map(|it| money(it.unrealised))),
+            or_dash(cap.map(money)),
+        ]
+    });
+    format!("{totals}\n\n{}", table(["market", "position", "value", "unrealised", "cap"], rows))
 }
 
 fn venue_text(venue: &VenueInfo) -> String {

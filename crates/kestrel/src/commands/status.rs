@@ -2,7 +2,9 @@
 
 use super::*;
 use crate::output::{or_dash, table, word};
-use kestrel_console::{Market, Sight, Trouble, Verdict, common_boundary, hash_at, troubles};
+use kestrel_console::{
+    FundPosition, Load, Market, Sight, Trouble, Verdict, common_boundary, hash_at, troubles,
+};
 use kestrel_types::{client_wire::ClusterStatus, node_wire::ReplicaStatus};
 use std::time::Duration;
 
@@ -15,6 +17,8 @@ struct Report<'a> {
     status: &'a ClusterStatus,
     verdict: &'a Verdict,
     troubles: &'a [Trouble],
+    fund_positions: Option<&'a [FundPosition]>,
+    capacity: Option<&'a Load>,
 }
 
 pub async fn run(Plain { output, connect }: Plain) -> Result<()> {
@@ -23,19 +27,42 @@ pub async fn run(Plain { output, connect }: Plain) -> Result<()> {
         tokio::time::timeout(MARKETS_PATIENCE, client.query(query)).await.ok()?.ok()
     };
     let everywhere = ConnectArgs { gateway: None, ..connect };
-    let (survey, markets) = tokio::join!(upgrade::Survey::take(&everywhere), Market::read(ask));
+    let (survey, markets, fund) = tokio::join!(
+        upgrade::Survey::take(&everywhere),
+        Market::read(ask),
+        FundPosition::read(ask)
+    );
     let (survey, status) = (survey?, client.status().await?);
     let sight = Sight { status, markets, gateways_down: survey.gateways_down() };
     let (status, troubles) = (&sight.status, troubles(&sight));
     let verdict = Verdict::new(&sight, &troubles);
-    output.print(&Report { status, verdict: &verdict, troubles: &troubles }, || {
+    let fund_positions = fund.as_deref();
+    let load = survey.highest_load();
+    let (verdict, capacity) = (&verdict, load.as_ref());
+    output.print(&Report { status, verdict, troubles: &troubles, fund_positions, capacity }, || {
         let (replicas, builds) = (replica_table(&status.replicas), survey.describe(status));
         let leader = status
             .leader
             .map_or("no leader: orders are refused".into(), |id| format!("leader {id}"));
         let troubles: String = troubles.iter().map(line).collect();
-        format!("{replicas}\n\n{builds}\n{leader}\n{}{troubles}", verdict.headline)
+        let held = fund_positions.filter(|all| !all.is_empty()).map(FundPosition::summary);
+        let held = held.map(|it| format!("the insurance fund holds {it}\n")).unwrap_or_default();
+        let used = capacity.map(|it| format!("{it}\n")).unwrap_or_default();
+        let slowest = slowest_block(status).unwrap_or_default();
+        format!(
+            "{replicas}\n\n{builds}\n{leader}\n{used}{slowest}{held}{}{troubles}",
+            verdict.headline
+        )
     })
+}
+
+/// The leader's slowest recent block, if that was slow enough for a line in its log.
+fn slowest_block(status: &ClusterStatus) -> Option<String> {
+    let (id, leader) = status.replicas.iter().find(|(id, _)| Some(*id) == status.leader)?;
+    let timing = leader.as_ref()?.timings.iter().find(|it| it.stage == "whole_block")?;
+    let ms = timing.max_us / 1_000;
+    (ms >= node_wire::SLOW_BLOCK_MS)
+        .then(|| format!("a recent block left {ms} ms late; the log of replica {id} says why\n"))
 }
 
 fn line(Trouble { name, replicas, detail, .. }: &Trouble) -> String {
@@ -60,10 +87,11 @@ pub fn replica_table(replicas: &[(NodeId, Option<ReplicaStatus>)]) -> String {
             or_dash(status.map(|it| it.pulse.term)),
             or_dash(status.map(|it| it.pulse.executed.number)),
             or_dash(status.map(|it| it.pulse.lag_ms)),
+            or_dash(status.and_then(|it| it.room_lasts).map(kestrel_types::span_text)),
             or_dash(hash.map(|hash| format!("{:032x}", hash.0))),
             or_dash(status.and_then(|it| it.waiting_for.as_ref())),
         ]
     });
     let hash = format!("hash at boundary {}", or_dash(shared));
-    table(["replica", "role", "term", "block", "lag ms", &hash, "waiting for"], rows)
+    table(["replica", "role", "term", "block", "lag ms", "room for", &hash, "waiting for"], rows)
 }

@@ -46,7 +46,7 @@ pub struct With<A: clap::Args> {
 }
 
 /// Arguments that stand for one operation.
-trait ToOp: clap::Args {
+pub(super) trait ToOp: clap::Args {
     async fn to_op(&self, client: &Client, markets: &Markets) -> Result<Op>;
 
     /// Most only set or remove something, and so do no harm twice.
@@ -218,7 +218,8 @@ pub struct LeverageArgs {
     market: String,
     /// From 1 to the market's highest
     leverage: u16,
-    /// Back the position only with collateral moved by `kestrel isolate`
+    /// Give the position its own collateral: what its orders take from the account, and what
+    /// `kestrel isolate` moves
     #[arg(long)]
     isolated: bool,
 }
@@ -293,7 +294,7 @@ pub async fn run(command: TradeCommand) -> Result<()> {
     }
 }
 
-async fn send(With { args, expires_in, common }: With<impl ToOp>) -> Result<()> {
+pub(super) async fn send(With { args, expires_in, common }: With<impl ToOp>) -> Result<()> {
     let sender = Sender::trader(&common.connect).await?;
     let markets = Markets::load(&sender.client).await?;
     let op = args.to_op(&sender.client, &markets).await?;
@@ -301,7 +302,7 @@ async fn send(With { args, expires_in, common }: With<impl ToOp>) -> Result<()> 
     args.send(op, &sender, expires).await?.report(&markets, common.output)
 }
 
-fn parse_size(market: &MarketInfo, text: &str) -> Result<Lots> {
+pub(super) fn parse_size(market: &MarketInfo, text: &str) -> Result<Lots> {
     Ok(Lots(market.spec.sizes().parse(text).context("bad size")?))
 }
 

@@ -6,7 +6,7 @@ use crate::{interrupt::unless_interrupted, sending::InDoubt};
 use anyhow::bail;
 use futures_util::future::join_all;
 use kestrel_client::ClientError;
-use kestrel_console::{ask_gateway, outage};
+use kestrel_console::{Load, ask_gateway, outage};
 use kestrel_net::NodeName;
 use kestrel_types::client_wire::{CONTROL_UNANSWERED, ClusterStatus};
 use kestrel_types::node_wire::{Control, ReplicaRole, ReplicaStatus};
@@ -38,6 +38,13 @@ impl Survey {
     pub fn gateways_down(&self) -> Vec<u32> {
         let is_down = |view: &Option<_>| view.as_ref().is_none_or(|it| outage(it).is_some());
         self.0.iter().filter(|(_, view)| is_down(view)).map(|(id, _)| *id).collect()
+    }
+
+    /// The fullest job of any node.
+    pub fn highest_load(&self) -> Option<Load> {
+        let loads =
+            self.gateways().filter_map(|(name, it)| Some(Load::all(&name.to_string(), it?)));
+        Load::highest(loads.flatten())
     }
 
     fn connections(&self) -> Vec<(u32, u64)> {

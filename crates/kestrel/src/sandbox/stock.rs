@@ -50,7 +50,7 @@ pub async fn stock(sandbox: &Sandbox) -> Result<()> {
         administer(&operator, actions.chain([Admin::FundInsurance(MILLION)])).await?;
     }
     // An earlier release may have founded the venue, and been killed before it had stocked it.
-    let code = if operator.rules().await? == Rules::NEWEST { vault::WASM } else { vault::WASM_0_2 };
+    let code = vault::wasm_under(operator.rules().await?);
     // Calls settle in order, so all of these can be sent before the first receipt.
     let mut receipts = Vec::new();
     for (vault, manager) in VAULTS.into_iter().filter(|(vault, _)| accounts <= vault.0) {

@@ -214,12 +214,10 @@ impl Answered {
                 format!("{}durable in block {}", lines.collect::<String>(), block.id.number)
             })
         })?;
-        match events.first() {
-            Some(event @ (Event::Rejected { .. } | Event::Gone(_))) => {
-                bail!(describe(event, markets))
-            }
-            _ => Ok(()),
-        }
+        // A ladder has a result for each of its changes.
+        let failure =
+            events.iter().find(|it| matches!(it, Event::Rejected { .. } | Event::Gone(_)));
+        failure.map_or(Ok(()), |event| bail!(describe(event, markets)))
     }
 
     /// Shows the answer, and only then forgets the request. A command that is killed in between is

@@ -9,6 +9,8 @@ fn a_supplier_bears_only_its_own_share_of_a_dead_line_and_gets_back_what_is_repa
         r#"admin open-account --new-key ann.key --deposit 1000 => account 13 opened
         program deploy --example lender {"base_rate_ppm":0,"slope_ppm":0,"credit":{"accounts":[13]},"credit_limit":500000000} => deployed as program 14
         program call 14 --example lender --spend 1000 {"supply":{"amount":1000000000}} => committed
+        program dry-run 14 --example lender terms => "credit_limit":500000000
+        program call 14 --example lender {"borrow":{"amount":400000000}} --key ann.key !> add the pool as a viewer
         viewer add 14 --key ann.key => done
         program call 14 --example lender {"borrow":{"amount":400000000}} --key ann.key => "debt":400000000
         withdraw 1390 --key ann.key => withdrawal
@@ -43,9 +45,10 @@ fn a_loan_on_default_terms_is_enforced_in_parts_and_never_during_a_halt() {
         admin halt X => done
         program call 14 --example lender {"enforce":{"borrower":1}} as2 !> stale
         admin open X => done
+        program dry-run 14 --example lender {"enforceable":{"from":0}} as2 => {"borrowers":[1],"next":null}
         program call 14 --example lender {"enforce":{"borrower":1}} as2 => "debt":36
         order buy 150 X 76 as2 => accepted
         program call 14 --example lender {"enforce":{"borrower":1}} as2 => "debt":0
-        program dry-run 14 --example lender {"balance":{"account":2}} => "amount":20000000"#,
+        program dry-run 14 --example lender {"balance":{"account":2}} as2 => "amount":20000000"#,
     );
 }

@@ -26,7 +26,7 @@ fn a_crash_empties_the_fund(up: &Up) {
          admin price X 99 => done
          admin price Y 50 => done
          admin price Y 50 => done
-         fills --key c ~> bought 100000 Y at 50 (order -, deleveraged
+         fills --key c ~> (order -, deleveraged
          venue => insurance fund 0 debt 0",
     );
 }
@@ -51,13 +51,19 @@ fn a_bankruptcy_falls_on_the_fund_and_then_on_its_gains() {
     let up = Up::start(dir.path());
     a_crash_empties_the_fund(&up);
     up.play(
-        "account --key b => equity 1100000
-         account --key c => equity 12000000",
+        "fills --key c => bought 100000 Y at 80
+         fund => X 100000 9900000 0 50000000
+         status ~> the insurance fund holds long X worth 9900000
+         admin cap X 70000000 => done
+         fund => X 100000 9900000 0 70000000
+         account --key b => equity 1100000
+         account --key c => equity 12000000
+         admin deposit 14 1000000 => deposit",
     );
     another_follows(&up);
     up.play(
         "venue => insurance fund 0 debt 0
-         account --key b => equity 2100000
+         account --key b => equity 3100000
          account --key e => equity 10000000",
     );
 }
@@ -70,7 +76,7 @@ fn debt_from_earlier_rules_shows_until_it_is_repaid() {
     a_crash_empties_the_fund(&up);
     another_follows(&up);
     up.play(
-        "cluster activate => rules 3
+        "cluster activate => rules 4
          venue => insurance fund 0 debt 1000000
          status ~> the venue is in debt
          account --key e => equity 10000000
@@ -80,7 +86,7 @@ fn debt_from_earlier_rules_shows_until_it_is_repaid() {
 }
 
 #[test]
-fn a_deficit_that_is_open_at_the_activation_falls_on_its_winner() {
+fn a_deficit_that_is_open_at_the_activation_falls_on_the_fund_and_on_no_earlier_gain() {
     let dir = tempfile::tempdir().unwrap();
     let _founded = crate::found_under(dir.path(), 2);
     let up = Up::start(dir.path());
@@ -91,12 +97,12 @@ fn a_deficit_that_is_open_at_the_activation_falls_on_its_winner() {
          admin halt X => done
          admin price X 80 => done
          account --key b => equity 3000000
-         cluster activate => rules 3
-         account --key b ~> equity 2600000
+         cluster activate => rules 4
          admin open X => done
          admin price X 80 => done
          fills --key a ~> sold 100000 X at 80
-         venue => insurance fund 0 debt 0",
+         account --key b => equity 3000000
+         venue => insurance fund 0 debt 400000",
     );
 }
 

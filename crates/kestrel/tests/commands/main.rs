@@ -130,7 +130,8 @@ fn a_trader_works_and_finds_it_all_again_after_a_restart() {
          order buy 0.01 BTC 65000.01 !> bad price: `65000.01` is not a multiple of 0.1
          order buy 0 BTC 65000 !> size out of range
          order buy 1 NOPE 5 !> unknown market `NOPE`
-         order buy 1000 BTC 65000 !> not enough margin
+         order buy 700 BTC 65000 !> not enough margin
+         order buy 1000 BTC 65000 !> would pass the market's limit
          replace 7 0.05 65020 => order 7 is now 0.05 BTC at 65020
          order sell 0.04 BTC --stop 64000 --reduce-only --id 8 as2 => accepted
          orders --id 8 as2 => stop 64000
@@ -190,14 +191,15 @@ fn an_operator_runs_a_market_from_listing_to_settlement() {
          admin terms DOGE --maker-fee -0.0001 --leverage-max 10 => done
          order buy 4000 DOGE 0.095 as2 => accepted
          admin price DOGE 0.093 => done
-         fills --key ann.key ~> sold 4000 DOGE at 0.095 (order -, liquidated
+         fills --key ann.key ~> sold 10000 DOGE at 0.093 (order -, liquidated
+         fills as2 ~> bought 4000 DOGE at 0.095
          admin settle DOGE 0.09 => done
          fills as2 ~> settled
          admin insure 5 => done
          admin limits --open-orders 1 => done
          order buy 1 SOL 100 => accepted
          order buy 1 SOL 101 !> too many open orders
-         venue => open orders limit 1 operations per block 200000"
+         venue => open orders limit 1 operations per block 10000"
     ));
 }
 

@@ -10,7 +10,8 @@ fn a_manager_is_held_to_the_terms_and_a_depositor_gets_out() {
         VAULT --spend 100000 {"deposit":{"amount":100000000000,"min_shares":0}} as2 => "shares":100000000000000000
         VAULT --spend 1000 {"deposit":{"amount":1000000000,"min_shares":0}} => committed
         VAULT {"redeem":{"shares":1,"min_amount":0}} !> the shares are in their lock-up
-        program dry-run 13 --example vault {"report":{"account":2}} => "leverage_ppm":3000000,"markets":[0]
+        program dry-run 13 --example vault {"report":{"account":2}} !> has not made the sender its viewer
+        program dry-run 13 --example vault {"report":{"account":2}} as2 => "leverage_ppm":3000000,"markets":[0]
 
         order sell 2 BTC 68000 --id 1 => accepted
         VAULT BUY(0,200000,680000) !> the loss budget is used up

@@ -78,9 +78,12 @@ async fn a_resting_order_adds_no_risk_during_an_oracles_silence() -> Result<()> 
         .admin(Admin::SetLimits(Limits { price_age_max: Millis(1), ..Limits::default() }))
         .await?;
     venue.until_trouble("stale_marks").await?;
-    long.run(order(2, Side::Sell, 1_000)).await?;
+    let closing = long.run(order(2, Side::Sell, 1_000)).await?.update.events;
+    assert!(matches!(closing[1..], [Event::Removed { reason: RemoveReason::StalePrice, .. }]));
+    assert_eq!(bidder.account(bidder_key.account).await?.open_orders, 1);
     bidder.run(Op::CancelAll { market: None }).await?;
     assert_eq!(bidder.account(bidder_key.account).await?.positions, []);
+    long.run(order(2, Side::Sell, 1_000)).await?;
     other.run(order(2, Side::Buy, 1_000)).await?;
     assert_eq!(other.markets().await?[0].open_interest, Lots::ZERO);
     Ok(())

@@ -118,9 +118,19 @@ async fn with_five_different_hashes_nothing_is_served_until_two_agree() {
     let mut venue = forgetful_venue(0).await;
     let replicas = venue.replicas().await;
     venue.trade(1).await;
-    // Right after a boundary, and stalled, so that all five go wrong before the next.
-    venue.checkpoints_pass(replicas[0], 1).await;
-    venue.stall(&replicas, PATIENCE.as_millis() as u64).await;
+    // All five must go wrong between the same seals, or those that are further on have agreed.
+    until("all five to stall between the same seals", async || {
+        venue.stall(&replicas, 0).await;
+        venue.checkpoints_pass(replicas[0], 1).await;
+        venue.stall(&replicas, PATIENCE.as_millis() as u64).await;
+        let mut next_seals = Vec::new();
+        for replica in &replicas {
+            let executed = venue.status_when(*replica, "a status", |_| true).await.pulse.executed;
+            next_seals.push(executed.next().number.0.div_ceil(BLOCKS_PER_BOUNDARY));
+        }
+        next_seals.iter().all(|seal| *seal == next_seals[0]).then_some(())
+    })
+    .await;
     for replica in &replicas {
         venue.inject(*replica, Fault::WrongState).await.unwrap();
     }

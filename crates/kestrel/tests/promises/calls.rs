@@ -1,7 +1,7 @@
 //! A call is all or nothing, reads its boundary, and does not hold up matching.
 
 use crate::venue::*;
-use futures_util::future::join_all;
+use futures_util::{FutureExt, StreamExt, future::join_all};
 use kestrel_examples::probe::{self, Seen, abi};
 use kestrel_net::NodeName;
 use kestrel_types::node_wire::Fault;
@@ -101,21 +101,41 @@ async fn a_call_reads_its_boundary_and_not_what_matched_since() {
     venue.audit().await;
 }
 
+/// They need more gas than one slow block has, so on no machine can they settle together.
 #[tokio::test(flavor = "multi_thread")]
 async fn calls_that_outlast_the_window_all_settle_and_orders_run_between_them() {
-    let mut venue = Venue::open(&[RICH]).await;
+    const CALLS: usize = 17;
+    let mut venue = Venue::open(&[RICH; 2]).await;
     let program = venue.deploy_probe().await;
-    let sender = venue.traders[0].clone();
+    let [sender, maker] = [0, 1].map(|at| venue.traders[at].clone());
     let call = probe::call(program, &[probe::spin(u32::MAX)], Grant::default());
     let call = Call { gas_limit: Gas(250_000_000), ..call };
-    for event in sender.run(vec![Op::Call(call.into()); 8]).await {
-        if let Event::Queued { call, .. } = event {
-            sender.run(vec![place(call.0, Side::Sell, MARK, 10_000)]).await;
-            assert_eq!(sender.receipt(call).await.outcome, Err(Revert::OutOfGas));
+    let (mut settled, mut sent) = (Vec::new(), 0);
+    let settling = async {
+        for event in sender.run(vec![Op::Call(call.into()); CALLS]).await {
+            if let Event::Queued { call, .. } = event {
+                let receipt = sender.receipt(call).await;
+                assert_eq!(receipt.outcome, Err(Revert::OutOfGas));
+                settled.push(receipt.settled.block());
+            }
         }
-    }
-    assert_eq!(venue.operator.orders(sender.account).await.len(), 8);
-    assert_eq!(venue.audit().await.calls_reverted, 8);
+    };
+    // Some order is always on its way, whether or not the last was answered. Each is of one lot,
+    // so that they stay within the position limit however long a slow machine takes.
+    let pause = || tokio::time::sleep(std::time::Duration::from_millis(100));
+    let ticks = futures_util::stream::repeat(()).then(|()| pause()).take_until(settling);
+    let quote = |()| {
+        sent += 1;
+        maker.run(vec![place(sent, Side::Sell, MARK, 1)]).map(drop)
+    };
+    ticks.for_each_concurrent(None, quote).await;
+
+    let updates = venue.whole_stream(Stream::Account(maker.account)).await;
+    let ran: Vec<BlockNumber> = updates.values().map(|(block, _)| block.id.number).collect();
+    let is_between = |block: &BlockNumber| settled[0] < *block && *block <= settled[CALLS - 1];
+    assert!(ran.iter().any(is_between), "calls settled after {settled:?}, orders ran in {ran:?}");
+    assert_eq!(venue.operator.orders(maker.account).await.len(), sent as usize);
+    assert_eq!(venue.audit().await.calls_reverted, CALLS as u64);
 }
 
 /// Each heavy call computes only in the block of the action before it, so one that slips gets cheap.
@@ -189,7 +209,9 @@ async fn calls_settle_whole_and_in_order_when_the_leader_dies_while_settling() {
             [vec![probe::get(b"fills"), probe::account(maker.account)], rebalance(program)]
                 .concat();
         script.extend((number % 3 == 0).then(|| probe::abort("a third abort")));
-        Op::Call(probe::call(program, &script, Grant::default()).into())
+        // With the most late gas, one sender could queue only a hundred.
+        let call = probe::call(program, &script, Grant::default());
+        Op::Call(Call { late_gas_limit: Gas(5_000_000), ..call }.into())
     });
     let calls: Vec<Op> = calls.collect();
     let leader = venue.cluster.leader().await.unwrap();

@@ -168,7 +168,10 @@ impl Load {
                 _ => trader.send(self.ops()),
             });
             if self.random.random_ratio(1, 10) {
-                readings.spawn(trader.clone().look(self.question(trader.account)));
+                let question = self.question(trader.account);
+                let asker =
+                    if matches!(question, Query::Storage { .. }) { &operator } else { trader };
+                readings.spawn(asker.clone().look(question));
             }
             sleep(Duration::from_millis(1)).await;
         }

@@ -68,6 +68,19 @@ async fn an_observer_replaces_a_voter_and_then_counts_in_the_majority() {
     [third, fourth].iter().for_each(|id| venue.cluster.kill(NodeName::Replica(*id)));
     venue.traders[0].run(vec![place(1, Side::Sell, MARK + 1, 1)]).await;
     traffic.stop().await;
+    let actions = RecordsQuery::new(
+        Subject::Account(AccountId::VENUE),
+        RecordKinds::of(&[RecordKind::Action]),
+    );
+    let Reply::Records(page) = venue.operator.query(Query::Records(actions.into())).await.1 else {
+        panic!()
+    };
+    let mut recorded = page.records.into_iter().filter_map(|it| match it.event {
+        Event::Lineup(it) => Some((it.voters, it.observers)),
+        _ => None,
+    });
+    assert_eq!(recorded.next(), Some(((1..=5).map(NodeId).collect(), vec![new])));
+    assert_eq!(recorded.next_back(), Some((voters, vec![])));
     venue.assert_archive_is_whole(new).await;
     venue.audit().await;
 }
@@ -91,4 +104,27 @@ async fn a_diverged_replica_stops_serving_and_a_restart_rebuilds_it() {
     venue.heal().await;
     venue.assert_archive_is_whole(wrong).await;
     venue.audit().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_was_frozen_leaves_a_line_and_the_status_says_what_binds() {
+    let options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel"));
+    // A lone voter is not replaced meanwhile.
+    let options = kestrel_local::Options { voters: 1, ..options };
+    let (venue, leader) = (Venue::open_with(&[RICH], options).await, NodeId(1));
+    let is_shown = async |text| venue.command("status").await.ok().filter(|it| it.contains(text));
+    crate::user::until("a load", async || is_shown("% of capacity, by ").await).await;
+    let frozen_for = std::time::Duration::from_millis(1_250);
+    venue.cluster.pause(NodeName::Replica(leader)).unwrap();
+    tokio::time::sleep(frozen_for).await;
+    venue.cluster.resume(NodeName::Replica(leader)).unwrap();
+    let tells_of_it = |line: &str| {
+        let line: serde_json::Value = serde_json::from_str(line).unwrap_or_default();
+        line["message"].as_str().is_some_and(|it| it.starts_with("a block was slow: "))
+            && line["total_ms"].as_f64() > Some(1_000.0)
+    };
+    let has_line = async || venue.log_of(leader).lines().any(tells_of_it).then_some(());
+    crate::user::until("its line", has_line).await;
+    let said = async || is_shown("ms late; the log of replica 1 says why").await;
+    crate::user::until("the status to say so", said).await;
 }

@@ -1,5 +1,7 @@
 //! No fill is ever deleted: the records equal what clients were told, whatever fails.
 
+mod missing;
+
 use crate::traffic::*;
 use crate::user::*;
 use crate::venue::*;
@@ -16,10 +18,10 @@ async fn venue_with_a_small_archive() -> Venue {
 }
 
 /// Puts over 2 MiB into the archive.
-async fn make_noise(venue: &Venue) {
+pub async fn make_noise(user: &User) {
     for _ in 0..25 {
         let cancel = |_| Op::cancel(ClientOrderId(rand::random()));
-        let requests = (0..10).map(|_| venue.traders[2].send((0..1_000).map(cancel).collect()));
+        let requests = (0..10).map(|_| user.send((0..1_000).map(cancel).collect()));
         futures_util::future::join_all(requests).await;
     }
 }
@@ -82,13 +84,13 @@ async fn fills_outlive_the_archive_crashes_and_the_loss_of_every_disk_two_at_a_t
     let mut venue = venue_with_a_small_archive().await;
     let traffic = Traffic::start(&venue);
     for id in venue.replicas().await {
-        make_noise(&venue).await;
+        make_noise(&venue.traders[2]).await;
         venue.cluster.restart(NodeName::Replica(id)).unwrap();
         venue.heal().await;
     }
     traffic.stop().await;
     let last = venue.operator.query(Query::Venue).await.0.id;
-    make_noise(&venue).await;
+    make_noise(&venue.traders[2]).await;
     until("the archive to drop the first fills", async || {
         (!archive_has_the_first_update(&venue).await).then_some(())
     })
@@ -139,12 +141,12 @@ async fn with_their_stores_away_replicas_keep_all_history_and_then_refuse_new_ri
         break_store(&mut venue, id).await;
         venue.status_when(NodeId(id), "the alarm", has("records_away")).await;
     }
-    make_noise(&venue).await;
+    make_noise(&venue.traders[2]).await;
     venue.status_when(NodeId(2), "the second alarm", has("records_full")).await;
     buyer.run(vec![place(2, Side::Buy, MARK, 1)]).await;
 
     break_store(&mut venue, 3).await;
-    make_noise(&venue).await;
+    make_noise(&venue.traders[2]).await;
     let far_bid = async || buyer.send(vec![place(rand::random(), Side::Buy, MARK - 100, 1)]).await;
     let refusal = until("a refusal", async || far_bid().await.err()).await;
     assert!(matches!(refusal, ClientError::Refused(Refusal::RecordsFull)), "{refusal:?}");

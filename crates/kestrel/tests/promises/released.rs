@@ -11,6 +11,7 @@ use std::{path::Path, process::Command};
 
 const SAVED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved-cluster");
 const LENDER: AccountId = AccountId(13);
+const LEVIED: AccountId = AccountId(15);
 
 fn copy(from: &str, to: &Path) {
     let from = format!("{SAVED}/{from}");
@@ -35,6 +36,13 @@ async fn stopped_cluster(release: u32, dir: &Path) -> LocalCluster {
         std::fs::remove_dir_all(&data).unwrap();
         copy(&format!("{release}/replica-{id}"), &data);
         std::fs::write(data.join("identity.json"), identity).unwrap();
+        if release >= 3 {
+            let records = cluster.records_dir(id);
+            std::fs::remove_dir_all(&records).unwrap();
+            std::fs::create_dir(&records).unwrap();
+            let venue = format!("{:032x}", u128::from_be_bytes(cluster.config().id));
+            copy(&format!("{release}/records-{id}"), &records.join(venue));
+        }
     }
     cluster
 }
@@ -54,6 +62,11 @@ async fn a_killed_cluster_of_the_first_release_opens_whole_and_activates_the_new
 #[tokio::test(flavor = "multi_thread")]
 async fn a_killed_cluster_of_the_second_release_opens_whole_and_activates_the_newest_rules() {
     opens_whole_and_activates(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_killed_cluster_of_the_third_release_opens_whole_with_a_levy_open() {
+    opens_whole_and_activates(3).await;
 }
 
 async fn opens_whole_and_activates(release: u32) {
@@ -85,7 +98,17 @@ async fn opens_whole_and_activates(release: u32) {
     let client = Client::connect(cluster.config(), Some(&key)).await.unwrap();
     let supplied = |calls: i128| Atoms(calls * 100_000_000);
     until("the queued calls", async || (cash(&client).await == supplied(3)).then_some(())).await;
-    assert!(run("status").await.contains("rules 3 are waiting for `kestrel cluster activate`"));
+    let waiting = format!("rules {} are waiting for `kestrel cluster activate`", Rules::NEWEST);
+    assert!(run("status").await.contains(&waiting));
+    let operator = KeyFile::load(&cluster.config().operator_key()).unwrap();
+    let operator = Client::connect(cluster.config(), Some(&operator)).await.unwrap();
+    // Its gain of 2,000,000 has paid what the fund could not, and an activation changes nothing of that.
+    let check_levy = async || {
+        if release == 3 {
+            assert_eq!(operator.account(LEVIED).await.unwrap().equity, Atoms(2_600_000_000_000));
+        }
+    };
+    check_levy().await;
     let funds = Funds::Withdraw(Atoms(1));
     let withdrawal = Op::Move(Movement { reference: "a".parse().unwrap(), funds }.into());
     let refused = (release == 1).then_some(ClientError::Refused(Refusal::RulesNotActive));
@@ -96,13 +119,22 @@ async fn opens_whole_and_activates(release: u32) {
     let call = r#"program call 13 --example lender --spend 100 {"supply":{"amount":100000000}}"#;
     run(&format!("{call} --key {}", cluster.config().account_key(key.account).display())).await;
     assert_eq!(cash(&client).await, supplied(4));
+    check_levy().await;
     let own = format!("--key {}", cluster.config().account_key(key.account).display());
     let deposits = run(&format!("records show --kind deposit {own}")).await;
     assert!(deposits.contains("deposit"), "what the release archived is in the records");
+    let actions = run(&format!(
+        "records show 0 --kind action --key {}",
+        cluster.config().operator_key().display()
+    ))
+    .await;
+    assert!(
+        actions.contains(&format!("rules {}, with voters [1, 2, 3, 4, 5]", Rules::NEWEST)),
+        "{actions}"
+    );
     let statement = run(&format!("statement --json {own}")).await;
-    let closing =
-        format!("\"equity\":\"{}\"}}\n", client.account(key.account).await.unwrap().equity);
-    assert!(statement.ends_with(&closing), "{statement}");
+    let closing = format!("\"equity\":\"{}\"", client.account(key.account).await.unwrap().equity);
+    assert!(statement.lines().last().unwrap().contains(&closing), "{statement}");
     let after = client.query(Query::Venue).await.unwrap().0.id.number;
     let agreed = cluster.wait_for("five hashes of a later boundary", PATIENCE, |statuses| {
         let later = |it: &node_wire::ReplicaStatus| {

@@ -90,7 +90,7 @@ async fn a_gateway_taken_out_of_the_file_runs_nothing_and_clients_leave_it() {
     let mut venue = Venue::open(&[RICH; 2]).await;
     let (old, replicas) = (Copy::of(&venue), venue.replicas().await);
     venue.cluster.kill(NodeName::Gateway(2));
-    let gateway = old.start("gateway", 2, &[]);
+    let mut gateway = old.start("gateway", 2, &[]);
     let unaware = until("gateway 2", async || operator_at(&old.0, 2).await.ok()).await;
     let link = old.link(NodeName::Gateway(2), replicas[0]).await.unwrap();
     let traffic = Traffic::start(&venue);
@@ -105,7 +105,8 @@ async fn a_gateway_taken_out_of_the_file_runs_nothing_and_clients_leave_it() {
 
     venue.restart_replicas(&replicas).await;
     old.assert_shut_out(NodeName::Gateway(2), &replicas, &venue).await;
-    drop(gateway);
+    // Dropping it would not wait until its port is free for the next.
+    gateway.kill().await.unwrap();
     venue.edit_file(|file| file.gateways.clone_from(&old.0.gateways));
     venue.audit().await;
 }

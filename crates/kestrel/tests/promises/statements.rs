@@ -16,6 +16,15 @@ async fn venue_at_noon(deposits: &[Atoms]) -> (Venue, i64) {
     (Venue::open_with(deposits, options).await, ahead_ms)
 }
 
+/// Sets every clock, and waits for the venue's time to follow.
+async fn set_clocks(venue: &Venue, ahead_ms: i64) {
+    for id in 1..=5 {
+        venue.inject(NodeId(id), Fault::WrongClock { ahead_ms }).await.unwrap();
+    }
+    let error = async || venue.operator.query(Query::Venue).await.0.time.0 as i64 - now().0 as i64;
+    until("the time", async || ((error().await - ahead_ms).abs() < 60_000).then_some(())).await;
+}
+
 async fn fund_every(venue: &Venue, funding_interval: Millis) {
     let limits = Limits { price_age_max: Millis(u64::MAX), funding_interval, ..Limits::default() };
     venue.operator.run(vec![admin(Admin::SetLimits(limits))]).await;
@@ -36,15 +45,18 @@ async fn equity(venue: &Venue, account: u32) -> [i128; 2] {
     [info.equity + isolated.sum(), info.positions.iter().map(|it| it.funding).sum()].map(|it| it.0)
 }
 
-/// A statement's kinds and changes, and its opening and closing equity, once it has added up.
-async fn statement(venue: &Venue, account: u32, day: Millis) -> (Vec<(String, i128)>, [i128; 2]) {
+async fn printed(venue: &Venue, account: u32, day: Millis, form: &str) -> String {
     let (config, account) = (venue.cluster.config(), account.to_string());
     let day =
         chrono::DateTime::from_timestamp_millis(day.0 as i64).unwrap().date_naive().to_string();
     let [cluster, key] = [config.path(), config.operator_key()].map(|it| it.display().to_string());
-    let words =
-        ["statement", &account, "--day", &day, "--json", "--cluster", &cluster, "--key", &key];
-    let text = kestrel(&words).await.unwrap();
+    let words = ["statement", &account, "--day", &day, form, "--cluster", &cluster, "--key", &key];
+    kestrel(&words).await.unwrap()
+}
+
+/// A statement's kinds and changes, and its opening and closing equity, once it has added up.
+async fn statement(venue: &Venue, account: u32, day: Millis) -> (Vec<(String, i128)>, [i128; 2]) {
+    let text = printed(venue, account, day, "--json").await;
     let lines: Vec<Value> = text.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     let money = |line: &Value, field: &str| line[field].as_str().unwrap().parse::<i128>().unwrap();
     let changes: Vec<_> = lines
@@ -81,12 +93,7 @@ async fn two_days_with_funding_isolated_margin_and_a_liquidation_add_up_to_the_a
     let first_day = Millis(venue.operator.query(Query::Venue).await.0.time.0 / DAY_MS * DAY_MS);
     let at_midnight = futures_util::future::join_all((1..=3).map(|id| equity(&venue, id))).await;
 
-    for id in 1..=5 {
-        venue
-            .inject(NodeId(id), Fault::WrongClock { ahead_ms: ahead_ms + DAY_MS as i64 })
-            .await
-            .unwrap();
-    }
+    set_clocks(&venue, ahead_ms + DAY_MS as i64).await;
     until_told(&venue, 3, "the next day", |it| matches!(it, Event::Balance(_))).await;
     taker
         .run(vec![place(2, Side::Sell, MARK + 7, 11), Op::Withdraw(Atoms(1_234_567).into())])
@@ -146,4 +153,85 @@ async fn funding_that_a_long_round_has_yet_to_pay_is_in_the_closing_equity() {
         until("a still moment", between_fundings).await;
     assert_eq!(closing, equity);
     assert!(changes.contains(&("unpaid-funding".into(), unpaid)), "{changes:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clocks_that_are_a_day_wrong_for_a_while_move_no_line_out_of_its_day() {
+    const DAY: i64 = DAY_MS as i64;
+    let (venue, noon) = venue_at_noon(&[RICH; 2]).await;
+    let today = Millis(venue.operator.query(Query::Venue).await.0.time.0 / DAY_MS * DAY_MS);
+    let tomorrow = today + Millis(DAY_MS);
+    let act = async |ahead_ms, amount: i128| {
+        set_clocks(&venue, ahead_ms).await;
+        set_mark(&venue, MARK + amount as u32).await;
+        let deposit = Admin::Deposit { account: AccountId(1), amount: Atoms(amount) };
+        venue.operator.run(vec![admin(deposit)]).await;
+        venue.traders[0].run(vec![place(1, Side::Sell, MARK, 1)]).await;
+        venue.traders[1].run(vec![place(1, Side::Buy, MARK, 1)]).await;
+    };
+    let summary = async |day| {
+        let (lines, equities) = statement(&venue, 1, day).await;
+        let of = |kind| Vec::from_iter(lines.iter().filter(|it| it.0 == kind).map(|it| it.1));
+        (of("deposit"), of("fill").len(), equities)
+    };
+    act(noon + DAY, 1).await;
+    act(noon, 2).await;
+    let midnight = equity(&venue, 1).await[0];
+    let first = (vec![RICH.0, 1, 2], 2, [0, midnight]);
+    assert_eq!(summary(today).await, first);
+
+    act(noon + DAY * 5 / 8, 3).await;
+    act(noon, 4).await;
+    act(noon + DAY * 3 / 4, 5).await;
+    assert_eq!(summary(today).await, first);
+    assert_eq!(summary(tomorrow).await, (vec![3, 4, 5], 3, [midnight, equity(&venue, 1).await[0]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fills_line_has_its_terms_and_its_orders_names_in_columns_of_their_own() {
+    let (venue, _) = venue_at_noon(&[RICH; 2]).await;
+    let today = venue.operator.query(Query::Venue).await.0.time;
+    let extras = Some(OrderExtras { tag: Some(OrderTag(0xabc)), trigger: None }.into());
+    let ask = Op::Place { order: order(77, Side::Sell, MARK + 3, 137), extras };
+    let placed = venue.traders[0].run(vec![ask]).await;
+    let Event::Placed { order_id, .. } = placed[0] else { panic!("{placed:?}") };
+    venue.traders[1].run(vec![place(1, Side::Buy, MARK + 9, 37)]).await;
+
+    let [csv, json] = ["--csv", "--json"].map(|form| printed(&venue, 1, today, form));
+    let (csv, json) = (csv.await, json.await);
+    let rows = csv::Reader::from_reader(csv.as_bytes()).into_deserialize();
+    let mut rows = rows.map(|it| -> std::collections::BTreeMap<String, String> { it.unwrap() });
+    let row = rows.find(|it| it["kind"] == "fill").unwrap();
+    let mut lines = json.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let line = lines.find(|it| it["kind"] == "fill").unwrap();
+    for (column, due) in [
+        ("side", "sell"),
+        ("size", "0.037"),
+        ("price", "10003"),
+        ("role", "maker"),
+        ("trade", "1"),
+        ("order_id", &order_id.to_string()),
+        ("client_id", "77"),
+        ("tag", "0x00000000000000000000000000000abc"),
+    ] {
+        assert_eq!([&row[column], line[column].to_string().trim_matches('"')], [due; 2]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_insurance_fund_has_a_statement_with_the_positions_that_it_took_over() {
+    let (venue, _) = venue_at_noon(&[RICH, Atoms(70_000_000)]).await;
+    let today = venue.operator.query(Query::Venue).await.0.time;
+    venue.operator.run(vec![admin(Admin::FundInsurance(Atoms(500_000_000)))]).await;
+    venue.traders[0].run(vec![place(1, Side::Sell, MARK, 100)]).await;
+    venue.traders[1].run(vec![place(1, Side::Buy, MARK, 100)]).await;
+    set_mark(&venue, 9_450).await;
+    until_told(&venue, 2, "a takeover", |it| matches!(it, Event::Filled(it) if it.position.0 == 0))
+        .await;
+    set_mark(&venue, 9_400).await;
+
+    let fund = printed(&venue, 3, today, "--csv").await;
+    assert!(fund.contains(",buy,0.1,") && fund.contains(",takeover,"), "{fund}");
+    assert_eq!(statement(&venue, 3, today).await.1, [0, venue.totals().await.insurance.0]);
+    assert_eq!(statement(&venue, 2, today).await.1, [0, equity(&venue, 2).await[0]]);
 }

@@ -189,6 +189,8 @@ impl Venue {
         let totals = self.totals().await;
         join_all((0..totals.accounts).map(|id| self.read_account(AccountId(id)))).await;
         self.history.add(Record::ClosingVenue(totals));
+        let Reply::Fund(fund) = self.operator.query(Query::Fund).await.1 else { panic!() };
+        self.history.add(Record::ClosingFund(fund));
         while let Some(ended) = self.followers.try_join_next() {
             ended.expect("streams go on through every fault");
         }

@@ -3,8 +3,10 @@
 # that pays funding, deployed programs, and three calls that still wait. FOLDER/hashes-N.txt then
 # gets what that build's `verify` makes of replica N.
 #
-# Folders `1` and `2` here are from the two releases: those lists, each replica's archive, checkpoint and
-# log, and the keys of the operator, the oracle and account 5, which protect nothing.
+# Under rules 3 a levy is open too: account 15 has paid 400,000 of what a halted mark gave it.
+#
+# Folders `1` to `3` here are from the releases: those lists, each replica's archive, checkpoint, log
+# and records, and the keys of the operator, the oracle and account 5, which protect nothing.
 #
 # usage: kill.sh PATH_TO_KESTREL FOLDER
 set -eu
@@ -24,6 +26,17 @@ as 2 order buy 1 BTC 65100
 as 3 order buy 1 BTC 65050
 as 1 program deploy --example lender '{"base_rate_ppm": 0, "slope_ppm": 0,
     "collateral": null, "credit": {"accounts": [3]}, "credit_limit": 1000000000}'
+if kestrel status | grep -q 'rules 3 since'; then
+    kestrel admin list X --lot-decimals 0 --tick 1 --mark 100 --maker-fee 0 --taker-fee 0
+    kestrel admin open-account --new-key kestrel-data/keys/account-14.key --deposit 600000
+    kestrel admin open-account --new-key kestrel-data/keys/account-15.key --deposit 1000000
+    as 15 order sell 100000 X 100
+    as 14 order buy 100000 X 100
+    # The fund pays a million of the long's deficit. A levy on a halted mark stays open.
+    kestrel admin halt X
+    kestrel admin price X 80
+    until [ "$(find kestrel-data -name '*.parquet' | wc -l)" -ge 5 ]; do sleep 0.1; done
+fi
 until ls kestrel-data/replica-{1..5}/checkpoint/manifest >/dev/null 2>&1; do sleep 0.1; done
 as 4 order sell 0.2 BTC 65050
 # These hold no position, so their calls commit however stale the prices are when they settle.

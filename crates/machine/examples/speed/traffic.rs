@@ -81,6 +81,7 @@ impl Traffic {
             let spec =
                 MarketSpec { name: format!("M{market}"), tick_value: 1, lot_decimals: 0, terms };
             traffic.admin(Admin::ListMarket { spec, mark: Ticks(MARK) });
+            traffic.admin(Admin::HoldTakers { market: MarketId(market as _), holds: false });
         }
         traffic.admin(Admin::SetLimits(Limits {
             price_age_max: Millis(u64::MAX),

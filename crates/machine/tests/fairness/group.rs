@@ -1,7 +1,7 @@
 //! A search for ways in which a group of accounts can make others pay for its losses.
 //!
-//! The group does what it likes among itself, and then the marks move. The yardstick is a second
-//! venue, in which the same positions were opened at the mark, on just the margin that they need.
+//! The group does what it likes among itself, and then the marks move. The yardstick is what the
+//! same positions would gain, opened at the mark on just the margin that they need, and losing no more.
 
 use crate::property::*;
 use crate::story::AFTERMATH_MS;
@@ -22,14 +22,13 @@ struct Holding {
     lots: [i64; MARKETS],
 }
 
-/// Everything that the yardstick copies.
+/// How things stand before the move.
 #[derive(Clone, Debug)]
 struct Outlook {
     fund: i128,
     /// The marks before the move, and after it.
     marks: [u32; MARKETS],
     moved: [u32; MARKETS],
-    troubles: [Option<Trouble>; MARKETS],
     /// How far marks drifted while the group was at work, in ticks. That may have cost it margin.
     drift: u32,
     group: Vec<Holding>,
@@ -46,7 +45,6 @@ struct Plot<'a> {
     marks: [u32; MARKETS],
     /// What the group has paid in, less what it has taken out.
     stake: i128,
-    has_run_off: bool,
 }
 
 fn value(lots: i64, price: u32) -> i128 {
@@ -77,16 +75,7 @@ impl<'a> Plot<'a> {
             [(); MEMBERS].map(|()| [2_000, 10_000, 60_000].choose(random).unwrap() * UNIT);
         let (members, banker) = (deposits.map(|it| world.open(it)), world.open(RICH));
         let (bot, stake) = (world.deploy_bot(banker), RICH + deposits.iter().sum::<i128>());
-        Self {
-            world,
-            random,
-            members,
-            banker,
-            bot,
-            marks: [PAR; MARKETS],
-            stake,
-            has_run_off: false,
-        }
+        Self { world, random, members, banker, bot, marks: [PAR; MARKETS], stake }
     }
 
     fn accounts(&self) -> Vec<AccountId> {
@@ -171,7 +160,6 @@ impl<'a> Plot<'a> {
 
     /// Before the block closes, the winners pass their positions on: to a newcomer, or the banker.
     fn run_off(&mut self, outlook: &Outlook, held: [Holding; MEMBERS], newcomer: AccountId) {
-        self.has_run_off = true;
         for (member, holding) in self.members.into_iter().zip(held) {
             for (market, lots) in holding.lots.into_iter().enumerate() {
                 let heir = *[newcomer, self.banker].choose(self.random).unwrap();
@@ -189,10 +177,6 @@ fn stop_marks(world: &mut World, troubles: [Option<Trouble>; MARKETS]) {
     }
 }
 
-fn jump_wait(world: &mut World, wait: Millis) {
-    world.admin(Admin::SetGuards(Guards { jump_wait: wait, ..Guards::default() }));
-}
-
 impl Outlook {
     fn send_prices(&self, world: &mut World) {
         self.moved.iter().enumerate().for_each(|(market, &price)| world.feed(market, Some(price)));
@@ -200,46 +184,16 @@ impl Outlook {
     }
 
     /// What the group would gain, had it opened its positions at the mark on the least margin.
-    fn yardstick(&self, rules: Rules) -> i128 {
-        let mut world = World::new(rules, MARKETS, 1);
-        self.marks.iter().enumerate().for_each(|(market, &mark)| world.feed(market, Some(mark)));
-        world.publish();
-        let usual = MarketTerms { maker_fee: Ppm(0), taker_fee: Ppm(0), ..MarketTerms::default() };
-        let set_terms = |world: &mut World, terms| {
-            (0..MARKETS as u16)
-                .map(MarketId)
-                .for_each(|market| _ = world.admin(Admin::SetTerms { market, terms }));
+    fn yardstick(&self) -> i128 {
+        let worn = i128::from(self.drift);
+        let gained = |it: &Holding| {
+            let held = |marks: [u32; MARKETS]| it.lots.into_iter().zip(marks);
+            let worth = |marks| held(marks).map(|(lots, mark)| value(lots, mark)).sum::<i128>();
+            let size: i128 = held(self.marks).map(|(lots, mark)| value(lots.abs(), mark)).sum();
+            let needed = size * (i128::from(PAR) / 20 - worn) / (i128::from(PAR) + worn);
+            (worth(self.moved) - worth(self.marks)).max(-needed)
         };
-        // These let in positions whose margin the drift has worn down.
-        let thin = Ppm(1_000);
-        set_terms(
-            &mut world,
-            MarketTerms { leverage_max: 1_000, maintenance: thin, backstop: thin, ..usual },
-        );
-        let (dealer, worn) = (world.open(RICH), i128::from(self.drift));
-        let needed = |it: &Holding| {
-            let values = it.lots.iter().zip(self.marks).map(|(lots, mark)| value(lots.abs(), mark));
-            values.sum::<i128>() * (i128::from(PAR) / 20 - worn) / (i128::from(PAR) + worn)
-        };
-        let mut open = |holding: &Holding, deposit| {
-            let account = world.open(deposit);
-            for (market, &lots) in holding.lots.iter().enumerate().filter(|it| *it.1 != 0) {
-                world.rest(dealer, market, -lots - 20 * lots.signum(), self.marks[market]);
-                assert!(world.take(account, market, lots, self.marks[market]));
-                world.send(dealer, Op::CancelAll { market: None });
-            }
-            account
-        };
-        let group: Vec<_> = self.group.iter().map(|it| open(it, needed(it))).collect();
-        self.outsiders.iter().for_each(|it| _ = open(it, it.equity));
-        set_terms(&mut world, usual);
-        if self.fund > 0 {
-            world.admin(Admin::FundInsurance(Atoms(self.fund)));
-        }
-        stop_marks(&mut world, self.troubles);
-        self.send_prices(&mut world);
-        world.run_ms(AFTERMATH_MS);
-        kept(&mut world, &group) - self.group.iter().map(needed).sum::<i128>()
+        self.group.iter().map(gained).sum()
     }
 }
 
@@ -285,10 +239,9 @@ fn a_group_gains_nothing(rules: Rules, random: &mut Random) -> Verdict {
             if plot.random.random() { marks[market] + step } else { marks[market] - step };
     }
     let (group, outsiders_now) = (Vec::new(), Vec::new());
-    let mut outlook =
-        Outlook { fund: 0, marks, moved, troubles, drift, group, outsiders: outsiders_now };
+    let mut outlook = Outlook { fund: 0, marks, moved, drift, group, outsiders: outsiders_now };
     if *percents.start() > 25 {
-        jump_wait(&mut plot.world, Millis(60_000));
+        plot.world.set_jump_wait(Millis(60_000));
         outlook.send_prices(&mut plot.world);
         plot.scheme(4);
         plot.world.run_ms(AFTERMATH_MS);
@@ -299,7 +252,7 @@ fn a_group_gains_nothing(rules: Rules, random: &mut Random) -> Verdict {
     outlook.outsiders = outsiders.iter().map(|&it| holdings(&mut plot.world, it)[0]).collect();
     let held = plot.members.map(|it| holdings(&mut plot.world, it)[0]);
 
-    jump_wait(&mut plot.world, Guards::default().jump_wait);
+    plot.world.set_jump_wait(Guards::default().jump_wait);
     outlook.send_prices(&mut plot.world);
     plot.marks = moved;
     if plot.random.random() {
@@ -307,13 +260,12 @@ fn a_group_gains_nothing(rules: Rules, random: &mut Random) -> Verdict {
     }
     plot.scheme(6);
     plot.world.run_ms(AFTERMATH_MS);
-    judge(plot, &outlook, rules, outsiders.into_iter().zip(at_par).collect(), newcomer)
+    judge(plot, &outlook, outsiders.into_iter().zip(at_par).collect(), newcomer)
 }
 
 fn judge(
     mut plot: Plot,
     outlook: &Outlook,
-    rules: Rules,
     outsiders: Vec<(AccountId, Holding)>,
     newcomer: AccountId,
 ) -> Verdict {
@@ -326,22 +278,19 @@ fn judge(
         let lost = least - plot.world.worth(account);
         ensure!(lost <= ROUNDING, "an outsider lost {lost} beyond the moves: {outlook:?}");
     }
-    // Everybody had its margin before the move, so its gains can bear all that it cost.
-    let is_calm =
-        outlook.drift <= 1 && marks.iter().zip(moved).all(|(a, b)| a.abs_diff(b) < PAR / 4);
     let accounts = plot.accounts();
-    let (gained, fair) = (kept(&mut plot.world, &accounts) - plot.stake, outlook.yardstick(rules));
-    let source = match plot.world.fund() {
-        _ if marks == moved => "milks the fund",
-        ..0 if !plot.has_run_off => "hides its gain",
-        _ => "shifts a loss",
-    };
+    // After a gap the fund may sell for half the backstop less, to the group as to anyone.
+    let discount = if marks == moved { 0 } else { plot.world.sold_by_fund(0) / 99 };
+    let (gained, fair) =
+        (kept(&mut plot.world, &accounts) - plot.stake, outlook.yardstick() + discount);
+    let source = if marks == moved { "milks the fund" } else { "shifts a loss" };
     ensure!(
         gained <= fair + ROUNDING,
         "the group {source}, and gains {gained} for {fair}: {outlook:?}"
     );
+    // The legs come at once, so the gains of the move can bear all that it cost.
     let debt = -plot.world.fund();
-    ensure!(debt <= ROUNDING || !is_calm, "the group leaves a debt of {debt}: {outlook:?}");
+    ensure!(debt <= 0, "the group leaves a debt of {debt}: {outlook:?}");
     Ok(plot.members.iter().any(|&it| plot.world.had_fill(it, FillKind::Liquidated)))
 }
 
@@ -352,7 +301,7 @@ fn a_group_gains_no_more_than_at_the_mark_and_outsiders_lose_only_to_the_marks()
 
 #[test]
 fn the_search_finds_what_a_group_could_do_under_rules_2() {
-    for words in ["hides its gain", "milks the fund", "an outsider lost"] {
+    for words in ["leaves a debt", "milks the fund", "an outsider lost"] {
         breaks(150, words, |random| a_group_gains_nothing(Rules(2), random));
     }
 }

@@ -21,7 +21,8 @@ fn anyone_deleveraged(scene: &Scene) -> bool {
 }
 
 /// A sound trader gives up, at most, what the move gave it in markets where it cost an unsound one,
-/// or one that is sound only for as long as it keeps such gains.
+/// or one that is sound only for as long as it keeps such gains. It is liquidated only if it is such a
+/// one itself, and has been deleveraged.
 fn only_the_gains_that_caused_a_loss_bear_it(rules: Rules, random: &mut Random) -> Verdict {
     let story = Story::draw(random).with_any_entries(random);
     let mut scene = aftermath(&story, rules);
@@ -37,12 +38,18 @@ fn only_the_gains_that_caused_a_loss_bear_it(rules: Rules, random: &mut Random) 
     for trader in sound {
         let (account, due) = (scene.accounts[trader], story.due(trader));
         let gains: i128 = caused.iter().map(|&market| story.gain(trader, market).max(0)).sum();
+        let liquidated = scene.world.had_fill(account, FillKind::Liquidated);
+        if liquidated
+            && scene.world.had_fill(account, FillKind::Deleveraged)
+            && !story.is_sound_without(trader, &caused)
+        {
+            continue;
+        }
         let paid = due - scene.world.worth(account);
         ensure!(
             paid <= gains + ROUNDING,
             "trader {trader} paid {paid} of gains of {gains}: {story:?}"
         );
-        let liquidated = scene.world.had_fill(account, FillKind::Liquidated);
         ensure!(!liquidated, "sound trader {trader} was liquidated: {story:?}");
         anyone_paid |= paid > ROUNDING;
     }
@@ -57,7 +64,7 @@ fn no_sound_account_gives_up_more_than_the_move_that_caused_a_loss_gave_it() {
     }
 }
 
-/// With a fund that can pay for everything, the sound lose nothing, and nobody is left owing.
+/// With a fund that can pay for everything, the sound lose nothing and keep their positions, and nobody is left owing.
 fn the_fund_pays_first(rules: Rules, fund: i128, random: &mut Random) -> Verdict {
     let story = Story { fund, ..Story::draw(random) };
     let mut scene = aftermath(&story, rules);
@@ -65,14 +72,18 @@ fn the_fund_pays_first(rules: Rules, fund: i128, random: &mut Random) -> Verdict
         let worth = scene.world.worth(account);
         let least = if story.is_sound(trader) { story.due(trader) - ROUNDING } else { 0 };
         ensure!(worth >= least, "trader {trader} has {worth}, not {least}: {story:?}");
+        let kinds = [FillKind::Liquidated, FillKind::Deleveraged];
+        let is_closed = kinds.into_iter().any(|kind| scene.world.had_fill(account, kind));
+        ensure!(!is_closed || !story.is_sound(trader), "trader {trader} is closed: {story:?}");
     }
-    Ok(scene.world.fund() < fund && anyone_deleveraged(&scene))
+    Ok(scene.world.fund() < fund)
 }
 
 #[test]
-fn nobody_sound_pays_while_the_fund_can() {
+fn nobody_sound_is_closed_or_pays_while_the_fund_can() {
     holds(200, 30, |random| the_fund_pays_first(Rules::NEWEST, RICH, random));
     breaks(50, "has", |random| the_fund_pays_first(Rules::NEWEST, UNIT, random));
+    breaks(50, "is closed", |random| the_fund_pays_first(Rules(3), RICH, random));
 }
 
 /// When every winner is rich, their gains cover the whole loss, and the venue owes nothing.
@@ -100,6 +111,8 @@ fn the_venue_owes_nothing_that_the_gains_could_bear() {
 /// The books are empty, as whoever is liquidated first must get their best prices.
 fn numbers_do_not_matter(rules: Rules, random: &mut Random) -> Verdict {
     let mut story = Story { depth: 0, ..Story::draw(random) };
+    // A large fund would leave nobody to deleverage.
+    story.fund = story.fund.min(1_000 * UNIT);
     let ties = random.random();
     story.deals.iter_mut().filter(|_| ties).for_each(|deal| deal.price = PAR);
     let mut shuffled = |count: usize| {

@@ -53,6 +53,9 @@ impl World {
             let (name, tick_value) = (format!("M{market}"), TICK_VALUE as u32);
             let spec = MarketSpec { name, tick_value, lot_decimals: 0, terms };
             world.admin(Admin::ListMarket { spec, mark: Ticks(PAR) });
+            if world.machine.rules().serves_makers() {
+                world.admin(Admin::HoldTakers { market: MarketId(market as _), holds: false });
+            }
         }
         world.run_ms(BLOCK_MS);
         world
@@ -262,6 +265,20 @@ impl World {
     /// The insurance fund, or the venue's debt if negative.
     pub fn fund(&mut self) -> i128 {
         self.venue().insurance.0
+    }
+
+    /// The value of all that the fund has closed in the book, since so many fills.
+    pub fn sold_by_fund(&mut self, since: usize) -> i128 {
+        let Reply::Fund(fund) = self.query(Query::Fund) else { unreachable!() };
+        let is_sale = |it: &&[(AccountId, Fill)]| {
+            it[0].1.kind == FillKind::Maker && Some(it[1].0) == fund.account
+        };
+        let value = |it: &Fill| i128::from(it.lots.0) * i128::from(it.price.0) * TICK_VALUE;
+        self.fills[since..].chunks(2).filter(is_sale).map(|it| value(&it[1].1)).sum()
+    }
+
+    pub fn set_jump_wait(&mut self, jump_wait: Millis) {
+        self.admin(Admin::SetGuards(Guards { jump_wait, ..Guards::default() }));
     }
 
     /// All that an account owns at the marks, isolated positions included.

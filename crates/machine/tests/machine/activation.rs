@@ -72,6 +72,26 @@ fn the_hash_a_checkpoint_and_a_boundarys_changes_all_name_the_rules() {
 }
 
 #[test]
+fn no_call_has_to_compile_after_a_restart_or_an_activation() {
+    for rules in [Rules::FIRST, Rules(3)] {
+        let mut venue = Venue::under(rules, 1);
+        (0..12).for_each(|_| venue.queue(ALICE, probe::deploy(&[])));
+        assert!(venue.settle().iter().all(|it| it.outcome.is_ok()));
+        let mut loaded = Machine::new();
+        loaded.apply_records(&venue.machine.all_records()).unwrap();
+        assert_eq!(loaded.uncompiled_modules(rules), 12);
+        loaded.finish_records(venue.machine.hash_from_scratch());
+        assert_eq!([rules, Rules::NEWEST].map(|it| loaded.uncompiled_modules(it)), [0, 0]);
+
+        // Code that is deployed under rules 3 is ready for the next as it is.
+        let due = if rules == Rules::FIRST { 12 } else { 0 };
+        assert_eq!(venue.machine.uncompiled_modules(Rules::NEWEST), due);
+        venue.apply(Entry::Activate(Rules::NEWEST));
+        assert_eq!(venue.machine.uncompiled_modules(Rules::NEWEST), 0);
+    }
+}
+
+#[test]
 fn rules_that_the_build_lacks_are_refused_in_a_log_and_in_records() {
     let (mut venue, _) = with_calls_due();
     let lacking = Unsupported::Rules { active: UNKNOWN, newest: Rules::NEWEST };

@@ -62,17 +62,44 @@ fn the_sender_pays_for_the_gas_used_and_gets_the_rest_back() {
 
 #[test]
 fn one_sender_cannot_fill_the_queue_and_a_long_queue_costs_more() {
-    let mut venue = Venue::new(30);
+    for (rules, [first, second]) in [(Rules(3), [1, 2]), (Rules::NEWEST, [82, 83])] {
+        fill_the_queue(rules, [first, second].map(|price| Atoms(price * 2_500_000)));
+    }
+}
+
+/// `last_escrows` are those of the last calls of the first two senders.
+fn fill_the_queue(rules: Rules, last_escrows: [Atoms; 2]) {
+    let mut venue = Venue::under(rules, 30);
     let program = venue.deploy(probe::deploy(&[]));
     let heavy = with_gas(program, 250_000_000, 0);
     let mut fill = |sender| -> Vec<Atoms> {
         std::iter::from_fn(|| offer(&mut venue, AccountId(sender), heavy.clone()).ok()).collect()
     };
     let escrows: Vec<_> = (1..=30).map(&mut fill).collect();
-    assert_eq!(escrows[0], [Atoms(2_500_000); 39]);
-    assert_eq!(escrows[1].last(), Some(&Atoms(5_000_000)));
+    assert_eq!((escrows[0].len(), &escrows[0][..4]), (39, &[Atoms(2_500_000); 4][..]));
+    assert_eq!([escrows[0][38], escrows[1][38]], last_escrows);
     assert_eq!(escrows.concat().len(), 999);
     assert_eq!(offer(&mut venue, AccountId(30), heavy.clone()), Err(Reject::QueueFull));
     assert_eq!(venue.settle().len(), 999);
     assert_eq!(offer(&mut venue, ALICE, heavy), Ok(Atoms(2_500_000)));
+}
+
+#[test]
+fn a_flood_of_late_gas_is_priced_and_then_refused_and_others_pay_as_before() {
+    let mut venue = Venue::new(3);
+    let program = venue.deploy(probe::deploy(&[]));
+    let ladder = with_gas(program, 1_250_000, 1_250_000);
+    let escrows: Vec<_> =
+        (0..2_500).map_while(|_| offer(&mut venue, BOB, ladder.clone()).ok()).collect();
+    let prices: Vec<_> = escrows.iter().step_by(80).map(|it| it.0 / 125_000).collect();
+    assert_eq!(prices, [1, 2, 5, 10, 17, 26, 37, 50, 65, 82]);
+    assert_eq!(offer(&mut venue, BOB, ladder.clone()), Err(Reject::QueueFull));
+    assert_eq!(offer(&mut venue, CAROL, ladder), Ok(Atoms(125_000)));
+}
+
+#[test]
+fn generous_late_limits_do_not_fill_the_queue_before_the_window() {
+    let mut venue = Venue::new(500);
+    let call = with_gas(venue.deploy(probe::deploy(&[])), 10_000_000, 10_000_000);
+    (0..5_000).for_each(|it| venue.queue(AccountId(1 + it % 500), call.clone()));
 }

@@ -5,6 +5,8 @@ mod admission;
 mod calls;
 mod forks;
 mod history;
+mod makers;
+mod memory;
 mod modifies;
 mod movements;
 mod nonces;

@@ -175,3 +175,14 @@ fn a_plan_is_done_only_once_no_step_is_left() {
     assert_eq!(quarters.map(|it| (it * 4.0).round() as u8).collect::<Vec<_>>(), [0, 1, 2, 3]);
     assert!(plan.progress() >= 1.0);
 }
+
+#[test]
+fn a_trial_ends_before_its_receipts_outgrow_what_feeds_keep() {
+    let mut venue = Venue::new(20);
+    let program = venue.deploy(deploy(&[]));
+    for number in 0..1_200 {
+        venue.queue_script(AccountId(1 + number % 20), program, &[emit(&[7; 60_000])]);
+    }
+    plan_next_block_then(&mut venue, |_| ());
+    assert!((1_100..1_120).contains(&try_all(&mut venue)), "{}", venue.machine.settled());
+}

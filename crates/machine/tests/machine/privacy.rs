@@ -3,6 +3,7 @@
 use crate::venue::*;
 use kestrel_examples::probe::{self, Step};
 use kestrel_types::*;
+use std::fmt::Debug;
 
 const REFUSED: Revert = Revert::Refused(Reject::NotPermitted);
 
@@ -172,4 +173,113 @@ fn only_an_owner_opens_an_account_and_only_to_so_many() {
     assert_eq!(rejection(&venue.send(ALICE, [open(67)])), Some(Reject::UnknownAccount));
     assert_eq!(venue.send(ALICE, (2..66).chain([2]).map(open)), vec![Event::Done; 65]);
     assert_eq!(rejection(&venue.send(ALICE, [open(66)])), Some(Reject::TableFull));
+}
+
+fn list(venue: &mut Venue, number: u16) -> MarketId {
+    let (name, terms) = (format!("M{number}"), MarketTerms::default());
+    let spec = MarketSpec { name, tick_value: 100, lot_decimals: 0, terms };
+    venue.send(AccountId::VENUE, [admin(Admin::ListMarket { spec, mark: Ticks(MARK) })]);
+    if let Some(setting) = in_log_order(venue.machine.rules(), MarketId(number)) {
+        venue.send(AccountId::VENUE, [admin(setting)]);
+    }
+    MarketId(number)
+}
+
+fn in_market(market: MarketId, mut op: Op) -> Op {
+    if let Op::Place { order, .. } = &mut op {
+        (order.market, order.client_id.0) = (market, order.client_id.0 ^ u64::from(market.0) << 32);
+    }
+    op
+}
+
+/// Everything that Carol can learn of Bob from queries, and from receipts of calls and dry runs.
+fn all_told_of_bob(
+    venue: &mut Venue,
+    program: AccountId,
+    extra: &[Step],
+) -> impl PartialEq + Debug + use<> {
+    let liquidations = [1, 2].map(|market| probe::liquidate(BOB, MarketId(market)));
+    let steps = looks(BOB).into_iter().chain(liquidations).chain(extra.iter().cloned());
+    let grant = Grant { spend: Atoms::ZERO, trade: true };
+    let calls = Vec::from_iter(steps.map(|it| probe::call(program, &[it.handled()], grant)));
+    let mut receipts = Vec::from_iter(calls.iter().cloned().map(|call| {
+        let Reply::DryRun(receipt) = venue.ask(Query::DryRun { sender: CAROL, call }) else {
+            panic!()
+        };
+        receipt
+    }));
+    calls.into_iter().for_each(|call| venue.queue(CAROL, call));
+    receipts.extend(venue.settle());
+    let shown = venue.machine.query(&Query::ShownAccount { account: BOB, viewer: None });
+    let told = receipts.into_iter().map(|it| (it.gas, it.late_gas, it.outcome));
+    (shown.map(|it| it.1), Vec::from_iter(told))
+}
+
+#[test]
+fn of_an_account_only_the_pools_that_can_be_liquidated_show() {
+    // Bob's long in market 0 fails. Beside it he has little, or much in another pool.
+    let world = |is_isolated: bool, has_secrets: bool| {
+        let mut venue = Venue::new(3);
+        let program = venue.deploy(probe::deploy(&[]));
+        let others = [1, 2].map(|number| list(&mut venue, number));
+        let isolate = |market| Op::SetLeverage { market, leverage: 20, mode: MarginMode::Isolated };
+        let mut buy = |market, is_isolated: bool| {
+            venue.send(ALICE, [in_market(market, limit(1, Side::Sell, MARK, 1_000))]);
+            let buy = in_market(market, immediate(Side::Buy, MARK, 1_000));
+            venue.send(BOB, is_isolated.then(|| isolate(market)).into_iter().chain([buy]));
+        };
+        buy(MARKET, is_isolated);
+        if has_secrets {
+            buy(others[0], !is_isolated);
+            buy(others[1], true);
+            let at = Some(START + Millis(1_000_000));
+            let bid = in_market(others[0], limit(9, Side::Buy, 900, 100));
+            venue.send(BOB, [bid, Op::SetDeadMan { at }]);
+        }
+        if !(has_secrets && is_isolated) {
+            let spare = venue.account(BOB).withdrawable;
+            venue.send(BOB, [Op::Withdraw(spare.into())]);
+        }
+        // The second secret is below maintenance too, but cannot be liquidated.
+        let halt = Admin::SetStatus { market: others[1], status: MarketStatus::Halted };
+        let prices = [MARKET, others[1]].map(|market| (market, Ticks(975)));
+        venue.send_with(AccountId::VENUE, ORACLE, [Op::SetPrices(prices.into())]);
+        venue.send(AccountId::VENUE, [admin(halt)]);
+        venue.seal_all();
+        let Reply::Account(shown) = venue.ask(Query::ShownAccount { account: BOB, viewer: None })
+        else {
+            panic!()
+        };
+        assert_eq!(Vec::from_iter(shown.positions.iter().map(|it| it.market)), [MARKET]);
+        assert_eq!(shown.equity == Atoms::ZERO, is_isolated);
+        all_told_of_bob(&mut venue, program, &[])
+    };
+    for is_isolated in [true, false] {
+        assert_eq!(world(is_isolated, true), world(is_isolated, false));
+    }
+}
+
+#[test]
+fn gas_counts_neither_the_markets_nor_the_stops_of_a_sound_account() {
+    // Bob offers his whole long, and Carol takes it.
+    let world = |markets: usize, stops: u64| {
+        let (mut venue, program) = with_probe(Rules::NEWEST);
+        let listed = Vec::from_iter((1..=130).map(|number| list(&mut venue, number)));
+        let bid = |market: &MarketId| in_market(*market, limit(2, Side::Buy, 900, 10));
+        venue.send(
+            BOB,
+            listed[..markets].iter().map(bid).chain([limit(3, Side::Sell, MARK, 1_000)]),
+        );
+        for id in 10..10 + stops {
+            let Op::Place { order, .. } = limit(id, Side::Sell, 900, 10) else { unreachable!() };
+            let extras = OrderExtras { tag: None, trigger: Some(Trigger::Stop(Ticks(950))) };
+            let order = Order { reduce_only: true, ..order };
+            let placed = venue.send(BOB, [Op::Place { order, extras: Some(extras.into()) }]);
+            assert_eq!(rejection(&placed), None);
+        }
+        let buy = probe::orders(CAROL, &[immediate(Side::Buy, MARK, 1_000)]);
+        all_told_of_bob(&mut venue, program, &[buy])
+    };
+    assert_eq!(world(130, 0), world(0, 0));
+    assert_eq!(world(0, 5), world(0, 0));
 }

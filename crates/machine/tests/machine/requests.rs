@@ -160,16 +160,68 @@ fn an_account_has_room_for_64_live_keys() {
     assert_eq!(events[1], Event::KeyAdded(KeyId(64)));
 }
 
+const ADDRESS: PublicKey = PublicKey::Address([7; 20]);
+
+fn holder(venue: &mut Venue, query: Query) -> Result<AccountId, Reject> {
+    venue.ask(Query::Rules);
+    match venue.machine.query(&query) {
+        Ok((_, Reply::Key(info))) => Ok(info.account),
+        Err(QueryError::Rejected(why)) => Err(why),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn home(venue: &mut Venue) -> Result<AccountId, Reject> {
+    holder(venue, Query::Key { account: None, key: ADDRESS })
+}
+
 #[test]
-fn an_address_belongs_to_one_account() {
-    let (mut venue, address) = (Venue::new(2), PublicKey::Address([7; 20]));
-    venue.send(BOB, [add_key(address, Role::Trader)]);
-    let open = admin(Admin::OpenAccount { owners: vec![address], deposit: FUNDS });
-    for (account, op) in [(ALICE, add_key(address, Role::Trader)), (AccountId::VENUE, open)] {
+fn up_to_rules_3_an_address_belongs_to_one_account() {
+    let mut venue = Venue::under(Rules(3), 2);
+    venue.send(BOB, [add_key(ADDRESS, Role::Trader)]);
+    let open = admin(Admin::OpenAccount { owners: vec![ADDRESS], deposit: FUNDS });
+    for (account, op) in [(ALICE, add_key(ADDRESS, Role::Trader)), (AccountId::VENUE, open)] {
         assert_eq!(rejection(&venue.send(account, [op])), Some(Reject::AlreadyInUse));
     }
-    let Reply::Key(info) = venue.ask(Query::Key { account: None, key: address }) else { panic!() };
-    assert_eq!((info.account, info.id, info.role), (BOB, KeyId(1), Role::Trader));
+    assert_eq!(home(&mut venue), Ok(BOB));
+}
+
+#[test]
+fn a_strangers_claim_to_an_address_neither_locks_it_out_nor_shows_its_account() {
+    let mut venue = Venue::under(Rules(3), 3);
+    let claim = |venue: &mut Venue, account| {
+        assert_eq!(
+            venue.send(account, [add_key(ADDRESS, Role::Trader)]),
+            [Event::KeyAdded(KeyId(1))]
+        );
+    };
+    claim(&mut venue, ALICE);
+    venue.send(ALICE, [Op::RevokeKey(KeyId(1))]);
+    venue.seal_all();
+    venue.apply(Entry::Activate(Rules::NEWEST));
+    assert_eq!(home(&mut venue), Err(Reject::UnknownKey));
+    claim(&mut venue, BOB);
+    assert_eq!(home(&mut venue), Ok(BOB));
+    claim(&mut venue, CAROL);
+    assert_eq!(home(&mut venue), Err(Reject::AlreadyInUse), "nothing tells the two apart yet");
+    venue.send_with(BOB, KeyId(1), [Op::cancel(ClientOrderId(1))]);
+    assert_eq!(home(&mut venue), Ok(BOB));
+
+    let mut among = |among| holder(&mut venue, Query::Holder { key: ADDRESS, among });
+    assert_eq!(among(Among::Only(ALICE)), Ok(ALICE));
+    assert_eq!(among(Among::ShownTo(Some(CAROL))), Ok(CAROL), "as if Bob had no such key");
+    assert_eq!(among(Among::ShownTo(None)), Err(Reject::UnknownKey));
+    venue.send(BOB, [Op::RevokeKey(KeyId(1))]);
+    assert_eq!(home(&mut venue), Ok(BOB), "a resend must not run again for Carol");
+}
+
+#[test]
+fn the_operator_vouches_for_an_address_that_it_opens_an_account_with() {
+    let mut venue = Venue::new(1);
+    venue.send(ALICE, [add_key(ADDRESS, Role::Owner)]);
+    let open = admin(Admin::OpenAccount { owners: vec![ADDRESS], deposit: FUNDS });
+    assert_eq!(venue.send(AccountId::VENUE, [open])[0], Event::AccountOpened(BOB));
+    assert_eq!(home(&mut venue), Ok(BOB));
 }
 
 #[test]
@@ -178,4 +230,23 @@ fn an_open_block_is_not_shown_to_queries() {
     assert_eq!(venue.machine.query(&Query::Venue), Err(QueryError::Busy));
     venue.close();
     assert_eq!(venue.machine.query(&Query::Venue).unwrap().0.count, 2);
+}
+
+#[test]
+fn an_answer_begins_with_its_result_although_a_doomed_order_had_the_id() {
+    let mut venue = Venue::new(2);
+    venue.send(ALICE, [limit(1, Side::Buy, 99, 1_000)]);
+    for first in (0..50_000).step_by(1_000) {
+        venue.send(BOB, (first..first + 1_000).map(|id| limit(id, Side::Buy, 50, 1_000)));
+    }
+    for account in [BOB, ALICE] {
+        venue.send(account, [Op::CancelAll { market: None }]);
+    }
+    let seen = venue.feed.updates.len();
+    venue.send(ALICE, [limit(1, Side::Buy, 98, 1_000)]);
+    let [(_, removal), (_, answer)] = &venue.feed.updates[seen..] else { panic!("two updates") };
+    assert!(matches!(removal.events[..], [Event::Removed { reason: RemoveReason::CancelAll, .. }]));
+    assert!(matches!(answer.events[..], [Event::Placed { .. }]));
+    assert!(removal.head.answer.is_none() && answer.head.answer.is_some());
+    assert_eq!(answer.head.seq.0, removal.head.seq.0 + 1);
 }

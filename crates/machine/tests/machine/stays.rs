@@ -40,20 +40,44 @@ fn a_cancelled_call_does_nothing_and_gets_its_receipt_in_order() {
 }
 
 #[test]
-fn a_cancel_is_too_late_for_the_boundary_that_its_call_reads_but_holds_if_that_slips() {
+fn a_cancel_holds_until_its_call_settles_but_pays_for_what_may_have_been_planned() {
     let (mut venue, program) = with_probe();
-    (0..2).for_each(|_| venue.queue_script(BOB, program, &[]));
+    (0..3).for_each(|_| venue.queue_script(BOB, program, &[spin(1_000), set(b"k", b"ran")]));
     venue.seal_all();
     venue.send(BOB, [2, 3].map(|call| expire(Some(call), Millis(0))));
-    assert_eq!(reverts(&venue.seal(1)), [None]);
-    assert_eq!(reverts(&venue.seal(1)), [Some(Revert::Expired)]);
+    let [planned, slipped] = [(); 2].map(|()| venue.seal(1).remove(0));
+    assert_eq!(reverts(&[planned.clone(), slipped.clone()]), vec![Some(Revert::Expired); 2]);
+    assert_eq!((venue.storage(program, b"k"), slipped.gas), (None, Gas(2_000)));
+    let ran = venue.seal(1).remove(0);
+    assert_eq!((planned.gas, planned.fee), (ran.gas, ran.fee));
+}
+
+#[test]
+fn a_call_that_expires_during_an_outage_takes_no_money() {
+    let (mut venue, program) = with_probe();
+    let grant = Grant { spend: Atoms(5_000), ..Grant::default() };
+    let take = Op::Call(call(program, &[take(BOB, Atoms(5_000))], grant).into());
+    let now = venue.machine.head().time;
+    for life in [2_500, 60_000] {
+        venue.send(BOB, [take.clone(), expire(None, now + Millis(life))]);
+    }
+    venue.seal_all();
+    let block = venue.machine.head().id.next().number;
+    venue.apply(Entry::Close { block, time: now + Millis(15_000) });
+    for _ in 1..10 {
+        let block = venue.machine.head().id.next().number;
+        venue.apply(Entry::Close { block, time: venue.machine.head().time + Millis(BLOCK_MS) });
+    }
+    assert_eq!(reverts(&venue.seal(2)), [Some(Revert::Expired), None]);
+    let Reply::Program(info) = venue.ask(Query::Program(program)) else { panic!() };
+    assert_eq!(info.cash, Atoms(5_000));
 }
 
 #[test]
 fn a_request_can_give_its_own_call_an_expiry_and_no_other() {
     let (mut venue, program) = with_probe();
     let call = |program| Op::Call(call(program, &[], Grant::default()).into());
-    let soon = venue.machine.head().time + Millis(1_500);
+    let soon = venue.machine.head().time + Millis(2_500);
     (0..2).for_each(|_| _ = venue.send(BOB, [call(program), expire(None, soon)]));
     venue.send(BOB, [call(program)]);
     let events = venue.send(BOB, [call(AccountId(99)), expire(None, soon)]);

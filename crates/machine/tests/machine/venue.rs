@@ -36,6 +36,11 @@ pub fn admin(action: Admin) -> Op {
     Op::Admin(action.into())
 }
 
+/// So that a taker's answer can be read before the close.
+pub fn in_log_order(rules: Rules, market: MarketId) -> Option<Admin> {
+    rules.serves_makers().then_some(Admin::HoldTakers { market, holds: false })
+}
+
 pub fn rejection(events: &[Event]) -> Option<Reject> {
     if let Event::Rejected { reason, .. } = events[0] { Some(reason) } else { None }
 }
@@ -105,7 +110,10 @@ impl Venue {
         let listing = Admin::ListMarket { spec, mark: Ticks(MARK) };
         let any_size = Admin::SetGuards(Guards { funding_depth: Atoms(1), ..Guards::default() });
         let guards = rules.guards_prices().then_some(any_size);
-        let setup = [listing, Admin::SetLimits(limits)].into_iter().chain(guards);
+        let setup = [listing, Admin::SetLimits(limits)]
+            .into_iter()
+            .chain(guards)
+            .chain(in_log_order(rules, MARKET));
         venue.send(AccountId::VENUE, setup.map(admin));
         for number in 1..=accounts {
             let open = Admin::OpenAccount { owners: vec![key(number)], deposit: FUNDS };

@@ -1,19 +1,26 @@
 //! Released rules give what their release gave, on more logs than a fingerprint has time for.
 //!
-//! The reference model has only the newest rules, so these recordings hold the earlier ones. They
-//! are the model's random histories and its cases at the limits, as of rules 2. Some begin under
-//! rules 1 and activate rules 2. `digests.txt` has what commit `d5e6dfa` gave for each.
+//! The reference model has only the newest rules, so these recordings hold the earlier ones. Each
+//! release's are its model's random histories, and cases that reach its bounds on work. Some begin
+//! under earlier rules and activate that release's. The text files have what the release gave.
 
 use kestrel_types::*;
 
-#[test]
-fn stored_logs_replay_as_they_did() {
-    let bytes = zstd::decode_all(&include_bytes!("logs.zst")[..]).unwrap();
-    let logs: Vec<Vec<Entry>> = codec::decode(&bytes).unwrap();
-    let digests: Vec<&str> = include_str!("digests.txt").lines().collect();
-    assert_eq!(logs.len(), digests.len());
-    for (at, log) in logs.into_iter().enumerate() {
+fn replay(logs: &[u8], digests: &str) {
+    let logs: Vec<Vec<Entry>> = codec::decode(&zstd::decode_all(logs).unwrap()).unwrap();
+    assert_eq!(logs.len(), digests.lines().count());
+    for (at, (log, digest)) in logs.into_iter().zip(digests.lines()).enumerate() {
         let found = kestrel_machine::digest_of(Rules::FIRST, [log]);
-        assert_eq!(format!("{found:032x}"), digests[at], "log {at}: put the change behind a gate");
+        assert_eq!(format!("{found:032x}"), digest, "log {at}: put the change behind a gate");
     }
+}
+
+#[test]
+fn logs_of_d5e6dfa_replay_as_they_did() {
+    replay(include_bytes!("2.zst"), include_str!("2.txt"));
+}
+
+#[test]
+fn logs_of_83984e2_replay_as_they_did() {
+    replay(include_bytes!("3.zst"), include_str!("3.txt"));
 }

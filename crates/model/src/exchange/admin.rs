@@ -3,6 +3,7 @@
 use super::*;
 
 const MARKETS_MAX: usize = 4_096;
+const POSITION_CAP: i128 = 50_000_000 * MILLION;
 
 fn check_terms(terms: &MarketTerms) -> Result<(), Reject> {
     let MarketTerms { leverage_max, maintenance, backstop, taker_fee, .. } = *terms;
@@ -30,6 +31,13 @@ impl Exchange {
         AccountId(self.accounts.len() as u32 - 1)
     }
 
+    /// A venue on which nothing has happened gets today's limits.
+    pub fn adopt_default_limits(&mut self) {
+        if self.markets.is_empty() && self.accounts.len() == 1 && self.limits == Limits::default() {
+            (self.limits.open_orders_max, self.limits.ops_per_block_max) = (100_000, 10_000);
+        }
+    }
+
     pub(super) fn set_mark(&mut self, market: MarketId, price: Ticks) {
         self.market_mut(market).mark_time = self.now;
         self.market_mut(market).mark = price;
@@ -51,7 +59,7 @@ impl Exchange {
             }
             Admin::FundInsurance(amount) => {
                 check_amount(amount.0)?;
-                self.insurance += amount.0;
+                self.fund.untold += amount.0;
                 self.net_deposits += amount.0;
             }
             Admin::WithdrawFees(_) | Admin::PauseProgram { .. } => {
@@ -81,6 +89,11 @@ impl Exchange {
                 check_terms(&terms)?;
                 self.market_mut(market).spec.terms = terms;
             }
+            Admin::SetPositionCap { market, value } => {
+                self.check_market(market)?;
+                check_amount(value.0)?;
+                self.market_mut(market).position_cap = Some(value.0);
+            }
             Admin::SetLimits(limits) => {
                 let valid = limits.funding_interval >= Millis(1_000)
                     && limits.price_age_max >= Millis(1)
@@ -88,6 +101,14 @@ impl Exchange {
                     && limits.ops_per_block_max >= 1;
                 need(valid, Reject::SettingOutOfRange)?;
                 self.limits = limits;
+            }
+            Admin::HoldTakers { market, holds } => {
+                self.check_market(market)?;
+                self.market_mut(market).holds_takers = holds;
+            }
+            Admin::SetAccountLimits { account, limits } => {
+                self.check_account(account)?;
+                self.account_mut(account).limits = limits;
             }
             Admin::SetGuards(guards) => {
                 let valid = guards.jump.0.min(guards.band.0) >= 10_000
@@ -99,6 +120,14 @@ impl Exchange {
                 self.guards = guards;
             }
         }
+        self.fund.is_due |= matches!(
+            admin,
+            Admin::SetStatus { .. }
+                | Admin::SettleMarket { .. }
+                | Admin::SetTerms { .. }
+                | Admin::SetLimits(_)
+                | Admin::SetGuards(_)
+        );
         self.tell(operator, result);
         if let Some((account, amount)) = deposit {
             self.bring_in(account, amount.0, TransferReason::Deposit);
@@ -108,8 +137,9 @@ impl Exchange {
 
     pub fn withdraw_fees(&mut self, amount: i128, gas_fees: i128) -> Result<(), Reject> {
         check_amount(amount)?;
+        need(!self.fund.is_behind, Reject::LiquidationsPending)?;
         let stray = self.account(AccountId::VENUE).wallet.collateral;
-        need(amount <= stray + self.fees + gas_fees + self.insurance.min(0), Reject::CashShort)?;
+        need(amount <= stray + self.fees + gas_fees + self.insurance().min(0), Reject::CashShort)?;
         self.tell(AccountId::VENUE, Event::Done);
         self.bring_in(AccountId::VENUE, -stray.min(amount), TransferReason::Withdrawal);
         self.fees -= (amount - stray).max(0);
@@ -138,11 +168,16 @@ impl Exchange {
             mark_time: self.now,
             oracle: Default::default(),
             funding_is_due: false,
+            holds_takers: true,
+            last_exposed: OrderId(0),
             queues: Default::default(),
             funding_index: 0,
-            answered: (mark, 0),
+            cleared: (mark, 0),
+            last_fresh: mark,
+            position_cap: Some(POSITION_CAP),
             funding_rate: 0,
             samples: Vec::new(),
+            premium: None,
             last_trade: self.history.floor(),
             last_delta: self.history.floor(),
             published: Default::default(),

@@ -1,25 +1,12 @@
 //! The close of a block.
 
+use super::margin::signed;
 use super::matching::{Deal, Party};
 use super::*;
-use std::collections::VecDeque;
 
-const SWITCHES_MAX: usize = 1_000;
-const DOOMED_MAX: usize = 20_000;
-const DOOMED_TURN: usize = 250;
+const SWITCHES_WORK: usize = 1_000;
 const WIND_DOWN_MAX: usize = 5_000;
-const TRIGGER_WORK: u64 = 5_000;
-
-/// In one market, how often each account has fired, and its orders that are due with their places.
-type Due = BTreeMap<AccountId, (u32, VecDeque<(usize, Live)>)>;
-
-/// Whether an order fires as the mark rises to a level, and that level.
-fn firing(live: &Live) -> Option<(bool, i64)> {
-    live.extras.trigger.map(|trigger| match trigger {
-        Trigger::Stop(level) => (live.order.side == Side::Buy, level.0.into()),
-        Trigger::TakeProfit(level) => (live.order.side == Side::Sell, level.0.into()),
-    })
-}
+const FUNDING_LOOKS: usize = 1_000;
 
 impl Exchange {
     /// Ends a fast block, except for its book deltas.
@@ -27,19 +14,21 @@ impl Exchange {
         if time < self.now {
             self.step_back(time);
         }
-        self.dust = 0;
+        (self.dust, self.in_close) = (0, true);
         let (before, time) = (self.now, time.max(self.now));
         self.now = time;
         if self.accounts.len() > 1 {
-            self.program_time = Some(self.program_time.map_or(time, |it| it + Millis(BLOCK_MS)));
+            let first = time.max(self.furthest_time);
+            self.program_time = Some(self.program_time.map_or(first, |it| it + Millis(BLOCK_MS)));
         }
         self.let_jumps_stand(time - before);
-        self.answer_moves();
+        self.waterfall();
         self.fire_dead_man_switches();
         self.remove_doomed();
         self.remove_left_over();
         let items_left = self.wind_down();
         self.clear_leftovers();
+        self.market_ids().into_iter().for_each(|market| self.measure_premium(market));
         self.review_loss_limits();
         let crowded = self.close_payers_past_limits();
         self.sample_funding(&crowded);
@@ -56,19 +45,24 @@ impl Exchange {
                 funded.push(id);
             }
         }
-        self.answer_moves();
         self.keep_ledger(before, &funded);
-        self.liquidate_failing();
-        self.return_levies();
+        self.waterfall();
         self.release_settled(items_left);
+        self.resume_unfinished();
         self.fire_triggers();
+        self.tell_the_fund();
         self.end_close_of_marks();
+        for market in self.markets.iter_mut().filter(|it| it.holds_takers) {
+            market.last_exposed = OrderId(self.last_order);
+        }
         (self.steps, self.removals, self.exits, self.dust) = (0, 0, 0, 0);
-        self.accounts.iter_mut().for_each(|account| account.ops_in_block = 0);
+        self.accounts.iter_mut().for_each(|it| (it.ops_in_block, it.met_in_vain) = (0, 0));
+        self.in_close = false;
     }
 
     fn step_back(&mut self, to: Millis) {
         let from = std::mem::replace(&mut self.now, to);
+        self.furthest_time = self.furthest_time.max(from);
         let interval = self.limits.funding_interval.0;
         self.funding_is_prepaid |= from.0 / interval != to.0 / interval;
         let stale = i128::from(to.0) - i128::from(self.limits.price_age_max.0) - 1;
@@ -85,7 +79,7 @@ impl Exchange {
 
     /// The time as programs see it.
     pub fn program_time(&self) -> Millis {
-        self.program_time.unwrap_or(self.now)
+        self.program_time.unwrap_or(self.now.max(self.furthest_time))
     }
 
     fn fire_dead_man_switches(&mut self) {
@@ -93,7 +87,12 @@ impl Exchange {
         let armed = armed.filter_map(|who| Some((self.account(who).dead_man?, who)));
         let mut due: Vec<_> = armed.filter(|(at, _)| *at <= self.now).collect();
         due.sort();
-        for (_, who) in due.into_iter().take(SWITCHES_MAX) {
+        let mut spent = 0;
+        for (_, who) in due {
+            if spent >= SWITCHES_WORK {
+                return;
+            }
+            spent += 1 + self.stake_count(who) / 32;
             self.account_mut(who).dead_man = None;
             self.cancel_all(who, RemoveReason::DeadMan, |_| true);
         }
@@ -101,25 +100,6 @@ impl Exchange {
 
     pub(super) fn all_orders(&self) -> impl Iterator<Item = &Live> {
         self.accounts.iter().flat_map(|account| account.orders.values())
-    }
-
-    fn remove_doomed(&mut self) {
-        let first = std::mem::take(&mut self.next_doomed);
-        let stake = |live: &Live| (live.owner, live.order.market);
-        let mut doomed: Vec<_> = self.all_orders().filter_map(|l| Some((*l, l.doom?))).collect();
-        doomed.sort_by_key(|(live, _)| (stake(live) < first, stake(live), live.id));
-        let mut turns: VecDeque<_> = doomed.chunk_by(|a, b| stake(&a.0) == stake(&b.0)).collect();
-        let mut left = DOOMED_MAX;
-        while let Some(orders) = turns.pop_front() {
-            if left == 0 {
-                self.next_doomed = stake(&orders[0].0);
-                return;
-            }
-            let (now, later) = orders.split_at(orders.len().min(DOOMED_TURN).min(left));
-            now.iter().for_each(|&(live, reason)| self.remove(live, reason));
-            left -= now.len();
-            turns.extend((!later.is_empty()).then_some(later));
-        }
     }
 
     /// Returns how many items it could still have done.
@@ -154,102 +134,56 @@ impl Exchange {
         self.market(market).status == MarketStatus::Open && self.is_trusted(market)
     }
 
-    /// The price at which a side has depth enough for a funding sample.
-    fn deep_price(&self, id: MarketId, side: Side) -> Option<Ticks> {
-        let (market, mut lots) = (self.market(id), 0);
-        let depth = self.guards.funding_depth.0;
-        self.queue(id, side).take(1_000).find_map(|live| {
-            lots += live.counted_lots();
-            (market.value(lots, market.mark) >= depth).then_some(live.order.price)
-        })
+    /// The price at which a side has depth enough through the mark for a funding sample.
+    fn deep_price(&mut self, id: MarketId, side: Side) -> Option<Ticks> {
+        let (mark, depth) = (self.market(id).mark, self.guards.funding_depth.0);
+        let mut wanted = ceil(depth, self.market(id).value(1, mark));
+        let is_through =
+            |it: &Live| signed(side, i128::from(it.order.price.0) - i128::from(mark.0)) > 0;
+        let is_exposed =
+            |it: &Live| !self.market(id).holds_takers || it.id <= self.market(id).last_exposed;
+        let queue: Vec<Live> =
+            self.queue(id, side).take_while(is_through).filter(is_exposed).collect();
+        let (mut added, mut looks) = (BTreeMap::<AccountId, i128>::new(), 0..FUNDING_LOOKS);
+        for live in queue {
+            let Some(live) = self.as_it_is(&live).filter(|it| !it.is_passed_over()) else {
+                continue;
+            };
+            looks.next()?;
+            let (lots, added) =
+                (live.counted_lots().min(wanted), added.entry(live.owner).or_default());
+            let deal = Deal { market: id, price: live.order.price, lots: lots + *added };
+            if lots == 0 || *added > 0 && self.would_pull_quotes(live, *added) {
+                continue;
+            } else if let Some(reason) = self.unfitness(live, deal) {
+                self.remove_unfit(live, deal, reason);
+            } else if lots == wanted {
+                return Some(deal.price);
+            } else {
+                (*added, wanted) = (deal.lots, wanted - lots);
+            }
+        }
+        None
     }
 
-    pub(super) fn premium(&self, market: MarketId) -> Option<i128> {
-        let mark = i128::from(self.market(market).mark.0);
-        let [bid, ask] = [Side::Buy, Side::Sell]
-            .map(|side| self.deep_price(market, side).map_or(mark, |price| price.0.into()));
-        let premium = ((bid - mark).max(0) - (mark - ask).max(0)) * MILLION / mark;
-        self.is_live(market).then_some(premium.clamp(-40_000, 40_000))
+    /// Sets what a market's book gives as a sample, until it is measured again.
+    pub(super) fn measure_premium(&mut self, market: MarketId) {
+        self.market_mut(market).premium = self.is_live(market).then(|| {
+            let mark = i128::from(self.market(market).mark.0);
+            let [bid, ask] = [Side::Buy, Side::Sell]
+                .map(|side| self.deep_price(market, side).map_or(mark, |price| price.0.into()));
+            ((bid + ask - 2 * mark) * MILLION / mark).clamp(-40_000, 40_000)
+        });
+        self.clear_leftovers();
     }
 
     fn sample_funding(&mut self, crowded: &[MarketId]) {
         for market in self.market_ids() {
-            let premium =
-                self.premium(market).map(|it| if crowded.contains(&market) { 0 } else { it });
+            let premium = self
+                .market(market)
+                .premium
+                .map(|it| if crowded.contains(&market) { 0 } else { it });
             self.market_mut(market).samples.extend(premium);
-        }
-    }
-
-    /// A market's orders that wait for a trigger, in firing order.
-    fn waiting(&self, market: MarketId) -> Vec<Live> {
-        let orders = self.all_orders().filter(|live| live.order.market == market);
-        let mut waiting: Vec<Live> =
-            orders.filter(|live| firing(live).is_some()).copied().collect();
-        waiting.sort_by_key(|live| {
-            firing(live).map(|(up, level)| (!up, if up { level } else { -level }, live.id))
-        });
-        waiting
-    }
-
-    fn fire_triggers(&mut self) {
-        let first = std::mem::take(&mut self.next_to_trigger);
-        let mut markets = self.market_ids();
-        markets.retain(|&market| self.is_live(market));
-        markets.sort_by_key(|&market| market < first);
-        let mut turns: VecDeque<_> = markets.into_iter().map(|id| self.due(id)).collect();
-        let mut spent = 0;
-        while let Some(mut due) = turns.pop_front() {
-            // An earlier one's fills may have removed or doomed any of them.
-            let now = |live: &Live| self.find(live.owner, &OrderRef::Id(live.order.client_id));
-            for (_, orders) in due.values_mut() {
-                while orders.pop_front_if(|it| now(&it.1).is_none()).is_some() {}
-            }
-            let next = due.values_mut().filter(|(_, orders)| !orders.is_empty());
-            let Some((fired, orders)) = next.min_by_key(|(fired, orders)| (*fired, orders[0].0))
-            else {
-                continue;
-            };
-            let live = orders.pop_front().and_then(|it| now(&it.1)).expect("it is live");
-            if spent >= TRIGGER_WORK {
-                self.next_to_trigger = live.order.market;
-                return;
-            }
-            let steps = self.steps;
-            self.fire(live);
-            self.clear_leftovers();
-            spent += 1 + self.steps - steps;
-            *fired += 1;
-            turns.push_back(due);
-        }
-    }
-
-    fn due(&self, market: MarketId) -> Due {
-        let (mark, mut due) = (i64::from(self.market(market).mark.0), Due::new());
-        for (place, live) in self.waiting(market).into_iter().enumerate() {
-            if firing(&live).is_some_and(|(up, at)| if up { mark >= at } else { mark <= at }) {
-                due.entry(live.owner).or_default().1.push_back((place, live));
-            }
-        }
-        due
-    }
-
-    fn fire(&mut self, live: Live) {
-        if let Some(reason) = live.doomed() {
-            return self.remove(live, reason);
-        }
-        let Order { client_id, market, .. } = live.order;
-        let fired = Live { extras: OrderExtras { trigger: None, ..live.extras }, ..live };
-        let result = |order_id| Event::Triggered { client_id, market, order_id };
-        match self.enter(Some(live), fired, result) {
-            Ok(()) => {}
-            Err(Reject::WouldIncrease) => self.remove(live, RemoveReason::ReduceOnly),
-            Err(Reject::StalePrice) => {
-                self.remove(live, RemoveReason::StalePrice);
-            }
-            Err(Reject::MarginShort | Reject::PositionLimit) => {
-                self.remove(live, RemoveReason::MarginShort);
-            }
-            Err(_) => self.remove(live, RemoveReason::Unfilled),
         }
     }
 }

@@ -4,57 +4,94 @@ use super::margin::{Stake, signed};
 use super::matching::{Deal, Party};
 use super::*;
 
+const ORDERS_COSTED: usize = 64;
+
 impl Exchange {
-    /// What a stake may take for something that would leave it `free`, and itself needs `own`.
-    pub(super) fn backing(
-        &self,
-        who: AccountId,
-        market: MarketId,
-        free: i128,
-        own: i128,
-    ) -> Option<i128> {
+    /// The most that a stake may take, if it is isolated and not below maintenance.
+    fn may_take(&self, who: AccountId, market: MarketId, doubt: i128) -> Option<i128> {
         self.stake(who, market).isolated?;
-        let health = |pool| self.account(who).wallet.health(pool, &self.markets);
-        let (amount, now) = ((-free).min(own).max(0), health(Pool::Isolated(market)));
-        let spare = health(Pool::Cross).withdrawable(self.doubt(who, Pool::Cross).loss);
-        (now.equity >= now.maintenance && amount <= spare).then_some(amount)
+        let own = self.health(who, Pool::Isolated(market));
+        let spare = self.health(who, Pool::Cross).withdrawable(doubt);
+        (own.equity >= own.maintenance).then_some(spare)
     }
 
-    /// A fill's own margin, its loss against the mark, and its fee.
-    pub(super) fn own_cost(&self, party: Party, deal: Deal) -> i128 {
-        let (market, lots) = (self.market(deal.market), signed(party.side, deal.lots));
-        let alone = Stake { lots, open: [0; 2], ..self.stake(party.who, deal.market) };
-        let loss = market.value(lots, deal.price) - market.value(lots, market.mark);
-        alone.initial(market) + loss + self.fee(party, deal)
+    /// Whether a stake could take what it lacks of `free`, up to `most`, with this loss in doubt for the cross pool.
+    pub(super) fn could_take(
+        &self,
+        (who, id): (AccountId, MarketId),
+        free: i128,
+        most: i128,
+        doubt: i128,
+    ) -> bool {
+        self.may_take(who, id, doubt).is_some_and(|spare| (-free).min(most) <= spare)
     }
 
-    pub(super) fn back_order(&mut self, live: Live, amount: i128) {
-        let (who, market) = (live.owner, live.order.market);
-        let stake = self.account_mut(who).wallet.stake_mut(market);
-        stake.is_self_funded |= stake.lots == 0 && stake.isolated == Some(0);
-        if !live.order.tif.is_immediate() {
-            self.isolate(who, market, amount);
-            self.vacated.push((who, market));
-        }
+    fn own_margin(&self, who: AccountId, market: MarketId, lots: i128) -> i128 {
+        Stake { lots, open: [0; 2], ..self.stake(who, market) }.initial(self.market(market))
     }
 
-    pub(super) fn back_fill(&mut self, party: Party, deal: Deal) {
+    /// The own margin of so many lots, and a fill's loss against the mark and its fee.
+    pub(super) fn with_loss_and_fee(&self, lots: i128, party: Party, deal: Deal) -> i128 {
+        let loss = self.market(deal.market).overpaid(signed(party.side, deal.lots), deal.price);
+        self.own_margin(party.who, deal.market, lots) + loss + self.fee(party, deal)
+    }
+
+    fn cost(&self, live: Live) -> i128 {
+        let Order { market, side, price, .. } = live.order;
+        self.market(market).overpaid(signed(side, live.counted_lots()), price).max(0)
+    }
+
+    fn maker_fee_at_mark(&self, market: MarketId, lots: i128) -> i128 {
+        let market = self.market(market);
+        share(market.value(lots, market.mark), market.spec.terms.maker_fee).max(0)
+    }
+
+    fn orders_need(&self, who: AccountId, market: MarketId) -> i128 {
+        let stake = self.stake(who, market);
+        let margin = stake.initial(self.market(market)) - self.own_margin(who, market, stake.lots);
+        let newest = self.orders_in(who, market).into_iter().rev().take(ORDERS_COSTED);
+        let costs: i128 = newest.map(|live| self.cost(live)).sum();
+        margin + self.maker_fee_at_mark(market, stake.open[0] + stake.open[1]) + costs
+    }
+
+    /// Follows a taker's fill that did not only shrink its position.
+    pub(super) fn take_for_fill(&mut self, party: Party, deal: Deal) {
         if self.stake(party.who, deal.market).isolated.is_some() {
-            let health =
-                self.account(party.who).wallet.health(Pool::Isolated(deal.market), &self.markets);
-            let amount = (-health.free()).min(self.own_cost(party, deal));
+            let lack = -self.health(party.who, Pool::Isolated(deal.market)).free();
+            let amount = lack.min(self.with_loss_and_fee(deal.lots, party, deal));
             self.isolate(party.who, deal.market, amount.max(0));
         }
     }
 
-    pub(super) fn release(&mut self, who: AccountId, id: MarketId) {
-        let (stake, market, pool) = (self.stake(who, id), self.market(id), Pool::Isolated(id));
-        let Some(collateral) = stake.isolated.filter(|_| stake.is_self_funded) else { return };
-        let for_orders = stake.initial(market) - Stake { open: [0; 2], ..stake }.initial(market);
-        let at_entry = ceil(stake.cost.abs(), stake.leverage_in(market).into());
-        let free = self.account(who).wallet.health(pool, &self.markets).free();
-        let amount = (collateral - at_entry - for_orders).min(free - self.doubt(who, pool).loss);
-        self.isolate(who, id, -amount.max(0));
+    /// Follows an order's coming to rest.
+    pub(super) fn borrow_for(&mut self, live: Live) {
+        let (who, id, lots) = (live.owner, live.order.market, live.counted_lots());
+        let Some(spare) = self.may_take(who, id, self.doubt(who, Pool::Cross).loss) else { return };
+        let (stake, need) = (self.stake(who, id), self.orders_need(who, id));
+        let equity = self.health(who, Pool::Isolated(id)).equity;
+        let lack = self.own_margin(who, id, stake.lots) + need - equity;
+        let own =
+            self.own_margin(who, id, lots) + self.maker_fee_at_mark(id, lots) + self.cost(live);
+        let amount = lack.min(own).min(need - stake.borrowed).min(spare).max(0);
+        self.account_mut(who).wallet.stake_mut(id).borrowed += amount;
+        self.isolate(who, id, amount);
+    }
+
+    /// Keeps for good what the orders no longer need.
+    pub(super) fn keep_what_is_spare(&mut self, who: AccountId, market: MarketId) {
+        if let borrowed @ 1.. = self.stake(who, market).borrowed {
+            let still = borrowed.min(self.orders_need(who, market));
+            self.account_mut(who).wallet.stake_mut(market).borrowed = still;
+        }
+    }
+
+    pub(super) fn give_back(&mut self, who: AccountId, id: MarketId) {
+        let (stake, pool) = (self.stake(who, id), Pool::Isolated(id));
+        let Some(collateral) = stake.isolated.filter(|_| stake.borrowed > 0) else { return };
+        let (health, need) = (self.health(who, pool), self.orders_need(who, id));
+        let spare = health.equity - self.doubt(who, pool).loss - health.backstop - need;
+        self.isolate(who, id, -(stake.borrowed - need).min(collateral).min(spare).max(0));
+        self.keep_what_is_spare(who, id);
     }
 
     /// Moves collateral from the cross pool, or back if it is negative.

@@ -12,7 +12,18 @@ pub struct Round {
     funding_is_due: bool,
     balances_are_due: bool,
     /// Each market's mark at the last close.
-    marks: Vec<Ticks>,
+    pub marks: Vec<Ticks>,
+    /// Whether the next close counts as a day's first.
+    pub opens_day: bool,
+}
+
+impl Round {
+    /// Errand 0 is funding alone, and 1 has balances too.
+    pub fn inherited((running, due, opens_day): (Option<(u8, usize)>, Option<u8>, bool)) -> Self {
+        let running = running.map(|(errand, next)| (next, errand == 1));
+        let (funding_is_due, balances_are_due) = (due.is_some(), due == Some(1));
+        Self { running, funding_is_due, balances_are_due, marks: Vec::new(), opens_day }
+    }
 }
 
 impl Exchange {
@@ -48,7 +59,8 @@ impl Exchange {
     }
 
     pub(super) fn keep_ledger(&mut self, before: Millis, funded: &[MarketId]) {
-        let is_new_day = before.0 > 0 && self.now.0 / DAY_MS > before.0 / DAY_MS;
+        let is_new_day = std::mem::take(&mut self.round.opens_day)
+            || before.0 > 0 && self.now.0 / DAY_MS > before.0 / DAY_MS;
         let mut news = Vec::new();
         for id in self.market_ids() {
             let (market, told) = (self.market(id), self.round.marks.get(usize::from(id.0)));

@@ -6,19 +6,24 @@ const EXITS_MAX: usize = 2_500;
 const ACTION_EXITS_MAX: usize = 32;
 
 impl Exchange {
+    pub(super) fn exits_of(&self, who: AccountId, market: MarketId, side: Side) -> Vec<Live> {
+        let mut orders = self.orders_in(who, market);
+        orders.retain(|Live { order, .. }| order.reduce_only && order.side == side);
+        orders
+    }
+
+    pub(super) fn leave_over(&mut self, mut exit: Live) {
+        exit.doom.is_left_over = true;
+        self.account_mut(exit.owner).orders.insert(exit.order.client_id, exit);
+    }
+
     pub(super) fn clear_exits(&mut self) {
         for (who, market, side) in std::mem::take(&mut self.ended) {
-            let mut orders = self.orders_by_market(who);
-            orders.retain(|Live { order, .. }| {
-                order.reduce_only && order.market == market && order.side == side
-            });
-            for live in orders {
+            for live in self.exits_of(who, market, side) {
                 if self.exits < if self.in_action { ACTION_EXITS_MAX } else { EXITS_MAX } {
                     self.exits += 1;
-                    self.removals += u64::from(self.in_action);
                 } else {
-                    let doomed = Live { is_left_over: true, ..live };
-                    self.account_mut(who).orders.insert(live.order.client_id, doomed);
+                    self.leave_over(live);
                     continue;
                 }
                 self.remove(live, RemoveReason::ReduceOnly);
@@ -30,25 +35,24 @@ impl Exchange {
     pub(super) fn clear_leftovers(&mut self) {
         self.clear_exits();
         for (who, market) in std::mem::take(&mut self.vacated) {
-            let has_orders =
-                || self.account(who).orders.values().any(|it| it.order.market == market);
             let stake = self.stake(who, market);
-            if stake.isolated.is_some() && stake.lots == 0 && !has_orders() {
+            if stake.isolated.is_some() && stake.lots == 0 && !self.has_orders(who, market) {
                 self.return_isolated(who, market);
             } else {
-                self.release(who, market);
+                self.give_back(who, market);
             }
         }
     }
 
     pub(super) fn remove_left_over(&mut self) {
         let mut doomed: Vec<Live> =
-            self.all_orders().filter(|it| it.is_left_over).copied().collect();
+            self.all_orders().filter(|it| it.doom.is_left_over).copied().collect();
         doomed.sort_by_key(|live| (live.owner, live.order.market, live.order.side, live.id));
         doomed.into_iter().take(EXITS_MAX).for_each(|it| self.remove(it, RemoveReason::ReduceOnly));
     }
 
     fn return_isolated(&mut self, who: AccountId, market: MarketId) {
+        self.keep_what_is_spare(who, market);
         if let Some(amount @ 1..) = self.stake(who, market).isolated {
             self.isolate(who, market, -amount);
         }

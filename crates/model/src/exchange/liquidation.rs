@@ -1,136 +1,116 @@
-//! Liquidation, by the engine and by programs.
+//! Judging a pool, and closing one of its positions into the book or to the fund.
 
-use super::margin::Health;
+use super::margin::{Health, signed};
 use super::matching::{Deal, Party, Taker};
 use super::*;
 
-const ENGINE_WORK: i64 = 10_000;
-
 impl Exchange {
-    pub(super) fn liquidate_failing(&mut self) {
-        [false, true].into_iter().for_each(|is_wide| self.go_round(is_wide));
-        self.clear_leftovers();
-    }
-
-    fn go_round(&mut self, is_wide: bool) {
-        let (mut round, at) = (self.account_ids(), usize::from(is_wide));
-        if self.cursors[at] >= round.len() {
-            self.cursors[at] = 0;
-        }
-        round.rotate_left(self.cursors[at]);
-        let mut work = ENGINE_WORK;
-        for who in round {
-            if work <= 0 || !self.has_failing_pool(who) {
-                continue;
-            }
-            let stakes = self.stake_count(who) as i64;
-            if (stakes >= 32) != is_wide {
-                continue;
-            }
-            self.cursors[at] = who.0 as usize + 1;
-            for pool in self.pools(who) {
-                if self.is_failing(who, pool) {
-                    work -= 1;
-                    let Health { equity, backstop, .. } = self.standing_at_best(who, pool);
-                    if equity < backstop {
-                        self.liquidate_pool(who, pool, &mut work);
-                    }
-                }
-            }
-            work -= stakes / 8;
-        }
-    }
-
-    fn has_failing_pool(&self, who: AccountId) -> bool {
-        self.pools(who).into_iter().any(|pool| self.is_failing(who, pool))
-    }
-
-    pub fn failing_accounts(&self) -> u32 {
-        self.account_ids().into_iter().filter(|&who| self.has_failing_pool(who)).count() as u32
-    }
-
     pub(super) fn pools(&self, who: AccountId) -> Vec<Pool> {
         let stakes = self.account(who).wallet.stakes.iter();
         let isolated = stakes.filter_map(|(id, stake)| stake.isolated.map(|_| Pool::Isolated(*id)));
         [Pool::Cross].into_iter().chain(isolated).collect()
     }
 
+    /// A pool's totals at the marks, with no margin for positions in settled markets.
+    fn backing_open_markets(&self, who: AccountId, pool: Pool) -> Health {
+        let mut health = self.health(who, pool);
+        for id in self.account(who).wallet.positions(pool) {
+            let (market, lots) = (self.market(id), self.stake(who, id).lots.abs());
+            if market.status == MarketStatus::Settled {
+                health.maintenance -=
+                    share(market.value(lots, market.mark), market.spec.terms.maintenance);
+                health.backstop -=
+                    share(market.value(lots, market.mark), market.spec.terms.backstop);
+            }
+        }
+        health
+    }
+
+    /// The same, with each doubted position at its most favourable price seen.
+    pub(super) fn judged(&self, who: AccountId, pool: Pool) -> Health {
+        let health = self.backing_open_markets(who, pool);
+        Health { equity: health.equity + self.seen_doubt(who, pool).gain, ..health }
+    }
+
+    pub(super) fn is_bankrupt(&self, who: AccountId, pool: Pool) -> bool {
+        self.judged(who, pool).equity < 0
+    }
+
     pub(super) fn is_failing(&self, who: AccountId, pool: Pool) -> bool {
-        let health = self.health(who, pool);
+        let health = self.judged(who, pool);
         health.equity < health.backstop
     }
 
-    fn is_below_maintenance(&self, who: AccountId, pool: Pool) -> bool {
-        let health = self.standing_at_best(who, pool);
+    pub(super) fn is_below_maintenance(&self, who: AccountId, pool: Pool) -> bool {
+        let health = self.judged(who, pool);
         health.equity < health.maintenance
     }
 
-    fn liquidates(&self, market: MarketId) -> bool {
-        matches!(self.market(market).status, MarketStatus::Open | MarketStatus::CancelOnly)
+    /// How many accounts have a pool that fails at the marks, and at least 1 while work is left.
+    pub fn liquidations_pending(&self) -> u32 {
+        let fails = |who, pool| self.health(who, pool).equity < self.health(who, pool).backstop;
+        let accounts = self.account_ids().into_iter().filter(|who| Some(*who) != self.fund.account);
+        let failing = accounts.filter(|&who| self.pools(who).into_iter().any(|it| fails(who, it)));
+        (failing.count() as u32).max(self.fund.is_behind.into())
     }
 
-    fn liquidate_pool(&mut self, who: AccountId, pool: Pool, work: &mut i64) {
-        let wallet = self.account(who).wallet.clone();
-        self.cancel_all(who, RemoveReason::Liquidation, |market| wallet.pool_of(market) == pool);
-        let mut markets = wallet.positions(pool);
-        markets.retain(|&market| self.liquidates(market) && self.is_trusted(market));
-        for &market in &markets {
-            if *work <= 0 || !self.is_below_maintenance(who, pool) {
-                break;
-            }
-            let steps = self.steps;
-            self.insurance += self.close_into_book(who, market, *work as u64);
-            *work -= 1 + (self.steps - steps) as i64;
-            while *work > 0 && self.deficit(who, pool) > 0 && self.stake(who, market).lots != 0 {
-                *work -= 1;
-                self.deleverage(who, market);
-            }
-        }
-        if markets.iter().all(|&market| self.stake(who, market).lots == 0) {
-            self.insure(who, pool, self.deficit(who, pool));
-        }
-        self.clear_exits();
-    }
-
-    fn deficit(&self, who: AccountId, pool: Pool) -> i128 {
-        (-self.standing_at_best(who, pool).equity).max(0)
+    pub(super) fn closable_positions(&self, who: AccountId, pool: Pool) -> Vec<MarketId> {
+        let mut markets = self.account(who).wallet.positions(pool);
+        markets
+            .retain(|&id| self.is_trusted(id) && self.market(id).status != MarketStatus::Settled);
+        markets
     }
 
     pub(super) fn closing_side(&self, who: AccountId, market: MarketId) -> Side {
         if self.stake(who, market).lots > 0 { Side::Sell } else { Side::Buy }
     }
 
-    /// Returns the fee that the pool paid.
-    fn close_into_book(&mut self, who: AccountId, id: MarketId, steps: u64) -> i128 {
+    /// The order that closes a position at most so many ticks through the mark.
+    pub(super) fn closing(&self, who: AccountId, market: MarketId, ticks: i128) -> Taker {
+        let side = self.closing_side(who, market);
+        let limit = self.market(market).off_the_mark(signed(side, ticks));
+        Taker { who, market, side, limit, client_id: None }
+    }
+
+    /// Closes a position within its cushion, by `close`, which gives the value that it traded.
+    /// Returns the fee that the pool then paid.
+    pub(super) fn liquidate_by(
+        &mut self,
+        who: AccountId,
+        id: MarketId,
+        close: impl FnOnce(&mut Self, Taker) -> i128,
+    ) -> i128 {
         let (pool, market) = (self.account(who).wallet.pool_of(id), self.market(id).clone());
-        let (before, side) = (self.health(who, pool), self.closing_side(who, id));
-        let held = self.stake(who, id).lots.abs();
+        let (before, held) = (self.backing_open_markets(who, pool), self.stake(who, id).lots.abs());
         let value = market.value(held, market.mark);
         let others = before.maintenance - share(value, market.spec.terms.maintenance);
         let ticks = before.cushion(others, value) / market.value(held, Ticks(1));
-        let limit = i128::from(market.mark.0) + margin::signed(side, ticks);
-        let limit = Ticks(limit.clamp(1, price_max(&market.spec)) as u32);
-        let sweep = self.sweep(Taker { who, market: id, side, limit, client_id: None }, steps);
+        let traded = close(self, self.closing(who, id, ticks));
 
-        let (after, closed) = (self.health(who, pool), held - self.stake(who, id).lots.abs());
+        let after = self.backing_open_markets(who, pool);
+        let closed = held - self.stake(who, id).lots.abs();
         let cushion = before.cushion(after.maintenance, market.value(closed, market.mark));
         let kept = (before.equity - cushion).max(0);
-        let fee = share(sweep.value, market.spec.terms.liquidation_fee);
-        let fee = fee.min(after.equity - kept).max(0);
+        let fee = share(traded, market.spec.terms.liquidation_fee).min(after.equity - kept).max(0);
         self.transfer(who, pool, -fee, TransferReason::LiquidationFee(id));
         self.note(who, Effect::Credit { market: Some(id), amount: -fee });
         fee
     }
 
-    fn deleverage(&mut self, who: AccountId, market: MarketId) {
-        let side = self.closing_side(who, market);
-        let other = self.first_ranked(market, side.opposite()).expect("positions sum to zero");
-        let lots = self.stake(who, market).lots.abs().min(self.stake(other, market).lots.abs());
-        self.trade(
-            Party { who: other, side: side.opposite(), kind: FillKind::Deleveraged, order: None },
-            Party { who, side, kind: FillKind::Liquidated, order: None },
-            Deal { market, price: self.market(market).mark, lots },
-        );
+    /// The fund takes a position at its limit, as far as it has room. Returns the value traded.
+    pub(super) fn take_over(&mut self, Taker { who, market, side, limit, .. }: Taker) -> i128 {
+        let fund = self.fund.account.unwrap_or_else(|| self.open_account());
+        self.fund.account = Some(fund);
+        let room = OPEN_INTEREST_MAX + signed(side, self.stake(fund, market).lots);
+        let lots = self.stake(who, market).lots.abs().min(room);
+        if lots > 0 {
+            self.trade(
+                Party { who: fund, side: side.opposite(), kind: FillKind::Takeover, order: None },
+                Party { who, side, kind: FillKind::Liquidated, order: None },
+                Deal { market, price: limit, lots },
+            );
+        }
+        self.market(market).value(lots, limit)
     }
 
     /// The largest of the positions that close on `side`.
@@ -147,7 +127,7 @@ impl Exchange {
         market: MarketId,
     ) -> Result<(), Reject> {
         self.check_liquidatable(who, market)?;
-        let fee = self.close_into_book(who, market, self.steps_allowed());
+        let fee = self.liquidate_by(who, market, |it, all| it.sweep(all, it.steps_allowed()).value);
         self.transfer(program, Pool::Cross, fee, TransferReason::LiquidationReward(who));
         self.note(program, Effect::Credit { market: None, amount: fee });
         self.clear_leftovers();
@@ -158,14 +138,18 @@ impl Exchange {
         self.market_ids().into_iter().any(|market| self.check_liquidatable(who, market).is_ok())
     }
 
-    fn check_liquidatable(&self, who: AccountId, market: MarketId) -> Result<(), Reject> {
+    pub fn check_liquidatable(&self, who: AccountId, market: MarketId) -> Result<(), Reject> {
         self.check_account(who)?;
         self.check_market(market)?;
         let pool = self.account(who).wallet.pool_of(market);
-        let holds = self.stake(who, market).lots != 0;
-        need(holds && self.is_below_maintenance(who, pool), Reject::NotLiquidatable)?;
-        need(self.liquidates(market), Reject::MarketNotOpen)?;
-        need(self.is_trusted(market), Reject::StalePrice)?;
-        Ok(())
+        let holds = self.stake(who, market).lots != 0 && Some(who) != self.fund.account;
+        let is_weak = || self.is_below_maintenance(who, pool) && !self.is_bankrupt(who, pool);
+        need(holds && is_weak(), Reject::NotLiquidatable)?;
+        let status = self.market(market).status;
+        need(
+            matches!(status, MarketStatus::Open | MarketStatus::CancelOnly),
+            Reject::MarketNotOpen,
+        )?;
+        need(self.is_trusted(market), Reject::StalePrice)
     }
 }

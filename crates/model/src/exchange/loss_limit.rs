@@ -14,15 +14,25 @@ pub struct Meter {
     owed: i128,
     limit: i128,
     low: Option<i128>,
-    is_past: bool,
+}
+
+impl Meter {
+    pub fn inherited(row: (i128, i128, i128, Option<i128>, bool)) -> Self {
+        let (lost, owed, limit, low, _) = row;
+        Self { lost, owed, limit, low }
+    }
 }
 
 impl Market {
-    /// What the next funding would cost so many lots, with perhaps one more sample.
-    fn funding_due(&self, lots: i128, more: Option<i128>) -> i128 {
+    /// The rate that the samples give, with perhaps one more.
+    fn next_rate(&self, more: Option<i128>) -> i128 {
         let samples: Vec<i128> = self.samples.iter().copied().chain(more).collect();
-        let rate = samples.iter().sum::<i128>().checked_div(8 * samples.len() as i128);
-        ceil(self.value(lots, self.mark) * rate.unwrap_or(0), MILLION).max(0)
+        samples.iter().sum::<i128>().checked_div(8 * samples.len() as i128).unwrap_or(0)
+    }
+
+    /// What the next funding would cost so many lots.
+    fn funding_due(&self, lots: i128) -> i128 {
+        ceil(self.value(lots, self.mark) * self.next_rate(None), MILLION).max(0)
     }
 
     /// What buying at a price costs against the mark.
@@ -50,12 +60,35 @@ impl Exchange {
         self.account(who).wallet.positions(Pool::Cross)
     }
 
+    fn unpaid_funding(&self, who: AccountId) -> i128 {
+        let stakes = self.account(who).wallet.stakes.iter();
+        stakes.map(|(id, it)| (-it.funding(self.market(*id))).max(0)).sum()
+    }
+
+    /// What an account's positions owe of funding so far and at the next, with these further samples.
+    fn owes(&self, who: AccountId, samples: &BTreeMap<MarketId, i128>) -> i128 {
+        let owes = |id: MarketId| {
+            let (market, stake) = (self.market(id), self.stake(who, id));
+            let (sign, rate) = (stake.lots.signum(), market.next_rate(samples.get(&id).copied()));
+            let so_far = sign * (market.funding_index - stake.funding_index);
+            let next = (sign * rate).max(0) * market.value(1, market.mark);
+            pro_rata((so_far + next).max(0), stake.lots.abs(), MILLION)
+        };
+        self.positions_of(who).into_iter().map(owes).sum()
+    }
+
+    fn premiums(&self) -> BTreeMap<MarketId, i128> {
+        self.market_ids()
+            .into_iter()
+            .filter_map(|id| Some((id, self.market(id).premium?)))
+            .collect()
+    }
+
     pub fn figures(&self, who: AccountId) -> Figures {
         let info = self.account_info(who).expect("a program has an account");
         let worth = self.worth(&info);
         let stakes =
             || self.account(who).wallet.stakes.iter().map(|(id, it)| (self.market(*id), it));
-        let unpaid: i128 = stakes().map(|(market, it)| it.funding(market).min(0)).sum();
         Figures {
             cash: 0,
             collateral: info.collateral.0,
@@ -65,8 +98,8 @@ impl Exchange {
             worst: worth.worst.0,
             notional: worth.notional.0,
             exposure: stakes().map(|(market, it)| market.value(it.exposure(), market.mark)).sum(),
-            lost: self.account(who).meter.map_or(0, |meter| meter.lost - unpaid),
-            funding_due: stakes().map(|(market, it)| market.funding_due(it.lots, None)).sum(),
+            lost: self.account(who).meter.map_or(0, |meter| meter.lost + self.unpaid_funding(who)),
+            funding_due: stakes().map(|(market, it)| market.funding_due(it.lots)).sum(),
             largest: stakes().map(|(_, it)| it.lots.abs()).max().unwrap_or(0) as u64,
             orders: info.open_orders,
             markets: info.positions.len() as u16,
@@ -97,14 +130,16 @@ impl Exchange {
         let (market, held) = (self.market(deal.market), self.stake(party.who, deal.market).lots);
         let bought = signed(party.side, deal.lots);
         meter.lost += (market.overpaid(bought, deal.price) + self.fee(party, deal)).max(0);
-        meter.owed +=
-            (market.funding_due(held + bought, None) - market.funding_due(held, None)).max(0);
+        meter.owed += (market.funding_due(held + bought) - market.funding_due(held)).max(0);
         Some(meter)
     }
 
     pub(super) fn passes_loss_limit(&self, maker: Party, deal: Deal) -> bool {
         let meters = self.account(maker.who).meter.zip(self.meter_after(maker, deal));
-        meters.is_some_and(|(was, is)| is.lost + is.owed > is.limit.max(was.lost + was.owed))
+        meters.is_some_and(|(was, is)| {
+            let room = was.limit - was.lost - was.owed.max(self.unpaid_funding(maker.who));
+            is.lost + is.owed - was.lost - was.owed > room.max(0)
+        })
     }
 
     pub(super) fn meter_fill(&mut self, party: Party, deal: Deal) {
@@ -133,31 +168,33 @@ impl Exchange {
     }
 
     fn review(&mut self, who: AccountId) {
-        let owes = |id: MarketId| {
-            let (market, stake) = (self.market(id), self.stake(who, id));
-            market.funding_due(stake.lots, self.premium(id)) - stake.funding(market).min(0)
-        };
-        let owed = self.positions_of(who).into_iter().map(owes).sum();
+        let owed = self.owes(who, &self.premiums());
         let (lost, equity) = (self.figures(who).lost, self.health(who, Pool::Cross).equity);
         let meter = self.account_mut(who).meter.get_or_insert_default();
         if let Some(low) = meter.low.filter(|low| equity + lost < *low && lost < meter.limit) {
             let (left, is, was) = (meter.limit - lost, equity.max(0), (low - lost).max(1));
-            meter.limit =
-                lost + left.checked_mul(is).map_or_else(|| left / was * is, |it| it / was);
+            meter.limit = lost + left - pro_rata(left, was - is, was);
         }
         meter.low = Some(meter.low.unwrap_or(i128::MAX).min(equity + lost));
-        (meter.owed, meter.is_past) = (owed, meter.lost + owed > meter.limit);
+        meter.owed = owed;
     }
 
     /// Gives the markets in which a position was left paying, for want of work or steps.
     pub(super) fn close_payers_past_limits(&mut self) -> Vec<MarketId> {
-        let (mut work, mut crowded) = (0, Vec::new());
-        for id in self.market_ids() {
+        let (mut work, mut crowded, taken) = (0, Vec::new(), self.premiums());
+        for (&id, premium) in taken.iter().filter(|(_, premium)| **premium != 0) {
             for who in self.account_ids() {
-                let pays = self.account(who).meter.is_some_and(|it| it.is_past)
-                    && self.premium(id).unwrap_or(0) * self.stake(who, id).lots > 0;
-                work += usize::from(pays);
-                if pays && (work > PAYERS_MAX || self.runs_out_closing(who, id)) {
+                let is_past = |meter: Meter| meter.lost + self.owes(who, &taken) > meter.limit;
+                if premium * self.stake(who, id).lots <= 0
+                    || !self.account(who).meter.is_some_and(is_past)
+                {
+                    continue;
+                }
+                if self.market(id).premium.unwrap_or(0) * premium <= 0 {
+                    break;
+                }
+                work += 1;
+                if work > PAYERS_MAX || self.runs_out_closing(who, id) {
                     crowded.push(id);
                     break;
                 }
@@ -167,15 +204,11 @@ impl Exchange {
     }
 
     fn runs_out_closing(&mut self, who: AccountId, id: MarketId) -> bool {
-        let meter = self.account_mut(who).meter.get_or_insert_default();
-        meter.is_past = meter.lost + meter.owed > meter.limit;
-        if !meter.is_past {
-            return false;
-        }
         self.cancel_all(who, RemoveReason::LossLimit, |market| market == id);
         let (lots, first) = (self.stake(who, id).lots, self.events.len());
         let better = i128::from(self.market(id).mark.0) + lots.signum();
         self.close_some(who, id, lots.abs(), Ticks(better as u32));
+        self.measure_premium(id);
         self.events[first..].iter().any(|(_, event)| {
             matches!(event, Event::Removed { reason: RemoveReason::WorkLimit, .. })
         })

@@ -2,7 +2,7 @@
 
 use super::*;
 
-const CUSHION_MAX: Ppm = Ppm(50_000);
+pub const CUSHION_MAX: Ppm = Ppm(50_000);
 
 /// An account's money and stakes: all that margin depends on.
 #[derive(Clone, Debug, Default)]
@@ -22,8 +22,8 @@ pub struct Stake {
     pub isolated: Option<i128>,
     /// The funding paid out in all, since the position was opened, and since its last fill.
     pub funded: [i128; 3],
-    /// Whether it funded itself from nothing, and has not been adjusted since.
-    pub is_self_funded: bool,
+    /// The part of its isolated collateral that it may give back when orders go.
+    pub borrowed: i128,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -197,10 +197,11 @@ impl Exchange {
         let mut wallet = self.account(who).wallet.clone();
         let before = wallet.stake(id);
         if before.isolated.is_some() != (mode == MarginMode::Isolated) {
-            let has_orders = self.account(who).orders.values().any(|live| live.order.market == id);
+            let has_orders = self.has_orders(who, id);
             let collateral = before.isolated.unwrap_or(0);
             need(before.lots == 0 && !has_orders && collateral >= 0, Reject::MarginMode)?;
             wallet.collateral += collateral;
+            wallet.stake_mut(id).borrowed = 0;
             wallet.stake_mut(id).isolated = (mode == MarginMode::Isolated).then_some(0);
         }
         wallet.stake_mut(id).leverage = Some(leverage);
@@ -227,7 +228,6 @@ impl Exchange {
         let wallet = &mut self.account_mut(who).wallet;
         wallet.collateral -= amount;
         *wallet.collateral_mut(Pool::Isolated(market)) += amount;
-        wallet.stake_mut(market).is_self_funded = false;
         Ok(())
     }
 }

@@ -2,6 +2,7 @@
 
 use super::margin::{Health, signed};
 use super::*;
+use std::collections::BTreeSet;
 
 const ORDER_STEPS: u64 = 1_000;
 const ORDER_STEPS_IN_A_FULL_BLOCK: u64 = 16;
@@ -23,6 +24,18 @@ pub struct Taker {
 pub struct Sweep {
     pub stopped: Option<RemoveReason>,
     pub value: i128,
+    /// The orders that it met, and those of them that it passed over on a doubted mark.
+    pub met: u64,
+    pub passed: u64,
+}
+
+/// What came of meeting one resting order.
+#[derive(PartialEq)]
+enum Meeting {
+    Removed,
+    Passed,
+    Traded(i128),
+    Stop(RemoveReason),
 }
 
 /// One side of a trade.
@@ -54,18 +67,23 @@ impl Party {
         Self { who: live.owner, side: live.order.side, kind, order: Some(live) }
     }
 
+    fn is_resting(&self) -> bool {
+        self.kind == FillKind::Maker && self.order.is_some()
+    }
+
     fn is_reduce_only(&self) -> bool {
         self.order.is_some_and(|live| live.order.reduce_only)
     }
 }
 
 impl Exchange {
-    /// The first order that an order on `side` would meet at this limit price.
-    pub(super) fn best_within(&self, market: MarketId, side: Side, limit: Ticks) -> Option<Live> {
-        self.within(market, side, limit).next()
-    }
-
-    fn within(&self, market: MarketId, side: Side, limit: Ticks) -> impl Iterator<Item = Live> {
+    /// The orders that an order on `side` reaches at this limit price.
+    pub(super) fn within(
+        &self,
+        market: MarketId,
+        side: Side,
+        limit: Ticks,
+    ) -> impl Iterator<Item = Live> {
         self.queue(market, side.opposite()).take_while(move |it| match side {
             Side::Buy => it.order.price <= limit,
             Side::Sell => it.order.price >= limit,
@@ -81,9 +99,9 @@ impl Exchange {
 
     pub(super) fn sweep(&mut self, incoming: Taker, steps: u64) -> Sweep {
         let Taker { who, market, side, limit, client_id } = incoming;
-        let last_step = self.steps + steps;
-        let mut value = 0;
-        let stopped = loop {
+        let (last_step, mut sweep) = (self.steps + steps, Sweep::default());
+        let mut passed = BTreeSet::new();
+        sweep.stopped = loop {
             let taker = match client_id.map(|id| self.find(who, &OrderRef::Id(id))) {
                 Some(Some(live)) => Party::with_order(live, FillKind::Taker),
                 None if self.stake(who, market).lots != 0 => {
@@ -95,59 +113,100 @@ impl Exchange {
                 break Some(RemoveReason::ReduceOnly);
             }
             let rests = taker.order.is_some_and(|live| !orders::is_immediate(&live.order));
-            let alive = self.within(market, side, limit).find(|it| it.doom.is_none());
-            let in_the_way = self.best_within(market, side, limit).filter(|_| rests);
-            let Some(resting) = alive.or(in_the_way) else { break None };
-            let maker = Party::with_order(resting, FillKind::Maker);
+            let mut reached = self.within(market, side, limit);
+            let alive = reached.find(|it| !it.is_passed_over() && !passed.contains(&it.id));
+            let in_the_way = self.within(market, side, limit).next();
+            let Some(resting) = alive.or(in_the_way.filter(|_| rests && passed.is_empty())) else {
+                break (!passed.is_empty()).then_some(RemoveReason::StalePrice);
+            };
+            drop(reached);
             if self.steps == last_step {
                 break Some(RemoveReason::WorkLimit);
             }
-            let price = resting.order.price.max(self.market(market).mark);
-            let offer = self.market(market).value(self.room(maker, market), price);
-            let is_dust = offer < ceil(self.guards.funding_depth.0, 1_000);
-            if is_dust && !self.in_action && self.dust < BLOCK_DUST {
+            let (is_dust, meeting) = (self.is_dust(resting), self.meet(taker, resting));
+            if (is_dust || meeting == Meeting::Passed) && !self.in_action && self.dust < BLOCK_DUST
+            {
                 self.dust += 1;
             } else {
                 self.steps += 1;
             }
-            let lots = self.room(taker, market).min(self.room(maker, market));
-            let closable = |party: Party| self.stake(party.who, market).closable(party.side);
-            let trusted = match self.trust(market) {
-                Trust::Stale => closable(taker).min(closable(maker)),
-                Trust::Jumping => 0,
-                _ => lots,
-            };
-            let deal = Deal { market, price: resting.order.price, lots: lots.min(trusted) };
-            if let Some(reason) = resting.doomed() {
-                self.remove(resting, reason);
-            } else if maker.who == who {
-                self.remove(resting, RemoveReason::SelfTrade);
-            } else if lots == 0 {
-                self.remove(resting, RemoveReason::ReduceOnly);
-            } else if deal.lots == 0 && self.trust(market) == Trust::Stale && closable(taker) > 0 {
-                self.remove(resting, RemoveReason::StalePrice);
-            } else if deal.lots == 0 {
-                break Some(RemoveReason::StalePrice);
-            } else if self.banded(resting.order) != deal.price {
-                self.remove(resting, RemoveReason::PriceBand);
-            } else if !self.can_afford(maker, deal) {
-                self.remove(resting, RemoveReason::MarginShort);
-            } else if self.passes_loss_limit(maker, deal) {
-                self.remove(resting, RemoveReason::LossLimit);
-            } else if taker.order.is_some() && !self.can_afford(taker, deal) {
-                break Some(RemoveReason::MarginShort);
-            } else {
-                value += self.market(market).value(deal.lots, deal.price);
-                self.trade(maker, taker, deal);
-                if let Some(left) = self.find(maker.who, &OrderRef::Id(resting.order.client_id))
-                    && maker.is_reduce_only()
-                    && self.stake(maker.who, market).lots == 0
-                {
-                    self.remove(left, RemoveReason::ReduceOnly);
-                }
+            sweep.met += 1;
+            match meeting {
+                Meeting::Removed => {}
+                Meeting::Passed => _ = passed.insert(resting.id),
+                Meeting::Traded(value) => sweep.value += value,
+                Meeting::Stop(reason) => break Some(reason),
             }
         };
-        Sweep { stopped, value }
+        Sweep { passed: passed.len() as u64, ..sweep }
+    }
+
+    fn is_dust(&self, resting: Live) -> bool {
+        let (id, maker) = (resting.order.market, Party::with_order(resting, FillKind::Maker));
+        let price = resting.order.price.max(self.market(id).mark);
+        let offer = self.market(id).value(self.room(maker, id), price);
+        resting.doomed().is_some() || offer < ceil(self.guards.funding_depth.0, 1_000)
+    }
+
+    fn meet(&mut self, taker: Party, resting: Live) -> Meeting {
+        let (market, maker) = (resting.order.market, Party::with_order(resting, FillKind::Maker));
+        let own = (maker.who == taker.who).then_some(RemoveReason::SelfTrade);
+        let idle = (self.room(maker, market) == 0).then_some(RemoveReason::ReduceOnly);
+        if let Some(reason) = resting.doomed().or(own).or(idle) {
+            self.remove(resting, reason);
+            return Meeting::Removed;
+        }
+        let may_trade = |party: Party| match self.trust(market) {
+            Trust::Fresh => self.room(party, market),
+            Trust::Stale => {
+                self.room(party, market).min(self.stake(party.who, market).closable(party.side))
+            }
+            Trust::Jumping | Trust::Halted => 0,
+        };
+        if may_trade(taker) == 0 {
+            return Meeting::Stop(RemoveReason::StalePrice);
+        }
+        let lots = may_trade(taker).min(may_trade(maker));
+        let deal = Deal { market, price: resting.order.price, lots };
+        match self.unfitness(resting, deal) {
+            Some(_) if !self.is_trusted(market) => return Meeting::Passed,
+            Some(reason) => {
+                self.remove_unfit(resting, deal, reason);
+                return Meeting::Removed;
+            }
+            None => {}
+        }
+        if taker.order.is_some() && !self.can_afford(taker, deal) {
+            let is_doubt = self.can_afford_in(taker, deal, |_| 0);
+            return Meeting::Stop(if is_doubt {
+                RemoveReason::StalePrice
+            } else {
+                RemoveReason::MarginShort
+            });
+        }
+        self.trade(maker, taker, deal);
+        self.count_towards_protection(resting, deal);
+        if let Some(left) = self.as_it_is(&resting)
+            && maker.is_reduce_only()
+            && self.stake(maker.who, market).lots == 0
+        {
+            self.remove(left, RemoveReason::ReduceOnly);
+        }
+        Meeting::Traded(self.market(market).value(deal.lots, deal.price))
+    }
+
+    /// Why a resting order cannot make this deal, if so.
+    pub(super) fn unfitness(&self, resting: Live, deal: Deal) -> Option<RemoveReason> {
+        let maker = Party::with_order(resting, FillKind::Maker);
+        if deal.lots == 0 {
+            Some(RemoveReason::StalePrice)
+        } else if !self.can_afford(maker, deal) {
+            Some(RemoveReason::MarginShort)
+        } else if self.passes_loss_limit(maker, deal) {
+            Some(RemoveReason::LossLimit)
+        } else {
+            (self.banded(resting.order) != deal.price).then_some(RemoveReason::PriceBand)
+        }
     }
 
     /// The most that a party can trade.
@@ -166,11 +225,20 @@ impl Exchange {
         match party.kind {
             FillKind::Maker => share(value, market.spec.terms.maker_fee),
             FillKind::Taker => share(value, market.spec.terms.taker_fee),
-            FillKind::Liquidated | FillKind::Deleveraged | FillKind::Settled => 0,
+            _ => 0,
         }
     }
 
     pub(super) fn can_afford(&self, party: Party, deal: Deal) -> bool {
+        self.can_afford_in(party, deal, |pool| self.doubt(party.who, pool).loss)
+    }
+
+    pub(super) fn could_afford_without_doubt(&self, resting: Live, deal: Deal) -> bool {
+        self.can_afford_in(Party::with_order(resting, FillKind::Maker), deal, |_| 0)
+    }
+
+    /// Whether a party can afford a deal with this loss in doubt for each of its pools.
+    fn can_afford_in(&self, party: Party, deal: Deal, doubt: impl Fn(Pool) -> i128) -> bool {
         let mut wallet = self.account(party.who).wallet.clone();
         let pool = wallet.pool_of(deal.market);
         let before = wallet.health(pool, &self.markets);
@@ -183,19 +251,29 @@ impl Exchange {
         let after = wallet.health(pool, &self.markets);
         let loss = before.equity - after.equity - self.fee(party, deal);
         let is_near = loss <= share(market.1.value(deal.lots, market.1.mark), Ppm(10_000));
-        let rests = party.kind == FillKind::Maker && party.order.is_some() && is_near;
-        let has_margin = after.free() >= if rests { 0 } else { self.doubt(party.who, pool).loss };
+        let sure = after.equity - if party.is_resting() && is_near { 0 } else { doubt(pool) };
+        let has_margin = sure >= after.initial
+            || party.is_resting() && pool != Pool::Cross && sure >= after.maintenance;
         if only_shrinks {
-            let doubt = if is_near { 0 } else { self.doubt(party.who, pool).loss };
+            let doubt = if is_near { 0 } else { doubt(pool) };
             let sure = Health { equity: before.equity - doubt, ..before };
             let cushion = sure.cushion(after.maintenance, market.1.value(deal.lots, market.1.mark));
-            has_margin || before.equity - after.equity <= cushion
+            has_margin
+                || before.equity - after.equity <= cushion && !self.is_bankrupt(party.who, pool)
         } else {
-            let position_max = market.1.spec.terms.position_max.0.into();
-            let is_backed = self
-                .backing(party.who, deal.market, after.free(), self.own_cost(party, deal))
-                .is_some();
-            (has_margin || is_backed) && wallet.stake(deal.market).lots.abs() <= position_max
+            let has_room = market.1.allows_position(wallet.stake(deal.market).lots.abs())
+                && (party.kind == FillKind::Maker
+                    || self.open_interest(deal.market) + deal.lots <= OPEN_INTEREST_MAX);
+            let most =
+                self.with_loss_and_fee(party.order.map_or(deal.lots, |it| it.lots()), party, deal);
+            let is_backed = !party.is_resting()
+                && self.could_take(
+                    (party.who, deal.market),
+                    after.free(),
+                    most,
+                    doubt(Pool::Cross),
+                );
+            (has_margin || is_backed) && has_room
         }
     }
 
@@ -240,12 +318,20 @@ impl Exchange {
             None if kind == FillKind::Liquidated => position.abs(),
             None => 0,
         } as u64);
-        order.inspect(|live| self.resize(*live, lots_left));
-        if deal.lots > closable {
-            self.back_fill(party, deal);
+        // What is left of a taker's order is not open until it rests.
+        let open = if party.is_resting() { lots_left } else { Lots::ZERO };
+        order.inspect(|live| self.resize(*live, open));
+        if deal.lots > closable && !party.is_resting() {
+            self.take_for_fill(party, deal);
+        }
+        self.keep_what_is_spare(who, market);
+        if let Some(live) = order.filter(|_| open < lots_left) {
+            self.insert(Live { order: Order { lots: lots_left, ..live.order }, ..live });
         }
         let fill = Fill {
             client_id: order.map(|live| live.order.client_id),
+            order_id: order.map(|live| live.id),
+            tag: order.and_then(|live| live.extras.tag),
             market,
             trade,
             side,

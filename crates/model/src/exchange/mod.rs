@@ -4,27 +4,33 @@
 //! it is needed, and work that may have to be taken back is done after saving a whole copy.
 
 mod admin;
-mod bankruptcy;
 mod close;
+mod dooms;
+mod inherit;
 mod isolated;
 mod ledger;
 mod leftovers;
 mod liquidation;
 mod loss_limit;
+mod making;
 mod margin;
 mod matching;
 mod orders;
+mod triggers;
 mod trust;
 mod unwind;
 mod views;
+mod waterfall;
 
 pub use views::Effect;
 
 use kestrel_types::*;
 use margin::{Pool, Wallet};
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 const MILLION: i128 = 1_000_000;
+const OPEN_INTEREST_MAX: i128 = 63 << 40;
 
 /// Accounts, markets and books.
 #[derive(Clone, Debug, Default)]
@@ -33,19 +39,24 @@ pub struct Exchange {
     pub now: Millis,
     /// Programs' time, from the first close at which there is an account.
     program_time: Option<Millis>,
+    /// The latest time from which it has stepped back. Programs' time starts no earlier.
+    furthest_time: Millis,
     funding_is_prepaid: bool,
+    inherited: inherit::Inherited,
     round: ledger::Round,
     pub limits: Limits,
     guards: Guards,
     accounts: Vec<Account>,
     markets: Vec<Market>,
     last_order: u64,
-    /// Where the liquidation engine starts among the accounts in few markets, and in many.
-    cursors: [usize; 2],
     /// The market at which the last close ran out of work for triggers.
     next_to_trigger: MarketId,
     /// The same for doomed orders.
     next_doomed: (AccountId, MarketId),
+    /// The same for unfinished triggers.
+    next_unfinished: (MarketId, OrderId),
+    /// The stakes that may have doomed orders, and the ids at which closes have yet to look.
+    to_look_at: BTreeMap<(AccountId, MarketId), RangeInclusive<OrderId>>,
     /// The account at which the review of loss limits starts.
     review_cursor: AccountId,
     /// Matching steps and cancel-all removals that the open block has used.
@@ -53,6 +64,10 @@ pub struct Exchange {
     removals: u64,
     exits: usize,
     dust: u64,
+    in_close: bool,
+    /// Whether a fill-or-kill order is matching.
+    is_on_trial: bool,
+    leases: BTreeMap<(AccountId, KeyId, SessionId), making::Leased>,
     /// Whether a program is acting, which the block's allowances do not bind.
     in_action: bool,
     /// The steps that an unwinding allows its order, in place of the usual ones.
@@ -61,16 +76,8 @@ pub struct Exchange {
     ended: Vec<(AccountId, MarketId, Side)>,
     /// Stakes that have just lost an order.
     vacated: Vec<(AccountId, MarketId)>,
-    /// What gains have paid, and may get back.
-    levies: BTreeMap<(AccountId, MarketId), i128>,
-    /// When the first of them was made, the deficits before it, and what the fund lacks for earlier moves.
-    levied_at: Option<Millis>,
-    lingering: i128,
-    /// The markets whose jumps have waited since the last levy.
-    jumping: Vec<MarketId>,
-    uncovered: i128,
+    pub fund: waterfall::Fund,
     pub net_deposits: i128,
-    pub insurance: i128,
     pub fees: i128,
     /// Funding that was paid and not yet collected.
     pub funding_pool: i128,
@@ -86,7 +93,10 @@ struct Account {
     orders: BTreeMap<ClientOrderId, Live>,
     dead_man: Option<Millis>,
     meter: Option<loss_limit::Meter>,
-    ops_in_block: u32,
+    limits: AccountLimits,
+    guards: BTreeMap<Option<MarketId>, making::Guard>,
+    ops_in_block: usize,
+    met_in_vain: u64,
 }
 
 /// A live order. `order.lots` is its open size.
@@ -96,9 +106,7 @@ struct Live {
     id: OrderId,
     order: Order,
     extras: OrderExtras,
-    doom: Option<RemoveReason>,
-    /// Whether it is an exit whose position has ended.
-    is_left_over: bool,
+    doom: dooms::Doom,
 }
 
 #[derive(Clone, Debug)]
@@ -109,13 +117,22 @@ struct Market {
     mark_time: Millis,
     oracle: trust::Oracle,
     funding_is_due: bool,
+    holds_takers: bool,
+    /// The last order id at the end of the last close at which it held takers.
+    last_exposed: OrderId,
     /// Bids and asks, in matching order.
     queues: [BTreeMap<(i64, OrderId), (AccountId, ClientOrderId)>; 2],
     funding_index: i128,
-    /// The mark and that index when their last move was answered.
-    answered: (Ticks, i128),
+    /// The mark and that index when it was last cleared.
+    cleared: (Ticks, i128),
+    /// The last mark that was fresh when the waterfall ran.
+    last_fresh: Ticks,
+    /// The most that a position may be worth.
+    position_cap: Option<i128>,
     funding_rate: i128,
     samples: Vec<i128>,
+    /// The sample that its book gave when it was last measured.
+    premium: Option<i128>,
     last_trade: u64,
     last_delta: u64,
     /// The levels as of the last delta.
@@ -125,6 +142,16 @@ struct Market {
 impl Market {
     fn value(&self, lots: i128, price: Ticks) -> i128 {
         lots * i128::from(price.0) * i128::from(self.spec.tick_value)
+    }
+
+    /// The price so many ticks above the mark, kept in range.
+    fn off_the_mark(&self, ticks: i128) -> Ticks {
+        Ticks((i128::from(self.mark.0) + ticks).clamp(1, price_max(&self.spec)) as u32)
+    }
+
+    fn allows_position(&self, lots: i128) -> bool {
+        lots <= self.spec.terms.position_max.0.into()
+            && self.position_cap.is_none_or(|cap| self.value(lots, self.mark) <= cap)
     }
 
     fn check_price(&self, price: Ticks) -> Result<(), Reject> {
@@ -189,19 +216,23 @@ impl Exchange {
 
     /// Runs a maker's operation. Key changes, calls and opening accounts are not the exchange's.
     pub fn execute(&mut self, who: AccountId, op: &Op) {
-        let counted = matches!(
-            op,
-            Op::Place { .. }
-                | Op::Replace { .. }
-                | Op::Modify(_)
-                | Op::SetLeverage { .. }
-                | Op::AdjustIsolated { .. }
-                | Op::Withdraw(_)
-        );
-        let counted = counted && !self.in_action;
-        self.account_mut(who).ops_in_block += u32::from(counted);
-        let throttled = counted && self.account(who).ops_in_block > self.limits.ops_per_block_max;
-        if let Err(reason) = need(!throttled, Reject::RateLimit).and_then(|()| self.run(who, op)) {
+        let per_stakes =
+            |market: &Option<_>| market.map_or_else(|| self.stake_count(who) / 8, |_| 0);
+        let admitted = match op {
+            Op::Quote(ladder) => self.admit_ops(who, 1 + ladder.levels().min(LADDER_LEVELS_MAX)),
+            Op::Protect { market, .. } => self.admit_ops(who, 1 + per_stakes(market)),
+            Op::CancelAll { market } => {
+                self.count_ops(who, per_stakes(market));
+                Ok(())
+            }
+            Op::Cancel(_) | Op::SetDeadMan { .. } | Op::Admin(_) => Ok(()),
+            _ => self.admit_ops(who, 1),
+        };
+        self.run_or_reject(who, op, admitted);
+    }
+
+    fn run_or_reject(&mut self, who: AccountId, op: &Op, admitted: Result<(), Reject>) {
+        if let Err(reason) = admitted.and_then(|()| self.run(who, op)) {
             let client_id = match op {
                 Op::Place { order, .. } => Some(order.client_id),
                 _ => op.target().and_then(|name| Some(self.find(who, name)?.order.client_id)),
@@ -209,6 +240,36 @@ impl Exchange {
             self.tell(who, Event::Rejected { client_id, reason });
         }
         self.clear_leftovers();
+    }
+
+    /// Tells a request's order in full, if it has just been rejected.
+    pub fn decline_if_rejected(&mut self, who: AccountId, op: &Op) {
+        if let (Op::Place { order, extras }, Some(&(_, Event::Rejected { reason, .. }))) =
+            (op, self.events.last())
+            && !self.in_action
+        {
+            self.tell(who, Event::Declined { order: *order, extras: extras.clone(), reason });
+        }
+    }
+
+    fn limits_of(&self, who: AccountId) -> AccountLimits {
+        let (own, all) = (self.account(who).limits, self.limits);
+        AccountLimits {
+            open_orders_max: own.open_orders_max.max(all.open_orders_max),
+            ops_per_block_max: own.ops_per_block_max.max(all.ops_per_block_max),
+        }
+    }
+
+    /// Counts towards the rate limit, and refuses if that was reached before.
+    pub fn admit_ops(&mut self, who: AccountId, count: usize) -> Result<(), Reject> {
+        let has_room =
+            self.account(who).ops_in_block < self.limits_of(who).ops_per_block_max as usize;
+        self.count_ops(who, count);
+        need(has_room || self.in_action, Reject::RateLimit)
+    }
+
+    fn count_ops(&mut self, who: AccountId, count: usize) {
+        self.account_mut(who).ops_in_block += if self.in_action { 0 } else { count };
     }
 
     /// Does something on a program's behalf. Returns its steps and removals too.
@@ -237,6 +298,7 @@ impl Exchange {
             }
             Op::Withdraw(amount) => {
                 check_amount(amount.0)?;
+                need(!self.fund.is_behind, Reject::LiquidationsPending)?;
                 self.check_withdrawable(who, Pool::Cross, amount.0)?;
                 self.tell(who, Event::Done);
                 self.bring_in(who, -amount.0, TransferReason::Withdrawal);
@@ -253,9 +315,16 @@ impl Exchange {
             Op::AdjustIsolated { market, amount } => {
                 self.adjust_isolated(who, *market, amount.0)?
             }
+            Op::Quote(ladder) => return self.quote(who, ladder),
+            Op::Protect { market, protection } => {
+                self.protect(who, *market, protection.as_deref().copied())?
+            }
             Op::SetPrices(_) => unreachable!("prices come with their key"),
             Op::SetViewer { .. }
+            | Op::ReserveMemory { .. }
             | Op::ExpireCall { .. }
+            | Op::CancelOnDisconnect(_)
+            | Op::Disconnect { .. }
             | Op::AddKey(_)
             | Op::RevokeKey(_)
             | Op::Call(_)
@@ -283,6 +352,19 @@ impl Exchange {
             self.transfer(who, Pool::Cross, amount, reason);
         }
         Ok(())
+    }
+
+    /// Takes from a program's cross margin for its own cash, whatever that leaves.
+    pub fn release_margin(&mut self, program: AccountId, amount: i128) {
+        self.transfer(program, Pool::Cross, -amount, TransferReason::Program(program));
+    }
+
+    /// Cancels a paused program's orders.
+    pub fn pull_orders(&mut self, program: AccountId) {
+        let removals = self.removals;
+        self.cancel_all(program, RemoveReason::CancelAll, |_| true);
+        self.removals = removals;
+        self.clear_leftovers();
     }
 
     /// Moves money between an account and the outside world.

@@ -1,8 +1,20 @@
 //! Placing, replacing and cancelling.
 
-use super::{matching::Taker, *};
+use super::matching::{Sweep, Taker};
+use super::*;
 
-pub const BLOCK_REMOVALS: u64 = 50_000;
+const ACCOUNT_IN_VAIN: u64 = 1_000;
+const BLOCK_IN_VAIN: u64 = 10_000;
+const TRIGGER_STEPS: u64 = 1_000;
+const FILL_OR_KILL_TRIGGER_STEPS: u64 = 5_000;
+
+/// Why an order comes in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    Operation,
+    Trigger,
+    Unfinished,
+}
 
 impl Live {
     pub fn lots(&self) -> i128 {
@@ -11,12 +23,8 @@ impl Live {
 
     /// What it adds to its stake's open size.
     pub fn counted_lots(&self) -> i128 {
-        if self.order.reduce_only || self.extras.trigger.is_some() { 0 } else { self.lots() }
-    }
-
-    /// Why it may neither trade nor trigger, if so.
-    pub fn doomed(&self) -> Option<RemoveReason> {
-        self.doom.or(self.is_left_over.then_some(RemoveReason::ReduceOnly))
+        let is_idle = self.extras.trigger.is_some() || self.doomed().is_some();
+        if self.order.reduce_only || is_idle { 0 } else { self.lots() }
     }
 
     fn queue_place(&self) -> (i64, OrderId) {
@@ -53,22 +61,17 @@ impl Exchange {
         let tag = extras.tag.map(|tag| OrderRef::Tag(tag.into()));
         let mut names = [OrderRef::Id(order.client_id)].into_iter().chain(tag);
         need(names.all(|name| self.find(who, &name).is_none()), Reject::DuplicateClientId)?;
-        let has_room = self.account(who).orders.len() < self.limits.open_orders_max as usize;
-        let is_alike = |it: &&Live| {
-            (it.order.reduce_only, it.order.market, it.order.side)
-                == (true, order.market, order.side)
-        };
-        let has_room = has_room
-            && (!order.reduce_only
-                || self.account(who).orders.values().filter(is_alike).count() < 256);
+        let has_room =
+            self.account(who).orders.len() < self.limits_of(who).open_orders_max as usize;
+        let exits = || self.exits_of(who, order.market, order.side).len();
+        let has_room = has_room && (!order.reduce_only || exits() < dooms::EXITS_PER_SIDE);
         need(
             has_room || (is_immediate(&order) && extras.trigger.is_none()),
             Reject::OpenOrderLimit,
         )?;
-        let result = |order_id| Event::Placed { order, order_id, extras: sent_extras };
-        let new =
-            Live { owner: who, id: OrderId(0), order, extras, doom: None, is_left_over: false };
-        self.enter(None, new, result)
+        let result = |order_id| Event::Placed { order, order_id, extras: sent_extras.clone() };
+        let new = Live { owner: who, id: OrderId(0), order, extras, doom: Default::default() };
+        self.enter(Source::Operation, None, new, result)
     }
 
     fn check_value(&self, who: AccountId, order: Order) -> Result<(), Reject> {
@@ -98,24 +101,19 @@ impl Exchange {
         let result = |order_id| Event::Replaced { client_id, market, order_id, price, lots };
         if price == old.order.price && lots <= old.order.lots {
             self.resize(old, lots);
+            self.vacated.extend((lots < old.order.lots).then_some((who, market)));
             self.tell(who, result(old.id));
             return Ok(());
         }
-        let new = Live {
-            order: Order { price, lots, ..old.order },
-            doom: None,
-            is_left_over: false,
-            ..old
-        };
-        self.enter(Some(old), new, result)
+        let new = Live { order: Order { price, lots, ..old.order }, ..old };
+        self.enter(Source::Operation, Some(old), new, result)
     }
 
     pub(super) fn modify(&mut self, who: AccountId, modify: &Modify) -> Result<(), Reject> {
         let Modify { name, order: new, extras } = modify;
         if let Some(old) = self.find(who, name) {
             need(modify.fits(&old.order, &old.extras), Reject::SettingOutOfRange)?;
-            let crosses = self.best_within(new.market, new.side, new.price).is_some();
-            need(extras.trigger.is_some() || !crosses, Reject::WouldCross)?;
+            need(extras.trigger.is_some() || !self.would_cross(*new), Reject::WouldCross)?;
         }
         self.replace(who, name, new.price, new.lots)
     }
@@ -129,21 +127,8 @@ impl Exchange {
         self.tell(who, Event::Cancelled { client_id, market, lots });
     }
 
-    pub(super) fn cancel_all(
-        &mut self,
-        who: AccountId,
-        reason: RemoveReason,
-        in_scope: impl Fn(MarketId) -> bool,
-    ) {
-        for live in self.orders_by_market(who).into_iter().filter(|l| in_scope(l.order.market)) {
-            if self.in_action || self.removals < BLOCK_REMOVALS {
-                self.removals += 1;
-                self.remove(live, reason);
-            } else {
-                let doomed = Live { doom: Some(reason), ..live };
-                self.account_mut(who).orders.insert(live.order.client_id, doomed);
-            }
-        }
+    pub(super) fn would_cross(&self, Order { market, side, price, .. }: Order) -> bool {
+        self.within(market, side, price).any(|it| !it.is_passed_over())
     }
 
     /// An order's price, kept within the band.
@@ -156,60 +141,114 @@ impl Exchange {
         } as u32)
     }
 
-    /// Gives `new` the next order id, in place of `old`, and matches it unless it waits for a
-    /// trigger. A reject changes nothing but the count of steps.
+    /// Puts `new` in place of `old`, and matches it unless it waits for a trigger. A reject changes
+    /// nothing but the counts of work.
     pub(super) fn enter(
         &mut self,
+        source: Source,
         old: Option<Live>,
-        new: Live,
-        result: impl FnOnce(OrderId) -> Event,
+        mut new: Live,
+        result: impl Fn(OrderId) -> Event,
     ) -> Result<(), Reject> {
-        let new = Live { id: OrderId(self.last_order + 1), ..new };
-        let waits = new.extras.trigger.is_some();
-        let backing = if waits { None } else { self.check_entry(old, new)? };
-        let saved = (new.order.tif == TimeInForce::FillOrKill).then(|| self.clone());
+        let (waits, is_whole) =
+            (new.extras.trigger.is_some(), new.order.tif == TimeInForce::FillOrKill);
+        if !waits {
+            let is_quote =
+                source == Source::Operation && !new.order.reduce_only && !is_immediate(&new.order);
+            need(!is_quote || !self.is_frozen(new.owner, new.order.market), Reject::Frozen)?;
+            self.check_entry(old, new)?;
+            self.check_vanity(new)?;
+        }
+        let saved = (is_whole && !waits).then(|| self.clone());
         old.inspect(|old| self.withdraw(*old));
-        backing.inspect(|amount| self.back_order(new, *amount));
-        self.last_order += 1;
+        if source != Source::Unfinished {
+            new.id = self.next_order_id();
+            self.tell(new.owner, result(new.id));
+        }
         self.insert(new);
-        self.tell(new.owner, result(new.id));
         if waits {
             return Ok(());
         }
-        let Order { market, side, price, .. } = new.order;
-        let limit = self.banded(new.order);
-        let mut stopped =
-            self.sweep(Taker { limit, ..Taker::order(new) }, self.steps_allowed()).stopped;
-        let could_go_on =
-            self.best_within(market, side, price).is_some() || !is_immediate(&new.order);
-        if limit != price && could_go_on {
-            stopped = stopped.or(Some(RemoveReason::PriceBand));
-        }
-        let Some(left) = self.find(new.owner, &OrderRef::Id(new.order.client_id)) else {
-            self.clear_leftovers();
-            return Ok(());
-        };
-        if let Some(saved) = saved {
+        let Sweep { stopped, met, passed, .. } = self.match_order(source, new);
+        let left = self.as_it_is(&new);
+        let is_cut_short = source != Source::Operation
+            && matches!(stopped, Some(RemoveReason::StalePrice | RemoveReason::WorkLimit));
+        if let Some(saved) = saved.filter(|_| left.is_some()) {
             *self = Self { steps: self.steps, dust: self.dust, ..saved };
-            return Err(Reject::CannotFill);
+            self.count_in_vain(new.owner, met);
+            return Err(if is_cut_short { Reject::StalePrice } else { Reject::CannotFill });
         }
-        if let Some(reason) = stopped.or(is_immediate(&new.order).then_some(RemoveReason::Unfilled))
-        {
-            self.remove(left, reason);
-            // It never rested.
-            self.vacated.pop();
+        self.count_in_vain(new.owner, passed);
+        match (left, stopped.or(is_immediate(&new.order).then_some(RemoveReason::Unfilled))) {
+            (None, _) => {}
+            (Some(left), _) if is_cut_short => {
+                self.leave_unfinished(old.expect("it waited"), left, left.id);
+            }
+            (Some(left), Some(reason)) => {
+                self.remove(left, reason);
+                // It never rested.
+                self.vacated.pop();
+            }
+            (Some(mut left), None) => {
+                if source == Source::Unfinished {
+                    self.delete(left);
+                    left.id = self.next_order_id();
+                    self.insert(left);
+                    self.tell(left.owner, result(left.id));
+                }
+                self.borrow_for(left);
+            }
         }
         self.clear_leftovers();
         Ok(())
     }
 
-    fn check_entry(&self, old: Option<Live>, new: Live) -> Result<Option<i128>, Reject> {
-        let Order { market, side, price, tif, reduce_only, .. } = new.order;
+    pub(super) fn next_order_id(&mut self) -> OrderId {
+        self.last_order += 1;
+        OrderId(self.last_order)
+    }
+
+    fn match_order(&mut self, source: Source, live: Live) -> Sweep {
+        let (Order { market, side, price, tif, .. }, limit) = (live.order, self.banded(live.order));
+        let steps = match source {
+            Source::Operation => self.steps_allowed(),
+            _ if tif == TimeInForce::FillOrKill => FILL_OR_KILL_TRIGGER_STEPS,
+            _ => TRIGGER_STEPS,
+        };
+        self.is_on_trial = tif == TimeInForce::FillOrKill;
+        let mut sweep = self.sweep(Taker { limit, ..Taker::order(live) }, steps);
+        if std::mem::take(&mut self.is_on_trial) && !self.in_action {
+            self.age_dooms();
+        }
+        let could_go_on = self.within(market, side, price).next().is_some();
+        if limit != price && (could_go_on || !is_immediate(&live.order)) {
+            sweep.stopped = sweep.stopped.or(Some(RemoveReason::PriceBand));
+        }
+        sweep
+    }
+
+    fn is_in_request(&self) -> bool {
+        !self.in_action && !self.in_close
+    }
+
+    fn count_in_vain(&mut self, who: AccountId, orders: u64) {
+        self.account_mut(who).met_in_vain += if self.is_in_request() { orders } else { 0 };
+    }
+
+    fn check_vanity(&self, Live { owner, order, .. }: Live) -> Result<(), Reject> {
+        let may_be_vain = order.tif == TimeInForce::FillOrKill || !self.is_trusted(order.market);
+        let own = self.account(owner).met_in_vain;
+        let all = || self.accounts.iter().map(|it| it.met_in_vain).sum::<u64>();
+        let is_spent = own >= ACCOUNT_IN_VAIN || own > 0 && all() >= BLOCK_IN_VAIN;
+        need(!(self.is_in_request() && may_be_vain && is_spent), Reject::RateLimit)
+    }
+
+    fn check_entry(&self, old: Option<Live>, new: Live) -> Result<(), Reject> {
+        let Order { market, side, tif, reduce_only, .. } = new.order;
         let mut wallet = self.account(new.owner).wallet.clone();
         let before = wallet.stake(market);
         need(!reduce_only || before.closable(side) > 0, Reject::WouldIncrease)?;
-        let crosses = self.best_within(market, side, price).is_some();
-        need(tif != TimeInForce::PostOnly || !crosses, Reject::WouldCross)?;
+        need(tif != TimeInForce::PostOnly || !self.would_cross(new.order), Reject::WouldCross)?;
         wallet.stake_mut(market).open[side as usize] +=
             new.counted_lots() - old.map_or(0, |old| old.counted_lots());
         let exposure = wallet.stake(market).exposure();
@@ -217,16 +256,20 @@ impl Exchange {
         let free = wallet.health(wallet.pool_of(market), &self.markets).free();
         let margin = self.check_free(new.owner, wallet.pool_of(market), free);
         if exposure > before.exposure() {
-            let position_max = self.market(market).spec.terms.position_max.0.into();
-            need(exposure <= position_max, Reject::PositionLimit)?;
+            need(self.market(market).allows_position(exposure), Reject::PositionLimit)?;
             need(self.is_trusted(market), Reject::StalePrice)?;
-            let Err(reason) = margin else { return Ok(None) };
-            let own = wallet.stake(market).initial(self.market(market))
+            let adds = wallet.stake(market).initial(self.market(market))
                 - before.initial(self.market(market));
-            return self.backing(new.owner, market, free, own).map(Some).ok_or(reason);
+            let could_take = |doubt| self.could_take((new.owner, market), free, adds, doubt);
+            return match margin {
+                Err(_) if could_take(0) => {
+                    need(could_take(self.doubt(new.owner, Pool::Cross).loss), Reject::StalePrice)
+                }
+                _ => margin,
+            };
         }
         let adds_risk = new.counted_lots() > before.closable(side);
-        need(!adds_risk || margin != Err(Reject::StalePrice), Reject::StalePrice).map(|()| None)
+        need(!adds_risk || margin != Err(Reject::StalePrice), Reject::StalePrice)
     }
 
     pub(super) fn find(&self, who: AccountId, name: &OrderRef) -> Option<Live> {
@@ -240,6 +283,14 @@ impl Exchange {
     pub(super) fn orders_by_market(&self, who: AccountId) -> Vec<Live> {
         let mut orders: Vec<Live> = self.account(who).orders.values().copied().collect();
         orders.sort_by_key(|live| (live.order.market, live.id));
+        orders
+    }
+
+    /// A stake's orders, oldest first.
+    pub(super) fn orders_in(&self, who: AccountId, market: MarketId) -> Vec<Live> {
+        let orders = self.account(who).orders.values().filter(|it| it.order.market == market);
+        let mut orders: Vec<Live> = orders.copied().collect();
+        orders.sort_by_key(|live| live.id);
         orders
     }
 
@@ -258,7 +309,9 @@ impl Exchange {
 
     fn withdraw(&mut self, live: Live) {
         self.delete(live);
-        self.vacated.push((live.owner, live.order.market));
+        if !live.doom.is_by_cancel_all {
+            self.vacated.push((live.owner, live.order.market));
+        }
     }
 
     /// Changes an order's size where it stands. Nothing is left of an order of no size.
@@ -269,7 +322,7 @@ impl Exchange {
         }
     }
 
-    fn insert(&mut self, live: Live) {
+    pub(super) fn insert(&mut self, live: Live) {
         let Order { client_id, market, side, .. } = live.order;
         self.account_mut(live.owner).orders.insert(client_id, live);
         if live.extras.trigger.is_none() {
@@ -279,7 +332,7 @@ impl Exchange {
         self.count_open(live, 1);
     }
 
-    fn delete(&mut self, live: Live) {
+    pub(super) fn delete(&mut self, live: Live) {
         let Order { client_id, market, side, .. } = live.order;
         self.account_mut(live.owner).orders.remove(&client_id);
         self.market_mut(market).queues[side as usize].remove(&live.queue_place());

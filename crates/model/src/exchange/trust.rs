@@ -1,7 +1,7 @@
 //! Marks, as `docs/marks.md` gives them: votes, jumps, and what doubt does to a pool.
 
-use super::margin::Health;
 use super::*;
+use crate::inherit::Reader;
 
 /// What a market remembers of its oracle keys.
 #[derive(Clone, Debug, Default)]
@@ -51,11 +51,13 @@ impl Exchange {
                 self.count_votes(market);
             }
         }
+        self.fund.is_due = true;
         self.tell(AccountId::VENUE, Event::Done);
         Ok(())
     }
 
     pub fn forget_oracle(&mut self, key: KeyId) {
+        self.fund.is_due = true;
         for market in self.market_ids() {
             if self.market_mut(market).oracle.votes.remove(&key).is_some() {
                 self.count_votes(market);
@@ -65,8 +67,8 @@ impl Exchange {
 
     /// The price that the live keys give, and its time.
     fn voted(&mut self, id: MarketId) -> Option<(Ticks, Millis)> {
-        let (now, age_max, tolerance) =
-            (self.now, self.limits.price_age_max, self.guards.tolerance);
+        let (now, age_max) = (self.now, self.limits.price_age_max);
+        let Guards { tolerance, jump, .. } = self.guards;
         let Market { mark, oracle, .. } = self.market_mut(id);
         let live = oracle.votes.values().filter(|(_, time)| now - *time <= age_max);
         let (mut prices, mut times): (Vec<Ticks>, Vec<Millis>) = live.copied().unzip();
@@ -76,9 +78,8 @@ impl Exchange {
             0 => return None,
             1 if oracle.votes.len() > 1 => {
                 let (agreed, since) = *oracle.last_agreed.get_or_insert((*mark, times[0]));
-                let is_held =
-                    times[0].0 < since.0 + 60_000 && differs(prices[0], agreed, tolerance);
-                return (!is_held).then_some((prices[0], times[0]));
+                let leash = if times[0].0 < since.0 + 60_000 { tolerance } else { jump };
+                return (!differs(prices[0], agreed, leash)).then_some((prices[0], times[0]));
             }
             1 => (prices[0], times[0]),
             count if count % 2 == 1 => (prices[count / 2], times[count - 2]),
@@ -206,14 +207,18 @@ impl Exchange {
         self.doubt_in(wallet, wallet.positions(pool))
     }
 
-    /// A pool's totals with each doubted position at its best, and needing no margin.
-    pub(super) fn standing_at_best(&self, who: AccountId, pool: Pool) -> Health {
-        let mut wallet = self.account(who).wallet.clone();
-        for id in wallet.positions(pool).into_iter().filter(|id| !self.is_trusted(*id)) {
-            wallet.stake_mut(id).lots = 0;
+    /// A pool's doubt by the prices seen alone.
+    pub(super) fn seen_doubt(&self, who: AccountId, pool: Pool) -> Doubt {
+        let mut doubt = Doubt::default();
+        for id in self.account(who).wallet.positions(pool) {
+            let (market, lots) = (self.market(id), self.stake(who, id).lots);
+            let waiting = market.oracle.jumps.iter().map(|jump| jump.price);
+            let seen = waiting.chain([market.last_fresh]).filter(|_| !self.is_trusted(id));
+            let gains: Vec<i128> = seen.map(|price| market.overpaid(lots, price)).collect();
+            doubt.loss -= gains.iter().copied().fold(0, i128::min);
+            doubt.gain += gains.iter().copied().fold(0, i128::max);
         }
-        let equity = self.health(who, pool).equity + self.doubt(who, pool).gain;
-        Health { equity, ..wallet.health(pool, &self.markets) }
+        doubt
     }
 
     /// Checks what is left of a pool's free margin at the marks against its doubt.
@@ -268,6 +273,27 @@ impl Exchange {
 }
 
 impl Oracle {
+    /// Reads the end of a market's record, which also says whether a funding payment waits.
+    pub fn inherited(value: &mut Reader) -> (Self, bool) {
+        if value.0.is_empty() {
+            return Default::default();
+        }
+        let (votes, last_agreed, second) = value.next::<(Vec<Vote>, _, u64)>();
+        let opened = value.next::<Option<[Ticks; 2]>>().into_iter().flatten();
+        let jump = |(nearest, price, time, stood)| Jump { nearest, price, time, stood };
+        let jumps = value.next::<[Option<_>; 2]>().into_iter().flatten().map(jump).collect();
+        let left = value.next::<Option<([Ticks; 2], Millis)>>();
+        let oracle = Self {
+            votes: votes.into_iter().map(|it| (it.key, (it.price, it.time))).collect(),
+            last_agreed,
+            opened: [second.saturating_sub(1), second].into_iter().zip(opened).collect(),
+            jumps,
+            has_just_stood: false,
+            left: left.map(|(marks, time)| (marks.into(), time)).unwrap_or_default(),
+        };
+        (oracle, value.next())
+    }
+
     pub fn jump(&self) -> Option<Ticks> {
         self.jumps.first().filter(|_| !self.has_just_stood).map(|jump| jump.price)
     }

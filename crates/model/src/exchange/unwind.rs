@@ -2,9 +2,10 @@
 
 use super::matching::{Deal, Party};
 use super::{margin::signed, *};
-use kestrel_abi::{CARRIES_MAX, CLOSING_ID, Carry, Unwind, Unwound, WHOLE, manner};
+use kestrel_abi::{CARRIES_MAX, CLOSING_ID, Carry, DEFERRED, Unwind, Unwound, WHOLE, manner};
 
 const ONE: i128 = WHOLE as i128;
+const EVENINGS_MAX: usize = 16;
 
 #[derive(Clone, Copy)]
 struct Leg {
@@ -13,6 +14,7 @@ struct Leg {
     lot_value: i128,
     carried: i128,
     carries: bool,
+    is_small: bool,
     band: i128,
 }
 
@@ -29,23 +31,52 @@ struct Job<'a> {
     ask: &'a Unwind,
     legs: Vec<Leg>,
     tried: Vec<Tried>,
+    /// Its cross equity before.
+    equity: i128,
     steps: u64,
     orders: u64,
 }
 
 impl Leg {
     fn due(&self, part: i128) -> i128 {
-        (self.held * ONE).min(self.held * part + self.carried)
+        (self.held * ONE).min(self.held * part + ceil(self.carried * (ONE - part), ONE))
     }
 
     fn lots(&self, part: i128) -> i128 {
-        if self.carries { floor(self.due(part), ONE) } else { ceil(self.due(part), ONE) }
+        let due = self.due(part).max(0);
+        if self.is_small { floor(due, ONE) } else { ceil(due, ONE) }
+    }
+
+    /// The largest part that closes no more than so many lots exactly.
+    fn part_for(&self, lots: i128) -> i128 {
+        let (all, closed) = (self.held * ONE, (lots * ONE).max(self.carried));
+        ONE - pro_rata(ONE, (all - closed).max(0), all - self.carried)
+    }
+
+    /// The value of so many lots times [`ONE`], unless they are negative.
+    fn value(&self, fraction: i128) -> i128 {
+        pro_rata(self.lot_value, fraction.max(0), ONE)
     }
 }
 
 impl Job<'_> {
     fn value(&self, part: i128) -> i128 {
         self.legs.iter().map(|leg| leg.lots(part) * leg.lot_value).sum()
+    }
+
+    /// Moves a part until no position is rounded up by much: upwards, or else downwards.
+    fn even(&self, mut part: i128, raises: bool) -> i128 {
+        for _ in 0..=EVENINGS_MAX {
+            let stays = part_of(self.equity.max(0), ONE - part);
+            let uneven = self.legs.iter().filter(|leg| {
+                let ahead = leg.value(leg.lots(part) * ONE - leg.due(part));
+                50 * ahead > stays && leg.part_for(leg.lots(part)) > part
+            });
+            let parts = uneven.map(|leg| leg.part_for(leg.lots(part) - i128::from(!raises)));
+            let Some(next) = (if raises { parts.max() } else { parts.min() }) else { return part };
+            part = next;
+        }
+        if raises { ONE } else { 0 }
     }
 
     /// The part that all but the specks closed, and the value that those leave open.
@@ -57,11 +88,11 @@ impl Job<'_> {
             }
             if specks + leg.held * leg.lot_value <= self.ask.specks_max {
                 specks += leg.held * leg.lot_value;
-                left_open += pro_rata(leg.lot_value, leg.due(part) - tried.closed * ONE, ONE);
+                left_open += leg.value(leg.due(part) - tried.closed * ONE);
             } else {
-                let halves = self.ask.manner == manner::HALF && !tried.is_crowded;
+                let halves = self.ask.way() == manner::HALF && !tried.is_crowded;
                 let lots = if halves { tried.closed / 2 } else { tried.closed };
-                reached = reached.min(floor(lots * ONE - leg.carried, leg.held).max(0));
+                reached = reached.min(leg.part_for(lots));
             }
         }
         (reached, left_open)
@@ -69,54 +100,71 @@ impl Job<'_> {
 }
 
 impl Exchange {
+    /// Also gives what is freed for the program's cash.
     pub fn unwind(
         &mut self,
         who: AccountId,
         heir: AccountId,
         ask: &Unwind,
         carries: Vec<Carry>,
-    ) -> (Unwound, Vec<Carry>) {
+    ) -> ((Unwound, Vec<Carry>), i128) {
         let legs = self.legs(who, ask, &carries);
-        let mut job = Job { who, heir, ask, legs, tried: vec![], steps: 0, orders: 0 };
-        let value = job.value(ask.part.into());
+        let (equity, doubt) = (self.health(who, Pool::Cross).equity, self.doubt(who, Pool::Cross));
+        let mut job = Job { who, heir, ask, legs, tried: vec![], equity, steps: 0, orders: 0 };
+        let raised = job.even(ask.part.into(), true);
+        if ask.has(manner::MAY_DEFER) && raised > 2 * i128::from(ask.part) {
+            let band_ppm = ask.band_ppm.into();
+            return ((Unwound { part: DEFERRED, band_ppm, ..Unwound::default() }, carries), 0);
+        }
+        let value = job.value(raised);
         for leg in job.legs.iter_mut().filter(|_| value > 0) {
             let fee = i128::from(self.market(leg.market).spec.terms.taker_fee.0);
             let allowed = (ask.cost_max * MILLION / value).min(2 * MILLION);
             leg.band = leg.band.min(floor((allowed - fee) * MILLION, MILLION + fee));
         }
-        let mut done = self.attempt(&mut job, ask.part.into());
-        if done.is_none() && [manner::MOST, manner::HALF].contains(&ask.manner) {
-            let part = job.judge(ask.part.into()).0;
+        let (mut part, mut done) = (raised, self.attempt(&mut job, raised));
+        if done.is_none() && [manner::MOST, manner::HALF].contains(&ask.way()) {
+            part = job.even(job.judge(raised).0, false);
             let own = part - i128::from(ask.arrears);
             let exact =
                 job.legs.iter().map(|leg| pro_rata(leg.held * leg.lot_value, own.max(0), ONE));
-            if part < ask.part.into() && own > 0 && job.value(part) <= 2 * exact.sum::<i128>() {
+            if part < raised && own > 0 && job.value(part) <= 2 * exact.sum::<i128>() {
                 done = self.attempt(&mut job, part);
             }
         }
         let carries = match done {
-            Some(done) => job.legs.iter().filter_map(|leg| carry(leg, done.part.into())).collect(),
+            Some(_) => job.legs.iter().filter_map(|leg| carry(leg, part)).collect(),
             None => {
-                self.clear_crowd(&mut job);
+                self.clear_crowd(&mut job, raised);
                 carries
             }
         };
         self.steps += job.orders;
         let band_ppm =
             job.legs.iter().map(|leg| leg.band).min().unwrap_or(ask.band_ppm.into()) as i64;
-        (Unwound { band_ppm, steps: job.steps, ..done.unwrap_or_default() }, carries)
+        let freed =
+            done.filter(|_| ask.has(manner::FREES)).map_or(0, |Unwound { part, cost, .. }| {
+                let behind = |(leg, tried): (&Leg, &Tried)| {
+                    leg.value(leg.held * i128::from(part) - tried.closed * ONE)
+                };
+                let behind: i128 = job.legs.iter().zip(&job.tried).map(behind).sum();
+                part_of((equity - doubt.loss).max(0), part.into()) - cost - behind
+            });
+        ((Unwound { band_ppm, steps: job.steps, ..done.unwrap_or_default() }, carries), freed)
     }
 
     fn legs(&self, who: AccountId, ask: &Unwind, carries: &[Carry]) -> Vec<Leg> {
         let leg = |(place, market): (usize, MarketId)| {
             let lot_value = self.market(market).value(1, self.market(market).mark);
             let carried = carries.iter().find(|it| it.market == market.0);
+            let carried = carried.map_or(0, |it| i128::from(it.fraction as i64));
             Leg {
                 market,
                 held: self.stake(who, market).lots.abs(),
                 lot_value,
-                carried: carried.map_or(0, |it| it.fraction.into()),
-                carries: place < CARRIES_MAX && lot_value <= ask.lot_value_max,
+                carried: if ask.lot_value_max == 0 { carried.max(0) } else { carried },
+                carries: place < CARRIES_MAX,
+                is_small: place < CARRIES_MAX && lot_value <= ask.lot_value_max,
                 band: ask.band_ppm.into(),
             }
         };
@@ -139,7 +187,7 @@ impl Exchange {
         let (count, steps_max) = (job.legs.len() as u64, u64::from(job.ask.steps_max));
         job.tried.clear();
         for (later, leg) in (0..count).rev().zip(job.legs.clone()) {
-            let all = if job.ask.manner == manner::ALL { steps_max } else { steps_max / 2 };
+            let all = if job.ask.way() == manner::ALL { steps_max } else { steps_max / 2 };
             let left = all - (job.steps - steps_before);
             let kept = later * (steps_max / 4 / count).min(64);
             let steps = if later == 0 { left } else { left.saturating_sub(kept).min(left / 2) };
@@ -155,12 +203,13 @@ impl Exchange {
         let totals = self.total(&own.collect::<Vec<_>>());
         let cost = before.equity - after.equity;
         let Unwind { cost_max, part: asked, arrears, .. } = *job.ask;
-        let forgone = pro_rata(cost_max, i128::from(asked) - part, (asked - arrears).into());
+        let answered = part.min(asked.into());
+        let forgone = pro_rata(cost_max, i128::from(asked) - answered, (asked - arrears).into());
         if reached < part || cost > cost_max - forgone {
             self.go_back(saved);
             return None;
         }
-        let done = Unwound { cost, left_open, part: part as u64, ..Unwound::default() };
+        let done = Unwound { cost, left_open, part: answered as u64, ..Unwound::default() };
         Some(Unwound { lost: totals.lost, lots: totals.lots, ..done })
     }
 
@@ -172,7 +221,7 @@ impl Exchange {
         job.orders += 1;
         let (side, mark) = (self.closing_side(job.who, market), self.market(market).mark);
         let before = self.steps;
-        if job.ask.manner == manner::IN_KIND {
+        if job.ask.way() == manner::IN_KIND {
             let maker =
                 Party { who: job.heir, side: side.opposite(), kind: FillKind::Maker, order: None };
             let taker = Party { who: job.who, side, kind: FillKind::Taker, order: None };
@@ -182,22 +231,21 @@ impl Exchange {
                 self.clear_leftovers();
             }
         } else {
-            let mark = i128::from(mark.0);
-            let limit = mark + signed(side, floor(mark * leg.band, MILLION));
-            let limit = limit.clamp(1, price_max(&self.market(market).spec));
+            let ticks = floor(i128::from(mark.0) * leg.band, MILLION);
+            let limit = self.market(market).off_the_mark(signed(side, ticks));
             self.steps_allowed = Some(steps);
-            self.close_some(job.who, market, lots, Ticks(limit as u32));
+            self.close_some(job.who, market, lots, limit);
             self.steps_allowed = None;
         }
         job.steps += self.steps - before;
-        let is_crowded = job.ask.manner != manner::IN_KIND && self.steps - before == steps;
+        let is_crowded = job.ask.way() != manner::IN_KIND && self.steps - before == steps;
         Tried { closed: leg.held - self.stake(job.who, market).lots.abs(), is_crowded }
     }
 
-    fn clear_crowd(&mut self, job: &mut Job) {
+    fn clear_crowd(&mut self, job: &mut Job, part: i128) {
         if let Some(at) = job.tried.iter().position(|it| it.is_crowded && it.closed == 0) {
             let (saved, steps) = (self.clone(), u64::from(job.ask.steps_max) - job.steps);
-            if self.close_leg(job, job.legs[at], job.ask.part.into(), steps).closed > 0 {
+            if self.close_leg(job, job.legs[at], part, steps).closed > 0 {
                 self.go_back(saved);
             }
         }
@@ -223,9 +271,14 @@ impl Exchange {
     }
 }
 
+/// Rounded down.
+fn part_of(amount: i128, part: i128) -> i128 {
+    amount - pro_rata(amount, ONE - part, ONE)
+}
+
 fn carry(leg: &Leg, part: i128) -> Option<Carry> {
-    let fraction = (leg.due(part) % ONE) as u64;
-    (leg.carries && fraction > 0).then_some(Carry {
+    let fraction = (leg.due(part) - leg.lots(part) * ONE) as u64;
+    (leg.carries && leg.lots(part) < leg.held && fraction != 0).then_some(Carry {
         fraction,
         market: leg.market.0,
         reserved: [0; 3],

@@ -89,6 +89,22 @@ impl Exchange {
         })
     }
 
+    /// The part of an account that anyone may see, and whether that has its cross pool.
+    pub fn public_part(&self, who: AccountId) -> Option<(AccountInfo, bool)> {
+        let (all, wallet) = (self.account_info(who)?, &self.account(who).wallet);
+        let is_public = |pool| {
+            wallet.positions(pool).into_iter().any(|id| self.check_liquidatable(who, id).is_ok())
+        };
+        let mut part = AccountInfo { open_orders: 0, dead_man: None, ..all };
+        part.positions.retain(|it| is_public(wallet.pool_of(it.market)));
+        if !is_public(Pool::Cross) {
+            let AccountInfo { collateral, equity, withdrawable, .. } = &mut part;
+            [*collateral, *equity, *withdrawable] = [Atoms::ZERO; 3];
+            [part.initial_margin, part.maintenance_margin] = [Atoms::ZERO; 2];
+        }
+        (!part.positions.is_empty()).then(|| (part, is_public(Pool::Cross)))
+    }
+
     fn listing(&self, wallet: &Wallet, id: MarketId) -> Option<PositionInfo> {
         let (stake, market) = (wallet.stake(id), self.market(id));
         (stake.lots != 0 || stake.open != [0, 0] || stake.leverage.is_some()).then(|| {
@@ -148,10 +164,13 @@ impl Exchange {
         deltas
     }
 
+    pub(super) fn open_interest(&self, id: MarketId) -> i128 {
+        self.accounts.iter().map(|account| account.wallet.stake(id).lots.max(0)).sum()
+    }
+
     pub fn market_info(&self, id: MarketId) -> MarketInfo {
         let market = self.market(id);
         let best = |side| self.queue(id, side).next().map(|live| live.order.price);
-        let longs = self.accounts.iter().map(|account| account.wallet.stake(id).lots.max(0));
         MarketInfo {
             id,
             spec: market.spec.clone(),
@@ -161,7 +180,7 @@ impl Exchange {
             bid: best(Side::Buy),
             ask: best(Side::Sell),
             funding_rate: Ppm(market.funding_rate as i32),
-            open_interest: Lots(longs.sum::<i128>() as u64),
+            open_interest: Lots(self.open_interest(id) as u64),
             last_trade: TradeSeq(market.last_trade),
         }
     }

@@ -85,7 +85,7 @@ impl World {
             let step = if acts && self.chance(45) {
                 let action = self.action(program, sender);
                 if self.chance(85) { action.handled() } else { action }
-            } else if depth < 4 && self.chance(4) {
+            } else if depth < 4 && self.chance(8) {
                 let callee = self.program();
                 let (script, grant) = (self.script(callee, program, depth + 1), self.grant());
                 probe::call_probe(callee, &script, grant)
@@ -93,6 +93,11 @@ impl World {
                 self.read_or_write()
             };
             script.push(step);
+        }
+        if self.chance(20) {
+            let at = self.range(0..script.len());
+            let later: Vec<_> = script.drain(at..self.range(at..=script.len())).collect();
+            script.insert(at, probe::deferred(&later));
         }
         if self.chance(35) {
             use Ending::*;
@@ -112,7 +117,7 @@ impl World {
     }
 
     fn read_or_write(&mut self) -> Step {
-        let key = self.pick(&[&b"a"[..], b"a", b"b", b"c", b"", b"n"]);
+        let key = self.pick(&[&b"a"[..], b"a", b"b", b"c", b"", b"n", b"t"]);
         match self.range(0..24) {
             0..4 => probe::get(key),
             4 => probe::get_at_boundary(key),
@@ -134,7 +139,11 @@ impl World {
         let anyone = self.account();
         let own = self.pick(&[program, program, program, sender, sender, sender, anyone]);
         let amount = Atoms(self.amount().0 / self.pick(&[1, 10]));
-        match self.range(0..34) {
+        match self.range(0..36) {
+            34.. => {
+                let head = [anyone.0.to_le_bytes(), own.0.to_le_bytes()].concat();
+                probe::host(abi::Op::Sees, &head, &[])
+            }
             24..34 => self.risk_action(program),
             0..7 => {
                 let ops: Vec<Op> = (0..self.range(0..6)).map(|_| self.program_op(own)).collect();
@@ -149,7 +158,13 @@ impl World {
             18..21 => {
                 let amounts = [self.range(-3..6), self.or_extreme(1, &[i128::MAX, i128::MIN])];
                 let count = if self.chance(90) { 2 } else { self.range(0..2) };
-                probe::add(self.pick(&[b"n", b"n", b"n", b"a"]), &amounts[..count])
+                let key = self.pick(&[b"n", b"n", b"n", b"a"]);
+                match self.chance(60) {
+                    true => probe::add(key, &amounts[..count]),
+                    false => {
+                        probe::host(abi::Op::Tally, b"t", &self.range(-1..2i128).to_le_bytes())
+                    }
+                }
             }
             _ => {
                 let (account, market) =
@@ -195,9 +210,10 @@ impl World {
             arrears: part / self.pick(&[1, 10, u64::MAX, u64::MAX]),
             band_ppm: self.pick(&[0, 10_000, 250_000, 999_999]),
             steps_max: self.pick(&[0, 3, 8, 100, u32::MAX]),
-            manner: self.range(0..4),
+            manner: self.range(0..16),
         };
-        let (market, fraction) = (self.market().0.0, self.range(0..abi::WHOLE));
+        let (market, fraction) =
+            (self.market().0.0, self.range(1 - abi::WHOLE as i64..abi::WHOLE as i64) as u64);
         probe::unwind(
             &ask,
             &[abi::Carry { fraction, market, reserved: [0; 3] }][..self.range(0..2)],
@@ -219,7 +235,8 @@ impl World {
     fn program_op(&mut self, account: AccountId) -> Op {
         let order = self.order();
         let Order { client_id, market, price, lots, .. } = self.amendment(account);
-        match self.range(0..20) {
+        match self.range(0..23) {
+            20.. => self.ladder(account),
             0..13 => Op::place(order),
             13..15 => Op::cancel(client_id),
             15..18 => Op::Replace { order: OrderRef::Id(client_id), price, lots },

@@ -6,6 +6,7 @@
 //! by applying each boundary's changes. None of that may change a result or a hash.
 
 use crate::script::{self, Step};
+use crate::tally;
 use kestrel_check::{Reference, output_of};
 use kestrel_machine::{Allowance, Machine, Trial};
 use kestrel_model::Block;
@@ -34,7 +35,7 @@ pub fn run(steps: &[Step], seed: u64) -> Result<Tally, String> {
 
 /// Drops whatever a failing history can do without, and describes what is left.
 pub fn explain(mut steps: Vec<Step>, seed: u64) -> String {
-    let deadline = Instant::now() + Duration::from_secs(15);
+    let deadline = Instant::now() + Duration::from_secs(6);
     let mut cut = steps.len() / 2;
     while cut > 0 {
         let mut end = steps.len();
@@ -133,6 +134,13 @@ impl Comparison {
                 Ok(())
             }
             Step::Close { after_ms, calls } => {
+                while self.plain.rules() == Rules::NEWEST && self.random.random_ratio(1, 20) {
+                    let voters = [NodeId(self.random.random_range(1..9))].into_iter().collect();
+                    let lineup =
+                        Lineup { rules: Rules::NEWEST, voters, observers: Default::default() };
+                    self.model.line_up(&lineup);
+                    self.apply(&Entry::Lineup(lineup));
+                }
                 let block = self.model.close(script::after(self.model.head(), after_ms));
                 let BlockHead { id, time, .. } = block.head;
                 self.apply(&Entry::Close { block: id.number, time });
@@ -226,6 +234,7 @@ impl Comparison {
         if let Some((sender, call)) = self.last_call.take_if(|_| self.random.random_ratio(1, 4)) {
             _ = self.busy.query(&Query::DryRun { sender, call });
         }
+        let replies: Vec<_> = queries.iter().map(|query| self.model.query(query)).collect();
         for (name, machine) in [("plain", &mut self.plain), ("busy", &mut self.busy)] {
             let (got, what) = (output_of(machine), (name, due.head.id));
             // A receipt says more about a difference than the events that come before it.
@@ -235,54 +244,23 @@ impl Comparison {
             same_items(what, &got.books, &due.books)?;
             same_items(what, &got.not_run, &due.not_run)?;
             same(what, got.head, due.head)?;
-            for query in &queries {
+            for (query, due) in queries.iter().zip(&replies) {
                 let got = machine.query(query).ok().map(|(_, reply)| reply);
-                same((what, query), got, self.model.query(query))?;
+                same((what, query), &got, due)?;
             }
         }
-        self.count(due);
+        self.count(due, &replies);
+        // Only what the model has judged counts as covered.
+        if matches!(self.model, Reference::Engine(..)) {
+            self.tally.clear();
+        }
         Ok(())
     }
 
-    fn count(&mut self, block: &Block) {
-        let variant = |value: &dyn Debug| {
-            format!("{value:?}").split(|c: char| !c.is_alphanumeric()).next().unwrap().to_owned()
-        };
-        let mut names = vec!["NotRun".to_owned(); block.not_run.len()];
-        // Only the liquidated pay the fund anything but a share of a gain.
-        let mut liquidated = std::collections::BTreeSet::new();
-        let events =
-            block.updates.iter().flat_map(|it| it.events.iter().map(|e| (it.head.account, e)));
-        for (account, event) in events {
-            names.push(match event {
-                Event::Placed { order, .. } if order.client_id.0 == kestrel_abi::CLOSING_ID => {
-                    if block.head.id.lane == Lane::Slow { "Unwinding" } else { "FundingRefused" }
-                        .into()
-                }
-                Event::Filled(fill) if fill.kind == FillKind::Maker && fill.client_id.is_none() => {
-                    "InKind".into()
-                }
-                Event::Rejected { reason, .. } => variant(reason),
-                Event::Filled(fill) => variant(&fill.kind),
-                Event::Removed { reason, .. } => format!("Removed:{reason:?}"),
-                Event::Transfer { reason, .. } => variant(reason),
-                Event::Moved(it) if it.repeat => format!("Repeat:{}", variant(&it.movement.funds)),
-                Event::Receipt(receipt) => match &receipt.outcome {
-                    Ok(_) if receipt.fills.is_empty() => "Committed".into(),
-                    Ok(_) => "CallTraded".into(),
-                    Err(revert) => variant(revert),
-                },
-                other => variant(other),
-            });
+    fn count(&mut self, block: &Block, replies: &[Option<Reply>]) {
+        let mut names = tally::names(block, replies);
+        for event in block.updates.iter().flat_map(|update| &update.events) {
             match event {
-                Event::Filled(it) if it.kind == FillKind::Liquidated => {
-                    _ = liquidated.insert(account)
-                }
-                Event::Transfer { amount, reason: TransferReason::Insurance }
-                    if amount.0 < 0 && !liquidated.contains(&account) =>
-                {
-                    names.push("GainCharged".into());
-                }
                 Event::Queued { call, .. } => {
                     _ = self.queued_in.insert(*call, block.head.id.number)
                 }

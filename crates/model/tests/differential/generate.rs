@@ -28,7 +28,9 @@ pub struct World {
     movements: Vec<Op>,
     oracles: Vec<KeyId>,
     /// What multiplies every size and amount in this history.
-    scale: u64,
+    pub scale: u64,
+    /// Whether marks age fast, and more stakes are isolated and more orders wait for a trigger.
+    is_rough: bool,
 }
 
 pub fn history(seed: u64, mix: Mix) -> Vec<Step> {
@@ -42,9 +44,13 @@ pub fn history(seed: u64, mix: Mix) -> Vec<Step> {
         movements: vec![],
         oracles: vec![ORACLE],
         scale: 1,
+        is_rough: seed % 5 >= 3,
     };
     world.set_up();
     for block in 0..world.range(30..70) {
+        if [0, 2, 4].contains(&(seed % 5)) && block % 8 == 0 {
+            world.take_on_risk();
+        }
         for _ in 0..world.range(0..24 * mix.size) {
             world.request();
         }
@@ -82,8 +88,11 @@ impl World {
         if self.mix.extreme > 0 {
             self.scale = self.pick(&[1, 1, 1 << 20, 1 << 31]);
         }
-        let limits =
+        let mut limits =
             Limits { funding_interval: Millis(self.range(1_000..3_000)), ..Limits::default() };
+        if self.is_rough {
+            limits.price_age_max = Millis(self.pick(&[150, 250, 450]));
+        }
         self.log.admin(Admin::SetLimits(limits));
         let guards = self.guards();
         self.log.admin(guards);
@@ -96,12 +105,24 @@ impl World {
             let listing = self.listing();
             self.log.admin(listing);
         }
+        for market in self.markets().into_iter().map(|it| it.id) {
+            if self.chance(30) {
+                self.log.admin(Admin::HoldTakers { market, holds: false });
+            }
+            if self.scale > 1 {
+                self.log.admin(Admin::SetPositionCap { market, value: Atoms(10i128.pow(24)) });
+            }
+        }
         self.traders = self.range(3..8 + self.mix.size * 2 - 1);
         for _ in 0..self.traders {
             let deposit = self.amount().0.clamp(1, 1 << 72)
                 * self.pick(&[1, 4, 4, 100])
                 * i128::from(self.mix.size);
             self.log.open_account(deposit);
+        }
+        for _ in 0..self.traders * u32::from(self.is_rough) {
+            let (trader, market, mode) = (self.trader(), self.market().0, MarginMode::Isolated);
+            self.log.send(trader, KeyId(0), vec![Op::SetLeverage { market, leverage: 10, mode }]);
         }
         if self.chance(50) {
             let amount = self.amount();
@@ -120,6 +141,22 @@ impl World {
             {
                 self.programs.push(program);
             }
+        }
+    }
+
+    /// New, thin accounts trade with others at the marks, so that moves bankrupt some.
+    fn take_on_risk(&mut self) {
+        let Some(Reply::Venue(venue)) = self.log.model.query(&Query::Venue) else { panic!() };
+        let deposit = self.amount().0.clamp(1, 1 << 72);
+        self.log.open_account(deposit);
+        for _ in 0..self.range(1..6) {
+            let ((market, mark), any) = (self.market(), self.order());
+            let (price, tif) = (Ticks(mark), TimeInForce::GoodTillCancel);
+            let order = Order { market, price, tif, reduce_only: false, ..any };
+            let other = AccountId(self.range(1..venue.accounts));
+            self.log.send(AccountId(venue.accounts), KeyId(0), vec![Op::place(order)]);
+            let order = Order { side: order.side.opposite(), ..order };
+            self.log.send(other, KeyId(0), vec![Op::place(order)]);
         }
     }
 
@@ -191,7 +228,7 @@ impl World {
         self.or_extreme(account, &[AccountId::VENUE, AccountId(u32::MAX)])
     }
 
-    fn markets(&self) -> Vec<MarketInfo> {
+    pub fn markets(&self) -> Vec<MarketInfo> {
         match self.log.model.query(&Query::Markets) {
             Some(Reply::Markets(markets)) => markets,
             other => panic!("{other:?}"),
@@ -209,13 +246,13 @@ impl World {
     }
 
     /// A price within some thousandths of `mark`, on a grid so that orders share levels.
-    fn near(&mut self, mark: u32, from: i64, to: i64) -> Ticks {
+    pub fn near(&mut self, mark: u32, from: i64, to: i64) -> Ticks {
         let grid = i64::from(mark / 200 / self.mix.size).max(1);
         let price = (i64::from(mark) * (1_000 + self.range(from..=to)) + 500) / 1_000 / grid * grid;
         Ticks(self.or_extreme(price.clamp(1, u32::MAX.into()) as u32, &[0, 1, 100_001, u32::MAX]))
     }
 
-    fn lots(&mut self) -> Lots {
+    pub fn lots(&mut self) -> Lots {
         let lots = self.range(1..12) * self.scale;
         Lots(self.or_extreme(lots, &[0, 1, (1 << 36) - 1, 1 << 36, u64::MAX]))
     }
@@ -244,21 +281,7 @@ impl World {
         }
     }
 
-    fn guards(&mut self) -> Admin {
-        let jump = self.pick(&[250_000, 250_000, 60_000]);
-        let (wait, band) = (self.pick(&[0, 200, 400, 1_500]), self.pick(&[400_000, 20_000]));
-        let depth = self.amount();
-        Admin::SetGuards(Guards {
-            jump: Ppm(self.or_extreme(jump, &[9_999, i32::MAX])),
-            jump_wait: Millis(self.or_extreme(wait, &[60_000, u64::MAX])),
-            doubt: Ppm(self.pick(&[250_000, 10_000, 900_000])),
-            tolerance: Ppm(self.or_extreme(20_000, &[-1, 0, jump + 1])),
-            band: Ppm(self.or_extreme(band, &[0, i32::MAX])),
-            funding_depth: self.pick(&[Atoms(1), depth, Atoms(depth.0.saturating_mul(8))]),
-        })
-    }
-
-    fn prices(&mut self) -> Op {
+    pub fn prices(&mut self) -> Op {
         let mut prices = Vec::new();
         let Some(Reply::Marks(marks)) = self.log.model.query(&Query::Marks) else { panic!() };
         for MarkInfo { market: id, mark, jump, .. } in marks.markets {
@@ -270,6 +293,7 @@ impl World {
             prices.push((id, self.near(mark.0, -jump, jump + jump / 4)));
         }
         prices.truncate(self.range(1..12));
+        prices.retain(|_| !self.is_rough || self.chance(70));
         Op::SetPrices(prices)
     }
 
@@ -304,7 +328,8 @@ impl World {
         let level = self.near(price.0, -30, 30);
         let trigger =
             self.pick(&[None, Some(Trigger::Stop(level)), Some(Trigger::TakeProfit(level))]);
-        self.chance(20).then(|| OrderExtras { tag, trigger }.into())
+        self.chance(if self.is_rough { 40 } else { 20 })
+            .then(|| OrderExtras { tag, trigger }.into())
     }
 
     /// One of an account's live orders, perhaps with a new price or size; or else any order.
@@ -328,11 +353,17 @@ impl World {
             true => OrderRef::Tag(OrderTag(self.range(0..4) << 100).into()),
             false => OrderRef::Id(client_id),
         };
-        match self.range(0..100) {
+        match self.range(0..112) {
+            100.. => self.makers_op(trader),
             0..60 => Op::Place { order, extras: self.extras(order.price) },
             60..68 => Op::Cancel(name),
             68..78 => Op::Replace { order: name, price, lots },
             78..84 => self.modify(trader, name, amended),
+            96 if self.mix.calls > 0 => {
+                let bytes = self.pick(&[0, 1 << 20, 3 << 20]);
+                let bytes = self.or_extreme(bytes, &[1, 1 << 40, (1 << 40) + 1, u64::MAX]);
+                Op::ReserveMemory { deployer: self.account(), bytes }
+            }
             98.. if self.mix.calls > 0 => {
                 Op::SetViewer { viewer: self.account(), sees: self.chance(60) }
             }
@@ -374,106 +405,5 @@ impl World {
         let extras = self.extras(order.price).map(|it| *it).or(live.map(|it| it.extras));
         let order = if self.chance(90) { order } else { self.order() };
         Op::Modify(Modify { name, order, extras: extras.unwrap_or_default() }.into())
-    }
-
-    fn public_key(&mut self) -> PublicKey {
-        let number = self.range(2..6);
-        self.pick(&[key(number), PublicKey::Address([number; 20])])
-    }
-
-    fn privileged_op(&mut self) -> Op {
-        let role =
-            self.pick(&[Role::Owner, Role::Trader, Role::Trader, Role::Oracle, Role::Reader]);
-        match self.range(0..8) {
-            0..4 => Op::AddKey(KeyGrant { key: self.public_key(), role }.into()),
-            4..6 => Op::RevokeKey(KeyId(self.range(0..3))),
-            6 => self.prices(),
-            _ => Op::Admin(self.admin().into()),
-        }
-    }
-
-    fn terms(&mut self) -> MarketTerms {
-        let (leverage_max, maintenance) =
-            self.pick(&[(20, 30_000), (20, 50_000), (50, 10_000), (10, 70_001)]);
-        let (maker_fee, taker_fee) =
-            self.pick(&[(100, 400), (0, 0), (-333, 777), (20_000, 30_000)]);
-        let position_max = self.pick(&[1 << 40, 1 << 40, 1 << 40, 30 * self.scale]);
-        MarketTerms {
-            leverage_max: self.or_extreme(leverage_max, &[0, 1, u16::MAX]),
-            maintenance: Ppm(self.or_extreme(maintenance, &[0, i32::MAX, i32::MIN])),
-            backstop: Ppm(maintenance / self.pick(&[1, 2, 10])),
-            liquidation_fee: Ppm(self.pick(&[0, 5_000, 100_000])),
-            maker_fee: Ppm(self.or_extreme(maker_fee, &[-taker_fee, -taker_fee - 1, 100_001])),
-            taker_fee: Ppm(self.or_extreme(taker_fee, &[-1, 100_000, i32::MIN])),
-            position_max: Lots(self.or_extreme(position_max, &[0, 1, (1 << 40) + 1])),
-        }
-    }
-
-    fn listing(&mut self) -> Admin {
-        let count = self.markets().len();
-        let names = [
-            "",
-            "M0",
-            "m0",
-            "M-O",
-            "Ml",
-            "7",
-            "-M",
-            "two words",
-            "é",
-            "abcdefghijklmnopqrstuvwxyz0123456",
-        ]
-        .map(String::from);
-        let name = self.or_extreme(format!("M{count}"), &names);
-        // The first market sets the scale of amounts, so the others stay near it.
-        let (mark, tick_value) = match self.markets().first() {
-            Some(first) => (first.mark.0, first.spec.tick_value),
-            None if self.scale > 1 => self.pick(&[(90_000, 1_000_000_000), (4_000_000_000, 1)]),
-            None => self.pick(&[
-                (100, 1),
-                (100, 70_000),
-                (1_000, 3_001),
-                (100_000, 10),
-                (100_000, 1_000),
-            ]),
-        };
-        let tick_value = self.or_extreme(tick_value, &[0, u32::MAX]);
-        let spec = MarketSpec {
-            name,
-            tick_value,
-            lot_decimals: self.or_extreme(2, &[19]),
-            terms: self.terms(),
-        };
-        Admin::ListMarket { spec, mark: self.near(mark, -300, 0) }
-    }
-
-    fn admin(&mut self) -> Admin {
-        use MarketStatus::*;
-        let (market, mark) = self.market();
-        match self.range(0..26) {
-            24.. => Admin::WithdrawFees(Atoms(self.amount().0 / self.pick(&[1, 100, 10_000]))),
-            0..6 => Admin::Deposit { account: self.account(), amount: self.amount() },
-            6..8 => Admin::FundInsurance(self.amount()),
-            8..10 => self.listing(),
-            10..15 if self.chance(50) => Admin::SetStatus {
-                market,
-                status: self.pick(&[Open, Open, Open, CancelOnly, Halted, Settled]),
-            },
-            15 if self.chance(50) => {
-                Admin::SettleMarket { market, price: self.near(mark, -200, 200) }
-            }
-            16..19 => Admin::SetTerms { market, terms: self.terms() },
-            19..21 => {
-                let owners = (0..self.range(0..3)).map(|_| self.public_key()).collect();
-                Admin::OpenAccount { owners, deposit: self.amount() }
-            }
-            21 => self.guards(),
-            _ => Admin::SetLimits(Limits {
-                open_orders_max: self.pick(&[0, 4, 1_000, u32::MAX]),
-                ops_per_block_max: self.pick(&[3, 1_000, 1_000, 1_000, u32::MAX]),
-                price_age_max: Millis(self.pick(&[150, 5_000, u64::MAX])),
-                funding_interval: Millis(self.pick(&[999, 1_000, 1_700, u64::MAX])),
-            }),
-        }
     }
 }

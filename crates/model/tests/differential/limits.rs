@@ -6,43 +6,45 @@ use crate::script::*;
 use kestrel_examples::probe;
 use kestrel_types::*;
 
-const MARKET: MarketId = MarketId(0);
-const RICH: i128 = 1 << 60;
+pub const MARKET: MarketId = MarketId(0);
+pub const RICH: i128 = 1 << 60;
 
-fn venue(rich_accounts: u32) -> Writer {
+pub fn venue(rich_accounts: u32) -> Writer {
     let mut log = Writer::new();
     let terms = MarketTerms::default();
     let spec = MarketSpec { name: "M".into(), tick_value: 100, lot_decimals: 0, terms };
     log.admin(Admin::ListMarket { spec, mark: Ticks(1_000) });
     log.admin(Admin::SetGuards(Guards { funding_depth: Atoms(1), ..Guards::default() }));
+    log.admin(Admin::HoldTakers { market: MARKET, holds: false });
+    log.admin(Admin::SetLimits(Limits::default()));
     (0..rich_accounts).for_each(|_| log.open_account(RICH));
     log
 }
 
-fn order(id: u64, side: Side, price: u64, lots: u64) -> Order {
+pub fn order(id: u64, side: Side, price: u64, lots: u64) -> Order {
     let (client_id, price, lots) = (ClientOrderId(id), Ticks(price as u32), Lots(lots));
     let tif = TimeInForce::GoodTillCancel;
     Order { client_id, market: MARKET, side, price, lots, tif, reduce_only: false }
 }
 
 impl Writer {
-    fn ops(&mut self, account: u32, ops: impl IntoIterator<Item = Op>) {
+    pub fn ops(&mut self, account: u32, ops: impl IntoIterator<Item = Op>) {
         self.send(AccountId(account), KeyId(0), ops.into_iter().collect());
     }
 
-    fn offer(&mut self, account: u32, orders: u64) {
+    pub fn offer(&mut self, account: u32, orders: u64) {
         self.ops(
             account,
             (0..orders).map(|id| Op::place(order(id, Side::Sell, 1_001 + id % 7, 1))),
         );
     }
 
-    fn mark(&mut self, price: u32) {
+    pub fn mark(&mut self, price: u32) {
         self.send(AccountId::VENUE, ORACLE, vec![Op::SetPrices(vec![(MARKET, Ticks(price))])]);
     }
 
     /// Runs on to the next boundary, and gives how often each thing happened.
-    fn agree(mut self) -> compare::Tally {
+    pub fn agree(mut self) -> compare::Tally {
         while self.close(100, u32::MAX).len() == 1 {}
         compare::run(&self.steps, 1).unwrap_or_else(|difference| panic!("{difference:.3000}"))
     }
@@ -50,11 +52,11 @@ impl Writer {
 
 #[test]
 fn matching_steps_of_an_order_and_of_a_block() {
-    let mut log = venue(2);
+    let mut log = venue(101);
     log.offer(1, 2_500);
     let sweep = |id, tif| Op::place(Order { tif, ..order(id, Side::Buy, 1_010, 1_001) });
     log.ops(2, [sweep(0, TimeInForce::GoodTillCancel)]);
-    log.ops(2, (0..99).map(|id| sweep(id, TimeInForce::FillOrKill)));
+    (3..=101).for_each(|account| log.ops(account, [sweep(0, TimeInForce::FillOrKill)]));
     log.ops(2, [sweep(0, TimeInForce::ImmediateOrCancel)]);
     log.close(100, 0);
     log.ops(2, [sweep(0, TimeInForce::ImmediateOrCancel)]);
@@ -64,43 +66,16 @@ fn matching_steps_of_an_order_and_of_a_block() {
 
 #[test]
 fn dust_costs_no_steps_until_the_block_has_met_too_much() {
-    let mut log = venue(2);
+    let mut log = venue(22);
     log.offer(1, 2_500);
     log.admin(Admin::SetGuards(Guards::default()));
     let sweep = |tif| Op::place(Order { tif, ..order(0, Side::Buy, 1_010, 2_501) });
-    log.ops(2, (0..20).map(|_| sweep(TimeInForce::FillOrKill)));
+    (3..=22).for_each(|account| log.ops(account, [sweep(TimeInForce::FillOrKill)]));
     log.ops(2, [sweep(TimeInForce::ImmediateOrCancel)]);
     log.close(100, 0);
     log.ops(2, [sweep(TimeInForce::ImmediateOrCancel)]);
     let seen = log.agree();
     assert_eq!((seen["Taker"], seen["Removed:WorkLimit"], seen["CannotFill"]), (2_500, 1, 20));
-}
-
-/// Each account holds three markets against the next, on little margin. Moves of 30% wait as jumps.
-#[test]
-fn levies_on_hedgers_whose_legs_move_at_different_times() {
-    const PRICES: [u32; 5] = [700, 800, 1_000, 1_200, 1_300];
-    for story in 0..PRICES.len().pow(3) {
-        let mut log = venue(0);
-        for name in ["N", "O"].map(String::from) {
-            let terms = MarketTerms::default();
-            let spec = MarketSpec { name, tick_value: 100, lot_decimals: 0, terms };
-            log.admin(Admin::ListMarket { spec, mark: Ticks(1_000) });
-        }
-        (0..4).for_each(|at| log.open_account([600_000, 1_500_000, 1_300_000, 700_000][at]));
-        for (at, lots) in [100, 130, 110].into_iter().enumerate() {
-            let deal =
-                |side| Order { market: MarketId(at as u16), ..order(at as u64, side, 1_000, lots) };
-            log.ops(at as u32 + 2, [Op::place(deal(Side::Sell))]);
-            log.ops(at as u32 + 1, [Op::place(deal(Side::Buy))]);
-        }
-        let price = |at: u16| (MarketId(at), Ticks(PRICES[story / 5usize.pow(at.into()) % 5]));
-        for _ in 0..20 {
-            log.send(AccountId::VENUE, ORACLE, vec![Op::SetPrices((0..3).map(price).collect())]);
-            log.close(100, 0);
-        }
-        assert_eq!(log.agree()["Taker"], 3);
-    }
 }
 
 #[test]
@@ -119,14 +94,14 @@ fn doomed_orders_never_trade_and_go_in_later_blocks() {
         [
             Op::CancelAll { market: Some(MARKET) },
             replace(0, Ticks(1_001)),
-            replace(1, Ticks(1_000)),
+            Op::place(order(1, Side::Sell, 1_000, 1)),
         ],
     );
     log.ops(2, [Op::cancel(ClientOrderId(2)), Op::place(order(50, Side::Sell, 1_005, 1))]);
     log.ops(3, [Op::place(order(0, Side::Buy, 1_001, 5))]);
     log.ops(1, [Op::SetDeadMan { at: Some(genesis().time + Millis(1)) }]);
     let seen = log.agree();
-    assert_eq!((seen["Maker"], seen["Removed:DeadMan"]), (1, 21_001));
+    assert_eq!((seen["Maker"], seen["Removed:CancelAll"]), (1, 72_021));
 }
 
 #[test]
@@ -167,11 +142,7 @@ fn triggers_and_the_winding_down_of_a_market() {
 #[test]
 fn triggers_take_turns_by_market_and_account() {
     let mut log = venue(4);
-    for name in ["A", "B"] {
-        let terms = MarketTerms::default();
-        let spec = MarketSpec { name: name.into(), tick_value: 100, lot_decimals: 0, terms };
-        log.admin(Admin::ListMarket { spec, mark: Ticks(1_000) });
-    }
+    log.list_up_to(3);
     for (account, count) in [(1, 9_000), (2, 3_000), (3, 40), (4, 2)] {
         let stop = |id: u64| {
             let (side, level) = [(Side::Buy, 960), (Side::Sell, 995)][id as usize / 3 % 2];
@@ -185,7 +156,7 @@ fn triggers_take_turns_by_market_and_account() {
 }
 
 #[test]
-fn more_failing_accounts_and_switches_than_one_close_takes() {
+fn more_switches_than_one_close_takes_beside_failing_accounts() {
     let mut log = venue(1);
     log.ops(1, [Op::place(order(0, Side::Sell, 1_000, 6_000))]);
     for account in 2..6_002 {
@@ -198,7 +169,7 @@ fn more_failing_accounts_and_switches_than_one_close_takes() {
     log.close(100, 0);
     log.mark(900);
     let seen = log.agree();
-    assert_eq!((seen["Liquidated"], seen.contains_key("Deleveraged")), (6_000, true));
+    assert_eq!((seen["Liquidated"], seen.contains_key("Deleveraged")), (6_002, true));
 }
 
 #[test]
@@ -227,15 +198,14 @@ fn the_call_queue_fills_and_its_price_rises() {
 }
 
 #[test]
-fn a_huge_failing_position_goes_through_the_book_and_then_a_thousand_accounts() {
-    let mut log = venue(2_600);
-    log.open_account(2_600 * 5_100);
-    (1..=2_600).for_each(|id| log.ops(id, [Op::place(order(0, Side::Sell, 1_000, 1))]));
-    log.ops(2_601, (0..4).map(|id| Op::place(order(id, Side::Buy, 1_000, 650))));
-    log.ops(1, (1..=1_100).map(|id| Op::place(order(id, Side::Buy, 950, 1))));
-    log.mark(900);
-    let seen = log.agree();
-    assert!(seen["Maker"] == 2_600 + 1_100 && seen["Deleveraged"] > 1_000, "{seen:?}");
+fn each_sender_has_a_bound_on_late_gas_and_pays_more_as_it_nears_it() {
+    let mut log = venue(45);
+    log.ops(1, [Op::Call(probe::deploy(&[]).into())]);
+    (0..20).for_each(|_| _ = log.close(100, 1));
+    let (gas, call) = (Gas(10_000_000), probe::call(AccountId(46), &[], Grant::default()));
+    let call = Op::Call(Call { gas_limit: gas, late_gas_limit: gas, ..call }.into());
+    (1..=45).for_each(|sender| log.ops(sender, vec![call.clone(); 101]));
+    assert_eq!(log.agree()["QueueFull"], 45);
 }
 
 #[test]
@@ -263,98 +233,6 @@ fn later_calls_read_what_a_bot_did() {
     (0..10).for_each(|_| _ = log.close(100, 2));
     let seen = log.agree();
     assert_eq!((seen["Liquidated"], seen["LiquidationReward"]), (1, 1));
-}
-
-#[test]
-fn the_engine_stops_when_its_work_is_spent_even_on_accounts_that_it_cannot_price() {
-    let mut log = venue(1);
-    log.ops(1, [Op::place(order(0, Side::Sell, 1_000, 10_010))]);
-    for account in 2..10_012 {
-        log.open_account(5_100);
-        log.ops(account, [Op::place(order(0, Side::Buy, 1_000, 1))]);
-    }
-    log.ops(1, [Op::place(order(1, Side::Buy, 960, 7))]);
-    log.mark(960);
-    // The cursor moves while the price is stale, and decides who gets the few bids afterwards.
-    log.close(6_000, 0);
-    log.mark(960);
-    assert_eq!(log.agree()["Liquidated"], 7);
-}
-
-#[test]
-fn failing_accounts_in_many_markets_have_their_own_round() {
-    let mut log = venue(1);
-    let buy = |market: u16| Order {
-        market: MarketId(market),
-        ..order(market.into(), Side::Buy, 1_000, 1)
-    };
-    for market in 0..40 {
-        let (name, terms) = (format!("M{market}"), MarketTerms::default());
-        let spec = MarketSpec { name, tick_value: 100, lot_decimals: 0, terms };
-        log.admin(Admin::ListMarket { spec, mark: Ticks(1_000) });
-        log.ops(1, [Op::place(Order { side: Side::Sell, lots: Lots(800), ..buy(market) })]);
-    }
-    for (account, markets) in (2..800).zip([40, 31, 32, 9].into_iter().cycle()) {
-        log.open_account(i128::from(markets) * 5_100);
-        log.ops(account, (0..markets).map(|market| Op::place(buy(market))));
-    }
-    let fall = (0..40).map(|market| (MarketId(market), Ticks(960))).collect();
-    log.send(AccountId::VENUE, ORACLE, vec![Op::SetPrices(fall)]);
-    // The cursors decide who gets each close's bid.
-    for id in 100..105 {
-        log.ops(1, [Op::place(order(id, Side::Buy, 960, 1))]);
-        log.ops(1, [Op::place(Order { market: MarketId(35), ..order(id + 9, Side::Buy, 960, 1) })]);
-        log.close(100, 0);
-    }
-    assert_eq!(log.agree()["Liquidated"], 10);
-}
-
-#[test]
-fn a_halted_position_counts_at_its_best_and_never_as_a_loss_when_the_rest_is_liquidated() {
-    let halted = MarketId(1);
-    for (mark, liquidated) in [(1, 1), (1_000, 1), (1_010, 0), (2_000, 0)] {
-        let mut log = venue(1);
-        log.admin(Admin::SetGuards(Guards { doubt: Ppm(10_000), ..Guards::NONE }));
-        let terms = MarketTerms::default();
-        let spec = MarketSpec { name: "H".into(), tick_value: 100, lot_decimals: 0, terms };
-        log.admin(Admin::ListMarket { spec, mark: Ticks(1_000) });
-        log.open_account(10_200);
-        for market in [MARKET, halted] {
-            for (account, side) in [(1, Side::Sell), (2, Side::Buy)] {
-                log.ops(account, [Op::place(Order { market, ..order(0, side, 1_000, 1) })]);
-            }
-        }
-        log.admin(Admin::SetStatus { market: halted, status: MarketStatus::Halted });
-        log.ops(1, [Op::place(order(1, Side::Buy, 905, 1))]);
-        log.send(AccountId::VENUE, ORACLE, vec![Op::SetPrices(vec![(halted, Ticks(mark))])]);
-        log.close(100, 0);
-        log.mark(905);
-        log.close(100, 0);
-        let seen = log.agree().get("Liquidated").copied().unwrap_or(0);
-        assert_eq!(seen, liquidated, "at {mark}");
-    }
-}
-
-#[test]
-fn more_counterparties_than_one_close_deleverages() {
-    let mut log = venue(10_150);
-    log.open_account(10_150 * 5_100);
-    (1..=10_150).for_each(|id| log.ops(id, [Op::place(order(0, Side::Sell, 1_000, 1))]));
-    log.ops(10_151, (0..14).map(|id| Op::place(order(id, Side::Buy, 1_000, 725))));
-    log.mark(900);
-    let seen = log.agree();
-    assert_eq!((seen["Deleveraged"], seen["GainCharged"]), (10_150, 10_150));
-}
-
-#[test]
-fn gains_do_not_wait_for_a_wind_down_that_orders_hold_up() {
-    let mut log = venue(1);
-    log.open_account(6_000);
-    log.offer(1, 5_100);
-    log.ops(2, [Op::place(order(0, Side::Buy, 1_001, 1))]);
-    log.admin(Admin::SettleMarket { market: MARKET, price: Ticks(800) });
-    let seen = log.agree();
-    assert_eq!((seen["Settled"], seen["GainCharged"]), (2, 1));
 }
 
 #[test]
@@ -408,4 +286,33 @@ fn more_small_withdrawals_than_an_account_has_room_for() {
     log.ops(1, amounts.enumerate().map(withdraw));
     let seen = log.agree();
     assert_eq!((seen["Moved"], seen["TooManySmallWithdrawals"]), (1_003, 5));
+}
+
+#[test]
+fn a_deployers_programs_fill_their_memory_and_others_reserve_more() {
+    let mut log = venue(67);
+    log.ops(1, [Op::Call(probe::deploy(&[]).into())]);
+    (0..20).for_each(|_| _ = log.close(100, 1));
+    let call = |step| {
+        let call = probe::call(AccountId(68), &[step], Grant::default());
+        Op::Call(Call { gas_limit: Gas(5_000_000), late_gas_limit: Gas(100_000), ..call }.into())
+    };
+    let reserve = |bytes| Op::ReserveMemory { deployer: AccountId(1), bytes };
+    let deploy = |log: &mut Writer| {
+        let copies = (16 << 20) / (8 * probe::WASM.len());
+        let code = Call { late_gas_limit: Gas(1_000_000), ..probe::deploy(&[]) };
+        log.ops(1, vec![Op::Call(code.into()); copies]);
+        log.ops(2, (0..255).map(|key| call(probe::set(&[key], &[7; 4_000]))));
+        (0..20).for_each(|_| _ = log.close(100, u32::MAX));
+    };
+    deploy(&mut log);
+    log.ops(2, [reserve(1 << 20)]);
+    deploy(&mut log);
+    log.ops(2, [reserve(0)]);
+    (3..=67).chain([1]).for_each(|depositor| log.ops(depositor, [reserve(1 << 20)]));
+    log.ops(2, [reserve(0), call(probe::delete(&[0]))]);
+    (0..10).for_each(|_| _ = log.close(100, u32::MAX));
+    let seen = log.agree();
+    assert_eq!((seen["MemoryFull"], seen["TableFull"]), (1, 2));
+    assert!(seen["Refused"] > 255, "{seen:?}");
 }

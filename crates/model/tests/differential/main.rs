@@ -4,9 +4,14 @@
 
 mod calls;
 mod compare;
+mod dooms;
 mod generate;
 mod limits;
+mod making;
+mod operator;
 mod script;
+mod tally;
+mod waterfall;
 mod workload;
 
 use generate::Mix;
@@ -66,7 +71,8 @@ fn orders_through_price_crashes() {
         LiquidationFee Marked Administered Custody
         Removed:SelfTrade Removed:MarginShort Removed:ReduceOnly Removed:DeadMan
         Removed:PriceBand Removed:StalePrice StalePrice
-        Removed:Liquidation WouldCross CannotFill WouldIncrease MarginShort NotRun GainCharged";
+        Removed:Liquidation WouldCross CannotFill WouldIncrease MarginShort NotRun Takeover
+        Quoted Frozen Removed:Protection Removed:Disconnected FundSold FundHolds Unfinished RemovedAtAClose:MarginShort RemovedAtAClose:PriceBand";
     agree(Mix { size: 1, admin: 1, extreme: 0, calls: 0 }, 0..120, must_see);
 }
 
@@ -116,8 +122,22 @@ fn two_restores_at_any_place() {
 fn earlier_rules_and_then_an_activation() {
     let history = |seed| {
         let mut steps = generate::history(seed, Mix { size: 1, admin: 4, extreme: 2, calls: 10 });
-        steps.insert(steps.len() * (1 + seed as usize % 3) / 4, Step::Activate);
+        let at = steps.len() * (1 + seed as usize % 3) / 4;
+        steps.insert(at, Step::Activate);
+        // Under rules 1 the time waits for an activation to step back.
+        let closes = steps.iter_mut().enumerate().filter(|it| matches!(it.1, Step::Close { .. }));
+        let mut first_closes = closes.step_by(10).skip_while(|it| it.0 < at);
+        if let Some((_, Step::Close { after_ms, .. })) =
+            first_closes.next().filter(|_| seed % 4 == 0)
+        {
+            *after_ms = -2_500;
+        }
         steps
     };
-    agree_on(history, 0..60, "Committed Slipped FundingPaid Moved CallsAcrossActivation");
+    agree_on(
+        history,
+        0..60,
+        "Committed Slipped FundingPaid Moved CallsAcrossActivation
+        Takeover Deleveraged",
+    );
 }

@@ -5,7 +5,7 @@
 use super::{Standing, exchange};
 use crate::folder::{self, Kind, Owner};
 use crate::wiring::now;
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use kestrel_consensus::Start;
 use kestrel_disk::{Disk, RealDisk};
 use kestrel_log::Witness;
@@ -15,7 +15,6 @@ use kestrel_net::{
 use kestrel_replica::history::*;
 use kestrel_types::{Millis, NodeId, Rules, node_wire::*};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, io, path::Path, sync::Arc, time::Duration};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
@@ -24,7 +23,6 @@ use tokio::time::{interval, sleep, timeout};
 /// How long a round of questions waits for a silent peer.
 const ROUND_MAX: Duration = Duration::from_secs(1);
 const ROUND_GAP: Duration = Duration::from_millis(50);
-const TICKETS_FILE: &str = "tickets.json";
 
 /// What the operator has said that bears on a replica's history.
 pub(crate) struct Wishes<'a> {
@@ -33,43 +31,6 @@ pub(crate) struct Wishes<'a> {
     /// The voters that a restore leaves out.
     pub without: &'a [NodeId],
     pub clock_error_ms: i64,
-}
-
-/// A restored folder's own ticket, and then all the founders', for any of them that is late.
-#[derive(Serialize, Deserialize)]
-struct Tickets {
-    version: u32,
-    own: Ticket,
-    founders: Vec<Ticket>,
-}
-
-impl Tickets {
-    fn read(disk: &dyn Disk) -> Result<Option<Self>> {
-        let parse = |bytes: Vec<u8>| {
-            let tickets: Self = serde_json::from_slice(&bytes)?;
-            ensure!(tickets.version == 1, "unknown version {}", tickets.version);
-            Ok(tickets)
-        };
-        disk.read(TICKETS_FILE)?.map(parse).transpose().context("cannot read tickets.json")
-    }
-
-    fn save(disk: &dyn Disk, own: Ticket, founders: Vec<Ticket>) -> Result<()> {
-        Ok(disk.replace(TICKETS_FILE, &serde_json::to_vec(&Self { version: 1, own, founders })?)?)
-    }
-
-    /// The folder's own. It counts only while the witness says that it is unspent, so a copy of the
-    /// folder cannot join again with it, and vote as if it had promised nothing.
-    fn own(disk: &dyn Disk, witness: &Witness, clock_error_ms: i64) -> Result<Ticket> {
-        let unspent = witness.aside()?;
-        let stored = Self::read(disk)?.map(|tickets| tickets.own);
-        if let Some(own) = stored.filter(|own| unspent == Some(own.number.to_le_bytes().into())) {
-            return Ok(own);
-        }
-        let time = Millis(now().wall.0.saturating_add_signed(clock_error_ms));
-        let own = Ticket { number: rand::random(), time };
-        witness.set_aside(Some(&own.number.to_le_bytes()))?;
-        Self::save(disk, own, Vec::new()).map(|()| own)
-    }
 }
 
 struct Lobby {
@@ -93,13 +54,12 @@ pub(crate) async fn settle(
     let restored = match standing {
         Some(Standing::Begun(begun)) => {
             // It may have stopped between joining and spending its ticket.
-            Witness::for_folder(data)?.set_aside(None)?;
-            // Only a founder that is still waiting needs them, and it can start empty instead.
-            let tickets = Tickets::read(&*disk).ok().flatten().map(|it| it.founders);
-            return Ok(Claim::Founded(begun, tickets.unwrap_or_default()));
+            return Ok(Claim::Founded(begun, Tickets::spend(&*disk, &Witness::for_folder(data)?)?));
         }
         Some(Standing::Restored(origin)) => {
-            Some((origin, Tickets::own(&*disk, &Witness::for_folder(data)?, clock_error_ms)?))
+            let time = Millis(now().wall.0.saturating_add_signed(clock_error_ms));
+            let fresh = Ticket { number: rand::random(), time };
+            Some((origin, Tickets::own(&*disk, &Witness::for_folder(data)?, fresh)?))
         }
         None if disk.list("log")?.is_empty() && disk.list("checkpoint")?.is_empty() => None,
         // Trusted, it would go on from an old boundary and use the numbers after it again.
@@ -129,7 +89,7 @@ pub(crate) async fn settle(
     }
     if begun != Begun::default() {
         folder::mark(data, owner, Some(Kind::Data(Standing::Begun(begun.clone()))))?;
-        Witness::for_folder(data)?.set_aside(None)?;
+        Tickets::spend(&RealDisk::new(data)?, &Witness::for_folder(data)?)?;
         tracing::info!(history = begun.id.0, "joined a restored history");
     }
     Ok(Claim::Founded(begun, tickets))

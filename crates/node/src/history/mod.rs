@@ -1,7 +1,9 @@
 //! Keeps histories apart: the links and the files around [`kestrel_replica::history`].
 
+mod appeal;
 mod lobby;
 
+pub(crate) use appeal::{appeal, is_agreed};
 pub(crate) use lobby::{Wishes, settle};
 
 use crate::folder::{self, Kind, Owner};

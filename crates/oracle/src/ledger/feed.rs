@@ -3,6 +3,7 @@
 use super::Due;
 use crate::skip::{Reason, Skip};
 use kestrel_types::{Limits, MarketInfo, MarketSpec, Millis, Ticks};
+use std::time::Duration;
 use tokio::time::Instant;
 
 /// A quote that is readable and recent.
@@ -11,6 +12,8 @@ pub(super) struct Offer {
     pub price: Ticks,
     /// The source's own time for it.
     pub time: Option<Millis>,
+    /// How often the source's prices had changed by then.
+    pub changes: u64,
     pub expires: Instant,
 }
 
@@ -20,6 +23,8 @@ pub(super) struct Feed {
     /// The newest quote so far, and whether it has yet to be sent.
     newest: Option<Offer>,
     is_waiting: bool,
+    /// Since when its price has been the same.
+    still_since: Option<Instant>,
     /// Whether the next quote may be a copy of that one.
     may_repeat: bool,
     /// The last price that the venue took, when, and since when it has been the same.
@@ -40,8 +45,8 @@ pub(crate) struct MarketHealth {
 
 impl Feed {
     pub fn new(info: MarketInfo, symbol: String) -> Self {
-        let (newest, is_waiting, may_repeat, taken, failure) = Default::default();
-        Self { info, symbol, newest, is_waiting, may_repeat, taken, failure }
+        let (newest, is_waiting, still_since, may_repeat, taken, failure) = Default::default();
+        Self { info, symbol, newest, is_waiting, still_since, may_repeat, taken, failure }
     }
 
     pub fn spec(&self) -> &MarketSpec {
@@ -63,15 +68,29 @@ impl Feed {
 
     /// Keeps a quote for sending if it is new, and gives the one that it displaces. A mark's age
     /// counts from when it is set, and a second price confirms a jump, so a copy must not pass.
-    pub fn offer(&mut self, offer: Offer) -> Result<Option<Skip>, Skip> {
-        let is_new = self.newest.is_none_or(|newest| match newest.time.zip(offer.time) {
-            // Of several with one time, only one is sent.
-            Some((last, time)) => time > last || (time == last && self.is_waiting),
-            None => !self.may_repeat || offer.price != newest.price,
-        });
-        self.may_repeat = false;
+    pub fn offer(
+        &mut self,
+        offer: Offer,
+        quiet_max: Option<Duration>,
+        now: Instant,
+    ) -> Result<Option<Skip>, Skip> {
+        let may_repeat = std::mem::take(&mut self.may_repeat);
+        let same = self.newest.filter(|newest| newest.price == offer.price);
+        let is_new = match self.newest.and_then(|it| it.time).zip(offer.time) {
+            // A time may be as coarse as a second, and then the order of arrival decides.
+            Some((last, time)) => time > last || (time == last && same.is_none() && !may_repeat),
+            None => same.is_none() || !may_repeat,
+        };
         if !is_new {
             return Err(Reason::NotNewer.because("its quote is no newer than the last"));
+        }
+        self.still_since.take_if(|_| same.is_none());
+        let still = now - *self.still_since.get_or_insert(now);
+        if let (Some(same), None, Some(quiet_max)) = (same, offer.time, quiet_max)
+            && (same.changes == offer.changes || still > quiet_max)
+        {
+            let why = format!("it has no time, and has not changed for {still:.0?}");
+            return Err(Reason::Unchanged.because(why));
         }
         self.newest = Some(offer);
         let displaced = std::mem::replace(&mut self.is_waiting, true);

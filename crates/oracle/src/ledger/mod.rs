@@ -1,5 +1,6 @@
 //! What has been heard, skipped and sent for each market. It owns no socket or clock.
 
+mod changes;
 mod feed;
 #[cfg(test)]
 mod tests;
@@ -29,9 +30,18 @@ pub(crate) struct Due {
 /// Is told of each skip, and of how many of its kind there have been.
 pub(crate) type Report = Box<dyn FnMut(&Skip, u64) + Send>;
 
+#[derive(Clone, Copy)]
+pub(crate) struct Ages {
+    /// The oldest that a quote may be when it reaches the venue.
+    pub max: Duration,
+    /// How long a price without a time may stand still. With none, every repeat of it is believed.
+    pub quiet_max: Option<Duration>,
+}
+
 pub(crate) struct Ledger {
     symbols: Symbols,
-    age_max: Duration,
+    ages: Ages,
+    changes: changes::Changes,
     /// The venue's time at some instant.
     clock: (Millis, Instant),
     /// By name, which outlasts a restore where a number may not.
@@ -60,15 +70,15 @@ pub(crate) struct Health {
 }
 
 impl Ledger {
-    pub fn new(symbols: Symbols, age_max: Duration, report: Report) -> Self {
-        let (feeds, markets, source_failure, skipped) = Default::default();
+    pub fn new(symbols: Symbols, ages: Ages, report: Report) -> Self {
+        let (changes, feeds, markets, source_failure, skipped) = Default::default();
         let clock = (Millis(0), Instant::now());
-        Self { symbols, age_max, clock, feeds, markets, source_failure, skipped, report }
+        Self { symbols, ages, changes, clock, feeds, markets, source_failure, skipped, report }
     }
 
     pub fn set_time(&mut self, venue_time: Millis, now: Instant) {
         // Once the venue's time has stepped back, no right time would be newer than the wrong ones.
-        if venue_time + Millis(self.age_max.as_millis() as u64) < self.clock.0 {
+        if venue_time + Millis(self.ages.max.as_millis() as u64) < self.clock.0 {
             self.feeds.values_mut().for_each(Feed::forget_newest);
         }
         self.clock = (venue_time, now);
@@ -95,6 +105,7 @@ impl Ledger {
         if of.may_repeat {
             self.feeds.values_mut().for_each(Feed::expect_repeat);
         }
+        self.changes.hear(quotes.iter().flatten().filter(|it| it.time.is_none()));
         let mut offers = Vec::new();
         for quote in quotes {
             match quote {
@@ -114,7 +125,7 @@ impl Ledger {
             let feed = self.feeds.get_mut(&name).expect("it was just weighed");
             let taken = match ambiguous.contains(&(name.clone(), offer.time)) {
                 true => Err(Reason::Ambiguous.because("one message has two prices for one time")),
-                false => feed.offer(offer),
+                false => feed.offer(offer, self.ages.quiet_max, now),
             };
             is_usable |= taken.is_ok();
             if let Err(skip) | Ok(Some(skip)) = taken {
@@ -140,7 +151,8 @@ impl Ledger {
         for name in names {
             let offer = quote.ticks(self.feeds[&name].spec()).and_then(|price| {
                 let time = quote.millis()?;
-                Ok(Offer { price, time, expires: self.expiry(time, since, now)? })
+                let expires = self.expiry(time, since, now)?;
+                Ok(Offer { price, time, changes: self.changes.count, expires })
             });
             match offer {
                 Ok(offer) => to.push((name, offer)),
@@ -159,11 +171,11 @@ impl Ledger {
             Some(time) if time <= venue_time => {
                 (off(time), Reason::TooOld, "its time is behind the venue's by")
             }
-            Some(time) if off(time) < self.age_max => return Ok(now + self.age_max),
+            Some(time) if off(time) < self.ages.max => return Ok(now + self.ages.max),
             // It would pass for fresh however long the source had been stuck.
             Some(time) => (off(time), Reason::BadTime, "its time is ahead of the venue's by"),
         };
-        let life = self.age_max.checked_sub(age);
+        let life = self.ages.max.checked_sub(age);
         life.map(|life| now + life).ok_or_else(|| reason.because(format!("{what} {age:.1?}")))
     }
 

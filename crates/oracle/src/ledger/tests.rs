@@ -40,12 +40,12 @@ impl Rig {
     fn new(flags: &str) -> Self {
         let words = ["oracle", "-"].into_iter().chain(flags.split_whitespace());
         let matches = OracleArgs::augment_args(Command::new("oracle")).get_matches_from(words);
-        let OracleArgs { layout, symbols, .. } = OracleArgs::from_arg_matches(&matches).unwrap();
+        let args = OracleArgs::from_arg_matches(&matches).unwrap();
+        let (ages, OracleArgs { layout, symbols, .. }) = (args.ages(), args);
         let (now, skips) = (Instant::now(), Arc::<Mutex<Vec<_>>>::default());
         let log = skips.clone();
         let report = Box::new(move |skip: &Skip, _| log.lock().push(skip.reason.to_string()));
-        let mut ledger =
-            Ledger::new(Symbols::load(symbols).unwrap(), Duration::from_secs(2), report);
+        let mut ledger = Ledger::new(Symbols::load(symbols).unwrap(), ages, report);
         ledger.set_time(Millis(NOW), now);
         ledger.set_markets(vec![market(0, "BTC"), market(1, "ETH"), market(2, "ID")]);
         Self { layout, ledger, now, skips }
@@ -154,7 +154,7 @@ fn only_a_newer_quote_is_sent_and_only_once() {
     let mut rig = Rig::new("");
     assert_eq!(rig.gives("BTC 5 T-100\nBTC 4 T-200"), "not_newer BTC=5");
     assert_eq!(rig.block(), "");
-    for again in ["BTC 5 T-100", "BTC 6 T-100", "BTC 4 T-150"] {
+    for again in ["BTC 5 T-100", "BTC 4 T-150"] {
         assert_eq!(rig.gives(again), "not_newer", "{again}");
     }
     assert_eq!(rig.gives("BTC 6 T-90\nBTC 7 T-80"), "superseded BTC=7");
@@ -206,4 +206,59 @@ fn a_price_does_not_go_to_a_market_that_has_taken_its_number() {
     assert_eq!(rig.block(), "");
     rig.hear_with("BTC 5", |_| {});
     assert_eq!(rig.ledger.take_due(rig.now)[0].market, MarketId(1));
+}
+
+#[test]
+fn a_filter_takes_the_root_for_the_message() {
+    for only in [r#"$.type!="index""#, "@.type!='index'", "$['type']=='$last'", "$.a==@.b"] {
+        let mut rig = Rig::new(&format!("--fixed-symbol BTC --price @.p --only {only}"));
+        assert_eq!(rig.gives(r#"{"type":"index","p":4,"a":1,"b":2}"#), "no_quote", "{only}");
+        assert_eq!(rig.gives(r#"{"type":"$last","p":5,"a":1,"b":1}"#), "BTC=5", "{only}");
+    }
+}
+
+#[test]
+fn a_filter_within_a_quote_takes_the_root_for_the_message_too() {
+    let mut rig = Rig::new("--quotes $.all.* --symbol key --price @[?@.kind!=$.skip].p");
+    let message =
+        r#"{"skip":"index","all":{"BTC":[{"kind":"index","p":4}],"ETH":[{"kind":"last","p":6}]}}"#;
+    assert_eq!(rig.gives(message), "no_quote ETH=6");
+}
+
+#[test]
+fn a_later_quote_of_the_same_second_is_sent() {
+    let mut rig = Rig::new("");
+    for price in [5, 6, 5] {
+        assert_eq!(rig.gives(&format!("BTC {price} 1800000000")), format!("BTC={price}"));
+        assert_eq!(rig.gives(&format!("BTC {price} 1800000000")), "not_newer");
+    }
+    rig.hear_with("BTC 6 1800000000", |message| message.may_repeat = true);
+    assert_eq!(rig.block(), "not_newer");
+}
+
+#[test]
+fn a_value_that_json_cannot_hold_loses_no_other_quote() {
+    let huge = "9".repeat(400);
+    for odd in ["1e999", "-1E+999", &huge, "NaN", "-Infinity", r#""\ud800""#] {
+        let mut rig = Rig::new("--quotes $[*] --symbol @[0] --price @[1]");
+        let message = format!(r#"[["BTC",5,{odd}],["ID",{odd}],["ETH","6","\" 1e999"]]"#);
+        assert_eq!(rig.gives(&message), "bad_price BTC=5 ETH=6", "{odd}");
+    }
+    let mut rig = Rig::new("--symbol @[0] --price @[1]");
+    assert_eq!(rig.gives(r#"["BTC",65,000,NaN]"#), "unreadable");
+}
+
+#[test]
+fn without_a_time_a_source_that_is_stuck_gives_no_price() {
+    let mut rig = Rig::new("--quotes $.all.* --symbol key --price @");
+    let mut gives = |seconds, btc: u64, other: u64| {
+        rig.now += Duration::from_secs(seconds);
+        let message = format!(r#"{{"id":{seconds},"all":{{"BTC":{btc},"OTHER":{other}}}}}"#);
+        rig.gives(&message).replace("other_symbol ", "")
+    };
+    assert_eq!([gives(0, 5, 1), gives(1, 5, 1)], ["BTC=5", "unchanged"]);
+    assert_eq!([gives(1, 9, 1), gives(1, 9, 1)], ["BTC=9", "unchanged"]);
+    // A market may be quiet while others move, but not for good, as one that was delisted is.
+    assert_eq!([gives(1, 9, 2), gives(1, 9, 2), gives(50, 9, 3)], ["BTC=9", "unchanged", "BTC=9"]);
+    assert_eq!([gives(10, 9, 4), gives(1, 8, 4)], ["unchanged", "BTC=8"]);
 }

@@ -64,10 +64,16 @@ pub(crate) enum Source {
     Stream(stream::Stream),
 }
 
+impl SourceArgs {
+    pub fn is_pipe(&self) -> bool {
+        self.source == "-"
+    }
+}
+
 impl Source {
     /// Standard input is watched from now on. A stream may be quiet for `age_max`, if that is long.
     pub fn new(args: SourceArgs, age_max: Duration) -> Result<Self> {
-        if args.source == "-" {
+        if args.is_pipe() {
             return Ok(Self::Pipe(pipe::Pipe::watch()));
         }
         let url = Url::parse(args.source.trim()).context("the source is not a URL")?;

@@ -76,6 +76,7 @@ impl Pool {
 
     #[track_caller]
     fn balance(&mut self, account: AccountId) -> Outcome {
+        self.world.venue.add_viewer(account, self.world.maker);
         self.ask(self.world.maker, Command::Balance { account: account.0 })
             .expect("marks are fresh")
     }

@@ -76,6 +76,7 @@ impl World {
 
     #[track_caller]
     pub fn balance(&mut self, account: AccountId) -> vault::Outcome {
+        self.venue.add_viewer(account, self.maker);
         self.ask(self.maker, Command::Balance { account: account.0 }).expect("marks are fresh")
     }
 

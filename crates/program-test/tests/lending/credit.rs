@@ -98,7 +98,7 @@ fn a_line_that_is_never_repaid_is_written_off_when_it_falls_due() {
     world.venue.skip_time(Millis(29 * DAY.0));
     // Borrowing more does not put the day off.
     world.run(world.alice, Command::Borrow { amount: 1 });
-    assert_eq!(world.abort_message(second, enforce.clone()), "the loan is covered");
+    assert_eq!(world.abort_message(second, enforce.clone()), COVERED);
     assert!(world.value(second) > 1_000_000);
 
     world.venue.skip_time(DAY);
@@ -152,8 +152,9 @@ fn a_dead_line_with_collateral_stands_on_that_and_owes_the_rest() {
     assert_about(world.value(world.supplier), 800_000);
 
     world.venue.admin(Admin::Deposit { account: world.alice, amount: RICH });
-    world.run(world.alice, Command::Repay);
-    assert_about(world.withdraw_all(world.supplier), 1_000_000);
+    let repaid = world.run(world.alice, Command::Repay).amount;
+    assert_about(world.withdraw_all(world.supplier), 800_000 + repaid);
+    assert_about(repaid, 200_003);
 }
 
 #[test]
@@ -174,4 +175,55 @@ fn a_supplier_can_leave_though_every_line_dies_at_once() {
         let paid = output::<lender::Outcome>(&receipt).amount;
         assert_about(paid, (360_000 + 64 * pledge * 97 / 100) / 2);
     }
+}
+
+#[test]
+fn nothing_is_lent_to_a_line_that_the_pool_cannot_watch() {
+    let mut world = World::new();
+    world.open_secured_pool(&[world.alice]);
+    world.pledge(world.alice, 100_000);
+    world.venue.send(world.alice, Op::SetViewer { viewer: world.pool, sees: false });
+    // The pledge covers the smaller loan now, but the line would keep it from being enforced.
+    for amount in [400_000, 1_000] {
+        let refusal = world.abort_message(world.alice, Command::Borrow { amount });
+        assert_eq!(refusal, "add the pool as a viewer of your account first");
+    }
+    world.venue.add_viewer(world.alice, world.supplier);
+    world.run(world.alice, Command::Borrow { amount: 400_000 });
+    assert_about(world.value(world.supplier), 1_000_000);
+}
+
+#[test]
+fn a_borrower_who_hides_or_plays_dead_pays_no_less_interest_and_its_suppliers_get_it() {
+    let paid_after = |trick: fn(&mut World)| {
+        let (mut world, second) = lent();
+        trick(&mut world);
+        for _ in 0..12 {
+            // Each write to the pool compounds its interest.
+            world.run(second, Command::Supply { amount: 1_000 });
+            world.venue.skip_time(YEAR);
+            world.venue.next_boundary();
+        }
+        world.venue.admin(Admin::Deposit { account: world.alice, amount: RICH });
+        let paid = world.run(world.alice, Command::Repay);
+        let returned = world.withdraw_all(world.supplier) + world.withdraw_all(second);
+        assert!(paid.debt == 0 && (returned - 1_512_000 - paid.amount).abs() < 30, "{returned}");
+        paid.amount
+    };
+    let openly = paid_after(|_| ());
+    let hide = |world: &mut World| {
+        world.venue.send(world.alice, Op::SetViewer { viewer: world.pool, sees: false });
+    };
+    assert!(paid_after(hide) >= openly);
+    assert!(paid_after(|world| world.drain(world.alice, 0)) >= openly);
+}
+
+#[test]
+fn a_pool_that_lends_to_everyone_writes_nobody_off_for_being_private() {
+    let mut world = World::new();
+    world.pool = world.venue.deploy(world.supplier, lender::WASM, &lender::open_terms(RICH));
+    world.run(world.supplier, Command::Supply { amount: 1_000_000 });
+    world.run(world.alice, Command::Borrow { amount: 400_000 });
+    world.try_run(world.maker, Command::Enforce { borrower: world.alice.0 });
+    assert_about(world.value(world.supplier), 1_000_000);
 }

@@ -66,8 +66,7 @@ impl Crash {
         let enforcing = matches!(command, Command::Enforce { .. });
         let receipt = world.try_run(sender, command);
         if let (true, Err(revert)) = (enforcing, &receipt.outcome) {
-            let needless = ["the loan is covered", "the pool's books hold no loan to this account"];
-            assert!(needless.iter().any(|it| *revert == Revert::Aborted((*it).into())), "{revert}");
+            assert_eq!(*revert, Revert::Aborted(COVERED.into()));
         }
         receipt.outcome.is_ok()
     }
@@ -110,7 +109,30 @@ fn whoever_leaves_first_gets_no_more_than_whoever_stays() {
         let last = crash.world.value(crash.world.supplier);
         assert!(last >= first - 3, "seed {seed}: {first}, then {last}");
         // Leaving early forgoes only what the sale of five pledges might have cost.
-        assert!(last - first <= 5 * PLEDGE * 3 / 100 / 3, "seed {seed}: {first}, then {last}");
+        let positions = 1_000 * i128::from(crash.price);
+        assert!(last - first <= positions * 5 / 100 / 3, "seed {seed}: {first}, then {last}");
+    }
+}
+
+#[test]
+fn a_defaulter_that_bids_alone_waits_for_each_percent_and_takes_nothing_that_was_counted() {
+    for bid in 528..=560 {
+        let mut world = World::secured();
+        world.run(world.alice, Command::Borrow { amount: 50_000 });
+        world.move_mark(560);
+        world.venue.place(world.alice, world.market, Side::Buy, 200, bid);
+        let counted = world.value(world.supplier);
+        let enforce = Command::Enforce { borrower: world.alice.0 };
+        let first = world.try_run(world.alice, enforce.clone());
+        let mut last = first.clone();
+        while output::<Outcome>(&last).amount == 0 && last.settled.0 < first.settled.0 + 10 {
+            last = world.try_run(world.alice, enforce.clone());
+        }
+        let (sold, seconds) =
+            (output::<Outcome>(&last).amount > 0, last.settled.0 - first.settled.0);
+        assert_eq!(sold, bid > 532, "a bid of {bid}");
+        assert!(u64::from(560 - bid) * 100 <= (2 + seconds) * 560, "{bid} after {seconds} s");
+        assert!(world.value(world.supplier) >= counted - 3, "a bid of {bid}");
     }
 }
 

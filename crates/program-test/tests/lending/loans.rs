@@ -2,7 +2,7 @@
 
 use crate::world::*;
 use kestrel_examples::lender::{self, Collateral, Command, Credit, Terms};
-use kestrel_examples::{Load, vault};
+use kestrel_examples::{Input, Load, probe, vault};
 use kestrel_program_test::*;
 
 #[test]
@@ -10,7 +10,7 @@ fn suppliers_earn_the_interest_that_borrowers_pay() {
     let mut world = World::new();
     world.open_pool(None, &[world.alice]);
     world.run(world.alice, Command::BorrowOrRepay { amount: 500_000 });
-    let shares = world.run(world.alice, Command::Balance { account: world.supplier.0 }).shares;
+    let shares = world.balance(world.supplier).shares;
     assert_eq!(
         world.abort_message(world.supplier, Command::Withdraw { shares }),
         "too much of the pool is lent out"
@@ -52,7 +52,7 @@ fn pledged_shares_stay_locked_until_the_loan_is_repaid() {
     assert_eq!(world.abort_message(world.alice, Command::Release), "repay the debt first");
     assert_eq!(
         world.abort_message(world.maker, Command::Enforce { borrower: world.alice.0 }),
-        "the loan is covered"
+        COVERED
     );
     assert_eq!(
         world.ask_vault(world.alice, vault::Command::Release { holder: world.alice.0 }).shares,
@@ -122,4 +122,40 @@ fn terms_that_would_cost_suppliers_are_refused() {
         let outcome = world.venue.run(world.alice, lender::deploy(&terms)).outcome;
         assert!(matches!(outcome, Err(Revert::Aborted(_))), "{terms:?} gave {outcome:?}");
     }
+}
+
+#[test]
+fn a_loan_whose_pledge_is_checked_last_has_the_same_limit_and_hides_from_no_valuation() {
+    let old_vault = |world: &mut World| {
+        world.vault =
+            world.venue.deploy(world.alice, vault::WASM_0_3, &vault::loose_terms(world.alice));
+        world.open_pool(Some(lender::Collateral::of(world.vault.0)), &[]);
+    };
+    for open in [|world: &mut World| world.open_secured_pool(&[]), old_vault] {
+        let mut world = World::new();
+        open(&mut world);
+        world.pledge(world.alice, 100_000);
+        world.vault_buys(200);
+        world.run(world.alice, Command::Borrow { amount: 10_000 });
+        for (sender, amount) in [(world.alice, 40_001), (world.maker, 1)] {
+            let refusal = world.abort_message(sender, Command::Borrow { amount });
+            assert_eq!(refusal, "not enough collateral or credit");
+        }
+        world.run(world.alice, Command::Borrow { amount: 39_990 });
+        world.move_mark(700);
+        assert_about(world.value(world.supplier), 1_000_000 - (49_990 - 33_000));
+    }
+}
+
+#[test]
+fn a_program_cannot_use_a_loan_before_its_pledge_is_checked() {
+    let mut world = World::secured();
+    world.run(world.alice, Command::Borrow { amount: 1 });
+    let borrower = world.venue.deploy(world.maker, probe::WASM, &Vec::<probe::Step>::new());
+    let head = [&0i128.to_le_bytes()[..], &world.pool.0.to_le_bytes(), &[0; 12]].concat();
+    let input = kestrel_examples::encode(&Input::from(Command::Borrow { amount: 500_000 }));
+    let steps =
+        vec![probe::host(probe::abi::Op::Call, &head, &input), probe::abort("it got the loan")];
+    let receipt = world.venue.call(world.maker, borrower, &steps, Grant::default());
+    assert_eq!(receipt.outcome, Err(Revert::Aborted("not enough collateral or credit".into())));
 }

@@ -5,4 +5,6 @@ mod enforcing;
 mod fairness;
 mod liquidator;
 mod loans;
+mod obstacles;
+mod privacy;
 mod world;

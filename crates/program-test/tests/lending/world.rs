@@ -8,6 +8,7 @@ pub const RICH: Atoms = Atoms(1_000_000_000_000);
 pub const DAY: Millis = Millis(24 * 3_600_000);
 pub const YEAR: Millis = Millis(365 * DAY.0);
 
+pub const COVERED: &str = "that account has no loan that can be enforced";
 pub const UNPRICED: &str = "a loan cannot be valued while a mark is stale, halted or jumping";
 
 pub struct World {
@@ -79,6 +80,7 @@ impl World {
 
     #[track_caller]
     pub fn balance(&mut self, account: AccountId) -> Outcome {
+        self.venue.add_viewer(account, self.maker);
         self.run(self.maker, Command::Balance { account: account.0 })
     }
 

@@ -19,6 +19,8 @@ fn behind_dust(
     world.wait(DAY);
     (0..2).for_each(|market| world.quote(market, 1_000_000, 998));
     let owner = owner(&mut world);
+    let limits = Limits { ops_per_block_max: 100_000, ..Limits::default() };
+    world.venue.admin(Admin::SetLimits(limits));
     for _ in 0..count {
         world.venue.place(owner, MarketId(1), Side::Buy, 1, 999);
     }

@@ -44,7 +44,7 @@ fn others_coming_and_going_neither_lower_a_holders_value_nor_raise_its_leverage(
         let mut world = World::new();
         world.charge_fees();
         let others = [(); 3].map(|()| world.venue.open_account(RICH));
-        // In the smaller vaults, a lot is too coarse for any fraction to stay open.
+        // In the smaller vaults, lots are rounded up.
         let scale = if seed < SEEDS { 1 } else { 100 };
         world.deposit(world.alice, random.random_range(1_000..50_000_000 / scale));
         for other in others {
@@ -57,6 +57,8 @@ fn others_coming_and_going_neither_lower_a_holders_value_nor_raise_its_leverage(
             (world.worth(world.alice), lots.map(|lots| lots as f64 / world.equity() as f64))
         };
         let (mut value, mut leverage) = standing(&mut world);
+        // What leverage would be if every leaver closed exactly its part.
+        let mut exact = leverage;
         for step in 0..60 {
             if random.random_bool(0.4) {
                 requote(&mut world, random);
@@ -78,6 +80,7 @@ fn others_coming_and_going_neither_lower_a_holders_value_nor_raise_its_leverage(
                 }
                 _ => SERVE,
             };
+            let equity = world.equity() as f64;
             let receipt = world.try_run(other, command.clone());
             let context =
                 format!("seed {seed}, step {step}: {command:?} gave {:?}", receipt.outcome);
@@ -96,8 +99,15 @@ fn others_coming_and_going_neither_lower_a_holders_value_nor_raise_its_leverage(
             let now = standing(&mut world);
             assert!(now.0 >= value - 1, "{context}: {value} fell to {}", now.0);
             value = value.max(now.0);
-            for ((least, now), slack) in leverage.iter_mut().zip(now.1).zip(slack(&mut world)) {
-                assert!(now <= *least + slack, "{context}: {least} rose to {now}");
+            let (slack, lot) = (slack(&mut world), 1.0 / world.equity() as f64);
+            if matches!(command, Command::Deposit { .. }) {
+                exact = exact.map(|it| it * equity * lot);
+            }
+            for (market, now) in now.1.into_iter().enumerate() {
+                let (least, exact, slack) = (&mut leverage[market], exact[market], slack[market]);
+                // Under a lot more may come back, but only if it was closed ahead.
+                let most = (*least + lot).min(exact).max(*least) + slack;
+                assert!(now <= most, "{context}: {least} rose to {now}, and {exact} is exact");
                 *least = least.min(now);
             }
         }

@@ -39,6 +39,9 @@ fn other_programs_do_not_hide_a_premium_from_the_budget() {
     for (phase, larger) in [(0, 0), (1, 0), (0, 64), (1, 64)] {
         let mut world = World::new();
         world.deposit(world.alice, DEPOSIT);
+        world
+            .venue
+            .send(world.maker, Op::ReserveMemory { deployer: world.maker, bytes: 128 << 20 });
         for number in 0..larger {
             deploy_decoy(&mut world, if number % 2 == 0 { 300_000 } else { -300_000 });
         }
@@ -110,4 +113,89 @@ fn funding_that_was_earned_makes_no_room_for_losses() {
     let before = world.worth(world.alice);
     world.quote(1, -190_000, 1_000);
     assert!(before > DEPOSIT / 100 * 110 && world.worth(world.alice) >= before / 100 * 98);
+}
+
+/// Deploys 3,200 programs with a loss limit. Each buys so many lots in the vault's market.
+fn deploy_crowd(world: &mut World, lots: u64) {
+    let model = world.venue.deploy(world.maker, probe::WASM, &Vec::<probe::Step>::new());
+    let margin = Atoms(1_000_000);
+    world.quote(0, -3_200 * lots.max(1) as i64, 1_000);
+    for program in (1..=3_200).map(|number| AccountId(model.0 + number)) {
+        let order = Order {
+            client_id: ClientOrderId(1),
+            market: world.market,
+            side: Side::Buy,
+            price: Ticks(1_000),
+            lots: Lots(lots),
+            tif: TimeInForce::ImmediateOrCancel,
+            reduce_only: false,
+        };
+        let mut steps = vec![
+            probe::limit_loss(margin),
+            probe::take(world.maker, margin),
+            probe::pay(program, margin),
+        ];
+        steps.extend((lots > 0).then(|| probe::orders(program, &[Op::place(order)])));
+        let (target, input) = (Target::DeployCopy(model), kestrel_examples::encode(&steps));
+        let (gas, grant) = (Gas(500_000), Grant { spend: margin, trade: false });
+        let call = Call { target, input, gas_limit: gas, late_gas_limit: gas, grant };
+        let call = world.venue.queue(world.maker, call);
+        if (program.0 - model.0).is_multiple_of(400) {
+            assert_eq!(world.venue.settle(call).program, Some(program));
+        }
+    }
+    world.clear_quotes();
+}
+
+#[test]
+fn thousands_of_other_programs_neither_hide_the_vault_nor_damp_the_funding() {
+    for lots in [0, 10] {
+        let mut world = World::new();
+        world.deposit(world.alice, DEPOSIT);
+        deploy_crowd(&mut world, lots);
+        world.take(0, 295_000);
+        world.venue.admin(Admin::SetLimits(Limits {
+            funding_interval: Millis(1_000),
+            ..Limits::default()
+        }));
+        world.quote(0, 1_000_000, 1_040);
+        (0..12).for_each(|_| world.venue.next_boundary());
+        // What the vault's closing gained is no part of the budget.
+        let worth =
+            world.worth(world.alice) - i128::from(295_000 - world.lots(world.vault, 0)) * 40;
+        assert!(worth >= DEPOSIT / 100 * 99, "{worth} is left, beside positions of {lots} lots");
+        let Reply::Markets(markets) = world.venue.query(&Query::Markets) else { unreachable!() };
+        assert_eq!(markets[0].funding_rate, Ppm(5_000));
+    }
+}
+
+#[test]
+fn funding_that_no_review_has_seen_leaves_no_room_for_resting_orders() {
+    let mut world = World::new();
+    world.deposit(world.alice, DEPOSIT);
+    deploy_crowd(&mut world, 0);
+    world.take(0, 180_000);
+    world.run(world.manager, trade(1, 20_000, 1_040, false));
+    world
+        .venue
+        .admin(Admin::SetLimits(Limits { funding_interval: Millis(1_000), ..Limits::default() }));
+    world.venue.next_boundary();
+    world.quote(0, 1_000_000, 1_040);
+    world.venue.next_boundary();
+    world.clear_quotes();
+    world.quote(1, -20_000, 1_040);
+    let worth = world.worth(world.alice);
+    assert!((DEPOSIT / 100 * 99..DEPOSIT).contains(&worth), "{worth} is left");
+}
+
+#[test]
+fn a_small_fall_takes_only_its_part_of_a_huge_vaults_limit() {
+    let mut world = World::new();
+    world.venue.admin(Admin::Deposit { account: world.vault, amount: Atoms(10_i128.pow(22)) });
+    world.take(0, 1);
+    world.run(world.manager, trade(1, 1, 1_001, false));
+    world.venue.set_mark(world.market, Ticks(999));
+    world.venue.next_boundary();
+    world.quote(1, -1, 1_001);
+    assert_eq!(world.lots(world.vault, 1), 1);
 }

@@ -1,7 +1,8 @@
 //! What those who come and go can take from those who stay, and that everyone can go.
 
 use crate::world::*;
-use kestrel_examples::vault::Command;
+use kestrel_examples::Load;
+use kestrel_examples::vault::{self, Command};
 use kestrel_program_test::*;
 
 const LOCKED: &str = "the shares are in their lock-up";
@@ -100,10 +101,9 @@ fn a_holder_leaves_in_kind_when_the_books_are_empty_and_the_queue_is_not() {
 }
 
 #[test]
-fn a_small_leaver_has_a_vault_that_is_short_of_margin_cut_first_and_only_at_the_mark() {
+fn anyone_can_have_a_vault_that_is_short_of_margin_cut_but_only_at_the_mark() {
     let (mut world, _, bobs) = short_of_margin();
     world.quote(0, 300, 995);
-    world.refused(world.bob, redeem(bobs), "the fund is short of margin: have it cut first");
     world.refused(world.bob, Command::Cut, "nobody would trade at the mark");
     world.quote(0, 300, 1_000);
     assert_eq!(world.run(world.bob, Command::Cut).lots, 102);
@@ -111,11 +111,11 @@ fn a_small_leaver_has_a_vault_that_is_short_of_margin_cut_first_and_only_at_the_
 }
 
 #[test]
-fn a_large_leaver_pays_for_all_that_a_vault_short_of_margin_must_close() {
+fn a_large_leaver_of_a_vault_that_is_short_of_margin_pays_for_its_own_part() {
     let (mut world, alices, _) = short_of_margin();
     world.quote(0, 300, 995);
-    assert_eq!(world.redeem(world.alice, alices).amount, 90_000 - 281 * 5);
-    assert_eq!((world.worth(world.bob), world.lots(world.vault, 0)), (10_000, 19));
+    assert_eq!(world.redeem(world.alice, alices).amount, 90_000 - 270 * 5);
+    assert_eq!((world.worth(world.bob), world.lots(world.vault, 0)), (10_000, 30));
 }
 
 /// Its 300 lots need 150,000 of margin.
@@ -160,9 +160,9 @@ fn a_sole_holders_shares_are_foreclosed_in_part_even_without_free_margin() {
     world.run(world.alice, Command::Pledge { lender: world.bob.0, shares });
     world.venue.set_mark(world.market, Ticks(700));
     world.quote(0, 60, 700);
-    // Those are a fifth of the lots, but 17 of them go to free the margin.
+    // Those are a fifth of the lots.
     let seize = Command::Seize { holder: world.alice.0, amount: 50_000 };
-    assert_eq!(world.run(world.bob, seize).amount, 1_515);
+    assert_eq!(world.run(world.bob, seize).amount, 2_000);
 }
 
 #[test]
@@ -250,4 +250,56 @@ fn small_leavers_close_each_position_a_lot_at_a_time_and_no_faster_than_their_sh
         }
     }
     assert_eq!(world.venue.orders(world.vault).len(), 1, "they leave the manager's quotes alone");
+}
+
+#[test]
+fn a_vault_that_is_short_of_margin_lets_anyone_out_with_just_its_own_part() {
+    for in_kind in [true, false] {
+        let (mut world, _, shares) = short_of_margin();
+        let (command, cost) = if in_kind {
+            (Command::RedeemInKind { shares, min_amount: 0 }, 0)
+        } else {
+            world.quote(0, 300, 995);
+            (redeem(shares), 30 * 5)
+        };
+        assert!(world.run(world.bob, command).amount.abs_diff(10_000 - cost) <= 1);
+        assert_eq!((world.lots(world.vault, 0), world.venue.cash(world.vault)), (270, Atoms(0)));
+        assert!(world.worth(world.alice).abs_diff(90_000) <= 1);
+    }
+}
+
+#[test]
+fn negative_collateral_and_an_empty_book_do_not_block_an_exit_in_kind() {
+    let mut world = World::new();
+    world.deposit(world.alice, 90_000);
+    let shares = world.deposit(world.bob, 10_000);
+    world.take(0, 150);
+    world.take(1, -150);
+    world.wait(DAY);
+    // Both legs rise by four fifths, and only the losing one is closed.
+    for mark in (1_100..=1_800).step_by(100) {
+        [0, 1].into_iter().for_each(|market| world.venue.set_mark(MarketId(market), Ticks(mark)));
+    }
+    world.quote(1, -150, 1_800);
+    world.run(world.manager, trade(1, 150, 1_800, true));
+    assert_eq!(world.venue.account(world.vault).collateral, Atoms(-20_000));
+
+    let paid = world.run(world.bob, Command::RedeemInKind { shares, min_amount: 0 });
+    assert!(paid.amount.abs_diff(10_000) <= 1 && world.worth(world.alice).abs_diff(90_000) <= 1);
+    assert_eq!((world.lots(world.bob, 0), world.lots(world.vault, 0)), (15, 135));
+}
+
+#[test]
+fn a_pause_pulls_the_vaults_orders_and_those_of_a_call_that_was_under_way() {
+    let (mut world, ..) = two_holders(100);
+    world.run(world.manager, trade(0, 1, 990, false));
+    let late = vault::call(world.vault, trade(1, 1, 990, false), Load::default());
+    let late = world.venue.queue(world.manager, late);
+    world.venue.next_boundary();
+    world.venue.admin(Admin::PauseProgram { program: world.vault, paused: true });
+    world.quote(0, -1, 990);
+    world.venue.settle(late).outcome.unwrap();
+    world.quote(1, -1, 990);
+    assert_eq!([0, 1].map(|market| world.lots(world.vault, market)), [100, 0]);
+    assert_eq!(world.venue.orders(world.vault), []);
 }

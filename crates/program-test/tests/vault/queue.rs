@@ -113,3 +113,14 @@ fn one_holder_cannot_put_any_number_of_turns_ahead() {
     assert_eq!(world.report(world.bob).waiting, 1);
     world.redeem(world.alice, shares);
 }
+
+#[test]
+fn a_long_queue_that_the_books_can_pay_keeps_nobody_waiting() {
+    let (mut world, alices, bobs) = two_holders(200);
+    for _ in 0..20 {
+        world.run(world.alice, Command::Queue { shares: alices / 1_000 });
+    }
+    world.quote(0, 200, 1_000);
+    assert_eq!(world.redeem(world.bob, bobs).amount, 10_000);
+    assert_eq!(world.report(world.alice).waiting, 12);
+}

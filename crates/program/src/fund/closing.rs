@@ -7,8 +7,8 @@ use super::supply::{FINE_LOT_RATIO, Leaving, part_of};
 use super::{Exit, Fund, Redeemed, State, holders};
 use crate::Atoms;
 use crate::math::{MILLION, Round};
-use crate::risk::{self, Figures, Unwind, Unwound, WHOLE, manner};
-use crate::script::{Bool, BytesMap, Num, Values, either, rarely, require, when};
+use crate::risk::{self, DEFERRED, Figures, Unwind, Unwound, WHOLE, manner};
+use crate::script::{self, Bool, BytesMap, Num, Values, either, rarely, require, when};
 use crate::shares::Price;
 
 /// It has one key.
@@ -18,6 +18,8 @@ const CARRIES: BytesMap = BytesMap::new(244);
 const PAUSE_MS: u64 = 10_000;
 /// A position that cannot be closed is left alone if those who stay have this many times its value.
 const SPECK_RATIO: Atoms = 500;
+/// Where lots are too large for a leaver's part, this much of the fund may leave with nothing closed.
+const DEFERRED_MAX: u64 = WHOLE / 20;
 /// More than any fund holds.
 const UNLIMITED: Atoms = 1 << 90;
 
@@ -25,27 +27,18 @@ impl Fund<'_> {
     /// Closes the shares' part, or that of as many as the exit allows, and says what to pay for them.
     pub(super) fn close(&self, mut state: State, leaving: &Leaving) -> (State, Redeemed) {
         let Leaving { now, price, shares, exit, .. } = *leaving;
-        let (mut arrears, mut ask) = (state.unclosed, self.ask(leaving));
-        // An account that is short of margin can pay nobody until more than their part is closed.
-        // That is as if shares had been redeemed without closing, so the leaver bears it too.
-        if rarely(tied(now).above(price.assets().max(0)))
-            && let excess @ 1.. = excess_ppm(now)
-        {
-            arrears += state.shares.mul_div(excess, MILLION - excess, Round::Up);
-            let own = part_of(shares, state.shares);
-            let is_too_much = part_of(shares + arrears, state.shares + arrears).above(own + own);
-            if (is_too_much & now.notional().above(0)).get() {
-                let is_part = matches!(exit, Exit::Part { .. });
-                crate::require(is_part, "the fund is short of margin: have it cut first");
-                return (state, Redeemed::ZERO);
-            }
-            // So that closing more than their part costs these shares no more.
-            let half = ask.band_ppm.mul_div(1, 2, Round::Down);
-            ask.band_ppm = shares.below(state.shares).select(half, ask.band_ppm);
+        let (arrears, mut ask) = (state.unclosed, self.ask(leaving));
+        // Nothing can be taken from an account that is short of margin, even once their part is closed.
+        let is_tied = rarely(tied(now).above(price.assets().max(0)));
+        if is_tied {
+            ask.manner += manner::FREES;
         }
         let whole = state.shares + arrears;
         (ask.part, ask.arrears) =
             (part_of(shares + arrears, whole).max(1), part_of(arrears, whole));
+
+        let may_defer = leaving.has_margin & ask.part.at_most(DEFERRED_MAX);
+        ask.manner += may_defer.select(manner::MAY_DEFER, 0);
 
         // The books' work is paid for even if it is undone, so nothing from here on is left to `rarely`.
         let done = self.unwind(&ask);
@@ -72,9 +65,14 @@ impl Fund<'_> {
         } else {
             when(is_short, || self.check_may_stay_open(&state, leaving));
         }
-        let (amount, has_closed) = (payment(price, state.shares, closed, done), closed.above(0));
+        let (mut amount, has_closed) =
+            (payment(leaving, state.shares, closed, done), closed.above(0));
+        if is_tied {
+            amount = self.keep_freed(amount, leaving);
+        }
         state.budget.counted += done.lost();
-        state.unclosed = has_closed.select(0, state.unclosed);
+        let deferred = done.part().equals(DEFERRED).select(arrears + shares, 0);
+        state.unclosed = has_closed.select(deferred, arrears);
         when(has_closed & now.orders().above(0), || {
             self.cancel_if_overreaching((amount - now.cash()).max(0))
         });
@@ -84,8 +82,22 @@ impl Fund<'_> {
         )
     }
 
+    /// Keeps as much of the cash that an unwinding freed as pays a leaver, and gives what it can be paid.
+    /// The freed part is rounded down, and has nothing for specks.
+    fn keep_freed(&self, amount: Num, leaving: &Leaving) -> Num {
+        let now = risk::measure_anyway();
+        let amount = amount.min(now.cash() + now.withdrawable());
+        let cash = amount.max(leaving.now.cash()).min(now.cash());
+        script::pay(self.context.program, now.cash() - cash);
+        leaving.cash.set(cash);
+        amount
+    }
+
     /// How a leaver's part is to be closed.
-    fn ask(&self, &Leaving { now, price, amount, has_margin, exit, .. }: &Leaving) -> Unwind {
+    fn ask(
+        &self,
+        &Leaving { now, price, amount, has_margin, exit, open_max, .. }: &Leaving,
+    ) -> Unwind {
         let exit_band = self.limits.exit_band_ppm;
         let (band_ppm, cost_max) = match exit {
             Exit::Part { cost_ppm: cost_ppm @ ..1_000_000, .. } => {
@@ -105,7 +117,10 @@ impl Fund<'_> {
             cost_max,
             // Without margin to spare, not even a fraction of a lot can stay open.
             lot_value_max: has_margin.select(stays.mul_div(1, FINE_LOT_RATIO, Round::Down), 0),
-            specks_max: stays.mul_div(1, SPECK_RATIO, Round::Down),
+            specks_max: match open_max {
+                0 => stays.mul_div(1, SPECK_RATIO, Round::Down),
+                _ => open_max.into(),
+            },
             band_ppm,
             manner: match exit {
                 Exit::Whole { .. } => manner::ALL.into(),
@@ -150,9 +165,8 @@ impl Fund<'_> {
         when(leaving.above(now.withdrawable()) | !fits, || risk::cancel(None));
     }
 
-    /// Closes as much of every position as the fund is short of margin for, since it can then pay no
-    /// small leaver. That is only at the mark or better, so anyone may ask. Gives the lots closed, and
-    /// aborts if that is none.
+    /// Closes as much of every position as the fund is short of margin for. That is only at the mark or
+    /// better, so anyone may ask. Gives the lots closed, and aborts if that is none.
     pub fn cut(&self, state: &mut State) -> Num {
         let now = risk::measure();
         let excess = if rarely(tied(now).above(now.assets().max(0))) { excess_ppm(now) } else { 0 };
@@ -190,9 +204,16 @@ fn excess_ppm(mut now: Figures) -> i128 {
 
 /// A loss against the mark is the leaver's alone. A gain is shared, since not all the lots closed
 /// were the leaver's. It also leaves behind what its part of specks might yet lose: a third.
-fn payment(before: Price, all_shares: Num, shares: Num, done: Unwound) -> Num {
-    let price = Price::new(before.assets() - done.cost().min(0), all_shares);
-    let amount = price.value(shares) - done.cost().max(0);
+/// Of anything larger it leaves the whole value, so each share that stays gets as much money as exposure.
+fn payment(leaving: &Leaving, all_shares: Num, shares: Num, done: Unwound) -> Num {
+    let price = Price::new(leaving.price.assets() - done.cost().min(0), all_shares);
+    let mut amount = price.value(shares) - done.cost().max(0);
+    if leaving.open_max > 0 {
+        amount -= done.left_open();
+    }
     require(amount.at_least(0), "closing would cost more than the shares are worth");
-    (amount - done.left_open().mul_div(1, 3, Round::Up)).max(0)
+    match leaving.open_max {
+        0 => (amount - done.left_open().mul_div(1, 3, Round::Up)).max(0),
+        _ => amount,
+    }
 }

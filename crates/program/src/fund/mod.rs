@@ -2,6 +2,7 @@
 //!
 //! - [`Fund::issue`] and [`Fund::redeem`] swap money and shares. A leaver's part of every position
 //!   is closed at the leaver's cost, so those who stay keep their value and their leverage.
+//! - [`Fund::force_sale`] redeems for a creditor, past whatever the manager has put in the way.
 //! - [`Fund::trade`] holds a manager to the [`Limits`].
 //! - [`holders`] records who owns the shares, and until when they are locked.
 //!
@@ -13,11 +14,13 @@
 mod budget;
 mod closing;
 mod desk;
+mod forced;
 pub mod holders;
 mod limits;
 mod supply;
 
 pub use desk::{Batch, Plan, Trade};
+pub use forced::{ForcedSale, Sold};
 pub use limits::Limits;
 pub use supply::{Exit, Redeemed, State};
 

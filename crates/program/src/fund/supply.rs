@@ -6,6 +6,7 @@ use crate::math::Round;
 use crate::risk::{self, Figures, WHOLE};
 use crate::script::{self, Bool, Field, Num, Values, either, require, when};
 use crate::shares::Price;
+use core::cell::Cell;
 
 /// A leaver's fraction of a lot may stay open if the fund is worth this many such lots.
 pub const FINE_LOT_RATIO: u64 = 10_000;
@@ -85,7 +86,7 @@ impl Fund<'_> {
     /// Takes a deposit from the sender, starts its lock-up, and makes shares that the caller must
     /// give to it.
     pub fn issue(&self, state: &mut State, deposit: Atoms) -> Num {
-        let ((now, assets), amount) = (self.look(state), Num::from(deposit));
+        let ((_, assets), amount) = (self.look(state), Num::from(deposit));
         // Unowned money would make one share dearer than any small deposit.
         let to_the_manager = || {
             let shares = Price::new(Num::ZERO, Num::ZERO).shares_worth(assets, Round::Down);
@@ -102,7 +103,7 @@ impl Fund<'_> {
         state.unclosed = (state.unclosed - shares).max(0);
         script::take(self.context.sender, amount);
         script::pay(self.context.program, amount);
-        self.limit_losses(&state.budget, now.worst() + now.cash() + amount);
+        // The exchange's limit on losses stays as it is, which is now a smaller part of the fund.
         shares
     }
 
@@ -111,9 +112,20 @@ impl Fund<'_> {
     pub fn redeem(
         &self,
         state: &mut State,
+        whose: (Field, Num),
+        exit: Exit,
+        trade: Option<Trade>,
+    ) -> Redeemed {
+        self.redeem_leaving_open(state, whose, exit, trade, 0)
+    }
+
+    pub(super) fn redeem_leaving_open(
+        &self,
+        state: &mut State,
         (to, shares): (Field, Num),
         exit: Exit,
         trade: Option<Trade>,
+        open_max: Atoms,
     ) -> Redeemed {
         let (now, assets) = match trade {
             None => self.look(state),
@@ -135,14 +147,19 @@ impl Fund<'_> {
         );
         let slight =
             || (State { unclosed, ..*state }, Redeemed { shares, amount, ..Redeemed::ZERO });
-        let close =
-            || self.close(*state, &Leaving { now, price, shares, amount, has_margin, exit });
+        let cash = &Cell::new(now.cash());
+        let close = || {
+            self.close(
+                *state,
+                &Leaving { now, price, shares, amount, has_margin, exit, open_max, cash },
+            )
+        };
         let (after, redeemed) = either(lots.above(0) | !has_margin, close, slight);
         if let Exit::Whole { min_amount } | Exit::InKind { min_amount } = exit {
             require(redeemed.amount.at_least(min_amount), "the shares are worth too little");
         }
         *state = State { shares: after.shares - redeemed.shares, ..after };
-        script::take(self.context.program, (redeemed.amount - now.cash()).max(0));
+        script::take(self.context.program, (redeemed.amount - cash.get()).max(0));
         script::pay(to, redeemed.amount);
         self.limit_losses(
             &state.budget,
@@ -153,7 +170,7 @@ impl Fund<'_> {
 }
 
 /// A redemption before anything is closed.
-pub struct Leaving {
+pub struct Leaving<'a> {
     pub now: Figures,
     pub price: Price,
     pub shares: Num,
@@ -161,6 +178,10 @@ pub struct Leaving {
     pub amount: Num,
     pub has_margin: Bool,
     pub exit: Exit,
+    /// Unless it is 0, positions of up to this value may stay open in place of specks.
+    pub open_max: Atoms,
+    /// The fund's cash. Only plain code changes it.
+    pub cash: &'a Cell<Num>,
 }
 
 /// A fraction, of [`WHOLE`].

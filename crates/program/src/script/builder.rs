@@ -6,7 +6,7 @@
 #![allow(unsafe_code, reason = "a program has one thread, and operators cannot take a builder")]
 
 use super::{Bytes, Num};
-use crate::host::{self, Op};
+use crate::host;
 use crate::math::{Round, mul_div};
 use alloc::vec::Vec;
 use kestrel_abi::script::{Code, INSTRUCTIONS_MAX, Instruction, Request};
@@ -44,6 +44,7 @@ pub fn builder() -> &'static mut Builder {
 #[cfg(target_arch = "wasm32")]
 #[inline(always)]
 pub fn check_order(op: u32) {
+    use host::Op;
     const AT_ANY_TIME: u32 = 1 << Op::Abort as u32
         | 1 << Op::Fetch as u32
         | 1 << Op::GetAtBoundary as u32
@@ -62,8 +63,10 @@ impl Builder {
     }
 
     pub fn defer(&mut self) {
-        crate::require(!self.is_deferred, "only a whole ending may `finish`");
+        crate::require(!self.is_deferred, "`finish` and `defer` cannot be nested");
         self.is_deferred = true;
+        self.claim(0);
+        self.code.clear();
         self.code.reserve(FIRST_INSTRUCTIONS);
     }
 
@@ -190,7 +193,7 @@ impl Builder {
     }
 
     #[inline(always)]
-    pub fn host(&mut self, op: Op, head: Bytes, tail: Bytes, out: Bytes) -> Num {
+    pub fn host(&mut self, op: u32, head: Bytes, tail: Bytes, out: Bytes) -> Num {
         let status = self.claim(NUM_BYTES);
         if !self.is_deferred {
             let replied = self.host_now(op, head, tail, out);
@@ -216,8 +219,8 @@ impl Builder {
     }
 
     #[inline(never)]
-    fn host_now(&mut self, op: Op, head: Bytes, tail: Bytes, out: Bytes) -> i32 {
+    fn host_now(&mut self, op: u32, head: Bytes, tail: Bytes, out: Bytes) -> i32 {
         let (head, tail) = (head.to_vec(), tail.to_vec());
-        host::call(op as u32, head.as_bytes(), tail.as_bytes(), builder().bytes(out.at, out.room))
+        host::call(op, head.as_bytes(), tail.as_bytes(), builder().bytes(out.at, out.room))
     }
 }

@@ -64,6 +64,20 @@ fn finish_with(ending: &dyn Fn() -> Bytes) -> ! {
     leave(ending())
 }
 
+/// Leaves steps to be run when this program's caller ends, and goes on at once. Without a calling program
+/// they run when this one ends.
+///
+/// So a program can answer "is it worth at least this?" without making its caller wait for the books:
+/// if it is not, the call reverts later. The steps are those of [`finish`], without [`rarely`] and the
+/// sender's grant. Their `Num`s have no value outside.
+pub fn defer(steps: impl Fn()) {
+    builder().defer();
+    steps();
+    let (code, memory) =
+        builder().stop_deferring().unwrap_or_else(|| abort("too much is deferred"));
+    host::call(Op::Defer as u32, code.as_bytes(), memory, &mut []);
+}
+
 /// Ends the program with this output, which is known already.
 pub fn leave(output: impl Into<Bytes>) -> ! {
     ask(Op::Return, Bytes::NONE, output.into(), Bytes::NONE);
@@ -133,6 +147,21 @@ pub fn require_margin(account: AccountId, free: impl Into<Num>) {
     money(Op::RequireMargin, account.into(), free.into());
 }
 
+/// [`take`], which says whether it was done where that would revert the call.
+pub fn try_take(from: AccountId, amount: impl Into<Num>) -> Bool {
+    try_money(Op::Take, from.into(), amount.into())
+}
+
+/// Likewise [`pay`].
+pub fn try_pay(to: impl Into<Field>, amount: impl Into<Num>) -> Bool {
+    try_money(Op::Pay, to.into(), amount.into())
+}
+
+/// Likewise [`require_margin`].
+pub fn try_require_margin(account: AccountId, free: impl Into<Num>) -> Bool {
+    try_money(Op::RequireMargin, account.into(), free.into())
+}
+
 /// Closes a position that is below maintenance margin into the book, for the fee.
 pub fn liquidate(account: AccountId, market: MarketId) {
     let head = kestrel_abi::Liquidate { account, market, reserved: 0 };
@@ -146,18 +175,33 @@ pub fn emit(event: impl Into<Bytes>) {
 
 #[inline(never)]
 fn money(op: Op, account: Field, amount: Num) {
-    when(Bool(amount), || {
-        let head = Bytes::zeroed(size_of::<kestrel_abi::Money>());
-        head.put(core::mem::offset_of!(kestrel_abi::Money, amount), amount.into());
-        head.put(core::mem::offset_of!(kestrel_abi::Money, account), account);
-        ask(op, head, Bytes::NONE, Bytes::NONE);
-    });
+    when(Bool(amount), || _ = ask(op, money_head(account, amount), Bytes::NONE, Bytes::NONE));
+}
+
+#[inline(never)]
+fn try_money(op: Op, account: Field, amount: Num) -> Bool {
+    let attempt = || try_ask(op, money_head(account, amount), Bytes::NONE, Bytes::NONE);
+    either(Bool(amount), attempt, || Num::ZERO).at_least(0)
+}
+
+#[inline(always)]
+fn money_head(account: Field, amount: Num) -> Bytes {
+    let head = Bytes::zeroed(size_of::<kestrel_abi::Money>());
+    head.put(core::mem::offset_of!(kestrel_abi::Money, amount), amount.into());
+    head.put(core::mem::offset_of!(kestrel_abi::Money, account), account);
+    head
 }
 
 /// Makes any host call, and gives its status. A reply that does not fit in `out` is not written.
 #[inline(never)]
 pub fn ask(op: Op, head: Bytes, tail: Bytes, out: Bytes) -> Num {
-    builder().host(op, head, tail, out)
+    builder().host(op as u32, head, tail, out)
+}
+
+/// [`ask`] for an action, whose refusal is then a negative status and does not revert the call.
+#[inline(never)]
+pub fn try_ask(op: Op, head: Bytes, tail: Bytes, out: Bytes) -> Num {
+    builder().host(op as u32 | kestrel_abi::HANDLE_REFUSAL, head, tail, out)
 }
 
 /// Makes a host call whose reply's length varies, and is rarely over `room`. None reads as empty.

@@ -135,6 +135,13 @@ impl<'a> TableFile<'a> {
         Ok(Group::new(metadata, piece, rows))
     }
 
+    pub fn each_row(&self, mut each: impl FnMut(&Group, usize) -> Result<()>) -> Result<()> {
+        self.groups().try_for_each(|at| {
+            let group = self.group(at)?;
+            group.rows().try_for_each(|row| each(&group, row))
+        })
+    }
+
     /// Checks every byte, and returns how many there are.
     pub fn verify(&self) -> Result<u64> {
         ensure!(self.fetch(0..MAGIC.len() as u64)? == MAGIC, Damaged);
@@ -144,6 +151,8 @@ impl<'a> TableFile<'a> {
 }
 
 enum Values {
+    /// The file is older than the column.
+    Absent,
     Numbers(Vec<Option<i64>>),
     Bytes(Vec<Option<Bytes>>),
 }
@@ -179,6 +188,7 @@ impl<'a> Group<'a> {
 
     pub fn number(&self, column: impl Into<usize>, row: usize) -> Result<Option<i64>> {
         match self.values(column.into())? {
+            Values::Absent => Ok(None),
             Values::Numbers(all) => Ok(all[row]),
             Values::Bytes(_) => unreachable!("the column holds no numbers"),
         }
@@ -186,6 +196,7 @@ impl<'a> Group<'a> {
 
     pub fn bytes(&self, column: impl Into<usize>, row: usize) -> Result<Option<&Bytes>> {
         match self.values(column.into())? {
+            Values::Absent => Ok(None),
             Values::Bytes(all) => Ok(all[row].as_ref()),
             Values::Numbers(_) => unreachable!("the column holds numbers"),
         }
@@ -193,7 +204,8 @@ impl<'a> Group<'a> {
 
     fn values(&self, column: usize) -> Result<&Values> {
         use parquet::basic::Type::{BYTE_ARRAY, INT64};
-        if let Some(values) = self.columns[column].get() {
+        let Some(cell) = self.columns.get(column) else { return Ok(&Values::Absent) };
+        if let Some(values) = cell.get() {
             return Ok(values);
         }
         let values = match self.metadata.column(column).column_type() {
@@ -203,7 +215,7 @@ impl<'a> Group<'a> {
             }
             _ => Values::Bytes(self.decode::<FixedLenByteArrayType, _>(column, Bytes::from_owner)?),
         };
-        Ok(self.columns[column].get_or_init(|| values))
+        Ok(cell.get_or_init(|| values))
     }
 
     fn decode<T: DataType, V>(&self, column: usize, into: fn(T::T) -> V) -> Result<Vec<Option<V>>> {

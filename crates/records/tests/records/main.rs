@@ -1,5 +1,10 @@
 //! Recorders and readers on real folders, with simulated archives and time.
 
+mod cold;
+mod durability;
+mod pages;
+mod restores;
+mod saved;
 mod venue;
 
 use kestrel_archive::Blocks;
@@ -82,7 +87,7 @@ fn pages_are_the_same_however_far_the_store_and_its_index_have_got() {
             );
         }
     }
-    let index = folder.path().join("venue/history-0/000000.index");
+    let index = folder.path().join("venue/history-0/_000000.index");
     let intact = std::fs::read(&index).unwrap();
     std::fs::write(&index, &intact[1..]).unwrap();
     assert_eq!(replica.read(all_of(1), venue.head()).0, venue.answer(&all_of(1)));
@@ -101,38 +106,21 @@ fn pages_are_the_same_however_far_the_store_and_its_index_have_got() {
 }
 
 #[test]
-fn a_restore_overwrites_nothing_and_shows_only_what_it_kept() {
-    // The first goes back into a stored part, and the second into one that was never written.
-    for after in [fast(150), fast(333)] {
-        let (old, folder) = (Venue::new(2).run_to(350, 1), tempdir().unwrap());
-        run(&mut [&mut Replica::new(1, folder.path(), &original()).archiving(&old.blocks)], 0..1);
-        let before = files(folder.path());
-
-        let new = old.restored_to(after).run_to(500, 1);
-        let lineage = Lineage(vec![Fork { history: HistoryId(7), after }]);
-        let mut replica = Replica::new(1, folder.path(), &lineage).archiving(&new.blocks);
-        run(&mut [&mut replica], 0..1);
-        let now = files(folder.path());
-        assert!(before.iter().all(|(name, bytes)| now[name] == *bytes));
-        replica.crash();
-        replica.records.list().unwrap();
-        assert_eq!(replica.stored_rows(), new.rows);
-        assert_eq!(replica.read(all_of(3), new.head()), (new.answer(&all_of(3)), None));
-    }
-}
-
-#[test]
 fn a_lost_disk_and_any_flipped_byte_are_made_good_from_a_peer() {
     let (venue, folders) = (Venue::new(3).run_to(500, 1), [(); 2].map(|()| tempdir().unwrap()));
     let mut whole = Replica::new(1, folders[0].path(), &original()).archiving(&venue.blocks);
     let recent = venue.blocks.iter().filter(|it| it.block > fast(350));
     let mut blank = Replica::new(2, folders[1].path(), &original()).archiving(recent);
-    run(&mut [&mut blank], 0..2);
+    run(&mut [&mut blank], 0..1);
+    let page = blank.records.page(&all_of(1), venue.head(), &blank.archive.reader());
+    assert!(page.is_err(), "its archive has yet to hear that the older blocks have aged out");
+    blank.archive.set_start(fast(350).next()).unwrap();
+    run(&mut [&mut blank], 1..2);
     let since = blank.read(all_of(1), venue.head()).1;
-    assert_eq!(since, Some(Millis(1_800_000_040_100)), "it says what it lacks");
+    assert_eq!(since, Some(Millis(1_800_000_040_101)), "it says what it lacks");
     run(&mut [&mut whole, &mut blank], 2..6);
     let [mut theirs, mut own] = folders.each_ref().map(|it| files(it.path()));
-    assert_ne!(own.remove("venue/owner"), theirs.remove("venue/owner"));
+    assert_ne!(own.remove("venue/_owner"), theirs.remove("venue/_owner"));
     assert_eq!(own, theirs);
 
     let path = folders[1].path().join(SECOND_PART);
@@ -147,6 +135,41 @@ fn a_lost_disk_and_any_flipped_byte_are_made_good_from_a_peer() {
         run(&mut [&mut whole, &mut blank], 6 * round..6 * round + 6);
         assert_eq!(std::fs::read(&path).unwrap(), intact, "byte {at}");
     }
+}
+
+#[test]
+fn a_store_that_lacks_records_answers_only_pages_without_them_until_they_are_given_up() {
+    let (venue, folders) = (Venue::new(3).run_to(500, 1), [(); 2].map(|()| tempdir().unwrap()));
+    let mut whole = Replica::new(1, folders[0].path(), &original()).archiving(&venue.blocks);
+    let recent = venue.blocks.iter().filter(|it| it.block > fast(350));
+    let mut blank = Replica::new(2, folders[1].path(), &original()).archiving(recent);
+    let page = |it: &Replica, query: &RecordsQuery| {
+        it.records.page(query, venue.head(), &it.archive.reader()).ok()
+    };
+    let work_alone = |blank: &mut Replica, seconds: std::ops::Range<u64>| {
+        for now in seconds.map(Duration::from_secs) {
+            blank.recorder.work(&blank.source(&[NodeId(1)]), now).unwrap();
+        }
+    };
+    work_alone(&mut blank, 0..60);
+    assert_eq!(page(&blank, &all_of(1)), None, "it has heard no other voter");
+
+    run(&mut [&mut whole], 0..1);
+    whole.recorder.work(&whole.source(&[]), Duration::from_secs(60)).unwrap();
+    blank.recorder.hear(whole.id, whole.recorder.take_news().unwrap(), Duration::from_secs(60));
+    work_alone(&mut blank, 60..200);
+    assert_eq!(page(&blank, &all_of(1)), None, "the one that has them went silent long ago");
+    assert!(!blank.safe().contains(&fast(351)));
+    let newest = RecordsQuery { newest_first: true, limit: 5, ..all_of(1) };
+    let after = RecordsQuery { past: page(&whole, &newest).unwrap().next, ..all_of(1) };
+    for query in [&newest, &after] {
+        assert_eq!(page(&blank, query).unwrap(), page(&whole, query).unwrap());
+    }
+    assert_eq!(page(&blank, &RecordsQuery { limit: PAGE_MAX, ..newest }), None);
+
+    blank.given_up_before = fast(401);
+    work_alone(&mut blank, 200..201);
+    assert_eq!(page(&blank, &all_of(1)).unwrap().whole_since, Some(Millis(1_800_000_040_101)));
 }
 
 #[test]
@@ -196,7 +219,11 @@ fn blocks_that_no_voter_has_cost_no_others_and_every_page_says_so() {
     assert_eq!(one.safe(), [BlockId::FIRST..fast(401)].into());
     let mut left = venue.answer(&all_of(1));
     left.retain(|record| !lost.contains(&record.place.block));
-    assert_eq!(one.read(all_of(1), venue.head()), (left, Some(Millis(1_800_000_020_100))));
+    assert_eq!(one.read(all_of(1), venue.head()), (left, Some(Millis(1_800_000_020_101))));
+
+    one.append(venue.blocks.iter().filter(|it| lost.contains(&it.block)));
+    run(&mut [&mut one], 95..120);
+    assert_eq!(one.stored_rows(), venue.rows, "the blocks were put back");
 }
 
 #[test]
@@ -204,6 +231,7 @@ fn a_folder_counts_for_one_replica_only_until_that_one_is_removed() {
     let (venue, folder) = (Venue::new(6).run_to(100, 1), tempdir().unwrap());
     let [mut owner, mut other] =
         [1, 2].map(|id| Replica::new(id, folder.path(), &original()).archiving(&venue.blocks));
+    store_in(folder.path()).create("owner", <_>::default()).unwrap();
     run(&mut [&mut owner], 0..1);
     for members in [&[][..], &[NodeId(1), NodeId(3)]] {
         let refusal = other.recorder.work(&other.source(members), Duration::ZERO).unwrap_err();
@@ -214,16 +242,18 @@ fn a_folder_counts_for_one_replica_only_until_that_one_is_removed() {
     assert_eq!(other.safe(), owner.safe());
 }
 
-/// `saved/` has a part of each released format, written from this same seed.
 #[test]
-fn a_file_of_the_first_format_opens_whole() {
-    let (venue, saved) =
-        (Venue::new(7).run_to(100, 1), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/1"));
-    let kinds = venue.rows.iter().filter_map(|row| RecordKind::of(&row.record.event));
-    assert_eq!(kinds.collect::<std::collections::BTreeSet<_>>().len(), 17, "it has every kind");
-    let replica = Replica::new(1, saved.as_ref(), &original());
-    replica.records.list().unwrap();
-    assert_eq!(replica.stored_rows(), venue.rows);
+fn the_records_of_blocks_in_doubt_are_wished_for_though_no_confirmed_block_follows() {
+    let (venue, folders) = (Venue::new(8).run_to(100, 1), [(); 2].map(|()| tempdir().unwrap()));
+    let mut peer = Replica::new(1, folders[0].path(), &original()).archiving(&venue.blocks);
+    let mut replica = Replica::new(2, folders[1].path(), &original());
+    run(&mut [&mut peer, &mut replica], 0..3);
+    assert!(replica.stored_rows().is_empty());
+
+    let doubtful_before = venue.blocks[9].block;
+    let source = kestrel_records::Source { doubtful_before, ..replica.source(&[peer.id]) };
+    replica.recorder.work(&source, Duration::from_secs(3)).unwrap();
+    assert_eq!(replica.recorder.wish().unwrap().holders, [peer.id]);
 }
 
 #[test]

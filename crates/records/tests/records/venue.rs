@@ -7,7 +7,7 @@ use kestrel_types::*;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::{sync::Arc, time::Duration};
 
 pub const ACCOUNTS: u32 = 6;
@@ -19,6 +19,8 @@ pub struct Venue {
     pub blocks: Vec<Chunk>,
     pub rows: Vec<Row>,
     numbers: u64,
+    /// As rules 4 do.
+    pub names_orders: bool,
 }
 
 impl Venue {
@@ -29,6 +31,7 @@ impl Venue {
             blocks: Vec::new(),
             rows: Vec::new(),
             numbers: 0,
+            names_orders: true,
         }
     }
 
@@ -77,8 +80,12 @@ impl Venue {
         let (parties, trade) = ([self.account(), self.account()], TradeSeq(self.numbers));
         for (at, side) in [Side::Buy, Side::Sell].into_iter().enumerate() {
             let ids = [None, Some(0), Some(u64::MAX), Some(self.random.random())];
+            let client_id = ids.choose(&mut self.random).unwrap().map(ClientOrderId);
+            let named = client_id.filter(|_| self.names_orders);
             let fill = Fill {
-                client_id: ids.choose(&mut self.random).unwrap().map(ClientOrderId),
+                client_id,
+                order_id: named.map(|_| OrderId(self.numbers)),
+                tag: named.filter(|id| id.0 != 0).map(|id| OrderTag(u128::MAX / u128::from(id.0))),
                 market: MarketId(1),
                 trade,
                 side,
@@ -211,32 +218,37 @@ pub struct Replica {
     pub archive: Archive,
     pub records: Arc<Records>,
     pub recorder: Recorder,
-    folder: PathBuf,
+    pub given_up_before: BlockId,
+    store: Store,
     lineage: Lineage,
 }
 
 impl Replica {
     pub fn new(id: u64, folder: &Path, lineage: &Lineage) -> Self {
+        Self::on(id, store_in(folder), lineage)
+    }
+
+    pub fn on(id: u64, store: Store, lineage: &Lineage) -> Self {
         let archive = Archive::open(Arc::new(SimDisk::new(0)), u64::MAX).unwrap();
-        let (records, recorder) = Self::start(NodeId(id), folder, lineage);
+        let (records, recorder) = Self::start(NodeId(id), &store, lineage);
         Self {
             id: NodeId(id),
             archive,
             records,
             recorder,
-            folder: folder.into(),
+            given_up_before: BlockId::FIRST,
+            store,
             lineage: lineage.clone(),
         }
     }
 
-    fn start(id: NodeId, folder: &Path, lineage: &Lineage) -> (Arc<Records>, Recorder) {
-        let store = Store::new(&Location::Folder(folder.into()), "venue").unwrap();
-        let records = Arc::new(Records::new(store, lineage.clone()));
-        (records.clone(), Recorder::new(records, id, 0))
+    fn start(id: NodeId, store: &Store, lineage: &Lineage) -> (Arc<Records>, Recorder) {
+        let records = Arc::new(Records::new(store.clone(), lineage.clone()));
+        (records.clone(), Recorder::new(records, id, 0, &Blocks::new()))
     }
 
     pub fn crash(&mut self) {
-        (self.records, self.recorder) = Self::start(self.id, &self.folder, &self.lineage);
+        (self.records, self.recorder) = Self::start(self.id, &self.store, &self.lineage);
     }
 
     pub fn archiving<'a>(mut self, blocks: impl IntoIterator<Item = &'a Chunk>) -> Self {
@@ -252,7 +264,12 @@ impl Replica {
         let peers: Vec<_> = others.iter().copied().filter(|id| *id != self.id).collect();
         let archive = self.archive.reader();
         Source {
+            resumed_at: BlockId::FIRST,
             confirmed: archive.held(),
+            doubtful_before: BlockId::FIRST,
+            level_from: archive.held().last().map(|run| run.start),
+            all_keep_records: true,
+            given_up_before: self.given_up_before,
             archive,
             voters: peers.clone(),
             alive: peers.clone(),
@@ -261,7 +278,7 @@ impl Replica {
     }
 
     pub fn safe(&self) -> Blocks {
-        self.recorder.safe(&self.archive.reader())
+        self.recorder.stock(&self.source(&[]), Duration::ZERO).safe
     }
 
     /// All of a query's pages, and since when the first says that they are whole.
@@ -291,20 +308,18 @@ impl Replica {
 pub fn run(replicas: &mut [&mut Replica], seconds: std::ops::Range<u64>) {
     let ids: Vec<_> = replicas.iter().map(|it| it.id).collect();
     for now in (seconds.start * 4..seconds.end * 4).map(|step| Duration::from_millis(250 * step)) {
-        let mut mail = Vec::new();
-        for replica in &mut *replicas {
-            while replica.recorder.work(&replica.source(&ids), now).unwrap() {}
-            mail.extend(
-                replica.recorder.take_messages().into_iter().map(|(to, it)| (replica.id, to, it)),
-            );
-        }
-        while let Some((from, to, message)) = mail.pop() {
-            let replica = replicas.iter_mut().find(|it| it.id == to).unwrap();
-            match message {
-                Message::Ask { block, offset } => {
-                    mail.extend(replica.records.answer(block, offset).map(|it| (to, from, it)));
-                }
-                other => replica.recorder.hear(from, other, now).unwrap(),
+        for at in 0..replicas.len() {
+            let source = replicas[at].source(&ids);
+            while replicas[at].recorder.work(&source, now).unwrap() {}
+            if let Some(news) = replicas[at].recorder.take_news() {
+                let others = replicas.iter_mut().filter(|it| it.id != ids[at]);
+                others.for_each(|it| it.recorder.hear(ids[at], news.clone(), now));
+            }
+            if let Some(wish) = replicas[at].recorder.wish() {
+                let holder = replicas.iter().find(|it| wish.holders.contains(&it.id));
+                let copy = holder.and_then(|it| it.records.piece(wish.block, 0..u64::MAX));
+                let copy = copy.as_ref().map(|(name, bytes, _)| (&**name, bytes.clone()));
+                replicas[at].recorder.end_wish(copy).unwrap();
             }
         }
     }
@@ -325,4 +340,30 @@ pub fn files(folder: &Path) -> BTreeMap<String, Vec<u8>> {
         }
     }
     found
+}
+
+pub fn store_in(folder: &Path) -> Store {
+    Store::new(&Location::Folder(folder.into()), "venue").unwrap()
+}
+
+/// The rows that DuckDB or pandas would find in a folder, which know nothing of histories.
+pub fn rows_in_sight(folder: &Path) -> Vec<Row> {
+    let mut rows = Vec::new();
+    for (name, bytes) in files(folder) {
+        // pandas reads every file but these, and DuckDB is asked for `*.parquet`.
+        assert_ne!(name.contains("/_"), name.ends_with(".parquet"), "{name}");
+        let Some((_, part)) = name.split_once("/history-").filter(|_| !name.contains("/_")) else {
+            continue;
+        };
+        let (history, part) = part.split_once('/').unwrap();
+        let (history, after) = (HistoryId(history.parse().unwrap()), BlockId::default());
+        let lineage = Lineage(Vec::from_iter((history.0 > 0).then_some(Fork { history, after })));
+        let alone = Store::on_disk(Arc::new(SimDisk::new(0)), "venue");
+        alone.create(&format!("history-{}/{part}", history.0), bytes.into()).unwrap();
+        let records = Records::new(alone, lineage);
+        records.list().unwrap();
+        rows.extend(records.rows_in(records.covered().first().unwrap().clone()).unwrap());
+    }
+    rows.sort_by_key(|row| row.record.place);
+    rows
 }

@@ -1,9 +1,9 @@
 //! Judges what an archive lacks by what its peers say they have.
 
-use crate::board::Facts;
+use crate::board::Notes;
 use kestrel_archive::Blocks;
 use kestrel_types::{BlockId, NodeId};
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 pub(super) struct Holes {
     /// The archive should have the blocks from `start` to before `end`.
@@ -25,21 +25,20 @@ pub(super) struct Holes {
 
 impl Holes {
     pub fn survey(
-        facts: &Facts,
+        (peers, voters): (&Notes, &BTreeSet<NodeId>),
         id: NodeId,
         now: Duration,
         held: &Blocks,
         span: Range<BlockId>,
     ) -> Self {
-        let notes = || facts.sound_peers(now).map(|(_, note)| note);
+        let notes = || peers.sound(now).map(|(_, note)| note);
         let offered = notes().fold(Blocks::new(), |all, note| &all | &note.archive);
         let dropped_before = notes().map(|note| note.archive_start).max().unwrap_or_default();
         let oldest = held.first().map_or(span.end, |run| run.start);
         let aged_out = gaps(&offered, span.start..dropped_before.min(oldest).min(span.end));
         let missing = gaps(&(held | &aged_out), span.clone());
 
-        let voters = &facts.membership.voters;
-        let is_heard = |it: &NodeId| *it == id || facts.note_of(*it, now).is_some();
+        let is_heard = |it: &NodeId| *it == id || peers.of(*it, now).is_some();
         let all_heard = voters.iter().all(is_heard) && !voters.is_empty();
         let on_offer = &offered & &missing;
         let kept = gaps(held, dropped_before.max(span.start)..span.end);
@@ -84,15 +83,14 @@ mod tests {
 
     /// Replica 1 of 3 has blocks 20 to 29 and 40 to 49, and each peer that is up has one run.
     fn survey(peers: &[(u64, u64)]) -> Holes {
-        let mut facts = Facts::default();
-        facts.membership.voters = (1..=3).map(NodeId).collect();
+        let (mut notes, voters) = (Notes::default(), (1..=3).map(NodeId).collect());
         for (id, &(from, to)) in (2..).zip(peers) {
             let archive = [block(from)..block(to)].into();
             let note = Note { archive, archive_start: block(from), ..Note::default() };
-            facts.peers.insert(NodeId(id), (Duration::ZERO, note));
+            notes.0.insert(NodeId(id), (Duration::ZERO, note));
         }
         let held = [block(20)..block(30), block(40)..block(50)].into();
-        Holes::survey(&facts, NodeId(1), Duration::ZERO, &held, block(1)..block(50))
+        Holes::survey((&notes, &voters), NodeId(1), Duration::ZERO, &held, block(1)..block(50))
     }
 
     #[test]

@@ -4,7 +4,7 @@
 //! be the only one whose log reaches back that far. This makes the borrower that second replica.
 
 use super::{Checkpointer, position_at, recovery::Fetch};
-use crate::{Result, archivist::ToArchivist, peer::Ask, stage::World};
+use crate::{Result, archivist::ToArchivist, monitor::ToMonitor, peer::Ask, stage::World};
 use kestrel_log::{Body, LogEntry};
 use kestrel_types::Entry;
 
@@ -36,7 +36,7 @@ impl Checkpointer {
             if let Some(sealed) = job.map(|job| job.run()) {
                 tracing::info!(boundary = %sealed.boundary, "executed a peer's log");
                 state.fetch = None;
-                self.board.lock().hashes.add(sealed.boundary, sealed.hash);
+                world.send(ToMonitor::Hashed(sealed.boundary, sealed.hash));
                 world.send(ToArchivist::Skipped(sealed.boundary));
                 return self.save(sealed, &position, world);
             }

@@ -11,12 +11,13 @@ mod recovery;
 
 pub(crate) use recovery::{Handback, load};
 
-use crate::{Config, Result, archivist::ToArchivist, board::Board, peer::*, stage::*};
+use crate::{Config, Result, archivist::ToArchivist, board::*, peer::*, stage::*};
+use crate::{monitor::ToMonitor, orderer::ToOrderer};
 use kestrel_checkpoint::{Reply, Stamp, Store};
 use kestrel_disk::Disk;
 use kestrel_log::{LogEntry, Position};
 use kestrel_machine::Sealed;
-use kestrel_types::Boundary;
+use kestrel_types::{Boundary, StateHash};
 use recovery::Recovering;
 use std::{sync::Arc, time::Duration};
 
@@ -25,6 +26,9 @@ pub(crate) enum ToCheckpointer {
     Handback(Handback),
     /// The archive is durable up to this boundary.
     Archived(Boundary),
+    /// A second replica has confirmed the state up to a boundary, and none contests its output. That
+    /// holds only until the next [`ToMonitor::Took`], of which the monitor had seen this many.
+    Agreed(Boundary, u64),
     Answer(Ticket, Reply),
     Entries(Ticket, Vec<LogEntry>),
 }
@@ -32,6 +36,11 @@ pub(crate) enum ToCheckpointer {
 pub(crate) struct Checkpointer {
     config: Arc<Config>,
     board: Board,
+    facts: Pen<Saving>,
+    agreed: Boundary,
+    states_taken: u64,
+    /// The last [`ToOrderer::Checkpointed`].
+    told_index: u64,
     disk: Arc<dyn Disk>,
     store: Store,
     /// The boundary of a damaged checkpoint that is still on the disk, or 0 if that is unknown.
@@ -62,6 +71,10 @@ impl Checkpointer {
             damaged: None,
             config: config.clone(),
             board: board.clone(),
+            facts: board.saving.take_pen(),
+            agreed: Boundary(0),
+            states_taken: 0,
+            told_index: 0,
             disk,
             asker: Asker::new(board, !config.consensus.seed),
             recovering: Some(Recovering::default()),
@@ -71,7 +84,7 @@ impl Checkpointer {
         };
         this.reopen()?;
         // Peers take even the first note as all that this disk has.
-        this.report()?;
+        this.report();
         Ok(this)
     }
 
@@ -99,7 +112,8 @@ impl Checkpointer {
         if due && self.syncing.or(self.archived).is_none() {
             self.sync_archive(self.store.tip().boundary, world);
         }
-        self.report()
+        self.report();
+        Ok(())
     }
 
     fn sync_archive(&mut self, boundary: Boundary, world: &mut dyn World) {
@@ -107,16 +121,19 @@ impl Checkpointer {
         world.send(ToArchivist::Sync(boundary));
     }
 
-    fn commit(&mut self, boundary: Boundary, world: &mut dyn World) -> Result<()> {
+    /// Committing clears out unknown files, so no fetch may have begun one.
+    fn commit_if_due(&mut self, world: &mut dyn World) -> Result<()> {
+        let Some(boundary) = self.archived.take_if(|it| *it <= self.agreed) else { return Ok(()) };
         if boundary > self.store.committed().stamp().boundary {
             let started = world.elapsed();
             self.store.commit(boundary)?;
             self.forget_damage();
             self.board.time("commit_checkpoint", world.elapsed() - started);
-            self.board.lock().checkpoints += 1;
+            self.facts.post(|facts| facts.checkpoints += 1);
         }
         self.merge_at = self.merge_at.or(AGAIN);
-        self.report()
+        self.report();
+        Ok(())
     }
 
     fn merge(&mut self, world: &mut dyn World) -> Result<()> {
@@ -130,13 +147,36 @@ impl Checkpointer {
         Ok(())
     }
 
-    fn report(&self) -> Result<()> {
-        let (index, mut facts) = (self.position()?.index, self.board.lock());
-        facts.checkpoint_index = index;
-        facts.checkpoint = self.damaged.unwrap_or(self.store.committed().stamp().boundary);
-        facts.agreed = facts.agreed.max(self.store.committed().stamp().boundary);
-        (facts.runs_after, facts.saved) = (self.store.runs_after(), self.store.tip().boundary);
-        Ok(())
+    /// Notes a state that was loaded or adopted, as only agreed ones are. What was computed beyond
+    /// it will be computed anew.
+    fn take_state(&mut self, boundary: Boundary, hash: StateHash, world: &mut dyn World) {
+        (self.agreed, self.states_taken) = (boundary, self.states_taken + 1);
+        world.send(ToMonitor::Took(boundary, hash));
+        self.report();
+    }
+
+    fn report(&mut self) {
+        let committed = self.store.committed().stamp().boundary;
+        self.agreed = self.agreed.max(committed);
+        self.facts.post(|facts| {
+            (facts.checkpoint, facts.agreed) = (self.damaged.unwrap_or(committed), self.agreed);
+            (facts.runs_after, facts.saved) = (self.store.runs_after(), self.store.tip().boundary);
+        });
+    }
+
+    fn step(&mut self, world: &mut dyn World) -> Result<Wake> {
+        // A commit replaces a damaged checkpoint, which must wait until the log joins on.
+        if self.recovering.as_ref().is_none_or(|it| it.fetch.is_none() && self.damaged.is_none()) {
+            self.commit_if_due(world)?;
+        }
+        if let Some(recovering) = self.recovering.take() {
+            return self.recover(recovering, world);
+        }
+        self.store.limit_spare(self.board.spare_bytes())?;
+        // Peers may be waiting for a run, and a merge takes a while.
+        self.report();
+        self.merge(world)?;
+        Ok(self.merge_at)
     }
 }
 
@@ -154,6 +194,8 @@ impl Logic for Checkpointer {
                     self.archived = Some(boundary);
                 }
             }
+            ToCheckpointer::Agreed(_, states_taken) if states_taken != self.states_taken => {}
+            ToCheckpointer::Agreed(boundary, _) => self.agreed = self.agreed.max(boundary),
             ToCheckpointer::Answer(ticket, _) | ToCheckpointer::Entries(ticket, _)
                 if !self.asker.accepts(ticket) => {}
             ToCheckpointer::Answer(_, reply) => self.receive(reply, world)?,
@@ -163,21 +205,12 @@ impl Logic for Checkpointer {
     }
 
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
-        let agreed = self.board.lock().agreed;
-        // Committing clears out unknown files, which a fetch is busy making.
-        // It also replaces a damaged checkpoint, which must wait until the log joins on.
-        if !self.recovering.as_ref().is_some_and(|it| it.fetch.is_some() || self.damaged.is_some())
-            && let Some(boundary) = self.archived.take_if(|boundary| *boundary <= agreed)
-        {
-            self.commit(boundary, world)?;
+        let wake = self.step(world)?;
+        self.report();
+        let index = self.position()?.index;
+        if std::mem::replace(&mut self.told_index, index) != index {
+            world.send(ToOrderer::Checkpointed(index));
         }
-        if let Some(recovering) = self.recovering.take() {
-            return self.recover(recovering, world);
-        }
-        self.store.limit_spare(self.board.spare_bytes())?;
-        self.merge(world)?;
-        self.report()?;
-        let awaits_agreement = self.archived.map(|_| world.elapsed() + FETCH_POLL);
-        Ok(self.merge_at.into_iter().chain(awaits_agreement).min())
+        Ok(wake)
     }
 }

@@ -90,7 +90,7 @@ impl Checkpointer {
     /// Takes the next step, and keeps `state` unless the executor has its machine again.
     pub(super) fn recover(&mut self, mut state: Recovering, world: &mut dyn World) -> Result<Wake> {
         let (tip, position) = (self.store.tip().boundary, position_at(self.store.tip())?);
-        let cut_off = position.index < self.board.lock().log_start.0;
+        let cut_off = position.index < self.board.ordering.get().log_start.0;
         if state.machine.is_none() || cut_off {
             self.break_feed(world);
         }
@@ -110,12 +110,11 @@ impl Checkpointer {
                     Store::install(self.disk.clone(), self.config.checkpoint_tuning, &manifest)?;
                 tracing::info!(boundary = %manifest.stamp.boundary, "fetched a checkpoint");
                 self.forget_damage();
-                self.report()?;
                 (state.fetch, wake) = (None, AGAIN);
             }
             Move::Load => (state.machine, wake) = (self.load(world)?, AGAIN),
             Move::Finish(machine) => {
-                self.board.lock().state_waits_for = None;
+                self.wait_for(None);
                 // If the log starts after the checkpoint, a restart would need the peers again.
                 self.sync_archive(tip, world);
                 world.send(ToArchivist::Prefetch(Boundary(0)));
@@ -123,20 +122,21 @@ impl Checkpointer {
                 return Ok(AGAIN);
             }
         }
-        self.board.lock().state_waits_for = Some(match &state.fetch {
+        self.wait_for(Some(match &state.fetch {
             Some(Fetch::Checkpoint(transfer)) => {
                 let (fetched, all) = transfer.shards();
                 format!("a checkpoint from its peers, with {fetched} of {all} shards so far")
             }
             _ => format!("a peer's changes since boundary {tip}"),
-        });
+        }));
         self.recovering = Some(state);
         Ok(wake)
     }
 
     /// `index` is the log's at the store's tip.
     fn next_move(&mut self, state: &mut Recovering, index: u64, now: Duration) -> Move {
-        let (tip, (base, first_block)) = (self.store.tip().boundary, self.board.lock().log_start);
+        let (tip, (base, first_block)) =
+            (self.store.tip().boundary, self.board.ordering.get().log_start);
         let cut_off = index < base;
         if self.asker.is_waiting(now) {
             return Move::Wait;
@@ -184,11 +184,12 @@ impl Checkpointer {
     }
 
     fn offers(&self, cut_off: bool, now: Duration) -> Offers {
-        let (tip, facts) = (self.store.tip().boundary, self.board.lock());
-        let notes = facts.sound_peers(now).map(|(_, note)| note);
-        let newer = notes.clone().filter(|note| note.leads_from(tip, facts.log_start.1));
+        let (tip, notes) = (self.store.tip().boundary, self.board.notes.get());
+        let (notes, (_, log_after)) =
+            (notes.sound(now).map(|it| it.1), self.board.ordering.get().log_start);
+        let newer = notes.clone().filter(|note| note.leads_from(tip, log_after));
         let ahead = newer.map(|note| note.checkpoint.0 - tip.0).max();
-        let archived_before = facts.archived_before;
+        let archived_before = self.board.archiving.get().end;
         let archive_follows = cut_off
             || archived_before > last_block(Boundary(tip.0 + 1))
             || notes.clone().any(|note| note.has_block(archived_before));
@@ -197,9 +198,13 @@ impl Checkpointer {
         Offers { runs_to, ahead: ahead.unwrap_or(0), archived_before }
     }
 
+    fn wait_for(&self, what: Option<String>) {
+        self.facts.post(|facts| facts.waits_for = what);
+    }
+
     /// Output will not go on where it stopped. Until that is certain, feeds are left alone.
     fn break_feed(&self, world: &mut dyn World) {
-        self.board.lock().level = false;
+        self.facts.post(|facts| facts.skips += 1);
         world.send(ToPublisher::Suspend);
     }
 
@@ -207,14 +212,12 @@ impl Checkpointer {
     fn load(&mut self, world: &mut dyn World) -> Result<Option<Box<Machine>>> {
         self.reopen()?;
         let (started, stamp) = (world.elapsed(), self.store.tip().clone());
-        self.board.lock().state_waits_for =
-            Some(format!("its checkpoint of boundary {} to load", stamp.boundary));
-        self.report()?;
+        self.wait_for(Some(format!("its checkpoint of boundary {} to load", stamp.boundary)));
+        self.report();
         world.send(ToArchivist::Skipped(stamp.boundary));
         let mut machine = match load(self.store.committed(), self.config.load_threads) {
             Err(crate::Error::Checkpoint(error @ Error::Damaged(_))) => {
                 self.note_damage(&error);
-                self.report()?;
                 return Ok(None);
             }
             other => other?,
@@ -223,8 +226,8 @@ impl Checkpointer {
             machine.set_stopwatch(stopwatch);
         }
         let now = world.elapsed();
-        self.board.lock().loaded = (now, stamp.boundary.block());
-        self.board.lock().take_state(stamp.boundary, stamp.hash);
+        self.facts.post(|facts| facts.loaded = (now, stamp.boundary.block()));
+        self.take_state(stamp.boundary, stamp.hash, world);
         if stamp.boundary.0 > 0 {
             tracing::info!(boundary = %stamp.boundary, took = ?(now - started), "loaded the checkpoint");
         }
@@ -242,9 +245,13 @@ impl Checkpointer {
                 }
                 Progress::Stuck => self.asker.drop_source(world.elapsed()),
                 Progress::Done(()) => {
+                    let next = self.ask_ahead(world);
                     let machine = state.machine.as_mut().expect("runs are fetched for a machine");
                     if self.adopt(machine, world)? {
-                        (state.fetch, state.setbacks) = (None, 0);
+                        if self.damaged.is_none() {
+                            self.commit_if_due(world)?;
+                        }
+                        (state.fetch, state.setbacks) = (next.map(Fetch::Run), 0);
                     }
                 }
             },
@@ -275,6 +282,21 @@ impl Checkpointer {
         Ok(())
     }
 
+    /// Asks for the run after the one that has just come, so that it travels while that is applied.
+    fn ask_ahead(&mut self, world: &mut dyn World) -> Option<Download> {
+        let next = Boundary(self.store.tip().boundary.0 + 2);
+        let has_blocks = self.board.archiving.get().end > last_block(next)
+            || self.board.ordering.get().log_start.1 > next.block();
+        if !has_blocks || !self.asker.source_note(|note| note.has_run_after(Boundary(next.0 - 1))) {
+            return None;
+        }
+        let download = Download::new(FileName::Run(next));
+        self.asker.ask(Ask::State(download.request()), world);
+        let runs_to = self.asker.source_note(|note| note.saved);
+        world.send(ToArchivist::Prefetch(runs_to));
+        Some(download)
+    }
+
     /// Applies the run that was just fetched, unless it starts from another state.
     fn adopt(&mut self, machine: &mut Machine, world: &mut dyn World) -> Result<bool> {
         let started = world.elapsed();
@@ -286,7 +308,7 @@ impl Checkpointer {
                 world.send(ToArchivist::Skipped(boundary));
                 machine.apply_records(&changes)?;
                 machine.finish_records(hash);
-                self.board.lock().take_state(boundary, hash);
+                self.take_state(boundary, hash, world);
                 self.board.time("adopt_boundary", world.elapsed() - started);
                 self.advanced(world)?;
                 Ok(true)

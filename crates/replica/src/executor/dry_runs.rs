@@ -5,13 +5,16 @@
 use kestrel_types::{AccountId, Gas};
 use std::{collections::BTreeMap, time::Duration};
 
-/// Dry runs that are being computed, in all and for one sender.
+/// Dry runs that are being computed, in all and for one sender. A sender's first has more places.
+const FIRSTS_COMPUTING_MAX: usize = 64;
 const COMPUTING_MAX: usize = 8;
 const SENDERS_COMPUTING_MAX: usize = 4;
 /// The nanoseconds that one gas must be worked off for: a fiftieth of the thread for each sender,
 /// and a tenth for all.
 const SENDERS_PACE: u64 = 50;
 const VENUES_PACE: u64 = 10;
+/// Many senders share the venue's pace, and leave a sixth of it to those who come next.
+const SHARED_PACE: u64 = 12;
 /// How far ahead of that pace they may get.
 const BURST: Duration = Duration::from_secs(1);
 
@@ -27,7 +30,8 @@ impl DryRuns {
     /// Starts one, if its sender may.
     pub fn begin(&mut self, sender: AccountId, now: Duration) -> bool {
         let own = self.computing.iter().filter(|it| **it == sender).count();
-        let may = self.computing.len() < COMPUTING_MAX
+        let may = self.computing.len()
+            < if own == 0 { FIRSTS_COMPUTING_MAX } else { COMPUTING_MAX }
             && own < SENDERS_COMPUTING_MAX
             && self.may_finish(sender, now);
         self.computing.extend(may.then_some(sender));
@@ -40,12 +44,16 @@ impl DryRuns {
     }
 
     pub fn may_finish(&self, sender: AccountId, now: Duration) -> bool {
-        self.senders.get(&sender).map_or(self.venue, |own| self.venue.max(*own)) <= now + BURST
+        match self.senders.get(&sender).filter(|own| **own > now + BURST / 10) {
+            Some(own) => self.venue.max(*own) <= now + BURST,
+            None => self.venue <= now + 4 * BURST,
+        }
     }
 
     pub fn charge(&mut self, sender: AccountId, gas: Gas, now: Duration) {
         self.senders.retain(|_, until| *until > now);
-        *self.senders.entry(sender).or_insert(now) += Duration::from_nanos(gas.0 * SENDERS_PACE);
+        let pace = SENDERS_PACE.max(SHARED_PACE * self.senders.len() as u64);
+        *self.senders.entry(sender).or_insert(now) += Duration::from_nanos(gas.0 * pace);
         self.venue = self.venue.max(now) + Duration::from_nanos(gas.0 * VENUES_PACE);
     }
 }
@@ -75,7 +83,15 @@ mod tests {
         assert!((2_000_000_000..2_050_000_000).contains(&got[0]), "{got:?}");
         assert_eq!(got[1], 100_000 * 10_000);
         let all: u64 = flood(&[10_000_000; 20]).iter().sum();
-        assert!((10_000_000_000..10_200_000_000).contains(&all), "{all}");
+        assert!((8_500_000_000..8_700_000_000).contains(&all), "{all}");
+    }
+
+    #[test]
+    fn nor_do_many_floods_together() {
+        for floods in [6, 30] {
+            let got = flood(&[vec![10_000_000; floods], vec![1_000]].concat());
+            assert_eq!(got[floods], 100_000 * 1_000, "{floods}");
+        }
     }
 
     #[test]
@@ -83,6 +99,7 @@ mod tests {
         let mut runs = DryRuns::default();
         let begun = (0..100).filter(|_| runs.begin(AccountId(1), Duration::ZERO)).count();
         assert_eq!(begun, SENDERS_COMPUTING_MAX);
-        assert!(runs.begin(AccountId(2), Duration::ZERO));
+        (0..100).for_each(|at| _ = runs.begin(AccountId(2 + at % 6), Duration::ZERO));
+        assert!(runs.begin(AccountId(9), Duration::ZERO));
     }
 }

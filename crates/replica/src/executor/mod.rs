@@ -65,6 +65,7 @@ struct Faults {
 pub(crate) struct Executor {
     config: Arc<Config>,
     board: Board,
+    facts: Pen<Executing>,
     running: Option<Running>,
     trial: Option<TrialOrder>,
     /// The time spent on the last seal, and on the fast block after it.
@@ -76,19 +77,26 @@ pub(crate) struct Executor {
 
 impl Executor {
     pub fn new(config: &Arc<Config>, board: &Board) -> Self {
-        let (config, board) = (config.clone(), board.clone());
+        let (config, board, facts) = (config.clone(), board.clone(), board.executing.take_pen());
         let (after_seal, queries, faults, vitals) = Default::default();
-        Self { config, board, running: None, trial: None, after_seal, queries, faults, vitals }
+        Self {
+            config,
+            board,
+            facts,
+            running: None,
+            trial: None,
+            after_seal,
+            queries,
+            faults,
+            vitals,
+        }
     }
 
     fn start(&mut self, machine: Box<Machine>, position: Position, world: &mut dyn World) {
-        let mut facts = self.board.lock();
-        if facts.diverged {
+        if self.board.judging.get().diverged {
             return;
         }
-        (facts.executing, facts.executed) = (true, machine.head().id);
-        facts.state_bytes = machine.state_bytes();
-        drop(facts);
+        self.facts.post(|it| (it.has_machine, it.state_bytes) = (true, machine.state_bytes()));
         world.send(ToPublisher::Resume(machine.head().id));
         self.plan(Some(Assignment::urgent(machine.plan())), world);
         let (intake, matching) = (Intake::after(position.index, world), Duration::ZERO);
@@ -96,7 +104,7 @@ impl Executor {
     }
 
     fn stop(&mut self, world: &mut dyn World) -> Option<Running> {
-        self.board.lock().executing = false;
+        self.facts.post(|facts| facts.has_machine = false);
         self.plan(None, world);
         self.running.take()
     }
@@ -125,6 +133,14 @@ impl Executor {
             return Ok(());
         }
         let started = world.elapsed();
+        // Held takers' answers are encoded while the next of them run.
+        while let Entry::Close { time, .. } = entry
+            && running.machine.work_towards_close(*time)
+        {
+            while let Some(output) = running.machine.take_output() {
+                world.send(ToPublisher::Output(Box::new(output)));
+            }
+        }
         let job = match requests {
             Some(requests) => {
                 running.machine.run(requests)?;
@@ -132,6 +148,18 @@ impl Executor {
             }
             None => running.machine.try_apply(entry)?,
         };
+        if let Entry::Close { block, .. } = entry {
+            let follows_seal = block.0 % BLOCKS_PER_BOUNDARY == 1;
+            let settle_us = running.machine.last_slow_block().settle_us * u64::from(follows_seal);
+            let (matching, settling) = (running.matching, Duration::from_micros(settle_us));
+            let (reached_at, closed_at) = (started, world.elapsed());
+            world.send(ToPublisher::Executed(Executed {
+                matching,
+                settling,
+                reached_at,
+                closed_at,
+            }));
+        }
         while let Some(output) = running.machine.take_output() {
             world.send(ToPublisher::Output(Box::new(output)));
         }
@@ -150,6 +178,8 @@ impl Executor {
             Entry::Seal { boundary, .. } => {
                 self.after_seal = world.elapsed() - started;
                 self.board.time("seal", self.after_seal);
+                let settle_us = running.machine.last_slow_block().settle_us;
+                self.board.time("settle", Duration::from_micros(settle_us));
                 self.sealed(*boundary, job.expect("a seal gives a job"), world);
             }
             Entry::Activate(rules) => {
@@ -157,7 +187,11 @@ impl Executor {
                 let plan = running.machine.plan();
                 self.plan(Some(Assignment::urgent(plan)), world);
             }
-            Entry::Genesis(_) | Entry::Fork(_) | Entry::Settle { .. } | Entry::Overran { .. } => {}
+            Entry::Genesis(_)
+            | Entry::Fork(_)
+            | Entry::Lineup(_)
+            | Entry::Settle { .. }
+            | Entry::Overran { .. } => {}
         }
         Ok(())
     }
@@ -168,17 +202,18 @@ impl Executor {
         let (now, state_bytes) = (world.elapsed(), machine.state_bytes());
         self.queries.reached(machine.head().id, now);
         let vitals = self.vitals.at_seal(boundary, machine);
-        let mut facts = self.board.lock();
-        facts.vitals = vitals;
-        (facts.state_bytes, facts.queued_calls) = (state_bytes, machine.queued_calls());
-        if facts.slow_blocks.len() == BOUNDARIES_KEPT {
-            facts.slow_blocks.pop_front();
-        }
-        facts.slow_blocks.push_back(machine.last_slow_block());
+        self.facts.post(|facts| {
+            facts.vitals = vitals;
+            (facts.state_bytes, facts.queued_calls) = (state_bytes, machine.queued_calls());
+            if facts.slow_blocks.len() == BOUNDARIES_KEPT {
+                facts.slow_blocks.pop_front();
+            }
+            facts.slow_blocks.push_back(machine.last_slow_block());
+        });
         let far_ahead = Boundary(boundary.0 + self.config.catch_up_boundaries);
-        let catch_up = facts.sound_peers(now).any(|(_, note)| note.saved >= far_ahead);
-        let sealed_at = (facts.committed.0 <= boundary.block().0 + 1).then_some(now);
-        drop(facts);
+        let catch_up = self.board.notes.get().sound(now).any(|(_, note)| note.saved >= far_ahead);
+        let committed = self.board.ordering.get().committed;
+        let sealed_at = (committed.0 <= boundary.block().0 + 1).then_some(now);
         if catch_up {
             return self.hand_back(world);
         }
@@ -188,9 +223,8 @@ impl Executor {
 
     /// Whether the stages behind this one have all the work that they may hold.
     fn must_pause(&self, head: BlockNumber) -> bool {
-        let facts = self.board.lock();
-        head.0 / BLOCKS_PER_BOUNDARY > facts.saved.0 + UNSAVED_BOUNDARIES_MAX
-            || head.0 > facts.archived_before.number.0 + UNARCHIVED_BLOCKS_MAX
+        head.0 / BLOCKS_PER_BOUNDARY > self.board.saving.get().saved.0 + UNSAVED_BOUNDARIES_MAX
+            || head.0 > self.board.archiving.get().end.number.0 + UNARCHIVED_BLOCKS_MAX
     }
 
     fn inject(&mut self, caller: Caller, fault: Fault, world: &mut dyn World) {
@@ -234,7 +268,7 @@ impl Logic for Executor {
                 if world.elapsed() < self.faults.mishears_until {
                     query.0 = crate::wrong::mishear(query.0);
                 }
-                let serves = self.board.lock().serves();
+                let serves = self.board.serves();
                 match self.running.as_ref().filter(|_| serves) {
                     Some(it) => {
                         self.queries.park(caller, at_least, query, it.machine.head().id, world)

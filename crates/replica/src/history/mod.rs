@@ -2,11 +2,13 @@
 //! it runs, and it links only to peers of the same one. So consensus never sees two.
 //!
 //! Each link between replicas starts with both ends' [`Claim`]s. This module only decides; its
-//! caller owns the links and the files.
+//! caller owns the links, and says where the files are.
 
 mod founding;
+mod tickets;
 
 pub use founding::{Founder, Ticket};
+pub use tickets::Tickets;
 
 use crate::Verified;
 use kestrel_types::*;

@@ -6,14 +6,54 @@
 
 use super::{
     DIVERGED_FILE, Monitor,
-    ballot::{Ballot, Verdict},
+    ballot::{Ballot, Hashes, Verdict},
 };
 use crate::{Result, board::*, executor::ToExecutor, peer::Note, stage::World};
+use crate::{archivist::ToArchivist, checkpointer::ToCheckpointer};
+use kestrel_archive::Blocks;
 use kestrel_types::*;
 use std::{collections::BTreeMap, time::Duration};
 
 /// A note repeats at least this many of the newest hashes, in case others were lost.
 const HASHES_PER_NOTE: usize = 4;
+
+/// What this replica has computed, and how much of it is confirmed.
+#[derive(Default)]
+pub(super) struct Results {
+    pub hashes: Hashes,
+    /// The digest of all the blocks that led to each boundary, if they were executed here.
+    pub outputs: Hashes<BlockDigest>,
+    /// A second replica has confirmed its state up to this boundary, and none contests its output.
+    pub agreed: Boundary,
+    /// The blocks executed here whose digests a second replica shares.
+    confirmed: Blocks,
+    states_taken: u64,
+    /// What the other stages last heard of the three above.
+    told: (Boundary, Blocks, u64),
+}
+
+impl Results {
+    /// Forgets all beyond a state that was loaded or adopted.
+    pub fn take_state(&mut self, boundary: Boundary, hash: StateHash) {
+        self.hashes.0.retain(|at, _| *at < boundary);
+        self.outputs.0.retain(|at, _| *at <= boundary);
+        if boundary.0 > 0 {
+            self.hashes.add(boundary, hash);
+        }
+        self.confirmed =
+            &self.confirmed & &[BlockId::default()..last_block(boundary).next()].into();
+        (self.agreed, self.states_taken) = (boundary, self.states_taken + 1);
+    }
+
+    fn tell(&mut self, world: &mut dyn World) {
+        let news = (self.agreed, self.confirmed.clone(), self.states_taken);
+        if news != self.told {
+            world.send(ToArchivist::Confirmed(self.confirmed.clone(), self.agreed));
+            world.send(ToCheckpointer::Agreed(self.agreed, self.states_taken));
+            self.told = news;
+        }
+    }
+}
 
 /// What peers have said of recent boundaries. It stays true when they die.
 #[derive(Default)]
@@ -35,14 +75,14 @@ impl Claims {
 }
 
 /// Fills in a note's hashes: all that its reader has yet to see confirmed.
-pub(super) fn with_claims(note: Note, facts: &Facts, reader: NodeId) -> Note {
+pub(super) fn with_claims(note: Note, own: &Results, notes: &Notes, reader: NodeId) -> Note {
     fn after<T: Copy>(hashes: &Hashes<T>, known: Boundary) -> Vec<(Boundary, T)> {
         let count = hashes.0.range(Boundary(known.0 + 1)..).count().max(HASHES_PER_NOTE);
         let first = hashes.0.len().saturating_sub(count);
         hashes.0.iter().skip(first).map(|(boundary, hash)| (*boundary, *hash)).collect()
     }
-    let known = facts.peers.get(&reader).map(|(_, note)| note.agreed).unwrap_or_default();
-    Note { hashes: after(&facts.hashes, known), outputs: after(&facts.outputs, known), ..note }
+    let known = notes.0.get(&reader).map(|(_, note)| note.agreed).unwrap_or_default();
+    Note { hashes: after(&own.hashes, known), outputs: after(&own.outputs, known), ..note }
 }
 
 /// The verdicts on a replica's states and on its outputs, oldest first.
@@ -52,11 +92,11 @@ struct Verdicts {
 }
 
 impl Verdicts {
-    fn of(id: NodeId, facts: &Facts, claims: &Claims, now: Duration) -> Self {
-        let (members, alive) =
-            (&facts.membership, &facts.sound_peers(now).map(|it| it.0).collect());
-        let states = Ballot { id, own: &facts.hashes, peers: &claims.states, members, alive };
-        let outputs = Ballot { id, own: &facts.outputs, peers: &claims.outputs, members, alive };
+    fn of(Monitor { config, board, own, claims, .. }: &Monitor, now: Duration) -> Self {
+        let (id, members) = (config.id(), &board.ordering.get().membership);
+        let alive = &board.notes.get().sound(now).map(|it| it.0).collect();
+        let states = Ballot { id, own: &own.hashes, peers: &claims.states, members, alive };
+        let outputs = Ballot { id, own: &own.outputs, peers: &claims.outputs, members, alive };
         Self { states: states.verdicts(), outputs: outputs.verdicts() }
     }
 
@@ -75,8 +115,8 @@ impl Verdicts {
     /// Output does not carry over, so each boundary's needs its own confirmation. The exception is
     /// one that peers have agreed on without this replica: the archivist checks it against theirs.
     /// That also ends a tie with the only peer that still remembers its digest.
-    fn agreed(&self, facts: &Facts) -> Option<Boundary> {
-        let settled = facts.peers.values().map(|(_, note)| note.agreed).max().unwrap_or_default();
+    fn agreed(&self, so_far: Boundary, executed: BlockId, notes: &Notes) -> Option<Boundary> {
+        let settled = notes.0.values().map(|(_, note)| note.agreed).max().unwrap_or_default();
         let is_confirmed = |(boundary, verdict): (Boundary, Verdict)| {
             verdict == Verdict::Agreed
                 || matches!(verdict, Verdict::Open | Verdict::Disputed) && boundary <= settled
@@ -84,34 +124,35 @@ impl Verdicts {
         // A wrong state can come right again, and its run must not be offered for that.
         let contested = self.states.iter().filter(|it| it.1 == Verdict::Disputed);
         let doubts = self.outputs.iter().filter(|it| !is_confirmed(**it)).chain(contested);
-        let doubt = doubts.map(|it| it.0).filter(|it| *it > facts.agreed).min();
+        let doubt = doubts.map(|it| it.0).filter(|it| *it > so_far).min();
         let is_whole = |boundary: Boundary| {
-            last_block(boundary) <= facts.executed && doubt.is_none_or(|doubt| boundary < doubt)
+            last_block(boundary) <= executed && doubt.is_none_or(|doubt| boundary < doubt)
         };
         self.states.iter().rfind(|it| it.1 == Verdict::Agreed && is_whole(it.0)).map(|it| it.0)
     }
 }
 
 impl Monitor {
-    pub(super) fn check_hashes(&self, world: &mut dyn World) -> Result<()> {
-        let mut facts = self.board.lock();
-        if facts.diverged {
+    pub(super) fn check_hashes(&mut self, world: &mut dyn World) -> Result<()> {
+        if self.board.judging.get().diverged {
             return Ok(());
         }
-        let verdicts = Verdicts::of(self.config.id(), &facts, &self.claims, world.elapsed());
+        let verdicts = Verdicts::of(self, world.elapsed());
         let outvoted = verdicts.outvoted();
         let disputed = verdicts.disputed().filter(|_| outvoted.is_none());
-        let was_disputed = std::mem::replace(&mut facts.disputed, disputed.is_some());
-        facts.diverged = outvoted.is_some();
-        if let Some(agreed) = verdicts.agreed(&facts).filter(|_| outvoted.is_none()) {
-            facts.agreed = facts.agreed.max(agreed);
-        }
+        let was_disputed = self.facts.post(|facts| {
+            facts.diverged = outvoted.is_some();
+            std::mem::replace(&mut facts.disputed, disputed.is_some())
+        });
+        let (own, executed) = (&mut self.own, *self.board.executed.get());
+        let agreed = verdicts.agreed(own.agreed, executed, &self.board.notes.get());
+        own.agreed = own.agreed.max(agreed.filter(|_| outvoted.is_none()).unwrap_or_default());
         for (boundary, _) in verdicts.outputs.iter().filter(|it| it.1 == Verdict::Agreed) {
             let [first, end] =
                 [boundary.0 - 1, boundary.0].map(|at| last_block(Boundary(at)).next());
-            facts.confirmed.insert(first..end);
+            own.confirmed.insert(first..end);
         }
-        drop(facts);
+        own.tell(world);
         match (was_disputed, disputed) {
             (false, Some(boundary)) => {
                 tracing::error!(%boundary, "no hash is agreed");
@@ -147,10 +188,11 @@ mod tests {
     fn a_state_that_came_right_again_is_not_agreed_while_an_earlier_one_is_in_dispute() {
         let all_agreed = Vec::from_iter((1..=3).map(|at| (Boundary(at), Verdict::Agreed)));
         let mut verdicts = Verdicts { states: all_agreed.clone(), outputs: all_agreed };
-        let facts = Facts { executed: last_block(Boundary(3)), ..Facts::default() };
-        assert_eq!(verdicts.agreed(&facts), Some(Boundary(3)));
+        let agreed =
+            |it: &Verdicts| it.agreed(Boundary(0), last_block(Boundary(3)), &<_>::default());
+        assert_eq!(agreed(&verdicts), Some(Boundary(3)));
         verdicts.states[1].1 = Verdict::Disputed;
-        assert_eq!(verdicts.agreed(&facts), Some(Boundary(1)));
+        assert_eq!(agreed(&verdicts), Some(Boundary(1)));
     }
 
     #[test]
@@ -160,9 +202,9 @@ mod tests {
             states: vec![(first, Verdict::Agreed), (second, Verdict::Agreed)],
             outputs: vec![(first, Verdict::Disputed), (second, Verdict::Agreed)],
         };
-        let mut facts = Facts { executed: last_block(second), ..Facts::default() };
-        assert_eq!(verdicts.agreed(&facts), None);
-        facts.peers.insert(NodeId(2), (Duration::ZERO, Note { agreed: first, ..Note::default() }));
-        assert_eq!(verdicts.agreed(&facts), Some(second));
+        let mut notes = Notes::default();
+        assert_eq!(verdicts.agreed(Boundary(0), last_block(second), &notes), None);
+        notes.0.insert(NodeId(2), (Duration::ZERO, Note { agreed: first, ..Note::default() }));
+        assert_eq!(verdicts.agreed(Boundary(0), last_block(second), &notes), Some(second));
     }
 }

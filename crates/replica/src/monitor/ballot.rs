@@ -1,9 +1,22 @@
 //! Judges one replica's hash at one boundary by those of its peers.
 
-use crate::board::Hashes;
+use crate::board::BOUNDARIES_KEPT;
 use kestrel_log::Membership;
-use kestrel_types::{Boundary, NodeId, agreement::agreed};
+use kestrel_types::{Boundary, NodeId, StateHash, agreement::agreed};
 use std::collections::{BTreeMap, BTreeSet};
+
+/// One replica's hashes at recent boundaries.
+#[derive(Clone, Default)]
+pub(super) struct Hashes<T = StateHash>(pub BTreeMap<Boundary, T>);
+
+impl<T> Hashes<T> {
+    pub fn add(&mut self, boundary: Boundary, hash: T) {
+        if self.0.len() == BOUNDARIES_KEPT && !self.0.contains_key(&boundary) {
+            self.0.pop_first();
+        }
+        self.0.insert(boundary, hash);
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {

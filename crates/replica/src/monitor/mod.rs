@@ -5,11 +5,12 @@ mod agreement;
 mod aside;
 mod ballot;
 mod controls;
+mod pace;
 mod status;
 
 pub(crate) use aside::{DIVERGED_FILE, set_aside_if_diverged};
 
-use crate::{Config, Now, Result, board::*, peer::*, stage::*};
+use crate::{Config, Now, Result, board::*, orderer::ToOrderer, peer::*, stage::*};
 use kestrel_disk::Disk;
 use kestrel_types::{node_wire::*, *};
 use std::{sync::Arc, time::Duration};
@@ -20,9 +21,16 @@ const LOOK_ASIDE_EVERY: Duration = Duration::from_secs(2);
 const LEVEL_BLOCKS: u64 = 3;
 
 pub(crate) enum ToMonitor {
+    /// The state that was computed here at a boundary, and the digest of the blocks that led to it.
+    Hashed(Boundary, StateHash),
+    Output(Boundary, BlockDigest),
+    /// A state was loaded or adopted, as only agreed ones are.
+    Took(Boundary, StateHash),
     Note(NodeId, Note),
     /// A peer's hash that came with one of its runs.
     PeerHash(NodeId, Boundary, StateHash),
+    /// How many microseconds a peer took to settle a slow block.
+    Pace(NodeId, Boundary, u64),
     PeerLost(NodeId),
     Control(Caller, Control),
 }
@@ -30,11 +38,15 @@ pub(crate) enum ToMonitor {
 pub(crate) struct Monitor {
     config: Arc<Config>,
     board: Board,
+    facts: Pen<Judging>,
+    notes: Pen<Notes>,
+    own: agreement::Results,
     disk: Arc<dyn Disk>,
     started: Duration,
     next_note: Duration,
     next_look_aside: Duration,
     claims: agreement::Claims,
+    pace: pace::Pace,
     recovery: Option<Recovery>,
     /// The last block seen executed, and since when.
     progress: (BlockNumber, Duration),
@@ -46,11 +58,15 @@ impl Monitor {
         Self {
             config: config.clone(),
             board: board.clone(),
+            facts: board.judging.take_pen(),
+            notes: board.notes.take_pen(),
+            own: <_>::default(),
             disk,
             started: now.elapsed,
             next_note: now.elapsed,
             next_look_aside: now.elapsed,
             claims: agreement::Claims::default(),
+            pace: <_>::default(),
             recovery: None,
             progress: (BlockNumber(0), now.elapsed),
             disk_bytes: None,
@@ -58,54 +74,73 @@ impl Monitor {
     }
 
     fn send_notes(&self, world: &mut dyn World) {
-        let facts = self.board.lock();
+        let board = &self.board;
+        let (ordering, saving, archiving) =
+            (board.ordering.get(), board.saving.get(), board.archiving.get());
         let note = Note {
-            executed: facts.executed.number,
-            rules: facts.pulse.rules,
-            agreed: facts.agreed,
-            diverged: facts.diverged,
-            checkpoint: facts.checkpoint,
-            runs_after: facts.runs_after,
-            saved: facts.saved.min(facts.agreed),
-            archive: facts.archive.clone(),
-            archive_start: facts.archive_start,
+            executed: board.executed.get().number,
+            rules: ordering.pulse.rules,
+            agreed: self.own.agreed.max(saving.agreed),
+            diverged: board.judging.get().diverged,
+            checkpoint: saving.checkpoint,
+            runs_after: saving.runs_after,
+            saved: saving.saved.min(saving.agreed),
+            archive: archiving.offered.clone(),
+            archive_start: archiving.start,
             ..Note::default()
         };
         // A blank disk knows no members, and link version 2 waits to hear that it has nothing.
-        let unsure =
-            self.config.consensus.peers.iter().filter(|_| facts.membership.voters.is_empty());
-        let peers = facts.membership.members().chain(unsure.copied());
-        let peers = peers.filter(|id| *id != self.config.id());
-        let notes: Vec<_> =
-            peers.map(|peer| (peer, agreement::with_claims(note.clone(), &facts, peer))).collect();
-        drop(facts);
-        for (peer, note) in notes {
+        let (members, notes) = (&ordering.membership, board.notes.get());
+        let unsure = self.config.consensus.peers.iter().filter(|_| members.voters.is_empty());
+        for peer in members.members().chain(unsure.copied()).filter(|id| *id != self.config.id()) {
+            let note = agreement::with_claims(note.clone(), &self.own, &notes, peer);
             world.to_peer(peer, PeerMessage(Body::Note(note)));
+        }
+    }
+
+    /// Tells the leader how long settling has taken here, or as the leader acts on what it was told.
+    fn compare_pace(&mut self, boundary: Boundary, world: &mut dyn World) {
+        let (ordering, executing) = (self.board.ordering.get(), self.board.executing.get());
+        // The executor may not have posted this boundary's cost yet.
+        let mut costs = executing.slow_blocks.iter().rev();
+        let Some(cost) = costs.find(|cost| cost.boundary < boundary) else { return };
+        let (id, now, settle_us) = (self.config.id(), world.elapsed(), cost.settle_us);
+        let window_us = self.config.consensus.timing.settle_window.as_micros() as u64;
+        // Under an overload of orders, a change of leader would only cost more.
+        let binds = ordering.pulse.leads && ordering.pulse.lag_ms == 0 && settle_us > window_us / 2;
+        let may_lead = self.pace.note(cost.boundary, settle_us, binds, now) && settle_us > 0;
+        if let Some(leader) = ordering.leader.filter(|leader| may_lead && *leader != id) {
+            world.to_peer(leader, PeerMessage(Body::Pace(cost.boundary, settle_us)));
+        }
+        if let Some(to) = self.pace.successor(ordering.membership.voters.iter().copied(), now) {
+            tracing::warn!(%to, settle_us, "making way for a replica that settles faster");
+            world.send(ToOrderer::MakeWay(to));
         }
     }
 
     /// Whether its word must count for nothing. An empty replica has yet to learn who the members are.
     fn is_stranger(&self, peer: NodeId) -> bool {
-        let members = &self.board.lock().membership;
+        let members = &self.board.ordering.get().membership;
         !members.voters.is_empty() && !members.contains(peer)
     }
 
     fn check_level(&mut self, now: Duration) {
-        let mut facts = self.board.lock();
-        let peers = facts.sound_peers(now).map(|(_, note)| note.executed);
-        let newest = peers.fold(facts.committed, BlockNumber::max);
+        // First, so that blocks which are skipped meanwhile undo the verdict.
+        let Saving { skips, loaded: (loaded_at, loaded_block), .. } = *self.board.saving.get();
+        let (ordering, notes) = (self.board.ordering.get(), self.board.notes.get());
+        let peers = notes.sound(now).map(|(_, note)| note.executed);
+        let (block, newest) =
+            (self.board.executed.get().number, peers.fold(ordering.committed, BlockNumber::max));
         // Until the leader's note comes, a replica that was away takes its own log for the newest.
-        let has_spoken = |id| id == self.config.id() || facts.note_of(id, now).is_some();
-        let caught_up = facts.executed.number.0 + LEVEL_BLOCKS >= newest.0
-            && facts.executing
-            && facts.leader.is_some_and(has_spoken)
-            && facts.role != ReplicaRole::Rejoining;
-        if facts.level || !caught_up {
+        let has_spoken = |id| id == self.config.id() || notes.of(id, now).is_some();
+        let caught_up = block.0 + LEVEL_BLOCKS >= newest.0
+            && self.board.executing.get().has_machine
+            && ordering.leader.is_some_and(has_spoken)
+            && ordering.role != ReplicaRole::Rejoining;
+        if self.board.is_level() || !caught_up {
             return;
         }
-        facts.level = true;
-        let ((loaded_at, loaded_block), block) = (facts.loaded, facts.executed.number);
-        drop(facts);
+        self.facts.post(|facts| facts.level_after = Some(skips));
         tracing::info!(%block, "level");
         self.recovery.get_or_insert(Recovery {
             level_after_ms: (now - self.started).as_millis() as u64,
@@ -120,17 +155,24 @@ impl Logic for Monitor {
 
     fn handle(&mut self, mail: ToMonitor, world: &mut dyn World) -> Result<()> {
         match mail {
+            ToMonitor::Hashed(boundary, hash) => self.own.hashes.add(boundary, hash),
+            ToMonitor::Output(boundary, digest) => {
+                self.own.outputs.add(boundary, digest);
+                self.compare_pace(boundary, world);
+            }
+            ToMonitor::Pace(peer, boundary, settle_us) => self.pace.hear(peer, boundary, settle_us),
+            ToMonitor::Took(boundary, hash) => self.own.take_state(boundary, hash),
             ToMonitor::Note(peer, _) if self.is_stranger(peer) => {}
             ToMonitor::Note(peer, note) => {
                 note.rules.check_up_to(self.config.consensus.rules)?;
                 self.claims.add(peer, &note);
-                self.board.lock().peers.insert(peer, (world.elapsed(), note));
+                self.notes.post(|notes| notes.0.insert(peer, (world.elapsed(), note)));
             }
             ToMonitor::PeerHash(peer, boundary, hash) => {
                 self.claims.add_state(peer, boundary, hash);
                 self.check_hashes(world)?;
             }
-            ToMonitor::PeerLost(peer) => drop(self.board.lock().peers.remove(&peer)),
+            ToMonitor::PeerLost(peer) => drop(self.notes.post(|notes| notes.0.remove(&peer))),
             ToMonitor::Control(caller, control) => self.control(caller, control, world),
         }
         Ok(())
@@ -164,12 +206,15 @@ mod tests {
         let (board, disk) = (Board::default(), Arc::new(kestrel_disk::SimDisk::new(0)));
         let mut monitor = Monitor::new(&Arc::new(config), &board, disk, Now::default());
         let (role, leader) = (ReplicaRole::Follower, Some(NodeId(2)));
-        *board.lock() = Facts { role, leader, executing: true, ..Facts::default() };
+        board.ordering.take_pen().post(|it| (it.role, it.leader) = (role, leader));
+        board.executing.take_pen().post(|it| it.has_machine = true);
         for (leader_at, is_level) in [(None, false), (Some(50), false), (Some(2), true)] {
             let note = leader_at.map(|at| Note { executed: BlockNumber(at), ..Note::default() });
-            board.lock().peers.extend(note.map(|note| (NodeId(2), (Duration::ZERO, note))));
+            monitor
+                .notes
+                .post(|it| it.0.extend(note.map(|note| (NodeId(2), (Duration::ZERO, note)))));
             monitor.check_level(Duration::ZERO);
-            assert_eq!(board.lock().level, is_level, "the leader is at {leader_at:?}");
+            assert_eq!(board.is_level(), is_level, "the leader is at {leader_at:?}");
         }
     }
 }

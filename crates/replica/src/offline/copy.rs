@@ -4,8 +4,8 @@
 //! read first. Whatever the replica does meanwhile, the copy then has all that it had at the start.
 
 use super::{READS_MAX, archive, tail::*};
-use crate::{RULES_FILE, Result, checkpointer::position_at};
-use kestrel_archive::Archive;
+use crate::{RULES_FILE, Result, checkpointer::position_at, recorder::DueFile};
+use kestrel_archive::{Archive, Blocks};
 use kestrel_checkpoint::*;
 use kestrel_disk::{Disk, SimDisk};
 use kestrel_log::{
@@ -37,6 +37,8 @@ pub struct Copied {
     pub latest: Boundary,
     /// The oldest block of its archive.
     pub archive_from: BlockId,
+    /// The blocks that should have permanent records, as far as the folder knows.
+    pub records_due: Blocks,
     /// Why it may hold less than its replica acknowledged.
     pub lacks: Vec<String>,
 }
@@ -50,6 +52,8 @@ impl Copying {
         {
             self.to.replace(RULES_FILE, &rules)?;
         }
+        let records_due = DueFile::read(self.from.clone()).blocks;
+        DueFile::read(self.to.clone()).write(&records_due);
         let unwitnessed = Witness::on(Arc::new(SimDisk::new(0)));
         let (mut log, _) = Log::open(self.to.clone(), unwitnessed, self.log)?;
         let (tail, log_end) = self.copy_log(&mut log)?;
@@ -76,6 +80,7 @@ impl Copying {
             earliest: earliest.max(boundary_from(archive.start)).min(newest.max(Boundary(1))),
             latest: newest.max(last_boundary(&log_end)),
             archive_from: archive.start,
+            records_due,
             lacks,
         })
     }

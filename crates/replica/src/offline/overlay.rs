@@ -63,6 +63,10 @@ impl Disk for Overlay {
         Ok(names)
     }
 
+    fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.base.folders(folder)
+    }
+
     fn sync_names(&self, _: &str) -> io::Result<()> {
         Ok(())
     }

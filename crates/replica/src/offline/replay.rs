@@ -3,16 +3,18 @@
 
 use super::execute::{Outcome, execute};
 use super::tail::Tail;
-use crate::{Error, Result, checkpointer::*, monitor::DIVERGED_FILE};
+use crate::{Dispute, Error, Result, checkpointer::*, monitor::DIVERGED_FILE};
 use kestrel_archive::{Archive, ArchiveReader};
 use kestrel_checkpoint::{Snapshot, Stamp, stamps_after};
 use kestrel_disk::Disk;
 use kestrel_log::Position;
 use kestrel_machine::{Machine, Output, Sealed};
-use kestrel_types::{Boundary, Chunk, StateHash};
+use kestrel_types::{BLOCKS_PER_BOUNDARY, BlockId, Boundary, Chunk, StateHash};
 use std::sync::Arc;
 
 const BOUNDARIES_PER_LOG_LINE: u64 = 5;
+/// What is tried of a tail that the start will take from peers, and not execute.
+const SAMPLE_BOUNDARIES: u64 = 2;
 
 /// What a replica had produced from its log's tail.
 #[derive(Default)]
@@ -20,6 +22,8 @@ pub(super) struct Saved {
     runs: Vec<Stamp>,
     archive: Option<ArchiveReader>,
     block: Vec<Chunk>,
+    /// The first that differs. A state that differs too says more, since peers remember hashes.
+    other_block: Option<BlockId>,
 }
 
 impl Saved {
@@ -36,26 +40,22 @@ impl Saved {
         // A replica executes what is committed before it has replaced a dead leader's entries.
         let saved_at = position_at(run)?;
         if (saved_at.index, saved_at.term) == (at.index, at.term) && run.hash != sealed.hash {
-            return Err(differs(format!("boundary {} another hash", sealed.boundary)));
+            let (boundary, saved, replayed) = (run.boundary, run.hash, sealed.hash);
+            return Err(Error::Disputed(Dispute::State { boundary, saved, replayed }));
         }
         Ok(())
     }
 
-    fn check_output(&mut self, output: Output) -> Result<()> {
-        let Some(archive) = &self.archive else { return Ok(()) };
+    fn check_output(&mut self, output: Output) {
+        let Some(archive) = &self.archive else { return };
         let close = output.close();
         self.block.push(output.encode());
-        match close {
-            Some(head) if archive.contradicts(&std::mem::take(&mut self.block)) => {
-                Err(differs(format!("block {} other results", head.id.number)))
-            }
-            _ => Ok(()),
+        if let Some(head) = close
+            && archive.contradicts(&std::mem::take(&mut self.block))
+        {
+            (self.other_block, self.archive) = (Some(head.id), None);
         }
     }
-}
-
-fn differs(what: String) -> Error {
-    Error::ChangedRules(format!("it gives {what} than this replica had saved"))
 }
 
 /// Executes a tail on the machine of its checkpoint. `sealed` gets each boundary's hash.
@@ -76,17 +76,28 @@ pub(super) fn replay(
         Outcome::Output { output, index } => {
             // A block names no term, so only the commit index shows that it came from this entry.
             saved.archive.take_if(|_| index > tail.commit());
-            saved.check_output(*output)
+            saved.check_output(*output);
+            Ok(())
         }
-    })
+    })?;
+    saved.other_block.map_or(Ok(()), |id| Err(Error::Disputed(Dispute::Block(id))))
 }
 
 /// Fails if this build would give a stopped replica's saved boundaries or blocks other results.
-/// It opens the archive as a start would, which may mend it.
-pub(crate) fn rehearse(disk: &Arc<dyn Disk>, threads: usize) -> Result<()> {
+/// It opens the archive as a start would, which may mend it. See [`crate::admit_build`].
+pub(crate) fn rehearse(
+    disk: &Arc<dyn Disk>,
+    threads: usize,
+    peers_have: impl FnOnce(Boundary) -> bool,
+) -> Result<()> {
     let snapshot = Snapshot::open(disk.clone())?;
     let start = position_at(snapshot.stamp())?;
-    let tail = Tail::after(&start, disk.clone())?;
+    let mut tail = Tail::after(&start, disk.clone())?;
+    let sample_end = Boundary(snapshot.stamp().boundary.0 + SAMPLE_BOUNDARIES);
+    let last = Boundary(tail.end().cursor.block.0 / BLOCKS_PER_BOUNDARY);
+    if last > sample_end && peers_have(last) {
+        tail.end_at(sample_end);
+    }
     let end = tail.end();
     let entries = end.index - start.index;
     let Some(saved) = Saved::hashes(&**disk, snapshot.stamp())?.filter(|_| entries > 0) else {

@@ -5,7 +5,8 @@ use crate::{Result, checkpointer::*};
 use kestrel_checkpoint::Snapshot;
 use kestrel_disk::Disk;
 use kestrel_log::Position;
-use kestrel_types::{Boundary, HistoryId, Lineage, StateHash};
+use kestrel_records::Extent;
+use kestrel_types::{BlockId, Boundary, HistoryId, Lane, Lineage, StateHash};
 use std::sync::Arc;
 
 /// What a data folder holds.
@@ -27,6 +28,14 @@ pub struct Verified {
     pub lacks: Vec<String>,
     /// Whether all money equals deposits less withdrawals at the end, or else the sums.
     pub money: std::result::Result<(), String>,
+}
+
+impl Verified {
+    /// The permanent records that go with it.
+    pub fn extent(&self) -> Extent {
+        let end = BlockId { number: self.end.cursor.block, lane: Lane::Slow }.next();
+        Extent { lineage: self.lineage.clone(), end }
+    }
 }
 
 /// Loads the checkpoint, checks it against its hash, executes the log after it, and reads the

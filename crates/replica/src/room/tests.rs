@@ -1,6 +1,6 @@
 use super::*;
 use kestrel_disk::SimDisk;
-use kestrel_types::{codec::Packed, *};
+use kestrel_types::{codec::Packed, node_wire::*, *};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -58,8 +58,8 @@ impl Tenant {
         self.disk.set_capacity(Some(self.disk.used_bytes().unwrap() + bytes));
     }
 
-    fn alarms(&self) -> Vec<&'static str> {
-        self.board.lock().alarms.keys().copied().collect()
+    fn alarms(&self) -> Vec<String> {
+        self.board.alarms().into_iter().map(|alarm| alarm.name).collect()
     }
 }
 
@@ -156,33 +156,14 @@ fn the_archive_takes_half_the_room_unless_told_its_size() {
     assert_eq!(gib(Some(200 << 30), 50), 200);
 }
 
-/// Records that have stored the blocks before some block.
-struct Stored(parking_lot::Mutex<BlockId>);
-
-impl Recording for Stored {
-    fn safe(&self) -> archive::Blocks {
-        [BlockId::default()..*self.0.lock()].into()
-    }
-    fn stored_now(&self) -> archive::Blocks {
-        self.safe()
-    }
-    fn is_away(&self) -> bool {
-        false
-    }
-    fn offer(&self, _: archive::ArchiveReader, _: archive::Blocks, _: crate::Members) {}
-    fn read(&self, _: crate::LinkId, _: u64, _: BlockHead, _: RecordsQuery) {}
-    fn hear(&self, _: NodeId, _: &[u8]) {}
-}
-
 #[test]
 fn history_that_the_records_lack_outlasts_a_full_disk_and_new_risk_is_refused_long_before() {
-    let stored = Arc::new(Stored(BlockId::FIRST.into()));
     let mut tenant = Tenant::start(&SimDisk::new(0), Some(1));
-    tenant.room.records = Some(stored.clone());
+    tenant.room.records = Some(Hold::default());
     tenant.leave_free(40 * MIB);
     let is_full = |_: &u32| {
         tenant.add_block();
-        tenant.alarms().contains(&RECORDS_FULL)
+        tenant.alarms().contains(&RECORDS_FULL.into())
     };
     assert!((0..300).find(is_full).is_some());
     assert!((15..25).contains(&(tenant.disk.free_bytes().unwrap() / MIB)));
@@ -192,14 +173,85 @@ fn history_that_the_records_lack_outlasts_a_full_disk_and_new_risk_is_refused_lo
     (0..30).for_each(|_| tenant.fit());
     let (held, disk) = (tenant.archive.reader().held(), tenant.disk.clone() as Arc<dyn Disk>);
     let files = disk.list(archive::FOLDER).unwrap();
-    make_room(&disk, &Config { records: Some(stored.clone()), ..config(Some(1)) }).unwrap();
+    let store = kestrel_records::Store::on_disk(disk.clone(), "records");
+    let records = RecordsConfig { store, lineage: <_>::default(), given_up_before: BlockId::FIRST };
+    make_room(&disk, &Config { records: Some(records), ..config(Some(1)) }).unwrap();
     assert_eq!(
         (held.first().unwrap().start, disk.list(archive::FOLDER).unwrap()),
         (BlockId::FIRST, files)
     );
 
-    *stored.0.lock() = held.last().unwrap().end;
+    tenant.room.records = Some(Hold { safe: held, ..Hold::default() });
     (0..30).for_each(|_| tenant.fit());
-    assert_eq!(tenant.alarms(), ["disk_low"]);
     assert!(tenant.archive.reader().bytes() <= MIB);
+    tenant.leave_free(50 * MIB);
+    tenant.fit();
+    assert_eq!(tenant.alarms(), ["disk_low"]);
+}
+
+/// Stores a file of the records every ten blocks, at 1 MiB under load and 32 KiB for prices alone.
+#[test]
+fn growing_records_bring_a_warning_and_then_each_refusal_once_before_the_disk_is_full() {
+    let mut tenant = Tenant::start(&SimDisk::new(0), None);
+    tenant.leave_free(60 * MIB);
+    let (mut stored, mut seen, mut forecast) = (0, Vec::new(), None);
+    for round in 0u64.. {
+        let alarms = tenant.alarms();
+        let worst = [DISK_FULL, RECORDS_FULL, "records_filling"]
+            .into_iter()
+            .find(|it| alarms.contains(&it.to_string()));
+        seen.extend(
+            worst.filter(|it| seen.last().is_none_or(|(last, _)| last != it)).map(|it| (it, round)),
+        );
+        let bytes = match worst {
+            Some(DISK_FULL) => break,
+            Some(RECORDS_FULL) => 32 << 10,
+            _ => MIB,
+        };
+        (0..10).for_each(|_| if bytes == MIB { tenant.add_block() } else { tenant.fit() });
+        forecast = forecast.or(tenant.board.space.get().records.lasts);
+        tenant.fit();
+        // The archive gives way as the volume fills, so a recorder would soon find room.
+        if tenant.disk.free_bytes().unwrap() > bytes {
+            tenant.disk.replace(&format!("records/{round}"), &vec![0; bytes as usize]).unwrap();
+            stored += bytes;
+        }
+        let usage = kestrel_records::Usage { bytes: stored, bytes_a_day: MIB, free_apart: None };
+        tenant.room.records =
+            Some(Hold { safe: tenant.archive.reader().held(), usage, ..Hold::default() });
+        assert!(round < 2_000, "{seen:?}");
+    }
+    let [("records_filling", _), (RECORDS_FULL, full_at), (DISK_FULL, out_at)] = seen[..] else {
+        panic!("{seen:?}")
+    };
+    assert!((forecast.unwrap().0 / DAY_MS).abs_diff(full_at) <= 3, "{forecast:?} {seen:?}");
+    assert!(out_at > 10 * full_at && tenant.disk.free_bytes().unwrap() > START_BYTES / 2);
+
+    tenant.leave_free(200 * MIB);
+    tenant.fit();
+    assert!(tenant.alarms().iter().all(|it| !it.contains("full")), "{:?}", tenant.alarms());
+}
+
+#[test]
+fn a_load_that_does_not_fit_stays_refused_once_it_has_been_recorded() {
+    let mut tenant = Tenant::start(&SimDisk::new(0), None);
+    tenant.room.records = Some(Hold::default());
+    tenant.leave_free(10 * MIB);
+    while !tenant.alarms().contains(&RECORDS_FULL.into()) {
+        tenant.add_block();
+    }
+    tenant.room.records = Some(Hold { safe: tenant.archive.reader().held(), ..Hold::default() });
+    (0..100).for_each(|_| tenant.fit());
+    assert!(tenant.alarms().contains(&RECORDS_FULL.into()));
+}
+
+#[test]
+fn a_start_refuses_nothing_for_an_archive_that_turns_out_to_be_recorded() {
+    let mut tenant = Tenant::with_blocks(160);
+    tenant.leave_free(15 * MIB);
+    tenant.room.records = Some(Hold { is_unknown: true, ..Hold::default() });
+    (0..30).for_each(|_| tenant.fit());
+    tenant.room.records = Some(Hold { safe: tenant.archive.reader().held(), ..Hold::default() });
+    tenant.fit();
+    assert_eq!(tenant.alarms(), ["disk_low"]);
 }

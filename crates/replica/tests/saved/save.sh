@@ -17,6 +17,7 @@ as() { kestrel "${@:2}" --key "kestrel-data/keys/account-$1.key"; }
 rejected() { if "$@"; then exit 1; fi; }
 
 kestrel admin limits --price-age-ms 600000 --funding-interval-ms 5000
+kestrel admin guards --funding-depth 100
 kestrel admin list DOGE --lot-decimals 0 --tick 0.001 --mark 0.1
 kestrel admin terms ETH --maker-fee=-0.0001
 kestrel admin open-account --new-key kestrel-data/keys/account-13.key --deposit 300
@@ -57,13 +58,18 @@ as 13 order buy 0.1 BTC 65100
 terms='{"manager": 1, "band_ppm": 50000, "anyone_may_trade": false}'
 as 1 program deploy --example vault --copy 11 "$terms"
 as 2 program call 14 --example vault --spend 9000 '{"deposit": {"amount": 9000000000, "min_shares": 0}}'
-as 1 program call 14 --example vault '{"rebalance": {"market": 0, "orders": 12, "depth_ticks": 50,
+as 1 program call 14 --example vault '{"rebalance": {"market": 2, "orders": 12, "depth_ticks": 50,
     "take_lots": 5, "sell_ppm": 500000, "reserve_lots": 1, "seed": 1}}'
 rejected as 3 program call 14 --example vault '{"cancel": {"market": 0}}'
 as 1 program deploy --example lender '{"base_rate_ppm": 50000, "slope_ppm": 100000,
     "collateral": null, "credit": {"accounts": [3]}, "credit_limit": 1000000000}'
 as 2 program call 15 --example lender --spend 500 '{"supply": {"amount": 500000000}}'
+as 3 viewer add 15
 as 3 program call 15 --example lender '{"borrow": {"amount": 100000000}}'
+as 2 token new
+rejected as 2 program cancel 999
+kestrel admin pause-program 14
+kestrel admin withdraw-fees 1
 
 # A fall that fires the stop and liquidates account 13, and markets in every status.
 kestrel admin price BTC 62000

@@ -46,13 +46,13 @@ impl SlowLane {
         if run.snapshot.rules != self.snapshot.rules {
             return None;
         }
-        let mut block = Block::new(exchange, 1);
+        let mut block = Block::new(exchange, 1, &<_>::default());
         let before = block.mark(exchange);
         let wait = run.snapshot.boundary == self.snapshot.boundary;
         let host = Host::new(&run.snapshot, exchange, &mut block, wait);
         let allowance = Allowance::Trial(DryRun::FINISHING_MAX);
         let mut attempt = Attempt::new(host, &run.queued, allowance);
-        attempt.settle(&mut run.trace);
+        attempt.settle(&mut run.trace, false);
         let receipt = block.output.payouts().first().map(|payout| {
             let mut bytes = Vec::new();
             payout.write_receipt(&block.output.raw.events, &mut bytes);

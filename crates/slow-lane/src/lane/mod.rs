@@ -16,11 +16,6 @@ use std::{sync::Arc, time::Duration};
 pub use dry_run::DryRun;
 pub use records::{Changes, TABLES};
 
-/// The most calls of one slow block. However long the queue, a seal looks at no more of it.
-const BLOCK_CALLS_MAX: usize = 65_536;
-/// A trial starts no call once its block has used this much.
-pub(crate) const BLOCK_GAS_MAX: Gas = Gas(4_000_000_000);
-
 /// What a slow block took, on this replica.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct BlockWork {
@@ -53,8 +48,10 @@ pub struct SlowLane {
     snapshot: Snapshot,
     /// The calls that may settle at the next boundary.
     plan: Plan,
+    horizon: plan::Horizon,
     /// Present from a slow block's first call until its seal.
     block: Option<Block>,
+    room: Room,
     work: BlockWork,
     stopwatch: Stopwatch,
 }
@@ -68,6 +65,7 @@ impl SlowLane {
             time: Millis(0),
             rules: Rules::FIRST,
             programs: Arc::default(),
+            memory: Arc::default(),
             viewers: Arc::default(),
             paused: Arc::default(),
             storage: Storage::default(),
@@ -80,9 +78,17 @@ impl SlowLane {
             stays: <_>::default(),
             overrun: None,
             logged_overrun: None,
-            plan: Plan::new(snapshot.clone(), Vec::new(), Arc::default(), stopwatch),
+            plan: Plan::new(
+                snapshot.clone(),
+                Vec::new(),
+                <_>::default(),
+                Arc::default(),
+                stopwatch,
+            ),
+            horizon: <_>::default(),
             snapshot,
             block: None,
+            room: Room::default(),
             work: BlockWork::default(),
             stopwatch,
         }
@@ -105,7 +111,7 @@ impl SlowLane {
         Ok(Queued {
             id,
             sender,
-            price: self.queue.price(),
+            price: self.queue.price(sender, self.row.rules),
             call,
             gas_min: Gas::ZERO,
             is_expired: false,
@@ -128,7 +134,7 @@ impl SlowLane {
         out: &mut Output,
     ) -> Result<(), Reject> {
         let queued = self.check(sender, call)?;
-        if !self.queue.has_room_for(&queued) {
+        if !self.queue.has_room_for(&queued, self.row.rules) {
             return Err(Reject::QueueFull);
         }
         let result_at = out.events.len();
@@ -155,9 +161,14 @@ impl SlowLane {
         self.block.as_ref().map_or(0, |block| block.calls.len())
     }
 
+    /// The events of the first `calls` of those.
+    pub fn events_of_first(&self, calls: usize) -> &[(AccountId, Event)] {
+        self.block.as_ref().map_or(&[], |block| block.output.events_of_first(calls))
+    }
+
     /// The gas limit of the next call, if a leader may try another.
     pub fn next_gas_limit(&self) -> Option<Gas> {
-        let has_room = self.block.as_ref().is_none_or(|block| block.gas < BLOCK_GAS_MAX);
+        let has_room = self.block.as_ref().is_none_or(Block::has_room);
         self.plan.calls().get(self.settled()).filter(|_| has_room).map(|it| it.call.gas_limit)
     }
 
@@ -171,22 +182,25 @@ impl SlowLane {
         exchange: &mut Exchange,
         allowance: Allowance,
     ) -> Result<(), Option<Overrun>> {
-        let block = self.block.get_or_insert_with(|| Block::new(exchange, self.plan.calls().len()));
+        let block =
+            self.block.get_or_insert_with(|| Block::new(exchange, self.plan.wanted(), &self.room));
         let index = block.calls.len();
-        self.plan.prefetch_after(index, exchange);
+        self.plan.prefetch_after(index, exchange, block);
         let (mut planned, mut unplanned) = (self.plan.claim(index), Default::default());
         let (trace, planning) = planned.as_deref_mut().unwrap_or(&mut unplanned);
         // Without its view, a block could settle nothing.
         let waits = index == 0 || allowance == Allowance::Unlimited;
+        let call = self.plan.calls()[index].id;
+        let has_expired = self.row.rules.expires_calls_at_settling()
+            && self.stays.has_expired(call, exchange.time());
         let host = Host::new(&self.snapshot, exchange, block, waits);
         let mut attempt = Attempt::new(host, &self.plan.calls()[index], allowance);
-        let settled = attempt.settle(trace);
+        let settled = attempt.settle(trace, has_expired);
         if let Some(stop) = attempt.missed {
             self.plan.missed(index, &trace.stops[stop]);
             self.work.reruns += 1;
         }
         self.work.cpu += std::mem::take(planning);
-        let call = self.plan.calls()[index].id;
         if settled { Ok(()) } else { Err(attempt.overran.map(|gas| Overrun { call, gas })) }
     }
 
@@ -208,8 +222,10 @@ impl SlowLane {
     pub fn seal(&mut self, exchange: &mut Exchange, count: usize) -> SealedBlock {
         self.settle_at_least(exchange, count);
         self.plan.close();
-        self.plan.teach(|lessons| lessons.sealed(count, self.plan.calls().len()));
-        let mut block = self.block.take().unwrap_or_else(|| Block::new(exchange, 0));
+        self.plan.teach(|lessons| lessons.sealed());
+        self.horizon.sealed(count, self.plan.calls().len());
+        let mut block = self.block.take().unwrap_or_else(|| Block::new(exchange, 0, &self.room));
+        self.room.fit(&block);
         block.truncate(exchange, count);
 
         self.pay_out(exchange, block.output.payouts());
@@ -222,6 +238,11 @@ impl SlowLane {
         }
         for (program, written) in block.cash.take() {
             written.value.into_iter().for_each(|cash| programs.set_cash(program, cash));
+        }
+        for (deployer, used) in block.memory.take() {
+            used.value
+                .into_iter()
+                .for_each(|it| self.snapshot.memory.write().set_used(deployer, it.used));
         }
         self.snapshot.storage = self.snapshot.storage.after(block.storage.take());
 
@@ -246,7 +267,7 @@ impl SlowLane {
             let credited =
                 exchange.credit(*sender, *unused_escrow, TransferReason::Gas, &mut unused);
             credited.expect("an account can take back its own escrow");
-            unused.events.clear();
+            unused.clear();
             refunded += *unused_escrow;
             self.queue.pop();
         }
@@ -259,13 +280,18 @@ impl SlowLane {
         (self.snapshot.boundary, self.snapshot.time) = (boundary, exchange.program_time());
         self.snapshot.paused = self.stays.paused.clone();
         self.snapshot.rules = self.row.rules;
-        let mut calls: Vec<_> = self.queue.calls().iter().take(BLOCK_CALLS_MAX).cloned().collect();
+        let mut calls = self.queue.first(BLOCK_CALLS_MAX);
         if let (Some(overrun), Some(head)) = (self.overrun, calls.first_mut()) {
             *head = overrun.charge(head);
         }
         self.stays.mark_expired(&mut calls, exchange.time());
-        self.plan =
-            Plan::new(self.snapshot.clone(), calls, self.plan.lessons().clone(), self.stopwatch);
+        self.plan = Plan::new(
+            self.snapshot.clone(),
+            calls,
+            self.horizon,
+            self.plan.lessons().clone(),
+            self.stopwatch,
+        );
     }
 
     /// Puts rules in force, right after [`SlowLane::open`]. The calls that wait will settle under
@@ -273,12 +299,37 @@ impl SlowLane {
     pub fn activate(&mut self, rules: Rules, exchange: &Exchange) {
         assert!(self.block.is_none(), "rules change only between slow blocks");
         self.row.rules = rules;
+        self.snapshot.programs.read().compile(rules);
         self.open(self.snapshot.boundary, exchange);
     }
 
     /// A deployed program.
     pub fn program(&self, program: AccountId) -> Option<ProgramInfo> {
         self.snapshot.programs.read().info(program)
+    }
+
+    /// The memory of the programs that an account has deployed.
+    pub fn memory_of(&self, deployer: AccountId) -> MemoryInfo {
+        self.snapshot.memory.read().of(deployer)
+    }
+
+    /// Takes or returns a deposit, and emits the result unless it fails.
+    pub fn reserve_memory(
+        &mut self,
+        accounts @ [deployer, depositor]: [AccountId; 2],
+        bytes: u64,
+        exchange: &mut Exchange,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        let mut memory = self.snapshot.memory.write();
+        let ((row, due), first) = (memory.with_reserve(accounts, bytes)?, out.events.len());
+        match due > Atoms::ZERO {
+            true => exchange.debit(depositor, due, TransferReason::Gas, out)?,
+            false => exchange.credit(depositor, -due, TransferReason::Gas, out)?,
+        }
+        out.events.insert(first, (depositor, Event::Done));
+        memory.put(deployer, row);
+        Ok(())
     }
 
     /// Opens an account to a viewer, or closes it again.
@@ -341,7 +392,7 @@ impl SlowLane {
     pub fn add_totals(&self, venue: &mut VenueInfo) {
         venue.fees += self.row.fees;
         venue.cash += self.snapshot.programs.read().total_cash();
-        venue.escrow += self.queue.escrow();
+        venue.escrow += self.queue.escrow() + self.snapshot.memory.read().deposits();
         venue.queued_calls += self.queued_calls();
     }
 

@@ -2,8 +2,10 @@
 
 use super::{SlowLane, overrun::OverrunRow, stays::*};
 use crate::{
-    Plan, block::Block, programs::*, queue::QueueRow, storage::StorageRow, viewers::ViewersRow,
+    Plan, block::Block, memory::MemoryRow, programs::*, queue::QueueRow, storage::StorageRow,
+    viewers::ViewersRow,
 };
+use kestrel_exchange::Exchange;
 use kestrel_types::{
     record::ChangeSink,
     table::{Edits, Row},
@@ -38,6 +40,7 @@ pub struct Changes {
     viewers: Edits<ViewersRow>,
     overrun: Edits<OverrunRow>,
     stays: StayEdits,
+    memory: Edits<MemoryRow>,
     /// These take milliseconds to free.
     _spent: Option<(Plan, Block)>,
 }
@@ -52,6 +55,7 @@ impl Changes {
         self.viewers.net(sink);
         self.overrun.net(sink);
         self.stays.net(sink);
+        self.memory.net(sink);
     }
 }
 
@@ -70,6 +74,7 @@ impl SlowLane {
             viewers: self.snapshot.viewers.write().take_edits(),
             overrun,
             stays: std::mem::take(&mut self.stays.edits),
+            memory: self.snapshot.memory.write().take_edits(),
             _spent: Some((self.plan.clone(), block)),
         }
     }
@@ -85,12 +90,13 @@ impl SlowLane {
             viewers: self.snapshot.viewers.read().all(),
             overrun: self.overrun.map(|row| ((), row)).into_iter().collect(),
             stays: self.stays.all(),
+            memory: self.snapshot.memory.read().all(),
             _spent: None,
         }
     }
 
     /// Applies one record of its [`TABLES`], or gives `None` if that is malformed.
-    /// [`SlowLane::open`] follows the last.
+    /// [`SlowLane::finish_load`] follows the last.
     pub fn load(&mut self, key: &[u8], value: Option<&[u8]>) -> Option<()> {
         match *key.first()? {
             LaneRow::TABLE => {
@@ -109,6 +115,10 @@ impl SlowLane {
             }
             OverrunRow::TABLE => self.overrun = OverrunRow::decode(key, value)?.1,
             ExpiryRow::TABLE | PauseRow::TABLE => self.stays.load(key, value)?,
+            MemoryRow::TABLE => {
+                let (deployer, row) = MemoryRow::decode(key, value)?;
+                self.snapshot.memory.write().load(deployer, row);
+            }
             CodeRow::TABLE => {
                 let (id, row) = CodeRow::decode(key, value)?;
                 self.snapshot.programs.write().put_code(id, row?);
@@ -123,5 +133,19 @@ impl SlowLane {
             }
         }
         Some(())
+    }
+
+    /// Compiles what was loaded, and starts the slow block that reads `boundary`.
+    pub fn finish_load(&mut self, boundary: Boundary, exchange: &Exchange) {
+        // The newest too, since an activation holds up every replica at once.
+        for rules in [self.row.rules, Rules::NEWEST] {
+            self.snapshot.programs.read().compile(rules);
+        }
+        self.open(boundary, exchange);
+    }
+
+    /// How many modules a call would have to compile under these rules.
+    pub fn uncompiled(&self, rules: Rules) -> usize {
+        self.snapshot.programs.read().uncompiled(rules).len()
     }
 }

@@ -1,6 +1,7 @@
 //! What keeps a queued call from running: its sender's expiry, or the operator's pause.
 //!
-//! Both count as of the boundary that the call reads, so neither can spoil a plan or waste one.
+//! Both count as of the boundary that the call reads, so neither can spoil a plan. An expiry counts
+//! again at settling. By then the call may have been planned, so it runs, pays, and is undone.
 
 use super::SlowLane;
 use crate::queue::Queued;
@@ -60,6 +61,10 @@ impl Stays {
         }
     }
 
+    pub fn has_expired(&self, call: CallId, now: Millis) -> bool {
+        self.expiries.get(&call).is_some_and(|at| *at < now)
+    }
+
     /// Forgets the expiries of the calls before the queue's `head`.
     pub fn forget_settled(&mut self, head: Option<CallId>) {
         let kept = head.map(|head| self.expiries.split_off(&head)).unwrap_or_default();
@@ -104,6 +109,11 @@ impl SlowLane {
         let at = expiries.get(&call).map_or(at, |old| at.min(*old));
         edits.0.note(call, expiries.insert(call, at).map(ExpiryRow), Some(ExpiryRow(at)));
         Ok(())
+    }
+
+    /// The programs that are paused now.
+    pub fn paused(&self) -> impl Iterator<Item = AccountId> {
+        self.stays.paused.iter().copied()
     }
 
     /// Pauses a program, or lets it run again.

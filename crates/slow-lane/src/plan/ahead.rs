@@ -88,6 +88,7 @@ fn run_once(basis: Basis, queued: &Queued, index: usize, bold: bool) -> Planned 
         (Ok(code), _) => Standing::Prepared(code, meter),
     };
     ahead.planned.bytes += size_of_val(&ahead.planned.trace.stops[..]);
+    ahead.planned.trace.keys = KeyHashes::of(&ahead.planned.trace.stops);
     ahead.planned.trace.standing = Some(standing);
     ahead.planned
 }
@@ -137,7 +138,8 @@ impl Ahead<'_> {
                 let key = StorageKey::new(program, key);
                 self.planned.bytes += value.as_ref().map_or(0, Bytes::len);
                 self.planned.writes.insert(key.clone(), value.clone());
-                (Stop::Set { key, value: value.clone() }, Reply::Stored.into())
+                let replaces = snapshot.storage.size_of(&key);
+                (Stop::Set { key, value: value.clone(), replaces }, Reply::Stored.into())
             }
             HostCall::Cash if !self.acted && (self.bold || !self.is_unsure(program)) => (
                 Stop::CashUnmoved(program),
@@ -159,10 +161,12 @@ impl Ahead<'_> {
             HostCall::RequireMargin { account, free } => {
                 self.act(Stop::RequireMargin { account, free }, meter)?
             }
-            HostCall::Add { ref key, ref amounts } => {
+            HostCall::Add { ref key, ref amounts, prunes } => {
                 let key = StorageKey::new(program, key);
                 self.planned.counters.insert(key.clone());
-                self.act(Stop::Add { key, amounts: amounts.clone() }, meter)?
+                self.planned.bytes += 2 * size_of_val(&amounts[..]);
+                let first = Some(snapshot.storage.first_sum(&key, amounts, prunes));
+                self.act(Stop::Add { key, amounts: amounts[..].into(), prunes, first }, meter)?
             }
             _ => return None,
         };
@@ -228,13 +232,18 @@ impl Ahead<'_> {
         let expected = self.basis.forecast.read().read(&self.basis.lessons.read(), self.index, key);
         let sure_enough = !self.stakes(used)
             || !(expected.doubtful
-                || self.is_foreign(key.program)
+                || (self.is_foreign(key.program) && self.may_be_shared(key))
                 || (self.is_unsure(key.program) && used > self.stake()));
         (sure_enough && !expected.unknown).then(|| {
             let read = Read { expected: expected.clone(), staked: self.stakes(used) };
             self.planned.reads.insert(key.clone(), read);
             expected
         })
+    }
+
+    /// A cell's key is its one byte of tag. An entry of a map is seldom used by two calls of a block.
+    fn may_be_shared(&self, key: &StorageKey) -> bool {
+        key.bytes().len() <= 1 || self.basis.lessons.read().is_contested(key)
     }
 
     /// Whether calls that are planned in no fixed order with this one may use the program.

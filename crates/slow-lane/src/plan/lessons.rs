@@ -15,9 +15,6 @@ const TRUSTED_GAS_MAX: Gas = Gas(400_000_000);
 /// Guessing stops when more than one call in this many has lately had to run again.
 const CALLS_PER_MISS_MIN: u64 = 16;
 
-/// The blocks whose sizes say how many calls are worth planning.
-const BLOCKS_REMEMBERED: usize = 4;
-const HORIZON_MIN: usize = 4_096;
 /// For this many blocks after an overrun, planning looks past the reads at which calls park.
 const WARY_BLOCKS: u32 = 600;
 
@@ -49,10 +46,6 @@ pub(crate) struct Lessons {
     contested: HashSet<StorageKey>,
     /// Accounts that have withdrawn money, or lacked the margin that a plan assumed.
     shaky: HashSet<AccountId>,
-    /// The calls of the last slow blocks, newest first.
-    settled: [usize; BLOCKS_REMEMBERED],
-    /// Whether any call slipped from the newest.
-    slipped: bool,
     wary_blocks: u32,
 }
 
@@ -70,11 +63,9 @@ impl Lessons {
         }
     }
 
-    /// Notes how many of a block's calls settled.
-    pub fn sealed(&mut self, settled: usize, due: usize) {
+    /// Notes that a block has ended.
+    pub fn sealed(&mut self) {
         self.wary_blocks = self.wary_blocks.saturating_sub(1);
-        self.settled.rotate_right(1);
-        (self.settled[0], self.slipped) = (settled, settled < due);
     }
 
     /// Notes that a call ended a block, by computing more than its plan had.
@@ -84,13 +75,6 @@ impl Lessons {
 
     pub(super) fn is_wary(&self) -> bool {
         self.wary_blocks > 0
-    }
-
-    /// How many calls to plan. A call that slips must be planned again, so planning a long queue
-    /// to its end would burn cores each second for nothing.
-    pub(super) fn horizon(&self) -> usize {
-        let most = self.settled.into_iter().fold(0, usize::max);
-        if self.slipped { HORIZON_MIN.max(2 * most) } else { usize::MAX }
     }
 
     /// Notes that an account's margin may be gone by the time that a call settles.

@@ -6,10 +6,18 @@
 
 mod ahead;
 mod forecast;
+mod horizon;
 mod lessons;
 mod schedule;
 
-use crate::{Stopwatch, prefetch, queue::Queued, snapshot::Snapshot, trace::*};
+use crate::{
+    Stopwatch,
+    block::{Block, KEYS_AHEAD},
+    prefetch,
+    queue::Queued,
+    snapshot::Snapshot,
+    trace::*,
+};
 use ahead::Basis;
 use forecast::{Forecast, Verdict};
 use kestrel_exchange::Exchange;
@@ -25,6 +33,8 @@ use std::{
     time::Duration,
 };
 
+pub(crate) use horizon::Horizon;
+
 /// A call's trace, and the time that it took to make.
 type Cell = (Trace, Duration);
 
@@ -35,6 +45,8 @@ pub struct Plan(Arc<Shared>);
 struct Shared {
     snapshot: Snapshot,
     calls: Vec<Arc<Queued>>,
+    /// How many of those are to be planned.
+    wanted: usize,
     /// Settling has reached this many calls, so planning them is of no use any more.
     claimed: AtomicUsize,
     /// Whether any thread has come to plan.
@@ -57,12 +69,14 @@ impl Plan {
     pub(crate) fn new(
         snapshot: Snapshot,
         calls: Vec<Arc<Queued>>,
+        horizon: Horizon,
         lessons: Arc<RwLock<Lessons>>,
         stopwatch: Stopwatch,
     ) -> Self {
         let (claimed, work) = (AtomicUsize::new(0), OnceLock::new());
         Self(Arc::new(Shared {
             snapshot,
+            wanted: horizon.of(calls.len()),
             calls,
             claimed,
             attended: false.into(),
@@ -77,6 +91,10 @@ impl Plan {
         &self.0.calls
     }
 
+    pub(crate) fn wanted(&self) -> usize {
+        self.0.wanted
+    }
+
     pub(crate) fn lessons(&self) -> &Arc<RwLock<Lessons>> {
         &self.0.lessons
     }
@@ -84,13 +102,12 @@ impl Plan {
     fn work(&self) -> &Work {
         self.0.work.get_or_init(|| {
             let mut lessons = self.0.lessons.write();
-            let schedule =
-                Schedule::new(&self.calls()[..lessons.horizon().min(self.calls().len())]);
+            let schedule = Schedule::new(&self.calls()[..self.wanted()]);
             let trust = schedule.programs().map(|(id, calls)| (id, lessons.trust(id, calls)));
             Work {
                 forecast: RwLock::new(Forecast::new(trust.collect())),
                 schedule: Mutex::new(schedule),
-                cells: self.calls().iter().map(|_| Mutex::default()).collect(),
+                cells: (0..self.wanted()).map(|_| Mutex::default()).collect(),
             }
         })
     }
@@ -116,7 +133,8 @@ impl Plan {
 
     /// Whatever has been planned of a call, without waiting for more.
     pub(crate) fn claim(&self, index: usize) -> Option<MutexGuard<'_, Cell>> {
-        self.0.claimed.fetch_max(index + 1, Relaxed);
+        // Only the matching thread writes it, so this needs no locked instruction.
+        self.0.claimed.store(self.0.claimed.load(Relaxed).max(index + 1), Relaxed);
         self.cell(index)
     }
 
@@ -138,13 +156,15 @@ impl Plan {
     /// Starts to load what settling will soon need. Other cores wrote it, up to a second ago.
     ///
     /// Each stage reads what the one before it loaded, some calls earlier.
-    pub(crate) fn prefetch_after(&self, index: usize, exchange: &Exchange) {
-        const STAGE: usize = 4;
+    pub(crate) fn prefetch_after(&self, index: usize, exchange: &Exchange, block: &mut Block) {
+        const STAGE: usize = KEYS_AHEAD / 2;
+        const STOPS_MAX: usize = 24;
         let cell = |ahead: usize| self.0.work.get()?.cells.get(index + ahead * STAGE);
         cell(3).into_iter().for_each(prefetch);
         if let Some(cell) = cell(2).and_then(Mutex::try_lock) {
             prefetch(&*self.calls()[index + 2 * STAGE]);
-            prefetch(&cell.0.stops[..]);
+            block.expect_keys(cell.0.keys);
+            cell.0.stops.iter().take(STOPS_MAX).for_each(prefetch);
             let lines = cell.0.working_set.iter().flat_map(|range| range.clone().step_by(64));
             lines.for_each(|at| kestrel_exchange::prefetch_line(std::ptr::without_provenance(at)));
         }

@@ -5,7 +5,10 @@
 //! whose calls keep reading what their neighbours wrote runs one call at a time instead.
 
 use super::{ahead::Planned, forecast::Verdict};
-use crate::{lane::BLOCK_GAS_MAX, queue::Queued};
+use crate::{
+    block::{BLOCK_CALLS_MAX, gas_max},
+    queue::Queued,
+};
 use foldhash::HashMap;
 use kestrel_types::{AccountId, Gas, Target};
 use std::{
@@ -13,8 +16,9 @@ use std::{
     sync::Arc,
 };
 
-/// Planning stops once its traces and parked runs hold this much.
-const PLAN_BYTES_MAX: usize = 512 << 20;
+/// Planning stops once its traces and parked runs hold this much: enough for a full block of
+/// calls, half of which park.
+const PLAN_BYTES_MAX: usize = BLOCK_CALLS_MAX * (16 << 10);
 /// Calls this close in their chain would have been running at the same time.
 const NEIGHBOURS: usize = 4;
 /// From this score on, a chain runs one call at a time.
@@ -113,9 +117,9 @@ impl Schedule {
     fn next(&self) -> Option<usize> {
         let index = *self.ready.first()?;
         // A full plan still fills its gaps, which settling would otherwise have to run.
-        let full = self.bytes >= PLAN_BYTES_MAX || self.gas >= BLOCK_GAS_MAX;
-        ((!full || index < self.reached) && self.gas < BLOCK_GAS_MAX + BLOCK_GAS_MAX)
-            .then_some(index)
+        let gas_max = gas_max(self.reached);
+        let full = self.bytes >= PLAN_BYTES_MAX || self.gas >= gas_max;
+        ((!full || index < self.reached) && self.gas < gas_max + gas_max).then_some(index)
     }
 
     /// The call that a free thread should run.

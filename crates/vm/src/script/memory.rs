@@ -1,8 +1,13 @@
 //! A script's memory, and the form in which that waits.
 
-use std::ops::Range;
+use std::{cell::Cell, ops::Range};
 
 const CHUNK_BYTES: usize = 16;
+
+thread_local! {
+    /// The emptied memory of this thread's last script, which is still in its cache.
+    static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 #[derive(Debug, Default)]
 pub struct Memory(pub Vec<u8>);
@@ -28,9 +33,10 @@ impl Packed {
     }
 
     pub fn unpack(&self) -> Memory {
-        let mut memory = vec![[0; CHUNK_BYTES]; self.length / CHUNK_BYTES + 1];
-        self.chunks.iter().for_each(|(at, chunk)| memory[usize::from(*at)] = *chunk);
-        let mut memory = memory.into_flattened();
+        let mut memory = SPARE.take();
+        memory.resize(self.length + CHUNK_BYTES, 0);
+        let chunks = memory.as_chunks_mut().0;
+        self.chunks.iter().for_each(|(at, chunk)| chunks[usize::from(*at)] = *chunk);
         memory.truncate(self.length);
         Memory(memory)
     }
@@ -45,6 +51,14 @@ pub fn range(at: u16, length: u16) -> Range<usize> {
 }
 
 impl Memory {
+    /// Leaves it to this thread's next script.
+    pub fn give_back(&mut self) {
+        if self.0.capacity() > 0 {
+            self.0.clear();
+            SPARE.set(std::mem::take(&mut self.0));
+        }
+    }
+
     #[inline(always)]
     fn bytes<const N: usize>(&self, at: u16) -> [u8; N] {
         self.0[range(at, N as u16)].try_into().expect("the range has that length")

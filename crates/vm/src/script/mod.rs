@@ -70,6 +70,11 @@ impl Script {
         std::mem::take(&mut self.memory.0)
     }
 
+    /// Call it when the call is over.
+    pub fn free_memory(&mut self) {
+        self.memory.give_back();
+    }
+
     /// Writes a reply where the last request asked for it, and says whether it fitted.
     pub fn write_reply(&mut self, reply: &[u8]) -> Result<bool, Revert> {
         self.out.write(&mut self.memory.0, reply)
@@ -87,7 +92,9 @@ impl Script {
     }
 
     pub fn size(&self) -> usize {
-        size_of_val(&self.steps[..]) + size_of_val(self.at_first.chunks()) + self.memory().len()
+        size_of_val(&self.steps[..])
+            + size_of_val(self.at_first.chunks())
+            + self.memory.0.capacity()
     }
 
     /// Runs to the next stop, given the status of the last host call if there was one.

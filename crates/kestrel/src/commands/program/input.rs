@@ -103,8 +103,12 @@ impl Example {
             Ok(serde_json::to_string(&borsh::from_slice::<T>(bytes)?)?)
         }
         match self {
-            Self::Vault => json::<vault::Outcome>(bytes).or_else(|_| json::<vault::Report>(bytes)),
-            Self::Lender => json::<lender::Outcome>(bytes),
+            Self::Vault => json::<vault::Outcome>(bytes)
+                .or_else(|_| json::<vault::Recovered>(bytes))
+                .or_else(|_| json::<vault::Report>(bytes)),
+            Self::Lender => json::<lender::Outcome>(bytes)
+                .or_else(|_| json::<lender::Loans>(bytes))
+                .or_else(|_| json::<lender::Terms>(bytes)),
             Self::Liquidator => json::<liquidator::Outcome>(bytes),
             Self::Compute => json::<(u64, u64)>(bytes),
         }

@@ -43,13 +43,25 @@ pub enum ProgramCommand {
         #[command(flatten)]
         common: Plain,
     },
-    /// Keep one of your queued calls from running, unless it settles at the next boundary
+    /// Keep one of your queued calls from committing
     Cancel {
         /// The call's number
         call: CallId,
         /// Only if it still waits after this long
         #[arg(long, value_name = "SECONDS")]
         after: Option<u32>,
+        #[command(flatten)]
+        common: Plain,
+    },
+    /// Pay a deposit for the memory of all programs by one deployer, or take it back
+    ///
+    /// Past the first 16 MiB, each needs 10.48576. Without a size, it shows your own programs' use.
+    Reserve {
+        /// How many MiB you pay for from now on
+        mebibytes: Option<u32>,
+        /// For the deployer of this program [default: for yourself]
+        #[arg(long, requires = "mebibytes")]
+        program: Option<AccountId>,
         #[command(flatten)]
         common: Plain,
     },
@@ -144,6 +156,9 @@ pub async fn run(command: ProgramCommand) -> Result<()> {
             show(&common.connect.connect().await?, program, &common).await
         }
         ProgramCommand::Cancel { call, after, common } => cancel(call, after, &common).await,
+        ProgramCommand::Reserve { mebibytes, program, common } => {
+            reserve(mebibytes, program, &common).await
+        }
         ProgramCommand::Place { call, common } => {
             let client = common.connect.connect().await?;
             let ahead = ask!(client, Query::QueuePlace(call), Reply::QueuePlace(ahead) => ahead);
@@ -153,6 +168,21 @@ pub async fn run(command: ProgramCommand) -> Result<()> {
             })
         }
     }
+}
+
+async fn reserve(mebibytes: Option<u32>, program: Option<AccountId>, common: &Plain) -> Result<()> {
+    let sender = Sender::trader(&common.connect).await?;
+    let deployer = match program {
+        Some(id) => ask!(sender.client, Query::Program(id), Reply::Program(it) => it.deployer),
+        None => super::account_or_own(None, &sender.client)?,
+    };
+    let Some(mebibytes) = mebibytes else {
+        let memory = ask!(sender.client, Query::Memory(deployer), Reply::Memory(it) => it);
+        let text = || format!("{} bytes used of {}", memory.used, memory.limit);
+        return common.output.print(&memory, text);
+    };
+    let op = Op::ReserveMemory { deployer, bytes: u64::from(mebibytes) << 20 };
+    sender.again(op, None).await?.report(&Markets(Vec::new()), common.output)
 }
 
 async fn submit(call: Call, terms: &Terms) -> Result<()> {

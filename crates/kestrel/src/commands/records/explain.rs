@@ -8,8 +8,8 @@ use kestrel_records::{Location, Records, Row, Store};
 pub struct ExplainArgs {
     /// A market's name or number
     market: String,
-    /// The trade's number, which each of its fills shows
-    trade: TradeSeq,
+    #[command(flatten)]
+    trade: super::trade_name::TradeName,
     /// A replica's records: a folder, or s3://BUCKET/PREFIX [default: those of `kestrel up`]
     #[arg(long, value_name = "PLACE")]
     records: Option<Location>,
@@ -23,7 +23,7 @@ struct Party {
     fill: Fill,
     /// Its own request that traded, unless its order was resting or the venue acted.
     request: Option<RequestId>,
-    /// What else the block did to its money.
+    /// What else the trade did to its money.
     transfers: Vec<Event>,
 }
 
@@ -42,21 +42,52 @@ pub async fn run(args: ExplainArgs) -> Result<()> {
     let (cluster, client) =
         (args.common.connect.config()?, args.common.connect.connect_guest().await?);
     let markets = Markets::load(&client).await?;
-    let (market, trade) = (markets.find(&args.market)?.id, args.trade);
+    let listing = markets.find(&args.market)?;
+    let (market, numbers) = (listing.id, args.trade.numbers(listing)?);
     let place =
         args.records.unwrap_or_else(|| Location::Folder(cluster.dir.join("replica-1.records")));
     let find = move || {
         let records = Records::of_latest_history(Store::new(&place, &hex::encode(cluster.id))?)?;
-        let missing = "the store has no such trade; one takes about 15 s to get there";
-        let block = records.block_of_trade(market, trade)?.context(missing)?;
-        records.rows_in(block..block.next())
+        for trade in numbers {
+            if let Some(block) = records.block_of_trade(market, trade)? {
+                return Ok((trade, records.rows_in(block..block.next())?));
+            }
+        }
+        anyhow::bail!(
+            "the store has no such trade; one takes about 15 s to get there, and old ones may have moved to --cold-records"
+        )
     };
-    let rows = tokio::task::spawn_blocking(find).await??;
+    let (trade, rows) = tokio::task::spawn_blocking(find).await??;
     let mut explanation = explain(&rows, |fill| (fill.market, fill.trade) == (market, trade))?;
-    let marks = latest_marks(&client, market, (explanation.block, Millis(u64::MAX)), 2).await?;
+    let marks = latest_marks(&client, market, explanation.block.next(), 2).await?;
     let earlier = marks.iter().find(|(block, _)| *block < explanation.block);
     explanation.marks = [earlier, marks.first()].map(|it| it.map(|(_, marked)| marked.mark));
     args.common.output.print(&explanation, || text(&explanation, market, &markets))
+}
+
+/// The funding that the fill in row `at` paid, and what a liquidation cost or earned after its last
+/// fill. The block may hold any number of other requests and calls of the same account.
+fn transfers_around(rows: &[Row], at: usize, fill: &Fill) -> Vec<Event> {
+    use TransferReason::*;
+    let own = |row: &&Row| row.subject == rows[at].subject;
+    let reason = |row: &Row| match row.record.event {
+        Event::Transfer { reason, .. } => Some(reason),
+        _ => None,
+    };
+    let is_funding = |row: &&Row| matches!(reason(row), Some(Funding(market) | FundingPaid { market, .. }) if market == fill.market);
+    let is_alike = |row: &&Row| matches!(&row.record.event, Event::Filled(it) if (it.market, it.kind) == (fill.market, fill.kind));
+    let is_forced = |row: &Row| {
+        matches!(&row.record.event, Event::Filled(it)
+            if (it.market, it.trade, it.client_id) == (fill.market, fill.trade, None))
+    };
+    let is_liquidation = rows.iter().any(is_forced);
+    let is_its_cost = |row: &&Row| {
+        is_liquidation
+            && matches!(reason(row), Some(LiquidationFee(_) | LiquidationReward(_) | Insurance))
+    };
+    let before = rows[..at].last().filter(own).filter(is_funding);
+    let after = rows[at..].iter().take_while(own).skip_while(is_alike).take_while(is_its_cost);
+    before.into_iter().chain(after).map(|row| row.record.event.clone()).collect()
 }
 
 /// `rows` are all of one block.
@@ -64,14 +95,11 @@ fn explain(rows: &[Row], is_it: impl Fn(&Fill) -> bool) -> Result<Explanation> {
     let Recorded { place, time, .. } = rows.first().context("the block has no record")?.record;
     let mut found =
         Explanation { block: place.block, time, marks: [None; 2], parties: Vec::new(), call: None };
-    for row in rows {
+    for (at, row) in rows.iter().enumerate() {
         let Subject::Account(account) = row.subject else { continue };
         match &row.record.event {
             Event::Filled(fill) if is_it(fill) => {
-                let own =
-                    rows.iter().filter(|it| it.subject == row.subject).map(|it| &it.record.event);
-                let transfers =
-                    own.filter(|it| matches!(it, Event::Transfer { .. })).cloned().collect();
+                let transfers = transfers_around(rows, at, fill);
                 found.parties.push(Party {
                     account,
                     fill: **fill,
@@ -119,4 +147,50 @@ fn text(it: &Explanation, market: MarketId, markets: &Markets) -> String {
         )]));
     }
     parts.join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use TransferReason::*;
+
+    fn transfer(amount: i128, reason: TransferReason) -> Event {
+        Event::Transfer { amount: Atoms(amount).into(), reason }
+    }
+
+    /// What is listed for a trade among one account's events.
+    fn transfers_of(trade: u64, events: Vec<Event>) -> Vec<Event> {
+        let row = |event| {
+            let record = Recorded { place: RecordPlace::default(), time: Millis(0), event };
+            Row {
+                subject: Subject::Account(AccountId(9)),
+                record,
+                request: None,
+                counterparty: None,
+            }
+        };
+        let rows = Vec::from_iter(events.into_iter().map(row));
+        explain(&rows, |fill| fill.trade.0 == trade).unwrap().parties.remove(0).transfers
+    }
+
+    fn fill(trade: u64, kind: FillKind) -> Event {
+        let client_id = (kind == FillKind::Taker).then_some(ClientOrderId(1));
+        let blank: Fill = codec::decode(&[0; 11]).unwrap();
+        Event::Filled(Fill { client_id, trade: TradeSeq(trade), kind, ..blank }.into())
+    }
+
+    #[test]
+    fn a_trade_lists_only_the_transfers_that_it_caused() {
+        let funding = transfer(-3, Funding(MarketId(0)));
+        let call = |trade| [transfer(50, Program(AccountId(9))), fill(trade, FillKind::Taker)];
+        let mut calls = Vec::from_iter((1..=450).flat_map(call));
+        calls.insert(1, funding.clone());
+        assert_eq!(transfers_of(1, calls.clone()), [funding]);
+        assert_eq!(transfers_of(200, calls), []);
+
+        let fee = transfer(-7, LiquidationFee(MarketId(0)));
+        let fills = [1, 2].map(|trade| fill(trade, FillKind::Liquidated));
+        let block = [&[transfer(5, Deposit)], &fills[..], &[fee.clone(), transfer(5, Deposit)]];
+        assert_eq!(transfers_of(1, block.concat()), [fee]);
+    }
 }

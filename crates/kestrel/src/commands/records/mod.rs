@@ -1,8 +1,8 @@
 //! Commands that read the permanent records.
 
 mod explain;
-mod holdings;
 pub mod statement;
+mod trade_name;
 
 use super::{Plain, account_or_own, parse_word};
 use crate::markets::Markets;
@@ -96,38 +96,23 @@ async fn page(client: &Client, query: &RecordsQuery) -> Result<RecordsPage, Clie
     }
 }
 
-/// A subject's last few records of some kinds, before a place and a time, newest first.
-async fn latest(
-    client: &Client,
-    (subject, kinds): (Subject, &[RecordKind]),
-    (before, to): (RecordPlace, Millis),
-    limit: u32,
-) -> Result<Vec<Recorded>> {
-    let all = RecordsQuery::new(subject, RecordKinds::of(kinds));
-    let query = RecordsQuery { to, newest_first: true, past: Some(before), limit, ..all };
-    Ok(page(client, &query).await?.records)
-}
-
-/// A market's last few marks in blocks up to this one and this time, newest first.
+/// A market's last few marks before a block, newest first.
 async fn latest_marks(
     client: &Client,
     market: MarketId,
-    (block, to): (BlockId, Millis),
+    end: BlockId,
     limit: u32,
 ) -> Result<Vec<(BlockId, Marked)>> {
-    let marks = (Subject::Market(market), &[RecordKind::Mark, RecordKind::FundingRate][..]);
-    let records = latest(client, marks, (RecordPlace::before(block.next()), to), limit).await?;
+    let kinds = RecordKinds::of(&[RecordKind::Mark, RecordKind::FundingRate]);
+    let (all, past) =
+        (RecordsQuery::new(Subject::Market(market), kinds), Some(RecordPlace::before(end)));
+    let records =
+        page(client, &RecordsQuery { newest_first: true, past, limit, ..all }).await?.records;
     let mark = |record: Recorded| match record.event {
         Event::Marked(marks) => Some((record.place.block, marks.into_iter().next()?)),
         _ => None,
     };
     Ok(records.into_iter().filter_map(mark).collect())
-}
-
-fn say_if_short(whole_since: Option<Millis>) {
-    if let Some(since) = whole_since {
-        eprintln!("Some blocks before {} were never recorded.", time_text(since));
-    }
 }
 
 pub async fn run(command: RecordsCommand) -> Result<()> {
@@ -184,7 +169,9 @@ async fn print(
             }
             other => other?,
         };
-        say_if_short(page.whole_since.filter(|_| std::mem::take(&mut is_first)));
+        if let Some(since) = page.whole_since.filter(|_| std::mem::take(&mut is_first)) {
+            eprintln!("Some blocks before {} were never recorded.", time_text(since));
+        }
         for Recorded { place, time, event } in &page.records {
             let cursor = Cursor(*place);
             range

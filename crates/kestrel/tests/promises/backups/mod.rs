@@ -2,6 +2,7 @@
 
 mod cursors;
 mod feeder;
+mod records;
 mod replicas;
 mod whole;
 

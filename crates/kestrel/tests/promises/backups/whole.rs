@@ -277,9 +277,21 @@ async fn a_backup_of_the_first_release_restores_whole() {
 /// `saved-2` is what the second release made of `kestrel up`, after a trade of 0.04 BTC. Never change it.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_of_the_second_release_restores_whole() {
+    restores_whole("saved-2", "boundary 22 2c8a3e592e51dcbe251eab4469a0ef95", 4_000, &[]).await;
+}
+
+/// `saved-3` is the same of the third release, after a trade of 0.05 BTC.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_the_third_release_restores_whole() {
+    // It verifies as whole, but its seal shows that it has then been adopted.
+    let last_hash = "boundary 13 94cb58173e66da7ca61e8955708c4921";
+    restores_whole("saved-3", last_hash, 5_000, &["--partial"]).await;
+}
+
+async fn restores_whole(name: &str, last_hash: &str, lots: u64, flags: &[&str]) {
     let mut site = Site::open().await;
-    let saved = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/promises/backups/saved-2");
-    assert_says(verify(&saved).await.unwrap(), "boundary 22 2c8a3e592e51dcbe251eab4469a0ef95");
+    let saved = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/promises/backups").join(name);
+    assert_says(verify(&saved).await.unwrap(), last_hash);
     copy_folder(&saved, &site.path("backup"));
     // The saved cluster's keys are gone, so this one adopts the backup.
     let cluster = |folder: &Path| {
@@ -292,7 +304,7 @@ async fn a_backup_of_the_second_release_restores_whole() {
     let ((theirs, identity), (own, _)) = (cluster(&saved), cluster(&site.data(1)));
     fs::write(site.path("backup/identity.json"), identity.replace(&theirs, &own)).unwrap();
     site.shelve(&ALL, "old");
-    site.restore(&ALL, "backup", &[]).await;
+    site.restore(&ALL, "backup", flags).await;
     site.serving(&ALL).await;
-    assert_eq!(site.trades_after(0).await.unwrap(), [(1, 4_000)]);
+    assert_eq!(site.trades_after(0).await.unwrap(), [(1, lots)]);
 }

@@ -1,0 +1,102 @@
+//! What each second cost, and what it did.
+
+use cpu_time::ThreadTime;
+use kestrel_types::*;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+
+/// The first four are the matching thread's.
+#[derive(Clone, Copy)]
+pub enum Stage {
+    Orders,
+    Prices,
+    Close,
+    Settle,
+    Decode,
+    Encode,
+    Hash,
+    Plan,
+}
+
+const STAGES: [&str; 8] =
+    ["orders", "prices", "closes", "settle", "decode", "encode", "hash", "plan"];
+
+#[derive(Clone, Default)]
+struct Second {
+    ms: [f64; STAGES.len()],
+    ops: u64,
+    trades: u64,
+    calls: u64,
+    events: BTreeMap<String, u64>,
+}
+
+impl Second {
+    fn matching_ms(&self) -> f64 {
+        self.ms[..=Stage::Settle as usize].iter().sum()
+    }
+}
+
+pub struct Costs(Mutex<Vec<Second>>);
+
+impl Costs {
+    pub fn new(seconds: usize) -> Self {
+        Self(Mutex::new(vec![Second::default(); seconds]))
+    }
+
+    pub fn time<T>(&self, second: usize, stage: Stage, work: impl FnOnce() -> T) -> T {
+        let started = ThreadTime::now();
+        let result = work();
+        let ms = started.elapsed().as_secs_f64() * 1e3;
+        self.0.lock()[second].ms[stage as usize] += ms;
+        result
+    }
+
+    pub fn count_ops(&self, second: usize, ops: usize) {
+        self.0.lock()[second].ops += ops as u64;
+    }
+
+    pub fn count(&self, second: usize, chunk: &Chunk, by_kind: bool) {
+        let updates = chunk.updates.iter().take_while(|_| by_kind).flatten();
+        let kinds: Vec<String> = updates.flat_map(|it| it.events).map(|it| kind(&it)).collect();
+        let second = &mut self.0.lock()[second];
+        second.trades += chunk.trades.raw().count() as u64;
+        let slow = chunk.close.filter(|head| head.id.lane == Lane::Slow);
+        second.calls += slow.map_or(0, |head| u64::from(head.count));
+        kinds.into_iter().for_each(|kind| *second.events.entry(kind).or_default() += 1);
+    }
+
+    pub fn print(&self, hash: StateHash) {
+        let seconds = self.0.lock();
+        let heads = STAGES.map(|name| format!("{name:>8}")).concat();
+        println!("second     ops  trades   calls{heads}  (ms of CPU time)");
+        for (at, Second { ms, ops, trades, calls, events }) in seconds.iter().enumerate() {
+            let ms = ms.map(|ms| format!("{ms:8.1}")).concat();
+            println!("{at:6}{ops:8}{trades:8}{calls:8}{ms}");
+            events.iter().for_each(|(kind, count)| println!("{count:22} {kind}"));
+        }
+        let total = |stage: Stage| seconds.iter().map(|it| it.ms[stage as usize]).sum::<f64>();
+        let ops: u64 = seconds.iter().map(|it| it.ops).sum();
+        let mut settling: Vec<_> = seconds.iter().map(|it| it.ms[Stage::Settle as usize]).collect();
+        settling.sort_by(f64::total_cmp);
+        println!(
+            "{:.0} ns an operation; median settling {:.1} ms; worst second {:.0} ms; in all {:.0} ms; \
+             hash {:08x}",
+            total(Stage::Orders) * 1e6 / ops as f64,
+            settling.get(settling.len() / 2).unwrap_or(&0.0),
+            seconds.iter().map(Second::matching_ms).fold(0.0, f64::max),
+            seconds.iter().map(Second::matching_ms).sum::<f64>(),
+            hash.0 as u32,
+        );
+    }
+}
+
+fn kind(event: &Event) -> String {
+    let first_word = |text: String| text.split([' ', '(']).next().unwrap_or_default().to_owned();
+    match event {
+        Event::Filled(fill) => format!("Filled {:?}", fill.kind),
+        Event::Removed { reason, .. } => format!("Removed {reason:?}"),
+        Event::Rejected { reason, .. } => format!("Rejected {reason:?}"),
+        Event::Receipt(receipt) if receipt.outcome.is_err() => "Receipt of a revert".into(),
+        other => first_word(format!("{other:?}")),
+    }
+}

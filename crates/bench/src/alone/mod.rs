@@ -1,0 +1,143 @@
+//! A scenario's own traffic through one state machine, with no log, network or clients.
+//!
+//! It tells what each second costs each of a replica's threads, in CPU time. Every call settles, so
+//! the same scenario always does the same work, and ends with the same hash.
+
+mod costs;
+mod setup;
+mod traffic;
+
+use crate::scenario::Scenario;
+use crate::workload::Workload;
+use anyhow::{Result, anyhow};
+use costs::{Costs, Stage};
+use kestrel_machine::{Allowance, BoundaryJob, Machine, Output, Requests, Trial};
+use kestrel_types::*;
+use std::path::PathBuf;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::thread::Scope;
+use traffic::{Piece, Traffic};
+
+/// Runs a load scenario on the state machine alone, and tells what each second costs.
+#[derive(clap::Parser)]
+pub struct Args {
+    /// The scenario, such as scenarios/panic.toml. Its faults are left out.
+    scenario: PathBuf,
+    /// Stop after so many seconds.
+    #[arg(long)]
+    seconds: Option<usize>,
+    /// Leave the calls out.
+    #[arg(long)]
+    no_calls: bool,
+    /// The rules to run under.
+    #[arg(long, default_value_t = Rules::NEWEST.0)]
+    rules: u32,
+    /// Planning threads.
+    #[arg(long, default_value_t = 3)]
+    planners: usize,
+    /// Loop iterations in a microsecond of a call's computing. Few, as planning is not the point.
+    #[arg(long, default_value_t = 10.0)]
+    spins_per_us: f64,
+    /// Also count each second's events by kind.
+    #[arg(long)]
+    events: bool,
+}
+
+/// Prints a line for each second, and last a summary.
+pub fn run(args: &Args) -> Result<()> {
+    let workload = Workload::new(Scenario::load(&args.scenario)?);
+    let seconds = args.seconds.unwrap_or(workload.scenario.duration_s() as usize);
+    let mut machine = Machine::new();
+    let traffic = Traffic::set_up(&mut machine, &workload, args)?;
+    println!("set up, with {} MB of state", machine.state_bytes() / 1_000_000);
+    let costs = &Costs::new(seconds);
+    let (pieces, incoming) = sync_channel(16);
+    let (outputs, to_encode) = sync_channel::<(usize, Output)>(256);
+    let (jobs, to_hash) = sync_channel::<(usize, BoundaryJob)>(2);
+    let hash = std::thread::scope(|scope| {
+        scope.spawn(move || traffic.offer(seconds, !args.no_calls, costs, &pieces));
+        scope.spawn(move || {
+            for (second, output) in to_encode {
+                let chunk = costs.time(second, Stage::Encode, || output.encode());
+                costs.count(second, &chunk, args.events);
+            }
+        });
+        let hasher = scope.spawn(move || {
+            let run =
+                |(second, job): (_, BoundaryJob)| costs.time(second, Stage::Hash, || job.run());
+            to_hash.into_iter().map(run).last().map(|sealed| sealed.hash)
+        });
+        let thread = MatchingThread { machine: &mut machine, costs, outputs, jobs, args };
+        thread.run(incoming, scope);
+        hasher.join().expect("hashing does not fail")
+    });
+    machine.check_conservation().map_err(|why| anyhow!(why))?;
+    costs.print(hash.unwrap_or_default());
+    Ok(())
+}
+
+struct MatchingThread<'a, 'm> {
+    machine: &'m mut Machine,
+    costs: &'a Costs,
+    outputs: SyncSender<(usize, Output)>,
+    jobs: SyncSender<(usize, BoundaryJob)>,
+    args: &'a Args,
+}
+
+impl<'a> MatchingThread<'a, '_> {
+    fn run(mut self, incoming: Receiver<(usize, Piece)>, scope: &'a Scope<'a, '_>) {
+        let (costs, mut planners) = (self.costs, Vec::new());
+        for (second, piece) in incoming {
+            let machine = &mut *self.machine;
+            match piece {
+                Piece::Prices(it) => costs.time(second, Stage::Prices, || run_prices(machine, &it)),
+                Piece::Orders(it) => costs.time(second, Stage::Orders, || run_orders(machine, &it)),
+                Piece::Close => costs.time(second, Stage::Close, || run_close(machine)),
+            }
+            self.put_out(second);
+            if let Some(boundary) = self.machine.open_boundary() {
+                planners.drain(..).map(std::thread::ScopedJoinHandle::join).for_each(drop);
+                let job = costs.time(second, Stage::Settle, || run_calls(self.machine, boundary));
+                self.put_out(second);
+                self.jobs.send((second, job)).expect("the hasher outlives this thread");
+                planners.extend((0..self.args.planners).map(|_| {
+                    let plan = self.machine.plan();
+                    scope.spawn(move || costs.time(second, Stage::Plan, || while plan.step() {}))
+                }));
+            }
+        }
+    }
+
+    fn put_out(&mut self, second: usize) {
+        while let Some(output) = self.machine.take_output() {
+            self.outputs.send((second, output)).expect("the encoder outlives this thread");
+        }
+    }
+}
+
+// The matching thread's four jobs are never inlined, so that a profiler can tell them apart.
+
+#[inline(never)]
+fn run_prices(machine: &mut Machine, requests: &Requests) {
+    machine.run(requests).expect("the rules have prices");
+}
+
+#[inline(never)]
+fn run_orders(machine: &mut Machine, requests: &Requests) {
+    machine.run(requests).expect("the rules have the scenario's operations");
+}
+
+#[inline(never)]
+fn run_close(machine: &mut Machine) {
+    /// A minute into a day, so that no run meets a day's end.
+    const EPOCH: u64 = 20_000 * DAY_MS + 60_000;
+    let block = machine.head().id.next().number;
+    machine.apply(&Entry::Close { block, time: Millis(EPOCH + block.0 * BLOCK_MS) });
+}
+
+#[inline(never)]
+fn run_calls(machine: &mut Machine, boundary: Boundary) -> BoundaryJob {
+    while machine.try_settle(Allowance::Unlimited) == Trial::Settled {}
+    let calls = machine.settled();
+    machine.apply(&Entry::Seal { boundary, calls }).expect("a seal gives a job")
+}

@@ -1,0 +1,105 @@
+//! A scenario's requests, as the decoded pieces of a log.
+
+use super::costs::{Costs, Stage};
+use crate::layout::{Part, Share};
+use crate::programs::Programs;
+use crate::roster::{Roster, flaky_swing};
+use crate::shard::Schedule;
+use crate::workload::{Maker, Ops, Workload};
+use kestrel_machine::Requests;
+use kestrel_types::{codec::Packer, *};
+use std::collections::VecDeque;
+use std::sync::{Arc, mpsc::SyncSender};
+
+/// When a block's pieces end, in ms. They get shorter, as a leader's do.
+const CUTS: [u64; 8] = [20, 40, 58, 72, 83, 91, 96, 100];
+const PIECE_BYTES: usize = 256 << 10;
+
+pub enum Piece {
+    Prices(Arc<Requests>),
+    Orders(Arc<Requests>),
+    Close,
+}
+
+/// Requests on their way into the log. Every account's first key sends them.
+#[derive(Default)]
+pub struct Outgoing {
+    pub packer: Packer<Request>,
+    seq: u64,
+}
+
+impl Outgoing {
+    pub fn push(&mut self, account: AccountId, ops: Ops) {
+        self.seq += 1;
+        let key = KeyId(matches!(ops[0], Op::SetPrices(_)).into());
+        let id = RequestId { key, session: SessionId(1), seq: self.seq };
+        self.packer.push(&Request { account, id, expires: None, ops });
+    }
+
+    pub fn admin(&mut self, action: Admin) {
+        self.push(AccountId::VENUE, [Op::Admin(action.into())].into());
+    }
+}
+
+pub struct Traffic<'a> {
+    pub workload: &'a Workload,
+    pub roster: Roster,
+    pub programs: Programs,
+    pub makers: Vec<Maker>,
+    pub outgoing: Outgoing,
+}
+
+impl Traffic<'_> {
+    /// Draws and decodes the whole run.
+    pub fn offer(
+        self,
+        seconds: usize,
+        with_calls: bool,
+        costs: &Costs,
+        to: &SyncSender<(usize, Piece)>,
+    ) {
+        let Self { workload, roster, programs, makers, mut outgoing } = self;
+        let all = Share { part: Part { number: 1, of: 1 }, thread: 0, threads: 1 };
+        let mut schedule = Schedule::new(workload, &roster, all, makers);
+        schedule.programs = programs;
+        let mut restores = workload.swings().filter(|swing| !swing.withdraws).peekable();
+        // As in a replica, the matching thread does not pay for freeing them.
+        let mut lent = VecDeque::<Arc<Requests>>::new();
+        for block in 0..seconds as u64 * BLOCKS_PER_BOUNDARY {
+            let second = (block / BLOCKS_PER_BOUNDARY) as usize;
+            let send = |piece| to.send((second, piece)).expect("the machine takes every piece");
+            let mut decode = |outgoing: &mut Outgoing| {
+                let packed = outgoing.packer.take();
+                costs.time(second, Stage::Decode, || {
+                    while lent.pop_front_if(|it| Arc::strong_count(it) == 1).is_some() {}
+                    lent.push_back_mut(Arc::new(Requests::decode(&packed))).clone()
+                })
+            };
+            if block % BLOCKS_PER_BOUNDARY == 0 {
+                let prices = workload.oracle_prices(second as f64);
+                outgoing.push(AccountId::VENUE, [Op::SetPrices(prices)].into());
+                send(Piece::Prices(decode(&mut outgoing)));
+            }
+            for end in CUTS.map(|cut| (block * BLOCK_MS + cut) as f64 / 1e3) {
+                while let Some(swing) = restores.next_if(|swing| swing.at <= end) {
+                    let account = roster.sender(swing.sender);
+                    outgoing.admin(Admin::Deposit { account, amount: flaky_swing() });
+                }
+                let mut ops = 0;
+                while let Some(due) = schedule.pop(end) {
+                    let is_call = matches!(due.ops[0], Op::Call(_));
+                    ops += if is_call { 0 } else { due.ops.len() };
+                    if with_calls || !is_call {
+                        outgoing.push(roster.sender(due.client as u32), due.ops);
+                    }
+                    if outgoing.packer.size() >= PIECE_BYTES {
+                        send(Piece::Orders(decode(&mut outgoing)));
+                    }
+                }
+                costs.count_ops(second, ops);
+                send(Piece::Orders(decode(&mut outgoing)));
+            }
+            send(Piece::Close);
+        }
+    }
+}

@@ -1,0 +1,261 @@
+//! Loads what coming operations will touch, while earlier ones run. It changes no result.
+//!
+//! Whoever decodes the operations sorts them by kind and hashes their keys. The matching thread then
+//! takes each kind through its steps in batches, so that no step branches on what an operation is.
+
+use crate::Engine;
+use crate::state::{StakeId, stake_key};
+use kestrel_book::{Arrival, Hash, Likely, Slot};
+use kestrel_types::*;
+
+/// Enough operations for one trip to memory between two steps.
+const BATCH: usize = 8;
+/// The batches whose guesses are kept between steps.
+const KEPT: usize = 8;
+
+#[derive(Clone, Copy, Default)]
+struct Insert {
+    order: Arrival,
+    stake: Hash,
+    account: AccountId,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Removal {
+    order: Hash,
+    account: AccountId,
+    /// For a replace, the new price.
+    price: Ticks,
+}
+
+/// The operations of one kind.
+#[derive(Default)]
+struct Lane<T> {
+    items: Vec<T>,
+    /// The place of each batch's first among all operations.
+    starts: Vec<usize>,
+}
+
+impl<T> Lane<T> {
+    #[inline]
+    fn push(&mut self, place: usize, item: T) {
+        if self.items.len().is_multiple_of(BATCH) {
+            self.starts.push(place);
+        }
+        self.items.push(item);
+    }
+
+    /// The batch that is so many steps along at a turn, and where its guesses are kept.
+    #[inline(always)]
+    fn batch(&self, turn: usize, step: usize) -> (&[T], usize) {
+        let number = turn.wrapping_sub(step);
+        (self.items.chunks(BATCH).nth(number).unwrap_or_default(), number % KEPT)
+    }
+
+    /// The operation before which a turn is due: a batch early for the one that has its last step.
+    #[inline(always)]
+    fn due(&self, turn: usize, steps: usize) -> usize {
+        match turn.checked_sub(steps) {
+            _ if turn + 1 >= self.starts.len() + steps || self.starts.is_empty() => usize::MAX,
+            Some(before) => self.starts[before],
+            None => 0,
+        }
+    }
+}
+
+/// What some operations will look up, in the order in which they will run.
+#[derive(Default)]
+pub struct Foresight {
+    inserts: Lane<Insert>,
+    cancels: Lane<Removal>,
+    replaces: Lane<Removal>,
+    ops: usize,
+}
+
+impl Foresight {
+    /// Adds the next operation.
+    #[inline]
+    pub fn push(&mut self, account: AccountId, op: &Op) {
+        let removal = |id, price| Removal { order: Hash::of_order(account, id), account, price };
+        match *op {
+            Op::Place { ref order, .. } => {
+                let stake = Hash::of(stake_key(account, order.market));
+                let insert = Insert { order: Arrival::new(account, order), stake, account };
+                self.inserts.push(self.ops, insert);
+            }
+            Op::Cancel(OrderRef::Id(id)) => self.cancels.push(self.ops, removal(id, Ticks(0))),
+            Op::Replace { order: OrderRef::Id(id), price, .. } => {
+                self.replaces.push(self.ops, removal(id, price));
+            }
+            _ => {}
+        }
+        self.ops += 1;
+    }
+
+    /// How many operations it has.
+    pub fn ops(&self) -> usize {
+        self.ops
+    }
+
+    /// Starts before the first operation.
+    pub fn start(&self) -> LookAhead<'_> {
+        let (turns, guesses) = Default::default();
+        LookAhead { foresight: self, place: 0, due: 0, turns, guesses }
+    }
+}
+
+impl<'a> FromIterator<(AccountId, &'a Op)> for Foresight {
+    fn from_iter<I: IntoIterator<Item = (AccountId, &'a Op)>>(ops: I) -> Self {
+        let mut foresight = Self::default();
+        ops.into_iter().for_each(|(account, op)| foresight.push(account, op));
+        foresight
+    }
+}
+
+/// How far a [`Foresight`] has been followed.
+pub struct LookAhead<'a> {
+    foresight: &'a Foresight,
+    /// Of the next operation to run, and of the first before which a lane has a turn.
+    place: usize,
+    due: usize,
+    turns: [usize; 3],
+    guesses: Guesses,
+}
+
+type Kept<T> = [[T; BATCH]; KEPT];
+
+#[derive(Default)]
+struct Guesses {
+    inserts: Kept<(Likely, u32)>,
+    cancels: Kept<Slot>,
+    replaces: Kept<(Slot, Arrival, Likely)>,
+}
+
+impl LookAhead<'_> {
+    /// Passes operations that will not run now.
+    #[inline]
+    pub fn skip(&mut self, ops: usize) {
+        self.place += ops;
+    }
+}
+
+const INSERT_STEPS: usize = 7;
+const CANCEL_STEPS: usize = 4;
+const REPLACE_STEPS: usize = 6;
+
+impl Engine {
+    /// Call it before each of the operations.
+    #[inline(always)]
+    pub fn look_ahead(&mut self, ahead: &mut LookAhead) {
+        if ahead.place >= ahead.due {
+            self.take_turns(ahead);
+        }
+        ahead.place += 1;
+    }
+
+    #[inline(never)]
+    fn take_turns(&mut self, LookAhead { foresight, place, due, turns, guesses }: &mut LookAhead) {
+        let Foresight { inserts, cancels, replaces, .. } = foresight;
+        if *place == 0 && !inserts.items.is_empty() {
+            self.scouts.books.forget_takers();
+        }
+        loop {
+            let dues = [
+                inserts.due(turns[0], INSERT_STEPS),
+                cancels.due(turns[1], CANCEL_STEPS),
+                replaces.due(turns[2], REPLACE_STEPS),
+            ];
+            *due = dues[0].min(dues[1]).min(dues[2]);
+            if *due > *place {
+                return;
+            }
+            if dues[0] <= *place {
+                self.expect_inserts(inserts, turns[0], &mut guesses.inserts);
+                turns[0] += 1;
+            }
+            if dues[1] <= *place {
+                self.expect_cancels(cancels, turns[1], &mut guesses.cancels);
+                turns[1] += 1;
+            }
+            if dues[2] <= *place {
+                self.expect_replaces(replaces, turns[2], &mut guesses.replaces);
+                turns[2] += 1;
+            }
+        }
+    }
+
+    /// A scout needs more turns than the order's own steps, and so starts earlier.
+    #[inline(always)]
+    fn expect_inserts(&mut self, lane: &Lane<Insert>, turn: usize, kept: &mut Kept<(Likely, u32)>) {
+        self.expect_fills();
+        for insert in lane.batch(turn, 0).0 {
+            self.books.scout_for(&mut self.scouts.books, &insert.order);
+        }
+        for insert in lane.batch(turn, INSERT_STEPS - 3).0 {
+            self.books.expect_arrival(&insert.order);
+            self.expect_stake_entry(insert.account, insert.stake);
+        }
+        let (batch, at) = lane.batch(turn, INSERT_STEPS - 2);
+        for (insert, guess) in batch.iter().zip(&mut kept[at]) {
+            *guess = (self.books.expect_level_of(&insert.order), self.expect_stake(insert.stake));
+        }
+        let (batch, at) = lane.batch(turn, INSERT_STEPS - 1);
+        for (insert, &(level, stake)) in batch.iter().zip(&kept[at]) {
+            self.books.expect_in_level(level);
+            self.expect_in_stake(insert.account, stake);
+            if self.books.will_trade(&insert.order) {
+                self.stakes.prefetch_position(StakeId(stake));
+                self.prefetch_account(insert.account);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn expect_cancels(&self, lane: &Lane<Removal>, turn: usize, kept: &mut Kept<Slot>) {
+        lane.batch(turn, 0).0.iter().for_each(|cancel| self.expect_sender(cancel));
+        let (batch, at) = lane.batch(turn, 1);
+        for (cancel, slot) in batch.iter().zip(&mut kept[at]) {
+            *slot = self.books.expect_order(cancel.order);
+        }
+        let (batch, at) = lane.batch(turn, 2);
+        for (_, &slot) in batch.iter().zip(&kept[at]) {
+            self.stakes.prefetch(StakeId(self.books.expect_neighbours(slot)));
+        }
+        let (batch, at) = lane.batch(turn, 3);
+        batch.iter().zip(&kept[at]).for_each(|(_, &slot)| self.books.expect_line(slot));
+    }
+
+    fn expect_replaces(
+        &self,
+        lane: &Lane<Removal>,
+        turn: usize,
+        kept: &mut Kept<(Slot, Arrival, Likely)>,
+    ) {
+        for step in 0..REPLACE_STEPS {
+            let (batch, at) = lane.batch(turn, step);
+            for (replace, (slot, moved, level)) in batch.iter().zip(&mut kept[at]) {
+                match step {
+                    0 => self.expect_sender(replace),
+                    1 => *slot = self.books.expect_order(replace.order),
+                    2 => self.stakes.prefetch(StakeId(self.books.expect_neighbours(*slot))),
+                    3 => {
+                        let stake;
+                        (*moved, stake) = self.books.moved(*slot, replace.price);
+                        self.books.expect_line(*slot);
+                        self.books.expect_arrival(moved);
+                        self.expect_in_stake(replace.account, stake);
+                    }
+                    4 => *level = self.books.expect_level_of(moved),
+                    _ => self.books.expect_in_level(*level),
+                }
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn expect_sender(&self, removal: &Removal) {
+        self.books.expect_entry(removal.order);
+        self.accounts.prefetch_at(removal.account.0 as usize, 0);
+        self.expect_stake_list(removal.account);
+    }
+}

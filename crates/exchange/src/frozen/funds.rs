@@ -1,0 +1,84 @@
+//! An account's own moves of collateral, and its choice of leverage and margin mode.
+
+use super::Frozen;
+use crate::Output;
+use crate::frozen::limits::{check, check_amount};
+use crate::state::{Pool, Position, Stake};
+use kestrel_types::*;
+
+impl Frozen {
+    /// Takes a positive amount from a pool, if that much is withdrawable.
+    pub(super) fn draw(&mut self, pool: Pool, amount: Atoms) -> Result<(), Reject> {
+        check(self.is_priced(pool), Reject::StalePrice)?;
+        check(self.collateral(pool) >= amount, Reject::MarginShort)?;
+        self.check_free(pool, amount)?;
+        self.add_collateral(pool, -amount);
+        Ok(())
+    }
+
+    pub(super) fn withdraw(
+        &mut self,
+        account: AccountId,
+        amount: Atoms,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        check_amount(amount)?;
+        self.draw(Pool::Cross(account), amount)?;
+        self.venue.net_deposits -= amount;
+        out.done(account);
+        out.transfer(account, -amount, TransferReason::Withdrawal);
+        Ok(())
+    }
+
+    pub(super) fn adjust_isolated(
+        &mut self,
+        account: AccountId,
+        market: MarketId,
+        amount: Atoms,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        self.known_market(market)?;
+        let magnitude = Atoms(amount.0.saturating_abs());
+        check_amount(magnitude)?;
+        let stake = self.find_stake(account, market).filter(|&id| self.position(id).isolated);
+        let stake = stake.ok_or(Reject::MarginMode)?;
+        let (cross, isolated) = (Pool::Cross(account), Pool::Isolated(stake));
+        let (from, to) = if amount > Atoms::ZERO { (cross, isolated) } else { (isolated, cross) };
+        self.draw(from, magnitude)?;
+        self.add_collateral(to, magnitude);
+        self.0.set_position(stake, Position { is_self_funded: false, ..*self.position(stake) });
+        out.done(account);
+        Ok(())
+    }
+
+    pub(super) fn set_leverage(
+        &mut self,
+        account: AccountId,
+        market: MarketId,
+        leverage: u16,
+        mode: MarginMode,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        let allowed = 1..=self.known_market(market)?.terms().leverage_max;
+        check(allowed.contains(&leverage), Reject::LeverageOutOfRange)?;
+        let id = self.stake_id(account, market);
+        let (old, isolated) = (self.slot(id).stake, mode == MarginMode::Isolated);
+        let idle = old.position.lots == 0
+            && self.slot(id).orders.first().is_none()
+            && old.position.collateral >= Atoms::ZERO;
+        check(idle || isolated == old.position.isolated, Reject::MarginMode)?;
+
+        let returned = if isolated { Atoms::ZERO } else { old.position.collateral };
+        let collateral = old.position.collateral - returned;
+        let position = Position { leverage, isolated, collateral, ..old.position };
+        let initial = |stake: Stake| stake.initial(self.market_row(market));
+        let needed = initial(Stake { position, ..old }) - initial(old);
+        if needed > Atoms::ZERO {
+            self.0.check_free(self.pool_of(id), needed)?;
+        }
+        self.set_position(id, position);
+        self.add_collateral(Pool::Cross(account), returned);
+        out.done(account);
+        Ok(())
+    }
+}

@@ -1,0 +1,114 @@
+//! What a close tells so that events alone give every account's equity: marks, funding payments,
+//! and a daily balance from which to count.
+//!
+//! Funding counts in equity at once, through its market's index. Telling each account of it takes
+//! time in proportion to the accounts, so a *round* does that over as many closes as it needs.
+
+use super::Frozen;
+use crate::Output;
+use crate::frozen::limits::CLOSE_ROUND_WORK;
+use crate::state::{Errand, Position, StakeId};
+use kestrel_types::*;
+
+impl Frozen {
+    /// Makes the next close tell every mark and start on every balance, as a new day does. Call it
+    /// when rules that keep a ledger come into force.
+    pub fn open_ledger(&mut self) {
+        self.venue.round.opens_day = self.account_count() > 1 || !self.markets.is_empty();
+    }
+
+    /// `funded` has the markets whose funding fell due at this close, in order.
+    pub(super) fn keep_ledger(&mut self, before: Millis, funded: &[MarketId], out: &mut Output) {
+        // A genesis need not have a time, and the first close then begins no day.
+        let is_new_day = std::mem::take(&mut self.venue.round.opens_day)
+            || before > Millis::ZERO && self.venue.time.0 / DAY_MS > before.0 / DAY_MS;
+        self.tell_marks(is_new_day, funded, out);
+        let is_owed = funded.iter().any(|&id| self.market_row(id).funding_rate != Ppm(0));
+        let round = &mut self.venue.round;
+        round.due = round.due.max(is_owed.then_some(Errand::Funding));
+        round.due = round.due.max(is_new_day.then_some(Errand::Balance));
+        if round.running.is_none() {
+            round.running = round.due.take().map(|errand| (errand, AccountId(0)));
+        }
+        let mut work = 0;
+        while let Some((errand, account)) = self.venue.round.running
+            && work < CLOSE_ROUND_WORK
+        {
+            work += 1 + self.visit(account, errand, out);
+            let next = AccountId(account.0 + 1);
+            self.venue.round.running = (next.0 < self.account_count()).then_some((errand, next));
+        }
+    }
+
+    fn tell_marks(&self, is_new_day: bool, funded: &[MarketId], out: &mut Output) {
+        let first_new = self.markets.len() - self.block.listed;
+        let news = self.market_ids().zip(&self.markets).filter_map(|(id, market)| {
+            let is_fresh = is_new_day || usize::from(id.0) >= first_new;
+            let has_moved = (self.block.lot_values.get(&id))
+                .is_some_and(|&before| before != market.lot_value(market.mark));
+            let funding_rate = funded.binary_search(&id).is_ok().then_some(market.funding_rate);
+            (is_fresh || has_moved || funding_rate.is_some()).then(|| Marked {
+                market: id,
+                mark: market.mark,
+                last_trade: market.last_trade,
+                funding_index: FundingIndex(market.funding_index),
+                funding_rate,
+                spec: is_fresh.then(|| market.spec.clone()),
+            })
+        });
+        let news: Vec<Marked> = news.collect();
+        if !news.is_empty() {
+            out.events.push((AccountId::VENUE, Event::Marked(news.into())));
+        }
+    }
+
+    /// Returns how many positions the account has.
+    fn visit(&mut self, account: AccountId, errand: Errand, out: &mut Output) -> usize {
+        let is_held = |&stake: &StakeId| self.position(stake).lots != 0;
+        let held: Vec<StakeId> = self.stake_ids(account).filter(is_held).collect();
+        for &stake in &held {
+            let (position, id) = (*self.position(stake), self.stakes.key(stake).1);
+            let market = self.market_row(id);
+            // Less than an atom stays with the position, so that no index moves untold.
+            let (amount, funding_index) = (position.funding(market), market.funding_index);
+            if amount != Atoms::ZERO {
+                self.meter_funding(account, amount);
+                self.set_position(stake, Position { funding_index, ..position });
+                self.count_funding(stake, amount);
+                self.0.add_collateral(self.pool_of(stake), amount);
+                self.venue.funding -= amount;
+                self.tell_funding(account, id, position.lots, amount, out);
+            }
+        }
+        if errand == Errand::Balance {
+            out.events.push((account, Event::Balance(self.balance(account, &held).into())));
+        }
+        held.len()
+    }
+
+    fn balance(&self, account: AccountId, held: &[StakeId]) -> Balance {
+        let isolated: Atoms = self.isolated_pools(account).map(|it| self.collateral(it)).sum();
+        let positions = held.iter().map(|&stake| {
+            let Position { lots, cost, funding_index, .. } = *self.position(stake);
+            let (market, funding_index) = (self.stakes.key(stake).1, FundingIndex(funding_index));
+            Held { market, lots: NetLots(lots), cost, funding_index }
+        });
+        let collateral = self.account_row(account).collateral + isolated;
+        Balance { collateral, positions: positions.collect() }
+    }
+
+    /// Tells of funding that a position of `lots` has moved into its collateral.
+    #[cold]
+    pub(super) fn tell_funding(
+        &self,
+        account: AccountId,
+        market: MarketId,
+        lots: i64,
+        amount: Atoms,
+        out: &mut Output,
+    ) {
+        let (rate, position) = (self.market_row(market).funding_rate, NetLots(lots));
+        let reason = TransferReason::FundingPaid { market, rate, position };
+        out.transfer(account, amount, reason.under(self.rules));
+    }
+}

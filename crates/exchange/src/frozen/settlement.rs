@@ -1,0 +1,70 @@
+//! Winding down settled markets: their orders, their positions, and then their stakes.
+
+use super::Frozen;
+use super::earlier::Losses;
+use super::trade::Deal;
+use crate::Output;
+use crate::frozen::limits::CLOSE_WIND_DOWN;
+use crate::state::Position;
+use kestrel_types::*;
+
+impl Frozen {
+    /// Returns how many of the close's items it has left unused.
+    pub(super) fn wind_down_settled(&mut self, losses: &mut Losses, out: &mut Output) -> u32 {
+        let mut left = CLOSE_WIND_DOWN;
+        for market in self.market_ids() {
+            if self.market_row(market).status == MarketStatus::Settled {
+                while left > 0 && self.wind_down_one(market, losses, out) {
+                    left -= 1;
+                }
+            }
+        }
+        left
+    }
+
+    /// Removes one order or makes one trade, unless nothing is left.
+    fn wind_down_one(&mut self, market: MarketId, losses: &mut Losses, out: &mut Output) -> bool {
+        let order = (self.books.facing(market, Side::Sell, Ticks(0)))
+            .or_else(|| self.books.facing(market, Side::Buy, Ticks(u32::MAX)))
+            .or_else(|| self.first_waiting(market, None));
+        if let Some(slot) = order {
+            self.evict(slot, RemoveReason::MarketSettled, out);
+        } else if self.market_row(market).open_interest > Lots::ZERO {
+            let [long, short] = [Side::Buy, Side::Sell]
+                .map(|side| self.first_ranked(market, side).expect("positions sum to zero"));
+            let lots = self.position(long).size().min(self.position(short).size());
+            let price = self.market_row(market).mark;
+            let deal = Deal { market, price, lots, taker_side: Side::Sell };
+            let pair = [long, short].map(|stake| (stake, FillKind::Settled));
+            if self.rules.charges_losses_to_gains() && !self.rules.counts_losses_from_marks() {
+                self.close_out(pair, &deal, losses, out);
+            } else {
+                self.offset(pair, &deal, out);
+                self.clear_leftovers(out);
+            }
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// Resets the stakes of settled markets and returns their collateral. While items
+    /// are `left`, no settled market has an order or a position.
+    pub(super) fn release_settled(&mut self, mut left: u32, out: &mut Output) {
+        if !self.rules.clears_leftovers() {
+            return;
+        }
+        for market in self.market_ids() {
+            while left > 0
+                && self.market_row(market).status == MarketStatus::Settled
+                && let Some(stake) = self.first_chosen(market)
+            {
+                left -= 1;
+                let owed = (-self.position(stake).collateral).max(Atoms::ZERO);
+                self.insure(self.pool_of(stake), owed, out);
+                self.return_isolated(stake);
+                self.set_position(stake, Position::default());
+            }
+        }
+    }
+}

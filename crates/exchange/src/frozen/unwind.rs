@@ -1,0 +1,298 @@
+//! Closing the same part of every position of an account, as a fund does for a leaver.
+//!
+//! Only matching knows what a book can take. So all of the part is tried, and if a book falls short,
+//! that is undone and the part that it did take is closed everywhere.
+
+use super::Frozen;
+use super::trade::{Deal, Party};
+use crate::frozen::limits::*;
+use crate::math::{self, MILLION};
+use crate::state::StakeId;
+use crate::{OutOfWork, Output};
+use kestrel_abi::{CARRIES_MAX, CLOSING_ID, Carry, Unwind, Unwound, WHOLE, manner};
+use kestrel_types::*;
+
+const ONE: i128 = WHOLE as i128;
+
+/// One position. What is due of it is counted in parts of a lot.
+struct Leg {
+    stake: StakeId,
+    market: MarketId,
+    held: i128,
+    lot_value: i128,
+    carried: i128,
+    /// Whether a fraction of a lot may be carried on.
+    carries: bool,
+    limit: Ticks,
+    /// What the last attempt closed, and whether it ran out of steps.
+    closed: i128,
+    is_crowded: bool,
+    is_speck: bool,
+}
+
+impl Leg {
+    fn due(&self, part: i128) -> i128 {
+        (self.held * part + self.carried).min(self.held * ONE)
+    }
+
+    fn lots(&self, part: i128) -> i128 {
+        (self.due(part) + if self.carries { 0 } else { ONE - 1 }) / ONE
+    }
+
+    fn value(&self, parts: i128) -> Atoms {
+        let fraction = math::ceil(parts % ONE * self.lot_value, WHOLE as i64);
+        Atoms(parts / ONE * self.lot_value + fraction)
+    }
+}
+
+/// One request while it runs.
+struct Unwinding<'a> {
+    ask: &'a Unwind,
+    account: AccountId,
+    heir: AccountId,
+    legs: Vec<Leg>,
+    steps: u64,
+}
+
+impl Unwinding<'_> {
+    fn value_of_lots(&self, part: i128) -> i128 {
+        self.legs.iter().map(|leg| leg.lots(part) * leg.lot_value).sum()
+    }
+
+    /// A smaller part may cost less, in proportion to what it has beyond the arrears.
+    fn cost_max(&self, part: i128) -> Atoms {
+        let Unwind { cost_max, part: asked, arrears, .. } = *self.ask;
+        let (forgone, own) = (i128::from(asked) - part, i128::from(asked - arrears));
+        Atoms(cost_max) - math::pro_rata(Atoms(cost_max), Atoms(forgone), Atoms(own))
+    }
+
+    /// After an attempt at `part`, the part that every position closed. It marks the specks.
+    fn reached(&mut self, part: i128) -> i128 {
+        let (mut reached, mut specks_left) = (part, self.ask.specks_max);
+        for leg in &mut self.legs {
+            let is_short = leg.closed < leg.lots(part);
+            leg.is_speck = is_short && leg.held * leg.lot_value <= specks_left;
+            if leg.is_speck {
+                specks_left -= leg.held * leg.lot_value;
+            } else if is_short {
+                let shares_book = self.ask.manner == manner::HALF && !leg.is_crowded;
+                let lots = leg.closed >> u8::from(shares_book);
+                reached = reached.min((lots * ONE - leg.carried).max(0) / leg.held);
+            }
+        }
+        reached
+    }
+
+    /// Anyone may start a partial closing, so its owner must not pay mostly for rounding or arrears.
+    fn is_worth_closing(&self, part: i128) -> bool {
+        let own = part - i128::from(self.ask.arrears);
+        let exact = || self.legs.iter().map(|leg| leg.value(leg.held * own).0).sum::<i128>();
+        matches!(self.ask.manner, manner::MOST | manner::HALF)
+            && own > 0
+            && self.value_of_lots(part) <= 2 * exact()
+    }
+
+    fn carries(&self, part: i128) -> Vec<Carry> {
+        let carry = |leg: &Leg| {
+            let fraction = if leg.carries { leg.due(part) % ONE } else { 0 } as u64;
+            (fraction > 0).then_some(Carry { fraction, market: leg.market.0, reserved: [0; 3] })
+        };
+        self.legs.iter().filter_map(carry).collect()
+    }
+}
+
+impl Frozen {
+    /// Does a checked [`Unwind`] for a program, whose sender is `heir`. It emits consequences only.
+    /// Gives the new carries too, and its work as [`Self::act`] does.
+    pub fn unwind(
+        &mut self,
+        [account, heir]: [AccountId; 2],
+        (ask, carries): (&Unwind, &[Carry]),
+        work_max: u64,
+        out: &mut Output,
+    ) -> Result<((Unwound, Vec<Carry>), u64), OutOfWork> {
+        self.metered(work_max, out, |this, out| {
+            let legs = this.legs(account, ask, carries);
+            let mut job = Unwinding { ask, account, heir, legs, steps: 0 };
+            let band_ppm = this.set_limits(&mut job);
+            let all = i128::from(ask.part);
+            let done = this.attempt(&mut job, all, out).or_else(|part| {
+                let again = job.is_worth_closing(part).then(|| this.attempt(&mut job, part, out));
+                again.and_then(Result::ok).ok_or(())
+            });
+            let (unwound, carries) = match done {
+                Ok(done) => (done, job.carries(done.part.into())),
+                Err(()) => {
+                    this.clear_crowds(&mut job, out);
+                    (Unwound::default(), carries.to_vec())
+                }
+            };
+            (Unwound { band_ppm, steps: job.steps, ..unwound }, carries)
+        })
+    }
+
+    fn legs(&self, account: AccountId, ask: &Unwind, carries: &[Carry]) -> Vec<Leg> {
+        let held = self.stake_ids(account).filter(|&id| self.position(id).lots != 0);
+        let leg = |(place, stake): (usize, StakeId)| {
+            let id = self.stakes.key(stake).1;
+            let market = self.market_row(id);
+            let lot_value = market.lot_value(market.mark).into();
+            let found = carries.binary_search_by_key(&id.0, |carry| carry.market);
+            Leg {
+                stake,
+                market: id,
+                held: self.position(stake).size().0.into(),
+                lot_value,
+                carried: found.map_or(0, |at| carries[at].fraction.into()),
+                carries: lot_value <= ask.lot_value_max && place < CARRIES_MAX,
+                limit: market.mark,
+                closed: 0,
+                is_crowded: false,
+                is_speck: false,
+            }
+        };
+        held.enumerate().map(leg).collect()
+    }
+
+    /// Narrows the band to what the cost allows, and gives the narrowest.
+    fn set_limits(&self, job: &mut Unwinding) -> i64 {
+        let (value, asked) = (job.value_of_lots(job.ask.part.into()), job.ask.band_ppm.into());
+        if value == 0 {
+            return asked;
+        }
+        let allowed = (job.ask.cost_max.min(2 * value) * i128::from(MILLION) / value) as i64;
+        let mut narrowest = asked;
+        for leg in &mut job.legs {
+            let market = self.market_row(leg.market);
+            // The fee is on the price paid, which the band raises.
+            let fee = i64::from(market.terms().taker_fee.0);
+            let band = asked.min(((allowed - fee) * MILLION).div_euclid(MILLION + fee));
+            let ticks = (i64::from(market.mark.0) * band).div_euclid(MILLION);
+            let side = self.position(leg.stake).closing_side();
+            let limit = i64::from(market.mark.0) + math::sign(side) * ticks;
+            leg.limit = Ticks(limit.clamp(1, market.price_max().0.into()) as u32);
+            narrowest = narrowest.min(band);
+        }
+        narrowest
+    }
+
+    /// Closes `part` of every position. Otherwise it closes nothing, and gives the part to try next.
+    fn attempt(
+        &mut self,
+        job: &mut Unwinding,
+        part: i128,
+        out: &mut Output,
+    ) -> Result<Unwound, i128> {
+        self.all_or_nothing(out, |this, out| {
+            let (first, count) = (out.events.len(), job.legs.len());
+            // Half are for the second attempt, if there may be one.
+            let halved = u8::from(job.ask.manner != manner::ALL);
+            let last_step = job.steps + u64::from(job.ask.steps_max >> halved);
+            for at in 0..count {
+                // One crowded book must not starve the others.
+                let kept = UNWIND_STEPS_KEPT.min(u64::from(job.ask.steps_max / 4) / count as u64);
+                let (left, later) = (last_step - job.steps, (count - 1 - at) as u64);
+                let steps = left.saturating_sub(kept * later).min(left >> u8::from(later > 0));
+                this.close_leg(job, at, part, steps, out);
+            }
+            let reached = job.reached(part);
+            let fills = out.fills_of(job.account, first);
+            let cost: Atoms = fills.iter().map(|fill| this.cost_of(fill)).sum();
+            if reached < part || cost > job.cost_max(part) {
+                return Err(if reached < part { reached } else { 0 });
+            }
+            let specks = job.legs.iter().filter(|leg| leg.is_speck);
+            let left_open = specks.map(|leg| leg.value(leg.due(part) - leg.closed * ONE).0).sum();
+            let (totals, part) = (this.total(&fills), part as u64);
+            let done = Unwound { cost: cost.0, left_open, part, ..Unwound::default() };
+            Ok(Unwound { lost: totals.lost, lots: totals.lots, ..done })
+        })
+    }
+
+    fn cost_of(&self, fill: &Fill) -> Atoms {
+        let (market, bought) =
+            (self.market_row(fill.market), math::sign(fill.side) * fill.lots.0 as i64);
+        market.value(bought, fill.price) - market.value(bought, market.mark) + fill.fee
+    }
+
+    fn close_leg(
+        &mut self,
+        job: &mut Unwinding,
+        at: usize,
+        part: i128,
+        steps: u64,
+        out: &mut Output,
+    ) {
+        let leg = &mut job.legs[at];
+        let lots = Lots(leg.lots(part) as u64);
+        (leg.closed, leg.is_crowded) = (0, false);
+        if lots == Lots::ZERO || self.live_mark(leg.market).is_none() || !self.spend_work() {
+            return;
+        }
+        if job.ask.manner == manner::IN_KIND {
+            self.hand_over(leg.stake, job.heir, lots, out);
+        } else {
+            let left =
+                self.with_steps(steps, |this| this.close_some(leg.stake, lots, leg.limit, out));
+            job.steps += steps - left;
+            leg.is_crowded = left == 0;
+        }
+        leg.closed = leg.held - i128::from(self.position(leg.stake).size().0);
+    }
+
+    /// Orders that cannot trade leave a book when they are met. Undoing that would let enough of them
+    /// block every later attempt.
+    fn clear_crowds(&mut self, job: &mut Unwinding, out: &mut Output) {
+        let Some(at) = job.legs.iter().position(|leg| leg.is_crowded && leg.closed == 0) else {
+            return;
+        };
+        let steps = u64::from(job.ask.steps_max) - job.steps;
+        _ = self.all_or_nothing(out, |this, out| {
+            this.close_leg(job, at, job.ask.part.into(), steps, out);
+            if job.legs[at].closed == 0 { Ok(()) } else { Err(()) }
+        });
+    }
+
+    /// Sends an immediate order that shrinks a position. One that is refused has closed nothing.
+    pub(super) fn close_some(
+        &mut self,
+        stake: StakeId,
+        lots: Lots,
+        price: Ticks,
+        out: &mut Output,
+    ) {
+        let (account, market) = self.stakes.key(stake);
+        let order = Order {
+            client_id: ClientOrderId(CLOSING_ID),
+            market,
+            side: self.position(stake).closing_side(),
+            price,
+            lots: lots.min(ORDER_LOTS_MAX),
+            tif: TimeInForce::ImmediateOrCancel,
+            reduce_only: true,
+        };
+        _ = self.place(account, &order, &None, out);
+    }
+
+    /// Trades lots to another account at the mark, with the usual fees, if both can afford it.
+    fn hand_over(&mut self, stake: StakeId, heir: AccountId, lots: Lots, out: &mut Output) {
+        let (market, side) = (self.stakes.key(stake).1, self.position(stake).closing_side());
+        let (price, terms) = (self.market_row(market).mark, *self.market_row(market).terms());
+        let deal = Deal { market, price, lots, taker_side: side };
+        let party = |stake, side, kind, fee| Party {
+            stake,
+            side,
+            kind,
+            fee,
+            client_id: None,
+            lots_left: Lots::ZERO,
+        };
+        let maker =
+            party(self.stake_id(heir, market), side.opposite(), FillKind::Maker, terms.maker_fee);
+        let taker = party(stake, side, FillKind::Taker, terms.taker_fee);
+        if self.affords(&maker, &deal, 0) && self.affords(&taker, &deal, 0) {
+            self.trade(&deal, &maker, &taker, out);
+            self.clear_leftovers(out);
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! What execution puts out, under any rules.
+
+use kestrel_book::{prefetch_all_of, prefetch_line};
+use kestrel_types::*;
+
+/// How many events or boxes ahead of the next their memory is loaded.
+const AHEAD: usize = 8;
+
+/// What execution puts out. The exchange only appends; the caller drains.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Output {
+    /// An operation's result comes first, then its consequences for any account.
+    pub events: Vec<(AccountId, Event)>,
+    /// Trades, in order of execution.
+    pub trades: Vec<Trade>,
+    /// Book deltas, in market order.
+    pub books: Vec<BookLevels>,
+    /// Room for fills and amounts, from earlier ones.
+    pub boxes: Boxes,
+}
+
+/// Boxes whose contents mean nothing.
+#[derive(Clone, Debug, Default, Eq)]
+#[allow(clippy::vec_box, reason = "the boxes are what is kept")]
+pub struct Boxes(Vec<Box<Fill>>, Vec<Box<Atoms>>);
+
+impl PartialEq for Boxes {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Output {
+    /// Empties it, and keeps the memory.
+    pub fn clear(&mut self) {
+        let (Boxes(fills, amounts), most) = (&mut self.boxes, self.events.capacity());
+        self.events.drain(..).rev().for_each(|(_, event)| match event {
+            Event::Filled(fill) => fills.push(fill),
+            // Others make transfers too, with boxes of their own.
+            Event::Transfer { amount, .. } if amounts.len() < most => amounts.push(amount),
+            _ => {}
+        });
+        self.trades.clear();
+        self.books.clear();
+    }
+
+    /// Builds an event in place, by making room first. Building it on the stack and copying it
+    /// stalls the processor, which cannot forward narrow stores to a wide load.
+    #[inline(always)]
+    pub(crate) fn emit(&mut self, account: AccountId, event: impl FnOnce() -> Event) {
+        while self.events.len() == self.events.capacity() {
+            self.events.reserve(1);
+        }
+        self.events.push((account, event()));
+        prefetch_line(self.events.as_ptr_range().end.wrapping_add(AHEAD).cast());
+    }
+
+    #[inline(always)]
+    pub(crate) fn filled(&mut self, account: AccountId, fill: Fill) {
+        let room = reuse(&mut self.boxes.0, fill);
+        self.emit(account, || Event::Filled(room));
+    }
+
+    /// An account's fills among the events from `first` on.
+    pub(crate) fn fills_of(&self, account: AccountId, first: usize) -> Vec<Fill> {
+        let fill = |(to, event): &(AccountId, Event)| match event {
+            Event::Filled(fill) if *to == account => Some(**fill),
+            _ => None,
+        };
+        self.events[first..].iter().filter_map(fill).collect()
+    }
+
+    pub(crate) fn done(&mut self, account: AccountId) {
+        self.events.push((account, Event::Done));
+    }
+
+    pub(crate) fn transfer(&mut self, account: AccountId, amount: Atoms, reason: TransferReason) {
+        if amount != Atoms::ZERO {
+            let amount = reuse(&mut self.boxes.1, amount);
+            self.emit(account, || Event::Transfer { amount, reason });
+        }
+    }
+
+    pub(crate) fn removed(&mut self, account: AccountId, order: &Order, reason: RemoveReason) {
+        let Order { client_id, market, lots, .. } = *order;
+        self.emit(account, || Event::Removed { client_id, market, lots, reason });
+    }
+}
+
+#[inline(always)]
+fn reuse<T: Copy>(boxes: &mut Vec<Box<T>>, value: T) -> Box<T> {
+    let mut room = boxes.pop().unwrap_or_else(move || Box::new(value));
+    *room = value;
+    boxes.get(boxes.len().wrapping_sub(AHEAD)).inspect(|later| prefetch_all_of::<T>(later));
+    room
+}
+
+/// An action needed more work than it was allowed. It had no effect and put out nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OutOfWork;
+
+/// What a program's liquidation achieved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Liquidated {
+    /// How much of the position the book took.
+    pub lots: Lots,
+    /// Paid into the liquidator's margin.
+    pub reward: Atoms,
+}

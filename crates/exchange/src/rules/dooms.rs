@@ -1,0 +1,271 @@
+//! Ending any number of orders in constant time, and keeping them out of everyone's way until the
+//! closes have removed them.
+
+use super::trade::{Deal, Party};
+use crate::limits::*;
+use crate::state::{Doom, Phase, StakeId, StakeKey, counted_lots};
+use crate::{Engine, Output};
+use kestrel_book::{Flags, Resting, Slot};
+use kestrel_types::*;
+
+impl Engine {
+    /// Dooms all of a stake's orders.
+    pub(super) fn doom_all(&mut self, stake: StakeId, reason: RemoveReason) {
+        if !self.has_no_orders(stake) {
+            self.doom(stake, [Side::Buy, Side::Sell], Doom::all(self.venue.last_order, reason));
+        }
+    }
+
+    /// Dooms a stake's resting orders that are not reduce-only, if it has any.
+    pub(super) fn doom_quotes(&mut self, stake: StakeId, reason: RemoveReason) {
+        if self.slot(stake).stake.open != [0; 2] {
+            let old = self.dooms.get(&self.stakes.key(stake)).copied();
+            let mut doom = old.unwrap_or(Doom::all(OrderId(0), reason));
+            doom.unfit.iter_mut().for_each(|side| side[0] = Some((self.venue.last_order, reason)));
+            self.doom(stake, [Side::Buy, Side::Sell], doom);
+        }
+    }
+
+    /// Runs a fill-or-kill order, whose dooms are not firm until it has ended.
+    pub(super) fn while_trying<T>(&mut self, run: impl FnOnce(&mut Self) -> T) -> T {
+        self.firm_up();
+        self.block.is_trying = true;
+        let result = run(self);
+        self.block.is_trying = false;
+        self.firm_up();
+        result
+    }
+
+    /// Says whether all dooms are firm, as nothing that runs now can be undone.
+    fn firm_up(&mut self) -> bool {
+        let is_firm = self.action.is_none() && !self.block.is_trying;
+        if is_firm {
+            self.firm_dooms.clear();
+        }
+        is_firm
+    }
+
+    /// Removes a resting order that cannot have its fill. If that is for want of money, its owner's
+    /// others of the kind go too: each would cost a taker a step, and an account may have a million.
+    /// Doubt soon passes, and does not hold back those that are nearer the mark.
+    #[cold]
+    pub(super) fn remove_unfit(
+        &mut self,
+        slot: Slot,
+        offer: (&Party, &Deal),
+        reason: RemoveReason,
+        out: &mut Output,
+    ) {
+        let Resting { account, market, side, flags, group, .. } = self.books.get(slot);
+        let open = if flags.reduce_only() { 0 } else { -(offer.1.lots.0 as i64) };
+        let cause = match reason {
+            RemoveReason::MarginShort => self.why_unaffordable(offer.0, offer.1, open),
+            other => other,
+        };
+        self.evict(slot, reason, out);
+        if matches!(cause, RemoveReason::MarginShort | RemoveReason::LossLimit) {
+            let old = self.dooms.get(&(account, market)).copied();
+            let mut doom = old.unwrap_or(Doom::all(OrderId(0), reason));
+            doom.unfit[side as usize][usize::from(flags.reduce_only())] =
+                Some((self.venue.last_order, reason));
+            self.doom(StakeId(group), (!flags.reduce_only()).then_some(side), doom);
+        }
+    }
+
+    /// `sides` are those on which it leaves no order that counts for margin.
+    fn doom(&mut self, stake: StakeId, sides: impl IntoIterator<Item = Side>, doom: Doom) {
+        let key = self.stakes.key(stake);
+        let (mut lots, open) = (self.doomed_lots(key), self.slot(stake).stake.open);
+        sides.into_iter().for_each(|side| lots[side as usize] += open[side as usize]);
+        if !self.firm_up() {
+            self.firm_dooms.entry(key).or_insert(self.dooms.get(&key).copied());
+        }
+        self.set_doom(key, Some(Doom { lots, looked: OrderId(0), ..doom }));
+        self.vacate(stake);
+    }
+
+    /// The order that a taker meets first, or next after one that it has left in the book.
+    #[inline(always)]
+    pub(super) fn next_alive(
+        &mut self,
+        market: MarketId,
+        incoming: Side,
+        limit: Ticks,
+        after: Option<Slot>,
+    ) -> Option<Slot> {
+        let next = match after {
+            None => self.books.facing(market, incoming, limit),
+            Some(slot) => self.books.behind(slot, limit),
+        }?;
+        let may_be_doomed =
+            !self.dooms.is_empty() && self.dooms.has_any_of(self.books.get(next).account);
+        if may_be_doomed { self.pass_doomed(next, limit, after) } else { Some(next) }
+    }
+
+    /// The book remembers what it has passed over. So a doom that a revert may yet undo does not
+    /// count, or each reverted call would walk all its orders again.
+    #[inline(never)]
+    fn pass_doomed(&mut self, next: Slot, limit: Ticks, after: Option<Slot>) -> Option<Slot> {
+        self.firm_up();
+        let Resting { account, market, side, id, flags, .. } = self.books.get(next);
+        let firm = |account| {
+            let key = (account, market);
+            self.firm_dooms.get(&key).map_or_else(|| self.dooms.get(&key), Option::as_ref)
+        };
+        let mut known = (account, firm(account));
+        let mut is_doomed = |account, id, flags: Flags| {
+            if known.0 != account {
+                known = (account, firm(account));
+            }
+            known.1.is_some_and(|doom| doom.reason_for(side, flags, id).is_some())
+        };
+        if !is_doomed(account, id, flags) {
+            return Some(next);
+        }
+        self.books.facing_alive(market, side.opposite(), limit, after, is_doomed)
+    }
+
+    /// Whether a stake has no order, or only those that a cancel-all has doomed.
+    pub(super) fn has_no_orders(&self, stake: StakeId) -> bool {
+        self.stakes.orders(stake).last().is_none_or(|slot| self.is_cancelled(slot))
+    }
+
+    fn is_cancelled(&self, slot: Slot) -> bool {
+        let Resting { account, market, id, .. } = self.books.get(slot);
+        self.dooms.get(&(account, market)).is_some_and(|doom| id <= doom.through)
+    }
+
+    /// Removes an order that has not been filled.
+    #[inline]
+    pub(super) fn withdraw_order(&mut self, slot: Slot) {
+        let order = self.books.get(slot);
+        let stake = StakeId(order.group);
+        if !self.dooms.has_any_of(order.account) {
+            self.remove_known(slot, &order);
+            self.vacate(stake);
+        } else {
+            self.withdraw_among_dooms(stake, slot);
+        }
+    }
+
+    #[inline(never)]
+    fn withdraw_among_dooms(&mut self, stake: StakeId, slot: Slot) {
+        let key = self.stakes.key(stake);
+        let old = self.dooms.get(&key).copied();
+        let mut doom = old.unwrap_or(Doom::all(OrderId(0), RemoveReason::CancelAll));
+        self.remove_under(&mut doom, slot);
+        if old.is_some_and(|old| old != doom) {
+            self.set_doom(key, Some(doom));
+        }
+    }
+
+    /// Removes an order, and takes it out of a copy of its stake's doom.
+    fn remove_under(&mut self, doom: &mut Doom, slot: Slot) {
+        let order = self.books.get(slot);
+        self.remove_order(slot);
+        if doom.reason_for(order.side, order.flags, order.id).is_some() {
+            doom.lots[order.side as usize] -= counted_lots(&order);
+        }
+        // The cancel-all itself freed its collateral. What is there now is for something else.
+        if order.id > doom.through {
+            self.vacate(StakeId(order.group));
+        }
+    }
+
+    /// Removes the doomed orders that an operation would otherwise find in its way.
+    #[inline(always)]
+    pub(crate) fn make_way(&mut self, account: AccountId, op: &Op, out: &mut Output) {
+        if self.dooms.has_any_of(account) || self.exit_dooms.has_any_of(account) {
+            self.make_way_among_dooms(account, op, out);
+        }
+    }
+
+    #[inline(never)]
+    fn make_way_among_dooms(&mut self, account: AccountId, op: &Op, out: &mut Output) {
+        let all = (account, MarketId(0))..=(account, MarketId(u16::MAX));
+        if let Op::Place { order, extras } = op {
+            self.remove_if_doomed(self.books.find(account, order.client_id), out);
+            let tag = extras.as_ref().and_then(|it| it.tag);
+            self.remove_if_doomed(tag.and_then(|it| self.tags.get(&(account, it)).copied()), out);
+            // One for one, so that doomed orders take no more memory than the limits allow.
+            if self.accounts[account.0 as usize].open_orders
+                == self.limits_of(account).open_orders_max
+            {
+                let stakes =
+                    self.dooms.range(all).filter_map(|(it, _)| self.find_stake(it.0, it.1));
+                let mut oldest = stakes.filter_map(|stake| self.stakes.orders(stake).first());
+                self.remove_if_doomed(oldest.find(|&slot| self.is_cancelled(slot)), out);
+            }
+            if order.reduce_only && !self.has_room_to_reduce(account, order) {
+                let stake = self.stake_id(account, order.market);
+                let is_doomed = |&slot: &Slot| self.doom_of(&self.books.get(slot)).is_some();
+                let oldest = self.reducing(stake, order.side).find(is_doomed);
+                self.remove_if_doomed(oldest, out);
+            }
+        } else {
+            self.remove_if_doomed(op.target().and_then(|name| self.find_order(account, name)), out);
+        }
+        self.return_vacated();
+    }
+
+    fn remove_if_doomed(&mut self, slot: Option<Slot>, out: &mut Output) {
+        if let Some(slot) = slot
+            && let Some(reason) = self.doom_of(&self.books.get(slot))
+        {
+            self.evict(slot, reason, out);
+        }
+    }
+
+    /// Stakes take turns, so that a small cancel-all does not wait for the end of a huge one.
+    pub(super) fn remove_doomed(&mut self, out: &mut Output) {
+        self.firm_dooms.clear();
+        let mut from = std::mem::take(&mut self.venue.turns.doomed);
+        while let Some((&key, _)) = self.dooms.range(from..).next().or(self.dooms.first_key_value())
+        {
+            let left = self.block.work.left(Phase::Doomed);
+            let looks = self.take_turn(key, left.min(DOOMED_TURN), out);
+            if left == 0 && self.dooms.contains_key(&key) {
+                self.venue.turns.doomed = key;
+                return;
+            }
+            self.block.work.spend(Phase::Doomed, looks);
+            from = (key.0, MarketId(key.1.0 + 1));
+        }
+        self.books.forget_passed();
+    }
+
+    /// Gives how many orders it has looked at.
+    fn take_turn(&mut self, key: StakeKey, looks_max: u32, out: &mut Output) -> u32 {
+        let (stake, mut doom) = (self.stake_id(key.0, key.1), self.dooms[&key]);
+        let last = doom.last();
+        let covered = |it: &Self, slot: Option<Slot>| slot.filter(|&s| it.books.get(s).id <= last);
+        let (mut next, mut looks) = (covered(self, self.first_order_after(stake, doom.looked)), 0);
+        while looks < looks_max
+            && let Some(slot) = next
+        {
+            let order = self.books.get(slot);
+            next = covered(self, self.books.next_in_group(slot));
+            (doom.looked, looks) = (order.id, looks + 1);
+            if let Some(reason) = doom.reason_for(order.side, order.flags, order.id) {
+                out.removed(order.account, &order.order(), reason);
+                self.remove_under(&mut doom, slot);
+            }
+        }
+        self.set_doom(key, next.map(|_| doom));
+        looks
+    }
+
+    /// Under the frozen rules, doomed orders held margin.
+    pub(crate) fn inherit_dooms(&mut self) {
+        for (key, mut doom) in self.dooms.clone() {
+            let stake = self.stake_id(key.0, key.1);
+            doom.lots = self.slot(stake).stake.open;
+            let first = self.first_order_after(stake, doom.through);
+            for slot in std::iter::successors(first, |&slot| self.books.next_in_group(slot)) {
+                let order = self.books.get(slot);
+                doom.lots[order.side as usize] -= counted_lots(&order);
+            }
+            self.set_doom(key, Some(doom));
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! An order's way into the book: its checks, its matching, and what becomes of the rest.
+
+use super::matching::{Matched, Taker, TakingOrder};
+use super::trade::Doubts;
+use crate::limits::*;
+use crate::math::{self, MILLION};
+use crate::state::{Firing, Phase, StakeId, counted_lots};
+use crate::{Engine, Output};
+use kestrel_book::{Flags, Resting, Slot};
+use kestrel_types::*;
+
+#[derive(Clone, Copy)]
+pub(super) struct Incoming<'a> {
+    pub account: AccountId,
+    pub stake: StakeId,
+    pub order: &'a Order,
+    pub extras: &'a OrderExtras,
+    /// The live order whose place it takes, if it is accepted.
+    pub replaces: Option<Slot>,
+    /// The trigger that has brought it in.
+    pub fired: Option<Trigger>,
+}
+
+/// What matching left of an order, and why that may not rest.
+pub(super) type Left = (Lots, Option<RemoveReason>);
+
+impl Engine {
+    /// Checks an order against the book and its account, and if it passes, emits `result` for its
+    /// new id, matches it and rests what is left.
+    #[inline]
+    pub(super) fn enter(
+        &mut self,
+        incoming: &Incoming,
+        result: impl FnOnce(OrderId) -> Event,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        let order = incoming.order;
+        if incoming.extras.trigger.is_none() {
+            self.check_entry(incoming)?;
+            let crosses = self.books.crossed(order.market, order.side, order.price).is_some();
+            // Matching removes what is beyond the band.
+            if crosses || order.tif.is_immediate() || self.within_band(order) != order.price {
+                return self.accept_and_match(incoming, result, out);
+            }
+        }
+        self.accept(incoming, result, out);
+        self.rest(incoming, order.lots);
+        Ok(())
+    }
+
+    #[inline(always)]
+    pub(super) fn check_entry(&mut self, incoming: &Incoming) -> Result<(), Reject> {
+        let Incoming { account, stake, order, fired, .. } = *incoming;
+        if self.is_protected(account) && fired.is_none() {
+            self.check_not_frozen(account, order)?;
+        }
+        if order.reduce_only {
+            check(self.position(stake).closable(order.side) > Lots::ZERO, Reject::WouldIncrease)?;
+        }
+        check(order.tif != TimeInForce::PostOnly || !self.would_trade(order), Reject::WouldCross)?;
+        if !order.reduce_only {
+            self.check_margin(incoming)?;
+        }
+        if self.block.in_vain.is_empty() { Ok(()) } else { self.check_effort(incoming) }
+    }
+
+    #[inline(always)]
+    pub(super) fn would_trade(&mut self, order: &Order) -> bool {
+        self.next_alive(order.market, order.side, order.price, None).is_some()
+    }
+
+    #[inline(always)]
+    fn check_margin(&mut self, incoming: &Incoming) -> Result<(), Reject> {
+        let Incoming { stake: id, order, replaces, .. } = *incoming;
+        let freed = replaces.map_or(0, |slot| counted_lots(&self.books.get(slot)));
+        let (reach, market) = (self.stakes.reach(id), self.market_row(order.market));
+        let before = reach.exposure();
+        let after = reach.exposure_with(order.side, order.lots.0 as i64 - freed);
+        // Whether exposure rises is a coin toss for a maker, so that is tested last.
+        if !market.allows(after) && after > before.min(EXPOSURE_MAX) {
+            return Err(Reject::PositionLimit);
+        }
+        check(self.is_trusted(order.market) || after <= before, Reject::StalePrice)?;
+        // No order needs more margin than its value, and that takes no division.
+        let pool = self.pool_of(id);
+        let at_most = market.value(order.lots.0 as i64, market.mark) + self.loss_in_doubt(pool);
+        if self.plainly_has_free(pool, at_most) {
+            return Ok(());
+        }
+        let market = self.market_row(order.market);
+        let needed = reach.initial(market, after) - reach.initial(market, before);
+        let Err(reason) = self.check_free(pool, needed) else { return Ok(()) };
+        if after <= before {
+            // Resting orders fill whatever the doubt, so a pool in doubt gets no new ones that add risk.
+            let adds_risk = order.lots > self.position(id).closable(order.side);
+            return check(!(adds_risk && reason == Reject::StalePrice), reason);
+        }
+        check(self.can_back(id, needed, needed, Doubts::Ignored), reason)?;
+        check(self.can_back(id, needed, needed, Doubts::Counted), Reject::StalePrice)
+    }
+
+    /// Orders that leave the book as it was could be sent without end, at no cost.
+    #[cold]
+    fn check_effort(&self, incoming: &Incoming) -> Result<(), Reject> {
+        let Order { tif, market, .. } = *incoming.order;
+        let may_be_vain = tif == TimeInForce::FillOrKill || !self.is_trusted(market);
+        let allowed = if self.block.work.is_spent(Phase::InVain) { 0 } else { ACCOUNT_IN_VAIN };
+        let is_spent = self.block.in_vain.get(&incoming.account).is_some_and(|it| *it >= allowed);
+        check(!(may_be_vain && is_spent && self.is_requested(incoming)), Reject::RateLimit)
+    }
+
+    /// Triggers have budgets of their own, and programs pay gas.
+    fn is_requested(&self, incoming: &Incoming) -> bool {
+        incoming.fired.is_none() && self.action.is_none()
+    }
+
+    /// Gives the order's id.
+    #[inline(always)]
+    pub(super) fn accept(
+        &mut self,
+        incoming: &Incoming,
+        result: impl FnOnce(OrderId) -> Event,
+        out: &mut Output,
+    ) -> OrderId {
+        self.venue.last_order.0 += 1;
+        out.emit(incoming.account, || result(self.venue.last_order));
+        if let Some(slot) = incoming.replaces {
+            self.withdraw_order(slot);
+        }
+        self.venue.last_order
+    }
+
+    #[inline(always)]
+    pub(super) fn rest(&mut self, incoming: &Incoming, lots: Lots) {
+        let Incoming { account, stake, order, extras, .. } = *incoming;
+        let flags = Flags::new(order, extras);
+        let resting = Resting::new(self.venue.last_order, account, stake.0, order, flags);
+        let resting = Resting { lots, ..resting };
+        self.add_order(resting, extras);
+        if self.stakes.is_isolated(stake) {
+            self.borrow_for(&resting);
+        }
+    }
+
+    /// The worst price at which an order trades.
+    #[inline(always)]
+    pub(super) fn within_band(&self, order: &Order) -> Ticks {
+        math::less_eager(order.side, order.price, self.band(order.market, order.side))
+    }
+
+    /// The furthest through the mark that an order of this side trades.
+    #[inline(always)]
+    pub(super) fn band(&self, market: MarketId, side: Side) -> Ticks {
+        let mark = i64::from(self.market_row(market).mark.0);
+        let width = (mark as u64 * self.guards.band.0 as u64 / MILLION as u64) as i64;
+        Ticks((mark + width * math::sign(side)).clamp(0, u32::MAX.into()) as u32)
+    }
+
+    #[inline(never)]
+    fn accept_and_match(
+        &mut self,
+        incoming: &Incoming,
+        result: impl FnOnce(OrderId) -> Event,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        match self.execute(incoming, |this, out| this.accept(incoming, result, out), out)? {
+            (Lots::ZERO, _) => {}
+            (lots, None) => self.rest(incoming, lots),
+            (lots, Some(why)) if incoming.goes_on_after(why) => {
+                self.leave_unfinished(incoming, lots)
+            }
+            (lots, Some(why)) => {
+                out.removed(incoming.account, &Order { lots, ..*incoming.order }, why)
+            }
+        }
+        self.clear_leftovers(out);
+        Ok(())
+    }
+
+    /// Matches an order under the id that `accept` gives it.
+    #[inline(always)]
+    pub(super) fn execute(
+        &mut self,
+        incoming: &Incoming,
+        accept: impl FnOnce(&mut Self, &mut Output) -> OrderId,
+        out: &mut Output,
+    ) -> Result<Left, Reject> {
+        let order = incoming.order;
+        let attempt = |this: &mut Self, out: &mut Output| {
+            let id = accept(this, out);
+            this.take(incoming, id, out)
+        };
+        if order.tif == TimeInForce::FillOrKill {
+            // Only matching knows which makers can afford to trade, so it tries and undoes.
+            let all = |this: &mut Self, out: &mut Output| match attempt(this, out) {
+                matched @ Matched { left: Lots::ZERO, .. } => Ok(matched),
+                matched => Err(matched),
+            };
+            let matched =
+                self.while_trying(|this| this.all_or_nothing(out, all)).map_err(|failed| {
+                    self.count_in_vain(incoming, failed.met);
+                    let waits = failed.stop.is_some_and(|why| incoming.goes_on_after(why));
+                    // That reason makes a trigger wait, and reaches no client.
+                    if waits { Reject::StalePrice } else { Reject::CannotFill }
+                })?;
+            self.count_in_vain(incoming, matched.passed);
+            return Ok((Lots::ZERO, None));
+        }
+        let Matched { left, stop, passed, .. } = attempt(self, out);
+        self.count_in_vain(incoming, passed);
+        // Left to rest beyond the band, it would only trade there a moment later.
+        let crosses = || self.books.crossed(order.market, order.side, order.price).is_some();
+        let is_immediate = order.tif.is_immediate();
+        let is_banded = self.within_band(order) != order.price && (!is_immediate || crosses());
+        let stop = stop.or(is_banded.then_some(RemoveReason::PriceBand));
+        Ok((left, stop.or(is_immediate.then_some(RemoveReason::Unfilled))))
+    }
+
+    fn take(&mut self, incoming: &Incoming, id: OrderId, out: &mut Output) -> Matched {
+        let Order { client_id, market, side, lots, tif, reduce_only, .. } = *incoming.order;
+        let steps_max = match (self.action, incoming.fired) {
+            (Some(action), _) => action.steps.map_or(ORDER_STEPS, |it| it as u32),
+            // It must fill within one close, so it may have all of this one.
+            (_, Some(_)) if tif == TimeInForce::FillOrKill => Phase::Triggers.share(),
+            (_, None) if self.block.work.is_spent(Phase::Takers) => ORDER_STEPS_WHEN_BUSY,
+            _ => ORDER_STEPS,
+        };
+        let order = Some(TakingOrder { id, client_id, tag: incoming.extras.tag, tif });
+        let (stake, limit) = (incoming.stake, self.within_band(incoming.order));
+        let taker = Taker { stake, market, side, limit, lots, order, reduce_only };
+        let matched = self.take_within(&taker, steps_max, out);
+        if self.action.is_none() {
+            let phase = match incoming.fired.map(Firing::is_unfinished) {
+                None => Phase::Takers,
+                Some(false) => Phase::Triggers,
+                Some(true) if tif == TimeInForce::FillOrKill => Phase::Retries,
+                Some(true) => Phase::Unfinished,
+            };
+            self.block.work.spend(phase, matched.steps);
+        }
+        matched
+    }
+
+    #[inline]
+    fn count_in_vain(&mut self, incoming: &Incoming, orders: u32) {
+        if orders > 0 && self.is_requested(incoming) {
+            *self.block.in_vain.entry(incoming.account).or_default() += orders;
+            self.block.work.spend(Phase::InVain, orders);
+        }
+    }
+}

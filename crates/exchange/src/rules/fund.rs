@@ -1,0 +1,136 @@
+//! The insurance fund: its account, who pays when it runs out, its debt, and its sales.
+
+use super::trade::Deal;
+use crate::limits::*;
+use crate::math::{self, MILLION, Split};
+use crate::state::{Doubt, Market, Phase, Pool, StakeId};
+use crate::{Engine, Output};
+use kestrel_types::*;
+
+/// How far deleveraging got.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Deleveraged {
+    /// The fund lacks nothing that anyone could pay.
+    Nobody,
+    Some,
+    OutOfWork,
+}
+
+impl Engine {
+    pub(super) fn fund_stake(&mut self, market: MarketId) -> StakeId {
+        let account = self.venue.fund.account.unwrap_or_else(|| self.add_account());
+        self.venue.fund.account = Some(account);
+        self.stake_id(account, market)
+    }
+
+    /// It binds only where the open interest passed its cap under earlier rules.
+    pub(super) fn room_in_fund(&self, stake: StakeId, side: Side) -> Lots {
+        Lots((OPEN_INTEREST_MAX.0 as i64 - self.position(stake).lots * math::sign(side)) as u64)
+    }
+
+    /// Moves money from the fund to a pool, or back if negative.
+    pub(super) fn insure(&mut self, pool: Pool, amount: Atoms, out: &mut Output) {
+        self.add_collateral(pool, amount);
+        self.venue.insurance -= amount;
+        out.transfer(self.owner(pool), amount, TransferReason::Insurance);
+    }
+
+    /// One transfer a block keeps the fund's statement whole, and spares each liquidation an event.
+    pub(super) fn bank_insurance(&mut self, out: &mut Output) {
+        if let Some(pool) = self.fund_pool() {
+            self.insure(pool, self.venue.insurance, out);
+        }
+    }
+
+    /// The fund's equity at the least and the most favourable prices seen.
+    fn insurance_span(&self) -> [Atoms; 2] {
+        let seen = self.fund_pool().map_or(Doubt::default(), |pool| self.doubt_seen(pool));
+        let equity = self.insurance();
+        [equity - seen.loss, equity + seen.gain]
+    }
+
+    /// A price that is then withdrawn must neither make debt nor pass it on to later gains.
+    pub(super) fn note_debt(&mut self) {
+        let [most, least] = self.insurance_span().map(|equity| (-equity).max(Atoms::ZERO));
+        self.venue.fund.old_debt = self.venue.fund.old_debt.clamp(least, most);
+    }
+
+    /// Closes the fund's losing positions, for what it lacks.
+    pub(super) fn deleverage(&mut self, out: &mut Output) -> Deleveraged {
+        let lack = -(self.insurance_span()[1] + self.venue.fund.old_debt);
+        let Some(pool) = self.fund_pool().filter(|_| lack > Atoms::ZERO) else {
+            return Deleveraged::Nobody;
+        };
+        let losses = self.positions_in(pool).into_iter().map(|it| (it, self.lost_by(it)));
+        let losses: Vec<_> = losses.filter(|it| it.1 > Atoms::ZERO).collect();
+        if losses.is_empty() {
+            return Deleveraged::Nobody;
+        }
+        if self.block.work.is_spent(Phase::Deleveraging) {
+            return Deleveraged::OutOfWork;
+        }
+        let whole = losses.iter().map(|it| it.1).sum();
+        let mut split = Split { amount: lack.min(whole), whole };
+        for (stake, lost) in losses {
+            self.close_against_largest(stake, split.share(lost), out);
+        }
+        Deleveraged::Some
+    }
+
+    /// What a position has lost since its market was cleared, if its mark is fresh.
+    fn lost_by(&self, stake: StakeId) -> Atoms {
+        let id = self.stakes.key(stake).1;
+        let fall = self.market_row(id).risk.cleared - self.market_row(id).long_worth();
+        let lost = math::ceil(fall * i128::from(self.position(stake).lots), MILLION);
+        Atoms(if self.is_trusted(id) { lost } else { 0 })
+    }
+
+    /// Every lot pays the same part of `amount`, as far as the work goes.
+    fn close_against_largest(&mut self, stake: StakeId, amount: Atoms, out: &mut Output) {
+        let (market, position) = (self.stakes.key(stake).1, *self.position(stake));
+        let (side, holders) = (position.closing_side(), self.market_row(market).holders);
+        let mut split = Split { amount, whole: Atoms(position.size().0.into()) };
+        while self.position(stake).lots != 0 && self.block.work.take(Phase::Deleveraging) {
+            let payer = self.first_ranked(market, side).expect("positions sum to zero");
+            let lots = self.position(stake).size().min(self.position(payer).size());
+            let (due, row) = (split.share(Atoms(lots.0.into())), self.market_row(market));
+            let price = row.through_mark(side.opposite(), row.ticks_in(due, lots));
+            let deal = Deal { market, price, lots, taker_side: side };
+            let in_price = row.value(lots.0 as i64, Ticks(price.0.abs_diff(row.mark.0)));
+            let parties = [(payer, FillKind::Deleveraged), (stake, FillKind::Liquidated)];
+            self.offset(parties, &deal, out);
+            self.insure(self.pool_of(payer), in_price - due, out);
+            self.clear_exits(out);
+        }
+        self.block.work.spend(Phase::Deleveraging, holders / HOLDERS_PER_WORK);
+    }
+
+    /// Works the fund's positions off in the book.
+    pub(super) fn sell_for_fund(&mut self, out: &mut Output) {
+        let Some(pool) = self.fund_pool() else { return };
+        let mut equity = self.insurance();
+        for stake in self.stakes_in(pool) {
+            if self.block.work.is_spent(Phase::FundSales) || !self.is_closable(stake) {
+                continue;
+            }
+            let (id, before) = (self.stakes.key(stake).1, *self.position(stake));
+            let (market, side) = (self.market_row(id), before.closing_side());
+            let affordable = market.ticks_in(equity.max(Atoms::ZERO), before.size());
+            let limit = market.through_mark(side, sale_width(market, side).min(affordable));
+            let matched = self.match_position(stake, limit, ORDER_STEPS, out);
+            self.block.work.spend(Phase::FundSales, matched.steps);
+            let closed = before.lots - self.position(stake).lots;
+            equity -= self.market_row(id).cost_of_closing(closed, matched.value);
+            self.clear_exits(out);
+        }
+    }
+}
+
+/// The least cushion, in ticks, that a pool has after a step of half the backstop. A short's is a
+/// little less than a long's, as its value has grown.
+fn sale_width(market: &Market, side: Side) -> i128 {
+    let (mark, backstop) = (i128::from(market.mark.0), i64::from(market.terms().backstop.0));
+    let grown = if side == Side::Buy { backstop } else { 0 };
+    let half = math::floor(mark * i128::from(backstop), 2 * MILLION + grown);
+    half.min(math::floor(mark * i128::from(LIQUIDATION_BAND.0), MILLION))
+}

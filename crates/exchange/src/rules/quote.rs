@@ -1,0 +1,120 @@
+//! A mass quote: the cancels, replaces and places that turn a stake's ladder into another.
+
+use crate::limits::*;
+use crate::{Engine, Output};
+use kestrel_book::Resting;
+use kestrel_types::*;
+
+impl Engine {
+    pub(super) fn quote_ladder(
+        &mut self,
+        account: AccountId,
+        ladder: &Ladder,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        let levels = ladder.levels();
+        self.count_ops(account, 1 + levels.min(LADDER_LEVELS_MAX) as u32)?;
+        self.known_market(ladder.market)?;
+        let prices = ladder.bids.iter().rev().chain(&ladder.asks).map(|level| level.price);
+        let is_valid = levels <= LADDER_LEVELS_MAX
+            && prices.is_sorted_by(|a, b| a < b)
+            && ladder.first_id.0.checked_add(LADDER_LEVELS_MAX as u64).is_some();
+        check(is_valid, Reject::SettingOutOfRange)?;
+        let old = self.ladder_of(account, ladder.market)?;
+        let (kept, changes) = plan(ladder, &old);
+        out.events.push((account, Event::Quoted { kept, changes: changes.len() as u16 }));
+        for change in &changes {
+            if !self.spend_work() {
+                break;
+            }
+            self.make_way(account, change, out);
+            if let Err(reason) = self.change_order(account, change, out) {
+                self.reject(account, change, reason, out);
+                if let (&Op::Place { order, .. }, None) = (change, self.action) {
+                    out.events.push((account, Event::Declined { order, extras: None, reason }));
+                }
+            }
+            self.return_vacated();
+        }
+        Ok(())
+    }
+
+    fn change_order(
+        &mut self,
+        account: AccountId,
+        op: &Op,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        match op {
+            Op::Place { order, extras } => self.place(account, order, extras, out),
+            Op::Replace { order, price, lots } => self.replace(account, order, *price, *lots, out),
+            Op::Cancel(order) => {
+                self.cancel(account, order, out);
+                Ok(())
+            }
+            _ => unreachable!("a plan has nothing else"),
+        }
+    }
+
+    /// An account's post-only quotes in a market, oldest first.
+    fn ladder_of(&mut self, account: AccountId, market: MarketId) -> Result<Vec<Resting>, Reject> {
+        let cancelled = self.dooms.get(&(account, market)).map_or(OrderId(0), |it| it.through);
+        let last = self.find_stake(account, market).and_then(|it| self.stakes.orders(it).last());
+        let slots = std::iter::successors(last, |&slot| self.books.previous_in_group(slot));
+        let orders = slots.map(|slot| self.books.get(slot)).take_while(|it| it.id > cancelled);
+        let mut orders: Vec<_> = orders.take(QUOTE_LOOKS + 1).collect();
+        let cost = orders.len() as u32 / STAKES_PER_OP;
+        _ = self.count_ops(account, cost);
+        (0..cost).for_each(|_| _ = self.spend_work());
+        check(orders.len() <= QUOTE_LOOKS, Reject::OpenOrderLimit)?;
+        orders.retain(|it| {
+            let is_quote = !it.flags.reduce_only() && !it.flags.waiting();
+            is_quote && it.flags.tif() == TimeInForce::PostOnly && self.doom_of(it).is_none()
+        });
+        orders.reverse();
+        Ok(orders)
+    }
+}
+
+/// Gives how many orders stay as they are, and the changes. Those that free margin come first.
+fn plan(ladder: &Ladder, old: &[Resting]) -> (u16, Vec<Op>) {
+    let sides = [(Side::Buy, &ladder.bids), (Side::Sell, &ladder.asks)];
+    let mut heirs = sides.map(|(_, levels)| vec![None; levels.len()]);
+    let (mut changes, mut taken) = (Vec::new(), Vec::new());
+    for order in old {
+        let rank = |price: Ticks| if order.side == Side::Buy { !price.0 } else { price.0 };
+        let levels = sides[order.side as usize].1;
+        let at = levels.binary_search_by_key(&rank(order.price), |level| rank(level.price));
+        match at.map(|at| &mut heirs[order.side as usize][at]) {
+            Ok(heir @ None) => {
+                *heir = Some(order);
+                taken.push(order.client_id);
+            }
+            _ => changes.push(Op::cancel(order.client_id)),
+        }
+    }
+    taken.sort_unstable();
+    let ids = (ladder.first_id.0..).map(ClientOrderId);
+    let mut ids = ids.filter(|id| taken.binary_search(id).is_err());
+    let (mut kept, mut additions) = (0, Vec::new());
+    for ((side, levels), heirs) in sides.into_iter().zip(heirs) {
+        for (&Level { price, lots }, heir) in levels.iter().zip(heirs) {
+            match heir {
+                Some(order) if order.lots == lots => kept += 1,
+                Some(order) => {
+                    let list = if lots < order.lots { &mut changes } else { &mut additions };
+                    list.push(Op::Replace { order: OrderRef::Id(order.client_id), price, lots });
+                }
+                None => {
+                    let client_id = ids.next().expect("the first id leaves room");
+                    let (market, tif) = (ladder.market, TimeInForce::PostOnly);
+                    let order =
+                        Order { client_id, market, side, price, lots, tif, reduce_only: false };
+                    additions.push(Op::place(order));
+                }
+            }
+        }
+    }
+    changes.append(&mut additions);
+    (kept, changes)
+}

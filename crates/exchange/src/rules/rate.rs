@@ -1,0 +1,71 @@
+//! An account's own share of a block, and of the books.
+
+use crate::Engine;
+use crate::limits::{STAKES_PER_OP, check};
+use crate::state::ALL_MARKETS;
+use kestrel_types::*;
+
+impl Engine {
+    /// Counts an operation towards the account's rate limit.
+    #[inline]
+    pub fn count_op(&mut self, account: AccountId) -> Result<(), Reject> {
+        self.count_ops(account, 1)
+    }
+
+    /// Counts something that takes as long as several. It may pass the limit, but not start there.
+    /// Programs pay gas instead.
+    #[inline]
+    pub(super) fn count_ops(&mut self, id: AccountId, count: u32) -> Result<(), Reject> {
+        let is_within = self.has_ops_left(id);
+        self.note_ops(id, count);
+        check(is_within, Reject::RateLimit)
+    }
+
+    #[inline(always)]
+    pub(super) fn has_ops_left(&self, id: AccountId) -> bool {
+        self.ops_of(id) < self.venue.limits.ops_per_block_max
+            || self.action.is_some()
+            || self.ops_of(id) < self.limits_of(id).ops_per_block_max
+    }
+
+    #[inline(always)]
+    pub(super) fn note_ops(&mut self, id: AccountId, count: u32) {
+        if self.action.is_none() {
+            let ops = self.ops_of(id).saturating_add(count);
+            let account = &mut self.accounts[id.0 as usize];
+            (account.ops, account.ops_stamp) = (ops, self.block.stamp);
+        }
+    }
+
+    #[inline]
+    pub(super) fn ops_of(&self, account: AccountId) -> u32 {
+        let account = &self.accounts[account.0 as usize];
+        if account.ops_stamp == self.block.stamp { account.ops } else { 0 }
+    }
+
+    /// What a look at all of an account's stakes counts for.
+    pub(super) fn ops_to_walk(&self, account: AccountId) -> u32 {
+        self.stake_count(account) as u32 / STAKES_PER_OP
+    }
+
+    /// Counts an operation that may lead to such a look.
+    pub fn count_walk(&mut self, account: AccountId) -> Result<(), Reject> {
+        self.count_ops(account, 1 + self.ops_to_walk(account))
+    }
+
+    #[inline]
+    pub(super) fn has_room_for_order(&self, account: AccountId) -> bool {
+        let open = self.accounts[account.0 as usize].open_orders;
+        open < self.venue.limits.open_orders_max || open < self.limits_of(account).open_orders_max
+    }
+
+    #[cold]
+    pub(crate) fn limits_of(&self, account: AccountId) -> AccountLimits {
+        let own = self.own_limits.get(&(account, ALL_MARKETS)).copied().unwrap_or_default();
+        let Limits { open_orders_max, ops_per_block_max, .. } = self.venue.limits;
+        AccountLimits {
+            open_orders_max: open_orders_max.max(own.open_orders_max),
+            ops_per_block_max: ops_per_block_max.max(own.ops_per_block_max),
+        }
+    }
+}

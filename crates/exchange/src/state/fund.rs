@@ -1,0 +1,66 @@
+//! What the waterfall keeps between its runs: of the insurance fund, and of each market.
+
+use super::{Engine, Pool, Standing};
+use crate::limits::POSITION_VALUE_DEFAULT;
+use kestrel_types::*;
+use serde::{Deserialize, Serialize};
+
+/// The default has no record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fund {
+    /// It is opened at the first takeover, so that an upgrade changes nobody's account numbers.
+    pub account: Option<AccountId>,
+    /// What earlier moves have left unpaid. Nobody is deleveraged for it.
+    pub old_debt: Atoms,
+    /// Whether the last run left work for want of budget.
+    pub is_behind: bool,
+}
+
+/// A market's part. It is the default under the frozen rules, and is then not stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Risk {
+    /// The last mark that was fresh when the waterfall ran.
+    pub last_fresh: Ticks,
+    /// [`super::Market::long_worth`] when no bankruptcy last waited on a fresh mark.
+    pub cleared: i128,
+    /// The most that a position may be worth.
+    pub position_cap: Atoms,
+    /// Whether takers wait for the close.
+    pub holds_takers: bool,
+    /// If so, the last order id at the end of the last close. Later orders have yet to face takers.
+    pub exposed: OrderId,
+}
+
+impl Risk {
+    /// The cap of a market that was listed before there were any.
+    pub const UNCAPPED: Atoms = Atoms(i128::MAX);
+
+    pub fn at_listing(market: &super::Market) -> Self {
+        let (last_fresh, cleared) = (market.mark, market.long_worth());
+        Self {
+            last_fresh,
+            cleared,
+            position_cap: POSITION_VALUE_DEFAULT,
+            holds_takers: true,
+            exposed: OrderId(0),
+        }
+    }
+}
+
+impl Engine {
+    #[inline]
+    pub(crate) fn is_fund(&self, account: AccountId) -> bool {
+        self.venue.fund.account == Some(account)
+    }
+
+    /// The fund's positions, once it has an account.
+    pub(crate) fn fund_pool(&self) -> Option<Pool> {
+        self.venue.fund.account.map(Pool::Cross)
+    }
+
+    /// The fund's equity at the marks.
+    pub(crate) fn insurance(&self) -> Atoms {
+        let held = self.fund_pool().map_or(Standing::default(), |pool| self.standing(pool));
+        self.venue.insurance + held.equity
+    }
+}

@@ -1,0 +1,87 @@
+//! Isolated margin caps a loss.
+
+use crate::desk::*;
+use kestrel_types::*;
+
+const CROSS: i128 = 100_000;
+const TERMS: MarketTerms = MarketTerms { maker_fee: Ppm(1_000), taker_fee: Ppm(2_000), ..FREE };
+
+fn desk(rules: Rules) -> Desk {
+    let mut desk = Desk::new(TERMS, &[100], &[CROSS, RICH]).under(rules);
+    let isolate = Op::SetLeverage { market: MarketId(0), leverage: 20, mode: MarginMode::Isolated };
+    desk.apply(1, isolate);
+    desk
+}
+
+/// What account 1's cross pool has given.
+fn taken(desk: &Desk) -> i128 {
+    CROSS - desk.account(1).collateral.0
+}
+
+#[test]
+fn a_bid_that_is_hit_after_a_gap_takes_nothing_more() {
+    let taken = since_3(|rules| {
+        let mut desk = desk(rules);
+        desk.script("1 buy 1000@99");
+        let placed = taken(&desk);
+        desk.script("mark 0 80\n 2 sell 1000@80 ioc");
+        [placed, taken(&desk)]
+    });
+    assert_eq!(taken, [[5_000, 23_099], [5_100, 0]]);
+}
+
+#[test]
+fn a_resting_fill_need_only_leave_maintenance_margin() {
+    for (mark, held) in [(98, 1_000), (97, 1_000), (96, 0)] {
+        let mut desk = desk(Rules::NEWEST);
+        desk.script(&format!("1 buy 1000@99\n mark 0 {mark}\n 2 sell 1000@99 ioc"));
+        assert_eq!((desk.held(1), taken(&desk)), (held, if held > 0 { 5_100 } else { 0 }));
+    }
+}
+
+#[test]
+fn orders_through_the_mark_each_take_their_loss_when_they_are_placed_or_triggered() {
+    for trigger in ["", "stop=100"] {
+        let mut desk = desk(Rules::NEWEST);
+        desk.bulk((0..11).map(|id| (1, format!("buy 100@104 {trigger} #{id}"))));
+        desk.script("close\n 1 cancel #3\n 1 replace 100@103 #4");
+        assert_eq!(taken(&desk), 10 * (500 + 10 + 400) - 100);
+        desk.script("2 sell 1000@100 ioc");
+        assert_eq!((desk.held(1), taken(&desk)), (1_000, 9_000));
+    }
+}
+
+#[test]
+fn a_market_order_takes_what_its_fills_need_and_not_what_its_bound_could() {
+    let mut desk = desk(Rules::NEWEST);
+    desk.script("2 sell 10000@101\n 1 buy 10000@140 ioc");
+    assert_eq!((desk.held(1), taken(&desk)), (10_000, 50_000 + 10_000 + 2_020));
+}
+
+#[test]
+fn orders_that_are_cancelled_feed_no_losing_position() {
+    for topped_up in [false, true] {
+        let taken = since_3(|rules| {
+            let mut desk = desk(rules);
+            desk.script("2 sell 1000@100\n 1 buy 1000@100");
+            if topped_up {
+                desk.apply(1, Op::AdjustIsolated { market: MarketId(0), amount: Atoms(1).into() });
+            }
+            let before = taken(&desk);
+            for mark in (90..100).rev() {
+                desk.bulk([(1, "buy 1000@50".to_owned())].into_iter());
+                desk.script(&format!("mark 0 {mark}\n 1 cancel"));
+            }
+            taken(&desk) - before
+        });
+        // The takeover leaves it the atom that is less than a tick.
+        assert!(taken[0] > 9_000 && taken[1] == -i128::from(topped_up), "{taken:?}");
+    }
+}
+
+#[test]
+fn a_cancel_after_a_gap_leaves_the_fund_no_deficit() {
+    let mut desk = desk(Rules::NEWEST);
+    desk.script("2 sell 1000@100\n 1 buy 1000@100\n 1 buy 2000@50\n mark 0 92\n 1 cancel");
+    assert_eq!(desk.account(1).positions[0].isolated, Some(Atoms(8_000 + 1_840)));
+}

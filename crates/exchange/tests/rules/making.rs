@@ -1,0 +1,157 @@
+//! Mass quotes and maker protection: `docs/makers.md`.
+
+use crate::desk::*;
+use kestrel_types::*;
+
+/// Levels are `(lots, price)`.
+fn ladder(bids: &[(u64, u32)], asks: &[(u64, u32)]) -> Op {
+    let level = |&(lots, price): &(u64, u32)| Level { price: Ticks(price), lots: Lots(lots) };
+    let [bids, asks] = [bids, asks].map(|it| it.iter().map(level).collect());
+    Op::Quote(Ladder { market: MarketId(0), first_id: ClientOrderId(100), bids, asks }.into())
+}
+
+#[test]
+fn a_ladder_changes_only_what_differs_and_the_rest_keeps_its_place() {
+    let mut desk = Desk::new(FREE, &[100], &[RICH; 3]);
+    desk.apply(1, ladder(&[(5, 99), (5, 98), (5, 97)], &[(5, 101), (5, 102)]));
+    desk.script("2 buy 5@98\n 2 buy 5@97 #1\n 1 buy 1@90 #7");
+    assert_eq!(
+        desk.apply(1, ladder(&[(5, 98), (6, 97), (5, 96)], &[(5, 99), (4, 101)])),
+        "1 Quoted { kept: 1, changes: 6 }, 1 cancelled 5, 1 cancelled 5, 1 replaced 4, \
+         1 replaced 9, 1 placed 10, 1 placed 11"
+    );
+    let events = desk.out.events.iter().map(|it| it.1.clone()).chain([Event::Done]).collect();
+    let head = UpdateHead { account: AccountId(1), seq: UpdateSeq(1), answer: None };
+    assert!(Update { head, events }.per_op().map(<[_]>::len).eq([7, 1]));
+    desk.script("3 sell 15@97 ioc");
+    let makers = desk.out.events.iter().map(|it| it.0.0).filter(|it| *it != 3);
+    assert!(makers.eq([1, 2, 2]));
+    desk.apply(1, ladder(&[], &[]));
+    assert_eq!(desk.account(1).open_orders, 1);
+}
+
+#[test]
+fn a_ladder_never_trades_and_a_malformed_one_changes_nothing() {
+    let mut desk = Desk::new(FREE, &[100], &[100, RICH]);
+    desk.script("2 sell 1@100");
+    let told = desk.apply(1, ladder(&[(1, 100), (20, 99), (1, 98)], &[]));
+    assert!(
+        told.contains("WouldCross") && told.contains("placed 2") && told.contains("MarginShort")
+    );
+    let too_many: Vec<_> = (0..501).map(|at| (1, 200 + at)).collect();
+    for bad in
+        [ladder(&[(1, 98), (1, 99)], &[]), ladder(&[(1, 99)], &[(1, 99)]), ladder(&[], &too_many)]
+    {
+        assert_eq!(desk.apply(1, bad), "1 SettingOutOfRange");
+    }
+    assert!(desk.apply(1, ladder(&[(20, 97)], &[])).ends_with("1 cancelled 20, 1 placed 3"));
+}
+
+fn protect(market: Option<u16>, size: Option<i128>, net: Option<i128>, freeze: Option<u64>) -> Op {
+    let (size, net, freeze) = (size.map(Atoms), net.map(Atoms), freeze.map(Millis));
+    let protection = Some(Protection { window: Millis(1_000), size, net, freeze }.into());
+    Op::Protect { market: market.map(MarketId), protection }
+}
+
+/// Account 1 quotes 10 lots at four prices a side, in two markets. Account 2 bids behind it.
+fn quoting(protection: Op) -> Desk {
+    let mut desk = Desk::new(FREE, &[100, 100], &[RICH; 3]);
+    assert_eq!(desk.apply(1, protection), "1 Done");
+    for (market, at) in (0..2).flat_map(|market| (1..5).map(move |at| (market, at))) {
+        desk.script(&format!("1 buy 10@{} m{market} #1{market}{at}", 100 - at));
+        desk.script(&format!("1 sell 10@{} m{market} #2{market}{at}", 100 + at));
+    }
+    desk.script("2 buy 100@90\n 1 sell 5@80 stop=85 #9");
+    desk
+}
+
+#[test]
+fn a_sweep_stops_filling_a_protected_maker_within_the_match() {
+    for tif in ["ioc", "fok"] {
+        for (market, left) in [(Some(0), 9), (None, 1)] {
+            let mut desk = quoting(protect(market, Some(2_000), None, Some(500)));
+            desk.script(&format!("3 sell 60@90 {tif}\n close"));
+            assert_eq!([1, 2].map(|it| desk.held(it)), [20, 40]);
+            assert_eq!(desk.account(1).open_orders, left);
+            desk.script("1 buy 1@95 => 1 Frozen\n 1 sell 1@105 reduce\n 1 sell 1@90 ioc #1");
+            desk.close(400);
+            desk.script("1 buy 1@95 #1");
+        }
+    }
+}
+
+#[test]
+fn fills_add_up_only_within_their_window_and_net_each_other_out() {
+    let mut desk = quoting(protect(None, None, Some(1_500), None));
+    desk.script("3 sell 10@90 ioc\n 3 buy 10@110 ioc\n 3 sell 10@90 ioc m1");
+    desk.close(1_000);
+    desk.script("3 sell 10@90 ioc\n 1 buy 1@80 #3");
+    assert!(
+        desk.apply(3, op("sell 5@90 ioc m1")).ends_with("1 Frozen { market: None, until: None }")
+    );
+    desk.close(4_000);
+    desk.script("1 buy 1@80 #4 => 1 Frozen");
+    desk.apply(1, protect(None, None, Some(1_500), None));
+    desk.script("1 buy 1@80 #4");
+}
+
+#[test]
+fn a_match_that_is_undone_freezes_nothing() {
+    let mut desk = quoting(protect(Some(0), Some(2_000), None, None));
+    desk.script("3 sell 130@90 fok => 3 CannotFill\n close\n 1 buy 1@80 #3");
+    desk.script("3 sell 19@90 ioc");
+    assert_eq!((desk.held(1), desk.account(1).open_orders), (19, 17));
+}
+
+#[test]
+fn a_bid_that_no_held_taker_could_have_hit_moves_no_funding() {
+    let rate = |each_block: &str| {
+        let mut desk = Desk::new(FREE, &[100], &[RICH]);
+        desk.admin(Admin::HoldTakers { market: MarketId(0), holds: true });
+        desk.admin(Admin::SetLimits(Limits {
+            funding_interval: Millis(1_000),
+            ..Limits::default()
+        }));
+        desk.script("1 buy 1000@104 post");
+        (0..10).for_each(|_| desk.script(each_block));
+        desk.exchange.markets()[0].funding_rate.0
+    };
+    assert_eq!(["close", "1 cancel\n 1 buy 1000@104 post\n close"].map(rate), [4_500, 0]);
+}
+
+#[test]
+fn quotes_that_protection_would_pull_first_move_no_funding() {
+    let rate = |protection: Op, filled: &str| {
+        let mut desk = Desk::new(FREE, &[100], &[RICH; 2]);
+        desk.admin(Admin::SetGuards(Guards { funding_depth: Atoms(10_000), ..Guards::default() }));
+        desk.admin(Admin::SetLimits(Limits {
+            funding_interval: Millis(1_000),
+            ..Limits::default()
+        }));
+        desk.close(900);
+        desk.apply(1, protection);
+        desk.bulk((0..200).map(|id| (1, format!("buy 1@104 #{id}"))));
+        desk.script(filled);
+        desk.close(100);
+        desk.exchange.markets()[0].funding_rate.0
+    };
+    let ample = || protect(Some(0), Some(10_000), None, None);
+    assert_eq!(rate(ample(), ""), 2_500);
+    assert_eq!(rate(ample(), "2 sell 1@104 ioc"), 0);
+    assert_eq!(rate(protect(Some(0), Some(1), None, None), ""), 0);
+    assert_eq!(rate(protect(None, None, Some(9_900), None), ""), 0);
+}
+
+#[test]
+fn repeated_cancel_alls_leave_nothing_more_to_record_and_miss_no_new_order() {
+    let mut desk = Desk::new(FREE, &[100; 64], &[RICH; 2]);
+    desk.bulk((0..64).map(|market| (1, format!("buy 1@90 m{market} #{market}"))));
+    desk.bulk((0..50_000).map(|id| (2, format!("buy 1@50 #{id}"))));
+    desk.admin(Admin::SetLimits(Limits { ops_per_block_max: 100, ..Limits::default() }));
+    desk.script("2 cancel-all\n 1 cancel-all\n 1 cancel-all\n 1 buy 1@91 #99\n 1 cancel-all");
+    desk.script(
+        "1 cancel-all\n 1 cancel-all\n 1 buy 1@91 #98 => 1 RateLimit\n 1 cancel-all => 1 Done",
+    );
+    desk.close(100);
+    assert_eq!(desk.account(1).open_orders, 0);
+}

@@ -1,0 +1,164 @@
+//! The fund's takeovers and sales, and the waterfall's bounds on work.
+
+use crate::desk::*;
+use kestrel_types::*;
+
+const FUND: i128 = 1_000_000_000;
+
+/// Account 1 is long 100,000 lots at 20 times against account 2, and the mark slides by 1% at a time.
+/// Account 3 bids half a percent under each new mark. Gives the fund's gain at each.
+fn slide(rules: Rules, depth: u32) -> (Vec<i128>, Desk) {
+    let mut desk = Desk::new(FREE, &[10_000], &[50_000_000, RICH, RICH]).under(rules);
+    desk.admin(Admin::FundInsurance(Atoms(FUND)));
+    desk.script("2 sell 100000@10000\n 1 buy 100000@10000");
+    let step = |mark: u32| {
+        desk.script(&format!("3 cancel-all\n 3 buy {depth}@{}\n mark 0 {mark}\n close", mark - 50));
+        desk.exchange.venue().insurance.0 - FUND
+    };
+    ([9_900, 9_800, 9_700, 9_600, 9_500, 9_400].map(step).into(), desk)
+}
+
+#[test]
+fn a_failing_account_is_taken_over_at_its_first_failing_mark_at_no_cost_to_the_fund() {
+    let [third, newest] = since_3(|rules| slide(rules, 100).0);
+    assert!(third[..5] == [0; 5] && third[5] < -9_000_000, "{third:?}");
+    // It has 1% left at 9,600, which the fund gets less what the first two bids took.
+    assert_eq!(newest[..4], [0, 0, 0, 9_990_000]);
+    let (gains, desk) = slide(Rules::NEWEST, 100_000);
+    assert_eq!((gains, desk.exchange.fund().account), (vec![0; 6], None));
+}
+
+#[test]
+fn a_halted_position_does_not_let_a_pool_ride_a_slide_past_deep_bids() {
+    let [third, newest] = since_3(|rules| {
+        let mut desk = Desk::new(FREE, &[100, 100], &[101_000, RICH, RICH]).under(rules);
+        desk.admin(Admin::FundInsurance(Atoms(FUND)));
+        desk.script(
+            "2 sell 10000@100\n 1 buy 10000@100\n 2 sell 10000@100 m1\n 1 buy 10000@100 m1",
+        );
+        desk.set_status(1, MarketStatus::Halted);
+        for mark in (70..100).rev() {
+            desk.script(&format!("3 cancel-all\n 3 buy 10000@{mark}\n mark 0 {mark}\n close"));
+        }
+        desk.set_status(1, MarketStatus::Open);
+        desk.script("mark 1 100\n close");
+        (desk.account(1).equity.0, desk.exchange.venue().insurance.0 - FUND)
+    });
+    assert_eq!([third, newest], [(0, -199_000), (31_000, 0)]);
+}
+
+/// The fund has taken 100 lots of this side at the mark of 10,000, and has this much equity.
+fn fund_holding(side: Side, equity: i128) -> Desk {
+    let (start, [own, other]) =
+        if side == Side::Buy { (11_000, ["buy", "sell"]) } else { (9_000, ["sell", "buy"]) };
+    let mut desk = Desk::new(FREE, &[start], &[60_000, RICH, RICH]);
+    desk.admin(Admin::FundInsurance(Atoms(40_000 + equity)));
+    desk.script(&format!("2 {other} 100@{start}\n 1 {own} 100@{start}\n mark 0 10000\n close"));
+    assert_eq!(desk.exchange.venue().insurance.0, equity);
+    desk
+}
+
+#[test]
+fn the_fund_sells_within_half_the_backstop_and_within_its_equity() {
+    let cases = [
+        (Side::Buy, FUND, "buy", [9_899, 9_900]),
+        (Side::Sell, FUND, "sell", [10_100, 10_099]),
+        (Side::Buy, 799, "buy", [9_992, 9_993]),
+        (Side::Buy, 0, "buy", [9_999, 10_000]),
+    ];
+    for (side, equity, verb, [too_far, within]) in cases {
+        let mut desk = fund_holding(side, equity);
+        desk.script(&format!(
+            "3 {verb} 60@{too_far} #1\n close =>
+             3 {verb} 100@{within} #2\n close => 3 Maker 100@{within}, 4 Liquidated 100@{within}"
+        ));
+        assert!(desk.exchange.venue().insurance >= Atoms::ZERO);
+    }
+}
+
+#[test]
+fn the_fund_pays_funding_and_nobody_liquidates_it() {
+    let mut desk = fund_holding(Side::Buy, 10_000);
+    desk.step(|it, out| {
+        let outcome = it.liquidate(AccountId(3), AccountId(4), MarketId(0), 10, out);
+        assert_eq!(outcome.unwrap().0, Err(Reject::NotLiquidatable));
+    });
+    assert_eq!(desk.exchange.venue().liquidations_pending, 0);
+
+    let mut desk = fund_holding(Side::Sell, 10_000);
+    desk.admin(Admin::SetLimits(Limits { funding_interval: Millis(1_000), ..Limits::default() }));
+    desk.script("3 buy 1@10080");
+    (0..9).for_each(|_| drop(desk.close(100)));
+    assert_eq!(desk.worth()[3] - 10_000, RICH + 100_000 - desk.worth()[1]);
+    assert!(desk.worth()[3] > 10_000);
+}
+
+#[test]
+fn a_position_in_a_settled_market_needs_no_margin() {
+    let mut desk = Desk::new(FREE, &[100, 100], &[5_050, RICH]);
+    desk.script("2 sell 1000@100\n 1 buy 1000@100\n 2 sell 10@100 m1\n 1 buy 10@100 m1");
+    desk.admin(Admin::SettleMarket { market: MarketId(0), price: Ticks(96) });
+    desk.script("close => 1 Settled 1000@96, 2 Settled 1000@96");
+}
+
+const MARKETS: u16 = 1_000;
+/// Each costs 1,001, so a block deals with 50.
+const WIDE: u32 = 75;
+
+/// Accounts from 2 have a setting in every market, and are long 10 in the first against account 1.
+fn wide_crowd() -> Desk {
+    let deposits = [vec![RICH], vec![50; WIDE as usize]].concat();
+    let mut desk = Desk::new(FREE, &[100; MARKETS as usize], &deposits);
+    desk.script(&format!("1 sell {}@100", 10 * WIDE));
+    desk.bulk((2..2 + WIDE).map(|id| (id, "buy 10@100".into())));
+    desk.step(|it, out| {
+        for (id, market) in (2..2 + WIDE).flat_map(|id| (0..MARKETS).map(move |it| (id, it))) {
+            let (market, mode) = (MarketId(market), MarginMode::Cross);
+            it.apply(AccountId(id), &Op::SetLeverage { market, leverage: 20, mode }, out);
+        }
+    });
+    desk.script("close");
+    desk
+}
+
+#[test]
+fn work_that_is_carried_over_holds_back_withdrawals_and_nothing_else() {
+    for mark in [96, 90] {
+        let (mut desk, withdraw) = (wide_crowd(), Op::Withdraw(Atoms(1).into()));
+        desk.script(&format!("mark 0 {mark}"));
+        assert_eq!((desk.positions(51), desk.positions(52)), (vec![], vec![10]));
+        desk.script("close\n 1 buy 1@10 m1 => 1 placed 77");
+        assert_eq!(desk.exchange.venue().liquidations_pending, WIDE - 50);
+        assert_eq!(desk.apply(1, withdraw.clone()), "1 LiquidationsPending");
+        assert_eq!(desk.admin(Admin::WithdrawFees(Atoms(1))), "0 LiquidationsPending");
+        desk.script("close");
+        assert_eq!(desk.apply(1, withdraw), "1 Done, 1 Withdrawal -1");
+        let venue = desk.exchange.venue();
+        assert_eq!((venue.liquidations_pending, venue.debt()), (0, Atoms::ZERO));
+    }
+}
+
+#[test]
+fn work_that_is_carried_over_goes_on_after_the_next_request_also_on_a_replica_that_has_just_loaded()
+{
+    let mut desk = wide_crowd();
+    desk.script("mark 0 96\n close");
+    let (mut loaded, mut records) = (Desk::new(FREE, &[], &[]), Vec::new());
+    desk.exchange.dump(&mut |key, value| records.push((key.to_vec(), value.to_vec())));
+    loaded.exchange.load_records(records.iter().map(|it| (&it.0[..], Some(&it.1[..])))).unwrap();
+    for mut desk in [desk, loaded] {
+        desk.step(|it, out| it.answer_moves(out));
+        assert_eq!((desk.out.trades.len(), desk.exchange.fund().is_behind), (25, false));
+    }
+}
+
+#[test]
+fn a_bankrupt_that_waits_its_turn_can_neither_trade_nor_be_sold_by_a_program() {
+    let mut desk = wide_crowd();
+    desk.script("mark 0 90\n 1 buy 10@90");
+    assert!(desk.apply(WIDE, op("sell 10@90 ioc reduce")).ends_with("removed 10 MarginShort"));
+    desk.step(|it, out| {
+        let outcome = it.liquidate(AccountId(1), AccountId(WIDE), MarketId(0), 10, out);
+        assert_eq!(outcome.unwrap().0, Err(Reject::NotLiquidatable));
+    });
+}

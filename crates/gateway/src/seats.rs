@@ -1,0 +1,168 @@
+//! Which HTTP connections may stay.
+//!
+//! When there are too many, or their unfinished requests take too much memory, the one that has
+//! been at its request or idle for longest gives way. So holding connections keeps nobody out.
+
+use futures_util::task::AtomicWaker;
+use parking_lot::Mutex;
+use slotmap::{DefaultKey, SlotMap};
+use std::task::{Context, Poll};
+use std::{io, pin::Pin, sync::Arc, time::Duration};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, Sleep, sleep};
+
+/// A connection on which no byte moves for this long is closed. It is above the longest that a
+/// request waits for its answer, and the silence allowed on a WebSocket.
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(150);
+/// What all requests without an answer may take, beyond [`SMALL_BYTES`] each.
+const UNANSWERED_BYTES_MAX: usize = 16 << 20;
+const SMALL_BYTES: usize = 16 << 10;
+
+struct Seat {
+    /// When its request began, or else when it was last answered.
+    since: Instant,
+    unanswered_bytes: usize,
+    /// A WebSocket bounds its own memory, and gives way last.
+    is_socket: bool,
+    waker: Arc<AtomicWaker>,
+}
+
+impl Seat {
+    fn excess(&self) -> usize {
+        self.unanswered_bytes.saturating_sub(SMALL_BYTES)
+    }
+}
+
+#[derive(Default)]
+struct Room {
+    seats: SlotMap<DefaultKey, Seat>,
+    excess_bytes: usize,
+}
+
+impl Room {
+    fn clear(&mut self, key: DefaultKey) {
+        if let Some(seat) = self.seats.remove(key) {
+            self.excess_bytes -= seat.excess();
+            seat.waker.wake();
+        }
+    }
+
+    fn clear_oldest(&mut self, is_due: fn(&Seat) -> bool) {
+        let due = self.seats.iter().filter(|(_, seat)| is_due(seat));
+        if let Some((key, _)) = due.min_by_key(|(_, seat)| (seat.is_socket, seat.since)) {
+            self.clear(key);
+        }
+    }
+
+    fn change(&mut self, key: DefaultKey, change: impl FnOnce(&mut Seat)) {
+        let Some(seat) = self.seats.get_mut(key) else { return };
+        self.excess_bytes -= seat.excess();
+        change(seat);
+        self.excess_bytes += seat.excess();
+        while self.excess_bytes > UNANSWERED_BYTES_MAX {
+            self.clear_oldest(|seat| seat.excess() > 0);
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Seats(Arc<Mutex<Room>>);
+
+impl Seats {
+    pub fn seat(&self, tcp: TcpStream, seats_max: usize) -> Seated {
+        let (mut room, since, waker) =
+            (self.0.lock(), Instant::now(), Arc::<AtomicWaker>::default());
+        if room.seats.len() >= seats_max {
+            room.clear_oldest(|_| true);
+        }
+        let seat = Seat { since, unanswered_bytes: 0, is_socket: false, waker: waker.clone() };
+        let place = Place(self.clone(), room.seats.insert(seat));
+        Seated { tcp, place, waker, moved_at: since, timer: Box::pin(sleep(IDLE_TIMEOUT)) }
+    }
+}
+
+/// Names one connection's seat.
+#[derive(Clone)]
+pub(crate) struct Place(Seats, DefaultKey);
+
+impl Place {
+    pub fn keep_for_socket(&self) {
+        self.change(|seat| (seat.is_socket, seat.unanswered_bytes) = (true, 0));
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Seat)) {
+        self.0.0.lock().change(self.1, change);
+    }
+}
+
+/// A connection that fails once it has lost its seat, or has been idle too long.
+pub(crate) struct Seated {
+    tcp: TcpStream,
+    pub place: Place,
+    waker: Arc<AtomicWaker>,
+    moved_at: Instant,
+    timer: Pin<Box<Sleep>>,
+}
+
+impl Seated {
+    fn pass<T>(&mut self, cx: &mut Context, io: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
+        self.waker.register(cx.waker());
+        if !self.place.0.0.lock().seats.contains_key(self.place.1) {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        } else if io.is_ready() {
+            self.moved_at = Instant::now();
+            return io;
+        }
+        self.timer.as_mut().reset(self.moved_at + IDLE_TIMEOUT);
+        self.timer.as_mut().poll(cx).map(|()| Err(io::ErrorKind::TimedOut.into()))
+    }
+}
+
+impl Drop for Seated {
+    fn drop(&mut self) {
+        self.place.0.0.lock().clear(self.place.1);
+    }
+}
+
+impl AsyncRead for Seated {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let before = buffer.filled().len();
+        let read = Pin::new(&mut self.tcp).poll_read(cx, buffer);
+        if let count @ 1.. = buffer.filled().len() - before {
+            self.place.change(|seat| {
+                if seat.unanswered_bytes == 0 {
+                    seat.since = Instant::now();
+                }
+                seat.unanswered_bytes += if seat.is_socket { 0 } else { count };
+            });
+        }
+        self.pass(cx, read)
+    }
+}
+
+impl AsyncWrite for Seated {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let written = Pin::new(&mut self.tcp).poll_write(cx, bytes);
+        if written.is_ready() {
+            self.place.change(|seat| (seat.since, seat.unanswered_bytes) = (Instant::now(), 0));
+        }
+        self.pass(cx, written)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tcp).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tcp).poll_shutdown(cx)
+    }
+}

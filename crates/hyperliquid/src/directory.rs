@@ -1,0 +1,117 @@
+//! Which account an address stands for.
+//!
+//! Any account can add any address as a key, so the address alone does not say. A token does, and
+//! so does an account's own address, which no wallet has.
+
+use crate::Hex;
+use crate::error::{ApiError, Result, invalid};
+use crate::venue::{Venue, ask};
+use kestrel_types::*;
+use lru::LruCache;
+use parking_lot::Mutex;
+use sha3::{Digest, Keccak256};
+use std::num::NonZero;
+
+const KEYS_MAX: NonZero<usize> = NonZero::new(1 << 17).unwrap();
+const VENUE_BYTES: usize = 16;
+
+/// An account's own address on the venue whose cluster has this id. Clients sign it as their
+/// `vaultAddress`, which makes their actions void anywhere else.
+pub fn account_address(cluster: &[u8], account: AccountId) -> Hex<20> {
+    let venue = Keccak256::new().chain_update("Kestrel account").chain_update(cluster).finalize();
+    let mut address = [0; 20];
+    address[..VENUE_BYTES].copy_from_slice(&venue[..VENUE_BYTES]);
+    address[VENUE_BYTES..].copy_from_slice(&account.0.to_be_bytes());
+    Hex(address)
+}
+
+/// The keys that have been looked up, each under the account that was named for it, if any was.
+/// A key keeps its number for ever, and the engine checks revocation itself.
+pub struct Directory(Mutex<LruCache<(Option<AccountId>, PublicKey), KeyInfo>>);
+
+impl Default for Directory {
+    fn default() -> Self {
+        Self(Mutex::new(LruCache::new(KEYS_MAX)))
+    }
+}
+
+impl Directory {
+    pub fn known(&self, account: Option<AccountId>, key: PublicKey) -> Option<KeyInfo> {
+        self.0.lock().get(&(account, key)).copied()
+    }
+
+    /// Notes where an address has just acted without naming an account, or that it no longer can.
+    /// Until it has acted, another account may yet get the better claim.
+    pub fn set_home(&self, address: PublicKey, home: Option<KeyInfo>) {
+        let mut keys = self.0.lock();
+        _ = match home {
+            Some(key) => keys.put((None, address), key),
+            None => keys.pop(&(None, address)),
+        };
+    }
+}
+
+impl Venue {
+    pub fn address_of(&self, account: AccountId) -> Hex<20> {
+        account_address(&self.handle.config().id, account)
+    }
+
+    /// The account whose own address this is.
+    pub fn account_at(&self, address: Hex<20>) -> Option<AccountId> {
+        let account = AccountId(u32::from_be_bytes(*address.0.last_chunk()?));
+        (self.address_of(account) == address).then_some(account)
+    }
+
+    /// A key, live or revoked: an account's, or else that of the best claim to an address.
+    pub async fn key(&self, account: Option<AccountId>, key: PublicKey) -> Result<Option<KeyInfo>> {
+        if let Some(known) = self.directory.known(account, key) {
+            return Ok(Some(known));
+        }
+        let found = match self.holder(key, account.map(Among::Only)).await {
+            Err(error) if error.rejection() == Some(Reject::AlreadyInUse) => {
+                return invalid(
+                    "Several accounts have this address. Put your token into the base URL; \
+                     see `kestrel token`.",
+                );
+            }
+            found => found?.filter(|it| account.is_none_or(|account| it.account == account)),
+        };
+        if let (Some(_), Some(found)) = (account, found) {
+            self.directory.0.lock().put((account, key), found);
+        }
+        Ok(found)
+    }
+
+    /// The account that an address stands for, as far as `viewer` may know.
+    pub async fn account_shown_to(
+        &self,
+        viewer: Option<AccountId>,
+        address: Hex<20>,
+    ) -> Result<Option<AccountId>> {
+        if let Some(account) = self.account_at(address) {
+            return Ok(Some(account));
+        }
+        match self.holder(address.into(), Some(Among::ShownTo(viewer))).await {
+            Err(error) if error.rejection() == Some(Reject::AlreadyInUse) => Err(ApiError::Hidden),
+            found => Ok(found?.map(|key| key.account)),
+        }
+    }
+
+    /// Under earlier rules an address has one account, which this gives whatever `among` says.
+    async fn holder(&self, key: PublicKey, among: Option<Among>) -> Result<Option<KeyInfo>> {
+        let query = match among {
+            Some(among) if self.rules().await?.shares_addresses() => Query::Holder { key, among },
+            _ => Query::Key { account: None, key },
+        };
+        match ask!(self, query, Reply::Key(it) => it) {
+            Err(error) if error.rejection() == Some(Reject::UnknownKey) => Ok(None),
+            found => Ok(Some(found?.1)),
+        }
+    }
+}
+
+impl From<Hex<20>> for PublicKey {
+    fn from(address: Hex<20>) -> Self {
+        Self::Address(address.0)
+    }
+}

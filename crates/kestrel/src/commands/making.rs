@@ -1,0 +1,151 @@
+//! A market maker's commands.
+
+use super::trade::{ToOp, With, parse_size, send};
+use super::*;
+use crate::output::{facts, money, or_dash, table};
+
+#[derive(clap::Subcommand)]
+pub enum MakingCommand {
+    /// Make these your post-only orders in a market. Those that are unchanged keep their place
+    ///
+    /// For example: kestrel quote BTC --bid 0.5@64990 --bid 1@64980 --ask 0.5@65010
+    Quote(With<QuoteArgs>),
+    /// Have your quotes pulled and frozen once too much of them fills. Setting it ends a freeze
+    ///
+    /// For example: kestrel protect BTC --size 500000 --net 200000 --window-ms 1000
+    Protect(With<ProtectArgs>),
+    /// Stay connected, and have your quotes pulled when this command ends or is cut off
+    CancelOnDisconnect {
+        /// Only in these markets
+        markets: Vec<String>,
+        /// The longest that the venue waits for a sign of life
+        #[arg(long, value_name = "MS", default_value = "3000")]
+        within_ms: Millis,
+        #[command(flatten)]
+        common: Plain,
+    },
+    /// Show an account's limits and protections, and the markets that hold takers
+    Maker {
+        /// The account [default: the key's]
+        account: Option<AccountId>,
+        #[command(flatten)]
+        common: Plain,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct QuoteArgs {
+    /// A market's name or number
+    market: String,
+    /// A bid. May be repeated
+    #[arg(long, value_name = "SIZE@PRICE")]
+    bid: Vec<String>,
+    /// An ask. May be repeated
+    #[arg(long, value_name = "SIZE@PRICE")]
+    ask: Vec<String>,
+    /// The first id for new orders [default: from the time]
+    #[arg(long)]
+    first_id: Option<ClientOrderId>,
+}
+
+impl ToOp for QuoteArgs {
+    async fn to_op(&self, client: &Client, markets: &Markets) -> Result<Op> {
+        let market = markets.find(&self.market)?;
+        let level = |text: &String| {
+            let (size, price) = text.split_once('@').context("write a level as SIZE@PRICE")?;
+            anyhow::Ok(Level {
+                price: parse_price(market, price)?,
+                lots: parse_size(market, size)?,
+            })
+        };
+        let mut bids = self.bid.iter().map(level).collect::<Result<Vec<_>>>()?;
+        let mut asks = self.ask.iter().map(level).collect::<Result<Vec<_>>>()?;
+        bids.sort_by_key(|it| std::cmp::Reverse(it.price));
+        asks.sort_by_key(|it| it.price);
+        anyhow::ensure!(
+            bids.iter().rev().chain(&asks).is_sorted_by(|a, b| a.price < b.price),
+            "each price may come once, and every bid must be below every ask"
+        );
+        let first_id = self.first_id.unwrap_or(ClientOrderId(client.venue_time().0 * 1_000));
+        Ok(Op::Quote(Ladder { market: market.id, first_id, bids, asks }.into()))
+    }
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("limit").required(true).multiple(true))]
+pub struct ProtectArgs {
+    /// A market's name or number [default: all of them together]
+    market: Option<String>,
+    /// The most money's worth that may be bought and sold, at the mark
+    #[arg(long, value_parser = parse_money, group = "limit")]
+    size: Option<Atoms>,
+    /// The most that may be bought less sold, or sold less bought
+    #[arg(long, value_parser = parse_money, group = "limit")]
+    net: Option<Atoms>,
+    /// How long fills add up, from the first
+    #[arg(long, value_name = "MS", default_value = "1000")]
+    window_ms: Millis,
+    /// How long new quotes are then refused [default: until this is run again]
+    #[arg(long, value_name = "MS")]
+    freeze_ms: Option<Millis>,
+    /// End the protection
+    #[arg(long, group = "limit", conflicts_with_all = ["size", "net", "freeze_ms"])]
+    off: bool,
+}
+
+impl ToOp for ProtectArgs {
+    async fn to_op(&self, _: &Client, markets: &Markets) -> Result<Op> {
+        let Self { size, net, window_ms: window, freeze_ms: freeze, .. } = *self;
+        let protection = (!self.off).then(|| Protection { window, size, net, freeze }.into());
+        Ok(Op::Protect { market: markets.find_id(self.market.as_deref())?, protection })
+    }
+}
+
+pub async fn run(command: MakingCommand) -> Result<()> {
+    match command {
+        MakingCommand::Quote(it) => send(it).await,
+        MakingCommand::Protect(it) => send(it).await,
+        MakingCommand::CancelOnDisconnect { markets: names, within_ms: within, common } => {
+            let client = Sender::trader(&common.connect).await?.client;
+            let all = Markets::load(&client).await?;
+            let markets = names.iter().map(|it| Ok(all.find(it)?.id)).collect::<Result<_>>()?;
+            let ack = client.cancel_on_disconnect(Some(Lease { within, markets })).await?;
+            common
+                .output
+                .print(&ack.head, || "armed; end this command to pull the quotes".into())?;
+            std::future::pending().await
+        }
+        MakingCommand::Maker { account, common } => {
+            let client = common.connect.connect().await?;
+            let account = account_or_own(account, &client)?;
+            let info = ask!(client, Query::Maker(account), Reply::Maker(it) => it);
+            let markets = Markets::load(&client).await?;
+            common.output.print(&info, || maker_text(&info, &markets))
+        }
+    }
+}
+
+fn maker_text(info: &MakerInfo, markets: &Markets) -> String {
+    let holding: Vec<_> = info.holding.iter().map(|it| markets.name(*it)).collect();
+    let limits = facts([
+        ("open orders", info.limits.open_orders_max.to_string()),
+        ("ops per block", info.limits.ops_per_block_max.to_string()),
+        ("takers held in", or_dash((!holding.is_empty()).then(|| holding.join(" ")))),
+    ]);
+    let rows = info.protections.iter().map(|(market, it, is_frozen)| {
+        [
+            market.map_or("all".into(), |it| markets.name(it)),
+            or_dash(it.size.map(money)),
+            or_dash(it.net.map(money)),
+            it.window.to_string(),
+            or_dash(it.freeze),
+            if *is_frozen { "frozen" } else { "quoting" }.into(),
+        ]
+    });
+    let header = ["protected", "size", "net", "window ms", "freeze ms", "now"];
+    if info.protections.is_empty() {
+        limits
+    } else {
+        format!("{limits}\n\n{}", table(header, rows))
+    }
+}

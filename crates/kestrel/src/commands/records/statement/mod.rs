@@ -1,0 +1,184 @@
+//! `kestrel statement`: an account's day, as lines that lead from one equity to the next.
+
+mod days;
+mod holdings;
+mod sheet;
+
+use super::*;
+use crate::commands::ask;
+use days::Days;
+use holdings::{Holdings, Unsettled};
+use sheet::{Line, Printer};
+
+const NO_MARKS: &str = "that day is from before the records had marks and balances, which begin with \
+                        rules 3; `kestrel records show` lists what they have of it";
+
+#[derive(clap::Args)]
+pub struct StatementArgs {
+    /// The account [default: the key's]
+    account: Option<AccountId>,
+    /// The day in UTC, as 2027-01-31 [default: today, so far]
+    #[arg(long, value_parser = parse_day)]
+    day: Option<Millis>,
+    /// Print CSV
+    #[arg(long, conflicts_with = "json")]
+    csv: bool,
+    #[command(flatten)]
+    common: Plain,
+}
+
+/// Walks through one account's records in the order of their blocks.
+struct Walk<'a> {
+    client: &'a Client,
+    markets: &'a Markets,
+    account: AccountId,
+    holdings: Holdings,
+    past: Option<RecordPlace>,
+    /// Set if blocks since the last balance may be missing. The records are whole from this time on.
+    short: Option<Millis>,
+}
+
+impl Walk<'_> {
+    fn query(&self, kinds: RecordKinds) -> RecordsQuery {
+        RecordsQuery::new(Subject::Account(self.account), kinds)
+    }
+
+    /// Goes on to the last record before a block, and shows each to `each`.
+    async fn until(
+        &mut self,
+        end: BlockId,
+        mut each: impl FnMut(&Recorded) -> Result<()>,
+    ) -> Result<()> {
+        use RecordKind::*;
+        let kinds = RecordKinds::ALL.without(&[Receipt, Reference, Key, Action, Custody]);
+        loop {
+            let query = RecordsQuery { past: self.past, ..self.query(kinds) };
+            let page = page(self.client, &query).await?;
+            for record in &page.records {
+                if record.place.block >= end {
+                    return Ok(());
+                }
+                self.holdings.add(record, self.markets)?;
+                self.past = Some(record.place);
+                each(record)?;
+            }
+            if page.next.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// The nearest balance before or from a block on, and since when the records are whole.
+    async fn balance(
+        &self,
+        at: BlockId,
+        newest_first: bool,
+    ) -> Result<(Option<Recorded>, Option<Millis>)> {
+        let all = self.query(RecordKinds::of(&[RecordKind::Balance]));
+        let query =
+            RecordsQuery { past: Some(RecordPlace::before(at)), newest_first, limit: 1, ..all };
+        let mut page = page(self.client, &query).await?;
+        Ok((page.records.pop(), page.whole_since))
+    }
+
+    fn begin_at(&mut self, record: &Recorded, whole_since: Option<Millis>) {
+        if let Event::Balance(balance) = &record.event {
+            (self.holdings, self.past) = (Holdings::of(balance), Some(record.place));
+            self.short = whole_since.filter(|since| record.time < *since);
+        }
+    }
+
+    async fn unsettled(&self, end: BlockId) -> Result<Option<Unsettled>> {
+        self.holdings.unsettled(self.client, self.markets, end).await
+    }
+
+    /// Whether the records are whole from a day's first close, which repeats every listing.
+    async fn has_the_round_of(&self, day: Millis) -> Result<bool> {
+        let all = RecordsQuery::new(Subject::Market(MarketId(0)), RecordKinds::ALL);
+        let query = RecordsQuery { from: day, to: day + Millis(DAY_MS - 1), limit: 1, ..all };
+        let RecordsPage { records, whole_since, .. } = page(self.client, &query).await?;
+        Ok(records.first().is_some_and(|first| {
+            let is_listing = matches!(&first.event, Event::Marked(it) if it[0].spec.is_some());
+            is_listing && whole_since.is_none_or(|since| since <= first.time)
+        }))
+    }
+
+    /// Goes to a day's start, from the balance before it or from the account's opening. Where the
+    /// records do not reach that, it goes to the day's own balance. Gives the time reached.
+    async fn open(
+        &mut self,
+        day: Millis,
+        [start, end]: [BlockId; 2],
+    ) -> Result<(Millis, Unsettled)> {
+        let (before, whole_since) = self.balance(start, true).await?;
+        before.iter().for_each(|record| self.begin_at(record, whole_since));
+        if before.is_some() || whole_since.is_none() {
+            self.until(start, |_| Ok(())).await?;
+            if let Some(unsettled) = self.unsettled(start).await? {
+                return Ok((day, unsettled));
+            }
+        }
+        let Some(own) = self.balance(start, false).await?.0.filter(|it| it.place.block < end)
+        else {
+            ensure!(self.has_the_round_of(day).await?, NO_MARKS);
+            // That round passed the account by, so it was opened later.
+            (self.holdings, self.past, self.short) = Default::default();
+            return Ok((day, Unsettled::default()));
+        };
+        eprintln!(
+            "The statement begins at {}, with the first balance in the records.",
+            time_text(own.time)
+        );
+        self.begin_at(&own, whole_since);
+        Ok((own.time, self.unsettled(own.place.block.next()).await?.context(NO_MARKS)?))
+    }
+
+    /// Where blocks are missing, only the next balance can show that they moved none of its money.
+    async fn prove_whole(&mut self, end: BlockId) -> Result<()> {
+        let Some(since) = self.short else { return Ok(()) };
+        let next = self.balance(end, false).await?.0.with_context(|| {
+            format!(
+                "it may lack lines: some blocks before {} were never recorded",
+                time_text(since)
+            )
+        })?;
+        self.until(next.place.block.next(), |_| Ok(())).await
+    }
+}
+
+pub async fn run(args: StatementArgs) -> Result<()> {
+    let client = &args.common.connect.connect().await?;
+    let account = account_or_own(args.account, client)?;
+    let head = client.query(Query::StreamEnd(Stream::Account(account))).await?.0;
+    ensure!(ask!(client, Query::Rules, Reply::Rules(it) => it).keeps_ledger(), NO_MARKS);
+    let day = args.day.unwrap_or(Millis(head.time.0 / DAY_MS * DAY_MS));
+    ensure!(day <= head.time, "that day has yet to begin");
+    let (markets, last) = (&Markets::load(client).await?, day + Millis(DAY_MS - 1));
+
+    let market = markets.0.first().map(|it| Subject::Market(it.id));
+    let subjects = market.into_iter().chain([Subject::Account(account)]).collect();
+    let days = Days { client, subjects, head };
+    let [start, end] = [days.start_of(day).await?, days.start_of(last + Millis(1)).await?];
+    ensure!(
+        start <= end,
+        "wrong clocks ended that day before it began: see `kestrel records show`"
+    );
+
+    let (holdings, past, short) = Default::default();
+    let mut walk = Walk { client, markets, account, holdings, past, short };
+    let (from, opening) = walk.open(day, [start, end]).await?;
+    let mut printer =
+        Printer::new(&args, walk.holdings.collateral + opening.unrealised + opening.funding)?;
+    printer.add(Line::summary(from, "opening", Atoms::ZERO))?;
+    let each =
+        |record: &Recorded| Line::of(record, markets).map_or(Ok(()), |line| printer.add(line));
+    walk.until(end, each).await?;
+    let (to, closing) = (last.min(head.time), walk.unsettled(end).await?.context(NO_MARKS)?);
+    printer.add(Line::summary(to, "unrealised", closing.unrealised - opening.unrealised))?;
+    printer.add(Line::summary(to, "unpaid-funding", closing.funding - opening.funding))?;
+    let mut line = Line::summary(to, "closing", Atoms::ZERO);
+    line.block = (head.time <= last).then_some(head.id.number);
+    printer.add(line)?;
+    printer.finish(args.common.output)?;
+    walk.prove_whole(end).await
+}

@@ -1,0 +1,181 @@
+//! A statement's lines, as a table, CSV or JSON.
+
+use super::{StatementArgs, time_text};
+use crate::markets::Markets;
+use crate::output::{Output, describe_reason, money, table, word};
+use anyhow::Result;
+use kestrel_types::*;
+
+const COLUMNS: [&str; 9] =
+    ["time", "block", "kind", "market", "detail", "realised", "fee", "change", "equity"];
+/// A table is for the eye, and has only `detail` for these.
+const FILL_COLUMNS: [&str; 8] =
+    ["side", "size", "price", "role", "trade", "order_id", "client_id", "tag"];
+
+/// What only a fill's line has. The size and the price are decimals, as an order gives them.
+#[derive(Default, serde::Serialize)]
+struct Terms {
+    side: Option<Side>,
+    size: Option<String>,
+    price: Option<String>,
+    role: Option<FillKind>,
+    trade: Option<TradeSeq>,
+    order_id: Option<OrderId>,
+    client_id: Option<ClientOrderId>,
+    tag: Option<String>,
+}
+
+impl Terms {
+    fn of(fill: &Fill, markets: &Markets) -> Self {
+        Self {
+            side: Some(fill.side),
+            size: Some(markets.size(fill.market, fill.lots.0)),
+            price: Some(markets.price(fill.market, fill.price)),
+            role: Some(fill.kind),
+            trade: Some(fill.trade),
+            order_id: fill.order_id,
+            client_id: fill.client_id,
+            tag: fill.tag.map(OrderTag::to_hex),
+        }
+    }
+
+    fn cells(self) -> [String; 8] {
+        let numbers = [
+            self.trade.map(|it| it.0),
+            self.order_id.map(|it| it.0),
+            self.client_id.map(|it| it.0),
+        ];
+        let [trade, order_id, client_id] = numbers.map(|it| it.map(|it| it.to_string()));
+        let (side, role) = (self.side.map(word), self.role.map(word));
+        [side, self.size, self.price, role, trade, order_id, client_id, self.tag]
+            .map(Option::unwrap_or_default)
+    }
+}
+
+#[derive(Default, serde::Serialize)]
+pub struct Line {
+    time: Millis,
+    pub block: Option<BlockNumber>,
+    kind: String,
+    market: Option<String>,
+    detail: String,
+    realised: Option<Atoms>,
+    fee: Option<Atoms>,
+    change: Atoms,
+    /// The opening equity, plus every change so far.
+    equity: Atoms,
+    #[serde(flatten)]
+    terms: Terms,
+}
+
+impl Line {
+    pub fn summary(time: Millis, kind: &str, change: Atoms) -> Self {
+        Self { time, kind: kind.into(), change, ..Self::default() }
+    }
+
+    /// The line for a record that moves money.
+    pub fn of(record: &Recorded, markets: &Markets) -> Option<Self> {
+        use TransferReason::*;
+        let (kind, block) = (word(RecordKind::of(&record.event)?), Some(record.place.block.number));
+        let line = Self { time: record.time, block, kind, ..Self::default() };
+        Some(match record.event {
+            Event::Filled(ref fill) => {
+                let Fill { market, trade, side, price, lots, kind, fee, realised, .. } = **fill;
+                let (size, price) = (markets.size(market, lots.0), markets.price(market, price));
+                let detail =
+                    format!("{} {size} at {price}, {}, trade {trade}", word(side), word(kind));
+                let (market, change) = (Some(markets.name(market)), realised - fee);
+                let (realised, fee, terms) = (Some(realised), Some(fee), Terms::of(fill, markets));
+                Self { market, detail, realised, fee, change, terms, ..line }
+            }
+            Event::Transfer { ref amount, reason } => {
+                let (market, detail) = match reason {
+                    FundingPaid { market, rate, position } => {
+                        let rate = decimal::Scale::RATE.format(rate.0);
+                        (
+                            Some(market),
+                            format!("position {}, rate {rate}", markets.size(market, position.0)),
+                        )
+                    }
+                    Funding(market) | LiquidationFee(market) => (Some(market), String::new()),
+                    Program(_) | LiquidationReward(_) => (None, describe_reason(reason, markets)),
+                    _ => (None, String::new()),
+                };
+                Self { market: market.map(|it| markets.name(it)), detail, change: **amount, ..line }
+            }
+            _ => return None,
+        })
+    }
+
+    fn cells(self) -> [String; 9] {
+        let [realised, fee] = [self.realised, self.fee].map(|it| it.map(money).unwrap_or_default());
+        let (time, block) =
+            (time_text(self.time), self.block.map(|it| it.to_string()).unwrap_or_default());
+        let market = self.market.unwrap_or_default();
+        [
+            time,
+            block,
+            self.kind,
+            market,
+            self.detail,
+            realised,
+            fee,
+            money(self.change),
+            money(self.equity),
+        ]
+    }
+}
+
+/// A busy maker's day has millions of lines, so only a table waits for all of them.
+enum Sheet {
+    Table(Vec<[String; 9]>),
+    Csv(Box<csv::Writer<std::io::Stdout>>),
+    Json(Output),
+}
+
+pub struct Printer {
+    sheet: Sheet,
+    equity: Atoms,
+}
+
+impl Printer {
+    pub fn new(args: &StatementArgs, equity: Atoms) -> Result<Self> {
+        let sheet = if args.csv {
+            let mut writer = csv::Writer::from_writer(std::io::stdout());
+            writer.write_record(COLUMNS.iter().chain(&FILL_COLUMNS))?;
+            Sheet::Csv(writer.into())
+        } else if args.common.output.is_json() {
+            Sheet::Json(args.common.output)
+        } else {
+            Sheet::Table(Vec::new())
+        };
+        Ok(Self { sheet, equity })
+    }
+
+    pub fn add(&mut self, mut line: Line) -> Result<()> {
+        self.equity += line.change;
+        line.equity = self.equity;
+        match &mut self.sheet {
+            Sheet::Table(rows) => rows.push(line.cells()),
+            Sheet::Json(output) => output.print(&line, String::new)?,
+            Sheet::Csv(writer) => {
+                // A spreadsheet would run a name that begins like a formula.
+                line.market
+                    .iter_mut()
+                    .filter(|it| it.starts_with(['=', '+', '-', '@']))
+                    .for_each(|it| it.insert(0, '\''));
+                let terms = std::mem::take(&mut line.terms).cells();
+                writer.write_record(line.cells().into_iter().chain(terms))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(self, output: Output) -> Result<()> {
+        match self.sheet {
+            Sheet::Table(rows) => output.print(&(), || table(COLUMNS, rows)),
+            Sheet::Csv(mut writer) => Ok(writer.flush()?),
+            Sheet::Json(_) => Ok(()),
+        }
+    }
+}

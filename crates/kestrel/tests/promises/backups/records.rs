@@ -1,0 +1,62 @@
+//! A backup brings the permanent records back, after every disk is lost.
+
+use super::*;
+
+const FIRST_PART: &str = "history-0/000000/000000000001-000000000100.parquet";
+
+impl Site {
+    /// The sizes of the buyer's fills, from the records.
+    async fn recorded_sizes(&self) -> Vec<u64> {
+        let fills = RecordKinds::of(&[RecordKind::Fill]);
+        let query = Query::Records(RecordsQuery::new(Subject::Account(AccountId(2)), fills).into());
+        let Reply::Records(page) = self.user(&self.keys[1]).await.query(query).await.1 else {
+            panic!()
+        };
+        assert_eq!(page.whole_since, None);
+        let lots = |it: Recorded| if let Event::Filled(fill) = it.event { fill.lots.0 } else { 0 };
+        page.records.into_iter().map(lots).collect()
+    }
+
+    /// Trades once, and goes on until that has left replica 1's archive.
+    async fn with_an_old_fill() -> Self {
+        let mut options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel"));
+        options.replica_args.push("--archive-mib=1".into());
+        let mut site = Self::with(options).await;
+        site.trade(&[3]).await;
+        site.venue.status_when(NodeId(1), "a file", |it| it.pulse.executed.number.0 > 100).await;
+        crate::records::make_noise(&site.user(&site.keys[0]).await).await;
+        let disk = kestrel_disk::RealDisk::read_only(&site.data(1));
+        let oldest = || kestrel_disk::Disk::list(&disk, "archive").unwrap().remove(0);
+        let is_gone = || oldest().split('.').next().unwrap().parse::<u64>().unwrap() > 200;
+        until("the archive to drop it", async || is_gone().then_some(())).await;
+        site
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fills_that_have_left_the_archive_come_back_after_every_disk_is_lost() {
+    let mut site = Site::with_an_old_fill().await;
+    site.trade(&[4]).await;
+    site.back_up_running(1, "whole").await;
+    let shared = site.path("shared");
+    site.back_up(&site.data(1), "light", &["--records-to", text(&shared)]).await.unwrap();
+
+    let venue = hex::encode(site.venue.cluster.config().id);
+    site.kill(&ALL);
+    std::fs::remove_file(site.venue.cluster.records_dir(NodeId(1)).join(&venue).join(FIRST_PART))
+        .unwrap();
+    let short = site.back_up(&site.data(1), "short", &[]).await.unwrap_err();
+    assert_says(short, "records between blocks 1 and ");
+    ALL.iter().for_each(|id| site.venue.cluster.wipe(NodeId(*id)).unwrap());
+
+    run(&["verify", text(&site.path("light"))]).await.unwrap();
+    std::fs::write(shared.join(&venue).join(FIRST_PART), "damaged").unwrap();
+    let damaged = "records between blocks 1 and 101 are damaged";
+    assert_says(run(&["verify", text(&site.path("light"))]).await.unwrap_err(), damaged);
+    assert_says(site.restore_to(1, &site.data(1), "light", &[]).await.unwrap_err(), damaged);
+
+    site.restore(&ALL, "whole", &[]).await;
+    site.serving(&ALL).await;
+    site.trade(&[5]).await;
+    assert_eq!(site.recorded_sizes().await, [3, 4, 5]);
+}

@@ -1,0 +1,117 @@
+//! Replicas that lack old records are not ready, keep members from going, and never deny them.
+
+use super::*;
+use crate::operations::cluster_command;
+use kestrel_types::node_wire::{RECORDS_SHORT, ReplicaRole, ReplicaStatus};
+
+/// A venue whose first trade is only in the records.
+async fn aged() -> Venue {
+    let mut options = Options::new(env!("CARGO_BIN_EXE_kestrel"));
+    let forgetful = ["--archive-mib=1", "--checkpoint-every=1", "--retain-entries=10"];
+    options.replica_args.extend(forgetful.map(Into::into));
+    let mut venue = Venue::open_with(&[RICH; 3], options).await;
+    venue.traders[0].run(vec![place(1, Side::Sell, MARK, 5)]).await;
+    venue.traders[1].run(vec![place(1, Side::Buy, MARK, 2)]).await;
+    let last = venue.operator.query(Query::Venue).await.0.id;
+    for id in (1..=5).map(NodeId) {
+        fills_in_folder(&venue, id, last).await;
+    }
+    let first_segment = |id| venue.cluster.data_dir(id).join("archive/00000000000000000002.pages");
+    while (1..=5).map(NodeId).any(|id| first_segment(id).exists()) {
+        make_noise(&venue.traders[2]).await;
+    }
+    venue.heal().await;
+    venue
+}
+
+async fn oldest_page(venue: &Venue) -> Result<RecordsPage, ClientError> {
+    let query = RecordsQuery::new(Subject::Account(AccountId(1)), RecordKinds::ALL);
+    let (_, reply) = venue.operator.client.query(Query::Records(query.into())).await?;
+    let Reply::Records(page) = reply else { panic!("{reply:?}") };
+    Ok(page)
+}
+
+fn is_short(status: &ReplicaStatus) -> bool {
+    status.alarms.iter().any(|alarm| alarm.name == RECORDS_SHORT)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_voter_is_removed_while_too_few_of_the_rest_have_the_records() {
+    let mut venue = aged().await;
+    let [_, _, going, blank @ ..] = &venue.replicas().await[..] else { panic!() };
+    for id in blank {
+        venue.cluster.wipe(*id).unwrap();
+        std::fs::write(venue.cluster.records_dir(*id), "in the way").unwrap();
+    }
+    venue.restart_whatever_is_down();
+    for id in blank {
+        venue.checkpoints_pass(*id, 1).await;
+        let lacks_no_more = |it: &ReplicaStatus| {
+            it.pulse.serves && it.waiting_for.as_ref().is_none_or(|it| it.contains("records"))
+        };
+        venue.status_when(*id, "all but its records", lacks_no_more).await;
+    }
+    let refusal = cluster_command(&venue, "remove", *going).await.unwrap_err();
+    assert!(refusal.contains("too few of the voters"), "{refusal}");
+
+    blank.iter().for_each(|id| std::fs::remove_file(venue.cluster.records_dir(*id)).unwrap());
+    venue.heal().await;
+    until("the removal", async || cluster_command(&venue, "remove", *going).await.ok()).await;
+    assert_eq!(recorded(&venue.traders[0]).await, told(&venue, AccountId(1)).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn records_that_no_replica_has_stay_missing_until_they_are_back_or_given_up() {
+    let mut venue = aged().await;
+    let (all, aside) =
+        ([1, 2, 3, 4, 5].map(NodeId), tempfile::tempdir_in(&venue.cluster.config().dir).unwrap());
+    let lose_all = async |venue: &mut Venue, kept_as: &str| {
+        all.iter().for_each(|id| venue.cluster.kill(NodeName::Replica(*id)));
+        std::fs::rename(venue.cluster.records_dir(all[0]), aside.path().join(kept_as)).unwrap();
+        all[1..]
+            .iter()
+            .for_each(|id| std::fs::remove_dir_all(venue.cluster.records_dir(*id)).unwrap());
+        venue.restart_whatever_is_down();
+        for id in all {
+            let status =
+                venue.status_when(id, "the alarm", |it| it.pulse.serves && is_short(it)).await;
+            assert_eq!(status.role, ReplicaRole::Rejoining);
+        }
+        // A client asks again for as long as the answer is unavailable.
+        let page =
+            tokio::time::timeout(std::time::Duration::from_secs(3), oldest_page(venue)).await;
+        assert!(!matches!(page, Ok(Ok(_))), "{page:?}");
+    };
+    lose_all(&mut venue, "first").await;
+    venue.cluster.kill(NodeName::Replica(all[0]));
+    std::fs::remove_dir_all(venue.cluster.records_dir(all[0])).unwrap();
+    std::fs::rename(aside.path().join("first"), venue.cluster.records_dir(all[0])).unwrap();
+    venue.heal().await;
+    assert_eq!(recorded(&venue.traders[0]).await, told(&venue, AccountId(1)).await);
+
+    lose_all(&mut venue, "second").await;
+    for id in all {
+        venue.cluster.start_with(NodeName::Replica(id), &["--records-lost-before=100000"]).unwrap();
+    }
+    venue.heal().await;
+    assert!(until("a page", async || oldest_page(&venue).await.ok()).await.whole_since.is_some());
+}
+
+/// A second venue of the same name would take the first one's files for its own.
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_data_folders_found_no_venue_beside_its_records() {
+    let mut venue = venue_with_a_small_archive().await;
+    let all = [1, 2, 3, 4, 5].map(NodeId);
+    for id in all {
+        fills_in_folder(&venue, id, BlockId::FIRST).await;
+    }
+    all.iter().for_each(|id| venue.cluster.kill(NodeName::Replica(*id)));
+    for id in all {
+        std::fs::remove_dir_all(venue.cluster.data_dir(id)).unwrap();
+        venue.cluster.start_with(NodeName::Replica(id), &["--create"]).unwrap();
+    }
+    for id in all {
+        let refuses = |it: &ReplicaStatus| it.alarms.iter().any(|it| it.name == "create_ignored");
+        assert_eq!(venue.status_when(id, "the alarm", refuses).await.pulse.term, 0);
+    }
+}

@@ -1,0 +1,185 @@
+//! Requests that wait for their block's close, so that cancels and quotes go before takers.
+//!
+//! A request is admitted, and takes its ordinal, at its place in the log. Only its operations wait.
+//! Nothing here outlives a block, so none of it is in a record.
+
+use crate::{
+    Machine,
+    sessions::{SessionRef, Slot},
+};
+use foldhash::HashSet;
+use kestrel_exchange::Foresight;
+use kestrel_types::*;
+
+/// The operations that run at a close before their output is handed on to be encoded.
+const SLICE_OPS: usize = 1_024;
+/// How many requests ahead a session starts to load.
+const AHEAD: usize = 8;
+
+/// Something of a session that is held, and that a cancel must therefore not pass.
+#[derive(PartialEq, Eq, Hash)]
+enum Name {
+    Anything,
+    Id(ClientOrderId),
+    Tag(OrderTag),
+    /// An order that can stay live: in this market, and in any.
+    Lasting(Option<MarketId>),
+    /// Its ids are not known until it runs.
+    Ladder,
+}
+
+impl From<&OrderRef> for Name {
+    fn from(name: &OrderRef) -> Self {
+        match name {
+            OrderRef::Id(id) => Self::Id(*id),
+            OrderRef::Tag(tag) => Self::Tag(**tag),
+        }
+    }
+}
+
+/// All that can be done for them beforehand is, since every answer of the block waits for them.
+#[derive(Default)]
+struct Slice {
+    requests: Vec<(Request, Answer, Slot)>,
+    foresight: Foresight,
+}
+
+#[derive(Default)]
+pub(crate) struct Held {
+    /// Whether any market holds takers.
+    pub is_possible: bool,
+    slices: Vec<Slice>,
+    /// How many of those have run. They are freed in the next block.
+    done: usize,
+    /// Whether the close has begun.
+    is_closing: bool,
+    names: HashSet<(SessionRef, Name)>,
+    /// Resends whose first answer may be yet to come.
+    not_run: Vec<NotRun>,
+}
+
+fn session_of(account: AccountId, id: RequestId) -> SessionRef {
+    ((account, id.key), id.session)
+}
+
+impl Held {
+    fn has(&self, session: SessionRef, name: Name) -> bool {
+        self.names.contains(&(session, name))
+    }
+
+    /// Whether a request must stay behind what is held of its session.
+    fn follows(&self, request: &Request, is_holding: bool) -> bool {
+        let own = session_of(request.account, request.id);
+        let passes = |op: &Op| match op {
+            Op::Cancel(name) => !self.has(own, name.into()) && !self.has(own, Name::Ladder),
+            Op::CancelAll { market } => !self.has(own, Name::Lasting(*market)),
+            _ => false,
+        };
+        match request.ops[..] {
+            [Op::Disconnect { session, .. }] if self.has((own.0, session), Name::Anything) => true,
+            _ => is_holding && !request.ops.iter().all(passes),
+        }
+    }
+
+    fn add(&mut self, request: &Request, answer: Answer, slot: Slot) {
+        self.slices.drain(..std::mem::take(&mut self.done));
+        let session = session_of(request.account, request.id);
+        let mut note = |name| _ = self.names.insert((session, name));
+        note(Name::Anything);
+        for op in &request.ops {
+            let lasting = match op {
+                Op::Place { order, extras } => {
+                    let OrderExtras { tag, trigger } =
+                        extras.as_deref().copied().unwrap_or_default();
+                    note(Name::Id(order.client_id));
+                    tag.map(Name::Tag).into_iter().for_each(&mut note);
+                    (trigger.is_some() || !order.tif.is_immediate()).then_some(order.market)
+                }
+                Op::Quote(ladder) => {
+                    note(Name::Ladder);
+                    Some(ladder.market)
+                }
+                _ => None,
+            };
+            op.target().map(Name::from).into_iter().for_each(&mut note);
+            if lasting.is_some() {
+                [lasting, None].map(Name::Lasting).into_iter().for_each(&mut note);
+            }
+        }
+        if self.slices.last().is_none_or(|last| last.foresight.ops() >= SLICE_OPS) {
+            self.slices.push(Slice::default());
+        }
+        let slice = self.slices.last_mut().expect("there is one");
+        request.ops.iter().for_each(|op| slice.foresight.push(request.account, op));
+        slice.requests.push((request.clone(), answer, slot));
+    }
+}
+
+impl Machine {
+    /// Holds an admitted request, if it must wait.
+    #[inline(always)]
+    pub(crate) fn hold(&mut self, request: &Request, answer: Answer, slot: Slot) -> bool {
+        let waits = (!self.held.names.is_empty()
+            && self.held.follows(request, self.sessions.is_holding(slot)))
+            || (self.held.is_possible && self.exchange.would_take(request.account, &request.ops));
+        if waits {
+            self.sessions.set_holding(slot, true);
+            self.held.add(request, answer, slot);
+        }
+        waits
+    }
+
+    /// Tells that a request has not run, once the answer that it may have had is out.
+    pub(crate) fn tell_not_run(&mut self, not_run: NotRun) {
+        match self.held.has(session_of(not_run.account, not_run.id), Name::Anything) {
+            true => self.held.not_run.push(not_run),
+            false => self.outbox.not_run.push(not_run),
+        }
+    }
+
+    /// Does a part of a close at `time`, whose output can then be taken. False if only the close
+    /// itself is left. Calling it changes no result.
+    pub fn work_towards_close(&mut self, time: Millis) -> bool {
+        if !std::mem::replace(&mut self.held.is_closing, true) {
+            self.end_overdue_leases(time);
+        }
+        self.run_slice()
+    }
+
+    fn run_slice(&mut self) -> bool {
+        let Some(slice) = self.held.slices.get_mut(self.held.done).map(std::mem::take) else {
+            return false;
+        };
+        let mut ahead = slice.foresight.start();
+        for (at, (request, answer, slot)) in slice.requests.iter().enumerate() {
+            if let Some((later, _, slot)) = slice.requests.get(at + AHEAD) {
+                self.sessions.prefetch_slot(*slot);
+                self.streams.prefetch(later.account);
+            }
+            let name = session_of(request.account, request.id);
+            // Its key may have forgotten the session since.
+            let slot = self.sessions.is_at(*slot, name).then_some(*slot);
+            let of_key = || self.keys.get(name.0).and_then(|key| key.role());
+            let role = slot.map_or_else(of_key, |slot| self.sessions.role(slot));
+            let number = self.execute(request, role, *answer, &mut ahead);
+            if let Some(slot) = slot {
+                self.sessions.note_answer(slot, number);
+                self.sessions.set_holding(slot, false);
+            }
+        }
+        self.held.slices[self.held.done] = slice;
+        self.held.done += 1;
+        true
+    }
+
+    /// Runs all that is held.
+    pub(crate) fn run_held(&mut self) {
+        while self.run_slice() {}
+        self.held.is_closing = false;
+        self.held.names.clear();
+        for not_run in self.held.not_run.drain(..) {
+            let last = UpdateSeq(self.streams.next(not_run.account).0 - 1);
+            self.outbox.not_run.push(NotRun { last, ..not_run });
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Held takers, leases and programs' ladders: `docs/makers.md`.
+
+use crate::venue::*;
+use kestrel_examples::probe;
+use kestrel_types::*;
+
+fn hold(holds: bool) -> Op {
+    admin(Admin::HoldTakers { market: MARKET, holds })
+}
+
+fn cancel(id: u64) -> Op {
+    Op::cancel(ClientOrderId(id))
+}
+
+/// Alice offers 10 at 1,001, in a market that holds takers or not.
+fn with_offer(holds: bool) -> Venue {
+    let mut venue = Venue::new(3);
+    venue.send(AccountId::VENUE, [hold(holds)]);
+    venue.send(ALICE, [limit(1, Side::Sell, 1_001, 10)]);
+    venue.close();
+    venue
+}
+
+/// Logs requests in one block, and gives their places in the order of their answers.
+fn answered(venue: &mut Venue, requests: &[(AccountId, &[Op])]) -> Vec<u32> {
+    let seen = venue.feed.updates.len();
+    for (account, ops) in requests {
+        let request = venue.request(*account, KeyId(0), ops.iter().cloned());
+        venue.run(&request);
+    }
+    venue.close();
+    venue.feed.updates[seen..].iter().filter_map(|it| Some(it.1.head.answer?.ordinal)).collect()
+}
+
+#[test]
+fn a_cancel_beats_an_earlier_taker_of_its_block_where_takers_are_held() {
+    let replace =
+        Op::Replace { order: OrderRef::Id(ClientOrderId(2)), price: Ticks(1_001), lots: Lots(10) };
+    let takers = [
+        vec![immediate(Side::Buy, 1_001, 10)],
+        vec![limit(3, Side::Buy, 1_001, 10)],
+        vec![replace.clone()],
+        vec![cancel(2), limit(2, Side::Buy, 900, 10), replace],
+    ];
+    for (holds, taker) in
+        [false, true].into_iter().flat_map(|it| takers.iter().map(move |ops| (it, ops)))
+    {
+        let mut venue = with_offer(holds);
+        venue.send(BOB, [limit(2, Side::Buy, 990, 10)]);
+        answered(&mut venue, &[(BOB, taker), (ALICE, &[cancel(1)])]);
+        assert_eq!(venue.feed.trades.len(), usize::from(!holds), "{taker:?}");
+    }
+}
+
+#[test]
+fn takers_keep_their_order_and_meet_quotes_that_came_later() {
+    let mut venue = with_offer(true);
+    let (take, quote) = ([immediate(Side::Buy, 1_001, 10)], [limit(2, Side::Sell, 1_000, 10)]);
+    assert_eq!(answered(&mut venue, &[(CAROL, &take), (BOB, &take), (ALICE, &quote)]), [2, 0, 1]);
+    let cost = |venue: &mut Venue, account| venue.account(account).positions[0].cost.0;
+    assert_eq!([cost(&mut venue, CAROL), cost(&mut venue, BOB)], [1_000_000, 1_001_000]);
+}
+
+#[test]
+fn a_session_keeps_its_order_but_for_cancels_that_name_nothing_held() {
+    let (rests, goes) = (limit(5, Side::Buy, 1_001, 20), immediate(Side::Buy, 1_001, 20));
+    let everything = Op::CancelAll { market: None };
+    for (taker, later, passes) in [
+        (&rests, vec![cancel(9)], true),
+        (&rests, vec![cancel(5)], false),
+        (&rests, vec![everything.clone()], false),
+        (&goes, vec![everything], true),
+        (&goes, vec![limit(6, Side::Buy, 900, 1)], false),
+        (&goes, vec![cancel(9), Op::Withdraw(Atoms(1).into())], false),
+    ] {
+        let order =
+            answered(&mut with_offer(true), &[(BOB, std::slice::from_ref(taker)), (BOB, &later)]);
+        assert_eq!(order, if passes { [1, 0] } else { [0, 1] }, "{later:?}");
+    }
+}
+
+#[test]
+fn a_held_request_runs_once_and_a_resend_is_pointed_at_its_answer() {
+    let mut venue = with_offer(true);
+    let taker = venue.request(BOB, KeyId(0), [immediate(Side::Buy, 1_001, 1)]);
+    venue.run(&taker);
+    venue.send(BOB, [cancel(9)]);
+    venue.run(&taker);
+    assert!(venue.feed.not_run.is_empty());
+    venue.seal(0);
+    venue.run(&taker);
+    let answers = venue.feed.updates.iter().map(|it| it.1.head);
+    let answers: Vec<_> =
+        answers.filter(|it| it.answer.is_some_and(|it| it.id == taker.id)).collect();
+    assert_eq!((answers.len(), venue.feed.trades.len(), venue.feed.not_run.len()), (1, 1, 2));
+    assert!(venue.feed.not_run.iter().all(|it| (it.first..=it.last).contains(&answers[0].seq)));
+}
+
+#[test]
+fn a_key_that_is_revoked_meanwhile_takes_nothing() {
+    let mut venue = with_offer(true);
+    venue.send(BOB, [Op::AddKey(KeyGrant { key: key(77), role: Role::Trader }.into())]);
+    let taker = venue.request(BOB, KeyId(1), [immediate(Side::Buy, 1_001, 1)]);
+    venue.run(&taker);
+    venue.send(BOB, [Op::RevokeKey(KeyId(1))]);
+    venue.close();
+    let mut told = venue.feed.updates.iter().map(|it| rejection(&it.1.events));
+    assert!(told.any(|it| it == Some(Reject::NotPermitted)) && venue.feed.trades.is_empty());
+}
+
+fn lease(within: u64) -> Op {
+    Op::CancelOnDisconnect(Some(Lease { within: Millis(within), markets: Vec::new() }.into()))
+}
+
+#[test]
+fn a_lease_that_is_not_renewed_pulls_quotes_and_leaves_stops() {
+    let mut venue = with_offer(false);
+    let Op::Place { order, .. } = limit(2, Side::Sell, 900, 1) else { unreachable!() };
+    let extras = OrderExtras { tag: None, trigger: Some(Trigger::Stop(Ticks(950))) };
+    venue.send(ALICE, [Op::Place { order, extras: Some(extras.into()) }]);
+    assert_eq!(rejection(&venue.send(ALICE, [lease(499)])), Some(Reject::TimeOutOfRange));
+    for _ in 0..2 {
+        venue.send(ALICE, [lease(1_500)]);
+        venue.seal(0);
+        assert_eq!(venue.account(ALICE).open_orders, 2);
+    }
+    venue.seal(0);
+    assert_eq!(venue.account(ALICE).open_orders, 1);
+    venue.send(ALICE, [limit(1, Side::Sell, 1_001, 10), lease(500), Op::CancelOnDisconnect(None)]);
+    venue.seal(0);
+    assert_eq!(venue.account(ALICE).open_orders, 2);
+}
+
+#[test]
+fn word_of_a_lost_connection_beats_takers_unless_the_session_is_back() {
+    for is_back in [false, true] {
+        let mut venue = with_offer(true);
+        let request = venue.request(ALICE, KeyId(0), [lease(60_000)]);
+        venue.run(&request);
+        if is_back {
+            venue.send(ALICE, [lease(60_000)]);
+        }
+        let word = Op::Disconnect { session: request.id.session, seq: request.id.seq };
+        answered(&mut venue, &[(BOB, &[immediate(Side::Buy, 1_001, 1)]), (ALICE, &[word])]);
+        assert_eq!(venue.feed.trades.len(), usize::from(is_back));
+    }
+}
+
+#[test]
+fn a_program_sets_a_ladder_and_keeps_what_is_unchanged() {
+    let mut venue = Venue::new(1);
+    let program = venue.deploy(probe::deploy(&[]));
+    venue.send(AccountId::VENUE, [admin(Admin::Deposit { account: program, amount: FUNDS })]);
+    let mut ids = Vec::new();
+    for prices in [[999, 998, 997], [998, 997, 996]] {
+        let bids = prices.map(|price| Level { price: Ticks(price), lots: Lots(5) }).into();
+        let ladder = Ladder { market: MARKET, first_id: ClientOrderId(1), bids, asks: Vec::new() };
+        venue.queue_script(ALICE, program, &[probe::orders(program, &[Op::Quote(ladder.into())])]);
+        assert!(venue.settle()[0].outcome.is_ok());
+        let query = Query::Orders { account: program, after: OrderId(0), limit: 9 };
+        let Reply::Orders(orders) = venue.ask(query) else { unreachable!() };
+        ids.push(orders.iter().map(|it| (it.order_id.0, it.order.client_id.0)).collect::<Vec<_>>());
+    }
+    assert_eq!(ids, [[(1, 1), (2, 2), (3, 3)], [(2, 2), (3, 3), (4, 1)]]);
+}
+
+#[test]
+fn changes_of_viewers_count_towards_the_rate_limit_which_the_operator_can_raise() {
+    let refused = [Rules(3), Rules::NEWEST].map(|rules| {
+        let mut venue = Venue::under(rules, 2);
+        let limits = Limits { ops_per_block_max: 4, ..Limits::default() };
+        venue.send(AccountId::VENUE, [admin(Admin::SetLimits(limits))]);
+        if rules == Rules::NEWEST {
+            let limits = AccountLimits { open_orders_max: 0, ops_per_block_max: 7 };
+            venue.send(AccountId::VENUE, [admin(Admin::SetAccountLimits { account: BOB, limits })]);
+            venue.seal(0);
+        }
+        [ALICE, BOB].map(|account| {
+            let ops =
+                (0..10).map(|at| Op::SetViewer { viewer: AccountId::VENUE, sees: at % 2 == 0 });
+            venue.send(account, ops).iter().filter(|it| **it != Event::Done).count()
+        })
+    });
+    assert_eq!(refused, [[0, 0], [6, 3]]);
+}

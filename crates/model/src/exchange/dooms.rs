@@ -1,0 +1,153 @@
+//! Cancel-alls, and orders that wait to be removed.
+
+use super::matching::Deal;
+use super::*;
+use std::collections::VecDeque;
+
+const BLOCK_REMOVALS: u64 = 50_000;
+const CLOSE_LOOKS: usize = 20_000;
+const TURN_LOOKS: usize = 250;
+pub const EXITS_PER_SIDE: usize = 256;
+
+/// Whether an order is doomed, and how.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Doom {
+    /// The latest reason, unless that was only the end of its position.
+    pub reason: Option<RemoveReason>,
+    pub is_by_cancel_all: bool,
+    /// Whether the running slow block or fill-or-kill order was the first to doom it.
+    pub is_new: bool,
+    /// Whether it is an exit whose position has ended.
+    pub is_left_over: bool,
+}
+
+impl Live {
+    /// Why it may neither trade nor trigger, if so.
+    pub fn doomed(&self) -> Option<RemoveReason> {
+        self.doom.reason.or(self.doom.is_left_over.then_some(RemoveReason::ReduceOnly))
+    }
+
+    pub fn is_passed_over(&self) -> bool {
+        self.doom.reason.is_some() && !self.doom.is_new
+    }
+}
+
+impl Exchange {
+    pub(super) fn cancel_all(
+        &mut self,
+        who: AccountId,
+        reason: RemoveReason,
+        in_scope: impl Fn(MarketId) -> bool,
+    ) {
+        for market in self.market_ids().into_iter().filter(|id| in_scope(*id)) {
+            for live in self.orders_in(who, market) {
+                if self.in_action || self.removals < BLOCK_REMOVALS {
+                    self.removals += 1;
+                    self.remove(live, reason);
+                }
+            }
+            if self.has_orders(who, market) {
+                self.doom_those(who, market, |_| true, reason);
+                let orders = self.account_mut(who).orders.values_mut();
+                orders.for_each(|it| it.doom.is_by_cancel_all |= it.order.market == market);
+            }
+        }
+    }
+
+    /// Removes an order that cannot make a deal, and perhaps dooms those like it.
+    pub(super) fn remove_unfit(&mut self, unfit: Live, deal: Deal, reason: RemoveReason) {
+        let is_doubt =
+            reason == RemoveReason::MarginShort && self.could_afford_without_doubt(unfit, deal);
+        self.remove(unfit, reason);
+        if !self.is_on_trial && !is_doubt && reason != RemoveReason::PriceBand {
+            let kind = |it: &Live| (it.order.side, it.order.reduce_only, it.extras.trigger);
+            self.doom_those(unfit.owner, deal.market, |it| kind(it) == kind(&unfit), reason);
+        }
+    }
+
+    pub(super) fn doom_those(
+        &mut self,
+        who: AccountId,
+        market: MarketId,
+        is_meant: impl Fn(&Live) -> bool,
+        reason: RemoveReason,
+    ) {
+        for live in self.orders_in(who, market).into_iter().filter(is_meant) {
+            let is_new = (self.in_action || self.is_on_trial) && !live.is_passed_over();
+            self.delete(live);
+            self.insert(Live { doom: Doom { reason: Some(reason), is_new, ..live.doom }, ..live });
+        }
+        self.to_look_at.insert((who, market), OrderId(0)..=OrderId(self.last_order));
+        self.vacated.push((who, market));
+    }
+
+    /// Ends a slow block, or a fill-or-kill order outside one.
+    pub fn age_dooms(&mut self) {
+        let orders = self.accounts.iter_mut().flat_map(|account| account.orders.values_mut());
+        orders.for_each(|live| live.doom.is_new = false);
+    }
+
+    /// Whether a stake has an order that no cancel-all has doomed.
+    pub(super) fn has_orders(&self, who: AccountId, market: MarketId) -> bool {
+        let mut orders = self.account(who).orders.values();
+        orders.any(|it| it.order.market == market && !it.doom.is_by_cancel_all)
+    }
+
+    pub(super) fn remove_doomed(&mut self) {
+        let first = std::mem::take(&mut self.next_doomed);
+        let mut turns: Vec<_> = self.to_look_at.keys().copied().collect();
+        turns.sort_by_key(|stake| *stake < first);
+        let (mut turns, mut left) = (VecDeque::from(turns), CLOSE_LOOKS);
+        while let Some(stake) = turns.pop_front() {
+            let ids = self.to_look_at.remove(&stake).expect("it is listed");
+            let mut orders = self.orders_in(stake.0, stake.1);
+            orders.retain(|live| ids.contains(&live.id));
+            let (now, later) = orders.split_at(orders.len().min(TURN_LOOKS).min(left));
+            for live in now {
+                live.doom.reason.into_iter().for_each(|reason| self.remove(*live, reason));
+            }
+            if let Some(next) = later.first() {
+                self.to_look_at.insert(stake, next.id..=*ids.end());
+                turns.push_back(stake);
+                if left == 0 {
+                    return self.next_doomed = stake;
+                }
+            }
+            left -= now.len();
+        }
+    }
+
+    /// Removes the doomed orders that would be in the way of an operation.
+    pub fn make_way(&mut self, who: AccountId, op: &Op) {
+        let names = match op {
+            Op::Place { order, extras } => {
+                let tag = extras.as_ref().and_then(|it| it.tag).map(|it| OrderRef::Tag(it.into()));
+                [OrderRef::Id(order.client_id)].into_iter().chain(tag).collect()
+            }
+            _ => Vec::from_iter(op.target().cloned()),
+        };
+        for name in names {
+            self.remove_if_doomed(self.find(who, &name));
+        }
+        let Op::Place { order, .. } = op else { return };
+        if self.account(who).orders.len() == self.limits_of(who).open_orders_max as usize {
+            let orders = self.orders_by_market(who);
+            let mut oldest =
+                orders.chunk_by(|a, b| a.order.market == b.order.market).map(|it| it[0]);
+            self.remove_if_doomed(oldest.find(|it| it.doom.is_by_cancel_all));
+        }
+        if order.reduce_only {
+            let exits = self.exits_of(who, order.market, order.side);
+            if exits.len() == EXITS_PER_SIDE {
+                self.remove_if_doomed(exits.into_iter().find(|it| it.doomed().is_some()));
+            }
+        }
+    }
+
+    fn remove_if_doomed(&mut self, live: Option<Live>) {
+        if let Some((live, reason)) = live.and_then(|it| Some((it, it.doomed()?))) {
+            self.remove(live, reason);
+            self.clear_leftovers();
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! The fast lane's records as earlier rules left them, and what an activation does to them.
+
+use super::{dooms::Doom, margin::Stake, *};
+use crate::inherit::Reader;
+
+impl Exchange {
+    /// Takes the next record, in key order.
+    pub fn inherit(&mut self, table: u8, key: &mut Reader, value: &mut Reader) {
+        match table {
+            0x10 => self.inherit_venue(key.next_if_any(), value),
+            0x11 => {
+                assert_eq!(usize::from(key.market().0), self.markets.len());
+                self.markets.push(inherit_market(value));
+            }
+            0x12 => {
+                let who = self.open_account();
+                assert_eq!(who, key.key());
+                let account = self.account_mut(who);
+                (account.wallet.collateral, account.dead_man) = value.next();
+            }
+            0x13 => self.inherit_stake((key.key(), key.market()), value),
+            0x14 => self.inherit_note(key, value),
+            0x15 => self.inherit_order(key, value),
+            _ => panic!("no release had table {table:#x}"),
+        }
+    }
+
+    fn inherit_venue(&mut self, part: u8, value: &mut Reader) {
+        match part {
+            0 => {
+                assert_eq!(value.next::<u8>(), 1, "the version");
+                (self.now, self.last_order, self.net_deposits) = value.next();
+                (self.fund.untold, self.fees, self.funding_pool, self.limits) = value.next();
+                let _liquidation_cursor: AccountId = value.next();
+                (self.furthest_time, self.funding_is_prepaid) = value.next_if_any();
+                self.round = ledger::Round::inherited(value.next_if_any());
+            }
+            b'g' => self.guards = value.next(),
+            b'p' => (self.program_time, self.review_cursor) = value.next(),
+            b't' => (self.next_to_trigger, self.next_doomed, _) = value.next::<(_, _, u32)>(),
+            // Levies are final.
+            b'u' => _ = value.rest(),
+            _ => panic!("no release had part {part:#x}"),
+        }
+    }
+
+    fn inherit_stake(&mut self, (who, market): (AccountId, MarketId), value: &mut Reader) {
+        let (lots, leverage, is_isolated) = value.next::<(i64, u16, bool)>();
+        let (cost, funding_index, collateral) = value.next();
+        let (totals_counting, _) = value.next_if_any::<(u8, bool)>();
+        *self.account_mut(who).wallet.stake_mut(market) = Stake {
+            lots: lots.into(),
+            cost,
+            funding_index,
+            open: [0; 2],
+            leverage: (leverage > 0).then_some(leverage),
+            isolated: is_isolated.then_some(collateral),
+            funded: [0; 3],
+            borrowed: 0,
+        };
+        self.inherited.totals_counting.insert((who, market), totals_counting);
+    }
+
+    fn inherit_note(&mut self, key: &mut Reader, value: &mut Reader) {
+        // A cancel-all's key goes straight on with its account, whose first byte is 0.
+        let kind = if key.0[0] == 0 { 0 } else { key.next::<u8>() };
+        let who = key.key();
+        if kind == 0xff {
+            return self.account_mut(who).meter = Some(loss_limit::Meter::inherited(value.next()));
+        }
+        let stake @ (_, market) = (who, key.market());
+        match kind {
+            0 => _ = self.inherited.dooms.insert(stake, value.next()),
+            b'e' => _ = self.inherited.exit_dooms.insert(stake, value.next()),
+            b'f' => {
+                let counting = self.inherited.totals_counting.get(&stake).copied().unwrap_or(0);
+                let mut funded: [i128; 3] = value.next();
+                funded[1 + usize::from(counting)..].fill(0);
+                self.account_mut(who).wallet.stake_mut(market).funded = funded;
+            }
+            b'l' => _ = value.rest(),
+            _ => panic!("no release had notes of kind {kind:#x}"),
+        }
+    }
+
+    fn inherit_order(&mut self, key: &mut Reader, value: &mut Reader) {
+        use TimeInForce::*;
+        let (id, (owner, client_id)) = (OrderId(u64::from_be_bytes(key.next())), key.next());
+        let (market, side, flags, price, lots) = value.next::<(_, Side, u8, _, _)>();
+        let tif = [GoodTillCancel, ImmediateOrCancel, PostOnly, FillOrKill][usize::from(flags & 3)];
+        let reduce_only = flags & 4 != 0;
+        let order = Order { client_id, market, side, price, lots, tif, reduce_only };
+        let Inherited { dooms, exit_dooms, .. } = &self.inherited;
+        let reason = dooms.get(&(owner, market)).filter(|it| id <= it.0).map(|it| it.1);
+        let is_left_over = reduce_only
+            && exit_dooms.get(&(owner, market)).is_some_and(|it| id <= it[side as usize]);
+        let doom = Doom { reason, is_by_cancel_all: reason.is_some(), is_new: false, is_left_over };
+        self.insert(Live { owner, id, order, extras: value.next_if_any(), doom });
+    }
+
+    /// Puts the newest rules in force after `earlier` ones, once every record is in.
+    pub fn activate(&mut self, earlier: Rules) {
+        let dooms = std::mem::take(&mut self.inherited).dooms.into_iter();
+        self.to_look_at = dooms.map(|(stake, (last, _))| (stake, OrderId(0)..=last)).collect();
+        self.adopt_default_limits();
+        self.fund.old_debt = (-self.fund.untold).max(0);
+        for id in self.market_ids() {
+            self.market_mut(id).published = [Side::Buy, Side::Sell].map(|it| self.levels(id, it));
+        }
+        self.round.marks = self.markets.iter().map(|market| market.mark).collect();
+        if earlier < Rules(3) {
+            self.round.opens_day = self.accounts.len() > 1 || !self.markets.is_empty();
+            self.doom_exits_of_no_position();
+        }
+    }
+
+    /// Those that came after an order that may yet open their position stay.
+    fn doom_exits_of_no_position(&mut self) {
+        let orders: Vec<Live> = self.all_orders().copied().collect();
+        for live @ Live { owner, order: exit, .. } in &orders {
+            let is_its_entry = |it: &Live| {
+                (it.owner, it.order.market, it.order.side.opposite())
+                    == (*owner, exit.market, exit.side)
+                    && !it.order.reduce_only
+                    && it.id < live.id
+            };
+            if exit.reduce_only
+                && self.stake(*owner, exit.market).closable(exit.side) == 0
+                && !orders.iter().any(is_its_entry)
+            {
+                self.leave_over(*live);
+            }
+        }
+    }
+}
+
+/// What records say of those that come after them.
+#[derive(Clone, Debug, Default)]
+pub struct Inherited {
+    /// How many of a stake's funding totals, after that of all time, are of its present position.
+    totals_counting: BTreeMap<(AccountId, MarketId), u8>,
+    /// The last order that a cancel-all covers, and why.
+    dooms: BTreeMap<(AccountId, MarketId), (OrderId, RemoveReason)>,
+    /// The same for the exits of an ended position, by side.
+    exit_dooms: BTreeMap<(AccountId, MarketId), [OrderId; 2]>,
+}
+
+fn inherit_market(value: &mut Reader) -> Market {
+    let (spec, status, mark, mark_time, funding_index) = value.next::<(_, _, Ticks, _, _)>();
+    let (funding_rate, sum, count) = value.next::<(Ppm, i64, i64)>();
+    let (last_trade, last_delta) = value.next();
+    let (oracle, funding_is_due) = trust::Oracle::inherited(value);
+    let left = oracle.left.0.iter().copied();
+    let furthest = left.max_by_key(|it| (it.0.abs_diff(mark.0), !it.0)).unwrap_or(mark);
+    // Only the samples' sum and count matter.
+    let samples = (0..count).map(|at| if at == 0 { sum.into() } else { 0 }).collect();
+    Market {
+        spec,
+        status,
+        mark,
+        mark_time,
+        oracle,
+        funding_is_due,
+        holds_takers: false,
+        last_exposed: OrderId(0),
+        queues: Default::default(),
+        funding_index,
+        cleared: (mark, funding_index),
+        last_fresh: if status == MarketStatus::Halted { furthest } else { mark },
+        position_cap: None,
+        funding_rate: funding_rate.0.into(),
+        samples,
+        premium: None,
+        last_trade,
+        last_delta,
+        published: Default::default(),
+    }
+}

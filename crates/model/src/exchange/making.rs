@@ -1,0 +1,280 @@
+//! Held takers, mass quotes, maker protection and leases, as `docs/makers.md` gives them.
+
+use super::margin::signed;
+use super::matching::Deal;
+use super::*;
+
+const ORDERS_LOOKED_AT_MAX: usize = 2_000;
+const LEASES_MAX: usize = 64;
+const LEASE_MARKETS_MAX: usize = 256;
+const LEASES_WORK: usize = 5_000;
+
+/// A protection, and what has filled under it.
+#[derive(Clone, Copy, Debug)]
+pub struct Guard {
+    protection: Protection,
+    /// When the window opened, and the value traded and bought less sold since.
+    window: Option<(Millis, i128, i128)>,
+    frozen_at: Option<Millis>,
+}
+
+/// A lease, when it ends, and the request that last renewed it.
+#[derive(Clone, Debug)]
+pub struct Leased {
+    markets: Vec<MarketId>,
+    pub ends: Millis,
+    seq: u64,
+}
+
+impl Guard {
+    fn is_frozen(&self, now: Millis) -> bool {
+        let lasts = |at| self.protection.freeze.is_none_or(|it| (at..at + it).contains(&now));
+        self.frozen_at.is_some_and(lasts)
+    }
+
+    /// Counts a fill of this signed value. Returns whether it is the last.
+    fn count(&mut self, value: i128, now: Millis) -> bool {
+        let Protection { window, size: size_max, net: net_max, .. } = self.protection;
+        let open = self.window.filter(|it| (it.0..it.0 + window).contains(&now));
+        let (opened, size, net) = open.unwrap_or((now, 0, 0));
+        let (size, net) = (size + value.abs(), net + value);
+        let is_last =
+            size_max.is_some_and(|it| size >= it.0) || net_max.is_some_and(|it| net.abs() >= it.0);
+        self.window = (!is_last).then_some((opened, size, net));
+        self.frozen_at = is_last.then_some(now);
+        is_last
+    }
+}
+
+impl Live {
+    fn is_quote(&self) -> bool {
+        !self.order.reduce_only && self.extras.trigger.is_none()
+    }
+}
+
+impl Exchange {
+    /// Whether an operation would trade in a market that holds takers, after these of its request.
+    pub fn is_held_taker(&self, who: AccountId, op: &Op, earlier: &[Op]) -> bool {
+        let takes = |order: Order, extras: Option<&OrderExtras>| {
+            self.check_market(order.market).is_ok_and(|()| self.market(order.market).holds_takers)
+                && order.tif != TimeInForce::PostOnly
+                && extras.is_none_or(|it| it.trigger.is_none())
+                && self.would_cross(order)
+        };
+        match op {
+            Op::Place { order, extras } => takes(*order, extras.as_deref()),
+            &Op::Replace { order: ref name, price, .. } => {
+                let is_its_place = |op: &Op| match op {
+                    Op::Place { order, extras } => {
+                        name.names(order, extras.as_deref())
+                            && !order.tif.is_immediate()
+                            && takes(Order { price, ..*order }, extras.as_deref())
+                    }
+                    _ => false,
+                };
+                let live = self.find(who, name);
+                live.is_some_and(|it| takes(Order { price, ..it.order }, Some(&it.extras)))
+                    || earlier.iter().any(is_its_place)
+            }
+            _ => false,
+        }
+    }
+
+    pub(super) fn quote(&mut self, who: AccountId, ladder: &Ladder) -> Result<(), Reject> {
+        self.check_market(ladder.market)?;
+        let prices = ladder.bids.iter().rev().chain(&ladder.asks).map(|level| level.price);
+        let is_valid = ladder.levels() <= LADDER_LEVELS_MAX
+            && prices.is_sorted_by(|a, b| a < b)
+            && ladder.first_id.0.checked_add(LADDER_LEVELS_MAX as u64).is_some();
+        need(is_valid, Reject::SettingOutOfRange)?;
+        let mut orders = self.orders_in(who, ladder.market);
+        orders.retain(|it| !it.doom.is_by_cancel_all);
+        let looks = orders.len().min(ORDERS_LOOKED_AT_MAX + 1) / 8;
+        self.count_ops(who, looks);
+        self.removals += if self.in_action { looks as u64 } else { 0 };
+        need(orders.len() <= ORDERS_LOOKED_AT_MAX, Reject::OpenOrderLimit)?;
+        orders.retain(|it| {
+            it.is_quote() && it.order.tif == TimeInForce::PostOnly && it.doomed().is_none()
+        });
+
+        let (kept, changes) = changes(ladder, orders);
+        self.tell(who, Event::Quoted { kept, changes: changes.len() as u16 });
+        for op in changes {
+            self.removals += u64::from(self.in_action);
+            self.make_way(who, &op);
+            self.run_or_reject(who, &op, Ok(()));
+            self.decline_if_rejected(who, &op);
+        }
+        Ok(())
+    }
+
+    pub(super) fn protect(
+        &mut self,
+        who: AccountId,
+        market: Option<MarketId>,
+        protection: Option<Protection>,
+    ) -> Result<(), Reject> {
+        market.map_or(Ok(()), |market| self.check_market(market))?;
+        let Some(protection @ Protection { window, size, net, freeze }) = protection else {
+            self.account_mut(who).guards.remove(&market);
+            return Ok(());
+        };
+        let in_range = |time: Millis| (100..=3_600_000).contains(&time.0);
+        need(in_range(window) && freeze.is_none_or(in_range), Reject::TimeOutOfRange)?;
+        need(size.or(net).is_some(), Reject::SettingOutOfRange)?;
+        size.into_iter().chain(net).try_for_each(|limit| check_amount(limit.0))?;
+        let guard = Guard { protection, window: None, frozen_at: None };
+        self.account_mut(who).guards.insert(market, guard);
+        Ok(())
+    }
+
+    pub(super) fn is_frozen(&self, who: AccountId, market: MarketId) -> bool {
+        let guards = [Some(market), None].map(|scope| self.account(who).guards.get(&scope));
+        guards.into_iter().flatten().any(|guard| guard.is_frozen(self.now))
+    }
+
+    /// Whether a fill of so many lots on a quote's side would be the last.
+    pub(super) fn would_pull_quotes(&self, quote: Live, lots: i128) -> bool {
+        let (id, market) = (quote.order.market, self.market(quote.order.market));
+        let value = market.value(signed(quote.order.side, lots), market.mark);
+        let guards =
+            [Some(id), None].map(|scope| self.account(quote.owner).guards.get(&scope).copied());
+        guards
+            .into_iter()
+            .flatten()
+            .any(|mut it| !it.is_frozen(self.now) && it.count(value, self.now))
+    }
+
+    /// Follows a resting order's fill.
+    pub(super) fn count_towards_protection(&mut self, live: Live, deal: Deal) {
+        let (who, now, market) = (live.owner, self.now, self.market(deal.market));
+        let value = market.value(signed(live.order.side, deal.lots), market.mark);
+        for market in [Some(deal.market), None] {
+            if let Some(guard) = self.account_mut(who).guards.get_mut(&market)
+                && live.is_quote()
+                && !guard.is_frozen(now)
+                && guard.count(value, now)
+            {
+                let until = guard.protection.freeze.map(|freeze| now + freeze);
+                self.tell(who, Event::Frozen { market, until });
+                self.pull_quotes(who, market.as_slice(), RemoveReason::Protection);
+            }
+        }
+    }
+
+    /// In these markets, or in all if there is none.
+    fn pull_quotes(&mut self, who: AccountId, markets: &[MarketId], reason: RemoveReason) {
+        for market in self.market_ids() {
+            if (markets.is_empty() || markets.contains(&market))
+                && self
+                    .orders_in(who, market)
+                    .iter()
+                    .any(|it| it.is_quote() && it.doomed().is_none())
+            {
+                self.doom_those(who, market, Live::is_quote, reason);
+            }
+        }
+    }
+
+    pub fn lease(
+        &mut self,
+        who: AccountId,
+        id: RequestId,
+        lease: Option<&Lease>,
+    ) -> Result<(), Reject> {
+        let session = (who, id.key, id.session);
+        if let Some(Lease { within, markets }) = lease {
+            need((500..=60_000).contains(&within.0), Reject::TimeOutOfRange)?;
+            need(markets.len() <= LEASE_MARKETS_MAX, Reject::SettingOutOfRange)?;
+            markets.iter().try_for_each(|market| self.check_market(*market))?;
+            if !self.leases.contains_key(&session) {
+                self.admit_ops(who, 1 + self.stake_count(who) / 8)?;
+                let others = self.leases.keys().filter(|it| it.0 == who).count();
+                need(others < LEASES_MAX, Reject::TableFull)?;
+            }
+            let leased = Leased { markets: markets.clone(), ends: self.now + *within, seq: id.seq };
+            self.leases.insert(session, leased);
+        } else {
+            self.leases.remove(&session);
+        }
+        self.tell(who, Event::Done);
+        Ok(())
+    }
+
+    pub fn disconnect(&mut self, session: (AccountId, KeyId, SessionId), seq: u64) {
+        self.tell(session.0, Event::Done);
+        if self.leases.get(&session).is_some_and(|lease| lease.seq <= seq) {
+            self.cut_off(session);
+        }
+    }
+
+    /// Ends the leases that have run out by this close. Each costs what it looks at.
+    pub fn end_leases(&mut self, time: Millis) {
+        let mut due: Vec<_> = self.leases.iter().map(|(session, it)| (it.ends, *session)).collect();
+        due.sort();
+        let mut spent = 0;
+        for (_, session) in due.into_iter().filter(|(ends, _)| *ends <= time) {
+            if spent < LEASES_WORK {
+                let listed = self.leases[&session].markets.len();
+                spent += 1 + if listed > 0 { listed } else { self.stake_count(session.0) } / 8;
+                self.cut_off(session);
+            }
+        }
+    }
+
+    fn cut_off(&mut self, session: (AccountId, KeyId, SessionId)) {
+        let lease = self.leases.remove(&session).expect("it has one");
+        self.pull_quotes(session.0, &lease.markets, RemoveReason::Disconnected);
+        self.clear_leftovers();
+    }
+
+    pub fn maker_info(&self, who: AccountId) -> Option<MakerInfo> {
+        self.check_account(who).ok()?;
+        let describe =
+            |(market, it): (&_, &Guard)| (*market, it.protection, it.is_frozen(self.now));
+        let mut protections: Vec<(Option<MarketId>, _, _)> =
+            self.account(who).guards.iter().map(describe).collect();
+        protections.sort_by_key(|it| it.0.is_none());
+        let holding = self.market_ids().into_iter().filter(|id| self.market(*id).holds_takers);
+        Some(MakerInfo { limits: self.limits_of(who), protections, holding: holding.collect() })
+    }
+}
+
+/// How many of these quotes, oldest first, a ladder keeps, and the operations that make the rest so.
+fn changes(ladder: &Ladder, mut quotes: Vec<Live>) -> (u16, Vec<Op>) {
+    let mut levels = Vec::new();
+    for (side, of_side) in [(Side::Buy, &ladder.bids), (Side::Sell, &ladder.asks)] {
+        for level in of_side {
+            let at =
+                quotes.iter().position(|it| (it.order.side, it.order.price) == (side, level.price));
+            levels.push((side, level, at.map(|at| quotes.remove(at).order)));
+        }
+    }
+    let is_taken =
+        |id: &ClientOrderId| levels.iter().any(|it| it.2.is_some_and(|it| it.client_id == *id));
+    let mut ids = (ladder.first_id.0..).map(ClientOrderId).filter(|id| !is_taken(id));
+    let mut changes: Vec<Op> = quotes.iter().map(|it| Op::cancel(it.order.client_id)).collect();
+    let (mut kept, mut growing) = (0, Vec::new());
+    for &(side, &Level { price, lots }, taken) in &levels {
+        let replace = |old: Order| Op::Replace { order: OrderRef::Id(old.client_id), price, lots };
+        match taken {
+            Some(old) if old.lots == lots => kept += 1,
+            Some(old) if old.lots > lots => changes.push(replace(old)),
+            Some(old) => growing.push(replace(old)),
+            None => {
+                let (client_id, market) = (ids.next().expect("there is room"), ladder.market);
+                let (tif, reduce_only) = (TimeInForce::PostOnly, false);
+                growing.push(Op::place(Order {
+                    client_id,
+                    market,
+                    side,
+                    price,
+                    lots,
+                    tif,
+                    reduce_only,
+                }));
+            }
+        }
+    }
+    (kept, [changes, growing].concat())
+}

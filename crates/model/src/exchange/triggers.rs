@@ -1,0 +1,142 @@
+//! Stops and take-profits.
+
+use super::orders::Source;
+use super::*;
+use std::collections::VecDeque;
+
+const TRIGGER_WORK: u64 = 5_000;
+
+/// In one market, how often each account has fired, and its orders that are due with their places.
+type Due = BTreeMap<AccountId, (u32, VecDeque<(usize, Live)>)>;
+
+/// Whether an order fires as the mark rises to a level, and that level.
+fn firing(live: &Live) -> Option<(bool, i64)> {
+    live.extras.trigger.map(|trigger| match trigger {
+        Trigger::Stop(Ticks(0)) | Trigger::TakeProfit(Ticks(0)) => (true, 0),
+        Trigger::Stop(level) => (live.order.side == Side::Buy, level.0.into()),
+        Trigger::TakeProfit(level) => (live.order.side == Side::Sell, level.0.into()),
+    })
+}
+
+fn is_unfinished(live: &Live) -> bool {
+    firing(live) == Some((true, 0))
+}
+
+impl Exchange {
+    /// A market's orders that wait for a trigger, in firing order.
+    pub(super) fn waiting(&self, market: MarketId) -> Vec<Live> {
+        let orders = self.all_orders().filter(|live| live.order.market == market);
+        let mut waiting: Vec<Live> =
+            orders.filter(|live| firing(live).is_some()).copied().collect();
+        waiting.sort_by_key(|live| {
+            firing(live).map(|(up, level)| (!up, if up { level } else { -level }, live.id))
+        });
+        waiting
+    }
+
+    /// An order as it is now: an earlier one's fills may have removed or doomed it.
+    pub(super) fn as_it_is(&self, live: &Live) -> Option<Live> {
+        self.find(live.owner, &OrderRef::Id(live.order.client_id))
+    }
+
+    pub(super) fn resume_unfinished(&mut self) {
+        let first = std::mem::take(&mut self.next_unfinished);
+        let place = |live: &Live| (live.order.market, live.id);
+        let mut orders: Vec<Live> = self.all_orders().copied().filter(is_unfinished).collect();
+        orders.sort_by_key(|live| (place(live) < first, place(live)));
+        let (mut spent, mut whole_steps, mut skipped) = (0, 0, None);
+        for live in orders {
+            let Some(live) = self.as_it_is(&live) else { continue };
+            if spent >= TRIGGER_WORK {
+                return self.next_unfinished = place(&live);
+            }
+            spent += 1;
+            match (self.is_live(live.order.market), live.order.tif == TimeInForce::FillOrKill) {
+                (false, _) => {}
+                (true, false) => spent += self.fire(live),
+                (true, true) if whole_steps < TRIGGER_WORK => whole_steps += self.fire(live),
+                (true, true) => _ = skipped.get_or_insert(place(&live)),
+            }
+        }
+        self.next_unfinished = skipped.unwrap_or_default();
+    }
+
+    pub(super) fn fire_triggers(&mut self) {
+        let first = std::mem::take(&mut self.next_to_trigger);
+        let mut markets = self.market_ids();
+        markets.retain(|&market| self.is_live(market));
+        markets.sort_by_key(|&market| market < first);
+        let mut turns: VecDeque<_> = markets.into_iter().map(|id| self.due(id)).collect();
+        let mut spent = 0;
+        while let Some(mut due) = turns.pop_front() {
+            for (_, orders) in due.values_mut() {
+                while orders.pop_front_if(|it| self.as_it_is(&it.1).is_none()).is_some() {}
+            }
+            let next = due.values_mut().filter(|(_, orders)| !orders.is_empty());
+            let Some((fired, orders)) = next.min_by_key(|(fired, orders)| (*fired, orders[0].0))
+            else {
+                continue;
+            };
+            let live = orders.pop_front().and_then(|it| self.as_it_is(&it.1)).expect("it is live");
+            if spent >= TRIGGER_WORK {
+                return self.next_to_trigger = live.order.market;
+            }
+            spent += 1 + self.fire(live);
+            *fired += 1;
+            turns.push_back(due);
+        }
+    }
+
+    fn due(&self, market: MarketId) -> Due {
+        let (mark, mut due) = (i64::from(self.market(market).mark.0), Due::new());
+        for (place, live) in self.waiting(market).into_iter().enumerate() {
+            let is_reached = |(up, at)| if up { mark >= at } else { mark <= at };
+            if firing(&live).is_some_and(is_reached) && !is_unfinished(&live) {
+                due.entry(live.owner).or_default().1.push_back((place, live));
+            }
+        }
+        due
+    }
+
+    /// Returns its steps.
+    fn fire(&mut self, live: Live) -> u64 {
+        let steps = self.steps;
+        if let Some(reason) = live.doomed().or_else(|| self.enter_triggered(live)) {
+            self.remove(live, reason);
+        }
+        self.clear_leftovers();
+        self.steps - steps
+    }
+
+    /// Gives the reason for which it must go instead.
+    fn enter_triggered(&mut self, live: Live) -> Option<RemoveReason> {
+        let Order { client_id, market, .. } = live.order;
+        let fired = Live { extras: OrderExtras { trigger: None, ..live.extras }, ..live };
+        let result = |order_id| Event::Triggered { client_id, market, order_id };
+        let source = if is_unfinished(&live) { Source::Unfinished } else { Source::Trigger };
+        match self.enter(source, Some(live), fired, result).err()? {
+            Reject::StalePrice => {
+                if source == Source::Trigger {
+                    let id = self.next_order_id();
+                    self.tell(live.owner, result(id));
+                    self.leave_unfinished(live, live, id);
+                    self.vacated.push((live.owner, market));
+                }
+                None
+            }
+            Reject::WouldIncrease => Some(RemoveReason::ReduceOnly),
+            Reject::MarginShort | Reject::PositionLimit => Some(RemoveReason::MarginShort),
+            _ => Some(RemoveReason::Unfilled),
+        }
+    }
+
+    /// Has what is `left` of an order that `waited` wait again, at level 0.
+    pub(super) fn leave_unfinished(&mut self, waited: Live, left: Live, id: OrderId) {
+        let trigger = waited.extras.trigger.map(|trigger| match trigger {
+            Trigger::Stop(_) => Trigger::Stop(Ticks(0)),
+            Trigger::TakeProfit(_) => Trigger::TakeProfit(Ticks(0)),
+        });
+        self.delete(left);
+        self.insert(Live { id, extras: OrderExtras { trigger, ..left.extras }, ..left });
+    }
+}

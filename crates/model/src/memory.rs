@@ -1,0 +1,88 @@
+//! What programs keep and who pays a deposit for it, as `docs/programs.md` gives it.
+
+use crate::{exchange::need, slow_lane::Lanes};
+use kestrel_types::*;
+use std::collections::BTreeMap;
+
+const FREE_BYTES: u64 = 16 << 20;
+const DEPOSIT_PER_BYTE: i128 = 10;
+const DEPOSITORS_MAX: usize = 64;
+
+#[derive(Clone, Default)]
+pub struct Memory {
+    /// By deployer.
+    used: BTreeMap<AccountId, u64>,
+    /// By deployer and depositor.
+    reserved: BTreeMap<(AccountId, AccountId), u64>,
+}
+
+impl Memory {
+    pub fn info(&self, deployer: AccountId) -> MemoryInfo {
+        let used = self.used.get(&deployer).copied().unwrap_or(0);
+        MemoryInfo { used, limit: FREE_BYTES + self.reservations(deployer).sum::<u64>() }
+    }
+
+    fn reservations(&self, deployer: AccountId) -> impl Iterator<Item = u64> {
+        self.reserved.iter().filter(move |(key, _)| key.0 == deployer).map(|(_, bytes)| *bytes)
+    }
+
+    pub fn deposits(&self) -> i128 {
+        self.reserved.values().map(|bytes| i128::from(*bytes) * DEPOSIT_PER_BYTE).sum()
+    }
+}
+
+impl Lanes {
+    pub fn reserve(
+        &mut self,
+        who: AccountId,
+        deployer: AccountId,
+        bytes: u64,
+    ) -> Result<(), Reject> {
+        self.exchange.check_account(deployer)?;
+        need(bytes == 0 || (1 << 20..=1 << 40).contains(&bytes), Reject::AmountOutOfRange)?;
+        let had = self.memory.reserved.get(&(deployer, who)).copied().unwrap_or(0);
+        let is_new = had == 0 && bytes > 0 && who != deployer;
+        need(
+            !is_new || self.memory.reservations(deployer).count() < DEPOSITORS_MAX,
+            Reject::TableFull,
+        )?;
+        let MemoryInfo { used, limit } = self.memory.info(deployer);
+        need(used <= limit - had + bytes, Reject::MemoryFull)?;
+        let (result_at, returned) =
+            (self.exchange.events.len(), i128::from(had) - i128::from(bytes));
+        self.exchange.move_margin(who, returned * DEPOSIT_PER_BYTE, TransferReason::Gas)?;
+        self.exchange.events.insert(result_at, (who, Event::Done));
+        self.memory.reserved.insert((deployer, who), bytes);
+        self.memory.reserved.retain(|_, bytes| *bytes > 0);
+        Ok(())
+    }
+
+    /// What each deployer's programs keep, code aside.
+    fn footprints(&self) -> BTreeMap<AccountId, i64> {
+        let mut bytes = BTreeMap::new();
+        for program in self.programs.values() {
+            let values = program.storage.iter().map(|(key, value)| 96 + key.len() + value.len());
+            *bytes.entry(program.deployer).or_default() += 4_096 + values.sum::<usize>() as i64;
+        }
+        bytes
+    }
+
+    /// Counts what a call has changed since `before`, and the code that it has deployed.
+    pub fn count_memory(
+        &mut self,
+        before: &Self,
+        sender: AccountId,
+        code: usize,
+    ) -> Result<(), Revert> {
+        let had = before.footprints();
+        for (deployer, bytes) in self.footprints() {
+            let code = if deployer == sender { 8 * code as i64 } else { 0 };
+            let more = bytes + code - had.get(&deployer).unwrap_or(&0);
+            let MemoryInfo { used, limit } = self.memory.info(deployer);
+            let used = used.saturating_add_signed(more);
+            need(used <= limit, Reject::MemoryFull).map_err(Revert::Refused)?;
+            self.memory.used.insert(deployer, used);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,122 @@
+//! Random uses of the makers' tools, and histories past their bounds.
+
+use crate::generate::World;
+use crate::limits::*;
+use kestrel_types::*;
+
+impl World {
+    pub fn makers_op(&mut self, account: AccountId) -> Op {
+        match self.range(0..12) {
+            0..6 => self.ladder(account),
+            6..9 => {
+                let (market, protection) = (self.market().0, self.protection());
+                let protection = self.chance(85).then(|| protection.into());
+                Op::Protect { market: self.chance(60).then_some(market), protection }
+            }
+            9..11 => {
+                let within = self.pick(&[500, 900, 60_000]);
+                let within = Millis(self.or_extreme(within, &[499, 60_001]));
+                let count = self.range(0..3);
+                let markets = vec![self.market().0; self.or_extreme(count, &[257])];
+                Op::CancelOnDisconnect(self.chance(85).then(|| Lease { within, markets }.into()))
+            }
+            _ => {
+                let (session, seq) = (self.pick(&[1_000, 1_000, 1]), self.range(0..1_000));
+                Op::Disconnect { session: SessionId(session), seq }
+            }
+        }
+    }
+
+    fn protection(&mut self) -> Protection {
+        let [window, freeze] = [(); 2].map(|()| {
+            let time = self.pick(&[100, 300, 5_000]);
+            Millis(self.or_extreme(time, &[99, 3_600_001, u64::MAX]))
+        });
+        let [size, net] = [(); 2].map(|()| {
+            let limit = Atoms(self.amount().0.saturating_mul(self.pick(&[1, 8])));
+            self.chance(70).then_some(limit)
+        });
+        Protection { window, size, net, freeze: self.chance(80).then_some(freeze) }
+    }
+
+    /// Mostly a valid one, some of whose levels are at the prices of live orders.
+    pub fn ladder(&mut self, account: AccountId) -> Op {
+        let (market, mark) = self.market();
+        let mut levels = Vec::new();
+        for _ in 0..self.range(0..8) {
+            let Order { price, lots, .. } = self.amendment(account);
+            let fresh = Level { price: self.near(mark, -30, 30), lots: self.lots() };
+            levels.push(if self.chance(60) { Level { price, lots } } else { fresh });
+        }
+        if self.chance(95) {
+            levels.sort_by_key(|level| level.price);
+            levels.dedup_by_key(|level| level.price);
+        }
+        let asks = levels.split_off(levels.iter().filter(|it| it.price.0 < mark).count());
+        let first_id = self.pick(&[0, 20, 100]);
+        let first_id = ClientOrderId(self.or_extreme(first_id, &[u64::MAX - 500, u64::MAX - 499]));
+        let bids = levels.into_iter().rev().collect();
+        Op::Quote(Ladder { market, first_id, bids, asks }.into())
+    }
+}
+
+#[test]
+fn more_leases_than_an_account_has_and_a_close_ends() {
+    let mut log = venue(4);
+    for (account, session) in (1..=4).flat_map(|account| (0..66).map(move |it| (account, it))) {
+        let lease = Lease { within: Millis(560 - session % 60), markets: vec![MARKET; 256] };
+        let mut request = log.fresh(AccountId(account), KeyId(0), Vec::new());
+        request.ops = vec![Op::CancelOnDisconnect(Some(lease.into()))].into();
+        request.id.session = SessionId(2_000 + session);
+        log.log(request);
+    }
+    for id in 0..3 {
+        (1..=4).for_each(|it| log.ops(it, [Op::place(order(id, Side::Buy, 900, 1))]));
+        log.close(600, 0);
+    }
+    let seen = log.agree();
+    assert_eq!((seen["TableFull"], seen["Removed:Disconnected"]), (8, 8));
+}
+
+#[test]
+fn ladders_count_their_levels_and_the_orders_that_they_look_at() {
+    let ladder = |levels| {
+        let asks = (0..levels).map(|at| Level { price: Ticks(1_001 + at), lots: Lots(1) });
+        let (first_id, asks) = (ClientOrderId(5_000), asks.collect());
+        Op::Quote(Ladder { market: MARKET, first_id, bids: Vec::new(), asks }.into())
+    };
+    let mut log = venue(3);
+    [(1, 1_500), (2, 2_000), (3, 2_600)].into_iter().for_each(|(it, count)| log.offer(it, count));
+    log.admin(Admin::SetLimits(Limits { ops_per_block_max: 1_800, ..Limits::default() }));
+    log.close(100, 0);
+    for account in 1..=3 {
+        log.ops(account, [ladder(501), ladder(500), ladder(0)]);
+        log.ops(account, vec![Op::Withdraw(Atoms(1).into()); 600]);
+    }
+    let seen = log.agree();
+    assert_eq!(["SettingOutOfRange", "Quoted", "OpenOrderLimit"].map(|it| seen[it]), [3, 3, 3]);
+    assert!(seen["RateLimit"] > 0 && seen["Withdrawal"] > 0);
+}
+
+/// Twenty bids through the mark are twice the depth. One has filled, and a window is open.
+#[test]
+fn funding_counts_only_the_quotes_that_protection_would_let_fill() {
+    for (lots, moves_funding) in [(2, false), (10, false), (11, true)] {
+        for market in [Some(MARKET), None] {
+            let mut log = venue(2);
+            let depth = Atoms(10 * 100_000);
+            log.admin(Admin::SetGuards(Guards { funding_depth: depth, ..Guards::default() }));
+            log.admin(Admin::SetLimits(Limits {
+                funding_interval: Millis(1_000),
+                ..Limits::default()
+            }));
+            let (window, limit) = (Millis(5_000), Some(Atoms(lots * 100_000)));
+            let (size, net) = if market.is_some() { (limit, None) } else { (None, limit) };
+            let protection = Some(Protection { window, size, net, freeze: None }.into());
+            log.ops(1, [Op::Protect { market, protection }]);
+            log.ops(1, (0..20).map(|id| Op::place(order(id, Side::Buy, 1_040, 1))));
+            log.ops(2, [Op::place(order(0, Side::Sell, 1_000, 1))]);
+            assert_eq!(log.agree().contains_key("FundingPaid"), moves_funding, "{lots} lots");
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! The permanent records' part in `backup`, `verify` and `restore`.
+
+use crate::records::{Places, beside};
+use anyhow::{Context, Result, ensure};
+use kestrel_archive::Blocks;
+use kestrel_disk::{Disk, RECORDS_FOLDER, RealDisk};
+use kestrel_records::{Extent, Location, Store};
+use kestrel_replica::{Copied, Verified};
+use kestrel_types::{BlockId, Lineage};
+use serde::{Deserialize, Serialize};
+use std::path::Path;
+
+/// Here it has a checksum like the backup's other files, and version 3 passes over it.
+const LIST_FILE: &str = "archive/records.json";
+
+/// What a backup says of its records.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedRecords {
+    version: u32,
+    /// Where they are, unless that is within the backup.
+    place: Option<Location>,
+    lineage: Lineage,
+    blocks: Blocks,
+    /// Where the rest are. No disk's loss takes those.
+    buckets: Vec<Location>,
+}
+
+/// A backup's folder, and its cluster's id.
+#[derive(Clone, Copy)]
+pub(crate) struct Backup<'a>(pub &'a Path, pub &'a str);
+
+impl SavedRecords {
+    /// Backups of earlier versions have none.
+    pub fn of(folder: &Path) -> Result<Option<Self>> {
+        let Some(json) = RealDisk::read_only(folder).read(LIST_FILE)? else { return Ok(None) };
+        let this: Self = serde_json::from_slice(&json).context("its list of records is damaged")?;
+        ensure!(this.version == 1, "its records have version {}; run a newer build", this.version);
+        Ok(Some(this))
+    }
+
+    fn location(&self, backup: &Path) -> Location {
+        self.place.clone().unwrap_or_else(|| Location::Folder(backup.join(RECORDS_FOLDER)))
+    }
+
+    fn extent(&self) -> Extent {
+        let end = self.blocks.last().map_or(BlockId::FIRST, |run| run.end);
+        Extent { lineage: self.lineage.clone(), end }
+    }
+
+    /// Copies the records of the folder `data` after the rest has been, so that none falls between
+    /// them and the archive. `[own, place]` say where from and where to. Gives what they lack.
+    pub fn make(
+        data: &Path,
+        Backup(backup, venue): Backup,
+        [own, place]: [Option<Location>; 2],
+        (copied, verified): (&Copied, &Verified),
+    ) -> Result<Option<String>> {
+        let Places { mut stores, lost_before, .. } = Places::of(data)?;
+        if let Some(earlier) = Self::of(data)? {
+            stores = [vec![earlier.location(data)], earlier.buckets].concat();
+        }
+        stores.splice(..usize::from(own.is_some()), own);
+        let (folders, buckets): (Vec<_>, _) =
+            stores.into_iter().partition(|it| matches!(it, Location::Folder(_)));
+        let from = folders.iter().map(|it| Store::new(it, venue)).collect::<Result<Vec<_>>>()?;
+
+        let (place, lineage) =
+            (place.map(Location::absolute).transpose()?, verified.lineage.clone());
+        let extent = verified.extent();
+        let mut this = Self { version: 1, place, lineage, blocks: Blocks::new(), buckets };
+        this.blocks = extent.back_up(&from, &Store::new(&this.location(backup), venue)?)?;
+        RealDisk::new(backup)?.replace(LIST_FILE, &serde_json::to_vec(&this)?)?;
+
+        let mut due = copied.records_due.clone();
+        due.extend(this.blocks.first().map(|first| first.start..extent.end));
+        let first = BlockId { number: lost_before, ..BlockId::FIRST };
+        let unarchived = (first < copied.archive_from && this.buckets.is_empty())
+            .then_some(first..copied.archive_from);
+        Ok(lack(&(&due & &unarchived.into_iter().collect()), &this.blocks))
+    }
+
+    /// Checks every file, and says what is damaged or gone.
+    pub fn verify(&self, Backup(backup, venue): Backup) -> Result<Option<String>> {
+        let store = Store::new(&self.location(backup), venue)?;
+        Ok(lack(&self.blocks, &self.extent().found_in(&store, true)?))
+    }
+
+    /// Gives a replica's store the files that it lacks. `[place, own]` say where from and where to.
+    /// Gives what it still lacks.
+    pub fn restore(
+        &self,
+        Backup(backup, venue): Backup,
+        [place, own]: [Option<Location>; 2],
+        data: &Path,
+    ) -> Result<Option<String>> {
+        if self.blocks.is_empty() {
+            return Ok(None);
+        }
+        let (place, own) =
+            (place.unwrap_or(self.location(backup)), own.map_or_else(|| beside(data), Ok)?);
+        let has = self.extent().restore(&Store::new(&place, venue)?, &Store::new(&own, venue)?)?;
+        eprintln!("its records are in {own}");
+        Ok(lack(&self.blocks, &has))
+    }
+
+    /// Says where a backup's records are.
+    pub fn describe(&self, backup: &Path) -> String {
+        let own = match self.blocks.first().zip(self.blocks.last()) {
+            Some((first, last)) => {
+                let (first, last, place) =
+                    (first.start.number, last.end.number, self.location(backup));
+                format!("the records from block {first} until block {last} are in {place}")
+            }
+            None => "it has no file of the records".into(),
+        };
+        self.buckets.iter().fold(own, |all, bucket| format!("{all}; the rest stay in {bucket}"))
+    }
+}
+
+fn lack(due: &Blocks, found: &Blocks) -> Option<String> {
+    let missing = Vec::from_iter(due.iter().flat_map(|run| found.gaps(run)));
+    let (from, to) = (missing.first()?.start.number, missing.last()?.end.number);
+    Some(format!("records between blocks {from} and {to} are damaged or missing"))
+}

@@ -1,0 +1,102 @@
+//! What the pool and the vault tell of one account to another.
+
+use crate::world::*;
+use kestrel_examples::lender::{self, Command, LISTED_ACCOUNTS, Loans, Outcome};
+use kestrel_examples::{Load, vault};
+use kestrel_program_test::*;
+
+const PRIVATE: &str = "that account has not made the sender its viewer";
+
+#[test]
+fn an_accounts_figures_are_told_only_to_it_and_its_viewers() {
+    let mut world = World::secured();
+    let (alice, rival, account) = (world.alice, world.maker, world.alice.0);
+    world.run(alice, Command::Borrow { amount: 40_000 });
+    let questions = [
+        lender::call(world.pool, Command::Balance { account }, Load::default()),
+        vault::call(world.vault, vault::Command::Balance { account }, Load::default()),
+        vault::call(world.vault, vault::Command::Report { account }, Load::default()),
+    ];
+    for question in questions {
+        let own = world.venue.run(alice, question.clone()).outcome.unwrap();
+        for sees in [true, false] {
+            world.venue.send(alice, Op::SetViewer { viewer: rival, sees });
+            let due = if sees { Ok(own.clone()) } else { Err(Revert::Aborted(PRIVATE.into())) };
+            assert_eq!(world.venue.run(rival, question.clone()).outcome, due);
+        }
+    }
+}
+
+#[test]
+fn a_refused_enforcement_tells_nothing_of_a_loan_not_even_by_its_gas() {
+    let mut world = World::secured();
+    world.run(world.alice, Command::Borrow { amount: 40_000 });
+    world.pledge(world.alice, 1_000);
+    let [borrower, other] = [world.alice, world.supplier].map(|account| {
+        let receipt = world.try_run(world.maker, Command::Enforce { borrower: account.0 });
+        (receipt.outcome, receipt.fee)
+    });
+    assert!(borrower.0.is_err());
+    assert_eq!(borrower, other);
+}
+
+#[test]
+fn counting_a_new_pledge_does_not_tell_the_debt_that_it_covers() {
+    let mut world = World::secured();
+    world.run(world.alice, Command::Borrow { amount: 50_000 });
+    world.move_mark(700);
+    world.pledge(world.alice, 100_000);
+    assert_eq!(world.enforce(world.maker, world.alice).0, Outcome::default());
+}
+
+#[test]
+fn serving_the_queue_does_not_tell_who_was_paid() {
+    let served = [0, 1].map(|holder| {
+        let mut world = World::new();
+        world.open_secured_pool(&[]);
+        let holder = [world.alice, world.supplier][holder];
+        world.ask_vault(holder, vault::Command::DepositAndQueue { amount: 1_000 });
+        let serve = vault::Command::Serve { take: None, otherwise_deposit: 0 };
+        let receipt =
+            world.venue.run(world.maker, vault::call(world.vault, serve, Load::default()));
+        (receipt.outcome.unwrap(), receipt.events)
+    });
+    assert_eq!(served[0], served[1]);
+}
+
+#[test]
+fn anyone_reads_the_terms_and_lists_exactly_the_loans_that_can_be_enforced() {
+    let mut world = World::new();
+    let accounts = Vec::from_iter((0..2 * LISTED_ACCOUNTS).map(|_| world.venue.open_account(RICH)));
+    let [dead, live, sound, near, far] = [0, 1, 2, 3, accounts.len() - 1].map(|at| accounts[at]);
+    world.open_secured_pool(&[dead, live]);
+    for (borrower, amount) in [(sound, 10_000), (near, 50_000), (far, 49_000)] {
+        world.pledge(borrower, 100_000);
+        world.run(borrower, Command::Borrow { amount });
+    }
+    for line in [dead, live] {
+        world.run(line, Command::Borrow { amount: 10_000 });
+    }
+    world.vault_buys(600);
+    let list = |world: &mut World| {
+        let (mut found, mut next) = (Vec::new(), Some(0));
+        while let Some(from) = next {
+            let page: Loans = output(&world.try_run(world.maker, Command::Enforceable { from }));
+            found.extend(page.borrowers.into_iter().map(AccountId));
+            next = page.next;
+        }
+        found
+    };
+    assert_eq!(list(&mut world), []);
+    world.drain(dead, 0);
+    world.move_mark(790);
+    world.bid(1_000, 790);
+    assert_eq!(list(&mut world), [dead, near, far]);
+    for borrower in [dead, near, far] {
+        world.enforce(world.maker, borrower);
+    }
+    assert_eq!(list(&mut world), []);
+
+    let terms: lender::Terms = output(&world.try_run(world.maker, Command::Terms));
+    assert_eq!(terms.credit, lender::Credit::Accounts(vec![dead.0, live.0]));
+}

@@ -1,0 +1,68 @@
+//! Copies one history's records between stores, for backups and restores, and checks a copy.
+
+use crate::store::{Store, unless_lost};
+use crate::survey::Survey;
+use crate::table::TableFile;
+use crate::{Records, batch, tidy};
+use anyhow::Result;
+use kestrel_archive::Blocks;
+use kestrel_types::{BlockId, Lineage};
+
+/// The records of one history, as far as a backup goes.
+pub struct Extent {
+    /// The history.
+    pub lineage: Lineage,
+    /// The block after the backup's last.
+    pub end: BlockId,
+}
+
+impl Extent {
+    /// Its blocks that a store has a file for. With `checks`, only files that pass their checksums count.
+    pub fn found_in(&self, store: &Store, checks: bool) -> Result<Blocks> {
+        let mut found = Blocks::new();
+        for file in Survey::of(store, &self.lineage)?.chosen(&self.lineage) {
+            let verify = || TableFile::open(store, file.name())?.verify();
+            if file.part.first < self.end && (!checks || unless_lost(verify())?.is_some()) {
+                found.extend(file.part.kept(&self.lineage));
+            }
+        }
+        Ok(found)
+    }
+
+    /// Gives a replica's store the intact files that it lacks, and says which blocks it then has. The
+    /// replica brings them into sight.
+    pub fn restore(&self, from: &Store, to: &Store) -> Result<Blocks> {
+        self.copy(std::slice::from_ref(from), to, self.found_in(to, false)?)
+    }
+
+    /// The same for a store that only backups write. It then shows this history.
+    pub fn back_up(&self, from: &[Store], to: &Store) -> Result<Blocks> {
+        let mut offered = Blocks::new();
+        for store in from {
+            offered.extend(self.found_in(store, false)?);
+        }
+        tidy::tidy(to, &self.lineage, |part| offered.contains(&part.first))?;
+        let shown = Records::new(to.clone(), self.lineage.clone());
+        let has = self.copy(from, to, shown.list().map(|()| shown.covered())?)?;
+        // A whole file may have joined one that an earlier restore cut short.
+        tidy::tidy(to, &self.lineage, |_| false).map(|()| has)
+    }
+
+    fn copy(&self, from: &[Store], to: &Store, mut has: Blocks) -> Result<Blocks> {
+        let lineage = &self.lineage;
+        for store in from {
+            for file in Survey::of(store, lineage)?.chosen(lineage) {
+                let kept = file.part.kept(lineage).expect("only such files are chosen");
+                if kept.start >= self.end || has.gaps(&kept).next().is_none() {
+                    continue;
+                }
+                let read = || batch::kept_of(file.part, store.read_own(&file.name())?, lineage);
+                if let Some((part, bytes)) = unless_lost(read())? {
+                    to.create(&part.name(), bytes)?;
+                    has.insert(part.blocks());
+                }
+            }
+        }
+        Ok(&has & &[BlockId::default()..self.end].into())
+    }
+}

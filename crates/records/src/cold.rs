@@ -1,0 +1,82 @@
+//! Moves old records to a cheaper store.
+//!
+//! That store gets every file as soon as it is made, so it is whole by itself, and the replica's
+//! own keeps only the recent ones. A file leaves that only once its copy has been read back.
+
+use crate::catalog::{Catalog, Records};
+use crate::part::{Part, Volume};
+use crate::store::{Store, unless_lost};
+use crate::table::TableFile;
+use anyhow::Result;
+use kestrel_types::{BLOCK_MS, Lineage, Millis};
+
+/// A cheaper store, behind a replica's own.
+pub struct Cold {
+    /// All replicas may share it.
+    pub store: Store,
+    /// How long a file stays in the replica's own store, while that has room.
+    pub after: Millis,
+}
+
+enum Step {
+    Copy(Part),
+    Move(Part),
+    MoveIndex(Volume),
+}
+
+impl Cold {
+    /// Takes one step, and says whether there was one to take.
+    pub(crate) fn step(&self, records: &Records, is_short_of_room: bool) -> Result<bool> {
+        let Records { store, lineage, catalog, .. } = records;
+        let next = catalog.read().as_ref().and_then(|it| self.next(it, lineage, is_short_of_room));
+        let name = match next {
+            None => return Ok(false),
+            Some(Step::Copy(part) | Step::Move(part)) => part.name(),
+            Some(Step::MoveIndex(volume)) => volume.index_name(lineage),
+        };
+        let must_read_back = !matches!(next, Some(Step::Copy(_)));
+        let is_there = match must_read_back {
+            true => self.has_intact(&name)?,
+            false => self.store.has(&name)?,
+        };
+        if !is_there {
+            // The recorder replaces a file that fails this.
+            if unless_lost(records.read(&name, |file| file.verify()))?.is_none() {
+                return Ok(false);
+            }
+            self.store.replace(&name, store.read_own(&name)?)?;
+            anyhow::ensure!(!must_read_back || self.has_intact(&name)?, "it damages {name}");
+        }
+        let freed = if must_read_back { store.remove_counting(&name)? } else { 0 };
+        records.change(|catalog, _| {
+            catalog.own_bytes = catalog.own_bytes.saturating_sub(freed);
+            match next {
+                Some(Step::Copy(part)) => catalog.cold.insert(part.blocks()),
+                Some(Step::Move(part)) => catalog.own.remove(part.blocks()),
+                Some(Step::MoveIndex(volume)) => _ = catalog.own_indexes.remove(&volume),
+                None => {}
+            }
+        });
+        Ok(true)
+    }
+
+    fn has_intact(&self, name: &str) -> Result<bool> {
+        let verify = || TableFile::open(&self.store, name.into())?.verify();
+        Ok(self.store.has_durably(name)? && unless_lost(verify())?.is_some())
+    }
+
+    fn next(&self, catalog: &Catalog, lineage: &Lineage, is_short_of_room: bool) -> Option<Step> {
+        let newest = catalog.covered.last()?.end.number.0;
+        let is_old =
+            |part: &Part| is_short_of_room || part.end.number.0 + self.after.0 / BLOCK_MS <= newest;
+        let oldest = || catalog.holder(catalog.own.first()?.start, lineage).filter(is_old);
+        let uncopied = || {
+            let block = catalog.own.iter().find_map(|run| catalog.cold.gaps(run).next())?.start;
+            catalog.holder(block, lineage)
+        };
+        let is_moved = |volume: &&Volume| !catalog.own.overlaps(&volume.blocks());
+        (oldest().map(Step::Move))
+            .or_else(|| uncopied().map(Step::Copy))
+            .or_else(|| catalog.own_indexes.first().filter(is_moved).copied().map(Step::MoveIndex))
+    }
+}

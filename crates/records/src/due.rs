@@ -1,0 +1,60 @@
+//! Tells blocks whose records are missing from those that never had any.
+//!
+//! A venue may be older than its records, so a gap alone is no loss. A block is *due* once any
+//! store has had it, or once a replica has run it under rules that need records. That knowledge
+//! only grows, and replicas pass it on, so it outlives the stores that it is about.
+
+use crate::part::Span;
+use crate::recorder::Source;
+use kestrel_archive::Blocks;
+use kestrel_types::{BlockId, NodeId};
+use std::{collections::BTreeSet, time::Duration};
+
+/// No venue gets this far.
+const LAST_SPAN: Span = Span(1 << 50);
+/// How long a majority is awaited while the rules allow voters that know nothing of records.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct Due {
+    pub blocks: Blocks,
+    heard: BTreeSet<NodeId>,
+    level_since: Option<Duration>,
+    /// Whether it has heard a majority of the voters, of whom one has kept its disk.
+    is_informed: bool,
+}
+
+impl Due {
+    pub fn add(&mut self, blocks: &Blocks) {
+        self.blocks.extend(blocks.iter().cloned());
+    }
+
+    pub fn hear(&mut self, from: NodeId, holdings: &crate::Holdings) {
+        self.heard.insert(from);
+        self.add(&holdings.has);
+        self.add(&holdings.due);
+    }
+
+    /// While the replica is level, `recordable` is the block from which it can make every part.
+    pub fn update(&mut self, source: &Source, recordable: Option<BlockId>, now: Duration) {
+        let Some(recordable) = recordable else { return };
+        if source.all_keep_records {
+            self.blocks.insert(recordable..LAST_SPAN.start());
+        }
+        let heard = source.voters.iter().filter(|id| self.heard.contains(id)).count();
+        let has_waited = now >= *self.level_since.get_or_insert(now) + PATIENCE;
+        self.is_informed |=
+            2 * heard >= source.voters.len() || has_waited && !source.all_keep_records;
+    }
+
+    /// The blocks that are known never to have been recorded.
+    pub fn never(&self) -> Blocks {
+        let last = self.blocks.last().filter(|_| self.is_informed);
+        last.into_iter().flat_map(|run| gaps(&self.blocks, run.start)).collect()
+    }
+}
+
+/// The blocks before `end` that are not among these.
+pub fn gaps(blocks: &Blocks, end: BlockId) -> Blocks {
+    if end > BlockId::FIRST { blocks.gaps(&(BlockId::FIRST..end)).collect() } else { Blocks::new() }
+}

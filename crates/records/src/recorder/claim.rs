@@ -1,0 +1,98 @@
+//! Makes sure that a store is the one that was listed, and this replica's own.
+
+use super::{Recorder, Source};
+use crate::store::{Store, unless_lost};
+use crate::tidy::{shown, tidy};
+use crate::{Cold, Records, part::Part};
+use anyhow::{Context, Result, bail, ensure};
+use kestrel_types::NodeId;
+
+/// Names the replica that a folder belongs to.
+const OWNER: &str = "_owner";
+/// What version 3 called it.
+const OLD_OWNER: &str = "owner";
+
+/// The file has the id twice, so that damage cannot name another replica. Version 3 had it once.
+fn owner_in(file: &[u8]) -> Option<NodeId> {
+    let mut ids = str::from_utf8(file).ok()?.split_whitespace().map(|id| id.parse().ok());
+    let first = ids.next()??;
+    ids.all(|id| id == Some(first)).then_some(first)
+}
+
+impl Recorder {
+    /// Tidies and lists the store at first, and again if it is another than it was, as an empty mount point is.
+    pub(super) fn check_store(&self, source: &Source) -> Result<()> {
+        let Records { store, lineage, catalog, .. } = &*self.records;
+        self.claim_folder(source).inspect_err(|_| *catalog.write() = None)?;
+        if shown(store)?.as_ref() != Some(lineage) {
+            *catalog.write() = None;
+        }
+        if catalog.read().is_some() {
+            return Ok(());
+        }
+        // Only the archive has a restore's last blocks as they now are. An empty one is yet to be
+        // filled, but only from the checkpoint on: damage may have made it forget what has aged out.
+        let (start, held) = (source.archive.start(), source.archive.held());
+        let end = held.last().map_or(start.max(source.resumed_at), |run| run.end);
+        let can_make = |part: Part| {
+            start <= part.first
+                && (end <= part.first || held.gaps(&(part.first..end)).next().is_none())
+        };
+        store.remove_drafts()?;
+        if !store.is_folder() {
+            self.check_may_change(store, source)?;
+        }
+        tidy(store, lineage, can_make)?;
+        if let Some(Cold { store: cold, .. }) = store.cold.as_deref() {
+            let is_own = |part: Part| {
+                store
+                    .has(
+                        &Part { end: part.kept(lineage).map_or(part.end, |it| it.end), ..part }
+                            .name(),
+                    )
+                    .unwrap_or(false)
+            };
+            let prepare = || {
+                self.check_may_change(cold, source)?;
+                tidy(cold, lineage, |part| can_make(part) || is_own(part))?;
+                cold.make_durable()
+            };
+            prepare().with_context(|| format!("cannot use {}", cold.location()))?;
+        }
+        store.make_durable()?;
+        self.records.list()
+    }
+
+    /// A store that replicas share follows a restore, and not an old replica that has come back.
+    fn check_may_change(&self, store: &Store, source: &Source) -> Result<()> {
+        let Some(other) = shown(store)?.filter(|it| *it != self.records.lineage) else {
+            return Ok(());
+        };
+        let heard = source.voters.iter().filter(|voter| source.alive.contains(voter)).count();
+        let runs = 2 * heard >= source.voters.len() && !source.archive.held().is_empty();
+        ensure!(runs, "it shows {}, until a majority of the voters runs this one", other.history());
+        Ok(())
+    }
+
+    /// Replicas that shared a folder would each count its one disk as their own copy. Two may
+    /// claim it at the same moment, so each keeps looking.
+    fn claim_folder(&self, source: &Source) -> Result<()> {
+        let store = &self.records.store;
+        if !store.is_folder() {
+            return Ok(());
+        }
+        if store.has(OLD_OWNER)? {
+            store.rename(OLD_OWNER, OWNER)?;
+        }
+        let file = unless_lost(store.read_own(OWNER))?;
+        match file.and_then(|bytes| owner_in(&bytes)) {
+            Some(owner) if owner == self.id => Ok(()),
+            // A replica that knows no members cannot tell that the owner has been removed.
+            Some(owner) if source.peers.is_empty() || source.peers.contains(&owner) => bail!(
+                "it is replica {owner}'s folder, and each needs its own disk; if it is a copy, \
+                 delete its file `{OWNER}`"
+            ),
+            _ => store.replace(OWNER, format!("{0} {0}\n", self.id).into()),
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! How much room the records take, and how fast that grows.
+
+use super::Recorder;
+use crate::part::Part;
+use kestrel_types::{BLOCK_MS, DAY_MS};
+use std::collections::VecDeque;
+
+/// What the smallest file takes on most volumes.
+const FILE_BYTES_MIN: u64 = 4 << 10;
+/// A day's parts.
+const PARTS_KEPT: usize = 8_640;
+
+/// What a store takes of its volume. A bucket takes nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// Its files.
+    pub bytes: u64,
+    /// What they grow by for good. It is 0 until that is known, and while a cheaper store takes them.
+    pub bytes_a_day: u64,
+    /// What is free there, if that is not the volume of the replica's data.
+    pub free_apart: Option<u64>,
+}
+
+/// The blocks and the bytes of the newest parts.
+#[derive(Default)]
+pub struct Growth {
+    parts: VecDeque<[u64; 2]>,
+    sums: [u64; 2],
+}
+
+impl Growth {
+    pub fn add(&mut self, part: Part, bytes: u64) {
+        let new = [part.end.number.0 - part.first.number.0, bytes.next_multiple_of(FILE_BYTES_MIN)];
+        self.parts.push_back(new);
+        let is_full = self.parts.len() > PARTS_KEPT;
+        let old = self.parts.pop_front_if(|_| is_full).unwrap_or_default();
+        self.sums = [0, 1].map(|at| self.sums[at] + new[at] - old[at]);
+    }
+}
+
+impl Recorder {
+    pub(super) fn usage(&self) -> Usage {
+        let (store, [blocks, bytes]) = (&self.records.store, self.growth.sums);
+        if !store.is_folder() {
+            return Usage::default();
+        }
+        let stays = store.cold.is_none() || self.cold_failure.is_some();
+        Usage {
+            bytes: self.records.catalog.read().as_ref().map_or(0, |it| it.own_bytes),
+            bytes_a_day: bytes.checked_div(blocks).filter(|_| stays).unwrap_or(0)
+                * (DAY_MS / BLOCK_MS),
+            free_apart: store.has_own_volume.then(|| store.free_bytes()).flatten(),
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! A store in a bucket, which any number of replicas may share.
+
+use crate::location::s3_client;
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use object_store::{Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, Result};
+use object_store::{aws::AmazonS3, path::Path};
+use tokio::runtime::{Builder, Runtime};
+
+pub struct Bucket {
+    objects: AmazonS3,
+    root: Path,
+    runtime: Runtime,
+}
+
+impl Bucket {
+    pub fn new(
+        bucket: &str,
+        root: &str,
+        variable: &dyn Fn(&str) -> Option<String>,
+    ) -> anyhow::Result<Self> {
+        let (objects, root) = (s3_client(bucket, variable)?, Path::parse(root)?);
+        let mut runtime = Builder::new_multi_thread();
+        runtime.worker_threads(1).thread_name("records-s3").enable_all();
+        Ok(Self { objects, root, runtime: runtime.build()? })
+    }
+
+    fn path(&self, name: &str) -> Path {
+        self.root.parts().chain(name.split('/').map(Into::into)).collect()
+    }
+
+    pub fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        let (path, mode) = (self.path(name), PutMode::Create.into());
+        match self.runtime.block_on(self.objects.put_opts(&path, bytes.into(), mode)) {
+            // A bucket also says this while another's write is under way, which may yet fail.
+            Err(Error::AlreadyExists { .. }) if self.has(name)? => Ok(false),
+            other => other.map(|_| true),
+        }
+    }
+
+    pub fn replace(&self, name: &str, bytes: Bytes) -> Result<()> {
+        self.runtime.block_on(self.objects.put(&self.path(name), bytes.into())).map(drop)
+    }
+
+    pub fn has(&self, name: &str) -> Result<bool> {
+        match self.runtime.block_on(self.objects.head(&self.path(name))) {
+            Err(Error::NotFound { .. }) => Ok(false),
+            other => other.map(|_| true),
+        }
+    }
+
+    pub fn read(&self, name: &str, range: GetRange) -> Result<(Bytes, u64)> {
+        self.runtime.block_on(async {
+            let options = GetOptions { range: Some(range), ..GetOptions::default() };
+            let got = self.objects.get_opts(&self.path(name), options).await?;
+            let size = got.meta.size;
+            got.bytes().await.map(|bytes| (bytes, size))
+        })
+    }
+
+    pub fn list(&self, each: &mut dyn FnMut(&str)) -> Result<()> {
+        let skipped = self.root.as_ref().len() + 1;
+        self.runtime.block_on(self.objects.list(Some(&self.root)).try_for_each(|file| {
+            each(&file.location.as_ref()[skipped..]);
+            std::future::ready(Ok(()))
+        }))
+    }
+
+    pub fn rename(&self, from: &str, to: &str) -> Result<()> {
+        self.runtime.block_on(self.objects.rename(&self.path(from), &self.path(to)))
+    }
+
+    pub fn remove(&self, name: &str) -> Result<()> {
+        self.runtime.block_on(self.objects.delete(&self.path(name)))
+    }
+}

@@ -1,0 +1,92 @@
+//! Leaves in sight one history's rows, each once, so that any tool can read a store as one table.
+//!
+//! What a restore abandons is renamed, and never deleted: the next restore may be to a later backup.
+//! Each step can be taken again, after a crash or by another replica at the same time.
+
+use crate::batch;
+use crate::part::Part;
+use crate::store::{Store, unless_lost};
+use crate::survey::{File, Survey, choose, is_near};
+use anyhow::{Context, Result};
+use kestrel_types::{HistoryId, Lineage};
+
+/// Names the restores that led to the history which is in sight.
+const MARKER: &str = "_lineage.json";
+
+/// The history that a store shows, unless it is blank or only version 3 has used it.
+pub fn shown(store: &Store) -> Result<Option<Lineage>> {
+    let json = unless_lost(store.read_own(MARKER))?;
+    Ok(json.and_then(|json| serde_json::from_slice(&json).ok()))
+}
+
+/// The same, or else the last history that version 3 brought to it.
+pub fn latest(store: &Store) -> Result<Lineage> {
+    let mut last = None;
+    if let Some(lineage) = shown(store)? {
+        return Ok(lineage);
+    }
+    store.list(|name| last = last.max(old_marker(name)))?;
+    let last =
+        last.with_context(|| format!("{} has no records of this venue", store.location()))?;
+    Ok(serde_json::from_slice(&store.read_own(&format!("history-{}/lineage.json", last.0))?)?)
+}
+
+fn old_marker(name: &str) -> Option<HistoryId> {
+    name.strip_prefix("history-")?.strip_suffix("/lineage.json")?.parse().ok().map(HistoryId)
+}
+
+/// Makes a store show a history. Of the parts near its restore, those that the caller `can_replace`
+/// are put away too.
+pub fn tidy(store: &Store, lineage: &Lineage, can_replace: impl Fn(Part) -> bool) -> Result<()> {
+    let survey = Survey::of(store, lineage)?;
+    let is_new = survey.shown.as_ref() != Some(lineage);
+    for name in &survey.strays {
+        if let Some((folder, index)) = name.rsplit_once('/').filter(|it| it.1.ends_with(".index")) {
+            unless_lost(store.rename(name, &format!("{folder}/_{index}")))?;
+        } else if name.ends_with(".damaged") {
+            store.set_aside(name)?;
+        }
+    }
+    let fork = lineage.0.last().filter(|_| is_new);
+    let is_doubted = |part| fork.is_some_and(|it| is_near(part, it.after) && can_replace(part));
+    for (span, files) in &survey.odd {
+        let is_fit = |it: &File| (is_new || !it.is_away) && !is_doubted(it.part);
+        let chosen = choose(files.iter().copied().filter(is_fit).collect(), lineage);
+        if files.iter().any(|file| is_doubted(file.part)) {
+            store.remove(&span.volume().index_name(lineage))?;
+        }
+        show_only(store, lineage, files, &chosen)?;
+    }
+    if is_new {
+        store.replace(MARKER, serde_json::to_vec(lineage)?.into())?;
+    }
+    let mut old_markers = survey.strays.iter().filter(|name| old_marker(name).is_some());
+    old_markers.try_for_each(|name| store.remove(name))
+}
+
+/// Puts away a span's other files, and brings what is kept of the `chosen` into sight.
+fn show_only(store: &Store, lineage: &Lineage, files: &[File], chosen: &[File]) -> Result<()> {
+    let put_away = |file: &File| {
+        let away = File { is_away: true, ..*file };
+        match files.contains(&away) {
+            true => store.remove(&file.name()),
+            false => unless_lost(store.rename(&file.name(), &away.name())).map(drop),
+        }
+    };
+    let in_sight = |file: &&File| !file.is_away;
+    files.iter().filter(in_sight).filter(|it| !chosen.contains(it)).try_for_each(put_away)?;
+    for file in chosen {
+        let is_whole = file.part.kept(lineage) == Some(file.part.blocks());
+        if is_whole && in_sight(&file) {
+            continue;
+        }
+        // A copy, since no race between two replicas can lose a file that stays put away. One that
+        // is damaged is left to peers to give.
+        let read = || batch::kept_of(file.part, store.read_own(&file.name())?, lineage);
+        if let Some((part, bytes)) = unless_lost(read())? {
+            store.create(&part.name(), bytes)?;
+        }
+        Some(file).filter(in_sight).map_or(Ok(()), put_away)?;
+    }
+    Ok(())
+}

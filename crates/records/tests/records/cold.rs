@@ -1,0 +1,69 @@
+//! Old files move to a cheaper store, stay there, and are still read.
+
+use crate::{SECOND_PART, all_of, fast, original, venue::*};
+use kestrel_records::Cold;
+use kestrel_types::*;
+use std::path::Path;
+use tempfile::tempdir;
+
+/// A replica that keeps 200 blocks in its own folder.
+fn replica(id: u64, own: &Path, cold: &Path, lineage: &Lineage) -> Replica {
+    let cold = Cold { store: store_in(cold), after: Millis(200 * BLOCK_MS) };
+    Replica::on(id, store_in(own).with_cold(cold, NodeId(id)), lineage)
+}
+
+fn parts(folder: &Path) -> usize {
+    files(folder).keys().filter(|name| name.ends_with(".parquet")).count()
+}
+
+#[test]
+fn moved_files_are_read_where_they_are_and_never_fetched_back() {
+    let (venue, folders) = (Venue::new(1).run_to(600, 1), [(); 4].map(|()| tempdir().unwrap()));
+    let [own, cold, others, blank] = folders.each_ref().map(|it| it.path());
+    let mut mover = replica(1, own, cold, &original()).archiving(&venue.blocks);
+    let mut peer = Replica::new(2, others, &original()).archiving(&venue.blocks);
+    let mut wiped = replica(3, blank, cold, &original()).archiving(venue.blocks.last());
+    run(&mut [&mut mover, &mut peer], 0..30);
+    mover.crash();
+    run(&mut [&mut mover, &mut peer, &mut wiped], 30..40);
+    assert_eq!([own, blank].map(parts), [2, 0]);
+    assert_eq!(rows_in_sight(cold), venue.rows);
+    for replica in [&mover, &wiped] {
+        assert_eq!(replica.read(all_of(1), venue.head()), (venue.answer(&all_of(1)), None));
+    }
+
+    mover.recorder.is_short_of_room = true;
+    run(&mut [&mut mover], 40..41);
+    assert_eq!(parts(own), 0);
+
+    let new = venue.restored_to(fast(450)).run_to(700, 1);
+    let lineage = Lineage(vec![Fork { history: HistoryId(7), after: fast(450) }]);
+    let recent = new.blocks.iter().filter(|it| it.block > fast(390));
+    run(&mut [&mut replica(1, own, cold, &lineage).archiving(recent)], 0..1);
+    assert_eq!(rows_in_sight(cold), new.rows);
+}
+
+#[test]
+fn no_file_leaves_before_the_cheaper_store_has_it_intact() {
+    let (venue, folders) = (Venue::new(2).run_to(600, 1), [(); 2].map(|()| tempdir().unwrap()));
+    let (own, cold) = (folders[0].path(), &folders[1].path().join("cold"));
+    let (early, late) = venue.blocks.split_at(330);
+    let mut mover = replica(1, own, cold, &original()).archiving(early);
+    run(&mut [&mut mover], 0..1);
+    std::fs::write(cold.join(SECOND_PART), "half a file").unwrap();
+
+    let away = cold.with_extension("away");
+    std::fs::rename(cold, &away).unwrap();
+    std::fs::write(cold, "not a folder").unwrap();
+    mover.append(late);
+    let source = mover.source(&[]);
+    (0..9).for_each(|_| _ = mover.recorder.work(&source, <_>::default()));
+    let stock = mover.recorder.stock(&source, <_>::default());
+    assert!(stock.cold_failure.is_some() && stock.stored.contains(&fast(600)));
+    assert_eq!(parts(own), 5);
+
+    std::fs::remove_file(cold).unwrap();
+    std::fs::rename(away, cold).unwrap();
+    run(&mut [&mut mover], 10..11);
+    assert_eq!((parts(own), rows_in_sight(cold)), (2, venue.rows));
+}

@@ -1,0 +1,97 @@
+//! What each stage says of itself.
+
+use crate::{orderer::Lack, peer::Note};
+use kestrel_archive::Blocks;
+use kestrel_log::Membership;
+use kestrel_types::{node_wire::*, *};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// A peer that has been silent for this long no longer counts.
+const SILENCE_MAX: Duration = Duration::from_millis(500);
+
+/// The orderer's.
+#[derive(Clone, Default)]
+pub(crate) struct Ordering {
+    pub pulse: Pulse,
+    pub role: ReplicaRole,
+    pub leader: Option<NodeId>,
+    pub membership: Membership,
+    pub committed: BlockNumber,
+    pub commit_index: u64,
+    /// The index before the log's first, and the last block that the log does not have whole.
+    pub log_start: (u64, BlockNumber),
+    pub waits_for: Option<String>,
+    /// What keeps the replica from being whole.
+    pub lacks: Option<Lack>,
+}
+
+/// The executor's.
+#[derive(Clone, Default)]
+pub(crate) struct Executing {
+    pub has_machine: bool,
+    pub state_bytes: u64,
+    pub queued_calls: u32,
+    pub vitals: Vitals,
+    pub slow_blocks: VecDeque<SlowBlockCost>,
+}
+
+/// The archivist's.
+#[derive(Clone, Default)]
+pub(crate) struct Archiving {
+    /// The confirmed blocks in its archive.
+    pub offered: Blocks,
+    pub start: BlockId,
+    /// Each block before this one is in the archive, or is left to peers to give.
+    pub end: BlockId,
+}
+
+/// The archivist's too, of the volume.
+#[derive(Clone, Default)]
+pub(crate) struct Space {
+    pub spare_bytes: Option<u64>,
+    pub records: crate::room::Outlook,
+}
+
+/// The checkpointer's.
+#[derive(Clone, Default)]
+pub(crate) struct Saving {
+    pub runs_after: Boundary,
+    pub saved: Boundary,
+    /// A second replica has confirmed its runs up to here, and it offers no others.
+    pub agreed: Boundary,
+    pub checkpoint: Boundary,
+    pub checkpoints: u64,
+    pub waits_for: Option<String>,
+    /// When the last load ended, and the block that it reached.
+    pub loaded: (Duration, BlockNumber),
+    /// Rises whenever blocks are skipped.
+    pub skips: u64,
+}
+
+/// The monitor's.
+#[derive(Clone, Default)]
+pub(crate) struct Judging {
+    /// [`Saving::skips`] when the replica last caught up.
+    pub level_after: Option<u64>,
+    pub diverged: bool,
+    /// Whether peers have other hashes, of which none prevails.
+    pub disputed: bool,
+}
+
+/// Each peer's latest note, and when the monitor heard it.
+#[derive(Clone, Default)]
+pub(crate) struct Notes(pub BTreeMap<NodeId, (Duration, Note)>);
+
+impl Notes {
+    /// A peer's, unless it has gone silent.
+    pub fn of(&self, peer: NodeId, now: Duration) -> Option<&Note> {
+        self.0.get(&peer).filter(|(heard, _)| now < *heard + SILENCE_MAX).map(|(_, note)| note)
+    }
+
+    /// Those of the peers that are alive and have not diverged.
+    pub fn sound(&self, now: Duration) -> impl Iterator<Item = (NodeId, &Note)> + Clone {
+        let sound = move |heard: Duration, note: &Note| now < heard + SILENCE_MAX && !note.diverged;
+        self.0.iter().filter(move |(_, it)| sound(it.0, &it.1)).map(|(id, it)| (*id, &it.1))
+    }
+}

@@ -1,0 +1,53 @@
+//! Keeps a restored folder's ticket, so that it is good once, on one host, until that reboots.
+
+use super::Ticket;
+use kestrel_disk::Disk;
+use kestrel_log::Witness;
+use serde::{Deserialize, Serialize};
+use std::io;
+
+const FILE: &str = "tickets.json";
+
+/// A restored folder's own ticket, and then all the founders', for any of them that is late.
+#[derive(Serialize, Deserialize)]
+pub struct Tickets {
+    version: u32,
+    own: Ticket,
+    founders: Vec<Ticket>,
+}
+
+impl Tickets {
+    fn read(disk: &dyn Disk) -> io::Result<Option<Self>> {
+        let parse = |bytes: Vec<u8>| match serde_json::from_slice::<Self>(&bytes) {
+            Ok(tickets) if tickets.version == 1 => Ok(tickets),
+            Ok(Self { version, .. }) => Err(format!("unknown version {version}")),
+            Err(error) => Err(error.to_string()),
+        };
+        let tickets = disk.read(FILE)?.map(parse).transpose();
+        tickets.map_err(|why| io::Error::other(format!("cannot read {FILE}: {why}")))
+    }
+
+    /// Call it before the folder begins its history.
+    pub fn save(disk: &dyn Disk, own: Ticket, founders: Vec<Ticket>) -> io::Result<()> {
+        disk.replace(FILE, &serde_json::to_vec(&Self { version: 1, own, founders })?)
+    }
+
+    /// The folder's own, which becomes `fresh` unless the witness says that it is unspent. So a copy
+    /// of the folder cannot join again with it, and vote as if it had promised nothing.
+    pub fn own(disk: &dyn Disk, witness: &Witness, fresh: Ticket) -> io::Result<Ticket> {
+        let unspent = witness.aside()?;
+        let stored = Self::read(disk)?.map(|tickets| tickets.own);
+        if let Some(own) = stored.filter(|own| unspent == Some(own.number.to_le_bytes().into())) {
+            return Ok(own);
+        }
+        witness.set_aside(Some(&fresh.number.to_le_bytes()))?;
+        Self::save(disk, fresh, Vec::new()).map(|()| fresh)
+    }
+
+    /// Spends the ticket of a folder that has joined its history, and gives the founders'.
+    pub fn spend(disk: &dyn Disk, witness: &Witness) -> io::Result<Vec<Ticket>> {
+        witness.set_aside(None)?;
+        // Only a founder that is still waiting needs them, and it can start empty instead.
+        Ok(Self::read(disk).ok().flatten().map(|it| it.founders).unwrap_or_default())
+    }
+}

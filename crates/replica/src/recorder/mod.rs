@@ -1,0 +1,221 @@
+//! Keeps the permanent records: makes their files from the archive, and copies those of peers.
+//!
+//! A store may be slow or hang, so no other stage touches it, and none waits for this one. The
+//! archivist tells it what may be recorded. It tells the archivist what is stored, which decides
+//! what the archive may drop and whether the replica is whole.
+
+mod due_file;
+mod link_3;
+mod reader;
+
+pub use due_file::DUE_FILE;
+pub(crate) use due_file::DueFile;
+pub(crate) use link_3::{from_link_3, to_link_3};
+pub(crate) use reader::{PEERS_READER, READERS, RecordsReader, ToRecordsReader};
+
+use crate::{
+    Config, RecordsConfig, Result,
+    archivist::ToArchivist,
+    board::{Board, last_block},
+};
+use crate::{peer::*, stage::*};
+use kestrel_archive::{ArchiveReader, Blocks};
+use kestrel_checkpoint::Reply;
+use kestrel_disk::Disk;
+use kestrel_records::{Holdings, Records, Source, Stock};
+use kestrel_types::{BlockId, NodeId};
+use serde::{Deserialize, Serialize};
+use std::{sync::Arc, time::Duration};
+
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+const RETRY_AFTER: Duration = Duration::from_secs(2);
+/// How often it shows the archivist that it is not stuck.
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+/// The source checks a whole file before its first piece, and may have to get it from a bucket.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) enum ToRecorder {
+    Archived(Recordable),
+    Holdings(NodeId, Holdings),
+    /// Link version 3 has no tickets.
+    Answer(Option<Ticket>, PartPiece),
+}
+
+/// What the archive can give.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(crate) struct Recordable {
+    pub confirmed: Blocks,
+    pub doubtful_before: BlockId,
+    pub level_from: Option<BlockId>,
+}
+
+/// The answer to [`Ask::Part`], with the name of the file that has the block.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PartPiece {
+    pub name: String,
+    pub offset: u64,
+    pub reply: Reply,
+}
+
+/// What the archivist is told.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(crate) struct Report {
+    pub stock: Stock,
+    /// Why the store is away.
+    pub failure: Option<String>,
+}
+
+pub(crate) struct Recorder {
+    id: NodeId,
+    board: Board,
+    inner: kestrel_records::Recorder,
+    source: Source,
+    due_file: DueFile,
+    asker: Asker,
+    /// The name and the bytes so far of the file that is being copied.
+    copy: Option<(String, Vec<u8>)>,
+    /// Why the store is away, and when to try it again.
+    failure: Option<(String, Duration)>,
+    reported: Option<(Report, Duration)>,
+}
+
+/// The recorder and the readers of one store.
+pub(crate) fn stages(
+    (config, settings): (&Config, &RecordsConfig),
+    board: &Board,
+    disk: Arc<dyn Disk>,
+    archive: &ArchiveReader,
+) -> Vec<Stage> {
+    let mut records = Records::new(settings.store.clone(), settings.lineage.clone());
+    config.stopwatch.into_iter().for_each(|stopwatch| records.read_with_threads(stopwatch));
+    let (records, due_file, seed) = (Arc::new(records), DueFile::read(disk), config.consensus.seed);
+    let recorder = Recorder {
+        id: config.id(),
+        board: board.clone(),
+        inner: kestrel_records::Recorder::new(records.clone(), config.id(), seed, &due_file.blocks),
+        source: Source {
+            archive: archive.clone(),
+            resumed_at: last_block(board.saving.get().checkpoint).next(),
+            confirmed: Blocks::new(),
+            doubtful_before: BlockId::FIRST,
+            level_from: None,
+            all_keep_records: false,
+            given_up_before: settings.given_up_before,
+            peers: Vec::new(),
+            voters: Vec::new(),
+            alive: Vec::new(),
+        },
+        due_file,
+        asker: Asker::new(board, seed).with_timeout(ANSWER_TIMEOUT),
+        copy: None,
+        failure: None,
+        reported: None,
+    };
+    let reader = |number| RecordsReader::stage(number, records.clone(), archive.clone());
+    (0..=PEERS_READER).map(reader).chain([recorder.into()]).collect()
+}
+
+impl Recorder {
+    fn look_at_members(&mut self, now: Duration) {
+        let (facts, source) = (self.board.ordering.get(), &mut self.source);
+        let is_other = |peer: &NodeId| *peer != self.id;
+        source.peers = facts.membership.members().filter(is_other).collect();
+        source.voters = facts.membership.voters.iter().copied().filter(is_other).collect();
+        source.alive = self.board.notes.get().sound(now).map(|(peer, _)| peer).collect();
+        self.inner.is_short_of_room = self.board.space.get().records.is_tight;
+        // The records came with the ledger, and every voter has the rules in force.
+        source.all_keep_records = facts.pulse.rules.keeps_ledger();
+    }
+
+    /// Begins to copy the file that is wished for, or gives up one whose source has gone.
+    fn fetch(&mut self, world: &mut dyn World) {
+        let now = world.elapsed();
+        let Some(wish) = self.inner.wish().filter(|_| !self.asker.is_waiting(now)) else { return };
+        if self.copy.take().is_none() && self.asker.choose_from(now, &wish.holders) {
+            self.copy = Some(Default::default());
+            return self.asker.ask(Ask::Part { block: wish.block, offset: 0 }, world);
+        }
+        self.end_copy(None, now);
+    }
+
+    fn receive(&mut self, ticket: Option<Ticket>, piece: PartPiece, world: &mut dyn World) {
+        let (Some((name, file)), Some(wish)) = (&mut self.copy, self.inner.wish()) else { return };
+        let is_next = piece.offset == file.len() as u64 && (file.is_empty() || piece.name == *name);
+        if !is_next || !self.asker.accepts(ticket.unwrap_or(self.asker.ticket())) {
+            return;
+        }
+        let Reply::Piece { bytes, last } = piece.reply else {
+            return self.end_copy(None, world.elapsed());
+        };
+        *name = piece.name;
+        file.extend_from_slice(&bytes);
+        if last {
+            let copy = self.copy.take();
+            return self.end_copy(copy, world.elapsed());
+        }
+        self.asker.ask(Ask::Part { block: wish.block, offset: file.len() as u64 }, world);
+    }
+
+    fn end_copy(&mut self, mut copy: Option<(String, Vec<u8>)>, now: Duration) {
+        self.copy = None;
+        let copy = copy.as_mut().map(|(name, file)| (&**name, std::mem::take(file).into()));
+        match self.inner.end_wish(copy) {
+            Ok(true) => {}
+            Ok(false) => self.asker.drop_source(now),
+            Err(error) => self.fail(format!("{error:#}"), now),
+        }
+    }
+
+    fn fail(&mut self, error: String, now: Duration) {
+        if self.failure.is_none() {
+            tracing::error!(error, "cannot store the records");
+        }
+        self.failure = Some((error, now + RETRY_AFTER));
+    }
+
+    fn report(&mut self, world: &mut dyn World) {
+        let (now, failure) = (world.elapsed(), self.failure.as_ref().map(|it| it.0.clone()));
+        let report = Report { stock: self.inner.stock(&self.source, now), failure };
+        if self.reported.as_ref().is_none_or(|(last, at)| *last != report || now >= *at) {
+            self.reported = Some((report.clone(), now + REPORT_EVERY));
+            world.send(ToArchivist::Recorded(Box::new(report)));
+        }
+        if let Some(holdings) = self.inner.take_news() {
+            let message = PeerMessage(Body::Holdings(holdings));
+            self.source.peers.iter().for_each(|peer| world.to_peer(*peer, message.clone()));
+        }
+    }
+}
+
+impl Logic for Recorder {
+    type Mail = ToRecorder;
+
+    fn handle(&mut self, mail: ToRecorder, world: &mut dyn World) -> Result<()> {
+        match mail {
+            ToRecorder::Archived(Recordable { confirmed, doubtful_before, level_from }) => {
+                self.source.doubtful_before = doubtful_before;
+                (self.source.confirmed, self.source.level_from) = (confirmed, level_from);
+            }
+            // A certificate is not enough to be believed about the records.
+            ToRecorder::Holdings(from, _) if !self.source.peers.contains(&from) => {}
+            ToRecorder::Holdings(from, it) => self.inner.hear(from, it, world.elapsed()),
+            ToRecorder::Answer(ticket, piece) => self.receive(ticket, piece, world),
+        }
+        Ok(())
+    }
+
+    fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
+        let (now, mut has_more) = (world.elapsed(), false);
+        self.look_at_members(now);
+        if self.failure.as_ref().is_none_or(|(_, retry_at)| now >= *retry_at) {
+            match self.inner.work(&self.source, now) {
+                Ok(more) => (has_more, self.failure) = (more, None),
+                Err(error) => self.fail(format!("{error:#}"), world.elapsed()),
+            }
+        }
+        self.fetch(world);
+        self.due_file.write(self.inner.due());
+        self.report(world);
+        Ok(if has_more { AGAIN } else { Some(world.elapsed() + LOOK_EVERY) })
+    }
+}

@@ -1,0 +1,158 @@
+//! What each account's programs keep in every replica's memory, and the deposits that pay for it.
+//!
+//! It is counted by deployer, since only the operator opens accounts that can deploy. No call moves
+//! a deposit: a program could otherwise lock up, or pocket, more than its sender had granted.
+
+use crate::{host::Host, storage::StorageKey};
+use kestrel_types::{
+    table::{Edits, Row},
+    *,
+};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::collections::BTreeMap;
+
+/// What a stored value, and a program, take beside their own bytes.
+const VALUE_BYTES: usize = 96;
+const PROGRAM_BYTES: usize = 4_096;
+/// Code is kept as it came, and compiled.
+pub(crate) const BYTES_PER_CODE_BYTE: usize = 8;
+const DEPOSITORS_MAX: usize = 64;
+
+/// One deployer's. The default has no record.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct MemoryRow {
+    /// What its programs have gained since rules 4 began.
+    used: u64,
+    /// The bytes that each account has paid for.
+    reserved: BTreeMap<AccountId, u64>,
+}
+
+impl Row for MemoryRow {
+    const TABLE: u8 = 0x8c;
+    type Key = AccountId;
+}
+
+impl MemoryRow {
+    fn reserved(&self) -> u64 {
+        self.reserved.values().sum()
+    }
+
+    fn stored(self) -> Option<Self> {
+        (self != Self::default()).then_some(self)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Memory {
+    rows: BTreeMap<AccountId, MemoryRow>,
+    reserved: u128,
+    /// What the changed ones were at the last boundary.
+    before: BTreeMap<AccountId, Option<MemoryRow>>,
+}
+
+pub(crate) fn deposit_for(bytes: impl Into<i128>) -> Atoms {
+    Atoms(bytes.into() * MEMORY_BYTE_DEPOSIT.0)
+}
+
+impl Memory {
+    pub fn of(&self, deployer: AccountId) -> MemoryInfo {
+        let (used, reserved) =
+            self.rows.get(&deployer).map_or((0, 0), |it| (it.used, it.reserved()));
+        MemoryInfo { used, limit: MEMORY_FREE + reserved }
+    }
+
+    pub fn deposits(&self) -> Atoms {
+        deposit_for(self.reserved as i128)
+    }
+
+    /// The row in which `depositor` pays for these bytes, and what that adds to its deposit.
+    pub fn with_reserve(
+        &self,
+        [deployer, depositor]: [AccountId; 2],
+        bytes: u64,
+    ) -> Result<(MemoryRow, Atoms), Reject> {
+        if bytes > MEMORY_RESERVE_MAX || (1..MEMORY_RESERVE_MIN).contains(&bytes) {
+            return Err(Reject::AmountOutOfRange);
+        }
+        let mut row = self.rows.get(&deployer).cloned().unwrap_or_default();
+        let old = row.reserved.remove(&depositor).unwrap_or(0);
+        row.reserved.extend((bytes > 0).then_some((depositor, bytes)));
+        if old == 0 && row.reserved.len() > DEPOSITORS_MAX && depositor != deployer && bytes > 0 {
+            Err(Reject::TableFull)
+        } else if row.used > MEMORY_FREE + row.reserved() {
+            Err(Reject::MemoryFull)
+        } else {
+            Ok((row, deposit_for(bytes) - deposit_for(old)))
+        }
+    }
+
+    pub fn set_used(&mut self, deployer: AccountId, used: u64) {
+        let row = self.rows.get(&deployer).cloned().unwrap_or_default();
+        self.put(deployer, MemoryRow { used, ..row });
+    }
+
+    pub fn put(&mut self, deployer: AccountId, row: MemoryRow) {
+        let old = self.load(deployer, row.stored());
+        self.before.entry(deployer).or_insert(old);
+    }
+
+    /// Sets or deletes a row without noting the change, and returns the old one.
+    pub fn load(&mut self, deployer: AccountId, row: Option<MemoryRow>) -> Option<MemoryRow> {
+        let reserved = |row: &Option<MemoryRow>| row.as_ref().map_or(0, |it| it.reserved().into());
+        let old = self.rows.remove(&deployer);
+        self.reserved = self.reserved + reserved(&row) - reserved(&old);
+        self.rows.extend(row.map(|row| (deployer, row)));
+        old
+    }
+
+    pub fn take_edits(&mut self) -> Edits<MemoryRow> {
+        let mut edits = Edits::default();
+        for (deployer, old) in std::mem::take(&mut self.before) {
+            edits.note(deployer, old, self.rows.get(&deployer).cloned());
+        }
+        edits
+    }
+
+    pub fn all(&self) -> Edits<MemoryRow> {
+        self.rows.clone().into_iter().collect()
+    }
+}
+
+impl Host<'_> {
+    /// Counts what a call that is about to commit has stored and freed. False if there is no room.
+    pub fn count_memory(&mut self, sender: AccountId, target: &Target) -> bool {
+        let mut gains = SmallVec::<[(AccountId, i64); 2]>::new();
+        let mut gain = |deployer, bytes| match gains.iter_mut().find(|it| it.0 == deployer) {
+            Some(sum) => sum.1 += bytes,
+            None => gains.push((deployer, bytes)),
+        };
+        match target {
+            Target::Program(_) => {}
+            Target::DeployCopy(_) => gain(sender, PROGRAM_BYTES as i64),
+            Target::Deploy(code) => {
+                gain(sender, (PROGRAM_BYTES + BYTES_PER_CODE_BYTE * code.len()) as i64)
+            }
+        }
+        for writes in self.block.growth.chunk_by(|one, next| one.0 == next.0) {
+            // A program that is being deployed has no row yet.
+            let (program, programs) = (writes[0].0, &self.snapshot.programs);
+            let known = self.block.deployers.entry(program);
+            let deployer = known.or_insert_with(|| programs.read().deployer(program));
+            gain(deployer.unwrap_or(sender), writes.iter().map(|it| i64::from(it.1)).sum());
+        }
+        gains.into_iter().filter(|it| it.1 != 0).all(|(deployer, bytes)| {
+            let known = self.block.memory.get(&deployer).and_then(|it| it.value);
+            let MemoryInfo { used, limit } =
+                known.unwrap_or_else(|| self.snapshot.memory.read().of(deployer));
+            let used = used.saturating_add_signed(bytes);
+            self.block.memory.set(deployer, MemoryInfo { used, limit });
+            used <= limit
+        })
+    }
+}
+
+/// The bytes that a stored value counts for.
+pub(crate) fn size_with(key: &StorageKey, value: Option<&[u8]>) -> i32 {
+    value.map_or(0, |it| VALUE_BYTES + key.len() + it.len()) as i32
+}

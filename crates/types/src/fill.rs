@@ -1,0 +1,143 @@
+//! An account's part in a trade, and its stored form, which has grown without moving a byte.
+
+use crate::units::*;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// An account's part in a trade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Fill {
+    /// The order that traded; none if the venue closed the position.
+    pub client_id: Option<ClientOrderId>,
+    /// That order's number when it traded. None before rules 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub order_id: Option<OrderId>,
+    /// That order's tag, if it has one. None before rules 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tag: Option<OrderTag>,
+    /// Where.
+    pub market: MarketId,
+    /// The trade's number in that market.
+    pub trade: TradeSeq,
+    /// The account's side.
+    pub side: Side,
+    /// The price.
+    pub price: Ticks,
+    /// The size.
+    pub lots: Lots,
+    /// What is left of the order.
+    pub lots_left: Lots,
+    /// How the account came to trade.
+    pub kind: FillKind,
+    /// What the account paid, or earned if negative.
+    pub fee: Atoms,
+    /// The profit that this fill realised, before the fee.
+    pub realised: Atoms,
+    /// The account's position afterwards.
+    pub position: NetLots,
+}
+
+/// How an account came to trade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FillKind {
+    /// Its order was resting.
+    Maker,
+    /// Its order was incoming.
+    Taker,
+    /// It was liquidated, or it is the insurance fund and closed a position.
+    Liquidated,
+    /// It was closed to pay for a bankruptcy that the insurance fund could not.
+    Deleveraged,
+    /// The market was settled.
+    Settled,
+    /// It is the insurance fund, and took the position of a pool that was liquidated.
+    Takeover,
+}
+
+impl OrderTag {
+    /// As an HTTP client writes its `cloid`.
+    pub fn to_hex(self) -> String {
+        format!("{:#034x}", self.0)
+    }
+
+    /// Reads what [`Self::to_hex`] gave.
+    pub fn from_hex(text: &str) -> Option<Self> {
+        u128::from_str_radix(text.strip_prefix("0x")?, 16).ok().map(Self)
+    }
+}
+
+/// How a stored fill begins. The first two are an `Option<ClientOrderId>`, which is all that rules 1
+/// to 3 tell.
+#[derive(Serialize, Deserialize)]
+enum Names {
+    None,
+    Own(ClientOrderId),
+    All(ClientOrderId, OrderId, Option<OrderTag>),
+}
+
+impl Serialize for Fill {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            return Self::serialize(self, to);
+        }
+        let names = match (self.client_id, self.order_id) {
+            (None, _) => Names::None,
+            (Some(own), None) => Names::Own(own),
+            (Some(own), Some(order_id)) => Names::All(own, order_id, self.tag),
+        };
+        let Self { market, trade, side, price, lots, lots_left, kind, fee, realised, .. } = self;
+        (names, market, trade, side, price, lots, lots_left, kind, fee, realised, self.position)
+            .serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Fill {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            return Self::deserialize(from);
+        }
+        let (names, market, trade, side, price, lots, lots_left, kind, fee, realised, position) =
+            Deserialize::deserialize(from)?;
+        let (client_id, order_id, tag) = match names {
+            Names::None => (None, None, None),
+            Names::Own(own) => (Some(own), None, None),
+            Names::All(own, order_id, tag) => (Some(own), Some(order_id), tag),
+        };
+        Ok(Self {
+            client_id,
+            order_id,
+            tag,
+            market,
+            trade,
+            side,
+            price,
+            lots,
+            lots_left,
+            kind,
+            fee,
+            realised,
+            position,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::{decode, encode};
+
+    #[test]
+    fn a_fill_keeps_the_bytes_of_rules_3_until_it_names_its_order() {
+        let bytes = [1, 9, 2, 3, 1, 4, 5, 6, 1, 14, 16, 18];
+        let old: Fill = decode(&bytes).unwrap();
+        assert_eq!(
+            (old.client_id, old.order_id, old.fee),
+            (Some(ClientOrderId(9)), None, Atoms(7))
+        );
+        assert_eq!(encode(&old), bytes);
+
+        let named = Fill { order_id: Some(OrderId(8)), tag: Some(OrderTag(u128::MAX)), ..old };
+        assert_eq!(decode(&encode(&named)), Ok(named));
+    }
+}

@@ -1,0 +1,73 @@
+"""No caller holds much of a gateway's memory, or keeps others out by holding its connections."""
+
+import json
+import re
+import resource
+import socket
+import struct
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
+from time import sleep
+from urllib.parse import urlparse
+
+import websocket
+from conftest import Venue, running
+from trading import rest
+
+MIB = 1 << 20
+
+
+def memory(venue: Venue, figure: str) -> int:
+    status = Path(f"/proc/{venue.pid('gateway-1')}/status").read_text()
+    return int(re.findall(rf"{figure}:\s+(\d+) kB", status)[0]) << 10
+
+
+def dial(venue: Venue, stack: ExitStack) -> socket.socket:
+    url = urlparse(venue.url)
+    return stack.enter_context(socket.create_connection((url.hostname, url.port), 30))
+
+
+def open_socket(venue: Venue, stack: ExitStack) -> websocket.WebSocket:
+    url, stranger = venue.url.replace("http", "ws") + "/ws", "https://venue.example"
+    return stack.enter_context(closing(websocket.create_connection(url, 30, origin=stranger)))
+
+
+def test_unfinished_frames_and_bodies_hold_little(venue: Venue) -> None:
+    before = memory(venue, "VmRSS")
+    with ExitStack() as stack:
+        for size in [15 * MIB] * 20 + [MIB] * 200:
+            raw = open_socket(venue, stack).sock
+            assert raw
+            with suppress(OSError):
+                raw.sendall(struct.pack(">BBQI", 0x81, 0xFF, size, 0) + b" " * (size - 1))
+        for _ in range(400):
+            with suppress(OSError):
+                head = f"POST /info HTTP/1.1\r\nHost: a\r\nContent-Length: {MIB}\r\n\r\n"
+                dial(venue, stack).sendall(head.encode() + b" " * (MIB - 1))
+        sleep(1)
+        assert memory(venue, "VmRSS") - before < 200 * MIB
+        assert venue.post("/info", {"type": "meta", "padding": "x" * 900_000}).ok
+
+
+def test_a_long_list_of_orders_is_not_held_as_a_tree(tmp_path: Path) -> None:
+    with running(tmp_path) as venue:
+        maker = venue.exchange(0)
+        oids = rest(maker, "BTC", True, 0.0002, [60_000.0] * 100_000)
+        before = memory(venue, "VmHWM")
+        answer = venue.post("/info", {"type": "openOrders", "user": maker.wallet.address})
+        assert [it["oid"] for it in answer.json()] == oids[::-1]
+        assert memory(venue, "VmHWM") - before < 5 * len(answer.content)
+
+
+def test_slow_senders_give_way_to_new_callers_and_sockets_stay(venue: Venue) -> None:
+    # HTTP gets a quarter of a gateway's files, and 16,384 at most.
+    files, _ = resource.prlimit(venue.pid("gateway-1"), resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (files, files))
+    with ExitStack() as stack:
+        listener = open_socket(venue, stack)
+        for _ in range(min(files // 4, 16_384) + 100):
+            with suppress(OSError):
+                dial(venue, stack).sendall(b"POST /info HTTP/1.1\r\nHost")
+        assert venue.post("/info", {"type": "meta"}).ok
+        listener.send(json.dumps({"method": "ping"}))
+        assert json.loads(listener.recv())["channel"] == "pong"

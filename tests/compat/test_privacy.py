@@ -1,0 +1,121 @@
+"""What a rival, a stranger's venue and a revoked token can and cannot do."""
+
+import os
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from json import loads
+from pathlib import Path
+from time import sleep
+from typing import Any
+from urllib.parse import urljoin
+
+import ccxt
+import pytest
+import requests
+from conftest import BINARY, Venue
+from eth_account import Account
+from hyperliquid.exchange import Exchange
+from test_guards import buy, signed
+from trading import GTC, IOC, now, rest, status
+
+REMOTE = {"X-Forwarded-For": "192.0.2.1"}
+"""A caller with this header is not taken for a local one."""
+
+
+def run(venue: Venue, wallet: int, *words: str) -> str:
+    flags: list[str | Path] = ["--cluster", venue.dir / "cluster.toml", "--key", venue.key(wallet)]
+    return subprocess.check_output([BINARY, *words, *flags], text=True)
+
+
+def new_token(venue: Venue, wallet: int) -> Any:
+    return loads(run(venue, wallet, "token", "new", "--json"))
+
+
+def prices(venue: Venue, wallet: int) -> list[str]:
+    orders = venue.info(type="openOrders", user=venue.wallets[wallet]["address"])
+    return [it["limitPx"] for it in orders]
+
+
+def test_a_rivals_claim_to_a_wallet_locks_nobody_out_and_tells_it_nothing(venue: Venue) -> None:
+    revoked, held = Account.create(), Account.create()
+    run(venue, 0, "key", "add", revoked.address)
+    run(venue, 0, "key", "revoke", "2")
+    run(venue, 0, "key", "add", held.address)
+    for wallet in (revoked, held):
+        run(venue, 1, "key", "add", wallet.address)
+    rest(Exchange(revoked, venue.url), "ETH", True, 1, [2001])
+    unnamed = Exchange(held, venue.url).order("ETH", True, 1, 2000, GTC)
+    assert "Several accounts" in unnamed["response"]
+    rest(Exchange(held, new_token(venue, 1)["urls"][0]), "ETH", True, 1, [2002])
+    rest(Exchange(held, venue.urls[1]), "ETH", True, 1, [2003])
+
+    customer, stranger = venue.wallets[1]["address"], Account.create().address
+    run(venue, 0, "viewer", "add", str(venue.wallets[2]["account"]))
+    for address in (customer, stranger):
+        run(venue, 0, "key", "add", address)
+        for url in (new_token(venue, it)["urls"][0] for it in (0, 2)):
+            state = requests.post(
+                url + "/info", json={"type": "clearinghouseState", "user": address}
+            )
+            assert state.json()["marginSummary"]["totalMarginUsed"] == "0.0", "the rival's own"
+    rest(venue.exchange(1), "ETH", True, 1, [2004])
+    assert (prices(venue, 0), prices(venue, 1)) == ([], [f"200{it}.0" for it in (4, 3, 2, 1)])
+
+
+def test_an_action_counts_only_where_its_account_is_named(venue: Venue) -> None:
+    wallet, token = venue.wallets[3], new_token(venue, 3)
+    elsewhere = signed(wallet["private_key"], buy("2000"), now())
+    unknown = signed("0x" + "11" * 32, buy("2000"), now())
+    replies = [venue.post("/exchange", it, headers=REMOTE).json() for it in (elsewhere, unknown)]
+    assert replies[0] == replies[1] and "another venue" in replies[0]["response"]
+    rivals = new_token(venue, 4)["urls"][0]
+    assert "does not exist" in requests.post(rivals + "exchange", json=elsewhere).text
+    guessed = f"{venue.url}/t/{wallet['account']}-{'00' * 32}/exchange"
+    assert requests.post(guessed, json=elsewhere).status_code == 401
+
+    key, own = Account.from_key(wallet["private_key"]), token["address"]
+    foreign = Exchange(key, venue.url, vault_address="0x" + "22" * 16 + own[-8:])
+    assert "not the address" in foreign.order("ETH", True, 1, 2000, GTC)["response"]
+    sdk = Exchange(key, venue.url, vault_address=own)
+    sdk.session.headers.update(REMOTE)
+    rest(sdk, "ETH", True, 1, [2001])
+    keys = {"walletAddress": wallet["address"], "privateKey": wallet["private_key"]}
+    client = ccxt.hyperliquid(keys | {"headers": REMOTE, "options": {"vaultAddress": own}})
+    client.urls["api"], client.enableRateLimit = {"public": venue.url, "private": venue.url}, False
+    client.create_order("ETH/USDC:USDC", "limit", "buy", 1, 2002)
+    assert prices(venue, 3) == ["2002.0", "2001.0"]
+    assert len(sdk.info.open_orders(own)) == 2
+    assert venue.info(type="kestrelAccount", user=wallet["address"])["address"] == own
+
+
+@pytest.mark.parametrize("join", [urljoin, lambda base, path: f"{base}/{path}"])
+def test_a_tokens_url_works_however_a_client_extends_it(venue: Venue, join: Any) -> None:
+    read = {"type": "openOrders", "user": venue.wallets[5]["address"]}
+    url = new_token(venue, 5)["urls"][0]
+    for base in (url, url.rstrip("/") + "/"):
+        assert requests.post(join(base, "info"), json=read, headers=REMOTE).json() == []
+
+
+def test_a_gateway_that_was_frozen_tells_a_revoked_token_nothing_newer(venue: Venue) -> None:
+    maker, taker, gateway = venue.exchange(6), venue.exchange(7), venue.pid("gateway-2")
+    for _ in range(3):
+        token, start = new_token(venue, 6), now()
+        read = {"type": "userFillsByTime", "user": maker.wallet.address, "startTime": start}
+        sessions = [requests.Session() for _ in range(8)]
+
+        def ask(session: requests.Session) -> requests.Response:
+            return session.post(token["urls"][1] + "/info", json=read, timeout=30)  # noqa: B023
+
+        assert all(ask(it).ok for it in sessions)
+        with ThreadPoolExecutor(len(sessions)) as pool:
+            os.kill(gateway, signal.SIGSTOP)
+            try:
+                run(venue, 6, "token", "revoke", str(token["id"]), "--gateway", "1")
+                rest(maker, "SOL", False, 1, [150])
+                assert "filled" in status(taker.order("SOL", True, 1, 150, IOC))
+                answers = pool.map(ask, sessions)
+                sleep(0.3)
+            finally:
+                os.kill(gateway, signal.SIGCONT)
+            assert [it.json() for it in answers if it.ok and it.json()] == []
