@@ -12,7 +12,7 @@ use kestrel_types::{client_wire::*, *};
 use mio::{Events, Interest, Poll, Token, net::TcpListener};
 use rustc_hash::FxHashMap;
 use std::time::{Duration, SystemTime};
-use std::{convert::Infallible, io, net::SocketAddr, sync::Arc};
+use std::{convert::Infallible, io, sync::Arc};
 
 const LISTENER: Token = Token(0);
 const THREADS_MAX: usize = 4;
@@ -26,7 +26,7 @@ pub fn serve(config: &ClusterConfig, id: u32) -> Result<()> {
     let tls = (!address.is_loopback()).then_some(tls);
     let (failed, failure) = crossbeam_channel::unbounded();
     for _ in 0..std::thread::available_parallelism()?.get().min(THREADS_MAX) {
-        let server = Server::new(address.listen()?, tls.clone());
+        let server = Server::new(address, tls.clone());
         let (server, failed) = (server.with_context(|| format!("at {address}"))?, failed.clone());
         std::thread::spawn(move || failed.send(server.run()));
     }
@@ -55,15 +55,14 @@ struct Server {
 }
 
 impl Server {
-    fn new(address: SocketAddr, tls: Option<Arc<ServerConfig>>) -> io::Result<Self> {
-        let domain = socket2::Domain::for_address(address);
-        let socket = socket2::Socket::new(domain, socket2::Type::STREAM.nonblocking(), None)?;
-        // The kernel deals connections out to the threads, and they inherit these options.
-        socket.set_reuse_port(true)?;
-        kestrel_client::tune_socket(&socket)?;
-        socket.bind(&address.into())?;
-        socket.listen(i32::MAX)?;
-        let (mut listener, poll) = (TcpListener::from_std(socket.into()), Poll::new()?);
+    fn new(address: &kestrel_net::Address, tls: Option<Arc<ServerConfig>>) -> io::Result<Self> {
+        // The kernel deals connections out to the threads.
+        let socket = address.bind(|socket| {
+            socket.set_nonblocking(true)?;
+            socket.set_reuse_port(true)?;
+            kestrel_client::tune_socket(socket)
+        })?;
+        let (mut listener, poll) = (TcpListener::from_std(socket), Poll::new()?);
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         let (clients, last_token, waiting, watching) = Default::default();
         Ok(Self { listener, tls, poll, clients, last_token, waiting, watching })

@@ -32,8 +32,14 @@ unsafe impl<T: Send> Send for Arena<T> {}
 unsafe impl<T: Sync> Sync for Arena<T> {}
 
 impl<T: Copy> Arena<T> {
-    /// An empty arena with address space for `capacity` items. Past that it moves, as a vector does.
-    pub fn new(capacity: usize) -> Self {
+    /// An empty arena with address space for `likely_max` items, or for a page of them where that
+    /// space is limited. Past that it moves, as a vector does.
+    pub fn new(likely_max: usize) -> Self {
+        let few = PAGE_BYTES.div_ceil(size_of::<T>());
+        Self::with_capacity(if pages::is_space_free() { likely_max } else { likely_max.min(few) })
+    }
+
+    fn with_capacity(capacity: usize) -> Self {
         const { assert!(size_of::<T>() > 0 && align_of::<T>() <= 4096) };
         let bytes = capacity.checked_mul(size_of::<T>()).expect("an arena fits the address space");
         let map = pages::reserve(bytes);
@@ -52,7 +58,7 @@ impl<T: Copy> Arena<T> {
     where
         T: Zeroable,
     {
-        Self { len, ..Self::new(len) }
+        Self { len, ..Self::with_capacity(len) }
     }
 
     /// Appends an item.
@@ -79,7 +85,7 @@ impl<T: Copy> Arena<T> {
     }
 
     fn copy(&self, capacity: usize) -> Self {
-        let mut copy = Self::new(capacity);
+        let mut copy = Self::with_capacity(capacity);
         self.iter().for_each(|&item| copy.push(item));
         copy
     }

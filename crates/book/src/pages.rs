@@ -5,15 +5,27 @@
 //! change no contents, and if they fall behind, the owner takes the fault itself.
 
 use memmap2::{MmapOptions, MmapRaw};
-use std::{ops::Range, sync::Arc};
+use rustix::process::{Resource, getrlimit};
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
 
 /// A huge page. A mapping's first is left as small pages, so that a small venue stays small.
 pub(crate) const PAGE_BYTES: usize = 2 << 20;
 
+/// Whether address space costs nothing until it is touched. It does under `ulimit -v`, or strict
+/// overcommit, and what was reserved ahead would then be missed elsewhere.
+pub(crate) fn is_space_free() -> bool {
+    static IS_FREE: LazyLock<bool> = LazyLock::new(|| {
+        let overcommit = std::fs::read("/proc/sys/vm/overcommit_memory").unwrap_or_default();
+        getrlimit(Resource::As).current.is_none() && !overcommit.starts_with(b"2")
+    });
+    *IS_FREE
+}
+
 /// Reserves zeroed, private address space, which takes no memory until it is touched.
 pub(crate) fn reserve(bytes: usize) -> Arc<MmapRaw> {
     let map = MmapOptions::new().len(bytes).no_reserve_swap().map_anon();
-    let map = map.expect("address space must not be limited (ulimit -v, strict overcommit)");
+    let map = map.expect("the state must fit in the memory that the process may have");
     #[cfg(target_os = "linux")]
     if let Some(rest @ 1..) = bytes.checked_sub(PAGE_BYTES) {
         // Only advice: without huge pages everything is slower, and as right.
@@ -26,7 +38,6 @@ pub(crate) fn reserve(bytes: usize) -> Arc<MmapRaw> {
 #[cfg(target_os = "linux")]
 pub(crate) fn prepare(map: &Arc<MmapRaw>, pages: Range<usize>) {
     use crossbeam_channel::{Sender, bounded};
-    use std::sync::LazyLock;
 
     const HELPERS: usize = 2;
     static REQUESTS: LazyLock<Sender<(Arc<MmapRaw>, usize)>> = LazyLock::new(|| {

@@ -4,8 +4,8 @@ use anyhow::{Result, ensure};
 use kestrel_net::{tokio_rustls::TlsConnector, *};
 use std::{io, pin::Pin, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use tokio::{net::TcpStream, sync::watch};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -111,7 +111,7 @@ async fn connect(
     gateway: GatewayConfig,
     tls: TlsConnector,
 ) -> io::Result<(Box<dyn Socket>, Reached)> {
-    let tcp = TcpStream::connect((gateway.address.host.as_str(), gateway.address.port)).await?;
+    let tcp = gateway.address.dial().await?;
     crate::tune_socket(&tcp)?;
     if gateway.address.is_loopback() {
         return Ok((Box::new(tcp), Reached { gateway, certificate: None }));

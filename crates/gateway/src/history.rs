@@ -4,9 +4,10 @@
 //! A restore can change all of that, so on meeting its history's successor the process starts afresh
 //! in place. No cache can then be overlooked, now or when one is added.
 
-use kestrel_net::Linker;
+use kestrel_net::{Linker, LogQueue};
 use kestrel_types::{HistoryId, Lineage, NodeId, Sightings};
 use parking_lot::Mutex;
+use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::{env, io, process};
 
@@ -40,7 +41,9 @@ fn start_afresh(next: HistoryId, left: String) -> ! {
     tracing::warn!(history = next.0, "the venue was restored, so the gateway starts afresh");
     let mut line = env::args_os();
     let mut again = process::Command::new(line.next().unwrap_or_default());
+    _ = LogQueue.flush();
     let error = again.args(line).env(LEFT_VARIABLE, left).exec();
     tracing::error!(%error, "cannot start afresh; start the gateway again");
+    _ = LogQueue.flush();
     process::exit(1);
 }

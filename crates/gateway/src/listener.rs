@@ -4,7 +4,7 @@ use crate::shard_thread::Mailbox;
 use anyhow::{Context, Result};
 use kestrel_net::Address;
 use rustix::process::{Resource, getrlimit};
-use socket2::{Domain, Socket, TcpKeepalive, Type};
+use socket2::{Socket, TcpKeepalive};
 use std::time::{Duration, Instant};
 use std::{
     io,
@@ -14,8 +14,6 @@ use std::{
     thread,
 };
 
-/// Connections that may wait to be accepted. The kernel may allow fewer.
-const BACKLOG: i32 = 65_535;
 /// Clients need not send heartbeats: the kernel finds those that have vanished.
 const KEEPALIVE: Duration = Duration::from_secs(60);
 const WARN_EVERY: Duration = Duration::from_secs(10);
@@ -34,18 +32,11 @@ pub(crate) fn has_room_for(socket: &impl AsRawFd) -> bool {
 }
 
 pub(crate) fn bind(address: &Address) -> Result<TcpListener> {
-    let bind = || -> io::Result<TcpListener> {
-        let local = address.listen()?;
-        let socket = Socket::new(Domain::for_address(local), Type::STREAM, None)?;
-        socket.set_reuse_address(true)?;
-        // Accepted sockets inherit these options.
-        kestrel_client::tune_socket(&socket)?;
-        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
-        socket.bind(&local.into())?;
-        socket.listen(BACKLOG)?;
-        Ok(socket.into())
+    let tune = |socket: &Socket| {
+        kestrel_client::tune_socket(socket)?;
+        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))
     };
-    bind().with_context(|| format!("cannot listen on {address}"))
+    address.bind(tune).with_context(|| format!("cannot listen on {address}"))
 }
 
 /// Returns a function that stops it, so that later clients try another gateway at once.

@@ -3,6 +3,7 @@
 mod allocator;
 mod commands;
 mod interrupt;
+mod logging;
 mod markets;
 mod output;
 mod sandbox;
@@ -11,8 +12,7 @@ mod sending;
 use anyhow::Result;
 use clap::Parser;
 use commands::*;
-use std::{io::IsTerminal, process::ExitCode};
-use tracing_subscriber::EnvFilter;
+use std::process::ExitCode;
 
 /// A replicated perpetuals venue whose programs trade atomically against its books.
 ///
@@ -76,12 +76,18 @@ enum Command {
 fn main() -> ExitCode {
     allocator::start();
     kestrel_local::exit_with_parent_if_asked();
-    start_logging();
-    match run(Command::parse()) {
+    let command = Command::parse();
+    logging::start(matches!(
+        command,
+        Command::Replica(_) | Command::Gateway(_) | Command::Oracle(_)
+    ));
+    let outcome = run(command);
+    logging::flush();
+    match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if output::reader_left(&error) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            logging::last_words(format_args!("error: {error:#}"));
             ExitCode::FAILURE
         }
     }
@@ -121,15 +127,4 @@ fn run(command: Command) -> Result<()> {
 
 fn block_on(work: impl Future<Output = Result<()>>) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
-}
-
-/// Logs go to standard error: as text to a terminal, else as one JSON object a line.
-fn start_logging() {
-    let filter = EnvFilter::try_from_env("KESTREL_LOG").unwrap_or_else(|_| "info".into());
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    if std::io::stderr().is_terminal() {
-        logger.init();
-    } else {
-        logger.json().flatten_event(true).init();
-    }
 }

@@ -1,11 +1,10 @@
 //! The cluster file: who the nodes are and where. It holds no secret, so clients get a copy.
 
-use crate::{Certificate, LowestSerials, NodeName, OperatorKey, Origin};
-use anyhow::{Context, Result, bail, ensure};
+use crate::{Address, Certificate, LowestSerials, NodeName, OperatorKey, Origin};
+use anyhow::{Context, Result, ensure};
 use kestrel_types::{AccountId, KeyGrant, NodeId, PublicKey, Role};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
 /// The newest format of the cluster file. A file has version 1, which clients of every release
@@ -82,76 +81,6 @@ impl GatewayConfig {
     /// The base URL of what it serves over HTTP.
     pub fn http_url(&self) -> String {
         format!("{}://{}", if self.http.is_loopback() { "http" } else { "https" }, self.http)
-    }
-}
-
-/// A `host:port`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct Address {
-    /// A name or an IP address.
-    pub host: String,
-    /// The port.
-    pub port: u16,
-}
-
-impl Address {
-    /// A port on this machine's loopback.
-    pub fn loopback(port: u16) -> Self {
-        Self { host: "127.0.0.1".into(), port }
-    }
-
-    /// Whether traffic to it stays on one machine.
-    pub fn is_loopback(&self) -> bool {
-        self.host.eq_ignore_ascii_case("localhost")
-            || self.host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback())
-    }
-
-    /// Looks the host up. Blocks if it is a name.
-    pub fn resolve(&self) -> std::io::Result<SocketAddr> {
-        let unknown = || std::io::Error::other(format!("{} has no address", self.host));
-        (self.host.as_str(), self.port).to_socket_addrs()?.next().ok_or_else(unknown)
-    }
-
-    /// What its owner binds: a named host may resolve differently at home, so all interfaces.
-    pub fn listen(&self) -> std::io::Result<SocketAddr> {
-        if self.is_loopback() || self.host.parse::<IpAddr>().is_ok() {
-            self.resolve()
-        } else {
-            Ok(SocketAddr::from(([0, 0, 0, 0], self.port)))
-        }
-    }
-}
-
-impl std::str::FromStr for Address {
-    type Err = anyhow::Error;
-    fn from_str(text: &str) -> Result<Self> {
-        match text.trim().rsplit_once(':').map(|(host, port)| (host, port.parse())) {
-            Some((host, Ok(port))) if !host.is_empty() => {
-                Ok(Self { host: host.trim_matches(['[', ']']).into(), port })
-            }
-            _ => bail!("`{text}` is not an address of the form host:port"),
-        }
-    }
-}
-
-impl TryFrom<String> for Address {
-    type Error = anyhow::Error;
-    fn try_from(text: String) -> Result<Self> {
-        text.parse()
-    }
-}
-
-impl From<Address> for String {
-    fn from(address: Address) -> Self {
-        address.to_string()
-    }
-}
-
-impl std::fmt::Display for Address {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { host, port } = self;
-        if host.contains(':') { write!(f, "[{host}]:{port}") } else { write!(f, "{host}:{port}") }
     }
 }
 

@@ -2,11 +2,12 @@
 
 use crate::{certificate::Identity, *};
 use anyhow::{Context, Result, anyhow, ensure};
-use kestrel_types::NodeId;
+use kestrel_types::{Millis, NodeId};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::{ClientConfig, ServerConfig, sign::CertifiedKey};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use time::OffsetDateTime;
 use tokio::sync::watch;
 
 /// What the log says about replicas' rights.
@@ -34,6 +35,8 @@ pub struct Credentials {
     pub(crate) identity: Identity,
     pub(crate) tls: (Arc<ClientConfig>, Arc<ServerConfig>),
     pub(crate) roll: Roll,
+    /// The start of the day that the log has reached, or zero.
+    pub(crate) venue_day: Millis,
     /// What each node showed when it last called.
     pub(crate) callers: BTreeMap<NodeName, Shown>,
     /// Why the files on disk are not those in force.
@@ -44,7 +47,7 @@ impl Credentials {
     pub(crate) fn load(config: &ClusterConfig, name: NodeName) -> Result<Self> {
         let (trust, identity) = (Trust::new(config.clone())?.into(), Identity::load(config, name)?);
         let (tls, (roll, callers, trouble)) = (mutual_tls(&trust, &identity), Default::default());
-        Ok(Self { name, trust, identity, tls, roll, callers, trouble })
+        Ok(Self { name, trust, identity, tls, roll, venue_day: Millis::ZERO, callers, trouble })
     }
 
     /// The cluster file in force.
@@ -66,13 +69,12 @@ impl Credentials {
         if let NodeName::Replica(id) = name {
             self.check_replica(id)?;
         }
-        // A node that finds its own certificate expired leaves expiry to the others. If its clock
-        // is wrong, they accept it; if not, they refuse it; and if all have expired at once, the
-        // cluster goes on under an alarm.
-        match self.identity.certificate.is_expired() {
-            true => self.trust.check_but_for_expiry(name, certificate),
-            false => self.trust.check(name, certificate),
-        }
+        // A time at which this node's own certificate has expired is no evidence: either it is
+        // wrong, or all may have expired at once, and the cluster then goes on under an alarm.
+        let venue_day = OffsetDateTime::from_unix_timestamp((self.venue_day.0 / 1_000) as i64);
+        let mut times = [OffsetDateTime::now_utc()].into_iter().chain(venue_day);
+        let credible = times.find(|time| *time <= self.identity.certificate.expires);
+        self.trust.check_at(name, certificate, credible.unwrap_or(OffsetDateTime::UNIX_EPOCH))
     }
 
     pub(crate) fn shown(&self) -> Shown {

@@ -1,5 +1,6 @@
 //! How the processes of a cluster find, trust and talk to each other.
 
+mod address;
 mod alarms;
 mod amend;
 mod authority;
@@ -8,11 +9,14 @@ mod complaints;
 mod compression;
 mod config;
 mod credentials;
+mod door;
 mod files;
 mod founding;
 mod framed;
 mod hello;
 mod key_file;
+mod log_queue;
+mod lookup;
 mod name;
 mod process;
 mod replica_link;
@@ -20,6 +24,7 @@ mod reread;
 mod tls;
 mod trust;
 
+pub use address::Address;
 pub use amend::*;
 pub use authority::*;
 pub use certificate::Certificate;
@@ -27,10 +32,12 @@ pub use complaints::*;
 pub use compression::*;
 pub use config::*;
 pub use credentials::{Credentials, Roll};
+pub use door::{Caller, Door};
 pub use files::{decode_text, is_written, read_text, replace_secret, write_secret};
 pub use founding::*;
 pub use framed::*;
 pub use key_file::*;
+pub use log_queue::LogQueue;
 pub use name::*;
 pub use process::*;
 pub use replica_link::*;

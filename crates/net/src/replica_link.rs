@@ -7,7 +7,7 @@ use crate::hello::{Hello, refused};
 use crate::*;
 use anyhow::{Context, Result, anyhow};
 use kestrel_types::node_wire::{Control, ControlReply, FromReplica, ReplicaStatus, ToReplica};
-use kestrel_types::{LinkVersion, LinkVersions, NodeId};
+use kestrel_types::{LinkVersion, LinkVersions, Millis, NodeId};
 use std::{io, sync::Arc, time::Duration};
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::{net::TcpStream, sync::watch, time::timeout};
@@ -18,6 +18,7 @@ pub const NODE_FRAME_BYTES_MAX: usize = 256 << 20;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often an open link is checked for a certificate that has expired meanwhile.
 const EXPIRY_CHECK_EVERY: Duration = Duration::from_secs(5);
+const DAY_MS: u64 = 86_400_000;
 
 /// The reading half of a link between nodes.
 pub type LinkReader = FrameReader<ReadHalf<TlsStream<TcpStream>>>;
@@ -62,6 +63,14 @@ impl Linker {
         self.credentials.send_if_modified(|it| std::mem::replace(&mut it.roll, roll) != it.roll);
     }
 
+    /// Takes up the venue's time, which judges certificates where this machine's clock cannot.
+    pub fn set_venue_time(&self, time: Millis) {
+        let day = time.0 - time.0 % DAY_MS;
+        if self.credentials().venue_day != Millis(day) {
+            self.credentials.send_modify(|it| it.venue_day = Millis(day));
+        }
+    }
+
     /// What a gateway shows to clients.
     pub fn gateway_tls(&self) -> Arc<rustls::ServerConfig> {
         tls::gateway_tls(Arc::new(Current(self.changes())))
@@ -87,7 +96,7 @@ impl Linker {
             address = own.config().replica(id).ok().map(|it| it.address.clone());
         }
         let handshake = async {
-            let tcp = TcpStream::connect((at.host.as_str(), at.port)).await?;
+            let tcp = at.dial().await?;
             tcp.set_nodelay(true)?;
             let connector = TlsConnector::from(own.tls.0.clone());
             let mut tls = connector.connect(to.server_name(), tcp).await?;

@@ -9,6 +9,7 @@ use kestrel_types::codec;
 use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::{RootCertStore, pki_types::UnixTime, server::ParsedCertificate};
 use std::{collections::BTreeSet, time::Duration};
+use time::OffsetDateTime;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A cluster file, ready to judge certificates.
@@ -37,9 +38,18 @@ impl Trust {
 
     /// Checks that a certificate is in force for this name, by this machine's clock.
     pub fn check(&self, name: NodeName, certificate: &Certificate) -> Result<()> {
-        self.check_but_for_expiry(name, certificate)?;
-        let day = certificate.expires.date();
-        ensure!(!certificate.is_expired(), "the certificate of {name} expired on {day}");
+        self.check_at(name, certificate, OffsetDateTime::now_utc())
+    }
+
+    pub(crate) fn check_at(
+        &self,
+        name: NodeName,
+        it: &Certificate,
+        now: OffsetDateTime,
+    ) -> Result<()> {
+        self.check_but_for_expiry(name, it)?;
+        let day = it.expires.date();
+        ensure!(now <= it.expires, "the certificate of {name} expired on {day}");
         Ok(())
     }
 

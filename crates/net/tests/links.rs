@@ -38,6 +38,16 @@ async fn only_a_node_with_its_own_certificate_gets_in() {
 }
 
 #[test]
+fn a_named_host_listens_on_both_families() {
+    let listener = Address { host: "r1".into(), port: 0 }.bind(|_| Ok(())).unwrap();
+    let port = listener.local_addr().unwrap().port();
+    for host in ["127.0.0.1", "::1"] {
+        let is_here = std::net::TcpListener::bind((host, 0)).is_ok();
+        assert_eq!(std::net::TcpStream::connect((host, port)).is_ok(), is_here, "{host}");
+    }
+}
+
+#[test]
 fn a_cluster_file_saved_on_windows_reads_the_same() {
     let dir = tempfile::tempdir().unwrap();
     let config = cluster(&dir);

@@ -1,7 +1,7 @@
 //! Certificates expire, and are renewed and retired, also those of the first release.
 
 use kestrel_net::*;
-use kestrel_types::NodeId;
+use kestrel_types::{Millis, NodeId};
 use std::{fs, path::Path};
 use tokio::net::TcpListener;
 
@@ -97,6 +97,21 @@ async fn an_expired_certificate_is_refused_unless_all_look_expired() {
     // This is also how every certificate looks to a node whose clock is years ahead.
     link(&gateway, &two).await.unwrap();
     assert_eq!([one, two].map(|it| it.credentials().alarms().len()), [0, 1]);
+}
+
+#[tokio::test]
+async fn a_node_whose_clock_is_years_ahead_judges_expiry_by_the_venues_time() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut authority = released(&dir);
+    // Clocks here are 100 days ahead of the venue's time.
+    for (name, days) in [(ONE, -10), (TWO, -50), (GATEWAY, -200)] {
+        authority.renew(&[name], days).unwrap();
+    }
+    let [one, two, gateway] = [ONE, TWO, GATEWAY].map(|name| linker(&authority, name));
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    one.set_venue_time(Millis(now - 100 * 86_400_000));
+    link(&two, &one).await.unwrap();
+    assert!(link(&gateway, &one).await.unwrap_err().contains("gateway-1 expired on"));
 }
 
 #[tokio::test]

@@ -2,40 +2,23 @@
 
 use crate::rights::{Rights, Verdict};
 use crate::{peers::ping, wiring::Wiring};
-use kestrel_net::{LinkReader, LinkWriter, Linker, NodeName, complain};
+use kestrel_net::{Caller, Door, LinkReader, LinkWriter, Linker, NodeName};
 use kestrel_replica::Input;
 use kestrel_types::node_wire::{FromReplica, ToReplica};
 use kestrel_types::{NodeId, QueryError};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::{io, net::IpAddr, time::Duration, time::Instant};
-use tokio::net::{TcpListener, TcpStream};
 
 const POLL: Duration = Duration::from_millis(1);
 
-pub(crate) async fn listen(listener: TcpListener, linker: Linker, wiring: Arc<Wiring>) {
+pub(crate) async fn listen(mut door: Door, linker: Linker, wiring: Arc<Wiring>) {
     loop {
-        let (tcp, from) = next_caller(&listener).await;
-        tokio::spawn(serve(tcp, from, linker.clone(), wiring.clone()));
+        tokio::spawn(serve(door.next().await, linker.clone(), wiring.clone()));
     }
 }
 
-pub(crate) async fn next_caller(listener: &TcpListener) -> (TcpStream, IpAddr) {
-    loop {
-        match listener.accept().await {
-            Ok((tcp, from)) => return (tcp, from.ip()),
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a link");
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-        }
-    }
-}
-
-async fn serve(tcp: TcpStream, from: IpAddr, linker: Linker, wiring: Arc<Wiring>) {
-    let (name, mut reader, mut writer) = match linker.accept(tcp).await {
-        Ok(link) => link,
-        Err(error) => return complain(&error),
-    };
+async fn serve(caller: Caller, linker: Linker, wiring: Arc<Wiring>) {
+    let Caller { name, from, mut reader, mut writer } = caller;
     let history = &wiring.peers.history;
     let opened = match name {
         NodeName::Replica(peer) => history.meet(peer, &mut reader, &mut writer).await,

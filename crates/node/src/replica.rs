@@ -16,13 +16,13 @@ use crossbeam_channel::unbounded;
 use kestrel_consensus::Start;
 use kestrel_disk::{Disk, RealDisk};
 use kestrel_log::{Log, Witness};
-use kestrel_net::{ClusterConfig, Linker, NodeName, build_name, stop_request};
+use kestrel_net::{ClusterConfig, Door, Linker, NodeName, build_name, stop_request};
 use kestrel_priority::Priority;
 use kestrel_replica::{Config, Error, Input, RecordsConfig, Stage, history::Claim};
 use kestrel_types::{Genesis, Millis, NodeId, Rules};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
-use tokio::{net::TcpListener, runtime::Runtime};
+use tokio::runtime::Runtime;
 
 /// What a start on a full disk needs, a few times over.
 const BALLAST_BYTES: u64 = 1 << 20;
@@ -126,9 +126,8 @@ impl ReplicaArgs {
     fn admit_build(&self, claim: &Claim, linker: &Linker, runtime: &Runtime) -> Result<()> {
         let disk: Arc<dyn Disk> = Arc::new(RealDisk::new(&self.data)?);
         let peers_have = |boundary| {
-            let listener = runtime.block_on(self.bind(linker));
-            listener
-                .is_ok_and(|it| runtime.block_on(history::is_agreed(boundary, claim, linker, &it)))
+            let door = self.door(linker, runtime);
+            door.is_ok_and(|door| runtime.block_on(history::is_agreed(boundary, claim, door)))
         };
         // Nothing else runs yet, and the cluster may be waiting.
         let threads = cores().min(8);
@@ -137,15 +136,14 @@ impl ReplicaArgs {
                 Err(Error::Disputed(dispute)) => dispute,
                 other => return Ok(other?),
             };
-        let listener = runtime.block_on(self.bind(linker))?;
-        let ruling = runtime.block_on(history::appeal(dispute, claim, linker, &listener));
+        let ruling = runtime.block_on(history::appeal(dispute, claim, self.door(linker, runtime)?));
         Ok(dispute.settle(ruling.ok_or(Error::Disputed(dispute))?, &*disk, build_name())?)
     }
 
-    async fn bind(&self, linker: &Linker) -> Result<TcpListener> {
+    fn door(&self, linker: &Linker, runtime: &Runtime) -> Result<Door> {
         let address = linker.credentials().config().replica(self.id)?.address.clone();
-        let listener = TcpListener::bind(address.listen()?).await;
-        listener.with_context(|| format!("cannot listen on {address}"))
+        let _within = runtime.enter();
+        Door::open(&address, linker.clone())
     }
 
     fn open(&self, cluster: &ClusterConfig, records: &RecordsConfig) -> Result<Vec<Stage>> {
@@ -208,7 +206,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     args.admit_build(&claim, &linker, &runtime).with_context(in_folder)?;
     records.lineage = claim.begun().expect("the lobby has settled it").lineage();
     let stages = args.open(&cluster, &records).with_context(in_folder)?;
-    let listener = runtime.block_on(args.bind(&linker))?;
+    let door = args.door(&linker, &runtime)?;
 
     let (senders, receivers): (Vec<_>, Vec<_>) = stages.iter().map(|_| unbounded()).unzip();
     let (ended, end) = unbounded();
@@ -224,7 +222,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     });
     let follower = wiring.clone();
     runtime.spawn(async move { follower.peers.follow_files().await });
-    runtime.spawn(listen(listener, linker, wiring.clone()));
+    runtime.spawn(listen(door, linker, wiring.clone()));
     started.get_or_init(|| wiring.clone());
 
     for (stage, inputs) in stages.into_iter().zip(receivers) {

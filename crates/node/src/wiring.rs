@@ -89,6 +89,10 @@ impl World for &Wiring {
         self.links.set_members(members);
     }
 
+    fn set_venue_time(&mut self, time: Millis) {
+        self.peers.linker.set_venue_time(time);
+    }
+
     fn alarms(&self) -> Vec<kestrel_types::node_wire::Alarm> {
         self.peers.linker.credentials().alarms()
     }

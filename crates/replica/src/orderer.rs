@@ -188,6 +188,7 @@ impl Orderer {
             rules: committed.cursor.rules,
             rules_since: committed.cursor.rules_since,
         };
+        world.set_venue_time(committed.cursor.time);
         self.facts.post(|facts| facts.pulse = pulse);
 
         if new_members {

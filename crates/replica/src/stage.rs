@@ -41,6 +41,8 @@ pub trait World {
     fn exit(&mut self) {}
     /// Says who the committed members are, whenever they change.
     fn set_members(&mut self, _members: &kestrel_log::Membership) {}
+    /// Tells the venue's time, as far as the log is committed.
+    fn set_venue_time(&mut self, _time: kestrel_types::Millis) {}
     /// Trouble that only the driver can see, for the status.
     fn alarms(&self) -> Vec<Alarm> {
         Vec::new()

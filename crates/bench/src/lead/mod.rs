@@ -121,7 +121,8 @@ fn measure(args: &BenchArgs, workload: &Workload) -> Result<Report> {
     let (linker, roster) = (Linker::new(&config, NodeName::Tool)?, Roster::new(workload, &config)?);
     config.replicas.retain(|_| !args.null);
     let mut address = args.lead.clone().unwrap_or(Address::loopback(0));
-    let listener = runtime.block_on(TcpListener::bind(address.listen()?));
+    let listener = address.bind(|socket| socket.set_nonblocking(true));
+    let listener = runtime.block_on(async { listener.and_then(TcpListener::from_std) });
     let listener = listener.with_context(|| format!("cannot listen at {address}"))?;
     address.port = listener.local_addr()?.port();
     runtime.spawn(crew::accept(listener, linker.clone(), mailbox.0.clone()));

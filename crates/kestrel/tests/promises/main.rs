@@ -12,6 +12,7 @@ mod damage;
 mod disks;
 mod feeds;
 mod forgetting;
+mod hosts;
 mod makers;
 mod operations;
 mod orders;

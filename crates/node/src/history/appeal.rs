@@ -3,12 +3,11 @@
 //! It only listens. Peers send their notes to every member, whether or not it answers.
 
 use super::exchange;
-use crate::{listener::next_caller, peers::ping};
-use kestrel_net::{Linker, NodeName};
+use crate::peers::ping;
+use kestrel_net::{Caller, Door, NodeName};
 use kestrel_replica::{Dispute, PeerMessage, Ruling, history::Claim};
 use kestrel_types::Boundary;
 use std::{io, time::Duration};
-use tokio::net::{TcpListener, TcpStream};
 use tokio::{task::JoinSet, time::timeout};
 
 /// Time for peers that were restarted with it to load their states. A later start asks again.
@@ -18,41 +17,28 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const GLANCE: Duration = Duration::from_millis(1_500);
 
 /// Whether a peer of the same history has agreed on this boundary.
-pub(crate) async fn is_agreed(
-    boundary: Boundary,
-    claim: &Claim,
-    linker: &Linker,
-    listener: &TcpListener,
-) -> bool {
+pub(crate) async fn is_agreed(boundary: Boundary, claim: &Claim, door: Door) -> bool {
     let passes = move |message: &PeerMessage| message.agreed().filter(|it| *it >= boundary);
-    timeout(GLANCE, listen(passes, claim, linker, listener)).await.is_ok()
+    timeout(GLANCE, listen(passes, claim, door)).await.is_ok()
 }
 
 /// The first ruling that follows from a peer of the same history.
-pub(crate) async fn appeal(
-    dispute: Dispute,
-    claim: &Claim,
-    linker: &Linker,
-    listener: &TcpListener,
-) -> Option<Ruling> {
+pub(crate) async fn appeal(dispute: Dispute, claim: &Claim, door: Door) -> Option<Ruling> {
     tracing::warn!("this build {dispute} than the replica had saved; waiting for its peers' word");
     let rules = move |message: &PeerMessage| dispute.hear(message);
-    timeout(PATIENCE, listen(rules, claim, linker, listener)).await.ok()
+    timeout(PATIENCE, listen(rules, claim, door)).await.ok()
 }
 
 /// The first thing that `judge` makes of a peer's message.
 async fn listen<T: Send + 'static>(
     judge: impl Fn(&PeerMessage) -> Option<T> + Copy + Send + Sync + 'static,
     claim: &Claim,
-    linker: &Linker,
-    listener: &TcpListener,
+    mut door: Door,
 ) -> T {
     let mut links = JoinSet::new();
     loop {
         tokio::select! {
-            (tcp, _) = next_caller(listener) => {
-                links.spawn(hear(tcp, judge, claim.clone(), linker.clone()));
-            }
+            caller = door.next() => drop(links.spawn(hear(caller, judge, claim.clone()))),
             Some(ended) = links.join_next() => if let Ok(Ok(Some(ruling))) = ended {
                 return ruling;
             },
@@ -61,12 +47,11 @@ async fn listen<T: Send + 'static>(
 }
 
 async fn hear<T>(
-    tcp: TcpStream,
+    caller: Caller,
     judge: impl Fn(&PeerMessage) -> Option<T>,
     own: Claim,
-    linker: Linker,
 ) -> io::Result<Option<T>> {
-    let (NodeName::Replica(_), mut reader, mut writer) = linker.accept(tcp).await? else {
+    let Caller { name: NodeName::Replica(_), mut reader, mut writer, .. } = caller else {
         return Ok(None);
     };
     let history = |claim: &Claim| claim.begun().map(|it| it.id);

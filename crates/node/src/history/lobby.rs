@@ -5,18 +5,18 @@
 use super::{Standing, exchange};
 use crate::folder::{self, Kind, Owner};
 use crate::wiring::now;
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail};
 use kestrel_consensus::Start;
 use kestrel_disk::{Disk, RealDisk};
 use kestrel_log::Witness;
 use kestrel_net::{
-    ClusterConfig, LinkReader, LinkWriter, Linker, NodeName, ReplicaConfig, build_name,
+    Caller, ClusterConfig, Door, LinkReader, LinkWriter, Linker, NodeName, ReplicaConfig,
+    build_name,
 };
 use kestrel_replica::history::*;
 use kestrel_types::{Millis, NodeId, Rules, node_wire::*};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, io, path::Path, sync::Arc, time::Duration};
-use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::{interval, sleep, timeout};
 
@@ -74,13 +74,11 @@ pub(crate) async fn settle(
         founder.transpose().map_err(|why| anyhow!(why))?.map_or(Claim::Blank, Claim::Founder);
     let (linker, waiting_for) = (linker.clone(), Mutex::new("its peers to answer".into()));
     let lobby = Arc::new(Lobby { id, rules, linker, claim, heard: Mutex::default(), waiting_for });
-    let address = &cluster.replica(id)?.address;
-    let listener = TcpListener::bind(address.listen()?).await;
-    let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
+    let door = Door::open(&cluster.replica(id)?.address, lobby.linker.clone())?;
     let (begun, tickets) = tokio::select! {
         found = lobby.wait(start == Start::Create) => found,
         () = lobby.linker.follow_files() => unreachable!("it follows them for ever"),
-        never = lobby.listen(listener) => match never {},
+        never = lobby.listen(door) => match never {},
     };
     if let Some((origin, own)) = restored {
         Tickets::save(&*disk, own, tickets.clone())?;
@@ -145,16 +143,14 @@ impl Lobby {
     }
 
     /// Dropping it ends every link, so that callers come back to the replica itself.
-    async fn listen(self: &Arc<Self>, listener: TcpListener) -> std::convert::Infallible {
+    async fn listen(self: &Arc<Self>, mut door: Door) -> std::convert::Infallible {
         let mut links = JoinSet::new();
         loop {
-            let (tcp, lobby) = (crate::listener::next_caller(&listener).await.0, self.clone());
+            let (Caller { name, reader, writer, .. }, lobby) = (door.next().await, self.clone());
             links.spawn(async move {
-                match lobby.linker.accept(tcp).await? {
-                    (NodeName::Replica(peer), reader, writer) => {
-                        lobby.exchange(peer, reader, writer).await.map(drop)
-                    }
-                    (_, reader, writer) => lobby.tell_status(reader, writer).await,
+                match name {
+                    NodeName::Replica(peer) => lobby.exchange(peer, reader, writer).await.map(drop),
+                    _ => lobby.tell_status(reader, writer).await,
                 }
             });
             while links.try_join_next().is_some() {}

@@ -1,0 +1,63 @@
+//! A node bears what its host does to it: a log that takes no lines, limits, and strangers.
+
+use crate::venue::*;
+use kestrel_net::NodeName;
+use kestrel_types::*;
+use std::{fs::File, net::TcpStream, process::Command};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_kestrel");
+
+/// Restarts three voters of five from a shell, which runs `setup` first.
+async fn venue_after(setup: &str) -> Venue {
+    let mut venue = Venue::open(&[RICH; 2]).await;
+    for id in (1..=3).map(NodeId) {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &format!("{setup}; exec \"$@\""), "sh", BINARY, "replica"]);
+        shell.args(["--id", &id.to_string(), "--data"]).arg(venue.cluster.data_dir(id));
+        venue.cluster.run_as(NodeName::Replica(id), shell).unwrap();
+        venue.status_when(id, "it to serve", |it| it.pulse.serves).await;
+    }
+    venue
+}
+
+/// The three must have a leader without the others, and then trade.
+async fn carry_on(mut venue: Venue) {
+    [4, 5].into_iter().for_each(|id| venue.cluster.kill(NodeName::Replica(NodeId(id))));
+    venue.cluster.leader().await.unwrap();
+    venue.heal().await;
+    venue.traders[0].run(vec![place(1, Side::Sell, MARK, 1)]).await;
+    venue.traders[1].run(vec![place(1, Side::Buy, MARK, 1)]).await;
+    venue.audit().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_whose_logs_cannot_be_written_go_on() {
+    carry_on(venue_after("exec 2>/dev/full").await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_whose_logs_nobody_reads_go_on() {
+    let scratch = tempfile::tempdir().unwrap();
+    let path = scratch.path().join("pipe");
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let pipe = File::options().read(true).write(true).open(&path).unwrap();
+    rustix::fs::fcntl_setfl(&pipe, rustix::fs::OFlags::NONBLOCK).unwrap();
+    while rustix::io::write(&pipe, b"\n").is_ok() {}
+    carry_on(venue_after(&format!("exec 2>'{}'", path.display())).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_run_in_a_limited_address_space() {
+    carry_on(venue_after("ulimit -v 16000000").await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn strangers_cannot_take_a_replicas_open_files() {
+    let mut venue = venue_after("ulimit -n 300").await;
+    venue.heal().await;
+    let address = &venue.cluster.config().replica(NodeId(1)).unwrap().address;
+    let call = |_| TcpStream::connect(address.resolve().unwrap()).unwrap();
+    let strangers: Vec<_> = (0..400).map(call).collect();
+    carry_on(venue).await;
+    drop(strangers);
+}
