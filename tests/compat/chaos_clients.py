@@ -36,10 +36,11 @@ def over_socket(url: str, body: Any) -> tuple[int, Any]:
     with suppress(*BROKEN), open_socket(url) as socket:
         request = {"type": "action", "payload": body}
         socket.send(json.dumps({"method": "post", "id": 1, "request": request}))
-        if text := socket.recv():
-            response = json.loads(text)["data"]["response"]
-            failed = response["type"] == "error"
-            return int(response["payload"][:3]) if failed else 200, response["payload"]
+        while text := socket.recv():
+            if (message := json.loads(text))["channel"] == "post":
+                response = message["data"]["response"]
+                failed = response["type"] == "error"
+                return response["payload"]["code"] if failed else 200, response["payload"]
     return LOST, None
 
 

@@ -74,25 +74,27 @@ impl Handle {
     /// Runs a request for a key that the caller has authenticated. One with the same identity as
     /// an earlier one gets that one's answer.
     ///
-    /// A refusal for overload or for want of a majority speaks only of this attempt.
-    pub async fn submit(
+    /// It is sent by the call itself, so requests keep the order of their calls. A refusal for
+    /// overload or for want of a majority speaks only of this attempt.
+    pub fn submit(
         &self,
         key: KeyInfo,
         session: SessionId,
         seq: u64,
         expires: Option<Millis>,
         ops: Vec<Op>,
-    ) -> Result<Ack> {
+    ) -> impl Future<Output = Result<Ack>> + use<> {
         let request = ToGateway::Request { seq, resend: false, expires, ops: ops.into() };
-        if codec::encode(&request).len() > CLIENT_FRAME_BYTES_MAX {
-            return Err(ClientError::Refused(Refusal::TooLarge));
-        }
-        let mut pipe = self.open(Some((key, session)), &request);
-        match timeout(TIMEOUT, pipe.next()).await {
-            Ok(Ok(FromGateway::Answered(update))) => Ok(Ack { head: pipe.marker, update }),
-            Ok(Ok(FromGateway::Refused { why, .. })) => Err(ClientError::Refused(why)),
-            Ok(Ok(FromGateway::InDoubt { why, .. })) => Err(ClientError::InDoubt(why)),
-            _ => Err(ClientError::InDoubt(Doubt::TimedOut)),
+        let fits = codec::encode(&request).len() <= CLIENT_FRAME_BYTES_MAX;
+        let pipe = fits.then(|| self.open(Some((key, session)), &request));
+        async move {
+            let mut pipe = pipe.ok_or(ClientError::Refused(Refusal::TooLarge))?;
+            match timeout(TIMEOUT, pipe.next()).await {
+                Ok(Ok(FromGateway::Answered(update))) => Ok(Ack { head: pipe.marker, update }),
+                Ok(Ok(FromGateway::Refused { why, .. })) => Err(ClientError::Refused(why)),
+                Ok(Ok(FromGateway::InDoubt { why, .. })) => Err(ClientError::InDoubt(why)),
+                _ => Err(ClientError::InDoubt(Doubt::TimedOut)),
+            }
         }
     }
 

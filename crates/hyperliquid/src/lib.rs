@@ -94,7 +94,8 @@ async fn post_exchange(
     scope: exchange::Scope,
     body: Bytes,
 ) -> Result<Json<Value>> {
-    Ok(Json(exchange::answer(&api, scope, serde_json::from_slice(&body)?).await?))
+    let signed = serde_json::from_slice(&body).map_err(ApiError::from);
+    Ok(Json(exchange::answer(&api, scope, signed, <_>::default()).await?))
 }
 
 async fn open_socket(caller: Caller, upgrade: WebSocketUpgrade) -> Result<Response> {

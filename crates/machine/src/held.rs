@@ -5,7 +5,7 @@
 
 use crate::{
     Machine,
-    sessions::{SessionRef, Slot},
+    sessions::{SessionRef, Slot, is_address},
 };
 use foldhash::HashSet;
 use kestrel_exchange::Foresight;
@@ -62,28 +62,38 @@ fn session_of(account: AccountId, id: RequestId) -> SessionRef {
     ((account, id.key), id.session)
 }
 
+/// The session in whose order a request stays. Each nonce is a session, so an address's count as one.
+fn line_of(account: AccountId, id: RequestId, is_nonce: bool) -> SessionRef {
+    ((account, id.key), if is_nonce { SessionId(0) } else { id.session })
+}
+
 impl Held {
     fn has(&self, session: SessionRef, name: Name) -> bool {
         self.names.contains(&(session, name))
     }
 
     /// Whether a request must stay behind what is held of its session.
-    fn follows(&self, request: &Request, is_holding: bool) -> bool {
-        let own = session_of(request.account, request.id);
+    fn follows(&self, request: &Request, is_holding: bool, is_nonce: bool) -> bool {
+        let own = line_of(request.account, request.id, is_nonce);
+        let is_holding = is_holding || (is_nonce && self.has(own, Name::Anything));
         let passes = |op: &Op| match op {
             Op::Cancel(name) => !self.has(own, name.into()) && !self.has(own, Name::Ladder),
             Op::CancelAll { market } => !self.has(own, Name::Lasting(*market)),
             _ => false,
         };
         match request.ops[..] {
-            [Op::Disconnect { session, .. }] if self.has((own.0, session), Name::Anything) => true,
+            [Op::Disconnect { session, .. }]
+                if !is_nonce && self.has((own.0, session), Name::Anything) =>
+            {
+                true
+            }
             _ => is_holding && !request.ops.iter().all(passes),
         }
     }
 
-    fn add(&mut self, request: &Request, answer: Answer, slot: Slot) {
+    fn add(&mut self, request: &Request, answer: Answer, slot: Slot, is_nonce: bool) {
         self.slices.drain(..std::mem::take(&mut self.done));
-        let session = session_of(request.account, request.id);
+        let session = line_of(request.account, request.id, is_nonce);
         let mut note = |name| _ = self.names.insert((session, name));
         note(Name::Anything);
         for op in &request.ops {
@@ -119,19 +129,22 @@ impl Machine {
     /// Holds an admitted request, if it must wait.
     #[inline(always)]
     pub(crate) fn hold(&mut self, request: &Request, answer: Answer, slot: Slot) -> bool {
+        let is_nonce = self.sessions.is_nonce(slot);
         let waits = (!self.held.names.is_empty()
-            && self.held.follows(request, self.sessions.is_holding(slot)))
+            && self.held.follows(request, self.sessions.is_holding(slot), is_nonce))
             || (self.held.is_possible && self.exchange.would_take(request.account, &request.ops));
         if waits {
             self.sessions.set_holding(slot, true);
-            self.held.add(request, answer, slot);
+            self.held.add(request, answer, slot, is_nonce);
         }
         waits
     }
 
     /// Tells that a request has not run, once the answer that it may have had is out.
     pub(crate) fn tell_not_run(&mut self, not_run: NotRun) {
-        match self.held.has(session_of(not_run.account, not_run.id), Name::Anything) {
+        let NotRun { account, id, .. } = not_run;
+        let is_nonce = self.keys.get((account, id.key)).is_some_and(|key| is_address(&key));
+        match self.held.has(line_of(account, id, is_nonce), Name::Anything) {
             true => self.held.not_run.push(not_run),
             false => self.outbox.not_run.push(not_run),
         }

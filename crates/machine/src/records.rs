@@ -184,7 +184,7 @@ impl Machine {
             }
             _ => {
                 let (name, row) = SessionRow::decode(key, value)?;
-                self.sessions.load(name, row, self.keys.get(name.0)?.role());
+                self.sessions.load(name, row, self.keys.get(name.0)?);
             }
         }
         Some(())

@@ -3,7 +3,7 @@
 use crate::{
     Machine,
     keys::{permits, trades},
-    sessions::{Admission, Age},
+    sessions::{Admission, Age, is_address},
 };
 use kestrel_exchange::{Foresight, HINT_DISTANCE, LookAhead, prefetch};
 use kestrel_types::{codec::Packed, *};
@@ -114,6 +114,8 @@ impl Machine {
         answer: Answer,
         ahead: &mut LookAhead,
     ) -> UpdateSeq {
+        let numbered = request.ops.iter().any(wants_number).then(|| self.number_orders(request));
+        let request = numbered.as_deref().unwrap_or(request);
         let (account, call_before) = (request.account, self.slow.last_call());
         let is_live = request.expires.is_none_or(|expires| self.head.time <= expires);
         for (at, op) in request.ops.iter().enumerate() {
@@ -125,6 +127,21 @@ impl Machine {
         }
         self.exchange.answer_moves(&mut self.outbox.open.raw);
         self.outbox.number_answer(account, answer, &mut self.streams)
+    }
+
+    /// The request, with the venue's ids for the orders that ask for them.
+    #[inline(never)]
+    fn number_orders(&self, request: &Request) -> Box<Request> {
+        let (mut request, account) = (Box::new(request.clone()), request.account);
+        let key = self.keys.get((account, request.id.key));
+        if self.rules().serves_wallets() && key.is_some_and(|key| is_address(&key)) {
+            for (at, op) in request.ops.iter_mut().enumerate().filter(|it| wants_number(it.1)) {
+                if let Op::Place { order, .. } = op {
+                    order.client_id = ClientOrderId::numbered(self.streams.next(account), at);
+                }
+            }
+        }
+        request
     }
 
     /// Runs one of a request's operations, and gives the role that its key has afterwards.
@@ -274,6 +291,11 @@ impl Machine {
         }
         Ok(())
     }
+}
+
+#[inline(always)]
+fn wants_number(op: &Op) -> bool {
+    matches!(op, Op::Place { order, .. } if order.client_id == ClientOrderId::TO_BE_NUMBERED)
 }
 
 fn client_id(op: &Op) -> Option<ClientOrderId> {

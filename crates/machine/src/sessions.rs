@@ -44,6 +44,8 @@ struct Session {
     /// Whether `Sessions::touched` lists it.
     touched: bool,
     is_holding: bool,
+    /// Whether its key is an address.
+    is_nonce: bool,
 }
 
 /// Where a session is kept.
@@ -75,6 +77,10 @@ pub(crate) struct Sessions {
     /// The sessions used since the last boundary, and what they were then.
     touched: Vec<(Slot, SessionRef, Option<SessionRow>)>,
     forgotten: Vec<(SessionRef, SessionRow)>,
+}
+
+pub(crate) fn is_address(key: &KeyRow) -> bool {
+    matches!(key.grant.key, PublicKey::Address(_))
 }
 
 impl Sessions {
@@ -138,6 +144,11 @@ impl Sessions {
         match (self.by_name.get(&name).copied(), keys.get(name.0)) {
             (Some(slot), _) => Admission::Run(self.hint(account, slot)),
             (None, Some(key)) if id.session > keys.floor(&key) => {
+                if key.revoked && is_address(&key) && age.rules.serves_wallets() {
+                    // It has never run, so there are no updates to search.
+                    let (first, last) = (answer, UpdateSeq(answer.0 - 1));
+                    return Admission::NotRun(NotRun { account, id, first, last });
+                }
                 self.make_room(name.0, key, keys, age);
                 Admission::Run(self.open(name, key, answer))
             }
@@ -165,6 +176,11 @@ impl Sessions {
     /// Whether a request of the session waits for the close.
     pub fn is_holding(&self, slot: Slot) -> bool {
         self.slots[slot.0 as usize].is_holding
+    }
+
+    /// Whether the session is one of an address's nonces.
+    pub fn is_nonce(&self, slot: Slot) -> bool {
+        self.slots[slot.0 as usize].is_nonce
     }
 
     pub fn set_holding(&mut self, slot: Slot, is_holding: bool) {
@@ -246,6 +262,7 @@ impl Sessions {
             role: key.role(),
             touched: true,
             is_holding: false,
+            is_nonce: is_address(&key),
         });
         self.by_name.insert(name, slot);
         self.touched.push((slot, name, None));
@@ -269,15 +286,16 @@ impl Sessions {
     }
 
     /// Sets or deletes a row without noting the change.
-    pub fn load(&mut self, name: SessionRef, row: Option<SessionRow>, role: Option<Role>) {
+    pub fn load(&mut self, name: SessionRef, row: Option<SessionRow>, key: KeyRow) {
         self.remove(name);
         if let Some(row) = row {
             let slot = self.insert(Session {
                 name: Some(name),
                 row,
-                role,
+                role: key.role(),
                 touched: false,
                 is_holding: false,
+                is_nonce: is_address(&key),
             });
             self.by_name.insert(name, slot);
             self.hint(name.0.0, slot);

@@ -27,11 +27,12 @@ fn depends_on(cancel: &Op, earlier: &Op) -> bool {
 }
 
 impl Model {
-    /// A session's held requests.
+    /// A session's held requests. All of an address's sessions count as one.
     pub(crate) fn held_of(&self, who: AccountId, key: KeyId, session: SessionId) -> Vec<&Request> {
         let requests = self.held.requests.iter().map(|(request, _)| request);
         requests
-            .filter(|it| (it.account, it.id.key, it.id.session) == (who, key, session))
+            .filter(|it| (it.account, it.id.key) == (who, key))
+            .filter(|it| it.id.session == session || self.keys.is_address(who, key))
             .collect()
     }
 

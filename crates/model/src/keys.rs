@@ -50,6 +50,7 @@ impl Key {
             None if id.session <= self.floor || predates_restore => {
                 return Err((oldest, UpdateSeq(next.0 - 1)));
             }
+            None if is_nonce && self.revoked => return Err((next, UpdateSeq(next.0 - 1))),
             None => {
                 self.make_room(is_nonce, now);
                 next
@@ -100,6 +101,10 @@ impl Key {
 impl Keys {
     pub fn get(&mut self, who: AccountId, id: KeyId) -> Option<&mut Key> {
         self.0.get_mut(&who)?.get_mut(id.0 as usize)
+    }
+
+    pub fn is_address(&self, who: AccountId, id: KeyId) -> bool {
+        matches!(self.0[&who][id.0 as usize].grant.key, PublicKey::Address(_))
     }
 
     pub fn live(&self, who: AccountId) -> Vec<(KeyId, KeyGrant)> {

@@ -128,6 +128,17 @@ impl Model {
 
     fn run(&mut self, request: &Request, ordinal: u32) {
         let Request { account, id, .. } = *request;
+        let mut request = request.clone();
+        for (at, op) in (0..).zip(&mut request.ops) {
+            if let Op::Place { order, .. } = op
+                && order.client_id.0 == u64::MAX
+                && self.keys.is_address(account, id.key)
+            {
+                let run = self.next_update(account) % ((1 << 42) - 11);
+                order.client_id.0 = (1 << 52) + 1_024 * run + at;
+            }
+        }
+        let request = &request;
         if let Some(op) = request.ops.first() {
             self.now.exchange.make_way(account, op);
             self.publish();

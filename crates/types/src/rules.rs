@@ -148,6 +148,12 @@ impl Rules {
         self >= Self(4)
     }
 
+    /// The venue [numbers](crate::ClientOrderId::numbered) an address's orders, and runs nothing new
+    /// of a revoked one. Before, ids came from a hash, and its requests were rejected in the account's stream.
+    pub fn serves_wallets(self) -> bool {
+        self >= Self(4)
+    }
+
     /// Every replica can feed a [`crate::Share`] of its output, and vouch for each part.
     pub fn has_shares(self) -> bool {
         self >= Self(4)

@@ -144,6 +144,19 @@ impl AccountId {
     pub const VENUE: Self = Self(0);
 }
 
+impl ClientOrderId {
+    /// In an address's request, asks the venue to [number](Self::numbered) a new order.
+    pub const TO_BE_NUMBERED: Self = Self(u64::MAX);
+
+    /// The venue's id for the order at place `at` of a request that began to run when update `due`
+    /// was its account's next. It is below 2^53, so JavaScript reads it exactly.
+    pub fn numbered(due: UpdateSeq, at: usize) -> Self {
+        // A prime, so that the round numbers after a restore do not fall on earlier ones.
+        const RUNS: u64 = (1 << 42) - 11;
+        Self((1 << 52) + due.0 % RUNS * 1_024 + at as u64)
+    }
+}
+
 impl Atoms {
     /// Decimal places between an atom and one unit of the settlement currency.
     pub const DECIMALS: u32 = 6;

@@ -16,6 +16,9 @@ impl Engine {
             check(modify.fits(&live.order, &live.extras), Reject::SettingOutOfRange)?;
             let waits = live.extras.trigger.is_some();
             check(waits || !self.would_trade(&modify.order), Reject::WouldCross)?;
+            // Entry would take the order out of its place, and then remove it.
+            let stays = waits || (price == live.order.price && lots <= live.order.lots);
+            check(stays || self.within_band(&modify.order) == price, Reject::PriceOutOfRange)?;
         }
         self.replace(account, &modify.name, price, lots, out)
     }

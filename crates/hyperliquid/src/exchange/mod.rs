@@ -8,15 +8,17 @@ pub mod action;
 mod items;
 mod signer;
 mod statuses;
+mod turn;
 
 pub use signer::Scope;
+pub use turn::{Line, Turn};
 
 use crate::error::{ApiError, Result, invalid};
 use crate::signing::Signed;
 use crate::{Api, venue::Venue};
 use action::Action;
 use items::Batch;
-use kestrel_client::{ClientError, Refusal};
+use kestrel_client::{Ack, ClientError, Refusal};
 use kestrel_types::*;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -30,16 +32,20 @@ const ITEMS_MAX: usize = REQUEST_OPS_MAX - 1;
 
 /// The order ids that belong to one signed action: a run that starts at a part of its hash.
 ///
-/// Its new orders take them. An action that places none cancels the last, which no order has, and
-/// the engine echoes that id. They stay below 2^53, so JavaScript reads them exactly.
+/// The action cancels the last, which no order has, and the engine echoes that id. Before rules 4
+/// the venue does not number orders, so new ones take the others, and are then the mark themselves.
 #[derive(Clone, Copy)]
-pub struct Ids(u64);
+pub struct Ids {
+    first: u64,
+    are_numbered: bool,
+}
 
 impl Ids {
     const RUN: u64 = 1 << 10;
 
-    fn of(hash: &[u8; 32]) -> Self {
-        Self((u64::from_be_bytes(std::array::from_fn(|at| hash[at])) >> 11) & !(Self::RUN - 1))
+    fn of(hash: &[u8; 32], rules: Rules) -> Self {
+        let bits = u64::from_be_bytes(std::array::from_fn(|at| hash[at])) >> 11;
+        Self { first: bits & !(Self::RUN - 1), are_numbered: rules.serves_wallets() }
     }
 
     /// For a fill that no order made, since clients need a number: the last of some run.
@@ -48,18 +54,21 @@ impl Ids {
     }
 
     fn nth(self, index: usize) -> ClientOrderId {
-        ClientOrderId(self.0 + index as u64)
+        match self.are_numbered {
+            true => ClientOrderId::TO_BE_NUMBERED,
+            false => ClientOrderId(self.first + index as u64),
+        }
     }
 
     fn mark(self) -> Op {
-        Op::cancel(ClientOrderId(self.0 + Self::RUN - 1))
+        Op::cancel(ClientOrderId(self.first + Self::RUN - 1))
     }
 
     fn appear_in(self, answer: &Update) -> bool {
         answer.events.iter().any(|event| match *event {
             Event::Placed { order: Order { client_id: id, .. }, .. }
             | Event::Rejected { client_id: Some(id), .. }
-            | Event::Gone(OrderRef::Id(id)) => (self.0..self.0 + Self::RUN).contains(&id.0),
+            | Event::Gone(OrderRef::Id(id)) => (self.first..self.first + Self::RUN).contains(&id.0),
             _ => false,
         })
     }
@@ -67,59 +76,87 @@ impl Ids {
 
 /// The body of the response. What had no effect for a reason of its own is an `err` status, as on
 /// Hyperliquid; outages and doubts are HTTP errors, which clients do not take for a rejection.
-pub async fn answer(api: &Api, scope: Scope, signed: Signed) -> Result<Value> {
-    let _permit = api.actions.try_acquire().map_err(|_| ApiError::Busy)?;
-    match run(&api.venue, scope, signed).await {
+pub async fn answer(api: &Api, scope: Scope, signed: Result<Signed>, turn: Turn) -> Result<Value> {
+    let (venue, permit) = (&api.venue, api.actions.try_acquire());
+    let checked = match permit {
+        Ok(_) => async { Checked::of(venue, scope, signed?).await }.await,
+        Err(_) => Err(ApiError::Busy),
+    };
+    let sent = turn.take(|| checked.map(|it| (it.submit(venue), it))).await;
+    let run = async {
+        let (ack, checked) = sent?;
+        checked.response(venue, ack.await).await
+    };
+    match run.await {
         Ok(response) => Ok(json!({"status": "ok", "response": response})),
         Err(ApiError::Invalid(message)) => Ok(json!({"status": "err", "response": message})),
         Err(error) => Err(error),
     }
 }
 
-async fn run(venue: &Venue, scope: Scope, mut signed: Signed) -> Result<Value> {
-    let action = Action::deserialize(&signed.action)?;
-    if matches!(action, Action::Unsupported) {
-        return invalid(format!("Unsupported action {}.", signed.action["type"]));
-    }
-    let now = venue.head().await?.time.0;
-    if signed.nonce >= now + DAY_MS {
-        return invalid(NONCE_OUT_OF_RANGE);
-    }
-    let too_old = signed.nonce < now.saturating_sub(2 * DAY_MS);
-    let hash = signed.hash();
-    // Parsed JSON can be many times its text, and the signer is not known yet.
-    signed.action = Value::Null;
-    let Signer { key, unnamed } = Signer::of(venue, scope, &signed, &hash).await?;
-    let ids = Ids::of(&hash);
-    let batch = Batch::of(venue, key.account, action, ids).await?;
-    let mut ops = batch.ops();
-    if !ops.iter().any(|op| matches!(op, Op::Place { .. })) {
-        ops.push(ids.mark());
-    }
-    // An action that is too old may have run in its day. Sent as expired, it cannot run now, but
-    // still finds that answer.
-    let expires = if too_old { Some(Millis::ZERO) } else { signed.expires_after.map(Millis) };
-    let ack = match venue.handle.submit(key, SessionId(signed.nonce), 1, expires, ops).await {
-        Err(ClientError::Refused(Refusal::Superseded)) => {
-            return invalid("Invalid nonce: too low.");
+type Submitted = std::result::Result<Ack, ClientError>;
+
+/// An action that is ready to be sent.
+struct Checked {
+    signer: Signer,
+    nonce: u64,
+    is_too_old: bool,
+    expires: Option<Millis>,
+    ids: Ids,
+    batch: Batch,
+}
+
+impl Checked {
+    async fn of(venue: &Venue, scope: Scope, mut signed: Signed) -> Result<Self> {
+        let action = Action::deserialize(&signed.action)?;
+        if matches!(action, Action::Unsupported) {
+            return invalid(format!("Unsupported action {}.", signed.action["type"]));
         }
-        Err(ClientError::Refused(why @ (Refusal::TooLarge | Refusal::NoKey))) => {
-            return invalid(why.to_string());
+        let (now, nonce) = (venue.head().await?.time.0, signed.nonce);
+        if nonce >= now + DAY_MS {
+            return invalid(NONCE_OUT_OF_RANGE);
         }
-        other => other?,
-    };
-    if let Some(address) = unnamed {
-        let first = ack.update.events.first();
-        let is_shut = matches!(first, Some(Event::Rejected { reason: Reject::NotPermitted, .. }));
-        venue.directory.set_home(address, Some(key).filter(|_| !is_shut));
+        let is_too_old = nonce < now.saturating_sub(2 * DAY_MS);
+        let hash = signed.hash();
+        // Parsed JSON can be many times its text, and the signer is not known yet.
+        signed.action = Value::Null;
+        let signer = Signer::of(venue, scope, &signed, &hash).await?;
+        let ids = Ids::of(&hash, venue.rules().await?);
+        let batch = Batch::of(venue, signer.key.account, action, ids).await?;
+        // An action that is too old may have run in its day. Sent as expired, it cannot run now, but
+        // still finds that answer.
+        let expires =
+            if is_too_old { Some(Millis::ZERO) } else { signed.expires_after.map(Millis) };
+        Ok(Self { signer, nonce, is_too_old, expires, ids, batch })
     }
-    if !ids.appear_in(&ack.update) {
-        return invalid(format!("Invalid nonce: duplicate nonce {}.", signed.nonce));
+
+    fn submit(&self, venue: &Venue) -> impl Future<Output = Submitted> + use<> {
+        let mut ops = self.batch.ops();
+        if self.ids.are_numbered || !ops.iter().any(|op| matches!(op, Op::Place { .. })) {
+            ops.push(self.ids.mark());
+        }
+        venue.handle.submit(self.signer.key, SessionId(self.nonce), 1, self.expires, ops)
     }
-    if too_old
-        && matches!(ack.update.events[..], [Event::Rejected { reason: Reject::Expired, .. }, ..])
-    {
-        return invalid(NONCE_OUT_OF_RANGE);
+
+    async fn response(self, venue: &Venue, submitted: Submitted) -> Result<Value> {
+        let ack = match submitted {
+            Err(ClientError::Refused(Refusal::Superseded)) => {
+                self.signer.check_not_revoked(venue).await?;
+                return invalid("Invalid nonce: too low.");
+            }
+            Err(ClientError::Refused(why @ (Refusal::TooLarge | Refusal::NoKey))) => {
+                return invalid(why.to_string());
+            }
+            other => other?,
+        };
+        let is_refused_as = |why| matches!(ack.update.events[..], [Event::Rejected { reason, .. }, ..] if reason == why);
+        self.signer.note_home(venue, !is_refused_as(Reject::NotPermitted));
+        if !self.ids.appear_in(&ack.update) {
+            return invalid(format!("Invalid nonce: duplicate nonce {}.", self.nonce));
+        }
+        if self.is_too_old && is_refused_as(Reject::Expired) {
+            return invalid(NONCE_OUT_OF_RANGE);
+        }
+        statuses::response(&self.batch, &ack.update)
     }
-    statuses::response(&batch, &ack.update)
 }

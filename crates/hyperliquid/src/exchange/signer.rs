@@ -28,17 +28,15 @@ impl Scope {
 
 pub struct Signer {
     pub key: KeyInfo,
-    /// Its address, if nothing else said which account it acts for.
-    pub unnamed: Option<PublicKey>,
+    address: Hex<20>,
+    /// Whether something other than its address said which account it acts for.
+    is_named: bool,
 }
 
 impl Signer {
     pub async fn of(venue: &Venue, scope: Scope, signed: &Signed, hash: &[u8; 32]) -> Result<Self> {
         let account = named_account(venue, scope, signed.vault_address).await?;
-        let signer = |key, address: Hex<20>| Self {
-            key,
-            unnamed: account.is_none().then_some(address.into()),
-        };
+        let signer = |key, address| Self { key, address, is_named: account.is_some() };
         let mut strangers = Vec::new();
         for source in SOURCES {
             let Some(address) = signed.signature.signer(hash, source) else {
@@ -55,6 +53,23 @@ impl Signer {
             Some((key, address)) => Ok(signer(key, address)),
             None => invalid(format!("User or API Wallet {} does not exist.", strangers[0])),
         }
+    }
+
+    /// Notes whether it could act in its account.
+    pub fn note_home(&self, venue: &Venue, is_open: bool) {
+        if !self.is_named {
+            venue.directory.set_home(self.address.into(), is_open.then_some(self.key));
+        }
+    }
+
+    /// For an action that never ran.
+    pub async fn check_not_revoked(&self, venue: &Venue) -> Result<()> {
+        let live = Query::Key { account: Some(self.key.account), key: self.address.into() };
+        if venue.query(live).await.is_err_and(|it| it.rejection() == Some(Reject::UnknownKey)) {
+            self.note_home(venue, false);
+            return invalid(super::statuses::rejection(Reject::NotPermitted));
+        }
+        Ok(())
     }
 }
 

@@ -20,12 +20,16 @@ pub fn response(batch: &Batch, answer: &Update) -> Result<Value> {
     }
     let pairs = batch.items.iter().zip(answer.per_op());
     let statuses: Vec<_> = pairs.map(|(item, events)| status(batch, item, events)).collect();
-    Ok(match (batch.kind, statuses.first()) {
+    // A single modify has no status of its own, and `err` would say that it had no effect.
+    let is_undone =
+        matches!((&statuses[..], &answer.events[..]), ([Err(_)], [Event::Replaced { .. }, ..]));
+    let kind = if is_undone { "order" } else { batch.kind };
+    Ok(match (kind, statuses.first()) {
         ("order" | "cancel", _) => {
             let statuses = statuses
                 .into_iter()
                 .map(|it| it.unwrap_or_else(|e| json!({"error": e.to_string()})));
-            json!({"type": batch.kind, "data": {"statuses": statuses.collect::<Value>()}})
+            json!({"type": kind, "data": {"statuses": statuses.collect::<Value>()}})
         }
         (_, Some(Err(error))) => return invalid(error.to_string()),
         ("kestrelCall", Some(Ok(data))) => json!({"type": batch.kind, "data": data}),
@@ -39,8 +43,9 @@ fn status(batch: &Batch, item: &Item, events: &[Event]) -> Result<Value> {
             let tag = extras.as_ref().and_then(|extras| extras.tag);
             outcome(batch, order.market, order.client_id, tag, &events[1..])
         }
-        Event::Replaced { client_id, market, .. } if batch.kind == "order" => {
+        Event::Replaced { client_id, market, .. } => {
             outcome(batch, market, client_id, None, &events[1..])
+                .or_else(|why| invalid(format!("The order was modified, and then removed. {why}")))
         }
         Event::Queued { call, ahead } => Ok(json!({"call": call, "ahead": ahead})),
         Event::Rejected { reason: Reject::SettingOutOfRange, .. } if item.op.target().is_some() => {
@@ -100,7 +105,7 @@ fn outcome(
     Ok(json!({key: body}))
 }
 
-fn rejection(reason: Reject) -> String {
+pub fn rejection(reason: Reject) -> String {
     match reason {
         Reject::MarginShort => "Insufficient margin to place order.".into(),
         Reject::WouldIncrease => "Reduce only order would increase position.".into(),

@@ -5,27 +5,26 @@
 
 mod book;
 mod feeds;
+mod posts;
 mod user;
 
 pub use book::Books;
 
+use crate::Caller;
 use crate::error::{ApiError, Result, invalid};
-use crate::{Caller, exchange, info};
 use axum::extract::ws::{Message, WebSocket};
 use feeds::{Feed, Place, Places};
 use futures_util::{SinkExt, StreamExt};
+use posts::Posts;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::{collections::HashMap, sync::Arc, time::Duration};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, interval_at, timeout};
 
 const QUEUED_MESSAGES_MAX: usize = 64;
-/// Subscriptions and unanswered posts of one socket, together.
-const TASKS_MAX: usize = 1_000;
-/// Posted reads of one socket that run or wait to be sent, since their replies can be large.
-const READS_MAX: usize = 16;
+const FEEDS_MAX: usize = 1_000;
 /// A subscription is kept for as long as it lasts, and echoed.
 const SUBSCRIBE_BYTES_MAX: usize = 1 << 10;
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -37,16 +36,17 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(120);
 #[serde(tag = "method", rename_all = "camelCase")]
 enum Method {
     Ping,
-    Subscribe { subscription: Value },
-    Unsubscribe { subscription: Value },
-    Post { id: u64, request: Post },
-}
-
-#[derive(Deserialize)]
-#[serde(tag = "type", content = "payload", rename_all = "camelCase")]
-enum Post {
-    Info(Value),
-    Action(Value),
+    Subscribe {
+        subscription: Value,
+    },
+    Unsubscribe {
+        subscription: Value,
+    },
+    Post {
+        id: u64,
+        #[serde(default)]
+        request: Value,
+    },
 }
 
 /// The way to one client. `None` closes its socket.
@@ -57,6 +57,10 @@ impl Outbox {
     async fn send(&self, channel: &str, data: Value) {
         let text = format!(r#"{{"channel":"{channel}","data":{data}}}"#);
         drop(data);
+        self.send_text(text).await;
+    }
+
+    async fn send_text(&self, text: String) {
         // It fails only once the socket is gone, and then this task is about to be aborted.
         _ = self.0.send(Some(text)).await;
     }
@@ -73,7 +77,7 @@ struct Socket {
     /// By name, each with what keeps its [`Place`].
     feeds: HashMap<Feed, (AbortHandle, Arc<()>)>,
     places: Arc<parking_lot::Mutex<Places>>,
-    reads: Arc<Semaphore>,
+    posts: Posts,
 }
 
 pub async fn serve(caller: Caller, socket: WebSocket) {
@@ -85,7 +89,7 @@ pub async fn serve(caller: Caller, socket: WebSocket) {
         tasks: JoinSet::new(),
         feeds: HashMap::new(),
         places: Arc::default(),
-        reads: Arc::new(Semaphore::new(READS_MAX)),
+        posts: Posts::default(),
     };
     let write = async {
         let mut pings = interval_at(Instant::now() + PING_EVERY, PING_EVERY);
@@ -135,7 +139,9 @@ impl Socket {
                 let echo = json!({"method": "unsubscribe", "subscription": subscription});
                 outbox.send("subscriptionResponse", echo).await;
             }
-            _ if self.tasks.len() >= TASKS_MAX => return Err(ApiError::Busy),
+            Method::Subscribe { .. } if self.feeds.len() >= FEEDS_MAX => {
+                return Err(ApiError::Busy);
+            }
             Method::Subscribe { subscription } => {
                 let feed = Feed::deserialize(&subscription)?;
                 if self.feeds.contains_key(&feed.name()) {
@@ -147,17 +153,7 @@ impl Socket {
                 self.feeds.insert(name, (task, life));
             }
             Method::Post { id, request } => {
-                let turn = match request {
-                    Post::Info(_) => self.reads.clone().acquire_owned().await.ok(),
-                    Post::Action(_) => None,
-                };
-                self.tasks.spawn(async move {
-                    let response = post(&caller, request).await.unwrap_or_else(|error| {
-                        json!({"type": "error", "payload": format!("{}: {error}", error.status())})
-                    });
-                    outbox.send("post", json!({"id": id, "response": response})).await;
-                    drop(turn);
-                });
+                self.tasks.spawn(self.posts.admit(caller, outbox, id, request).await);
             }
         }
         Ok(())
@@ -173,24 +169,4 @@ async fn follow(caller: Caller, feed: Feed, subscription: Value, place: Place, o
     if confirmed || error.status().is_server_error() {
         _ = outbox.0.send(None).await;
     }
-}
-
-async fn post(caller: &Caller, request: Post) -> Result<Value> {
-    Ok(match request {
-        Post::Info(request) => {
-            let kind = request["type"].clone();
-            let answer = info::answer(caller, request).await?;
-            let mut payload = json!({"type": kind, "data": answer.value.into_json()?});
-            if answer.since.is_some() {
-                payload["kestrelSince"] = json!(answer.since);
-            }
-            json!({"type": "info", "payload": payload})
-        }
-        Post::Action(signed) => {
-            let payload =
-                exchange::answer(&caller.api, caller.scope(), serde_json::from_value(signed)?)
-                    .await?;
-            json!({"type": "action", "payload": payload})
-        }
-    })
 }

@@ -44,3 +44,12 @@ fn a_modify_of_anything_but_price_and_size_changes_nothing() {
     }
     assert_eq!(venue.account(ALICE), before);
 }
+
+#[test]
+fn a_modify_beyond_the_band_leaves_the_order() {
+    let mut venue = Venue::new(1);
+    venue.send(ALICE, [bid(MARK - 10)]);
+    let wild = venue.send(ALICE, [modify(bid(MARK * 2), OrderExtras::default())]);
+    assert_eq!(wild, [Event::Rejected { client_id: Some(ID), reason: Reject::PriceOutOfRange }]);
+    assert_eq!(venue.account(ALICE).open_orders, 1);
+}

@@ -84,3 +84,48 @@ fn no_nonce_runs_twice_across_an_activation() {
         assert!(!ran.iter().any(|nonce| runs(&mut venue, SIGNER, *nonce, 1)), "seed {seed}");
     }
 }
+
+fn signed(venue: &mut Venue, nonce: u64, ops: &[Op]) -> Option<Update> {
+    let id = RequestId { key: SIGNER, session: SessionId(nonce), seq: 1 };
+    venue.run(&Request { account: ALICE, id, expires: None, ops: ops.into() })
+}
+
+#[test]
+fn the_venue_gives_each_order_of_an_address_an_id_of_its_own() {
+    let mut venue = with_signer(Rules::NEWEST);
+    let bid = |price| limit(u64::MAX, Side::Buy, price, 200);
+    let mut ids = BTreeSet::new();
+    for nonce in 1..=3 {
+        for event in signed(&mut venue, nonce, &[bid(900), bid(0), bid(900)]).unwrap().events {
+            if let Event::Placed { order, .. } | Event::Declined { order, .. } = event {
+                assert!(order.client_id.0 < 1 << 53 && ids.insert(order.client_id));
+            }
+        }
+    }
+    assert_eq!(ids.len(), 9);
+    let native = venue.send(ALICE, [bid(900)]);
+    assert!(matches!(native[0], Event::Placed { order, .. } if order.client_id.0 == u64::MAX));
+}
+
+#[test]
+fn what_an_address_sends_after_a_held_taker_stays_behind_it() {
+    let mut venue = with_signer(Rules::NEWEST);
+    let hold = admin(Admin::HoldTakers { market: MARKET, holds: true });
+    venue.send(AccountId::VENUE, [hold]);
+    venue.send(ALICE, [limit(1, Side::Sell, MARK, 200)]);
+    signed(&mut venue, 1, &[limit(2, Side::Buy, MARK, 400)]);
+    signed(&mut venue, 2, &[Op::cancel(ClientOrderId(2))]);
+    venue.close();
+    assert_eq!(venue.account(ALICE).open_orders, 0);
+}
+
+#[test]
+fn a_revoked_address_adds_nothing_to_its_accounts_stream() {
+    let mut venue = with_signer(Rules::NEWEST);
+    let bid = [limit(1, Side::Buy, 900, 200)];
+    let first = signed(&mut venue, 1, &bid).unwrap().head.seq;
+    venue.send(ALICE, [Op::RevokeKey(SIGNER)]);
+    assert_eq!([2, 1].map(|nonce| signed(&mut venue, nonce, &bid)), [None, None]);
+    let [new, resent] = venue.feed.not_run[..] else { panic!("both are told") };
+    assert!(new.first > new.last && (resent.first, resent.last) == (first, first));
+}

@@ -114,6 +114,9 @@ impl Exchange {
         if let Some(old) = self.find(who, name) {
             need(modify.fits(&old.order, &old.extras), Reject::SettingOutOfRange)?;
             need(extras.trigger.is_some() || !self.would_cross(*new), Reject::WouldCross)?;
+            let keeps_place = new.price == old.order.price && new.lots <= old.order.lots;
+            let enters = extras.trigger.is_none() && !keeps_place;
+            need(!enters || self.banded(*new) == new.price, Reject::PriceOutOfRange)?;
         }
         self.replace(who, name, new.price, new.lots)
     }

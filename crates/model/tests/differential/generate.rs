@@ -313,7 +313,10 @@ impl World {
             FillOrKill,
         ];
         Order {
-            client_id: ClientOrderId(self.range(0..24 * self.mix.size).into()),
+            client_id: match self.range(0..24 * self.mix.size) {
+                7 => ClientOrderId::TO_BE_NUMBERED,
+                id => ClientOrderId(id.into()),
+            },
             market,
             side,
             price: self.near(mark, from, to),
