@@ -120,7 +120,9 @@ impl Part {
             end: block(number(last)? + u64::from(!stops_short), stops_short),
             is_partial: range.ends_with(".partial"),
         };
-        (part.name() == name).then_some(part)
+        let exists = |it: BlockId| it.lane == Lane::Fast || it.number.boundary().is_some();
+        let fits = part.first < part.end && part.end <= Span::of(part.first).blocks().end;
+        (fits && exists(part.first) && exists(part.end) && part.name() == name).then_some(part)
     }
 }
 
@@ -142,6 +144,15 @@ pub fn before(block: BlockId) -> BlockId {
 mod tests {
     use super::*;
     use kestrel_types::Fork;
+
+    #[test]
+    fn a_name_that_no_part_could_have_is_no_part() {
+        for blocks in [(50, "", 9, ""), (1, "", 500, ""), (5, "s", 100, ""), (1, "", 95, "f")] {
+            let (first, slow, last, short) = blocks;
+            let name = format!("history-0/000000/{first:012}{slow}-{last:012}{short}.parquet");
+            assert_eq!(Part::parse(&name), None, "{name}");
+        }
+    }
 
     #[test]
     fn a_restore_cuts_its_span_in_two_and_each_name_gives_its_part_back() {

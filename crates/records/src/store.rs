@@ -5,6 +5,7 @@
 
 mod bucket;
 mod folder;
+mod listing;
 
 use crate::{Cold, location::Location};
 use anyhow::{Context, Result};

@@ -2,9 +2,8 @@
 
 use crate::location::s3_client;
 use bytes::Bytes;
-use futures_util::TryStreamExt;
 use object_store::{Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, Result};
-use object_store::{aws::AmazonS3, path::Path};
+use object_store::{aws::AmazonS3, list::PaginatedListStore, path::Path};
 use tokio::runtime::{Builder, Runtime};
 
 pub struct Bucket {
@@ -52,18 +51,25 @@ impl Bucket {
     pub fn read(&self, name: &str, range: GetRange) -> Result<(Bytes, u64)> {
         self.runtime.block_on(async {
             let options = GetOptions { range: Some(range), ..GetOptions::default() };
-            let got = self.objects.get_opts(&self.path(name), options).await?;
+            let path = self.path(name);
+            let got = match self.objects.get_opts(&path, options).await {
+                // A bucket refuses every range of an empty object, which is damage and no outage.
+                Err(Error::Generic { .. })
+                    if self.objects.head(&path).await.is_ok_and(|it| it.size == 0) =>
+                {
+                    return Ok((Bytes::new(), 0));
+                }
+                other => other?,
+            };
             let size = got.meta.size;
             got.bytes().await.map(|bytes| (bytes, size))
         })
     }
 
     pub fn list(&self, each: &mut dyn FnMut(&str)) -> Result<()> {
-        let skipped = self.root.as_ref().len() + 1;
-        self.runtime.block_on(self.objects.list(Some(&self.root)).try_for_each(|file| {
-            each(&file.location.as_ref()[skipped..]);
-            std::future::ready(Ok(()))
-        }))
+        let prefix = format!("{}/", self.root);
+        let page = |from| self.runtime.block_on(self.objects.list_paginated(Some(&prefix), from));
+        super::listing::list(&prefix, page, each)
     }
 
     pub fn rename(&self, from: &str, to: &str) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::Store;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::{Buf, Bytes};
 use object_store::GetRange;
 use parquet::column::reader::{get_column_reader, get_typed_column_reader};
@@ -97,7 +97,7 @@ impl<'a> TableFile<'a> {
 
     /// The lowest and the highest value of a column of small numbers, if a group has any.
     pub fn bounds(&self, group: usize, column: impl Into<usize>) -> Option<[i64; 2]> {
-        match self.metadata.row_group(group).column(column.into()).statistics()? {
+        match self.metadata.row_group(group).columns().get(column.into())?.statistics()? {
             Statistics::Int64(it) => Some([*it.min_opt()?, *it.max_opt()?]),
             _ => None,
         }
@@ -157,7 +157,8 @@ enum Values {
     Bytes(Vec<Option<Bytes>>),
 }
 
-/// A run of one group's rows, numbered from 0. A column is decoded when it is first asked for.
+/// A run of one group's rows, numbered from 0. A column is decoded when it is first asked for. One of
+/// another type counts as damage: an intact file may have been copied over another table's.
 pub struct Group<'a> {
     metadata: &'a RowGroupMetaData,
     piece: Arc<Piece>,
@@ -177,9 +178,7 @@ impl<'a> Group<'a> {
 
     /// Its rows from the first to the last that has this number in a column.
     pub fn with(&self, column: impl Into<usize>, number: i64) -> Result<Self> {
-        let Values::Numbers(all) = self.values(column.into())? else {
-            unreachable!("a key is a number")
-        };
+        let Values::Numbers(all) = self.values(column.into())? else { bail!(Damaged) };
         let first = all.iter().position(|it| *it == Some(number)).unwrap_or(0);
         let end = all.iter().rposition(|it| *it == Some(number)).map_or(0, |last| last + 1);
         let rows = self.rows.start + first..self.rows.start + end;
@@ -190,7 +189,7 @@ impl<'a> Group<'a> {
         match self.values(column.into())? {
             Values::Absent => Ok(None),
             Values::Numbers(all) => Ok(all[row]),
-            Values::Bytes(_) => unreachable!("the column holds no numbers"),
+            Values::Bytes(_) => bail!(Damaged),
         }
     }
 
@@ -198,7 +197,7 @@ impl<'a> Group<'a> {
         match self.values(column.into())? {
             Values::Absent => Ok(None),
             Values::Bytes(all) => Ok(all[row].as_ref()),
-            Values::Numbers(_) => unreachable!("the column holds numbers"),
+            Values::Numbers(_) => bail!(Damaged),
         }
     }
 
