@@ -70,7 +70,15 @@ impl Page {
 /// Appends a compressed, checksummed frame. `place` says where it belongs, so that a frame
 /// written to the wrong place fails its check.
 pub fn put_frame<T: Serialize>(value: &T, place: u64, out: &mut Vec<u8>) {
-    let body = lz4_flex::compress_prepend_size(&codec::encode(value));
+    put_marked(value, false, place, out);
+}
+
+/// The same, with a mark that releases which know of none can read past: the size before the
+/// compressed bytes, which need only be enough, is one more than they take.
+pub fn put_marked<T: Serialize>(value: &T, is_marked: bool, place: u64, out: &mut Vec<u8>) {
+    let plain = codec::encode(value);
+    let mut body = lz4_flex::compress_prepend_size(&plain);
+    body[..4].copy_from_slice(&(plain.len() as u32 + u32::from(is_marked)).to_le_bytes());
     out.extend_from_slice(&(body.len() as u32).to_le_bytes());
     out.extend_from_slice(&xxh3_64_with_seed(&body, place).to_le_bytes());
     out.extend_from_slice(&body);
@@ -102,6 +110,11 @@ pub fn read_frame<T: DeserializeOwned>(
 
 /// The frame at the start of `bytes` and its size, if it is intact.
 pub fn parse_frame<T: DeserializeOwned>(bytes: &[u8], place: u64) -> Option<(T, usize)> {
+    parse_marked(bytes, place).map(|(value, size, _)| (value, size))
+}
+
+/// The same, and whether it is [marked](put_marked).
+pub fn parse_marked<T: DeserializeOwned>(bytes: &[u8], place: u64) -> Option<(T, usize, bool)> {
     let (length, checksum, rest) = split_frame(bytes)?;
     let body = rest.get(..length)?;
     // A search for the next frame tries every offset, and most should fail before the checksum.
@@ -110,8 +123,8 @@ pub fn parse_frame<T: DeserializeOwned>(bytes: &[u8], place: u64) -> Option<(T, 
     if !fits || xxh3_64_with_seed(body, place) != checksum {
         return None;
     }
-    let value = codec::decode(&lz4_flex::decompress_size_prepended(body).ok()?).ok()?;
-    Some((value, HEADER_BYTES + length))
+    let encoded = lz4_flex::decompress_size_prepended(body).ok()?;
+    Some((codec::decode(&encoded).ok()?, HEADER_BYTES + length, encoded.len() < plain))
 }
 
 /// How many frames some damaged bytes were, if their lengths or their checksums still say so.

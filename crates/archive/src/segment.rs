@@ -150,13 +150,13 @@ impl Segment {
         Ok(())
     }
 
-    /// The bytes that would add these pages, and the offset of each.
+    /// The bytes that would add one block's pages, and the offset of each. The first is marked.
     fn frame(&self, pages: &[Page]) -> (Vec<u8>, Vec<u64>) {
         let (start, mut bytes, mut offsets) = (self.bytes(), Vec::new(), Vec::new());
         for page in pages {
             let offset = start + bytes.len() as u64;
+            page::put_marked(page, offsets.is_empty(), place(self.first, offset), &mut bytes);
             offsets.push(offset);
-            page::put_frame(page, place(self.first, offset), &mut bytes);
         }
         (bytes, offsets)
     }

@@ -92,18 +92,22 @@ pub fn keep_tail(
 
 /// The intact blocks in a segment's bytes, in order.
 fn survey(bytes: &[u8], first: BlockId) -> Vec<Intact> {
-    let page_at = |at: usize| page::parse_frame::<Page>(bytes.get(at..)?, place(first, at as u64));
+    let page_at = |at: usize| page::parse_marked::<Page>(bytes.get(at..)?, place(first, at as u64));
     let (mut at, mut blocks) = (header(first).len(), Vec::new());
     // The block that the next page should belong to, and its pages so far unless one is missing.
     let (mut due, mut found) = (first, Some(Vec::new()));
     loop {
         let mut later = (at..bytes.len()).filter_map(|start| Some((start, page_at(start)?)));
-        let Some((start, (page, size))) = later.find(|(_, (page, _))| page.head.id >= due) else {
+        let Some((start, (page, size, is_first))) =
+            later.find(|(_, (page, ..))| page.head.id >= due)
+        else {
             return blocks;
         };
-        if start > at || page.head.id > due {
-            // A page does not say that it is its block's first. It must be, if each lost page is
-            // needed to account for one of the blocks before it.
+        if is_first {
+            found = Some(Vec::new());
+        } else if start > at || page.head.id > due {
+            // Earlier releases did not mark a block's first page. This must be it, if each lost page
+            // is needed to account for one of the blocks before it.
             let lost = page::count_frames(&bytes[at..start], |n| place(first, (at + n) as u64));
             let after_lost = lost.map(|pages| (0..pages).fold(due, |block, _| block.next()));
             found = (after_lost == Some(page.head.id)).then(Vec::new);

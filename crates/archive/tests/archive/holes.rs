@@ -65,6 +65,18 @@ fn a_flip_in_any_byte_of_an_open_segment_costs_at_most_its_own_block() {
 }
 
 #[test]
+fn zeros_over_some_blocks_do_not_cost_the_one_after_them() {
+    let blocks = blocks_of(0, 12, 4);
+    let disk = disk_with(0, &blocks, u64::MAX);
+    let name = &segments(&disk, ".pages")[0];
+    let size_of =
+        |count| disk_with(0, &blocks[..count], u64::MAX).read(name).unwrap().unwrap().len();
+    let (start, end) = (size_of(3), size_of(6));
+    disk.open(name).unwrap().write_at(start as u64, &vec![0; end - start]).unwrap();
+    assert_eq!(lacking(&open(&disk), &blocks), 3);
+}
+
+#[test]
 fn a_block_that_lost_its_first_pages_is_never_taken_for_whole() {
     let blocks = blocks_of(1, 8, 3_000);
     let whole = disk_with(0, &blocks, u64::MAX);
