@@ -9,6 +9,7 @@
 //! consensus must clear before the replica votes.
 
 mod bridge;
+mod ending;
 mod entry;
 mod format;
 mod incarnation;
@@ -19,6 +20,7 @@ mod version_1;
 mod witness;
 mod writer;
 
+pub use ending::doubt_about_end;
 pub use entry::{BadPosition, Body, Cursor, LogEntry, Membership, Position};
 pub use incarnation::{Incarnation, Incarnations};
 pub use reader::LogReader;

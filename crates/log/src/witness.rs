@@ -41,10 +41,22 @@ impl Witness {
     /// This machine's witness for a data folder, which must exist. It is in `/dev/shm`, or on
     /// systems without that in the temporary folder.
     pub fn for_folder(data: &Path) -> io::Result<Self> {
-        let data = data.canonicalize()?;
-        let disk = RealDisk::new(private_folder()?)?;
-        let name = format!("{:032x}", xxh3_128(data.as_os_str().as_encoded_bytes()));
+        let (name, disk) = (name_for(data)?, RealDisk::new(private_folder()?)?);
+        // Only a backup of the folder, once that has been moved, needs this.
+        _ = disk.replace(&pointer_name(&data.metadata()?), name.as_bytes());
         Ok(Self { disk: Arc::new(disk), name, is_shared: true })
+    }
+
+    /// For reading only, also by root: the witness of a folder's place, and that of the place where a
+    /// replica last used it. A copy is another folder, and has no second.
+    pub fn seen_from_outside(data: &Path) -> io::Result<(Self, Option<Self>)> {
+        let found = data.join(crate::FOLDER).metadata().or_else(|_| data.metadata())?;
+        let user = rustix::process::geteuid();
+        let folder = folder_of(if user.is_root() { found.uid() } else { user.as_raw() });
+        let disk: Arc<dyn Disk> = Arc::new(RealDisk::read_only(&folder));
+        let earlier = disk.read(&pointer_name(&data.metadata()?))?;
+        let named = |name| Self { disk: disk.clone(), name, is_shared: false };
+        Ok((named(name_for(data)?), earlier.and_then(|it| String::from_utf8(it).ok()).map(named)))
     }
 
     /// A witness on a disk of its own.
@@ -94,11 +106,24 @@ impl Witness {
     }
 }
 
+fn name_for(data: &Path) -> io::Result<String> {
+    Ok(format!("{:032x}", xxh3_128(data.canonicalize()?.as_os_str().as_encoded_bytes())))
+}
+
+fn pointer_name(folder: &fs::Metadata) -> String {
+    format!("folder-{}-{}", folder.dev(), folder.ino())
+}
+
+fn folder_of(user: u32) -> PathBuf {
+    let memory = Path::new("/dev/shm");
+    let parent = if memory.is_dir() { memory.to_owned() } else { std::env::temp_dir() };
+    parent.join(format!("kestrel-{user}"))
+}
+
 /// This user's folder of witnesses. Its parent is open to all, so another user may have made it.
 fn private_folder() -> io::Result<PathBuf> {
-    let (memory, user) = (Path::new("/dev/shm"), rustix::process::geteuid().as_raw());
-    let parent = if memory.is_dir() { memory.to_owned() } else { std::env::temp_dir() };
-    let folder = parent.join(format!("kestrel-{user}"));
+    let user = rustix::process::geteuid().as_raw();
+    let folder = folder_of(user);
     let explain = |kind, why: &dyn std::fmt::Display| {
         io::Error::new(kind, format!("cannot use {}: {why}", folder.display()))
     };

@@ -272,3 +272,15 @@ fn a_witness_that_is_erased_under_a_running_log_comes_back() {
     log.write(&script()[..1]).unwrap();
     assert_eq!(machine.contents(1).1, Finding::Witnessed);
 }
+
+#[test]
+fn a_damaged_last_batch_is_in_doubt_with_a_witness_or_without() {
+    let Machine { disk, memory } = Machine::after(3);
+    let witnesses = [memory, SimDisk::new(0)].map(|it| Witness::on(Arc::new(it)));
+    let doubts =
+        || witnesses.each_ref().map(|it| doubt_about_end(&disk, NodeId(1), it, None).unwrap());
+    assert_eq!(doubts(), [None, None]);
+    let file = disk.open(&format!("log/{}", disk.list("log").unwrap().pop().unwrap())).unwrap();
+    file.write_at(file.size().unwrap() - 2, &[0xff; 2]).unwrap();
+    assert!(doubts().iter().all(Option::is_some), "{:?}", doubts());
+}

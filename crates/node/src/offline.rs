@@ -1,5 +1,6 @@
 //! The commands that work on data folders: `verify`, `backup` and `restore`.
 
+use crate::currency;
 use crate::folder::{self, IDENTITY_FILE, Kind, Owner};
 use crate::history::Standing;
 use crate::inventory::{self, PARTS, checksums};
@@ -16,6 +17,9 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+
+/// Even a sound replica needs a block or two to show that it is current.
+const WAIT_MIN: Duration = Duration::from_secs(5);
 
 /// Replay a stopped replica's data folder, or a backup, and print its boundary hashes
 #[derive(Debug, clap::Args)]
@@ -43,7 +47,7 @@ pub struct BackupArgs {
     /// the new files [default: within the backup]
     #[arg(long, value_name = "PLACE")]
     records_to: Option<Location>,
-    /// For how many seconds to wait for a running replica that is catching up
+    /// For how many seconds to wait for a running replica that is behind or cut off
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u64,
     /// Take what a damaged or rejoining folder has. The backup records what it lacks
@@ -88,6 +92,7 @@ pub fn run_verify(args: VerifyArgs) -> Result<()> {
     let verify = || {
         let _lock = folder::lock(&args.data)?;
         let (owner, kind) = folder::finished(&args.data)?;
+        let at_end = currency::lack_at_end(&args.data, &owner, &kind)?;
         let mut lacks = inventory::lacks(&args.data, kind)?;
         if lacks.is_empty()
             && let Some(records) = SavedRecords::of(&args.data)?
@@ -103,7 +108,7 @@ pub fn run_verify(args: VerifyArgs) -> Result<()> {
             printed = writeln!(std::io::stdout(), "{line}");
         })?;
         printed?;
-        lacks.extend(verified.lacks);
+        lacks.extend(verified.lacks.into_iter().chain(at_end));
         ensure!(lacks.is_empty(), "it is not whole: {}", lacks.join("; "));
         let (checkpoint, index) = (verified.checkpoint, verified.end.index);
         eprintln!(
@@ -116,9 +121,14 @@ pub fn run_verify(args: VerifyArgs) -> Result<()> {
 
 /// Runs `kestrel backup`.
 pub fn run_backup(args: BackupArgs) -> Result<()> {
+    let (start, patience) = (Instant::now(), Duration::from_secs(args.wait));
+    let in_folder = || format!("cannot back up {}", args.data.display());
+    let wait = if args.partial { WAIT_MIN } else { patience.max(WAIT_MIN) };
+    let lack = currency::lack(&args.data, wait).with_context(in_folder)?;
     let back_up = || {
         let (owner, kind) = folder::finished(&args.data)?;
-        let job = Job { from: &args.data, to: &args.to, owner, until: None, partial: args.partial };
+        let (from, to, lack) = (&args.data, &args.to, lack.clone());
+        let job = Job { from, to, owner, until: None, partial: args.partial, lack };
         job.run(kind, |copied, verified| {
             let backup = Backup(&args.to, &job.owner.cluster);
             let places = [&args.records, &args.records_to].map(Clone::clone);
@@ -128,7 +138,6 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
             Ok(Kind::Backup { files: checksums(&args.to)?, lacks: copied.lacks.clone() })
         })
     };
-    let (start, patience) = (Instant::now(), Duration::from_secs(args.wait));
     let mut made = back_up();
     // A follower that has skipped ahead has a gap until it has saved what it took from its peers.
     while made.as_ref().is_err_and(anyhow::Error::is::<NotWhole>)
@@ -138,7 +147,7 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
         std::thread::sleep(Duration::from_millis(500));
         made = back_up();
     }
-    let made = made.with_context(|| format!("cannot back up {}", args.data.display()))?;
+    let made = made.with_context(in_folder)?;
     report("backed up", &made);
     SavedRecords::of(&args.to)?.iter().for_each(|it| eprintln!("{}", it.describe(&args.to)));
     Ok(())
@@ -155,7 +164,8 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
             "it is a backup of {found}, which is another cluster"
         );
         let (until, partial) = (args.boundary, args.partial);
-        let job = Job { from: &args.from, to: &args.data, owner, until, partial };
+        let lack = currency::lack(&args.from, WAIT_MIN)?.filter(|_| until.is_none());
+        let job = Job { from: &args.from, to: &args.data, owner, until, partial, lack };
         job.run(kind, |copied, verified| {
             check_voters_are_listed(&verified.end.membership, &cluster)?;
             if !args.no_records
@@ -239,6 +249,8 @@ struct Job<'a> {
     owner: Owner,
     until: Option<Boundary>,
     partial: bool,
+    /// What the source lacks, although its files are sound.
+    lack: Option<String>,
 }
 
 impl Job<'_> {
@@ -294,7 +306,7 @@ impl Job<'_> {
             until: self.until,
         };
         let mut copied = copying.run()?;
-        lacks.append(&mut copied.lacks);
+        lacks.extend(copied.lacks.drain(..).chain(self.lack.clone()));
         copied.lacks = lacks;
         self.accept(&copied.lacks)?;
         if let Some(boundary) =

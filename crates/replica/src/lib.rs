@@ -50,7 +50,7 @@ pub use kestrel_consensus::Now;
 pub use new_build::{
     Dispute, RULES_FILE, Ruling, admit_build, check_rules_unchanged, is_rules_file_sound,
 };
-pub use offline::{Copied, Copying, Verified, begin_history, verify};
+pub use offline::{Copied, Copying, Verified, begin_history, log_ends, verify};
 pub use peer::PeerMessage;
 pub use recorder::DUE_FILE;
 pub use room::{BALLAST, make_room};

@@ -10,6 +10,7 @@ mod verify;
 
 pub use copy::{Copied, Copying, begin_history};
 pub(crate) use replay::rehearse;
+pub use tail::log_ends;
 pub use verify::{Verified, verify};
 
 /// A running replica's files can look damaged while they change, but not this often in a row.

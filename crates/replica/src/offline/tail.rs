@@ -7,7 +7,7 @@ use super::READS_MAX;
 use crate::{Result, checkpointer::position_at, decoder::BATCH_BYTES};
 use kestrel_checkpoint::Manifest;
 use kestrel_disk::Disk;
-use kestrel_log::{Body, Doubt, Finding, Log, LogEntry, LogReader, Position};
+use kestrel_log::{Body, Cursor, Doubt, Finding, Log, LogEntry, LogReader, Position};
 use kestrel_types::{BlockId, Boundary, Entry};
 use std::{io, sync::Arc};
 
@@ -83,6 +83,16 @@ impl Tail {
             })
         })
     }
+}
+
+/// Where a folder's log is known to be committed, and where it ends.
+pub fn log_ends(disk: Arc<dyn Disk>) -> io::Result<[Cursor; 2]> {
+    let (log, _) = Log::inspect(disk)?;
+    Ok([log.state.commit, u64::MAX].map(|last| {
+        let mut at = log.base.clone();
+        log.entries.iter().take_while(|it| it.index <= last).for_each(|entry| at.advance(entry));
+        at.cursor
+    }))
 }
 
 pub(super) fn checkpoint_position(disk: &dyn Disk) -> Result<Position> {

@@ -58,6 +58,44 @@ async fn a_backup_has_the_fill_that_was_acknowledged_just_before_its_replica_was
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_running_replica_is_backed_up_only_with_all_that_the_venue_has_acknowledged() {
+    let mut site = Site::open().await;
+    let [_, follower, ..] = site.venue.replicas().await[..] else { panic!() };
+    site.next_boundary(follower.0).await;
+    site.venue.cluster.pause(NodeName::Replica(follower)).unwrap();
+    site.trade(&[7]).await;
+    let data = site.data(follower.0);
+    assert_says(
+        site.back_up(&data, "backup", &["--wait=1"]).await.unwrap_err(),
+        "commits no block",
+    );
+    site.venue.cluster.resume(NodeName::Replica(follower)).unwrap();
+    site.back_up(&data, "backup", &[]).await.unwrap();
+    site.shelve(&ALL, "old");
+    site.restore(&ALL, "backup", &[]).await;
+    site.serving(&ALL).await;
+    assert_eq!(site.sizes_after(0).await, [7]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn zeros_over_the_last_synced_batch_are_noticed_also_once_the_folder_is_moved() {
+    let mut site = Site::open().await;
+    site.next_boundary(1).await;
+    site.kill(&ALL);
+    let segment = files(&site.data(1).join("log")).pop().unwrap();
+    let mut bytes = fs::read(&segment).unwrap();
+    let salt = bytes[32..40].to_vec();
+    // Two batches, since the kill may have come between the last one's sync and its witness.
+    let from = (0..bytes.len()).rev().filter(|at| bytes[*at..].starts_with(&salt)).nth(1).unwrap();
+    bytes[from..].fill(0);
+    fs::write(segment, bytes).unwrap();
+    let complaint = "ends before what its replica had synced";
+    assert_says(site.back_up(&site.data(1), "refused", &[]).await.unwrap_err(), complaint);
+    site.shelve(&[1], "old");
+    assert_says(verify(&site.path("old-1")).await.unwrap_err(), complaint);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_restore_goes_to_any_boundary_that_the_backup_covers_and_to_no_other() {
     let mut site = Site::open().await;
     site.trade(&[1]).await;
