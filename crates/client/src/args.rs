@@ -23,6 +23,9 @@ pub struct ConnectArgs {
     #[arg(long, value_name = "SECONDS", default_value_t = 10, global = true,
         value_parser = clap::value_parser!(u64).range(1..=86_400))]
     pub timeout: u64,
+    /// Settle the doubt that printed this, and do nothing else
+    #[arg(long, value_name = "ID", global = true, hide = true)]
+    pub settle: Option<String>,
 }
 
 impl ConnectArgs {
@@ -53,7 +56,8 @@ impl ConnectArgs {
         Client::connect_with(&self.config()?, None, self.options()).await
     }
 
-    fn options(&self) -> Options {
+    /// What these flags say of the connection.
+    pub fn options(&self) -> Options {
         Options { gateway: self.gateway, timeout: Duration::from_secs(self.timeout) }
     }
 }

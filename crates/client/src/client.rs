@@ -1,20 +1,22 @@
 //! The handle that users hold.
 
-use crate::driver::{Answer, Command, Driver, Waiter};
-use crate::venue_clock::{VenueClock, wall_clock};
+use crate::driver::{Answer, Command, Driver, TOO_NEW, Waiter};
+use crate::venue_clock::{SharedClock, wall_clock};
 use crate::{Blocks, ClientError, Identity, Notice, Session, Subscription, sign_control};
 use crate::{gateways::Gateways, link::Link};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kestrel_net::{ClusterConfig, KeyFile};
 use kestrel_types::node_wire::{Control, ControlReply};
 use kestrel_types::{client_wire::*, *};
-use std::sync::{Arc, Mutex};
+use std::collections::HashMap;
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
 /// Replicas answer between blocks, so pages that are asked for one by one take a block each.
 const PAGES_AT_ONCE: usize = 16;
+/// Room in a frame for all but a request's operations, or a query.
+const ENVELOPE_BYTES: usize = 32;
 
 type Result<T> = std::result::Result<T, ClientError>;
 
@@ -57,7 +59,8 @@ impl Pending {
     /// The request's answer.
     ///
     /// After the timeout it gives [`ClientError::InDoubt`]. The client goes on resending, so
-    /// waiting again gives the true answer whenever the cluster is back.
+    /// waiting again gives the true answer whenever the cluster is back, or else
+    /// [`ClientError::Ended`].
     pub async fn wait(&mut self) -> Result<Ack> {
         self.outcomes.recv().await.unwrap_or(Err(ClientError::InDoubt(Doubt::TimedOut)))
     }
@@ -74,9 +77,8 @@ pub struct Client {
     identity: Option<Identity>,
     key: Option<KeyInfo>,
     first_session: SessionId,
-    protocol: u16,
     timeout: Duration,
-    clock: Arc<Mutex<VenueClock>>,
+    clock: SharedClock,
 }
 
 impl Client {
@@ -93,31 +95,37 @@ impl Client {
     ) -> anyhow::Result<Self> {
         let gateways = Gateways::follow(cluster, options.gateway)?;
         let identity = key.map(|key| Identity { account: key.account, key: key.signing_key() });
+        Ok(Self::log_on(gateways, identity, options.timeout).await?)
+    }
+
+    /// Another client with the same key and options, and a session of its own.
+    pub async fn sibling(&self) -> Result<Self> {
+        Self::log_on(self.gateways.clone(), self.identity.clone(), self.timeout).await
+    }
+
+    async fn log_on(
+        gateways: Gateways,
+        identity: Option<Identity>,
+        patience: Duration,
+    ) -> Result<Self> {
         let mut link = Link::new(gateways.clone(), session(&identity, Updates::FromNow));
-        let key = match timeout(options.timeout, log_on(&mut link)).await {
+        link.session.carry_from(1);
+        let key = match timeout(patience, welcome(&mut link)).await {
             Ok(result) => result?,
-            Err(_) => return Err(ClientError::Unreachable(link.last_failure).into()),
+            Err(_) => return Err(ClientError::Unreachable(link.last_failure)),
         };
-        let (first_session, protocol) = (link.session.id(), link.session.protocol());
-        let (commands, timeout) = (Driver::start(link), options.timeout);
-        let clock = Arc::new(Mutex::new(VenueClock::new(wall_clock(), Instant::now())));
-        let client =
-            Self { commands, gateways, identity, key, first_session, protocol, timeout, clock };
-        if key.is_some_and(|key| key.role == Role::Oracle) {
-            // Its first price needs the venue's time. If this fails, that price's answer brings it.
-            _ = client.query(Query::Venue).await;
+        let (first_session, clock) = (link.session.id(), SharedClock::default());
+        if key.is_some() {
+            clock.see(link.session.marker().time, Instant::now());
         }
-        Ok(client)
+        let commands = Driver::start(link, clock.clone());
+        Ok(Self { commands, gateways, identity, key, first_session, timeout: patience, clock })
     }
 
-    /// The venue's time, for expiries and dead-man switches. It is this machine's until a query or a
-    /// [`Client::request`] has been answered.
+    /// The venue's time, for expiries and dead-man switches. A client without a key has only this
+    /// machine's, until a query has been answered.
     pub fn venue_time(&self) -> Millis {
-        self.clock.lock().expect("no holder panics").read(Instant::now())
-    }
-
-    fn saw(&self, head: BlockHead, sent: Instant) {
-        self.clock.lock().expect("no holder panics").see(head.time, sent, Instant::now());
+        self.clock.read()
     }
 
     /// The key's account and rights, as of the first logon.
@@ -132,7 +140,11 @@ impl Client {
 
     /// The session of this client's first request. A process that saves it, and the request,
     /// before sending lets a later process settle that request with [`Client::resend`].
+    ///
+    /// So once this has been asked, that request stays in this session. If the key forgets the
+    /// session first, it is refused as [`Refusal::Superseded`], where others go on in a new one.
     pub fn first_session(&self) -> SessionId {
+        _ = self.commands.send(Command::PinFirst);
         self.first_session
     }
 
@@ -143,7 +155,8 @@ impl Client {
         let (sender, outcomes) = mpsc::unbounded_channel();
         let mut session = Session::new(identity, session, Updates::AnswersOnly);
         session.resend_first(ops, expires, self.waiter(sender, None));
-        let commands = Driver::start(Link::new(self.gateways.clone(), session));
+        let commands =
+            Driver::start(Link::new(self.gateways.clone(), session), SharedClock::default());
         Pending { outcomes, _client: Self { commands, ..self.clone() } }
     }
 
@@ -154,8 +167,7 @@ impl Client {
     pub async fn request(&self, ops: Vec<Op>) -> Result<Ack> {
         let has_prices = ops.iter().any(|op| matches!(op, Op::SetPrices(_)));
         let expires = has_prices.then(|| self.venue_time() + Limits::default().price_age_max);
-        let sent = Instant::now();
-        self.submit(ops, expires).wait().await.inspect(|ack| self.saw(ack.head, sent))
+        self.submit(ops, expires).wait().await
     }
 
     /// Runs one operation. Its rejection is an error.
@@ -182,6 +194,15 @@ impl Client {
         Ok(ack)
     }
 
+    /// Waits until the session has ended for good, as when its key is revoked.
+    pub async fn ended(&self) -> ClientError {
+        let (answer, answered) = oneshot::channel();
+        _ = self.commands.send(Command::TellEnd(answer));
+        answered
+            .await
+            .unwrap_or_else(|_| ClientError::Unreachable("the runtime has stopped".into()))
+    }
+
     /// Runs an operator's action, and returns its result.
     pub async fn admin(&self, action: Admin) -> Result<Event> {
         let ack = self.run(Op::Admin(Box::new(action))).await?;
@@ -198,24 +219,20 @@ impl Client {
 
     /// What has run so far under a reference that `sender` used. The operator's are the venue's.
     pub async fn movement(&self, sender: AccountId, reference: Reference) -> Result<Option<Moved>> {
-        if self.protocol == 1 {
-            return Ok(None);
-        }
-        match self.query(Query::Movement { sender, reference }).await?.1 {
-            Reply::Movement(moved) => Ok(moved),
-            _ => Err(ClientError::Unexpected),
+        match self.query(Query::Movement { sender, reference }).await {
+            Ok((_, Reply::Movement(moved))) => Ok(moved),
+            Err(TOO_NEW) => Ok(None),
+            other => other.and(Err(ClientError::Unexpected)),
         }
     }
 
     /// The rules in force.
     pub async fn rules(&self) -> Result<Rules> {
-        // A gateway of the first release has no other rules, and hangs up on the question.
-        if self.protocol == 1 {
-            return Ok(Rules::FIRST);
-        }
-        match self.query(Query::Rules).await?.1 {
-            Reply::Rules(rules) => Ok(rules),
-            _ => Err(ClientError::Unexpected),
+        match self.query(Query::Rules).await {
+            Ok((_, Reply::Rules(rules))) => Ok(rules),
+            // A gateway of the first release has no other rules.
+            Err(TOO_NEW) => Ok(Rules::FIRST),
+            other => other.and(Err(ClientError::Unexpected)),
         }
     }
 
@@ -240,16 +257,14 @@ impl Client {
 
     /// Asks a question. The reply is exact for the block that comes with it.
     pub async fn query(&self, query: Query) -> Result<(BlockHead, Reply)> {
-        // An older gateway would hang up on the question, and its venue runs older rules.
-        if query.first_link() > LinkVersion(self.protocol.max(2).into()) {
-            return Err(ClientError::Read(QueryError::RulesNotActive.into()));
+        // The gateway would hang up.
+        let room = if self.key.is_some() { CLIENT_FRAME_BYTES_MAX } else { GUEST_FRAME_BYTES_MAX };
+        if codec::encode(&query).len() + ENVELOPE_BYTES > room {
+            return Err(ClientError::Read(QueryError::Rejected(Reject::TooLarge).into()));
         }
         let message = ToGateway::Query { id: 0, at_least: BlockId::default(), query: query.into() };
-        let sent = Instant::now();
         match self.ask(message).await? {
-            Notice::Reply { result, .. } => {
-                Ok((*result).inspect(|(head, _)| self.saw(*head, sent))?)
-            }
+            Notice::Reply { result, .. } => Ok((*result)?),
             _ => Err(ClientError::Unexpected),
         }
     }
@@ -275,17 +290,33 @@ impl Client {
         stream::iter(firsts).map(page).buffered(PAGES_AT_ONCE).try_concat().await
     }
 
-    /// An account's live orders, oldest first. Each page of [`PAGE_MAX`] is of one block.
+    /// An account's live orders, oldest first. Each page of [`PAGE_MAX`] is of one block. A longer
+    /// list has every order that is live at its end, once, and may have some that ended meanwhile.
     pub async fn orders(&self, account: AccountId) -> Result<Vec<OrderInfo>> {
-        let mut orders: Vec<OrderInfo> = Vec::new();
+        let (mut orders, mut rows_max) = (Vec::<OrderInfo>::new(), None);
         loop {
             let after = orders.last().map_or(OrderId(0), |order| order.order_id);
-            match self.query(Query::Orders { account, after, limit: PAGE_MAX }).await?.1 {
-                Reply::Orders(page) if page.is_empty() => return Ok(orders),
-                Reply::Orders(page) => orders.extend(page),
-                _ => return Err(ClientError::Unexpected),
+            let query = Query::Orders { account, after, limit: PAGE_MAX };
+            let Reply::Orders(page) = self.query(query).await?.1 else {
+                return Err(ClientError::Unexpected);
+            };
+            orders.extend(&page);
+            if page.len() < PAGE_MAX as usize {
+                break;
+            }
+            // New and replaced orders come last, so a busy account may always have another page.
+            let rows_max = match rows_max {
+                Some(known) => known,
+                None => *rows_max.insert(4 * self.account(account).await?.open_orders as usize),
+            };
+            if orders.len() > rows_max.max(4 * PAGE_MAX as usize) {
+                return Err(ClientError::Outrun);
             }
         }
+        let newest = orders.iter().map(|it| (it.order.client_id, it.order_id));
+        let newest = HashMap::<_, _>::from_iter(newest);
+        orders.retain(|it| newest[&it.order.client_id] == it.order_id);
+        Ok(orders)
     }
 
     /// Every market.
@@ -314,15 +345,16 @@ impl Client {
 
     /// Gives an operator's command to one replica, or to the leader.
     pub async fn control(&self, node: Option<NodeId>, control: Control) -> Result<ControlReply> {
-        // A gateway of the first release knows no signatures.
-        let signer = self.identity.as_ref().filter(|_| !control.is_public() && self.protocol > 1);
+        let signer = self.identity.as_ref().filter(|_| !control.is_public());
         let Some(Identity { key, .. }) = signer else { return self.pass_on(node, control).await };
-        match self.pass_on(node, Control::Challenge).await? {
-            ControlReply::Challenge(it) if node.is_none_or(|node| node == it.node) => {
+        match self.pass_on(node, Control::Challenge).await {
+            Ok(ControlReply::Challenge(it)) if node.is_none_or(|node| node == it.node) => {
                 let signed = sign_control(key, &self.gateways.cluster_id(), it, &control);
                 self.pass_on(Some(it.node), signed).await
             }
-            _ => Err(ClientError::Unexpected),
+            // A gateway of the first release knows no signatures.
+            Err(TOO_NEW) => self.pass_on(node, control).await,
+            other => other.and(Err(ClientError::Unexpected)),
         }
     }
 
@@ -358,8 +390,6 @@ impl Client {
         expires: Option<Millis>,
         receipt: Option<Answer<Receipt>>,
     ) -> Pending {
-        /// Room for the request's tag, number, mark and expiry.
-        const ENVELOPE_BYTES: usize = 32;
         let (sender, outcomes) = mpsc::unbounded_channel();
         if self.identity.is_none() {
             _ = sender.send(Err(ClientError::Refused(Refusal::NoKey)));
@@ -377,7 +407,8 @@ impl Client {
         outcomes: mpsc::UnboundedSender<Result<Ack>>,
         receipt: Option<Answer<Receipt>>,
     ) -> Waiter {
-        Waiter { outcomes, receipt, deadline: Some(Instant::now() + self.timeout).into() }
+        let made = Instant::now();
+        Waiter { outcomes, receipt, made, deadline: Some(made + self.timeout).into() }
     }
 
     async fn ask(&self, message: ToGateway) -> Result<Notice<()>> {
@@ -392,7 +423,7 @@ fn session<T>(identity: &Option<Identity>, updates: Updates) -> Session<T> {
     identity.clone().map_or_else(Session::guest, |it| Session::new(it, new_session_id(), updates))
 }
 
-async fn log_on(link: &mut Link<Waiter>) -> Result<Option<KeyInfo>> {
+async fn welcome(link: &mut Link<Waiter>) -> Result<Option<KeyInfo>> {
     loop {
         link.step().await?;
         match link.notices.pop_front() {

@@ -1,13 +1,18 @@
 //! The task behind a [`crate::Client`]: it matches answers to those who wait for them.
 
-use crate::{Ack, ClientError, Notice, SessionError, link::Link};
-use kestrel_types::{client_wire::*, *};
+use crate::{Ack, ClientError, Notice, Session, SessionError};
+use crate::{link::Link, venue_clock::SharedClock};
+use kestrel_types::{client_wire::*, node_wire::Control, *};
 use std::{cell::Cell, collections::HashMap, time::Duration};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 /// How often deadlines are checked, and failed reads are tried again.
 const TICK: Duration = Duration::from_millis(50);
+
+/// What a question gets that the gateway's release does not know.
+pub(crate) const TOO_NEW: ClientError =
+    ClientError::Read(ReadError::Query(QueryError::RulesNotActive));
 
 pub(crate) type Answer<T> = oneshot::Sender<Result<T, ClientError>>;
 
@@ -16,6 +21,7 @@ pub(crate) struct Waiter {
     pub outcomes: mpsc::UnboundedSender<Result<Ack, ClientError>>,
     /// Gets the receipt of the call that the request queues.
     pub receipt: Option<Answer<Receipt>>,
+    pub made: Instant,
     /// Cleared once the waiter has been told that the request is in doubt.
     pub deadline: Cell<Option<Instant>>,
 }
@@ -26,6 +32,9 @@ pub(crate) enum Command {
         expires: Option<Millis>,
         waiter: Waiter,
     },
+    /// Somebody has noted the first request's identity, so it must not run under another.
+    PinFirst,
+    TellEnd(oneshot::Sender<ClientError>),
     /// Keeps renewing this lease from now on, or none.
     Renew(Option<Lease>),
     /// A query, a control or a status request. The driver fills in its id.
@@ -40,9 +49,35 @@ struct Question {
     message: ToGateway,
     deadline: Instant,
     answer: Answer<Notice<()>>,
+    made: Instant,
     sent: bool,
     /// Why the last attempt failed, if a gateway said so.
     failure: Option<ReadError>,
+}
+
+impl Question {
+    /// Sends it if the session is ready. False if the gateway there is too old to know it: it would
+    /// hang up, and its venue runs older rules.
+    fn send(&mut self, session: &mut Session<Waiter>) -> bool {
+        let needs = match &self.message {
+            ToGateway::Query { query, .. } => first_protocol(query),
+            ToGateway::Control { control: Control::Challenge | Control::Signed(_), .. } => 2,
+            _ => CLIENT_PROTOCOL,
+        };
+        self.sent = session.is_ready();
+        if self.sent && needs > session.protocol() {
+            return false;
+        }
+        session.send(&self.message);
+        true
+    }
+}
+
+fn first_protocol(query: &Query) -> u16 {
+    match query {
+        Query::Movement { .. } | Query::Rules | Query::CursorBefore { .. } | Query::Marks => 2,
+        _ => query.first_link().0 as u16,
+    }
 }
 
 fn is_control(message: &ToGateway) -> bool {
@@ -51,25 +86,30 @@ fn is_control(message: &ToGateway) -> bool {
 
 pub(crate) struct Driver {
     link: Link<Waiter>,
+    clock: SharedClock,
     questions: HashMap<u64, Question>,
     next_question: u64,
     receipts: HashMap<CallId, Answer<Receipt>>,
     session_floor: SessionId,
     ended: Option<SessionError>,
+    /// Those who wait for the end.
+    mourners: Vec<oneshot::Sender<ClientError>>,
     /// With when it is next due, and the request that last renewed it.
     lease: Option<(Lease, Instant, u64)>,
 }
 
 impl Driver {
     /// Spawns the task, and gives the way to command it.
-    pub fn start(link: Link<Waiter>) -> mpsc::UnboundedSender<Command> {
+    pub fn start(link: Link<Waiter>, clock: SharedClock) -> mpsc::UnboundedSender<Command> {
         let driver = Self {
             link,
+            clock,
             questions: HashMap::new(),
             next_question: 0,
             receipts: HashMap::new(),
             session_floor: SessionId(0),
             ended: None,
+            mourners: Vec::new(),
             lease: None,
         };
         let (commands, inbox) = mpsc::unbounded_channel();
@@ -90,10 +130,15 @@ impl Driver {
                 result = self.link.step(), if self.ended.is_none() => self.ended = result.err(),
                 _ = ticks.tick() => self.tick(Instant::now()),
             }
-            while let Some(notice) = self.link.notices.pop_front() {
+            while let Some(notice) =
+                self.link.notices.pop_front().or_else(|| self.link.session.take_unspoken())
+            {
                 self.notice(notice);
             }
             if self.link.session.has_retired() {
+                while let Some(waiter) = self.link.session.take_overtaken() {
+                    _ = waiter.outcomes.send(Err(ClientError::Refused(Refusal::Superseded)));
+                }
                 self.link.renew_above(self.session_floor);
             }
         }
@@ -104,6 +149,8 @@ impl Driver {
             Command::Submit { ops, expires, waiter } => {
                 self.link.session.submit(&ops, expires, waiter);
             }
+            Command::PinFirst => self.link.session.carry_from(2),
+            Command::TellEnd(answer) => self.mourners.push(answer),
             Command::Renew(lease) => self.lease = lease.map(|it| (it, Instant::now(), 0)),
             Command::Ask { mut message, deadline, answer } => {
                 self.next_question += 1;
@@ -117,10 +164,14 @@ impl Driver {
                 {
                     *id = self.next_question;
                 }
-                self.link.session.send(&message);
-                let sent = self.link.session.is_ready();
-                let question = Question { message, deadline, answer, sent, failure: None };
-                self.questions.insert(self.next_question, question);
+                let (made, sent) = (Instant::now(), false);
+                let mut question =
+                    Question { message, deadline, answer, made, sent, failure: None };
+                if question.send(&mut self.link.session) {
+                    self.questions.insert(self.next_question, question);
+                } else {
+                    _ = question.answer.send(Err(TOO_NEW));
+                }
             }
         }
     }
@@ -156,6 +207,10 @@ impl Driver {
                     Err(why @ ReadError::Query(QueryError::Busy | QueryError::Unavailable)),
                     Some(question),
                 ) => (question.sent, question.failure) = (false, Some(why.clone())),
+                (Ok((head, _)), Some(question)) => {
+                    self.clock.see(head.time, question.made);
+                    self.answer(id, Notice::Reply { id, result });
+                }
                 _ => self.answer(id, Notice::Reply { id, result }),
             },
             Notice::Controlled { id, result } => self.answer(id, Notice::Controlled { id, result }),
@@ -165,6 +220,7 @@ impl Driver {
     }
 
     fn acknowledge(&mut self, waiter: Waiter, ack: Ack) {
+        self.clock.see(ack.head.time, waiter.made);
         if let (Some(receipt), Some(Event::Queued { call, .. })) =
             (waiter.receipt, ack.update.events.first())
         {
@@ -195,14 +251,26 @@ impl Driver {
         for (_, question) in self.questions.extract_if(is_lost_control) {
             _ = question.answer.send(Err(ClientError::Control(CONTROL_UNANSWERED.into())));
         }
-        for question in self.questions.values_mut() {
-            self.link.session.send(&question.message);
-            question.sent = true;
+        self.questions.values_mut().for_each(|question| question.sent = false);
+        self.send_questions();
+    }
+
+    fn send_questions(&mut self) {
+        let session = &mut self.link.session;
+        for (_, question) in self.questions.extract_if(|_, it| !it.sent && !it.send(session)) {
+            _ = question.answer.send(Err(TOO_NEW));
         }
     }
 
     fn tick(&mut self, now: Instant) {
-        self.expire_requests(now);
+        match &self.ended {
+            None => self.expire_requests(now),
+            Some(error) => {
+                while let Some(waiter) = self.link.session.abandon() {
+                    _ = waiter.outcomes.send(Err(error.clone().into()));
+                }
+            }
+        }
         let over = self.ended.is_some();
         for (_, question) in self.questions.extract_if(|_, it| over || it.deadline <= now) {
             _ = question.answer.send(Err(match (&self.ended, question.failure) {
@@ -211,15 +279,13 @@ impl Driver {
                 (None, None) => ClientError::Unreachable(self.link.last_failure.clone()),
             }));
         }
-        for question in self.questions.values_mut().filter(|question| !question.sent) {
-            self.link.session.send(&question.message);
-            question.sent = self.link.session.is_ready();
-        }
+        self.send_questions();
         self.renew_lease(now);
         // A move to another gateway would look like the end of the session.
         self.link.must_stay =
             self.lease.is_some() || self.questions.values().any(|it| is_control(&it.message));
         if let Some(error) = &self.ended {
+            self.mourners.drain(..).for_each(|it| _ = it.send(error.clone().into()));
             self.receipts
                 .drain()
                 .for_each(|(_, waiter)| _ = waiter.send(Err(error.clone().into())));
@@ -234,7 +300,7 @@ impl Driver {
             && !session.unanswered().any(|(seq, _)| seq == *last)
         {
             let outcomes = mpsc::unbounded_channel().0;
-            let waiter = Waiter { outcomes, receipt: None, deadline: Cell::new(None) };
+            let waiter = Waiter { outcomes, receipt: None, made: now, deadline: Cell::new(None) };
             *due = now + Duration::from_millis(lease.within.0 / 4);
             *last =
                 session.submit(&[Op::CancelOnDisconnect(Some(lease.clone().into()))], None, waiter);
@@ -243,21 +309,19 @@ impl Driver {
 
     /// Refuses what was never sent and cannot be, and says that the rest is in doubt once late.
     fn expire_requests(&mut self, now: Instant) {
-        let (hopeless, over) = (self.link.lacks_majority(), self.ended.is_some());
-        let is_late = |waiter: &Waiter| waiter.deadline.get().is_some_and(|at| over || at <= now);
+        let hopeless = self.link.lacks_majority();
+        let is_late = |waiter: &Waiter| waiter.deadline.get().is_some_and(|at| at <= now);
         let session = &mut self.link.session;
         let due = session.unanswered().filter(|(_, waiter)| hopeless || is_late(waiter));
         for seq in due.map(|(seq, _)| seq).collect::<Vec<_>>() {
             let Some(waiter) = session.withdraw(seq) else { continue };
             let why = if hopeless { Refusal::NoMajority } else { Refusal::Unreachable };
-            let error = self.ended.clone().map_or(ClientError::Refused(why), ClientError::Ended);
-            _ = waiter.outcomes.send(Err(error));
+            _ = waiter.outcomes.send(Err(ClientError::Refused(why)));
         }
         for (_, waiter) in session.unanswered().filter(|(_, waiter)| is_late(waiter)) {
             waiter.deadline.set(None);
             let why = if hopeless { Doubt::NoMajority } else { Doubt::TimedOut };
-            let error = self.ended.clone().map_or(ClientError::InDoubt(why), ClientError::Ended);
-            _ = waiter.outcomes.send(Err(error));
+            _ = waiter.outcomes.send(Err(ClientError::InDoubt(why)));
         }
     }
 }

@@ -27,6 +27,9 @@ pub enum ClientError {
     /// The session has ended for good. Requests that it had sent are in doubt.
     #[error(transparent)]
     Ended(#[from] SessionError),
+    /// A list of several pages changed faster than it could be read.
+    #[error("the list changes faster than its pages can be read; follow the account's stream")]
+    Outrun,
     /// The gateway's answer is not of the kind that was asked for.
     #[error("the gateway gave an answer of the wrong kind")]
     Unexpected,

@@ -42,3 +42,4 @@ pub use scout::Scout;
 pub use session::{Identity, Notice, Session, SessionError};
 pub use socket::tune_socket;
 pub use subscription::{Blocks, Subscription};
+pub use venue_clock::wall_clock;

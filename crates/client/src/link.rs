@@ -17,6 +17,8 @@ const PING_EVERY: Duration = Duration::from_millis(500);
 const SILENT_PINGS_MAX: u32 = 6;
 /// The mean pause after every gateway has failed.
 const RETRY_MS: u64 = 100;
+/// A quarter of a second's ids, so that clients which go above one floor do not draw the same.
+const FLOOR_SPREAD: u64 = 1 << 28;
 const READ_BYTES: usize = 32 << 10;
 
 struct Connection {
@@ -146,7 +148,7 @@ impl<T> Link<T> {
 
     /// Reconnects under a new session id, above `floor` even if this machine's clock is behind.
     pub fn renew_above(&mut self, floor: SessionId) {
-        let above = SessionId(floor.0.saturating_add(rand::random_range(1..1 << 20)));
+        let above = SessionId(floor.0.saturating_add(rand::random_range(1..FLOOR_SPREAD)));
         self.session.renew(new_session_id().max(above));
         self.dial(Duration::ZERO);
     }

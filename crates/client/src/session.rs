@@ -74,7 +74,10 @@ pub enum SessionError {
 struct Unanswered<T> {
     seq: u64,
     tag: T,
+    /// Whether it may have run under the session's present id.
     sent: bool,
+    /// The first version of the protocol that has all its operations.
+    needs: u16,
     /// The encoded expiry and operations.
     body: SmallVec<[u8; 32]>,
 }
@@ -94,6 +97,12 @@ pub struct Session<T = ()> {
     next_seq: u64,
     /// Set if new requests wait for a new id.
     is_retiring: bool,
+    /// From this number on, a request that a forgotten id shut out waits for the next id.
+    carries_from: u64,
+    /// The highest request that has run, or is in doubt for good. No lower one may run after it.
+    last_run: u64,
+    /// The requests that this connection's gateway could not decode, and that are not yet told.
+    unspoken: Vec<u64>,
     /// By number. Refusals overtake the answers to earlier requests, so any of them may go next.
     unanswered: BTreeMap<u64, Unanswered<T>>,
     updates: Updates,
@@ -123,6 +132,9 @@ impl<T> Session<T> {
             welcome: None,
             next_seq: 1,
             is_retiring: false,
+            carries_from: u64::MAX,
+            last_run: 0,
+            unspoken: Vec::new(),
             unanswered: BTreeMap::new(),
             updates: Updates::AnswersOnly,
             cursors: BTreeMap::new(),
@@ -178,6 +190,7 @@ impl<T> Session<T> {
         }
         self.input = PartialFrame::default();
         self.output.clear();
+        self.unspoken.clear();
     }
 
     /// Asks for an older version of the protocol, until a logon has succeeded. False if it cannot.
@@ -200,9 +213,20 @@ impl<T> Session<T> {
         self.is_retiring = true;
     }
 
+    /// Keeps the requests from this number on for its next id, if they can never run under this one.
+    pub(crate) fn carry_from(&mut self, seq: u64) {
+        self.carries_from = seq;
+    }
+
     /// Whether it is retiring, and all that it sent under its id is settled.
     pub(crate) fn has_retired(&self) -> bool {
-        self.is_retiring && self.unanswered.values().next().is_none_or(|oldest| !oldest.sent)
+        self.is_retiring && self.unanswered.values().all(|request| !request.sent)
+    }
+
+    /// Takes back a request that was kept for the next id, and that a later one has overtaken.
+    pub(crate) fn take_overtaken(&mut self) -> Option<T> {
+        let (&oldest, _) = self.unanswered.range(..self.last_run).next()?;
+        self.withdraw(oldest)
     }
 
     /// Goes on under a new id from the next connection.
@@ -216,7 +240,8 @@ impl<T> Session<T> {
     }
 
     /// Sends a request now or after the next logon, and returns its number. The caller keeps it
-    /// within [`CLIENT_FRAME_BYTES_MAX`].
+    /// within [`CLIENT_FRAME_BYTES_MAX`]. One that the gateway's release does not know is not sent,
+    /// and the next [`Session::receive`] says so.
     pub fn submit(&mut self, ops: &[Op], expires: Option<Millis>, tag: T) -> u64 {
         let seq = self.next_seq;
         self.next_seq += 1;
@@ -224,9 +249,11 @@ impl<T> Session<T> {
         codec::encode_into(&(expires, ops), &mut self.output);
         let body = SmallVec::from_slice(&self.output[at..]);
         self.output.truncate(at);
-        let mut request = Unanswered { seq, tag, sent: false, body };
+        // Each release has raised the protocol and the rules together.
+        let needs = Rules::needed_for(ops).0 as u16;
+        let mut request = Unanswered { seq, tag, sent: false, needs, body };
         if self.is_ready() && !self.is_retiring {
-            request.send(&mut self.output);
+            request.send(self.protocol, &mut self.output, &mut self.unspoken);
         }
         self.unanswered.insert(seq, request);
         seq
@@ -239,12 +266,17 @@ impl<T> Session<T> {
         self.unanswered.get_mut(&seq).expect("it was just added").sent = true;
     }
 
+    /// The block that the last welcome, item or answer belongs to.
+    pub(crate) fn marker(&self) -> BlockHead {
+        self.marker
+    }
+
     /// The version of the protocol that it speaks.
     pub(crate) fn protocol(&self) -> u16 {
         self.protocol
     }
 
-    /// Takes back a request if it was never sent, so that it will never run.
+    /// Takes back a request that cannot have run, so that it never will.
     pub fn withdraw(&mut self, seq: u64) -> Option<T> {
         if self.unanswered.get(&seq)?.sent { None } else { self.settle(seq) }
     }
@@ -265,6 +297,11 @@ impl<T> Session<T> {
     pub fn watch_blocks(&mut self, on: bool) {
         self.watches_blocks = on;
         self.send(&ToGateway::WatchBlocks(on));
+    }
+
+    /// Stops waiting for the oldest request, whatever becomes of it.
+    pub(crate) fn abandon(&mut self) -> Option<T> {
+        self.unanswered.pop_first().map(|(_, request)| request.tag)
     }
 
     /// Sends a query, a control, a status request or a ping, if the session is ready.
@@ -316,10 +353,29 @@ impl<T> Session<T> {
                     notify(notice)?;
                 }
             }
-            Ok(())
+            Ok::<_, SessionError>(())
         });
         self.input = input;
-        result
+        result?;
+        while let Some(notice) = self.take_unspoken() {
+            notify(notice)?;
+        }
+        Ok(())
+    }
+
+    /// Answers a request in place of a gateway that is too old for it. No such gateway serves once
+    /// the rules that the request needs are in force.
+    pub(crate) fn take_unspoken(&mut self) -> Option<Notice<T>> {
+        let request = loop {
+            if let Some(request) = self.unanswered.remove(&self.unspoken.pop()?) {
+                break request;
+            }
+        };
+        let Unanswered { seq, tag, sent, .. } = request;
+        Some(match sent {
+            true => Notice::InDoubt { seq, tag: Some(tag), why: Doubt::RulesNotActive },
+            false => Notice::Refused { seq, tag, why: Refusal::RulesNotActive },
+        })
     }
 
     fn handle(&mut self, message: FromGateway) -> Result<Option<Notice<T>>, SessionError> {
@@ -363,10 +419,17 @@ impl<T> Session<T> {
             FromGateway::Answered(update) => self
                 .settle_by(&update)
                 .map(|(seq, tag)| Notice::Answered { seq, tag, head, update }),
+            FromGateway::Refused { seq, why: Refusal::Superseded } if seq >= self.carries_from => {
+                if let Some(request) = self.unanswered.get_mut(&seq) {
+                    (request.sent, self.is_retiring) = (false, true);
+                }
+                None
+            }
             FromGateway::Refused { seq, why } => {
                 self.settle(seq).map(|tag| Notice::Refused { seq, tag, why })
             }
             FromGateway::InDoubt { seq, why: why @ (Doubt::TooOld | Doubt::RulesNotActive) } => {
+                self.last_run = self.last_run.max(seq);
                 self.settle(seq).map(|tag| Notice::InDoubt { seq, tag: Some(tag), why })
             }
             FromGateway::InDoubt { seq, why } => Some(Notice::InDoubt { seq, tag: None, why }),
@@ -419,7 +482,7 @@ impl<T> Session<T> {
             self.updates = Updates::After(key.last_update);
         }
         for request in self.unanswered.values_mut().filter(|it| it.sent || !self.is_retiring) {
-            request.send(&mut self.output);
+            request.send(self.protocol, &mut self.output, &mut self.unspoken);
         }
         for (&stream, &after) in &self.cursors {
             frame::put(&ToGateway::Subscribe { stream, after }, &mut self.output);
@@ -452,7 +515,9 @@ impl<T> Session<T> {
         let ours = self.identity.as_ref()?.account == update.head.account
             && self.welcome == Some(Some(id.key))
             && id.session == self.id;
-        if ours { Some((id.seq, self.settle(id.seq)?)) } else { None }
+        let tag = if ours { self.settle(id.seq)? } else { return None };
+        self.last_run = self.last_run.max(id.seq);
+        Some((id.seq, tag))
     }
 
     fn settle(&mut self, seq: u64) -> Option<T> {
@@ -461,7 +526,10 @@ impl<T> Session<T> {
 }
 
 impl<T> Unanswered<T> {
-    fn send(&mut self, output: &mut Vec<u8>) {
+    fn send(&mut self, protocol: u16, output: &mut Vec<u8>, unspoken: &mut Vec<u64>) {
+        if self.needs > protocol {
+            return unspoken.push(self.seq);
+        }
         frame::put_with(output, |out| {
             codec::encode_into(&(REQUEST_TAG, self.seq, self.sent), out);
             out.extend_from_slice(&self.body);

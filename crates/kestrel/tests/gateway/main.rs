@@ -6,5 +6,6 @@ mod homing;
 mod marks;
 mod movements;
 mod requests;
+mod sessions;
 mod streams;
 mod venue;

@@ -75,31 +75,6 @@ async fn a_resend_on_another_gateway_under_another_leader_gets_the_first_result(
 }
 
 #[tokio::test]
-async fn a_busy_client_whose_session_was_forgotten_goes_on_under_a_new_one() -> Result<()> {
-    let venue = Venue::start(&[]).await?;
-    let key = venue.open_account().await?;
-    let client = venue.client(Some(&key), None).await?;
-    let cancel = || Op::cancel(ClientOrderId(1));
-    client.run(cancel()).await?;
-    let visit =
-        |_| async { anyhow::Ok(venue.client(Some(&key), None).await?.run(cancel()).await?) };
-    // Just enough to push it out. More would push out each other, and refuse those with lower ids.
-    futures_util::future::try_join_all((0..128).map(visit)).await?;
-
-    // It always has something under way, so it must pause by itself to change its id.
-    let mut previous = client.submit(vec![cancel()], None);
-    for _ in 0..20 {
-        sleep(Duration::from_millis(110)).await;
-        let next = client.submit(vec![cancel()], None);
-        match std::mem::replace(&mut previous, next).wait().await {
-            Ok(_) => return Ok(()),
-            Err(error) => assert_eq!(error, ClientError::Refused(Refusal::Superseded)),
-        }
-    }
-    anyhow::bail!("the client kept its forgotten session")
-}
-
-#[tokio::test]
 async fn a_price_that_an_outage_held_up_does_not_pass_for_fresh() -> Result<()> {
     let venue = Venue::start(&[]).await?;
     let key = KeyFile::load(&venue.cluster.config().oracle_key())?;

@@ -135,3 +135,15 @@ async fn the_clocks_of_a_gateway_and_an_oracle_decide_nothing() {
         assert_eq!(reply["status"], status, "{reply}");
     }
 }
+
+/// The replicas are behind, so the client's clock is fast: by hours, and by less than the tolerance.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_clients_time_is_the_venues_before_it_has_asked_anything() {
+    for behind in [HOURS_8, 450] {
+        let venue = ahead_by(-behind).await;
+        let key = KeyFile::load(&venue.cluster.config().operator_key()).unwrap();
+        let client = Client::connect(venue.cluster.config(), Some(&key)).await.unwrap();
+        let (told, own) = (client.venue_time(), now());
+        assert!(told.0 + behind as u64 <= own.0 + BLOCK_MS, "{told} at {own}");
+    }
+}
