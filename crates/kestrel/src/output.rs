@@ -22,7 +22,8 @@ impl Output {
     /// Prints `data` on one line, or else its text.
     pub fn print(self, data: &impl Serialize, text: impl FnOnce() -> String) -> Result<()> {
         let line = if self.json { serde_json::to_string(data)? } else { text() };
-        Ok(writeln!(std::io::stdout(), "{line}")?)
+        // One write, so that a reader that stops after the first line has been given all.
+        Ok(std::io::stdout().write_all((line + "\n").as_bytes())?)
     }
 }
 

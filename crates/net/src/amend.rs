@@ -52,6 +52,9 @@ impl ClusterConfig {
     /// rest of it stays as it was typed.
     pub fn amend(&self) -> Result<Self> {
         let Origin { path, text } = self.origin.clone().context("it came from no file")?;
+        // Held until the file is replaced, so that of two changes at once, one fails.
+        let turn = std::fs::File::open(&path)?;
+        turn.lock()?;
         let is_same = crate::read_text(&path)? == text;
         ensure!(is_same, "{} changed meanwhile; try again", path.display());
         let mut file: DocumentMut = text.parse()?;

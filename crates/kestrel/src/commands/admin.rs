@@ -4,6 +4,7 @@ use super::key::parse_public_key;
 use super::new_key::{self, Opening};
 use super::reference::{self, ReferenceArg};
 use super::*;
+use crate::sending::Naming;
 use kestrel_net::ClusterConfig;
 use std::path::PathBuf;
 
@@ -218,11 +219,9 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
         let market = markets.find(&it.market)?;
         anyhow::Ok((market.id, parse_price(market, &it.price)?))
     };
-    let move_money = |funds, it: ReferenceArg| sender.move_money(funds, it.reference, None);
-    let once = async |action: Admin| {
-        let op = Op::Admin(action.into());
-        sender.once(&op, op.clone(), None).await
-    };
+    let move_money =
+        |funds, it: ReferenceArg| sender.move_money(funds, Naming::Given(it.reference), None);
+    let once = |action: Admin| sender.once(Op::Admin(action.into()));
     let set = |action: Admin| sender.again(Op::Admin(action.into()), None);
     let set_status = async |it: OneMarket, status| {
         set(Admin::SetStatus { market: markets.find(&it.market)?.id, status }).await
@@ -233,7 +232,7 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
         }
         AdminCommand::OpenAccount { owner: owners, new_key: Some(path), deposit, reference } => {
             let opening = Opening { owners, deposit, reference: reference.reference };
-            new_key::open_account(&sender, opening, &path).await
+            return new_key::open_account(&sender, opening, &path, output).await;
         }
         AdminCommand::Deposit { account: AccountId::VENUE, .. } => anyhow::bail!(
             "account 0 is the venue itself, and takes no deposit; `kestrel admin insure` adds to its fund"
@@ -253,7 +252,9 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
         }
         AdminCommand::Price(it) => {
             let price = priced(it)?;
-            sender.again(Op::SetPrices(vec![price]), None).await?.report(&markets, output)?;
+            // One that an outage held up would pass for fresh.
+            let within = Some(Limits::default().price_age_max);
+            sender.again(Op::SetPrices(vec![price]), within).await?.report(&markets, output)?;
             marks::warn_unless_mark(&sender.client, price).await;
             return Ok(());
         }

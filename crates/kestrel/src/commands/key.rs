@@ -1,7 +1,9 @@
 //! Commands for an account's keys.
 
 use super::*;
-use crate::output::{table, word};
+use crate::output::{describe, table, word};
+use crate::sending::remark;
+use kestrel_client::{ClientError, Goodbye, SessionError};
 use kestrel_net::{Authority, ClusterConfig, KeyFile, OperatorKey, REREAD_EVERY, SETTLE_TIME};
 use std::path::PathBuf;
 
@@ -52,14 +54,44 @@ pub async fn run(command: KeyCommand, Plain { output, connect }: Plain) -> Resul
         KeyCommand::Add { public, role } => Op::AddKey(KeyGrant { key: public, role }.into()),
         KeyCommand::Revoke { id } => Op::RevokeKey(id),
     };
-    let sender = Sender::trader(&connect).await?;
+    let sender = match (Sender::trader(&connect).await, &op) {
+        (Err(error), Op::RevokeKey(id)) => {
+            return finish_revoking_itself(*id, error, &connect, output).await;
+        }
+        (sender, _) => sender?,
+    };
     let config = connect.config()?;
     let operators = operators_after(&op, config.operators(), &sender).await?;
-    sender.once(&op, op.clone(), None).await?.report(&Markets(Vec::new()), output)?;
-    if operators != config.operators() {
-        record_operators(config, operators).await?;
+    let answered = sender.once(op).await?;
+    if answered.rejection().is_none()
+        && let Err(error) = record_operators(config, operators).await
+    {
+        anyhow::bail!(answered.doubt(format!("the cluster file does not show it yet: {error:#}")));
     }
-    Ok(())
+    answered.report(&Markets(Vec::new()), output)
+}
+
+/// A key that was left in doubt as it revoked itself can no longer ask, and that is its answer.
+async fn finish_revoking_itself(
+    id: KeyId,
+    error: anyhow::Error,
+    connect: &ConnectArgs,
+    output: Output,
+) -> Result<()> {
+    let Some(ClientError::Ended(SessionError::Bye(Goodbye::UnknownKey | Goodbye::Revoked))) =
+        error.downcast_ref()
+    else {
+        return Err(error);
+    };
+    let Ok(Some(note)) = Sender::left_by_revoking_itself(connect, id) else { return Err(error) };
+    let config = connect.config()?;
+    let mut operators = config.operators();
+    operators.retain(|it| Some(PublicKey::Ed25519(it.0)) != note.content.public);
+    record_operators(config, operators).await?;
+    let event = Event::KeyRevoked(id);
+    let data = serde_json::json!({"events": [event], "repeat": true});
+    output.print(&data, || describe(&event, &Markets(Vec::new())))?;
+    note.remove()
 }
 
 /// The keys that should sign controls once `op` has run. None is taken from the venue's account,
@@ -91,17 +123,19 @@ async fn operators_after(
 
 /// Replicas take controls only from the keys in their cluster file, so it has to follow.
 async fn record_operators(mut config: ClusterConfig, operators: Vec<OperatorKey>) -> Result<()> {
+    if operators == config.operators() {
+        return Ok(());
+    }
     if !Authority::key_path(&config).exists() {
         let keys = Vec::from_iter(operators.iter().map(|it| hex::encode(it.0)));
-        eprintln!("For `kestrel cluster`, set this in every replica's cluster file:");
-        eprintln!("operators = {keys:?}");
+        remark("For `kestrel cluster`, set this in every replica's cluster file:");
+        remark(&format!("operators = {keys:?}"));
         return Ok(());
     }
     config.operators = Some(operators);
     let advice = super::init::write_host_folders(&config.amend()?)?;
-    eprint!(
-        "The cluster file's `operators` has changed, which `kestrel cluster` goes by.\n{advice}"
-    );
+    remark("The cluster file's `operators` has changed, which `kestrel cluster` goes by.");
+    remark(advice.trim_end());
     // Replicas on this machine read that very file, and have taken it up when this returns.
     tokio::time::sleep(SETTLE_TIME + 3 * REREAD_EVERY).await;
     Ok(())

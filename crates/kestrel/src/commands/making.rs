@@ -1,8 +1,9 @@
 //! A market maker's commands.
 
-use super::trade::{ToOp, With, parse_size, send};
+use super::trade::{ToOp, With, Within, new_order_id, parse_size, send};
 use super::*;
 use crate::output::{facts, money, or_dash, table};
+use crate::sending::{Answered, Draft};
 
 #[derive(clap::Subcommand)]
 pub enum MakingCommand {
@@ -43,13 +44,13 @@ pub struct QuoteArgs {
     /// An ask. May be repeated
     #[arg(long, value_name = "SIZE@PRICE")]
     ask: Vec<String>,
-    /// The first id for new orders [default: from the time]
+    /// The first id for new orders [default: a random one]
     #[arg(long)]
     first_id: Option<ClientOrderId>,
 }
 
 impl ToOp for QuoteArgs {
-    async fn to_op(&self, client: &Client, markets: &Markets) -> Result<Op> {
+    async fn to_op(&self, _: &Client, markets: &Markets) -> Result<Op> {
         let market = markets.find(&self.market)?;
         let level = |text: &String| {
             let (size, price) = text.split_once('@').context("write a level as SIZE@PRICE")?;
@@ -66,8 +67,20 @@ impl ToOp for QuoteArgs {
             bids.iter().rev().chain(&asks).is_sorted_by(|a, b| a.price < b.price),
             "each price may come once, and every bid must be below every ask"
         );
-        let first_id = self.first_id.unwrap_or(ClientOrderId(client.venue_time().0 * 1_000));
+        let first_id = self.first_id.unwrap_or_else(new_order_id);
         Ok(Op::Quote(Ladder { market: market.id, first_id, bids, asks }.into()))
+    }
+
+    /// A second run would quote again what has filled since the first. An empty ladder only cancels.
+    async fn send(&self, sender: &Sender, markets: &Markets, within: Within) -> Result<Answered> {
+        let op = self.to_op(&sender.client, markets).await?;
+        let Op::Quote(ladder) = &op else { unreachable!("it was just made") };
+        if ladder.levels() == 0 {
+            return sender.again(op, within).await;
+        }
+        let first_id = self.first_id.unwrap_or_default();
+        let meaning = Op::Quote(Ladder { first_id, ..(**ladder).clone() }.into());
+        sender.once_as(&meaning, async { Ok(Draft::new(op, within)) }).await
     }
 }
 
@@ -99,6 +112,12 @@ impl ToOp for ProtectArgs {
         let protection = (!self.off).then(|| Protection { window, size, net, freeze }.into());
         Ok(Op::Protect { market: markets.find_id(self.market.as_deref())?, protection })
     }
+
+    /// A second run would end a freeze that has begun since the first.
+    async fn send(&self, sender: &Sender, markets: &Markets, within: Within) -> Result<Answered> {
+        let op = self.to_op(&sender.client, markets).await?;
+        sender.once_as(&op, async { Ok(Draft::new(op.clone(), within)) }).await
+    }
 }
 
 pub async fn run(command: MakingCommand) -> Result<()> {
@@ -113,7 +132,7 @@ pub async fn run(command: MakingCommand) -> Result<()> {
             common
                 .output
                 .print(&ack.head, || "armed; end this command to pull the quotes".into())?;
-            std::future::pending().await
+            Err(client.ended().await).context("the quotes are pulled")
         }
         MakingCommand::Maker { account, common } => {
             let client = common.connect.connect().await?;

@@ -6,7 +6,7 @@
 
 use super::*;
 use crate::output::money;
-use crate::sending::{Answered, InDoubt, Note, new_reference, reached_reference};
+use crate::sending::{Answered, InDoubt, Naming, Note, new_reference};
 use anyhow::{bail, ensure};
 use kestrel_net::{KeyFile, is_written};
 use serde::{Deserialize, Serialize};
@@ -34,13 +34,20 @@ impl Opening {
     }
 }
 
-/// Opens the account, and writes its key to `path`.
-pub async fn open_account(sender: &Sender, mut asked: Opening, path: &Path) -> Result<Answered> {
+/// Opens the account, writes its key to `path`, and reports it.
+pub async fn open_account(
+    sender: &Sender,
+    mut asked: Opening,
+    path: &Path,
+    output: Output,
+) -> Result<()> {
     ensure!(!path.is_dir(), "{} is a folder", path.display());
-    let pending_path = path.with_added_extension("pending");
+    let (pending_path, markets) = (path.with_added_extension("pending"), Markets(Vec::new()));
     let (note, is_first_try) = match Note::<Pending>::take(&pending_path)? {
         Some(note) => (check_same(note, &asked)?, false),
-        None if is_written(path) => return repeat(sender, asked, path).await,
+        None if is_written(path) => {
+            return repeat(sender, asked, path).await?.report(&markets, output);
+        }
         None => {
             ensure!(!path.is_symlink(), "{} already exists", path.display());
             if sender.has_references(asked.reference.is_some()).await? {
@@ -51,28 +58,29 @@ pub async fn open_account(sender: &Sender, mut asked: Opening, path: &Path) -> R
     };
     let Pending { secret, opening } = &note.content;
     let mut key = KeyFile::new(AccountId::VENUE, *secret);
-    let answered =
-        match sender.move_money(opening.funds(&key), opening.reference.clone(), None).await {
-            Err(error) if is_first_try && !error.is::<InDoubt>() => {
-                return note.remove().and(Err(error));
-            }
-            answered => answered?,
-        };
-    if let Some(Event::AccountOpened(account)) = answered.ack.update.events.first() {
-        key.account = *account;
-        // An earlier run may have got this far.
-        if !KeyFile::load(path)
-            .is_ok_and(|it| (it.account, it.public()) == (*account, key.public()))
-        {
-            key.save(path).with_context(|| {
-                format!("account {account} is open; make room for its key, and run this again")
-            })?;
+    let naming = Naming::Pending(opening.reference.clone());
+    let answered = match sender.move_money(opening.funds(&key), naming, None).await {
+        Err(error) if is_first_try && !error.is::<InDoubt>() => {
+            return note.remove().and(Err(error));
         }
-    } else if !is_first_try && !reached_reference(&answered.ack) {
-        return Ok(answered);
+        answered => answered?,
+    };
+    if let Some(&Event::AccountOpened(account)) = answered.ack.update.events.first() {
+        key.account = account;
+        // An earlier run may have got this far.
+        if !KeyFile::load(path).is_ok_and(|it| (it.account, it.public()) == (account, key.public()))
+            && let Err(error) = key.save(path)
+        {
+            bail!(
+                answered
+                    .doubt(format!("account {account} is open; make room for its key ({error:#})"))
+            );
+        }
+    } else if !is_first_try && answered.rejection() == Some(Reject::NotPermitted) {
+        // That comes before the reference is looked up, so the account may be open.
+        return answered.report(&markets, output);
     }
-    note.remove()?;
-    Ok(answered)
+    answered.report_then(&markets, output, || note.remove())
 }
 
 fn check_same(note: Note<Pending>, asked: &Opening) -> Result<Note<Pending>> {
@@ -98,7 +106,7 @@ async fn repeat(sender: &Sender, asked: Opening, path: &Path) -> Result<Answered
         && let Some(first) = sender.client.movement(sender.key.account, reference.clone()).await?
         && first.movement.funds == funds
     {
-        return sender.move_money(funds, Some(reference), None).await;
+        return sender.move_money(funds, Naming::Pending(Some(reference)), None).await;
     }
     bail!("{} already exists, with a key of account {}", path.display(), key.account)
 }

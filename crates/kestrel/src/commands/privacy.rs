@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::output::{facts, table};
+use crate::sending::Draft;
 use kestrel_net::KeyFile;
 use serde_json::json;
 
@@ -40,27 +41,32 @@ pub async fn token(command: TokenCommand, Plain { output, connect }: Plain) -> R
         TokenCommand::New => new_token(&sender, &connect, output).await,
         TokenCommand::List => print_numbers(output, "token", &token_ids(&sender).await?),
         TokenCommand::Revoke { id } => {
-            // A slip of the finger must not revoke the key that trades.
-            anyhow::ensure!(token_ids(&sender).await?.contains(&id), "no live token has id {id}");
-            sender.again(Op::RevokeKey(id), None).await?.report(&Markets(Vec::new()), output)
+            let draft = async {
+                // A slip of the finger must not revoke the key that trades.
+                let is_token = token_ids(&sender).await?.contains(&id);
+                anyhow::ensure!(is_token, "no live token has id {id}");
+                Ok(Draft::new(Op::RevokeKey(id), None))
+            };
+            sender.once_as(&Op::RevokeKey(id), draft).await?.report(&Markets(Vec::new()), output)
         }
     }
 }
 
 async fn new_token(sender: &Sender, connect: &ConnectArgs, output: Output) -> Result<()> {
-    let secret = KeyFile::generate(sender.key.account);
+    let (secret, config) = (KeyFile::generate(sender.key.account), connect.config()?);
     let add = Op::AddKey(KeyGrant { key: secret.public(), role: Role::Reader }.into());
-    // A token that was left in doubt does no harm, since nobody ever learns it.
-    let answered = sender.again(add, None).await?;
+    let draft = Draft { secret: Some(secret.token()), ..Draft::new(add, None) };
+    let answered = sender.once_as(&"token new", async { Ok(draft) }).await?;
     let Some(&Event::KeyAdded(id)) = answered.ack.update.events.first() else {
         return answered.report(&Markets(Vec::new()), output);
     };
-    let (token, config) = (secret.token(), connect.config()?);
+    let token = answered.sent.secret.clone().context("the token's note lacks its secret")?;
     let address = kestrel_hyperliquid::account_address(&config.id, secret.account).to_string();
     // Without the last slash, resolving `info` against it would drop the token.
     let urls = config.gateways.iter().map(|it| format!("{}/t/{token}/", it.http_url()));
     let urls = Vec::from_iter(urls);
-    output.print(&json!({"id": id, "token": token, "address": address, "urls": urls}), || {
+    let data = json!({"id": id, "token": token, "address": address, "urls": urls});
+    let text = || {
         let urls = urls.iter().map(|url| facts([("base URL", url.clone())]));
         let head = facts([
             ("id", id.to_string()),
@@ -68,7 +74,8 @@ async fn new_token(sender: &Sender, connect: &ConnectArgs, output: Output) -> Re
             ("vaultAddress", address.clone()),
         ]);
         Vec::from_iter([head].into_iter().chain(urls)).join("\n")
-    })
+    };
+    answered.settle_after(|| output.print(&data, text))
 }
 
 async fn token_ids(sender: &Sender) -> Result<Vec<KeyId>> {

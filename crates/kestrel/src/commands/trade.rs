@@ -2,8 +2,7 @@
 
 use super::reference::{self, ReferenceArg};
 use super::*;
-use crate::sending::Answered;
-use std::time::{SystemTime, UNIX_EPOCH};
+use crate::sending::{Answered, Draft, Naming};
 
 #[derive(clap::Subcommand)]
 pub enum TradeCommand {
@@ -45,13 +44,16 @@ pub struct With<A: clap::Args> {
     common: Plain,
 }
 
+/// For how long a request may run.
+pub(super) type Within = Option<Millis>;
+
 /// Arguments that stand for one operation.
 pub(super) trait ToOp: clap::Args {
     async fn to_op(&self, client: &Client, markets: &Markets) -> Result<Op>;
 
     /// Most only set or remove something, and so do no harm twice.
-    async fn send(&self, op: Op, sender: &Sender, expires: Option<Millis>) -> Result<Answered> {
-        sender.again(op, expires).await
+    async fn send(&self, sender: &Sender, markets: &Markets, within: Within) -> Result<Answered> {
+        sender.again(self.to_op(&sender.client, markets).await?, within).await
     }
 }
 
@@ -87,7 +89,7 @@ pub struct OrderArgs {
     /// How far past the mark, or the trigger, a market order may trade, in percent
     #[arg(long, value_name = "PERCENT", default_value = "1", conflicts_with = "price")]
     slippage: String,
-    /// Your id for the order [default: from the time]
+    /// Your id for the order [default: a random one]
     #[arg(long)]
     id: Option<ClientOrderId>,
 }
@@ -117,9 +119,7 @@ impl ToOp for OrderArgs {
             _ => TimeInForce::GoodTillCancel,
         };
         let order = Order {
-            client_id: self
-                .id
-                .unwrap_or(ClientOrderId(now().0 * 1_000 + rand::random_range(0..1_000))),
+            client_id: self.id.unwrap_or_else(new_order_id),
             market: market.id,
             side: self.side,
             price,
@@ -131,14 +131,15 @@ impl ToOp for OrderArgs {
         Ok(Op::Place { order, extras })
     }
 
-    async fn send(&self, op: Op, sender: &Sender, expires: Option<Millis>) -> Result<Answered> {
+    async fn send(&self, sender: &Sender, markets: &Markets, within: Within) -> Result<Answered> {
+        let op = self.to_op(&sender.client, markets).await?;
         // A retry makes up another id, and finds another mark to bound a market order.
         let mut meaning = op.clone();
         if let Op::Place { order, .. } = &mut meaning {
             order.client_id = self.id.unwrap_or_default();
             order.price = if self.price.is_some() { order.price } else { Ticks(0) };
         }
-        sender.once(&meaning, op, expires).await
+        sender.once_as(&meaning, async { Ok(Draft::new(op, within)) }).await
     }
 }
 
@@ -172,6 +173,16 @@ impl ToOp for ReplaceArgs {
         let market = markets.0.get(usize::from(live.order.market.0)).context("unknown market")?;
         let (price, lots) = (parse_price(market, &self.price)?, parse_size(market, &self.size)?);
         Ok(Op::Replace { order, price, lots })
+    }
+
+    /// It sets the open size, so a second run would buy again what the first has bought. That may
+    /// have been all of the order, whose market is then unknown.
+    async fn send(&self, sender: &Sender, markets: &Markets, within: Within) -> Result<Answered> {
+        let number =
+            |text: &str| Scale::places(24).parse::<i128>(text).map_err(|_| text.to_owned());
+        let meaning = ("replace", self.id, number(&self.size), number(&self.price));
+        let draft = async { Ok(Draft::new(self.to_op(&sender.client, markets).await?, within)) };
+        sender.once_as(&meaning, draft).await
     }
 }
 
@@ -252,8 +263,9 @@ impl ToOp for IsolateArgs {
         })
     }
 
-    async fn send(&self, op: Op, sender: &Sender, expires: Option<Millis>) -> Result<Answered> {
-        sender.once(&op, op.clone(), expires).await
+    async fn send(&self, sender: &Sender, markets: &Markets, within: Within) -> Result<Answered> {
+        let op = self.to_op(&sender.client, markets).await?;
+        sender.once_as(&op, async { Ok(Draft::new(op.clone(), within)) }).await
     }
 }
 
@@ -271,9 +283,9 @@ impl ToOp for WithdrawArgs {
         Ok(Op::Withdraw(self.amount.into()))
     }
 
-    async fn send(&self, _: Op, sender: &Sender, expires: Option<Millis>) -> Result<Answered> {
-        let reference = self.reference.reference.clone();
-        sender.move_money(Funds::Withdraw(self.amount), reference, expires).await
+    async fn send(&self, sender: &Sender, _: &Markets, within: Within) -> Result<Answered> {
+        let naming = Naming::Given(self.reference.reference.clone());
+        sender.move_money(Funds::Withdraw(self.amount), naming, within).await
     }
 }
 
@@ -297,15 +309,26 @@ pub async fn run(command: TradeCommand) -> Result<()> {
 pub(super) async fn send(With { args, expires_in, common }: With<impl ToOp>) -> Result<()> {
     let sender = Sender::trader(&common.connect).await?;
     let markets = Markets::load(&sender.client).await?;
-    let op = args.to_op(&sender.client, &markets).await?;
-    let expires = expires_in.map(|ms| sender.client.venue_time() + Millis(ms.into()));
-    args.send(op, &sender, expires).await?.report(&markets, common.output)
+    let within = expires_in.map(|ms| Millis(ms.into()));
+    args.send(&sender, &markets, within).await?.report(&markets, common.output)
 }
 
 pub(super) fn parse_size(market: &MarketInfo, text: &str) -> Result<Lots> {
     Ok(Lots(market.spec.sizes().parse(text).context("bad size")?))
 }
 
-fn now() -> Millis {
-    Millis(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
+/// Commands that run side by side must not draw the same. It leaves room for a ladder below 2^53,
+/// so that JavaScript reads it exactly.
+pub(super) fn new_order_id() -> ClientOrderId {
+    ClientOrderId(rand::random_range(1 << 50..1 << 52))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    #[test]
+    fn made_up_ids_do_not_clash() {
+        assert_eq!(BTreeSet::from_iter((0..1_000).map(|_| super::new_order_id())).len(), 1_000);
+    }
 }

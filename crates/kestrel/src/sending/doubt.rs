@@ -1,36 +1,55 @@
 //! What a command says when it cannot tell whether it ran.
 
+use super::line::command_line;
 use crate::interrupt::unless_interrupted;
 use anyhow::Result;
 use kestrel_client::ClientError;
 use kestrel_types::{Reference, client_wire::CONTROL_UNANSWERED};
+use std::{io::Write, path::PathBuf};
 
 /// How to find out, without doing the thing twice.
 #[derive(Clone, Debug)]
-pub enum Advice {
+pub enum Way {
     /// The command only sets or removes something.
     Harmless,
     /// The command changes the cluster, whose status shows the outcome.
     Status,
-    /// A note lets the same line find the first answer.
-    Noted,
+    /// The note with this id leads to the first answer.
+    Noted(String),
     /// The venue knows the movement by its reference.
     Referenced(Reference),
-    /// Nothing could be noted, or the first answer is no longer known.
+    /// So it does, but finishing needs a file here.
+    ReferencedHere(Reference),
+    /// Nothing could be noted.
     Look,
+}
+
+/// A way, and the key to take it with.
+#[derive(Clone, Debug)]
+pub struct Advice {
+    pub way: Way,
+    pub key_file: Option<PathBuf>,
+}
+
+impl Advice {
+    pub fn doubt(&self, cause: impl ToString) -> InDoubt {
+        InDoubt { cause: cause.to_string(), advice: self.clone(), has_run: false }
+    }
 }
 
 /// The error of a command that may have run, or may yet.
 #[derive(Debug)]
 pub struct InDoubt {
-    pub cause: String,
-    pub advice: Advice,
+    pub(super) cause: String,
+    pub(super) advice: Advice,
+    /// Set if only the command's own last steps are missing.
+    pub(super) has_run: bool,
 }
 
 impl InDoubt {
     /// For a command that does no harm if it is run twice.
     pub fn harmless(cause: impl ToString) -> Self {
-        Self { cause: cause.to_string(), advice: Advice::Harmless }
+        Advice { way: Way::Harmless, key_file: None }.doubt(cause)
     }
 }
 
@@ -38,36 +57,32 @@ impl std::error::Error for InDoubt {}
 
 impl std::fmt::Display for InDoubt {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        writeln!(f, "in doubt: {}. The command may have run, or may yet.", self.cause)?;
-        let (how, reference) = match &self.advice {
-            Advice::Harmless => {
-                ("Running it twice does no harm, so to settle it run it again", None)
-            }
-            Advice::Status => ("If `kestrel status` does not show its effect, run it again", None),
-            Advice::Noted => ("To settle it, run it again here. It takes effect only once", None),
-            Advice::Referenced(it) => {
-                ("To settle it, run this from anywhere. The money moves only once", Some(it))
-            }
-            Advice::Look => {
+        let fate = if self.has_run { "has run" } else { "may have run, or may yet" };
+        writeln!(f, "in doubt: {}. The command {fate}.", self.cause)?;
+        let here = "To settle it, run this here. It takes effect only once";
+        let (how, extra) = match &self.advice.way {
+            Way::Harmless => ("Running it twice does no harm, so to settle it run it again", None),
+            Way::Status => ("If `kestrel status` does not show its effect, run it again", None),
+            Way::Noted(id) => (here, Some(("--settle", id.clone()))),
+            Way::ReferencedHere(it) => (here, Some(("--reference", it.to_string()))),
+            Way::Referenced(it) => (
+                "To settle it, run this from anywhere. The money moves only once",
+                Some(("--reference", it.to_string())),
+            ),
+            Way::Look => {
                 return write!(
                     f,
                     "Run again, it could take effect twice: see `kestrel events` first"
                 );
             }
         };
-        write!(f, "{how}:\n\n  {}", command_line(reference))
+        write!(f, "{how}:\n\n  {}", command_line(self.advice.key_file.as_deref(), extra))
     }
 }
 
-/// This process's command line, for a shell, with a reference if it lacks one.
-fn command_line(reference: Option<&Reference>) -> String {
-    let mut words = Vec::from_iter(std::env::args_os().map(|it| it.to_string_lossy().into_owned()));
-    let has_one = words.iter().any(|it| it == "--reference" || it.starts_with("--reference="));
-    if let Some(reference) = reference.filter(|_| !has_one) {
-        let at = words.iter().position(|it| it == "--").unwrap_or(words.len());
-        words.splice(at..at, ["--reference".into(), reference.to_string()]);
-    }
-    shlex::try_join(words.iter().map(String::as_str)).expect("no argument holds a zero byte")
+/// Writes a line to standard error. If that fails, the command must still go on to its end.
+pub fn remark(text: &str) {
+    _ = writeln!(std::io::stderr(), "{text}");
 }
 
 /// Waits for an answer. The outer error is an [`InDoubt`], and the inner one is the venue's last word.
@@ -85,15 +100,10 @@ pub async fn answer<T>(
         Some(Err(ClientError::Control(why))) if why == CONTROL_UNANSWERED => why,
         Some(outcome) => return Ok(outcome),
     };
-    Err(InDoubt { cause, advice: advice.clone() }.into())
-}
-
-/// Waits for the answer to something that does no harm if it is done twice.
-pub async fn harmless<T>(work: impl Future<Output = Result<T, ClientError>>) -> Result<T> {
-    Ok(answer(&Advice::Harmless, work).await??)
+    Err(advice.doubt(cause).into())
 }
 
 /// Waits for the answer to a control.
 pub async fn control<T>(work: impl Future<Output = Result<T, ClientError>>) -> Result<T> {
-    Ok(answer(&Advice::Status, work).await??)
+    Ok(answer(&Advice { way: Way::Status, key_file: None }, work).await??)
 }

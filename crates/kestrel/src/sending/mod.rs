@@ -1,53 +1,79 @@
 //! How commands send requests, so that one left in doubt can simply be run again.
 //!
-//! Before a command sends anything that must not happen twice, it notes the request and its
-//! identity in a file, and it removes the file once it has shown the answer. A run that finds such
-//! a file from an equal command resends that request instead of making a new one. Money also moves
-//! under a reference, which settles it from any machine.
+//! Before a command sends anything, it notes the request and its identity in a file, and it removes
+//! the file once it has shown the answer. A run that finds such a file from an equal command first
+//! closes that request, and so learns whether it ran. Money also moves under a reference, which
+//! settles it from any machine.
 
+mod answered;
 mod doubt;
+mod earlier;
+mod line;
+mod money;
 mod note;
 mod unsettled;
 
-pub use doubt::{InDoubt, control};
+pub use answered::Answered;
+pub use doubt::{InDoubt, control, remark};
+pub use money::{Naming, new_reference};
 pub use note::Note;
+pub use unsettled::Sent;
 
-use crate::markets::Markets;
-use crate::output::{Output, describe};
 use anyhow::{Context, Result, bail, ensure};
-use doubt::{Advice, answer, harmless};
-use kestrel_client::{Ack, Client, ClientError, ConnectArgs, Doubt};
-use kestrel_net::ClusterConfig;
+use doubt::{Advice, answer};
+use earlier::Fate;
+use kestrel_client::{Client, ClientError, ConnectArgs, Refusal};
+use kestrel_net::{ClusterConfig, KeyFile};
 use kestrel_types::*;
 use serde::Serialize;
 use std::path::PathBuf;
-use unsettled::{Sent, Unsettled};
+use unsettled::Unsettled;
 
 /// A client that sends one request.
 pub struct Sender {
     pub client: Client,
     pub key: KeyInfo,
+    public: PublicKey,
     key_file: PathBuf,
     cluster: [u8; 16],
+    /// The doubt that this run is to settle, if it may do nothing else.
+    settles: Option<String>,
 }
 
-/// An acknowledged request, which stays unsettled until its answer has been shown.
-pub struct Answered {
-    pub ack: Ack,
-    /// Whether it had run before this process started.
-    is_old: bool,
-    note: Option<Note<Sent>>,
+/// How a second run is kept from doing harm.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Guard {
+    /// It does none.
+    Needless,
+    /// By a note, if one can be written: a full disk must not keep anyone from closing a position.
+    Note,
+    /// By a note, or nothing is sent.
+    NoteOnly,
+    /// By the reference in its line.
+    Reference,
+    /// By a note of its own, which only this place has.
+    Pending,
 }
 
-/// A reference that nobody has used.
-pub fn new_reference() -> Reference {
-    format!("cli-{:024x}", rand::random::<u128>() >> 32).parse().expect("it is short and plain")
+/// A request to send.
+pub struct Draft {
+    pub op: Op,
+    /// For how long it may run.
+    pub within: Option<Millis>,
+    /// A secret that showing the answer needs.
+    pub secret: Option<String>,
+}
+
+impl Draft {
+    pub fn new(op: Op, within: Option<Millis>) -> Self {
+        Self { op, within, secret: None }
+    }
 }
 
 impl Sender {
     /// Connects with `--key`, or as account 1.
     pub async fn trader(connect: &ConnectArgs) -> Result<Self> {
-        Self::connect(connect, |config| config.account_key(AccountId(1))).await
+        Self::connect(connect, first_account).await
     }
 
     /// Connects with `--key`, or with the key file that `default` names.
@@ -55,209 +81,164 @@ impl Sender {
         connect: &ConnectArgs,
         default: fn(&ClusterConfig) -> PathBuf,
     ) -> Result<Self> {
-        let (config, client) = (connect.config()?, connect.connect_or(default).await?);
-        let key = client.key().context("the gateway did not take the key")?;
+        let config = connect.config()?;
         let key_file = connect.key.clone().unwrap_or_else(|| default(&config));
-        Ok(Self { client, key, key_file, cluster: config.id })
+        let secret = KeyFile::load(&key_file)?;
+        let client = Client::connect_with(&config, Some(&secret), connect.options()).await?;
+        let key = client.key().context("the gateway did not take the key")?;
+        let (public, settles) = (secret.public(), connect.settle.clone());
+        Ok(Self { client, key, public, key_file, cluster: config.id, settles })
     }
 
-    /// Sends what does no harm twice. It is never taken for a retry: a cancel or a halt that is
-    /// given again has to act on what is there now.
-    pub async fn again(&self, op: Op, expires: Option<Millis>) -> Result<Answered> {
-        let ack = harmless(async {
-            match expires {
-                Some(_) => self.client.submit(vec![op], expires).wait().await,
-                None => self.client.request(vec![op]).await,
-            }
-        });
-        Ok(self.answered(ack.await?, None))
-    }
-
-    /// Sends what must happen once. `meaning` is the operation without the parts that differ from
-    /// run to run, such as an order's made-up id.
-    pub async fn once(&self, meaning: &Op, op: Op, expires: Option<Millis>) -> Result<Answered> {
-        let unsettled = self.unsettled(meaning);
-        if let Some(note) = unsettled.take(|_| true)? {
-            eprintln!("An earlier run of this command was left in doubt. Settling that one.");
-            if let Some(answered) = self.settle(note, expires).await? {
-                return Ok(answered);
-            }
-        }
-        let sent = Sent { key: self.key.id, session: self.client.first_session(), op, expires };
-        let note = unsettled.add(&sent);
-        let advice = advice(&sent.op, note.is_some());
-        let send = async { self.client.submit(vec![sent.op], expires).wait().await };
-        match answer(&advice, send).await? {
-            Ok(ack) => Ok(self.answered(ack, note)),
-            Err(error @ ClientError::Refused(_)) => remove(note).and(Err(error.into())),
-            Err(error) => Err(InDoubt { cause: error.to_string(), advice }.into()),
-        }
-    }
-
-    /// Moves money: under the given reference, or else under a new one if the rules have them.
-    pub async fn move_money(
-        &self,
-        funds: Funds,
-        reference: Option<Reference>,
-        expires: Option<Millis>,
-    ) -> Result<Answered> {
-        let plain = funds.unreferenced();
-        let has_references = self.has_references(reference.is_some()).await?;
-        let under = |reference| Op::Move(Movement { reference, funds }.into());
-        let Some(reference) = reference else {
-            let op = if has_references { under(new_reference()) } else { plain.clone() };
-            return self.once(&plain, op, expires).await;
+    /// Sends what does no harm twice: a cancel or a halt that is given again has to act on what is
+    /// there now. An earlier run's request is closed first, or it could undo what comes next.
+    pub async fn again(&self, op: Op, within: Option<Millis>) -> Result<Answered> {
+        let unsettled = self.unsettled(&timeless(&op));
+        let note = unsettled.take(|note| note.content.key == self.key.id).unwrap_or_default();
+        let first = match &note {
+            Some(note) => match self.close(note, Guard::Needless).await? {
+                Fate::Ran(ack) if !note.content.is_stale() => Some(ack),
+                _ => None,
+            },
+            None => None,
         };
-        // This may be the line that an earlier run advised, and then settles that run's note.
-        let op = under(reference);
-        let note = self.unsettled(&plain).take(|sent| sent.op == op)?;
-        self.repeat(op, expires, note).await
+        let sent = self.sent(Draft::new(op, within));
+        let answered = self.send(sent, within, &unsettled, note, Guard::Needless).await?;
+        Ok(match (first, answered.ack.update.events.first()) {
+            // The first run removed what this one did not find.
+            (
+                Some(ack),
+                Some(Event::Gone(_) | Event::Rejected { reason: Reject::UnknownCall, .. }),
+            ) => Answered { ack, is_old: true, ..answered },
+            _ => answered,
+        })
     }
 
-    /// Whether the rules in force have references. If one is `needed`, it is an error that they do not.
-    pub async fn has_references(&self, needed: bool) -> Result<bool> {
-        let rules = self.client.rules().await?;
-        ensure!(
-            rules.has_references() || !needed,
-            "the venue runs rules {rules}, which have no references: activate newer ones, or leave \
-             out --reference"
-        );
-        Ok(rules.has_references())
+    /// Sends what must happen once, and is the same in every run.
+    pub async fn once(&self, op: Op) -> Result<Answered> {
+        self.once_as(&op, async { Ok(Draft::new(op.clone(), None)) }).await
     }
 
-    /// Gets the answer to an earlier run's request. None if that never ran and never will.
-    async fn settle(&self, note: Note<Sent>, expires: Option<Millis>) -> Result<Option<Answered>> {
-        let sent = note.content.clone();
-        let has_reference = matches!(sent.op, Op::Move(_));
-        if sent.key != self.key.id {
-            ensure!(
-                has_reference,
-                "only key {} can settle it. To give up on it instead, remove {}",
-                sent.key,
-                note.path().display()
-            );
-            return self.repeat(sent.op, expires, Some(note)).await.map(Some);
-        }
-        // Even a movement keeps its identity, so that a first try that is still under way cannot
-        // succeed after this one has been rejected.
-        let ops = std::slice::from_ref(&sent.op);
-        let resend = async { self.client.resend(sent.session, ops, sent.expires).wait().await };
-        match answer(&advice(&sent.op, true), resend).await? {
-            Ok(ack) => Ok(Some(self.answered(ack, Some(note)))),
-            Err(_) if has_reference => self.repeat(sent.op, expires, Some(note)).await.map(Some),
-            Err(ClientError::Refused(_)) => note.remove().map(|()| None),
-            Err(ClientError::InDoubt(why @ Doubt::TooOld)) => {
-                note.remove()?;
-                Err(InDoubt { cause: why.to_string(), advice: Advice::Look }.into())
-            }
-            Err(error) => Err(error.into()),
-        }
-    }
-
-    /// Sends a movement as a new request, and leaves it to its reference to run once.
-    async fn repeat(
+    /// Sends what must happen once. `meaning` leaves out the parts that differ from run to run,
+    /// such as an order's made-up id. `draft` is awaited only if no earlier run has had the effect.
+    pub async fn once_as(
         &self,
-        op: Op,
-        expires: Option<Millis>,
-        note: Option<Note<Sent>>,
+        meaning: &impl Serialize,
+        draft: impl Future<Output = Result<Draft>>,
     ) -> Result<Answered> {
-        let advice = advice(&op, true);
-        let send = async { self.client.submit(vec![op], expires).wait().await };
-        let ack = answer(&advice, send).await??;
-        let note = note.filter(|_| reached_reference(&ack));
-        Ok(self.answered(ack, note))
+        let unsettled = self.unsettled(meaning);
+        let note = self.left_behind(&unsettled)?;
+        self.once_after(note, &unsettled, draft, Guard::Note).await
     }
 
-    fn unsettled(&self, meaning: &Op) -> Unsettled {
-        Unsettled::of(&(self.cluster, self.key.account, meaning), &self.key_file)
+    async fn once_after(
+        &self,
+        mut note: Option<Note<Sent>>,
+        unsettled: &Unsettled,
+        draft: impl Future<Output = Result<Draft>>,
+        guard: Guard,
+    ) -> Result<Answered> {
+        if let Some(left) = note.take() {
+            let (key, path) = (left.content.key, left.path().display());
+            ensure!(
+                key == self.key.id,
+                "only key {key} can settle it. To give up on it instead, remove {path}"
+            );
+            match self.close(&left, guard).await? {
+                Fate::Ran(ack) => return self.first_answer(ack, left, guard).await,
+                Fate::Nothing => note = Some(left),
+                Fate::Unknown(why) => bail!(
+                    "in doubt: {why}, so it may have run. Nothing new was done. See `kestrel \
+                     events` or the records; to run it anew, remove {path}"
+                ),
+            }
+        }
+        match draft.await {
+            Ok(draft) => {
+                let within = draft.within;
+                self.send(self.sent(draft), within, unsettled, note, guard).await
+            }
+            Err(error) if error.is::<ClientError>() => Err(error),
+            Err(error) => remove(note).and(Err(error)),
+        }
     }
 
-    fn answered(&self, ack: Ack, note: Option<Note<Sent>>) -> Answered {
-        Answered { is_old: ack.update.head.seq <= self.key.last_update, ack, note }
+    /// Sends a new request. `note` is that of a closed one, and becomes this one's.
+    async fn send(
+        &self,
+        mut sent: Sent,
+        within: Option<Millis>,
+        unsettled: &Unsettled,
+        mut note: Option<Note<Sent>>,
+        guard: Guard,
+    ) -> Result<Answered> {
+        let mut client = self.client.clone();
+        loop {
+            sent.session = client.first_session();
+            sent.expires = within.map(|within| client.venue_time() + within);
+            note = unsettled.write(&sent, note);
+            ensure!(
+                note.is_some() || guard != Guard::NoteOnly,
+                "nothing was sent: no note of it can be written beside the key or under \
+                 XDG_STATE_HOME, so a second run could move the money twice. Give a --reference, \
+                 or a folder"
+            );
+            let advice = self.advice(&sent.op, note.as_ref(), guard);
+            let send = async { client.submit(vec![sent.op.clone()], sent.expires).wait().await };
+            let error = match answer(&advice, send).await? {
+                Ok(ack) => return Ok(Answered::new(ack, sent, note, advice)),
+                // Other clients of the key have pushed the session out.
+                Err(ClientError::Refused(Refusal::Superseded)) => match client.sibling().await {
+                    Ok(sibling) => {
+                        client = sibling;
+                        continue;
+                    }
+                    Err(error) => error,
+                },
+                Err(error @ ClientError::Refused(_)) => error,
+                Err(error) => bail!(advice.doubt(error)),
+            };
+            ensure!(!sent.may_be_under_way, advice.doubt(format!("this try was {error}")));
+            return remove(note).and(Err(error.into()));
+        }
+    }
+
+    fn sent(&self, Draft { op, secret, .. }: Draft) -> Sent {
+        Sent::new((self.key.id, self.public), op, secret)
+    }
+
+    fn advice(&self, op: &Op, note: Option<&Note<Sent>>, guard: Guard) -> Advice {
+        use doubt::Way::*;
+        let way = match (op, note) {
+            _ if guard == Guard::Needless => Harmless,
+            (Op::Move(it), _) if guard == Guard::Pending => ReferencedHere(it.reference.clone()),
+            (Op::Move(it), _) => Referenced(it.reference.clone()),
+            (_, Some(note)) => Noted(unsettled::id_of(note)),
+            (_, None) => Look,
+        };
+        Advice { way, key_file: Some(self.key_file.clone()) }
+    }
+
+    fn unsettled(&self, meaning: &impl Serialize) -> Unsettled {
+        Unsettled::of(self.cluster, self.key.account, meaning, &self.key_file)
     }
 }
 
-fn advice(op: &Op, is_noted: bool) -> Advice {
-    match op {
-        Op::Move(movement) => Advice::Referenced(movement.reference.clone()),
-        _ if is_noted => Advice::Noted,
-        _ => Advice::Look,
-    }
+fn first_account(config: &ClusterConfig) -> PathBuf {
+    config.account_key(AccountId(1))
 }
 
-/// False for the rejections that come before a reference is looked up, and so say nothing of it.
-pub fn reached_reference(ack: &Ack) -> bool {
-    !matches!(
-        ack.update.events.first(),
-        Some(Event::Rejected { reason: Reject::Expired | Reject::NotPermitted, .. })
-    )
+/// The operation without what its command takes from the clock or makes up.
+fn timeless(op: &Op) -> Op {
+    let mut op = op.clone();
+    match &mut op {
+        Op::SetDeadMan { at: Some(at) } | Op::ExpireCall { at, .. } => *at = Millis::ZERO,
+        Op::Quote(ladder) => ladder.first_id = ClientOrderId::default(),
+        _ => {}
+    }
+    op
 }
 
 fn remove(note: Option<Note<Sent>>) -> Result<()> {
     note.map_or(Ok(()), Note::remove)
-}
-
-impl Answered {
-    /// Prints the acknowledgement, and fails if its operation had no effect.
-    pub fn report(self, markets: &Markets, output: Output) -> Result<()> {
-        #[derive(Serialize)]
-        struct Json<'a> {
-            block: BlockHead,
-            events: &'a [Event],
-            repeat: bool,
-        }
-        let (block, events) = (self.ack.head, self.ack.update.events.clone());
-        let repeat = self.is_old || matches!(events.last(), Some(Event::Moved(it)) if it.repeat);
-        self.settle_after(|| {
-            output.print(&Json { block, events: &events, repeat }, || {
-                let lines = events.iter().map(|event| describe(event, markets) + "\n");
-                format!("{}durable in block {}", lines.collect::<String>(), block.id.number)
-            })
-        })?;
-        // A ladder has a result for each of its changes.
-        let failure =
-            events.iter().find(|it| matches!(it, Event::Rejected { .. } | Event::Gone(_)));
-        failure.map_or(Ok(()), |event| bail!(describe(event, markets)))
-    }
-
-    /// Shows the answer, and only then forgets the request. A command that is killed in between is
-    /// taken for one in doubt, which is the safe mistake.
-    pub fn settle_after(self, show: impl FnOnce() -> Result<()>) -> Result<()> {
-        let shown = show();
-        if self.is_old {
-            eprintln!(
-                "This is a repeat: that was the earlier run's answer, and nothing new was done. \
-                 To do it a second time, run the command once more."
-            );
-        }
-        remove(self.note).and(shown)
-    }
-
-    /// Waits as long as it takes for the receipt of the call that was queued.
-    pub async fn receipt(
-        &self,
-        client: &Client,
-        call: CallId,
-    ) -> Result<Result<Receipt, ClientError>> {
-        let UpdateHead { account, seq, .. } = self.ack.update.head;
-        let advice = if self.note.is_some() { Advice::Noted } else { Advice::Look };
-        let wait = async {
-            let mut updates = loop {
-                match client.subscribe(Stream::Account(account), Some(seq.0)).await {
-                    Err(ClientError::Unreachable(_)) => {}
-                    updates => break updates?,
-                }
-            };
-            loop {
-                let StreamItem::Update(update) = updates.next().await?.1 else { continue };
-                for event in update.events {
-                    match event {
-                        Event::Receipt(receipt) if receipt.call == call => return Ok(*receipt),
-                        _ => {}
-                    }
-                }
-            }
-        };
-        answer(&advice, wait).await
-    }
 }

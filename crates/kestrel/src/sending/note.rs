@@ -28,13 +28,24 @@ pub struct Note<T> {
 impl<T: Serialize + DeserializeOwned> Note<T> {
     /// Writes a note that only its owner can read. It appears whole, durable and already locked.
     pub fn write(path: &Path, content: T) -> Result<Self> {
+        Self::put(path, content, false)
+    }
+
+    /// Gives it other contents in one step.
+    pub fn rewrite(&mut self, content: T) -> Result<()> {
+        *self = Self::put(&self.path, content, true)?;
+        Ok(())
+    }
+
+    fn put(path: &Path, content: T, replaces: bool) -> Result<Self> {
         let write = || -> Result<File> {
             let mut draft = tempfile::NamedTempFile::new_in(folder_of(path))?;
             draft.as_file().lock()?;
             let stored = Stored { version: NOTE_VERSION, content: &content };
             draft.write_all(&serde_json::to_vec(&stored)?)?;
             draft.as_file().sync_all()?;
-            let file = draft.persist_noclobber(path).map_err(io::Error::from)?;
+            let file = if replaces { draft.persist(path) } else { draft.persist_noclobber(path) };
+            let file = file.map_err(io::Error::from)?;
             File::open(folder_of(path))?.sync_all()?;
             Ok(file)
         };

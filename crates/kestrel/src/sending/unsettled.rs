@@ -5,17 +5,49 @@
 
 use super::note::{Note, folder_of};
 use anyhow::Result;
+use kestrel_client::wall_clock;
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 
-/// All that it takes to send a request again.
+/// An equal command this long after a doubt may well be a new one, and not its retry.
+pub const STALE_MINUTES: u64 = 10;
+
+/// All that it takes to settle a request. Earlier releases wrote only the first four fields.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Sent {
     pub key: KeyId,
     pub session: SessionId,
     pub op: Op,
     pub expires: Option<Millis>,
+    pub public: Option<PublicKey>,
+    /// By this machine's clock.
+    pub made: Option<Millis>,
+    /// What showing the answer needs.
+    pub secret: Option<String>,
+    /// Set for a movement that has had a try which nobody here can close.
+    #[serde(default)]
+    pub may_be_under_way: bool,
+}
+
+impl Sent {
+    /// A request that has no session yet.
+    pub(super) fn new((key, public): (KeyId, PublicKey), op: Op, secret: Option<String>) -> Self {
+        let (public, made) = (Some(public), Some(wall_clock()));
+        let (session, expires) = (SessionId(0), None);
+        Self { key, session, op, expires, public, made, secret, may_be_under_way: false }
+    }
+
+    pub(super) fn is_stale(&self) -> bool {
+        let limit = Millis(wall_clock().0.saturating_sub(STALE_MINUTES * 60_000));
+        self.made.map_or(self.session < SessionId::at(limit, 0), |made| made < limit)
+    }
+}
+
+/// What `--settle` calls a note.
+pub fn id_of(note: &Note<Sent>) -> String {
+    let name = note.path().file_stem().unwrap_or_default().to_string_lossy();
+    name.rsplit('-').next().unwrap_or_default().into()
 }
 
 /// The notes of one command.
@@ -27,12 +59,17 @@ pub struct Unsettled {
 
 impl Unsettled {
     /// `meaning` is equal for two runs exactly if one can be taken for a retry of the other.
-    pub fn of(meaning: &impl Serialize, key_file: &Path) -> Self {
+    pub fn of(
+        cluster: [u8; 16],
+        account: AccountId,
+        meaning: &impl Serialize,
+        key_file: &Path,
+    ) -> Self {
         let state = (std::env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()))
             .map(PathBuf::from)
             .or_else(|| Some(std::env::home_dir()?.join(".local/state")));
         let folders = [Some(folder_of(key_file).into()), state.map(|it| it.join("kestrel"))];
-        let hash = xxhash_rust::xxh3::xxh3_128(&codec::encode(meaning));
+        let hash = xxhash_rust::xxh3::xxh3_128(&codec::encode(&(cluster, account, meaning)));
         Self {
             folders: folders.into_iter().flatten().collect(),
             prefix: format!("unsettled-{hash:032x}-"),
@@ -40,12 +77,12 @@ impl Unsettled {
     }
 
     /// Takes over a wanted note that an earlier run left.
-    pub fn take(&self, wanted: impl Fn(&Sent) -> bool) -> Result<Option<Note<Sent>>> {
+    pub fn take(&self, wanted: impl Fn(&Note<Sent>) -> bool) -> Result<Option<Note<Sent>>> {
         for entry in self.folders.iter().flat_map(|it| it.read_dir()).flatten() {
             let entry = entry?;
             if entry.file_name().as_encoded_bytes().starts_with(self.prefix.as_bytes())
                 && let Some(note) = Note::take(&entry.path())?
-                && wanted(&note.content)
+                && wanted(&note)
             {
                 return Ok(Some(note));
             }
@@ -53,9 +90,16 @@ impl Unsettled {
         Ok(None)
     }
 
-    /// Notes a request that is about to be sent. None if no folder can be written: a full disk
-    /// must not keep anyone from closing a position.
-    pub fn add(&self, sent: &Sent) -> Option<Note<Sent>> {
+    /// Notes a request that is about to be sent, in place of a closed one if there is one. None if no
+    /// folder can be written.
+    pub fn write(&self, sent: &Sent, closed: Option<Note<Sent>>) -> Option<Note<Sent>> {
+        if let Some(mut note) = closed {
+            if note.rewrite(sent.clone()).is_ok() {
+                return Some(note);
+            }
+            // It would tell a later run that nothing has happened.
+            note.remove().ok()?;
+        }
         self.folders.iter().find_map(|folder| {
             std::fs::create_dir_all(folder).ok()?;
             let path = folder.join(format!("{}{}.json", self.prefix, sent.session));

@@ -25,6 +25,27 @@ impl Up<'_> {
         (command.spawn().unwrap(), wire.wait())
     }
 
+    /// Makes the relayed cluster file, which a printed line names, lead to the gateway itself.
+    fn mend_link(&self) {
+        let data = self.dir.join("kestrel-data");
+        std::fs::copy(data.join("cluster.toml"), data.join("relayed.toml")).unwrap();
+    }
+
+    /// Interrupts a command, and keeps its request on the way.
+    fn hold_up(&self, line: &str) -> (String, Caught) {
+        let (child, request) = self.catch(line);
+        kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+        let (_, text) = outcome(child.wait_with_output().unwrap());
+        self.mend_link();
+        (text, request)
+    }
+
+    fn notes(&self) -> Vec<std::path::PathBuf> {
+        let files = self.dir.join("kestrel-data/keys").read_dir().unwrap();
+        let files = files.map(|it| it.unwrap().path());
+        files.filter(|it| it.to_string_lossy().contains("unsettled-")).collect()
+    }
+
     /// Runs a command into a doubt, and gives what it said.
     fn doubt(&self, line: &str, fault: Fault) -> String {
         let (child, mut request) = self.catch(line);
@@ -44,6 +65,7 @@ impl Up<'_> {
         }
         let (succeeded, text) = outcome(child.wait_with_output().unwrap());
         signal_three(Signal::CONT);
+        self.mend_link();
         assert!(!succeeded, "{line}\ngave: {text}");
         self.flush();
         text
@@ -70,11 +92,15 @@ impl Up<'_> {
 
     /// Runs a command line that a command in doubt printed.
     fn follow_advice(&self, text: &str) -> String {
-        let line = text.rsplit_once(env!("CARGO_BIN_EXE_kestrel")).expect(text).1.replace('\'', "");
+        let line = advised(text);
         let (succeeded, text) = self.run(&line);
         assert!(succeeded, "{line}\ngave: {text}");
         text
     }
+}
+
+fn advised(text: &str) -> String {
+    text.rsplit_once(env!("CARGO_BIN_EXE_kestrel")).expect(text).1.replace('\'', "")
 }
 
 #[test]
@@ -224,7 +250,7 @@ fn a_venue_on_the_first_rules_takes_money_once_and_settles_a_doubt_across_its_ac
     up.moves(1_000 + 60 - 5, || {
         up.play("admin deposit 2 1000 --reference a !> rules 1, which have no references");
         let said = up.doubt("admin deposit 2 1000 --timeout 3", Fault::Freeze);
-        assert!(said.contains("run it again here") && !said.contains("--reference"), "{said}");
+        assert!(said.contains("run this here") && !said.contains("--reference"), "{said}");
         up.follow_advice(&said);
         up.doubt("withdraw 5", Fault::AnswerLost(Signal::KILL));
         up.doubt(open, Fault::AnswerLost(Signal::KILL));
@@ -235,4 +261,154 @@ fn a_venue_on_the_first_rules_takes_money_once_and_settles_a_doubt_across_its_ac
              account --key ann.key => collateral 60"
         ));
     });
+}
+
+#[test]
+fn a_command_whose_output_fails_keeps_its_answer_and_a_rejection_fails_anyway() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let full_disk = || Stdio::from(std::fs::File::create("/dev/full").unwrap());
+    let closed_pipe = || Stdio::from(std::io::pipe().unwrap().1);
+    let outputs: [&dyn Fn() -> Stdio; 2] = [&full_disk, &closed_pipe];
+    for (round, output) in outputs.into_iter().enumerate() {
+        let unshown = |line: &str| {
+            let run = kestrel(up.dir, line).stdout(output()).output().unwrap();
+            let (succeeded, text) = outcome(run);
+            assert!(!succeeded, "{line}\ngave: {text}");
+            text
+        };
+        let open = format!("admin open-account --new-key {round}.key --deposit 7");
+        for (line, units) in [("withdraw 7", -7), (&open, 7), ("order buy 1 ETH 2000", 0)] {
+            up.moves(units, || {
+                assert!(unshown(line).contains("The command has run"));
+                up.play(&format!("{line} => a repeat"));
+            });
+        }
+        assert!(up.follow_advice(&unshown("token new")).contains("token 1-"));
+        assert!(unshown("withdraw 2_000_000").contains("not enough margin"));
+    }
+    assert_eq!(up.json("account")["open_orders"], 2);
+    assert_eq!(up.json("token list").as_array().unwrap().len(), 2);
+    assert!(up.notes().is_empty());
+}
+
+#[test]
+fn a_replace_or_a_ladder_in_doubt_does_not_offer_again_what_has_filled() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    up.play("order sell 6 SOL 150 as2 => accepted \n order buy 10 SOL 149 --id 7 => accepted");
+    let said = up.doubt("replace 7 10 150", Fault::AnswerLost(Signal::INT));
+    up.play("order sell 4 SOL 150 as2 => sold 4 SOL");
+    assert!(up.follow_advice(&said).contains("bought 6 SOL"));
+    up.play(&format!("{} !> nothing was done", advised(&said)));
+
+    let said = up.doubt("quote SOL --bid 5@150", Fault::AnswerLost(Signal::INT));
+    up.play("order sell 5 SOL 150 as2 => sold 5 SOL");
+    assert!(up.follow_advice(&said).contains("a repeat"));
+    assert_eq!(up.json("account")["open_orders"], 0);
+}
+
+#[test]
+fn the_printed_line_keeps_its_key_and_its_cluster_in_any_shell() {
+    let (dir, elsewhere) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let up = Up::start(dir.path());
+    up.moves(-7, || {
+        let line = advised(&up.doubt("withdraw 7", Fault::AnswerLost(Signal::INT)));
+        let mut pasted = kestrel(elsewhere.path(), &line);
+        pasted.env("KESTREL_KEY", dir.path().join("kestrel-data/keys/account-2.key"));
+        let (succeeded, text) = outcome(pasted.output().unwrap());
+        assert!(succeeded && text.contains("withdrew 7 from account 1"), "{text}");
+    });
+}
+
+#[test]
+fn a_first_try_that_arrives_after_its_doubt_was_settled_does_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    up.play("order buy 100 BTC 65000 --id 1 => accepted");
+    up.moves(0, || {
+        let (said, mut first) = up.hold_up("withdraw 900000");
+        // Without the note, nothing can stop the first try.
+        let note = up.notes().pop().unwrap();
+        let saved = std::fs::read(&note).unwrap();
+        std::fs::remove_file(&note).unwrap();
+        up.play(&format!("{} !> may still be under way", advised(&said)));
+        std::fs::write(&note, saved).unwrap();
+
+        let (_, text) = up.run(&advised(&said));
+        assert!(text.contains("error: rejected: not enough margin"), "{text}");
+        up.play("cancel 1 => cancelled");
+        first.pass();
+        up.flush();
+    });
+    let (said, mut first) = up.hold_up("admin halt SOL");
+    up.follow_advice(&said);
+    up.play("admin open SOL => done");
+    first.pass();
+    up.flush();
+    up.play("markets => SOL open \n order buy 1 SOL 140 --id 2 => accepted");
+    let said = up.doubt("cancel 2", Fault::AnswerLost(Signal::INT));
+    assert!(up.follow_advice(&said).contains("order 2 cancelled"));
+}
+
+#[test]
+fn an_old_doubt_swallows_no_new_command_and_is_settled_by_its_own_line() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let age_note = || {
+        let note = up.notes().pop().unwrap();
+        let mut stored: serde_json::Value =
+            serde_json::from_slice(&std::fs::read(&note).unwrap()).unwrap();
+        stored["content"]["made"] = 1.into();
+        std::fs::write(note, stored.to_string()).unwrap();
+    };
+    for (line, units) in [("admin deposit 2 7", 7), ("order buy 1 ETH 2000", 0)] {
+        up.moves(units, || {
+            let said = up.doubt(line, Fault::AnswerLost(Signal::INT));
+            age_note();
+            up.play(&format!("{line} !> nothing new was done \n {line} !> it has run"));
+            assert!(up.follow_advice(&said).contains("a repeat"));
+        });
+        up.moves(units, || {
+            up.doubt(line, Fault::RequestLost(Signal::INT));
+            age_note();
+            up.play(&format!("{line} => durable"));
+        });
+    }
+    assert_eq!(up.json("account")["open_orders"], 2);
+}
+
+#[test]
+fn money_moves_only_if_a_note_or_a_reference_guards_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let without_folders = |line: &str| {
+        let key = std::fs::File::open(dir.path().join("kestrel-data/keys/account-1.key")).unwrap();
+        let mut command = kestrel(up.dir, &format!("{line} --key /proc/self/fd/0"));
+        outcome(command.stdin(key).env("XDG_STATE_HOME", "/dev/null").output().unwrap())
+    };
+    up.moves(0, || assert!(without_folders("withdraw 7").1.contains("nothing was sent")));
+    up.moves(-7, || assert!(without_folders("withdraw 7 --reference a").0));
+    assert!(without_folders("order buy 1 ETH 2000").0);
+}
+
+#[test]
+fn an_opening_names_its_account_in_any_folder_and_keys_in_doubt_reach_the_cluster_file() {
+    let (dir, elsewhere) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let up = Up::start(dir.path());
+    let said = up.doubt("admin open-account --new-key ann.key", Fault::AnswerLost(Signal::INT));
+    assert!(said.contains("run this here"), "{said}");
+    let (succeeded, text) = outcome(kestrel(elsewhere.path(), &advised(&said)).output().unwrap());
+    assert!(!succeeded && text.contains("opened account 13"), "{text}");
+    assert!(up.follow_advice(&said).contains("account 13 opened"));
+
+    let (_, public) = up.run("key new second.key --account 0");
+    let file = || std::fs::read_to_string(dir.path().join("kestrel-data/cluster.toml")).unwrap();
+    let add = format!("key add {public} --role operator --key kestrel-data/keys/operator.key");
+    up.play(&format!("{add} => key 2 added"));
+    assert!(file().contains(&public));
+    let revoke = "key revoke 2 --key second.key";
+    up.doubt(revoke, Fault::AnswerLost(Signal::KILL));
+    up.play(&format!("{revoke} => key 2 revoked \n {revoke} !> does not have this key"));
+    assert!(!file().contains(&public));
 }

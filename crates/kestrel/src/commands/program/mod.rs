@@ -6,7 +6,7 @@ mod receipt;
 use super::{Plain, ask, parse_money};
 use crate::markets::Markets;
 use crate::output::{facts, money};
-use crate::sending::Sender;
+use crate::sending::{Sender, remark};
 use anyhow::{Context, Result, anyhow, ensure};
 use input::{Example, Input};
 use kestrel_client::{Client, ClientError};
@@ -192,10 +192,10 @@ async fn submit(call: Call, terms: &Terms) -> Result<()> {
         receipt::Of::Deployment
     };
     let (sender, op) = (Sender::trader(&terms.common.connect).await?, Op::Call(call.into()));
-    let answered = sender.once(&op, op.clone(), None).await?;
+    let answered = sender.once(op).await?;
     let call = match answered.ack.update.events.first() {
         Some(&Event::Queued { call, ahead }) => {
-            eprintln!("call {call} is queued behind {ahead} others");
+            remark(&format!("call {call} is queued behind {ahead} others"));
             call
         }
         Some(&Event::Rejected { reason, .. }) => {
