@@ -9,6 +9,7 @@ mod translate;
 
 use crate::{
     Limits,
+    marks::Mark,
     message::{Health, Message, Says},
     outbox::Outbox,
     store::{Store, stub},
@@ -56,6 +57,7 @@ impl Engine {
     pub fn new(id: NodeId, limits: Limits, log: Recovered, checkpoint: &Position) -> Self {
         let (mut outbox, mut state) = (Outbox::new(log.state.clone()), log.state);
         let mut store = Store::new(log.base, log.entries, limits.piece_bytes);
+        outbox.marks.raise(id, Mark::new(state.term, Some(store.last())));
         // A checkpoint is of committed entries, so it outranks a log that lacks its last one.
         if checkpoint.index > store.base().index
             && store.term(checkpoint.index) != Ok(checkpoint.term)
@@ -271,6 +273,7 @@ impl Engine {
 
     pub fn written(&mut self, number: u64) {
         for flight in self.outbox.written(number) {
+            self.outbox.marks.raise(NodeId(self.raft.id), flight.mark);
             if let Some(index) = flight.reset {
                 self.raft.on_persist_snap(index);
             }

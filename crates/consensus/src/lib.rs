@@ -12,6 +12,7 @@ mod config;
 mod election;
 mod engine;
 mod leading;
+mod marks;
 mod members;
 mod message;
 mod node;

@@ -2,6 +2,7 @@
 //!
 //! These replace the `raft` crate's protobuf messages, whose parser is then never run.
 
+use crate::marks::Marks;
 use kestrel_log::{Incarnation, Incarnations, LogEntry, Membership, Position};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -17,8 +18,12 @@ pub struct PeerMessage {
 impl PeerMessage {
     /// Its form before link version 4, if that is another. There, only the whole are fit to lead.
     pub fn before_link_4(&self) -> Option<Self> {
-        let Message::Raft { term, says: Says::Short(health) } = self.message else { return None };
-        let message = Message::Raft { term, says: Says::Alive(Health { lag: None, ..health }) };
+        let Message::Marked { term, says, .. } = &self.message else { return None };
+        let says = match *says {
+            Says::Short(health) => Says::Alive(Health { lag: None, ..health }),
+            _ => says.clone(),
+        };
+        let message = Message::Raft { term: *term, says };
         Some(Self { incarnations: self.incarnations.clone(), message })
     }
 }
@@ -33,6 +38,22 @@ pub(crate) enum Message {
     Ask(u64),
     /// The answer, and the incarnation that asked.
     Report(Incarnation, Box<Report>),
+    /// How [`Message::Raft`] travels since link version 4.
+    Marked {
+        term: u64,
+        says: Says,
+        marks: Marks,
+    },
+}
+
+impl Message {
+    /// Takes any marks off it.
+    pub fn unmark(self) -> (Self, Marks) {
+        match self {
+            Self::Marked { term, says, marks } => (Self::Raft { term, says }, marks),
+            other => (other, Marks::default()),
+        }
+    }
 }
 
 /// A replica's answer to one in doubt.

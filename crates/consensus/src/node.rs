@@ -5,6 +5,7 @@ use crate::{
     election::{AwakeClock, Election},
     engine::Engine,
     leading::Leading,
+    marks::Marks,
     message::{Cover, Disk, Message, Report, Says},
     non_voters::NonVoters,
     rejoin::Rejoin,
@@ -73,17 +74,21 @@ impl Consensus {
     pub fn receive(&mut self, now: Now, from: NodeId, message: PeerMessage) {
         self.clock.advance(now.elapsed);
         let PeerMessage { incarnations, message } = message;
+        let (message, marks) = message.unmark();
         if self.engine.members().removed.contains(&from) || self.oversteps(from, &message) {
             return;
         }
         self.learn(&incarnations);
+        self.compare(&marks, &incarnations);
         self.update_rejoin(|rejoin| rejoin.meet(from));
         let (sender, known) = (incarnations.of(from), self.engine.incarnations());
         match message {
             Message::Ask(call) => self.answer(from, sender, call),
             // The answer is how an earlier incarnation learns that it is one.
             _ if sender < known.of(from) => self.answer(from, sender, 0),
-            Message::Raft { term, says } => self.receive_raft(from, term, says),
+            Message::Raft { term, says } | Message::Marked { term, says, .. } => {
+                self.receive_raft(from, term, says)
+            }
             Message::Report(asker, _) if asker != known.of(self.config.id) => {}
             Message::Report(_, report) => self.update_rejoin(|rejoin| rejoin.hear(from, &report)),
         }
@@ -113,8 +118,28 @@ impl Consensus {
         for id in self.engine.incarnations().news_in(theirs) {
             match self.engine.outbox.edit_incarnations().adopt(theirs, id) {
                 true if id == self.config.id => self.outlived(),
-                true => self.engine.discount(id),
+                true => {
+                    self.engine.outbox.marks.forget(id);
+                    self.engine.discount(id);
+                }
                 false => {}
+            }
+        }
+    }
+
+    /// Keeps a peer's knowledge of marks. If this replica's is higher than it has reached, then it was
+    /// put back together with its witness.
+    fn compare(&mut self, theirs: &Marks, incarnations: &Incarnations) {
+        for (id, mark) in theirs.iter() {
+            let engine = &mut self.engine;
+            if incarnations.of(id) != engine.incarnations().of(id) {
+                continue;
+            }
+            if id != self.config.id {
+                engine.outbox.marks.raise(id, mark);
+            } else if mark > engine.outbox.marks.of(id) {
+                tracing::warn!("a peer has seen this replica further on, so its disk is old");
+                self.fall_into(Doubt::Lost);
             }
         }
     }
@@ -130,8 +155,12 @@ impl Consensus {
         if doubt == Doubt::Lost && engine.doubt() != Doubt::Lost {
             tracing::warn!("this replica has since run from another folder, so this one is old");
         }
-        engine.outbox.set_doubt(doubt.max(engine.doubt()));
-        engine.step_down();
+        self.fall_into(doubt);
+    }
+
+    fn fall_into(&mut self, doubt: Doubt) {
+        self.engine.outbox.set_doubt(doubt.max(self.engine.doubt()));
+        self.engine.step_down();
         self.begin_rejoin();
     }
 

@@ -7,6 +7,7 @@
 
 use crate::{
     Effect,
+    marks::{Mark, Marks},
     message::{EntryId, Message, PeerMessage, Says},
 };
 use kestrel_log::{Doubt, HardState, Incarnations, LogEntry, Position, Write};
@@ -21,10 +22,12 @@ pub(crate) struct Flight {
     number: u64,
     pub reset: Option<u64>,
     pub last: Option<EntryId>,
+    pub mark: Mark,
 }
 
 pub(crate) struct Outbox {
     pub effects: VecDeque<Effect>,
+    pub marks: Marks,
     /// The write being gathered.
     next: Write,
     /// The last write, issued or being gathered, that has anything in it.
@@ -41,6 +44,7 @@ impl Outbox {
     pub fn new(on_disk: HardState) -> Self {
         Self {
             effects: VecDeque::new(),
+            marks: Marks::default(),
             next: Write { number: 1, state: on_disk, ..Write::default() },
             latest: 0,
             latest_promise: 0,
@@ -118,8 +122,14 @@ impl Outbox {
     pub fn send(&mut self, to: NodeId, message: Message) {
         let needs = match message {
             Message::Raft { says: Says::Appended(_), .. } => self.latest,
-            Message::Raft { .. } => self.latest_promise,
+            Message::Raft { .. } | Message::Marked { .. } => self.latest_promise,
             Message::Ask(_) | Message::Report(..) => self.latest,
+        };
+        let message = match message {
+            Message::Raft { term, says } => {
+                Message::Marked { term, says, marks: self.marks.clone() }
+            }
+            other => other,
         };
         let incarnations = self.state().incarnations.clone();
         let effect = Effect::Send { to, message: PeerMessage { incarnations, message } };
@@ -139,7 +149,8 @@ impl Outbox {
             let write = std::mem::replace(&mut self.next, following);
             let last = write.entries.last().map(|e| EntryId { term: e.term, index: e.index });
             let reset = write.reset.as_ref().map(|base| base.index);
-            self.flights.push_back(Flight { number, reset, last });
+            let mark = Mark::new(write.state.term, last);
+            self.flights.push_back(Flight { number, reset, last, mark });
             self.effects.push_back(Effect::Write(write));
         }
     }

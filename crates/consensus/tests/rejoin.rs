@@ -50,6 +50,30 @@ fn a_rolled_back_replica_does_not_vote_with_or_without_a_reboot() {
 }
 
 #[test]
+fn a_replica_that_is_put_back_with_its_witness_does_not_vote_if_a_peer_saw_it_further_on() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(seed);
+        let [a, b, c, d, e] = cluster.roles();
+        [d, e].into_iter().for_each(|id| cluster.kill(id));
+        let snapshot = (cluster.node(c).disk.copy(), cluster.node(c).memory.copy());
+        cluster.forward(a, b"order");
+        cluster.run_until(|cluster| cluster.committed_items() == [b"order"]);
+        [a, b].into_iter().for_each(|id| cluster.kill(id));
+        cluster.start(d, Start::Resume);
+        cluster.run(1_000);
+
+        let node = cluster.node(c);
+        (node.process, (node.disk, node.memory)) = (None, snapshot);
+        [c, e].into_iter().for_each(|id| cluster.start(id, Start::Resume));
+        cluster.run(5_000);
+        assert_eq!((cluster.leader(), cluster.status(c).role), (None, ReplicaRole::Rejoining));
+        [a, b].into_iter().for_each(|id| cluster.start(id, Start::Resume));
+        cluster.run(2_000);
+        cluster.assert_level(1..=5);
+    }
+}
+
+#[test]
 fn a_restart_does_not_launder_an_old_disk() {
     survives_amnesia(Start::Resume, |cluster, c, old| {
         cluster.node(c).disk = old;
