@@ -8,7 +8,7 @@ use crate::outbox::{Drain, Outbox, outbox};
 use kestrel_log::Membership;
 use kestrel_net::{Address, LinkReader, LinkWriter, Linker, NodeName, Roll, complain};
 use kestrel_replica::PeerMessage;
-use kestrel_types::{LinkVersions, NodeId};
+use kestrel_types::{HistoryId, LinkVersions, NodeId};
 use parking_lot::{Mutex, RwLock};
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
@@ -72,9 +72,12 @@ impl Peers {
         }
     }
 
-    /// Notes where the log says that a replica is.
+    /// Notes where the log says that a replica is. A restored log has the addresses of the venue that
+    /// it was copied from, which may be live, so there a new member must be in the file or call first.
     pub fn introduce(&self, id: NodeId, address: Address) {
-        self.redial(|known| drop(known.logged.insert(id, address)));
+        if self.history.lineage().history() == HistoryId::ORIGINAL {
+            self.redial(|known| drop(known.logged.insert(id, address)));
+        }
     }
 
     /// Ends all links with those whom these members leave without rights.

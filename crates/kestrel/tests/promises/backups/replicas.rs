@@ -203,3 +203,23 @@ async fn a_copy_of_a_restored_folder_that_had_yet_to_join_does_not_pass_for_it()
     site.bring_back(&[1], "copy");
     site.assert_waits(1, "start with an empty folder").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_venue_calls_nobody_that_only_its_log_names() {
+    let mut site = Site::with_observers(1).await;
+    let mut config = site.venue.cluster.config().clone();
+    run(&["cluster", "add-observer", "6", "--cluster", text(&config.path())]).await.unwrap();
+    site.back_up_running(1, "backup").await;
+    site.shelve(&[1, 2, 3, 4, 5, 6], "live");
+    let address = config.replicas.pop().unwrap().address;
+    config.save().unwrap();
+    site.venue.cluster.reload().unwrap();
+    [1, 2].into_iter().for_each(|id| site.venue.cluster.restart(NodeName::Gateway(id)).unwrap());
+
+    let live = std::net::TcpListener::bind(address.to_string()).unwrap();
+    live.set_nonblocking(true).unwrap();
+    site.restore(&ALL, "backup", &[]).await;
+    site.serving(&ALL).await;
+    site.next_boundary(1).await;
+    assert_eq!(live.accept().unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+}
