@@ -1,7 +1,7 @@
 //! Sets the data of a replica that has diverged aside, so that it can rebuild from its peers.
 //!
-//! Nothing is deleted: the others may be the wrong ones, and this the only true history. Each
-//! `aside/N` is a whole data folder, which only the operator removes.
+//! The others may be the wrong ones, and this the only true history. So each `aside/N` is a whole data
+//! folder, and only the last place is ever used again.
 
 use crate::{Result, board::Board};
 use kestrel_disk::Disk;
@@ -10,7 +10,7 @@ use std::io;
 /// Exists from a divergence until the next start has set the data aside, and then marks that.
 pub(crate) const DIVERGED_FILE: &str = "diverged";
 const FOLDER: &str = "aside";
-/// A replica that keeps diverging needs an operator, and must not fill its disk meanwhile.
+/// A replica that keeps diverging must not fill its disk. It keeps the first two, and the newest.
 const FOLDERS_MAX: usize = 3;
 
 /// Does nothing unless the replica had diverged. After a crash it goes on where it stopped.
@@ -43,10 +43,18 @@ fn unfinished_folder(disk: &dyn Disk) -> io::Result<String> {
             return Ok(folder);
         }
     }
-    Err(io::Error::other(format!(
-        "this replica has diverged again, and its data folder already holds {FOLDERS_MAX} earlier \
-         states; move `{FOLDER}` out of it"
-    )))
+    let last = format!("{FOLDER}/{FOLDERS_MAX}");
+    tracing::warn!(folder = last, "deleting data that diverged earlier, to make room");
+    // Its mark goes last, so that a crash leaves nothing old in a folder that counts as free.
+    for folder in disk.folders(&last)?.iter().map(|it| format!("{last}/{it}")).chain([last.clone()])
+    {
+        for name in disk.list(&folder)?.iter().filter(|name| *name != DIVERGED_FILE) {
+            disk.remove(&format!("{folder}/{name}"))?;
+        }
+        disk.sync_names(&folder)?;
+    }
+    disk.remove(&format!("{last}/{DIVERGED_FILE}"))?;
+    disk.sync_names(&last).map(|()| last)
 }
 
 /// Keeps an alarm up for as long as anything is set aside.
@@ -98,14 +106,27 @@ mod tests {
     }
 
     #[test]
-    fn a_replica_that_keeps_diverging_asks_for_room_and_deletes_nothing() {
-        let disk = SimDisk::new(0);
-        for round in 1..=4 {
-            diverge(&disk, &[round]);
-            assert_eq!(set_aside_if_diverged(&disk).is_ok(), round < 4);
-        }
-        for (folder, round) in ["aside/1/", "aside/2/", "aside/3/", ""].into_iter().zip(1..) {
-            assert_eq!(holds(&disk, folder, &[round]), [true; 5]);
+    fn a_replica_that_keeps_diverging_goes_on_with_the_first_two_and_the_newest() {
+        for steps in 0.. {
+            let disk = SimDisk::new(steps);
+            for round in 1..=3 {
+                diverge(&disk, &[round]);
+                disk.replace(&format!("archive/{round}.index"), b"").unwrap();
+                set_aside_if_diverged(&disk).unwrap();
+            }
+            diverge(&disk, &[4]);
+            disk.fail_after(Some(steps));
+            let finished = set_aside_if_diverged(&disk).is_ok();
+            disk.lose_power();
+            disk.fail_after(None);
+            set_aside_if_diverged(&disk).unwrap();
+            for (folder, round) in [("aside/1/", 1), ("aside/2/", 2), ("aside/3/", 4)] {
+                assert_eq!(holds(&disk, folder, &[round]), [true; 5], "after {steps} steps");
+            }
+            assert_eq!(disk.list("aside/3/archive").unwrap(), ["1.pages"]);
+            if finished {
+                break;
+            }
         }
     }
 }
