@@ -47,6 +47,8 @@ struct Ladder {
 pub struct Alarms {
     alarm_of: Vec<u64>,
     by_drift: BTreeMap<Drift, Vec<AccountId>>,
+    /// Entries that it takes before the void ones are dropped.
+    drift_room: usize,
     rung_at: Drift,
     /// By market.
     ladders: Vec<[Ladder; 2]>,
@@ -94,9 +96,25 @@ impl Alarms {
     pub fn set_drift(&mut self, account: AccountId, safe_until: Drift) {
         let bucket = safe_until.0 / DRIFT_BUCKET * DRIFT_BUCKET;
         if bucket < self.alarm_of[account.0 as usize] {
+            if self.drift_room == 0 {
+                self.drop_void_drifts();
+            }
+            self.drift_room -= 1;
             self.replace(account, bucket);
             self.by_drift.entry(Drift(bucket)).or_default().push(account);
         }
+    }
+
+    /// Drift clears them as it passes, but it stands still for as long as every market tells its users.
+    #[cold]
+    fn drop_void_drifts(&mut self) {
+        self.by_drift.retain(|bucket, accounts| {
+            accounts.retain(|it| self.alarm_of[it.0 as usize] == bucket.0);
+            accounts.sort_unstable();
+            accounts.dedup();
+            !accounts.is_empty()
+        });
+        self.drift_room = self.alarm_of.len() + VOID_MIN;
     }
 
     /// Drops an account's alarm. Each of its positions must then get a level.
@@ -156,5 +174,25 @@ impl Alarms {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn void_alarms_do_not_pile_up_while_the_drift_stands_still() {
+        let (mut alarms, [idle, busy]) = (Alarms::default(), [0, 1].map(AccountId));
+        alarms.cover(2);
+        alarms.set_drift(idle, Drift(0));
+        for _ in 0..100 * VOID_MIN {
+            alarms.clear(busy);
+            alarms.set_drift(busy, Drift::HORIZON);
+        }
+        assert!(alarms.by_drift.values().map(Vec::len).sum::<usize>() < 2 * VOID_MIN);
+        let mut rung = Vec::new();
+        alarms.ring_drift(Drift::HORIZON.then(Drift(1)), |account| rung.push(account));
+        assert_eq!(rung, [idle, busy]);
     }
 }

@@ -70,7 +70,8 @@ pub struct Headroom {
 }
 
 impl Headroom {
-    /// The bounds at a later drift, unless too much has happened to tell.
+    /// The bounds at a later drift, unless too much has happened to tell. Bounds that show no free
+    /// margin pass no check, and widening them further would compound without end.
     pub(super) fn widened(self, now: Drift) -> Option<Self> {
         let drift = Drift(now.0 - self.as_of.0);
         if self.exposed_at_most == Atoms::ZERO || drift == Drift::default() {
@@ -80,7 +81,8 @@ impl Headroom {
         // Once for equity, and once for initial margin at a leverage of 1.
         let free_at_least = self.free_at_least - moved - moved;
         let exposed_at_most = self.exposed_at_most + moved;
-        Some(Self { free_at_least, exposed_at_most, as_of: now, exact: false })
+        let widened = Self { free_at_least, exposed_at_most, as_of: now, exact: false };
+        (free_at_least >= Atoms::ZERO).then_some(widened)
     }
 }
 

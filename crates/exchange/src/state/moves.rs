@@ -105,3 +105,41 @@ impl Engine {
         self.stake_count(slot.account)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::{Exchange, Output};
+    use kestrel_types::*;
+
+    #[test]
+    fn the_bounds_of_an_idle_account_do_not_grow_with_the_prices_that_pass() {
+        const DEPOSIT: Atoms = Atoms(10_000_000_000);
+        for rules in Rules::supported() {
+            let (mut exchange, out) = (Exchange::new(Millis(0)), &mut Output::default());
+            exchange.set_rules(rules);
+            for name in ["THIN", "BUSY"] {
+                let (name, terms) = (name.into(), MarketTerms::default());
+                let spec = MarketSpec { name, tick_value: 1_000_000, lot_decimals: 0, terms };
+                let listing = Admin::ListMarket { spec, mark: Ticks(100) };
+                exchange.apply(AccountId::VENUE, &Op::Admin(listing.into()), out);
+            }
+            for market in [0, 1, 1, 1, 1, 1, 1, 1, 1].map(MarketId) {
+                let account = exchange.open_account().unwrap();
+                exchange.credit(account, DEPOSIT, TransferReason::Deposit, out).unwrap();
+                let (client_id, side, tif) = (ClientOrderId(1), Side::Buy, TimeInForce::PostOnly);
+                let (price, lots, reduce_only) = (Ticks(50), Lots(1), false);
+                let bid = Order { client_id, market, side, price, lots, tif, reduce_only };
+                exchange.apply(account, &Op::place(bid), out);
+            }
+            // The thin market tells its one user, and the busy one adds drift.
+            let prices = [[115, 101], [100, 100]]
+                .map(|[thin, busy]| vec![(MarketId(0), Ticks(thin)), (MarketId(1), Ticks(busy))]);
+            for prices in prices.map(Op::SetPrices).iter().cycle().take(10_000) {
+                exchange.apply(AccountId::VENUE, prices, out);
+            }
+            let idle = &exchange.accounts[1];
+            assert_eq!(idle.open_orders, 1);
+            assert!(idle.headroom.exposed_at_most < DEPOSIT, "under rules {rules}");
+        }
+    }
+}
