@@ -9,6 +9,8 @@ use tokio::time::Instant;
 /// A quote that is readable and recent.
 #[derive(Clone, Copy)]
 pub(super) struct Offer {
+    /// Its place among all the quotes heard.
+    pub number: u64,
     pub price: Ticks,
     /// The source's own time for it.
     pub time: Option<Millis>,
@@ -29,8 +31,8 @@ pub(super) struct Feed {
     may_repeat: bool,
     /// The last price that the venue took, when, and since when it has been the same.
     taken: Option<(Ticks, Instant, Instant)>,
-    /// Why the last quote did not get there.
-    failure: Option<String>,
+    /// The number of the last quote that did not get there, and why, until a later one has.
+    failure: Option<(u64, String)>,
 }
 
 #[derive(Debug, serde::Serialize)]
@@ -97,29 +99,37 @@ impl Feed {
         Ok(displaced.then(|| Reason::Superseded.because("a newer quote came in the same block")))
     }
 
-    pub fn skipped(&mut self, skip: &Skip) {
+    pub fn skipped(&mut self, number: u64, skip: &Skip) {
         if !skip.reason.is_routine() {
-            self.failure = Some(skip.detail.clone());
+            self.note_fate(number, Some(skip.detail.clone()));
+        }
+    }
+
+    /// The answer for a quote can come after a later one has been dropped.
+    fn note_fate(&mut self, number: u64, failure: Option<String>) {
+        if self.failure.as_ref().is_none_or(|last| last.0 <= number) {
+            self.failure = failure.map(|why| (number, why));
         }
     }
 
     pub fn take_waiting(&mut self) -> Option<Due> {
-        let Offer { price, expires, .. } = self.newest.filter(|_| self.is_waiting)?;
+        let Offer { number, price, expires, .. } = self.newest.filter(|_| self.is_waiting)?;
         self.is_waiting = false;
         let (name, text) = (self.spec().name.clone(), self.spec().prices().format(price.0));
-        Some(Due { name, market: self.info.id, price, text, expires })
+        Some(Due { number, name, market: self.info.id, price, text, expires })
     }
 
-    pub fn answered(&mut self, price: Ticks, failure: Option<String>, now: Instant) {
+    pub fn answered(&mut self, due: &Due, failure: Option<String>, now: Instant) {
+        let price = due.price;
         if failure.is_none() {
             let same = self.taken.filter(|taken| taken.0 == price);
             self.taken = Some((price, now, same.map_or(now, |(.., since)| since)));
         }
-        self.failure = failure;
+        self.note_fate(due.number, failure);
     }
 
     pub fn failure(&self) -> Option<&str> {
-        self.failure.as_deref()
+        self.failure.as_ref().map(|(_, why)| why.as_str())
     }
 
     pub fn was_taken(&self) -> bool {
@@ -131,9 +141,9 @@ impl Feed {
         let age_ms = self.taken.map(|(_, at, _)| ms(at));
         // Half of what makes a mark stale, so that the alarm comes first.
         let is_late = age_ms.is_none_or(|ms| ms > Limits::default().price_age_max.0 / 2);
-        let cause = || match (source_failure, &self.failure) {
+        let cause = || match (source_failure, self.failure()) {
             (Some(failure), _) => format!("the source failed: {failure}"),
-            (_, Some(failure)) => failure.clone(),
+            (_, Some(failure)) => failure.to_owned(),
             _ => format!("no new quote of {} has come", self.symbol),
         };
         MarketHealth {

@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 /// A price to send now.
 pub(crate) struct Due {
+    number: u64,
     pub name: String,
     pub market: MarketId,
     pub price: Ticks,
@@ -42,6 +43,8 @@ pub(crate) struct Ledger {
     symbols: Symbols,
     ages: Ages,
     changes: changes::Changes,
+    /// How many quotes there have been.
+    heard: u64,
     /// The venue's time at some instant.
     clock: (Millis, Instant),
     /// By name, which outlasts a restore where a number may not.
@@ -71,9 +74,20 @@ pub(crate) struct Health {
 
 impl Ledger {
     pub fn new(symbols: Symbols, ages: Ages, report: Report) -> Self {
-        let (changes, feeds, markets, source_failure, skipped) = Default::default();
+        let (changes, heard, feeds, markets, source_failure, skipped) = Default::default();
         let clock = (Millis(0), Instant::now());
-        Self { symbols, ages, changes, clock, feeds, markets, source_failure, skipped, report }
+        Self {
+            symbols,
+            ages,
+            changes,
+            heard,
+            clock,
+            feeds,
+            markets,
+            source_failure,
+            skipped,
+            report,
+        }
     }
 
     pub fn set_time(&mut self, venue_time: Millis, now: Instant) {
@@ -129,7 +143,7 @@ impl Ledger {
             };
             is_usable |= taken.is_ok();
             if let Err(skip) | Ok(Some(skip)) = taken {
-                self.skip(Some(&name), skip);
+                self.skip(Some((&name, offer.number)), skip);
             }
         }
         is_usable
@@ -147,16 +161,17 @@ impl Ledger {
             let detail = format!("no market has the symbol {}", excerpt(&quote.symbol));
             return self.skip(None, Reason::OtherSymbol.because(detail));
         };
-        self.source_failure = None;
+        (self.source_failure, self.heard) = (None, self.heard + 1);
+        let number = self.heard;
         for name in names {
             let offer = quote.ticks(self.feeds[&name].spec()).and_then(|price| {
                 let time = quote.millis()?;
                 let expires = self.expiry(time, since, now)?;
-                Ok(Offer { price, time, changes: self.changes.count, expires })
+                Ok(Offer { number, price, time, changes: self.changes.count, expires })
             });
             match offer {
                 Ok(offer) => to.push((name, offer)),
-                Err(skip) => self.skip(Some(&name), skip),
+                Err(skip) => self.skip(Some((&name, number)), skip),
             }
         }
     }
@@ -179,9 +194,11 @@ impl Ledger {
         life.map(|life| now + life).ok_or_else(|| reason.because(format!("{what} {age:.1?}")))
     }
 
-    fn skip(&mut self, market: Option<&str>, mut skip: Skip) {
-        if let Some((name, feed)) = market.and_then(|it| Some((it, self.feeds.get_mut(it)?))) {
-            feed.skipped(&skip);
+    fn skip(&mut self, quote: Option<(&str, u64)>, mut skip: Skip) {
+        if let Some((name, number)) = quote
+            && let Some(feed) = self.feeds.get_mut(name)
+        {
+            feed.skipped(number, &skip);
             skip.detail = format!("{name}: {}", skip.detail);
         }
         let skipped = self.skipped.entry(skip.reason).or_default();
@@ -194,15 +211,16 @@ impl Ledger {
     pub fn take_due(&mut self, now: Instant) -> Vec<Due> {
         let waiting = self.feeds.values_mut().filter_map(Feed::take_waiting);
         let (due, expired): (Vec<_>, Vec<_>) = waiting.partition(|it| it.expires > now);
-        for Due { name, .. } in expired {
-            self.skip(Some(&name), Reason::TooOld.because("it grew old before it could be sent"));
+        for Due { name, number, .. } in expired {
+            let skip = Reason::TooOld.because("it grew old before it could be sent");
+            self.skip(Some((&name, number)), skip);
         }
         due
     }
 
     pub fn answered(&mut self, due: &Due, failure: Option<String>, now: Instant) {
         if let Some(feed) = self.feeds.get_mut(&due.name) {
-            feed.answered(due.price, failure, now);
+            feed.answered(due, failure, now);
         }
     }
 

@@ -140,6 +140,24 @@ fn an_odd_quote_loses_no_other() {
 }
 
 #[test]
+fn the_outcome_is_that_of_each_markets_last_quote() {
+    for (messages, is_ok) in [
+        (&["ETH 101", "ETH 1O2"][..], false),
+        (&["ETH 101\nETH 1O2"], false),
+        (&["ETH 101 T-5", "ETH 102 T-9000"], false),
+        (&["ETH 1O2", "ETH 101"], true),
+        (&["ETH 1O2\nETH 101"], true),
+    ] {
+        let mut rig = Rig::new("");
+        messages.iter().for_each(|text| rig.hear_with(text, |_| {}));
+        for due in rig.ledger.take_due(rig.now) {
+            rig.ledger.answered(&due, None, rig.now);
+        }
+        assert_eq!(rig.ledger.outcome().is_ok(), is_ok, "{messages:?}");
+    }
+}
+
+#[test]
 fn a_quote_that_is_nearly_too_old_takes_no_other_with_it() {
     let mut rig = Rig::new("");
     rig.hear_with("BTC 5 T-10\nETH 6 T-1999\nID 7 T-20", |_| {});
