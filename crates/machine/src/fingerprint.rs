@@ -73,7 +73,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0x10c6c19eb7653bd880608d1cd795de9a;
+    const OPEN: u128 = 0x82709bf405371396b71a34e3db340300;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {

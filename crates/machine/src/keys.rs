@@ -85,6 +85,7 @@ struct Counts {
     ever: u32,
     live: u32,
     managers: u32,
+    oracles: u32,
 }
 
 /// Every key that any account has had.
@@ -139,6 +140,11 @@ impl Keys {
 
     fn counts(&self, account: AccountId) -> Counts {
         self.counts.get(&account).copied().unwrap_or_default()
+    }
+
+    /// The venue's live oracle keys.
+    pub fn oracles(&self) -> u32 {
+        self.counts(AccountId::VENUE).oracles
     }
 
     /// Checks the first keys of an account that is about to be opened.
@@ -216,6 +222,8 @@ impl Keys {
         counts.live = counts.live + u32::from(is.is_some()) - u32::from(was.is_some());
         counts.managers =
             counts.managers + u32::from(manages_keys(is)) - u32::from(manages_keys(was));
+        let oracle = |role| u32::from(role == Some(Role::Oracle));
+        counts.oracles = counts.oracles + oracle(is) - oracle(was);
         old
     }
 

@@ -1,9 +1,11 @@
 //! Cancel on disconnect. See `docs/makers.md`.
 //!
 //! A gateway says when a connection ends. A gateway can die too, so the wish is a lease, which
-//! also ends unless its session renews it.
+//! also ends unless its session renews it. One that has run out is remembered, as requests that
+//! were sent under it may yet arrive.
 
 use crate::{Machine, sessions::SessionRef};
+use foldhash::HashSet;
 use kestrel_types::table::{Edits, Row};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
@@ -18,7 +20,8 @@ const CLOSE_WORK: u32 = 5_000;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct LeaseRow {
-    until: Millis,
+    /// None once it has run out.
+    until: Option<Millis>,
     /// The request that last renewed it.
     seq: u64,
     markets: Vec<MarketId>,
@@ -33,6 +36,7 @@ impl Row for LeaseRow {
 pub(crate) struct Leases {
     rows: BTreeMap<SessionRef, LeaseRow>,
     by_time: BTreeSet<(Millis, SessionRef)>,
+    lapsed: HashSet<SessionRef>,
     /// What the changed ones were at the last boundary.
     before: BTreeMap<SessionRef, Option<LeaseRow>>,
 }
@@ -46,15 +50,51 @@ impl Leases {
     /// Sets or deletes a row without noting the change, and returns the old one.
     pub fn load(&mut self, session: SessionRef, row: Option<LeaseRow>) -> Option<LeaseRow> {
         let old = self.rows.remove(&session);
-        old.iter().for_each(|old| _ = self.by_time.remove(&(old.until, session)));
-        self.by_time.extend(row.as_ref().map(|row| (row.until, session)));
+        old.as_ref().inspect(|old| match old.until {
+            Some(until) => _ = self.by_time.remove(&(until, session)),
+            None => _ = self.lapsed.remove(&session),
+        });
+        row.as_ref().inspect(|row| match row.until {
+            Some(until) => _ = self.by_time.insert((until, session)),
+            None => _ = self.lapsed.insert(session),
+        });
         self.rows.extend(row.map(|row| (session, row)));
         old
     }
 
-    fn count_of(&self, account: AccountId) -> usize {
+    fn set_end(&mut self, session: SessionRef, until: Option<Millis>) {
+        self.put(session, Some(LeaseRow { until, ..self.rows[&session].clone() }));
+    }
+
+    /// Makes room for another of an account's, if it must by forgetting the oldest that has run out.
+    fn make_room(&mut self, account: AccountId) -> Result<(), Reject> {
         let from = self.rows.range(((account, KeyId(0)), SessionId(0))..);
-        from.take_while(|(session, _)| session.0.0 == account).count()
+        let own = from.take_while(|(session, _)| session.0.0 == account);
+        if own.clone().count() >= PER_ACCOUNT_MAX {
+            let lapsed = own.filter(|(_, row)| row.until.is_none()).map(|(session, _)| *session);
+            self.put(lapsed.min_by_key(|session| session.1).ok_or(Reject::TableFull)?, None);
+        }
+        Ok(())
+    }
+
+    /// Each keeps the time that it had left.
+    pub fn step_back(&mut self, by: Millis) {
+        for (until, session) in self.by_time.clone() {
+            self.set_end(session, Some(Millis(until.0.saturating_sub(by.0))));
+        }
+    }
+
+    /// Has the next close end a lease again, if it has run out and its session is still quoting.
+    #[inline(always)]
+    pub fn note_request(&mut self, request: &Request) {
+        let session = ((request.account, request.id.key), request.id.session);
+        let may_quote = |op: &Op| match op {
+            Op::Place { order, .. } => !order.reduce_only && !order.tif.is_immediate(),
+            _ => matches!(op, Op::Quote(_)),
+        };
+        if self.lapsed.contains(&session) && request.ops.iter().any(may_quote) {
+            self.set_end(session, Some(Millis(0)));
+        }
     }
 
     pub fn take_edits(&mut self) -> Edits<LeaseRow> {
@@ -93,13 +133,11 @@ impl Machine {
             } else if !self.leases.rows.contains_key(&session) {
                 // It pays for its end, which is never refused.
                 self.exchange.count_walk(account)?;
-                if self.leases.count_of(account) >= PER_ACCOUNT_MAX {
-                    return Err(Reject::TableFull);
-                }
+                self.leases.make_room(account)?;
             }
         }
         let row = |it: &Lease| LeaseRow {
-            until: self.head.time + it.within,
+            until: Some(self.head.time + it.within),
             seq: id.seq,
             markets: it.markets.clone(),
         };
@@ -111,8 +149,12 @@ impl Machine {
     /// A connection has ended after request `seq`. The session may have come back on another since.
     pub(crate) fn disconnect(&mut self, session: SessionRef, seq: u64) {
         self.emit(session.0.0, Event::Done);
-        if self.leases.rows.get(&session).is_some_and(|row| row.seq <= seq) {
-            self.end_lease(session);
+        if let Some(row) = self.leases.rows.get(&session).filter(|row| row.seq <= seq) {
+            // The quotes of one that has run out are gone, and any there now are a successor's.
+            if row.until.is_some() {
+                self.pull_quotes_of(session);
+            }
+            self.leases.put(session, None);
         }
     }
 
@@ -122,13 +164,12 @@ impl Machine {
             && until <= now
             && work < CLOSE_WORK
         {
-            work += self.end_lease(session);
+            work += self.pull_quotes_of(session);
+            self.leases.set_end(session, None);
         }
     }
 
-    fn end_lease(&mut self, session: SessionRef) -> u32 {
-        let work = self.exchange.pull_quotes(session.0.0, &self.leases.rows[&session].markets);
-        self.leases.put(session, None);
-        work
+    fn pull_quotes_of(&mut self, session: SessionRef) -> u32 {
+        self.exchange.pull_quotes(session.0.0, &self.leases.rows[&session].markets)
     }
 }

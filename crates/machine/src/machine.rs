@@ -208,6 +208,9 @@ impl Machine {
         self.work_towards_close(time);
         self.run_held();
         self.exchange.close_block(time, &mut self.outbox.open.raw);
+        if self.exchange.time() < self.head.time {
+            self.leases.step_back(self.head.time - self.exchange.time());
+        }
         if let Some(lineup) = self.lineup.take() {
             self.emit(AccountId::VENUE, Event::Lineup(lineup.into()));
         }

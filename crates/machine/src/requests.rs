@@ -118,6 +118,7 @@ impl Machine {
         let request = numbered.as_deref().unwrap_or(request);
         let (account, call_before) = (request.account, self.slow.last_call());
         let is_live = request.expires.is_none_or(|expires| self.head.time <= expires);
+        self.leases.note_request(request);
         for (at, op) in request.ops.iter().enumerate() {
             self.exchange.look_ahead(ahead);
             let out = &mut self.outbox.open.raw;
@@ -196,6 +197,7 @@ impl Machine {
         }
         match *op {
             Op::SetPrices(ref prices) => {
+                self.exchange.note_oracles(self.keys.oracles());
                 self.exchange.quote_prices(key, prices, &mut self.outbox.open.raw)?;
             }
             Op::ExpireCall { call, at } => {
@@ -239,6 +241,7 @@ impl Machine {
                 self.keys.revoke((account, *id))?;
                 self.sessions.set_role((account, *id), None);
                 if account == AccountId::VENUE {
+                    self.exchange.note_oracles(self.keys.oracles());
                     self.exchange.forget_oracle(*id);
                 }
                 self.emit(account, Event::KeyRevoked(*id));

@@ -112,6 +112,10 @@ impl Keys {
         keys.filter(|(_, key)| !key.revoked).map(|(id, key)| (id, key.grant)).collect()
     }
 
+    pub fn oracles(&self) -> usize {
+        self.live(AccountId::VENUE).iter().filter(|(_, key)| key.role == Role::Oracle).count()
+    }
+
     pub fn inherit_key(&mut self, (who, id): (AccountId, KeyId), row: (KeyGrant, bool, SessionId)) {
         assert_eq!(self.grant(who, row.0), id);
         let key = self.get(who, id).expect("it was just added");

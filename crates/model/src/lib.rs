@@ -143,6 +143,7 @@ impl Model {
             self.now.exchange.make_way(account, op);
             self.publish();
         }
+        self.now.exchange.begin_request(request);
         let call_before = self.slow.last_call;
         for op in &request.ops {
             let op = &match *op {
@@ -235,11 +236,15 @@ impl Model {
             Op::RevokeKey(key) => {
                 self.keys.revoke(who, *key)?;
                 if who == AccountId::VENUE {
+                    exchange.oracle_keys = self.keys.oracles();
                     exchange.forget_oracle(*key);
                 }
                 exchange.tell(who, Event::KeyRevoked(*key));
             }
-            Op::SetPrices(prices) => exchange.set_prices(request.id.key, prices)?,
+            Op::SetPrices(prices) => {
+                exchange.oracle_keys = self.keys.oracles();
+                exchange.set_prices(request.id.key, prices)?;
+            }
             Op::SetViewer { viewer, sees } => self.now.set_viewer(who, *viewer, *sees)?,
             Op::ExpireCall { call, at } => self.slow.expire(&mut self.now, who, *call, *at)?,
             Op::Admin(admin) if let Admin::PauseProgram { program, paused } = **admin => {

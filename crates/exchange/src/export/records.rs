@@ -13,6 +13,7 @@
 //! | `0x13` | account, market | [`Position`], unless it is the default; its last two fields likewise |
 //! | `0x14` | account, market | [`Doom`]; its last three fields unless they are empty |
 //! | `0x14` | `b`, account, market | What an isolated stake has borrowed |
+//! | `0x14` | `d`, account, market | Until when a stake's orders count in no funding sample |
 //! | `0x14` | `e`, account, market | [`ExitDoom`] |
 //! | `0x14` | `f`, account, market | [`Funded`] |
 //! | `0x14` | `l`, account, market | A levy that may yet be returned |
@@ -152,6 +153,7 @@ impl Plain for crate::state::Guard {}
 impl Plain for Funded {}
 impl Plain for ExitDoom {}
 impl Plain for Atoms {}
+impl Plain for Millis {}
 impl Plain for Levying {}
 
 impl<T: Plain> Value for T {

@@ -76,7 +76,7 @@ impl Frozen {
     fn counter(&self) -> impl Fn(&mut Market) + use<> {
         let (now, since, guards) = (self.venue.time, self.trust_rule().since, self.guards);
         move |market| {
-            if let Some(quote) = market.feed.count(market.mark, now, since, &guards, None) {
+            if let Some(quote) = market.feed.count(market.mark, now, since, &guards, None, false) {
                 market.take_mark(quote);
             }
         }

@@ -22,8 +22,7 @@ impl Engine {
                 last_fresh: furthest.unwrap_or(market.mark),
                 cleared: market.long_worth(),
                 position_cap: Risk::UNCAPPED,
-                holds_takers: false,
-                exposed: OrderId(0),
+                ..Risk::default()
             };
         }
     }

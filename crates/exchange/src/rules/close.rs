@@ -7,6 +7,8 @@ use kestrel_types::*;
 impl Engine {
     /// Sets the time, does the block's bounded work, and ends with [`Self::publish_books`].
     pub(crate) fn close_block(&mut self, time: Millis, out: &mut Output) {
+        let interval = self.venue.limits.funding_interval.0;
+        let was_funded_early = time.0 / interval < self.venue.time.0 / interval;
         if time < self.venue.time {
             self.step_back(time);
         }
@@ -18,19 +20,22 @@ impl Engine {
         self.let_jumps_stand(self.venue.time - before);
         self.note_all_trust();
         self.run_waterfall(out);
+        // Before anything frees money that the block's takers could not count on.
+        self.measure_premiums(out);
         self.fire_dead_men(out);
         self.remove_doomed(out);
         self.remove_doomed_exits(out);
         self.wind_down_settled(out);
         self.return_vacated();
-        self.measure_premiums(out);
         self.review_loss_limits();
         let crowded = self.close_payers_past_limits(out);
         self.sample_premiums(&crowded);
-        let interval = self.venue.limits.funding_interval.0;
         let interval_ended = self.venue.time.0 / interval > before.0 / interval
             && !std::mem::take(&mut self.venue.stepped_back.skips_funding);
-        let funded = self.pay_funding(interval_ended);
+        let funded = match was_funded_early {
+            true => self.take_funding_back(),
+            false => self.pay_funding(interval_ended),
+        };
         self.keep_ledger(before, &funded, out);
         self.run_waterfall(out);
         self.release_settled(out);

@@ -47,7 +47,7 @@ impl Engine {
 
     /// Removes a resting order that cannot have its fill. If that is for want of money, its owner's
     /// others of the kind go too: each would cost a taker a step, and an account may have a million.
-    /// Doubt soon passes, and does not hold back those that are nearer the mark.
+    /// Doubt soon passes, and does not hold back those that are nearer the mark. Says whether they went.
     #[cold]
     pub(super) fn remove_unfit(
         &mut self,
@@ -55,7 +55,7 @@ impl Engine {
         offer: (&Party, &Deal),
         reason: RemoveReason,
         out: &mut Output,
-    ) {
+    ) -> bool {
         let Resting { account, market, side, flags, group, .. } = self.books.get(slot);
         let open = if flags.reduce_only() { 0 } else { -(offer.1.lots.0 as i64) };
         let cause = match reason {
@@ -63,12 +63,33 @@ impl Engine {
             other => other,
         };
         self.evict(slot, reason, out);
-        if matches!(cause, RemoveReason::MarginShort | RemoveReason::LossLimit) {
+        let lacks_money = matches!(cause, RemoveReason::MarginShort | RemoveReason::LossLimit);
+        if lacks_money {
             let old = self.dooms.get(&(account, market)).copied();
             let mut doom = old.unwrap_or(Doom::all(OrderId(0), reason));
             doom.unfit[side as usize][usize::from(flags.reduce_only())] =
                 Some((self.venue.last_order, reason));
             self.doom(StakeId(group), (!flags.reduce_only()).then_some(side), doom);
+        }
+        lacks_money
+    }
+
+    /// A taker has met an exit whose position has ended. Its stake may have hundreds more, which
+    /// cost their owner nothing, and takers pass over them from now on.
+    #[cold]
+    pub(super) fn doom_dead_exits(&mut self, met: &Resting) {
+        let (stake, key, side) = (StakeId(met.group), (met.account, met.market), met.side);
+        if !self.firm_up() || self.first_reducing(stake, side).is_none() {
+            return;
+        }
+        // Those of a later position are alive.
+        let ended = self.exit_dooms.get(&key).map(|it| it[side as usize]);
+        let through = ended.filter(|it| met.id <= *it).unwrap_or(self.venue.last_order);
+        let reason = RemoveReason::ReduceOnly;
+        let mut doom = self.dooms.get(&key).copied().unwrap_or(Doom::all(OrderId(0), reason));
+        if doom.reason_for(side, met.flags, met.id).is_none() {
+            doom.unfit[side as usize][1] = Some((through, reason));
+            self.doom(stake, None, doom);
         }
     }
 

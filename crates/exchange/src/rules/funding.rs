@@ -2,8 +2,9 @@
 
 use crate::limits::*;
 use crate::math::{self, MILLION};
-use crate::state::counted_lots;
+use crate::state::{LastFunding, Phase, counted_lots};
 use crate::{Engine, Output};
+use kestrel_book::Resting;
 use kestrel_types::*;
 use std::collections::BTreeMap;
 
@@ -53,34 +54,61 @@ impl Engine {
         // A quote that comes just before a close and is cancelled in the next block beats all takers.
         let exposed =
             if market.risk.holds_takers { market.risk.exposed } else { OrderId(u64::MAX) };
-        for _ in 0..FUNDING_ORDERS {
-            let (slot, order) = loop {
-                let slot = self.next_alive(id, side.opposite(), limit, last)?;
-                match self.books.get(slot) {
-                    order if order.id <= exposed => break (slot, order),
-                    _ => last = Some(slot),
-                }
-            };
+        let mut looks = 0;
+        while looks < FUNDING_ORDERS {
+            let slot = self.next_alive(id, side.opposite(), limit, last)?;
+            let (order, previous) = (self.books.get(slot), last.replace(slot));
+            if order.id > exposed {
+                continue;
+            }
             // A reduce-only order needs no margin, and can be far larger than what it can trade.
             let lots = Lots(wanted.min(counted_lots(&order).into()) as u64);
             let before = added.get(&order.account).copied().unwrap_or_default();
-            if lots > Lots::ZERO && !self.would_pull_after(&order, before) {
-                // The same money must not back each of many orders.
-                let all = before + lots;
-                let (maker, deal) = self.offer(slot, &self.books.get(slot), all);
-                if let Err(reason) = self.check_fit(&order, &maker, &deal) {
-                    self.remove_unfit(slot, (&maker, &deal), reason, out);
-                    continue;
-                }
-                wanted -= i128::from(lots.0);
-                if wanted == 0 {
-                    return Some(order.price);
-                }
-                added.insert(order.account, all);
+            if lots == Lots::ZERO
+                || self.is_discredited(&order)
+                || self.would_pull_after(&order, before)
+            {
+                // Or a thousand of them would hide the depth behind.
+                looks += usize::from(!self.block.work.take(Phase::Samples));
+                continue;
             }
-            last = Some(slot);
+            looks += 1;
+            // The same money must not back each of many orders.
+            let all = before + lots;
+            let (maker, deal) = self.offer(slot, &order, all);
+            match self.check_fit(&order, &maker, &deal) {
+                Ok(()) if wanted == i128::from(lots.0) => return Some(order.price),
+                Ok(()) => {
+                    wanted -= i128::from(lots.0);
+                    added.insert(order.account, all);
+                }
+                // A price that is soon corrected must take no order from the book.
+                Err(RemoveReason::MarginShort)
+                    if self.why_unaffordable(&maker, &deal, -(all.0 as i64))
+                        == RemoveReason::StalePrice => {}
+                Err(reason) => {
+                    self.remove_unfit(slot, (&maker, &deal), reason, out);
+                    last = previous;
+                }
+            }
         }
         None
+    }
+
+    /// A taker has found an order's owner short of money. If that is through the mark, the owner may
+    /// have arranged to have it at every sample and for no taker.
+    #[cold]
+    pub(super) fn discredit(&mut self, order: &Resting) {
+        let mark = self.market_row(order.market).mark;
+        if math::less_eager(order.side, order.price, mark) != order.price {
+            self.discredited
+                .set((order.account, order.market), Some(self.program_time() + DISCREDIT));
+        }
+    }
+
+    fn is_discredited(&self, order: &Resting) -> bool {
+        let until = self.discredited.get(&(order.account, order.market));
+        until.is_some_and(|until| self.program_time() < *until)
     }
 
     /// Call it at the end of a close.
@@ -107,10 +135,38 @@ impl Engine {
                 let market = markets.market(id);
                 let rate = i64::from(market.next_rate().0);
                 market.funding_rate = Ppm(rate as i32);
-                market.funding_index += market.value(rate, market.mark).0;
-                (market.premium_sum, market.premium_samples) = (0, 0);
+                market.risk.last_funding = LastFunding {
+                    paid: market.value(rate, market.mark).0,
+                    premium_sum: std::mem::take(&mut market.premium_sum),
+                    premium_samples: std::mem::take(&mut market.premium_samples),
+                };
+                market.funding_index += market.risk.last_funding.paid;
             }
         });
         paying
+    }
+
+    /// The time has stepped back across a funding, which will now fall due again. Skipping it then
+    /// would spare the positions that are opened meanwhile. Returns the markets that gave money back.
+    pub(super) fn take_funding_back(&mut self) -> Vec<MarketId> {
+        let (ids, mut repaying) = (self.market_ids(), Vec::new());
+        self.revalue(|markets| {
+            for id in ids {
+                let market = markets.market(id);
+                let last = std::mem::take(&mut market.risk.last_funding);
+                let has_waited = std::mem::take(&mut market.feed.funding_due);
+                if has_waited || market.status == MarketStatus::Settled {
+                    continue;
+                }
+                market.premium_sum += last.premium_sum;
+                market.premium_samples += last.premium_samples;
+                if last.paid != 0 {
+                    market.funding_index -= last.paid;
+                    market.funding_rate = Ppm(-market.funding_rate.0);
+                    repaying.push(id);
+                }
+            }
+        });
+        repaying
     }
 }

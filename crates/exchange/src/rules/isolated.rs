@@ -92,12 +92,31 @@ impl Engine {
         }
     }
 
-    /// Takes what a stake lacks after an incoming order's fill, up to `own`.
+    /// Backs a fill that has grown a position, with up to `own`. Only an incoming order takes what
+    /// the stake lacks. Money that other orders have borrowed may have passed for free, and must
+    /// not go back with them.
     #[cold]
-    pub(super) fn back_fill(&mut self, stake: StakeId, own: Atoms) {
-        let amount = (-self.standing(Pool::Isolated(stake)).free()).min(own);
-        if amount > Atoms::ZERO {
-            self.isolate(stake, amount);
+    pub(super) fn back_fill(&mut self, stake: StakeId, own: Atoms, is_incoming: bool) {
+        let pool = Pool::Isolated(stake);
+        let lack = if is_incoming { -self.standing(pool).free() } else { Atoms::ZERO };
+        let taken = lack.min(own).max(Atoms::ZERO);
+        if taken > Atoms::ZERO {
+            self.isolate(stake, taken);
+        }
+        if let Some(&borrowed) = self.borrowed.get(&self.stakes.key(stake)) {
+            let margin = self.margin_of(stake, self.position(stake).size());
+            self.keep_borrowed(
+                stake,
+                (margin + borrowed - self.standing(pool).equity).min(own - taken),
+            );
+        }
+    }
+
+    /// Stops counting so much as borrowed, as it has been put to another use.
+    pub(super) fn keep_borrowed(&mut self, stake: StakeId, amount: Atoms) {
+        let key = self.stakes.key(stake);
+        if let Some(&borrowed) = self.borrowed.get(&key).filter(|_| amount > Atoms::ZERO) {
+            self.borrowed.set(key, (borrowed > amount).then(|| borrowed - amount));
         }
     }
 

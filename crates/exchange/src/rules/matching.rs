@@ -118,7 +118,11 @@ impl Engine {
         if let Some(reason) = (doom.or(is_own.then_some(RemoveReason::SelfTrade)))
             .or((offered == Lots::ZERO).then_some(RemoveReason::ReduceOnly))
         {
-            return self.evict(slot, reason, out);
+            self.evict(slot, reason, out);
+            if reason == RemoveReason::ReduceOnly {
+                self.doom_dead_exits(&resting);
+            }
+            return;
         }
         let mut lots =
             self.tradable(taker.stake, taker.side, taker.reduce_only, matched.left).min(offered);
@@ -145,7 +149,11 @@ impl Engine {
             Err(reason) if taker.order.is_some_and(|it| it.tif == TimeInForce::FillOrKill) => {
                 self.evict(slot, reason, out);
             }
-            Err(reason) => self.remove_unfit(slot, (&maker, &deal), reason, out),
+            Err(reason) => {
+                if self.remove_unfit(slot, (&maker, &deal), reason, out) {
+                    self.discredit(&resting);
+                }
+            }
         }
     }
 

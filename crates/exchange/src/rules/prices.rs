@@ -1,6 +1,6 @@
 //! What the oracle keys do, and the jumps that count at a close.
 
-use crate::state::{Feed, Market};
+use crate::state::{Feed, Market, Quote};
 use crate::{Engine, Output};
 use kestrel_types::*;
 
@@ -16,7 +16,11 @@ impl Engine {
             self.known_market(market)?.check_price(price)?;
         }
         let (time, count) = (self.venue.time, self.counter());
+        let has_other_keys = self.has_several_oracles;
         self.reprice(prices.iter().copied(), |market, price| {
+            if has_other_keys {
+                market.feed.expect_others(Quote { price: market.mark, time });
+            }
             market.feed.vote(Vote { key, price, time });
             count(market);
         });
@@ -69,9 +73,10 @@ impl Engine {
     /// Sets a market's mark from its votes.
     fn counter(&self) -> impl Fn(&mut Market) + use<> {
         let (now, since, guards) = (self.venue.time, self.trust_rule().since, self.guards);
+        let (reach, has_other_keys) = (Some(guards.jump), self.has_several_oracles);
         move |market| {
             if let Some(quote) =
-                market.feed.count(market.mark, now, since, &guards, Some(guards.jump))
+                market.feed.count(market.mark, now, since, &guards, reach, has_other_keys)
             {
                 market.take_mark(quote);
             }

@@ -1,7 +1,7 @@
 //! Brings back a venue whose time has run ahead. See `docs/time.md`.
 
 use crate::Engine;
-use crate::state::{AccountRow, SteppedBack};
+use crate::state::AccountRow;
 use kestrel_types::*;
 
 impl Engine {
@@ -9,11 +9,7 @@ impl Engine {
     pub(super) fn step_back(&mut self, to: Millis) {
         let (from, limits) = (self.venue.time, self.venue.limits);
         assert!(to < from, "a step back goes back");
-        let (interval, earlier) = (limits.funding_interval.0, self.venue.stepped_back);
-        self.venue.stepped_back = SteppedBack {
-            furthest: earlier.furthest.max(from),
-            skips_funding: earlier.skips_funding || from.0 / interval > to.0 / interval,
-        };
+        self.venue.stepped_back.furthest = self.venue.stepped_back.furthest.max(from);
         self.venue.time = to;
 
         // Time may have stood still for hours, so the age of a mark from the future is unknown.

@@ -114,7 +114,9 @@ impl Engine {
         // A price that is soon corrected must neither take a resting order from the book nor keep
         // anyone from closing. So doubt only stops a fill that gives money away.
         let market = self.market_row(deal.market);
-        let is_near = loss <= math::share(market.value(bought.abs(), market.mark), NEAR_THE_MARK);
+        // Closing at a loss within the backstop margin that it frees leaves the fund no worse off.
+        let near = if shrinks { market.terms().backstop.max(NEAR_THE_MARK) } else { NEAR_THE_MARK };
+        let is_near = loss <= math::share(market.value(bought.abs(), market.mark), near);
         let doubt = if is_near { Atoms::ZERO } else { doubt };
         if party.is_resting() {
             let cost = loss + fee + doubt;
@@ -235,9 +237,13 @@ impl Engine {
         self.venue.fees += fee;
         self.note_fill(account, party, deal, fee);
         if position.isolated {
-            if grows && !party.is_resting() {
+            if grows {
                 let loss = party.loss(deal, self.market_row(market));
-                self.back_fill(stake, self.margin_of(stake, lots) + loss + fee);
+                self.back_fill(
+                    stake,
+                    self.margin_of(stake, lots) + loss + fee,
+                    !party.is_resting(),
+                );
             }
             self.trim_borrowed(stake);
         }

@@ -342,6 +342,10 @@ impl Engine {
         out: &mut Output,
     ) {
         let (account, market) = self.stakes.key(stake);
+        // The id is the venue's. An order of the program's that has it would get this one refused.
+        if let Some(slot) = self.books.find(account, ClientOrderId(CLOSING_ID)) {
+            self.evict(slot, RemoveReason::CancelAll, out);
+        }
         let order = Order {
             client_id: ClientOrderId(CLOSING_ID),
             market,

@@ -51,7 +51,7 @@ struct Left {
 pub struct Feed {
     /// In key order.
     pub votes: Vec<Vote>,
-    /// The mark when one key of several was left alone, and the time of that key's vote then.
+    /// The mark when one key of several was left alone or came first, and the time of that key's vote then.
     last_agreed: Option<Quote>,
     period: u64,
     /// The marks at the start of the period before that one, and of that one.
@@ -76,6 +76,13 @@ impl Feed {
         }
     }
 
+    /// Call it before a vote, if the venue has other keys. A market's first must wait for them.
+    pub fn expect_others(&mut self, mark: Quote) {
+        if self.votes.is_empty() {
+            self.last_agreed = Some(mark);
+        }
+    }
+
     /// The mark that follows from the votes sent `since`, unless it stays as it is. A key that has
     /// long been alone is followed as far as `reach`, or anywhere without one.
     pub fn count(
@@ -85,8 +92,9 @@ impl Feed {
         since: Millis,
         guards: &Guards,
         reach: Option<Ppm>,
+        has_other_keys: bool,
     ) -> Option<Quote> {
-        match self.median(mark, since, guards.tolerance, reach) {
+        match self.median(mark, since, guards.tolerance, reach, has_other_keys) {
             Some(quote) if self.is_wild(quote.price, mark, now, guards) => {
                 self.hold(quote, mark, guards.jump);
                 None
@@ -104,11 +112,14 @@ impl Feed {
         since: Millis,
         tolerance: Ppm,
         reach: Option<Ppm>,
+        has_other_keys: bool,
     ) -> Option<Quote> {
+        let is_early =
+            |vote: &Vote| self.last_agreed.is_some_and(|it| vote.time < it.time + LEASH_KEPT);
         let live = self.votes.iter().filter(|vote| vote.time >= since);
         let mut live: SmallVec<[&Vote; 8]> = live.collect();
         if let [alone] = live[..]
-            && self.votes.len() > 1
+            && (self.votes.len() > 1 || has_other_keys && is_early(alone))
         {
             let agreed = *self.last_agreed.get_or_insert(Quote { price: mark, time: alone.time });
             let leash = if alone.time < agreed.time + LEASH_KEPT { Some(tolerance) } else { reach };

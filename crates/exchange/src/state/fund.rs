@@ -29,6 +29,16 @@ pub struct Risk {
     pub holds_takers: bool,
     /// If so, the last order id at the end of the last close. Later orders have yet to face takers.
     pub exposed: OrderId,
+    pub last_funding: LastFunding,
+}
+
+/// What it takes to undo a market's last funding, should the time step back across it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastFunding {
+    /// What it added to the index.
+    pub paid: i128,
+    pub premium_sum: i64,
+    pub premium_samples: i64,
 }
 
 impl Risk {
@@ -43,6 +53,7 @@ impl Risk {
             position_cap: POSITION_VALUE_DEFAULT,
             holds_takers: true,
             exposed: OrderId(0),
+            last_funding: LastFunding::default(),
         }
     }
 }

@@ -212,7 +212,8 @@ impl Engine {
         let before = revaluation.before;
         for (id, old) in &before {
             let market = self.market_row(*id);
-            if old.lot_value != market.lot_value(market.mark) {
+            // The frozen rules miss a first state that the same change has come back to.
+            if !self.rules.are_frozen() || old.lot_value != market.lot_value(market.mark) {
                 self.block.lot_values.entry(*id).or_insert(old.lot_value);
             }
         }

@@ -31,7 +31,7 @@ mod work;
 pub use accounts::{AccountRow, Pool, StakeId, stake_key};
 pub use dooms::{Doom, ExitDoom};
 pub use feed::{Feed, Quote};
-pub use fund::{Fund, Risk};
+pub use fund::{Fund, LastFunding, Risk};
 pub use funded::Counting;
 pub use headroom::Opening;
 pub use journal::{Effect, Journal, OrderChange, OrderStep, Savepoint, Spares, StakeChange};
@@ -143,7 +143,7 @@ pub struct ForPrograms {
 pub struct SteppedBack {
     /// The latest time from which it stepped back.
     pub furthest: Millis,
-    /// Whether the next funding was already paid on the way ahead.
+    /// Whether the next funding was already paid on the way ahead. Only the frozen rules set it.
     pub skips_funding: bool,
 }
 
@@ -206,6 +206,8 @@ pub struct Engine {
     pub(crate) rules: Rules,
     pub(crate) venue: Venue,
     pub(crate) guards: Guards,
+    /// In no record either: the machine has the keys, and tells this before each count of votes.
+    pub(crate) has_several_oracles: bool,
     pub(crate) markets: Vec<Market>,
     pub(crate) accounts: Arena<Account>,
     pub(crate) stakes: Stakes,
@@ -221,6 +223,8 @@ pub struct Engine {
     pub(crate) borrowed: Table<Atoms>,
     pub(crate) own_limits: Table<AccountLimits>,
     pub(crate) protections: Table<Guard>,
+    /// Until when, by programs' time, a stake's orders count in no funding sample.
+    pub(crate) discredited: Table<Millis>,
     pub(crate) exit_dooms: Table<ExitDoom>,
     /// What gains have paid into the fund, and may yet get back.
     pub(crate) levies: Table<Atoms>,
@@ -275,6 +279,7 @@ impl Engine {
             rules: Rules::NEWEST,
             venue: Venue { time, ..Venue::default() },
             guards: Guards::default(),
+            has_several_oracles: false,
             markets: Vec::new(),
             // The fund finds room even in a full table.
             accounts: Arena::new(ACCOUNTS_MAX + 1),
@@ -283,6 +288,7 @@ impl Engine {
             extras: BTreeMap::new(),
             dooms: Table::new(None),
             borrowed: Table::new(Some(b'b')),
+            discredited: Table::new(Some(b'd')),
             funded: Table::new(Some(b'f')),
             meters: BTreeMap::new(),
             payers: payers::Payers::default(),
@@ -336,6 +342,11 @@ impl Engine {
             self.watch.forget_findings();
             self.doubt_version += 1;
         }
+    }
+
+    /// Says how many live oracle keys the venue has. Call it before taking or dropping a key's prices.
+    pub fn note_oracles(&mut self, count: u32) {
+        self.has_several_oracles = count > 1;
     }
 
     /// The time of the last close.

@@ -10,7 +10,7 @@ pub type StakeKey = (AccountId, MarketId);
 /// What follows the table byte in a row's key, if anything. No account's number starts with it.
 pub type Letter = Option<u8>;
 
-pub const TABLE_COUNT: usize = 7;
+pub const TABLE_COUNT: usize = 8;
 
 impl Engine {
     /// In the order of their records. A new one needs only its field and a place here.
@@ -19,6 +19,7 @@ impl Engine {
         [
             &self.dooms,
             &self.borrowed,
+            &self.discredited,
             &self.exit_dooms,
             &self.funded,
             &self.levies,
@@ -29,9 +30,18 @@ impl Engine {
 
     #[inline(always)]
     pub(crate) fn tables_mut(&mut self) -> [&mut dyn AnyTable; TABLE_COUNT] {
-        let Self { dooms, borrowed, exit_dooms, funded, levies, own_limits, protections, .. } =
-            self;
-        [dooms, borrowed, exit_dooms, funded, levies, own_limits, protections]
+        let Self {
+            dooms,
+            borrowed,
+            discredited,
+            exit_dooms,
+            funded,
+            levies,
+            own_limits,
+            protections,
+            ..
+        } = self;
+        [dooms, borrowed, discredited, exit_dooms, funded, levies, own_limits, protections]
     }
 }
 

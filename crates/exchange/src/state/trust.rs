@@ -13,6 +13,11 @@ use std::collections::BTreeSet;
 /// Programs may price on an equity that is this many times its doubt.
 const EQUITY_PER_SLIGHT_DOUBT: i128 = 1_000;
 
+/// A mark's doubt grows by the guard for each of these that it has been stale.
+const DOUBT_PERIOD: Millis = Millis(3_600_000);
+/// However old a mark is, the true price is taken to be at most this many times as high.
+const RISE_MAX: i64 = 10;
+
 /// How far true equity could be below and above equity at the marks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Doubt {
@@ -108,10 +113,18 @@ impl TrustRule {
         let rivals = market.feed.rivals(trust == Trust::Halted);
         let (low, high) =
             rivals.fold((market.mark, market.mark), |(low, high), it| (low.min(it), high.max(it)));
-        let kept = MILLION - i64::from(self.doubt.0);
+        let kept = MILLION - self.doubt_in(market);
         let low = math::floor(i128::from(low.0) * i128::from(kept), MILLION);
-        let high = math::ceil(i128::from(high.0) * i128::from(MILLION), kept);
+        let high =
+            math::ceil(i128::from(high.0) * i128::from(MILLION), kept.max(MILLION / RISE_MAX));
         [low, high].map(|price| Ticks(price.min(market.price_max().0.into()) as u32))
+    }
+
+    /// How wrong a doubted mark is taken to be, in millionths.
+    fn doubt_in(&self, market: &Market) -> i64 {
+        let stale_for = self.since.0.saturating_sub(market.mark_time.0);
+        let periods = if self.rules.are_frozen() { 0 } else { stale_for / DOUBT_PERIOD.0 };
+        i64::from(self.doubt.0).saturating_mul(1 + periods as i64).min(MILLION)
     }
 
     /// The doubt of a position that shows this profit at the mark.

@@ -30,6 +30,8 @@ pub enum Phase {
     /// Positions that are reviewed for a loss limit, and those closed to keep one.
     Reviews,
     Payers,
+    /// Orders that funding samples pass without a look, as they can add nothing.
+    Samples,
     Ledger,
     Unfinished,
     /// The steps of unfinished triggers that are fill-or-kill, which may be in vain for ever.
@@ -48,6 +50,7 @@ impl Phase {
             Self::Takers => 100_000,
             Self::Bankrupts | Self::Deleveraging | Self::Failing => 50_000,
             Self::TakersDust | Self::WaterfallDust | Self::CloseDust | Self::Removals => 50_000,
+            Self::Samples => 50_000,
             Self::Doomed => 20_000,
             Self::InVain | Self::FundSales => 10_000,
             Self::WindDown | Self::Unfinished | Self::Retries | Self::Triggers | Self::Levies => {

@@ -58,15 +58,16 @@ fn one_lot_backs_too_few_reduce_only_orders_to_stop_a_taker() {
 }
 
 /// Accounts from 4 rest all the reduce-only bids that they may, and each can trade one lot.
-fn behind_dust(lots: u32) -> Desk {
-    let mut deposits = vec![RICH; 103];
+fn behind_dust(accounts: u32, lots: u32) -> Desk {
+    let (mut deposits, dusty) = (vec![RICH; 3 + accounts as usize], 4..4 + accounts);
     deposits[0] = 50_000_000_000;
     let mut desk = desk(Rules::NEWEST, &deposits);
-    desk.script("2 sell 10000000@100000\n 1 buy 10000000@100000\n 2 buy 100@100000");
-    desk.bulk((4..104).map(|account| (account, "sell 1@100000 ioc".to_owned())));
+    desk.script("2 sell 10000000@100000\n 1 buy 10000000@100000");
+    desk.script(&format!("2 buy {accounts}@100000"));
+    desk.bulk(dusty.clone().map(|account| (account, "sell 1@100000 ioc".to_owned())));
     let bids =
         |account| (0..256).map(move |id| (account, format!("buy {lots}@96001 reduce #{id}")));
-    desk.bulk((4..104).flat_map(bids));
+    desk.bulk(dusty.flat_map(bids));
     assert_eq!(desk.account(103).open_orders, 256);
     desk.script("2 buy 10000000@96000\n close");
     desk
@@ -74,11 +75,11 @@ fn behind_dust(lots: u32) -> Desk {
 
 #[test]
 fn many_accounts_reduce_only_dust_stops_no_seller_and_no_liquidation() {
-    for lots in [1, 1_000] {
-        let mut desk = behind_dust(lots);
+    for (accounts, lots) in [(100, 1), (100, 1_000), (600, 1)] {
+        let mut desk = behind_dust(accounts, lots);
         desk.script("3 sell 5000@96000 ioc");
         assert_eq!(desk.account(3).positions[0].lots.0, -5_000);
-        let mut desk = behind_dust(lots);
+        let mut desk = behind_dust(accounts, lots);
         desk.script("mark 0 96500\n close");
         assert!(desk.account(1).positions.iter().all(|it| it.lots.0 == 0));
     }
@@ -86,11 +87,11 @@ fn many_accounts_reduce_only_dust_stops_no_seller_and_no_liquidation() {
 
 #[test]
 fn requests_that_use_up_the_blocks_dust_leave_liquidations_theirs() {
-    let mut desk = behind_dust(1);
-    // Two failed orders of two accounts meet 25,600 each.
-    desk.bulk([1, 3].into_iter().map(|account| (account, "sell 5000@96001 fok".to_owned())));
+    let mut desk = behind_dust(1_100, 1);
+    desk.script("1 sell 5000@96001 fok => 1 CannotFill");
+    // Each account now costs two steps: one for its lot, and one for the rest of its exits.
     desk.script("3 sell 5000@96000 ioc");
-    assert_eq!(desk.account(3).positions[0].lots.0, -4);
+    assert_eq!(desk.account(3).positions[0].lots.0, -500);
     desk.script("mark 0 96500\n close");
     assert!(desk.account(1).positions.iter().all(|it| it.lots.0 == 0));
 }

@@ -85,3 +85,29 @@ fn a_cancel_after_a_gap_leaves_the_fund_no_deficit() {
     desk.script("2 sell 1000@100\n 1 buy 1000@100\n 1 buy 2000@50\n mark 0 92\n 1 cancel");
     assert_eq!(desk.account(1).positions[0].isolated, Some(Atoms(8_000 + 1_840)));
 }
+
+#[test]
+fn what_an_order_has_borrowed_backs_nothing_else_that_its_cancel_would_strip() {
+    type Use = fn(&mut Desk);
+    let uses: [Use; 3] = [
+        |desk| {
+            let amount = Atoms(-3_000).into();
+            assert_eq!(desk.apply(1, Op::AdjustIsolated { market: MarketId(0), amount }), "1 Done");
+        },
+        |desk| desk.script("2 sell 500@131 #1\n 1 buy 50@131 ioc #2"),
+        |desk| {
+            desk.apply(1, Op::Withdraw(desk.account(1).withdrawable.into()));
+            desk.script("1 buy 80@131 #2\n 2 sell 80@131 ioc");
+        },
+    ];
+    for (at, spend) in uses.into_iter().enumerate() {
+        let mut desk = desk(Rules::NEWEST);
+        // The bid's loss against the mark is borrowed, and counts as free until it fills.
+        desk.script("2 sell 1000@100\n 1 buy 1000@100\n 1 buy 100@130 #7");
+        spend(&mut desk);
+        desk.script("1 cancel #7");
+        let held = &desk.account(1).positions[0];
+        let equity = held.isolated.unwrap() + held.unrealised;
+        assert!(equity.0 >= i128::from(held.lots.0) * 5, "{at}: {held:?}");
+    }
+}

@@ -57,6 +57,8 @@ fn a_close_tells_only_the_marks_that_it_found_changed() {
     assert_eq!(marks_after("close"), [(0, 100, true), (1, 200, true)]);
     assert_eq!(marks_after("mark 0 101\n mark 0 100\n mark 1 199\n close"), [(1, 199, false)]);
     assert_eq!(marks_after("close"), []);
+    assert_eq!(marks_after("mark 0 110 0 100\n mark 0 110\n close"), [(0, 110, false)]);
+    assert_eq!(marks_after("mark 0 100 0 110\n close"), []);
 }
 
 #[test]

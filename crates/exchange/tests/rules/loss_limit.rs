@@ -31,3 +31,12 @@ fn a_premium_counts_only_once_nobody_past_a_limit_would_pay_it() {
     assert_eq!(next_funding(&mut desk, 0), Ppm(5_000));
     assert_eq!(desk.account(1_002).equity, Atoms(RICH + 400));
 }
+
+#[test]
+fn an_order_with_the_venues_closing_id_keeps_no_payer_open() {
+    let mut desk = premium_over(1);
+    let spec = MarketSpec { name: "OTHER".into(), tick_value: 1, lot_decimals: 0, terms: FREE };
+    desk.admin(Admin::ListMarket { spec, mark: Ticks(100) });
+    desk.script(&format!("2 buy 1@50 m1 #{}\n close", kestrel_abi::CLOSING_ID));
+    assert_eq!((desk.held(2), desk.account(2).open_orders), (0, 0));
+}

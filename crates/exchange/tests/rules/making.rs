@@ -119,6 +119,67 @@ fn a_bid_that_no_held_taker_could_have_hit_moves_no_funding() {
     assert_eq!(["close", "1 cancel\n 1 buy 1000@104 post\n close"].map(rate), [4_500, 0]);
 }
 
+/// A market at 100 that pays funding each second, and asks for a depth of 100 lots.
+fn sampled(deposits: &[i128]) -> Desk {
+    let mut desk = Desk::guarded(Rules::NEWEST, &[100, 100], deposits);
+    desk.admin(Admin::SetGuards(Guards { funding_depth: Atoms(10_000), ..Guards::default() }));
+    let (funding_interval, price_age_max) = (Millis(1_000), Millis(u64::MAX));
+    desk.admin(Admin::SetLimits(Limits { funding_interval, price_age_max, ..Limits::default() }));
+    desk
+}
+
+fn next_rate(desk: &mut Desk) -> i32 {
+    desk.close(1_000);
+    desk.exchange.markets()[0].funding_rate.0
+}
+
+#[test]
+fn orders_that_add_no_depth_hide_none_behind_them() {
+    let mut desk = sampled(&[RICH; 7]);
+    desk.apply(1, protect(Some(0), Some(1), None, None));
+    desk.script("2 buy 5@100");
+    desk.bulk((3..8).map(|id| (id, "sell 1@100 ioc".into())));
+    let exits = |account| (0..256).map(move |id| (account, format!("buy 1@103 reduce #{id}")));
+    desk.bulk((3..8).flat_map(exits));
+    desk.bulk((0..1_100).map(|id| (1, format!("buy 1@103 #{id}"))));
+    desk.script("2 buy 1000@102 #1");
+    assert_eq!(next_rate(&mut desk), 2_500);
+}
+
+#[test]
+fn a_sample_removes_no_bid_that_only_doubt_makes_too_dear() {
+    let mut desk = sampled(&[10_000, RICH]);
+    desk.script("2 buy 50@100 m1\n 1 sell 50@100 m1\n 1 buy 100@102\n mark 1 1000");
+    assert_eq!((next_rate(&mut desk), desk.account(1).open_orders), (0, 1));
+    desk.script("mark 1 100");
+    assert_eq!(next_rate(&mut desk), 2_500);
+}
+
+#[test]
+fn money_that_only_the_close_sets_free_backs_no_bid_in_its_sample() {
+    let mut desk = sampled(&[2_000]);
+    desk.script("1 buy 100@104");
+    desk.isolate(1, 1, 1_300);
+    desk.script("1 buy 1@90 m1 #1");
+    desk.exchange.pull_quotes(AccountId(1), &[MarketId(1)]);
+    assert_eq!(next_rate(&mut desk), 0);
+}
+
+#[test]
+fn a_maker_that_could_not_pay_a_taker_moves_no_funding_for_ten_minutes() {
+    let mut desk = sampled(&[2_000, RICH]);
+    desk.script("close\n 1 buy 100@104");
+    desk.isolate(1, 1, 1_300);
+    desk.script("2 sell 100@104 ioc");
+    desk.apply(1, Op::AdjustIsolated { market: MarketId(1), amount: Atoms(-1_300).into() });
+    desk.script("1 buy 100@104");
+    assert_eq!(next_rate(&mut desk), 0);
+    desk.exchange.advance_program_time(Millis(598_000));
+    assert_eq!(next_rate(&mut desk), 0);
+    desk.exchange.advance_program_time(Millis(2_000));
+    assert_eq!(next_rate(&mut desk), 5_000);
+}
+
 #[test]
 fn quotes_that_protection_would_pull_first_move_no_funding() {
     let rate = |protection: Op, filled: &str| {

@@ -152,11 +152,11 @@ fn money_that_is_in_doubt_cannot_leave_by_closing_another_position() {
     let mut desk = Desk::guarded(Rules::NEWEST, &[1_000, 1_000], &[30_000, RICH]);
     desk.script(
         "2 sell 500@1000\n 1 buy 500@1000\n 2 sell 100@1000 m1\n 1 buy 100@1000 m1\n mark 1 700
-         1 sell 500@989 reduce
-         2 buy 500@989 => 2 placed 6, 1 removed 500 MarginShort
+         1 sell 500@979 reduce
+         2 buy 500@979 => 2 placed 6, 1 removed 500 MarginShort
          1 sell 500@900 reduce ioc => 1 placed 7, 1 removed 500 StalePrice
-         2 replace 500@990 #0
-         1 sell 500@900 reduce ioc => 1 placed 9, 2 Maker 500@990, 1 Taker 500@990",
+         2 replace 500@980 #0
+         1 sell 500@900 reduce ioc => 1 placed 9, 2 Maker 500@980, 1 Taker 500@980",
     );
 }
 
@@ -264,4 +264,28 @@ fn funding_is_not_priced_on_a_halted_mark() {
     let before = desk.account(1).collateral;
     desk.close(100);
     assert_eq!(desk.account(1).collateral - before, Atoms(-100_000));
+}
+
+#[test]
+fn doubt_grows_with_each_hour_of_a_marks_age_up_to_the_whole_position() {
+    const HOUR: u64 = 3_600_000;
+    let withdrawable = |rules, age, is_halted| {
+        let mut desk = Desk::guarded(rules, &[100], &[100_000, 1_000_000]);
+        desk.script("2 sell 1000@100\n 1 buy 1000@100");
+        if is_halted {
+            halt(&mut desk, 0);
+        }
+        desk.close(5_000 + age);
+        let most = desk.account(1).withdrawable.0;
+        assert!(!withdraw(&mut desk, most + 1).starts_with("1 Done"));
+        [most, desk.account(2).withdrawable.0]
+    };
+    for is_halted in [false, true] {
+        let got = [HOUR - 1, HOUR, 3 * HOUR, 72 * HOUR];
+        assert_eq!(
+            got.map(|age| withdrawable(Rules::NEWEST, age, is_halted)),
+            [[70_000, 961_000], [45_000, 895_000], [0, 95_000], [0, 95_000]]
+        );
+        assert_eq!(withdrawable(Rules(3), 72 * HOUR, is_halted), [70_000, 961_000]);
+    }
 }

@@ -55,6 +55,25 @@ fn one_key_of_several_cannot_move_the_mark() {
 }
 
 #[test]
+fn the_first_of_several_keys_cannot_move_a_new_markets_mark_before_the_others_have_had_a_minute() {
+    let listed = |oracles| {
+        let mut feeds = Feeds::new(0);
+        feeds.0.exchange.note_oracles(oracles);
+        feeds
+    };
+    assert_eq!(listed(1).send(0, 800), (800, Trust::Fresh));
+    let mut feeds = listed(3);
+    assert_eq!([800, 1_015, 1_030].map(|price| feeds.send(0, price).0), [1_000, 1_015, 1_015]);
+    assert_eq!(feeds.hold(&[(1, 990), (2, 990)]), (990, Trust::Fresh));
+
+    // Keys may also divide the markets among them.
+    let mut feeds = listed(3);
+    (0..8).for_each(|_| assert_eq!(feeds.hold(&[(0, 800)]), (1_000, Trust::Stale)));
+    assert_eq!(feeds.hold(&[(0, 800)]), (800, Trust::Fresh));
+    assert_eq!(feeds.hold(&[(0, 400)]), (400, Trust::Fresh));
+}
+
+#[test]
 fn the_mark_follows_the_middle_of_the_live_keys() {
     let mut feeds = Feeds::new(3);
     assert_eq!(feeds.hold(&[(0, 1_010), (1, 1_100), (2, 1_030)]), (1_030, Trust::Fresh));

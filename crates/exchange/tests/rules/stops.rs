@@ -65,8 +65,8 @@ fn a_block_that_others_have_made_busy_takes_no_steps_from_a_stop() {
 fn doubt_in_another_market_only_holds_a_stop_up() {
     for (stop, lots) in [("reduce ioc", 10_000), ("reduce fok", 10_000), ("ioc", 25_000)] {
         let held = since_3(|rules| {
-            let mut desk = with_stop(rules, stop, 1_500_000);
-            desk.script(&format!("1 replace {lots}@950 #7\n 2 buy 15000@980 #1"));
+            let mut desk = with_stop(rules, stop, 1_800_000);
+            desk.script(&format!("1 replace {lots}@950 #7\n 2 replace 25000@970"));
             desk.script("2 sell 8000@1000 m1 #2\n 1 buy 8000@1000 m1\n mark 0 990 1 2000\n close");
             if rules == Rules::NEWEST {
                 desk.script("close =>\n close =>");
@@ -77,6 +77,14 @@ fn doubt_in_another_market_only_holds_a_stop_up() {
         });
         assert_eq!(held, [10_000, 10_000 - lots], "{stop}");
     }
+}
+
+#[test]
+fn nor_that_if_it_gives_away_less_than_the_backstop_margin_that_it_frees() {
+    let mut desk = with_stop(Rules::NEWEST, "reduce ioc", 1_500_000);
+    desk.script("1 replace 10000@950 #7\n 2 replace 10000@971");
+    desk.script("2 sell 8000@1000 m1 #2\n 1 buy 8000@1000 m1\n mark 0 990 1 2000\n close");
+    assert_eq!(desk.held(1), 0);
 }
 
 #[test]
@@ -150,14 +158,14 @@ fn a_doubted_mark_is_no_ground_for_removing_a_bid_that_looks_too_dear() {
 
 #[test]
 fn doubt_in_another_market_takes_no_bid_that_its_maker_can_still_afford() {
-    for step in ["close", "2 sell 1@984 ioc #5\n close"] {
+    for (step, left) in [("close", 2), ("2 sell 1@984 ioc #5\n close", 1)] {
         let mut desk = Desk::guarded(Rules::NEWEST, &[1_000, 1_000], &[1_200_000, RICH]);
         desk.script(
             "2 sell 3000@1000 m1\n 1 buy 3000@1000 m1\n 1 buy 10@999 #1\n 1 buy 10000@984 #2",
         );
         desk.close(6_500);
         desk.script(&format!("mark 0 986\n {step}"));
-        assert_eq!(desk.account(1).open_orders, 1, "{step}");
+        assert_eq!(desk.account(1).open_orders, left, "{step}");
     }
 }
 

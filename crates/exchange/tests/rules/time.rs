@@ -32,7 +32,8 @@ fn a_mark_from_the_future_is_stale_until_the_next_price() {
 fn a_dead_man_switch_keeps_the_time_that_it_had_left() {
     let (mut desk, now) = ahead();
     desk.apply(3, Op::SetDeadMan { at: Some(desk.exchange.time() + Millis(10_000)) });
-    assert_eq!([close_at(&mut desk, now), desk.close(9_999)], ["", ""]);
+    assert_eq!(close_at(&mut desk, now), "1 Funding 125, 2 Funding -125");
+    assert_eq!(desk.close(9_999), "");
     assert_eq!(desk.close(1), "3 removed 99 DeadMan");
 }
 
@@ -43,11 +44,30 @@ fn funding_that_was_paid_on_the_way_ahead_is_not_paid_again() {
     let once = paid(&desk);
     assert!(once > 0);
     close_at(&mut desk, now);
+    assert_eq!(paid(&desk), 0);
     for hours in 1..=3 {
         desk.script("mark 0 10000\n close");
         close_at(&mut desk, hours * HOUR);
         assert_eq!(paid(&desk), once * i128::from(hours), "after {hours} hours");
     }
+}
+
+#[test]
+fn a_position_that_is_opened_after_a_step_back_pays_the_next_funding() {
+    let (mut desk, now) = ahead();
+    close_at(&mut desk, now);
+    desk.script("mark 0 10000\n 1 sell 10@10200\n 3 buy 10@10200 #1\n close");
+    let before = desk.account(3).equity.0;
+    close_at(&mut desk, HOUR);
+    assert_eq!(before - desk.account(3).equity.0, 125);
+}
+
+#[test]
+fn two_steps_back_take_one_funding_back_once() {
+    let (mut desk, now) = ahead();
+    close_at(&mut desk, now + 4 * HOUR);
+    close_at(&mut desk, now);
+    assert_eq!(desk.account(1).equity, Atoms(RICH));
 }
 
 #[test]

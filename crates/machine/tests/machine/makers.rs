@@ -108,6 +108,15 @@ fn a_key_that_is_revoked_meanwhile_takes_nothing() {
     assert!(told.any(|it| it == Some(Reject::NotPermitted)) && venue.feed.trades.is_empty());
 }
 
+#[test]
+fn a_request_that_moves_its_own_order_is_held_without_a_look_at_the_book() {
+    let mut venue = with_offer(true);
+    let replace =
+        Op::Replace { order: OrderRef::Id(ClientOrderId(1)), price: Ticks(991), lots: Lots(1) };
+    let request = venue.request(BOB, KeyId(0), [limit(1, Side::Buy, 990, 1), replace]);
+    assert!(venue.run(&request).is_none());
+}
+
 fn lease(within: u64) -> Op {
     Op::CancelOnDisconnect(Some(Lease { within: Millis(within), markets: Vec::new() }.into()))
 }
@@ -129,6 +138,36 @@ fn a_lease_that_is_not_renewed_pulls_quotes_and_leaves_stops() {
     venue.send(ALICE, [limit(1, Side::Sell, 1_001, 10), lease(500), Op::CancelOnDisconnect(None)]);
     venue.seal(0);
     assert_eq!(venue.account(ALICE).open_orders, 2);
+}
+
+#[test]
+fn quotes_that_run_after_their_lease_has_run_out_go_too() {
+    for is_held in [true, false] {
+        let mut venue = with_offer(true);
+        venue.send(BOB, [lease(500)]);
+        (0..if is_held { 4 } else { 8 }).for_each(|_| venue.close());
+        let hedge = is_held.then(|| immediate(Side::Buy, 1_001, 1));
+        let request =
+            venue.request(BOB, KeyId(0), hedge.into_iter().chain([limit(1, Side::Buy, 990, 1)]));
+        venue.run(&request);
+        venue.seal(0);
+        assert_eq!(venue.account(BOB).open_orders, 0, "held: {is_held}");
+        venue.send(BOB, [limit(1, Side::Buy, 990, 1), Op::CancelOnDisconnect(None)]);
+        venue.seal(0);
+        assert_eq!(venue.account(BOB).open_orders, 1);
+    }
+}
+
+#[test]
+fn a_lease_keeps_the_time_that_it_had_left_when_the_time_steps_back() {
+    let mut venue = with_offer(false);
+    let block = venue.machine.head().id.next().number;
+    venue.apply(Entry::Close { block, time: START + Millis(3_600_000) });
+    venue.send(ALICE, [lease(1_500)]);
+    venue.seal(0);
+    assert_eq!(venue.account(ALICE).open_orders, 1);
+    venue.seal(0);
+    assert_eq!(venue.account(ALICE).open_orders, 0);
 }
 
 #[test]

@@ -177,6 +177,7 @@ impl Exchange {
             position_cap: Some(POSITION_CAP),
             funding_rate: 0,
             samples: Vec::new(),
+            last_funding: Default::default(),
             premium: None,
             last_trade: self.history.floor(),
             last_delta: self.history.floor(),

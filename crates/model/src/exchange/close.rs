@@ -7,10 +7,13 @@ use super::*;
 const SWITCHES_WORK: usize = 1_000;
 const WIND_DOWN_MAX: usize = 5_000;
 const FUNDING_LOOKS: usize = 1_000;
+const SAMPLES_PASSED_MAX: usize = 50_000;
 
 impl Exchange {
     /// Ends a fast block, except for its book deltas.
     pub fn close(&mut self, time: Millis) {
+        let interval = self.limits.funding_interval.0;
+        let crosses_back = time < self.now && time.0 / interval != self.now.0 / interval;
         if time < self.now {
             self.step_back(time);
         }
@@ -23,16 +26,16 @@ impl Exchange {
         }
         self.let_jumps_stand(time - before);
         self.waterfall();
+        self.passed_in_samples = 0;
+        self.market_ids().into_iter().for_each(|market| self.measure_premium(market));
         self.fire_dead_man_switches();
         self.remove_doomed();
         self.remove_left_over();
         let items_left = self.wind_down();
         self.clear_leftovers();
-        self.market_ids().into_iter().for_each(|market| self.measure_premium(market));
         self.review_loss_limits();
         let crowded = self.close_payers_past_limits();
         self.sample_funding(&crowded);
-        let interval = self.limits.funding_interval.0;
         if time.0 / interval > before.0 / interval {
             self.markets.iter_mut().for_each(|it| it.funding_is_due |= !self.funding_is_prepaid);
             self.funding_is_prepaid = false;
@@ -40,7 +43,9 @@ impl Exchange {
         let mut funded = Vec::new();
         for id in self.market_ids() {
             let is_usable = matches!(self.trust(id), Trust::Fresh | Trust::Stale);
-            if self.market(id).funding_is_due && is_usable {
+            if crosses_back {
+                funded.extend(self.market_mut(id).take_funding_back().then_some(id));
+            } else if self.market(id).funding_is_due && is_usable {
                 self.market_mut(id).pay_funding();
                 funded.push(id);
             }
@@ -63,8 +68,6 @@ impl Exchange {
     fn step_back(&mut self, to: Millis) {
         let from = std::mem::replace(&mut self.now, to);
         self.furthest_time = self.furthest_time.max(from);
-        let interval = self.limits.funding_interval.0;
-        self.funding_is_prepaid |= from.0 / interval != to.0 / interval;
         let stale = i128::from(to.0) - i128::from(self.limits.price_age_max.0) - 1;
         for market in &mut self.markets {
             market.oracle.last_agreed.iter_mut().for_each(|(_, since)| *since = to.min(*since));
@@ -72,7 +75,8 @@ impl Exchange {
                 *time = if *time > to { Millis(stale.max(0) as u64) } else { *time };
             }
         }
-        for at in self.accounts.iter_mut().filter_map(|account| account.dead_man.as_mut()) {
+        let switches = self.accounts.iter_mut().filter_map(|account| account.dead_man.as_mut());
+        for at in switches.chain(self.leases.values_mut().filter_map(|it| it.ends.as_mut())) {
             *at = Millis(at.0.saturating_sub(from.0 - to.0));
         }
     }
@@ -149,14 +153,30 @@ impl Exchange {
             let Some(live) = self.as_it_is(&live).filter(|it| !it.is_passed_over()) else {
                 continue;
             };
-            looks.next()?;
             let (lots, added) =
                 (live.counted_lots().min(wanted), added.entry(live.owner).or_default());
             let deal = Deal { market: id, price: live.order.price, lots: lots + *added };
-            if lots == 0 || *added > 0 && self.would_pull_quotes(live, *added) {
+            let is_void = lots == 0
+                || self
+                    .discredited
+                    .get(&(live.owner, id))
+                    .is_some_and(|it| *it > self.program_time())
+                || *added > 0 && self.would_pull_quotes(live, *added);
+            if looks.is_empty() {
+                return None;
+            } else if is_void && self.passed_in_samples < SAMPLES_PASSED_MAX {
+                self.passed_in_samples += 1;
+            } else {
+                looks.next();
+            }
+            if is_void {
                 continue;
             } else if let Some(reason) = self.unfitness(live, deal) {
-                self.remove_unfit(live, deal, reason);
+                if reason != RemoveReason::MarginShort
+                    || !self.could_afford_without_doubt(live, deal)
+                {
+                    self.remove_unfit(live, deal, reason);
+                }
             } else if lots == wanted {
                 return Some(deal.price);
             } else {
@@ -197,6 +217,19 @@ impl Market {
         } else {
             samples.iter().sum::<i128>() / (8 * samples.len() as i128)
         };
-        self.funding_index += self.funding_rate * self.value(1, self.mark);
+        self.last_funding = (self.funding_rate * self.value(1, self.mark), samples);
+        self.funding_index += self.last_funding.0;
+    }
+
+    /// Says whether any money moved.
+    fn take_funding_back(&mut self) -> bool {
+        let (paid, samples) = std::mem::take(&mut self.last_funding);
+        if std::mem::take(&mut self.funding_is_due) || self.status == MarketStatus::Settled {
+            return false;
+        }
+        self.samples.extend(samples);
+        self.funding_index -= paid;
+        self.funding_rate *= if paid == 0 { 1 } else { -1 };
+        paid != 0
     }
 }

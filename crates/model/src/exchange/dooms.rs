@@ -17,14 +17,14 @@ pub struct Doom {
     pub is_by_cancel_all: bool,
     /// Whether the running slow block or fill-or-kill order was the first to doom it.
     pub is_new: bool,
-    /// Whether it is an exit whose position has ended.
-    pub is_left_over: bool,
+    /// If it is an exit whose position has ended, the last order id at the latest such end.
+    pub left_over: Option<OrderId>,
 }
 
 impl Live {
     /// Why it may neither trade nor trigger, if so.
     pub fn doomed(&self) -> Option<RemoveReason> {
-        self.doom.reason.or(self.doom.is_left_over.then_some(RemoveReason::ReduceOnly))
+        self.doom.reason.or(self.doom.left_over.map(|_| RemoveReason::ReduceOnly))
     }
 
     pub fn is_passed_over(&self) -> bool {
@@ -54,15 +54,31 @@ impl Exchange {
         }
     }
 
-    /// Removes an order that cannot make a deal, and perhaps dooms those like it.
-    pub(super) fn remove_unfit(&mut self, unfit: Live, deal: Deal, reason: RemoveReason) {
+    /// Removes an order that cannot make a deal, and says whether it has doomed those like it.
+    pub(super) fn remove_unfit(&mut self, unfit: Live, deal: Deal, reason: RemoveReason) -> bool {
         let is_doubt =
             reason == RemoveReason::MarginShort && self.could_afford_without_doubt(unfit, deal);
         self.remove(unfit, reason);
-        if !self.is_on_trial && !is_doubt && reason != RemoveReason::PriceBand {
+        let dooms = !self.is_on_trial && !is_doubt && reason != RemoveReason::PriceBand;
+        if dooms {
             let kind = |it: &Live| (it.order.side, it.order.reduce_only, it.extras.trigger);
             self.doom_those(unfit.owner, deal.market, |it| kind(it) == kind(&unfit), reason);
         }
+        dooms
+    }
+
+    /// Dooms the resting exits that are as dead as one which a taker has just removed.
+    pub(super) fn doom_exits_like(&mut self, met: Live) {
+        let (who, Order { market, side, .. }) = (met.owner, met.order);
+        if self.in_action || self.is_on_trial || self.exits_of(who, market, side).is_empty() {
+            return;
+        }
+        let last = met.doom.left_over.unwrap_or(OrderId(self.last_order));
+        let looked_to = self.to_look_at.get(&(who, market)).map_or(last, |it| last.max(*it.end()));
+        let kind = |it: &Live| (it.order.side, it.order.reduce_only, it.extras.trigger);
+        let is_meant = |it: &Live| kind(it) == kind(&met) && it.id <= last;
+        self.doom_those(who, market, is_meant, RemoveReason::ReduceOnly);
+        self.to_look_at.insert((who, market), OrderId(0)..=looked_to);
     }
 
     pub(super) fn doom_those(

@@ -92,9 +92,9 @@ impl Exchange {
         let order = Order { client_id, market, side, price, lots, tif, reduce_only };
         let Inherited { dooms, exit_dooms, .. } = &self.inherited;
         let reason = dooms.get(&(owner, market)).filter(|it| id <= it.0).map(|it| it.1);
-        let is_left_over = reduce_only
-            && exit_dooms.get(&(owner, market)).is_some_and(|it| id <= it[side as usize]);
-        let doom = Doom { reason, is_by_cancel_all: reason.is_some(), is_new: false, is_left_over };
+        let ended = exit_dooms.get(&(owner, market)).map(|it| it[side as usize]);
+        let left_over = ended.filter(|last| reduce_only && id <= *last);
+        let doom = Doom { reason, is_by_cancel_all: reason.is_some(), is_new: false, left_over };
         self.insert(Live { owner, id, order, extras: value.next_if_any(), doom });
     }
 
@@ -170,6 +170,7 @@ fn inherit_market(value: &mut Reader) -> Market {
         position_cap: None,
         funding_rate: funding_rate.0.into(),
         samples,
+        last_funding: Default::default(),
         premium: None,
         last_trade,
         last_delta,

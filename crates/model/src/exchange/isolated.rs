@@ -54,12 +54,18 @@ impl Exchange {
         margin + self.maker_fee_at_mark(market, stake.open[0] + stake.open[1]) + costs
     }
 
-    /// Follows a taker's fill that did not only shrink its position.
+    /// Follows a fill that did not only shrink its position.
     pub(super) fn take_for_fill(&mut self, party: Party, deal: Deal) {
         if self.stake(party.who, deal.market).isolated.is_some() {
             let lack = -self.health(party.who, Pool::Isolated(deal.market)).free();
-            let amount = lack.min(self.with_loss_and_fee(deal.lots, party, deal));
-            self.isolate(party.who, deal.market, amount.max(0));
+            let (who, id, most) =
+                (party.who, deal.market, self.with_loss_and_fee(deal.lots, party, deal));
+            let taken = if party.is_resting() { 0 } else { lack.min(most).max(0) };
+            self.isolate(who, id, taken);
+            let stake = self.stake(who, id);
+            let own = self.health(who, Pool::Isolated(id)).equity - stake.borrowed;
+            let kept = (self.own_margin(who, id, stake.lots) - own).min(most - taken);
+            self.account_mut(who).wallet.stake_mut(id).borrowed -= kept.clamp(0, stake.borrowed);
         }
     }
 

@@ -13,7 +13,7 @@ impl Exchange {
     }
 
     pub(super) fn leave_over(&mut self, mut exit: Live) {
-        exit.doom.is_left_over = true;
+        exit.doom.left_over = Some(OrderId(self.last_order));
         self.account_mut(exit.owner).orders.insert(exit.order.client_id, exit);
     }
 
@@ -46,7 +46,7 @@ impl Exchange {
 
     pub(super) fn remove_left_over(&mut self) {
         let mut doomed: Vec<Live> =
-            self.all_orders().filter(|it| it.doom.is_left_over).copied().collect();
+            self.all_orders().filter(|it| it.doom.left_over.is_some()).copied().collect();
         doomed.sort_by_key(|live| (live.owner, live.order.market, live.order.side, live.id));
         doomed.into_iter().take(EXITS_MAX).for_each(|it| self.remove(it, RemoveReason::ReduceOnly));
     }

@@ -18,11 +18,11 @@ pub struct Guard {
     frozen_at: Option<Millis>,
 }
 
-/// A lease, when it ends, and the request that last renewed it.
+/// A lease, when it ends unless it has run out, and the request that last renewed it.
 #[derive(Clone, Debug)]
 pub struct Leased {
     markets: Vec<MarketId>,
-    pub ends: Millis,
+    pub ends: Option<Millis>,
     seq: u64,
 }
 
@@ -55,12 +55,12 @@ impl Live {
 impl Exchange {
     /// Whether an operation would trade in a market that holds takers, after these of its request.
     pub fn is_held_taker(&self, who: AccountId, op: &Op, earlier: &[Op]) -> bool {
-        let takes = |order: Order, extras: Option<&OrderExtras>| {
+        let may_take = |order: Order, extras: Option<&OrderExtras>| {
             self.check_market(order.market).is_ok_and(|()| self.market(order.market).holds_takers)
                 && order.tif != TimeInForce::PostOnly
                 && extras.is_none_or(|it| it.trigger.is_none())
-                && self.would_cross(order)
         };
+        let takes = |order, extras: Option<&_>| may_take(order, extras) && self.would_cross(order);
         match op {
             Op::Place { order, extras } => takes(*order, extras.as_deref()),
             &Op::Replace { order: ref name, price, .. } => {
@@ -68,7 +68,7 @@ impl Exchange {
                     Op::Place { order, extras } => {
                         name.names(order, extras.as_deref())
                             && !order.tif.is_immediate()
-                            && takes(Order { price, ..*order }, extras.as_deref())
+                            && may_take(*order, extras.as_deref())
                     }
                     _ => false,
                 };
@@ -189,10 +189,15 @@ impl Exchange {
             markets.iter().try_for_each(|market| self.check_market(*market))?;
             if !self.leases.contains_key(&session) {
                 self.admit_ops(who, 1 + self.stake_count(who) / 8)?;
-                let others = self.leases.keys().filter(|it| it.0 == who).count();
-                need(others < LEASES_MAX, Reject::TableFull)?;
+                let others = || self.leases.iter().filter(|it| it.0.0 == who);
+                if others().count() == LEASES_MAX {
+                    let run_out = others().filter(|it| it.1.ends.is_none()).map(|it| *it.0);
+                    let oldest = run_out.min_by_key(|it| it.2).ok_or(Reject::TableFull)?;
+                    self.leases.remove(&oldest);
+                }
             }
-            let leased = Leased { markets: markets.clone(), ends: self.now + *within, seq: id.seq };
+            let leased =
+                Leased { markets: markets.clone(), ends: Some(self.now + *within), seq: id.seq };
             self.leases.insert(session, leased);
         } else {
             self.leases.remove(&session);
@@ -205,12 +210,26 @@ impl Exchange {
         self.tell(session.0, Event::Done);
         if self.leases.get(&session).is_some_and(|lease| lease.seq <= seq) {
             self.cut_off(session);
+            self.leases.remove(&session);
+        }
+    }
+
+    /// A lease that has run out is due again if its session sends what could become a quote.
+    pub fn begin_request(&mut self, request: &Request) {
+        let rests = |it: &Order| !it.reduce_only && !orders::is_immediate(it);
+        let quotes = |op: &Op| {
+            matches!(op, Op::Quote(_)) || matches!(op, Op::Place { order, .. } if rests(order))
+        };
+        let lease = self.leases.get_mut(&(request.account, request.id.key, request.id.session));
+        if let Some(lease) = lease.filter(|_| request.ops.iter().any(quotes)) {
+            lease.ends.get_or_insert(Millis(0));
         }
     }
 
     /// Ends the leases that have run out by this close. Each costs what it looks at.
     pub fn end_leases(&mut self, time: Millis) {
-        let mut due: Vec<_> = self.leases.iter().map(|(session, it)| (it.ends, *session)).collect();
+        let mut due: Vec<_> =
+            self.leases.iter().filter_map(|(session, it)| Some((it.ends?, *session))).collect();
         due.sort();
         let mut spent = 0;
         for (_, session) in due.into_iter().filter(|(ends, _)| *ends <= time) {
@@ -223,9 +242,11 @@ impl Exchange {
     }
 
     fn cut_off(&mut self, session: (AccountId, KeyId, SessionId)) {
-        let lease = self.leases.remove(&session).expect("it has one");
-        self.pull_quotes(session.0, &lease.markets, RemoveReason::Disconnected);
-        self.clear_leftovers();
+        let lease = self.leases.get_mut(&session).expect("it has one");
+        if let Some(markets) = lease.ends.take().map(|_| lease.markets.clone()) {
+            self.pull_quotes(session.0, &markets, RemoveReason::Disconnected);
+            self.clear_leftovers();
+        }
     }
 
     pub fn maker_info(&self, who: AccountId) -> Option<MakerInfo> {

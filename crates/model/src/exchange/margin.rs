@@ -228,6 +228,8 @@ impl Exchange {
         let wallet = &mut self.account_mut(who).wallet;
         wallet.collateral -= amount;
         *wallet.collateral_mut(Pool::Isolated(market)) += amount;
+        let borrowed = &mut wallet.stake_mut(market).borrowed;
+        *borrowed = (*borrowed + amount.min(0)).max(0);
         Ok(())
     }
 }

@@ -67,7 +67,7 @@ impl Party {
         Self { who: live.owner, side: live.order.side, kind, order: Some(live) }
     }
 
-    fn is_resting(&self) -> bool {
+    pub(super) fn is_resting(&self) -> bool {
         self.kind == FillKind::Maker && self.order.is_some()
     }
 
@@ -154,6 +154,9 @@ impl Exchange {
         let idle = (self.room(maker, market) == 0).then_some(RemoveReason::ReduceOnly);
         if let Some(reason) = resting.doomed().or(own).or(idle) {
             self.remove(resting, reason);
+            if reason == RemoveReason::ReduceOnly && resting.doom.reason.is_none() {
+                self.doom_exits_like(resting);
+            }
             return Meeting::Removed;
         }
         let may_trade = |party: Party| match self.trust(market) {
@@ -171,7 +174,11 @@ impl Exchange {
         match self.unfitness(resting, deal) {
             Some(_) if !self.is_trusted(market) => return Meeting::Passed,
             Some(reason) => {
-                self.remove_unfit(resting, deal, reason);
+                let over = self.market(market).overpaid(signed(maker.side, 1), deal.price);
+                if self.remove_unfit(resting, deal, reason) && over > 0 {
+                    let until = self.program_time() + Millis(600_000);
+                    self.discredited.insert((maker.who, market), until);
+                }
                 return Meeting::Removed;
             }
             None => {}
@@ -250,7 +257,9 @@ impl Exchange {
         }
         let after = wallet.health(pool, &self.markets);
         let loss = before.equity - after.equity - self.fee(party, deal);
-        let is_near = loss <= share(market.1.value(deal.lots, market.1.mark), Ppm(10_000));
+        let freed = if only_shrinks { market.1.spec.terms.backstop } else { Ppm(0) };
+        let is_near =
+            loss <= share(market.1.value(deal.lots, market.1.mark), freed.max(Ppm(10_000)));
         let sure = after.equity - if party.is_resting() && is_near { 0 } else { doubt(pool) };
         let has_margin = sure >= after.initial
             || party.is_resting() && pool != Pool::Cross && sure >= after.maintenance;
@@ -321,7 +330,7 @@ impl Exchange {
         // What is left of a taker's order is not open until it rests.
         let open = if party.is_resting() { lots_left } else { Lots::ZERO };
         order.inspect(|live| self.resize(*live, open));
-        if deal.lots > closable && !party.is_resting() {
+        if deal.lots > closable {
             self.take_for_fill(party, deal);
         }
         self.keep_what_is_spare(who, market);

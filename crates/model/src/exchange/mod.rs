@@ -46,6 +46,8 @@ pub struct Exchange {
     round: ledger::Round,
     pub limits: Limits,
     guards: Guards,
+    /// How many live oracle keys the venue has, as of the running operation.
+    pub oracle_keys: usize,
     accounts: Vec<Account>,
     markets: Vec<Market>,
     last_order: u64,
@@ -57,6 +59,10 @@ pub struct Exchange {
     next_unfinished: (MarketId, OrderId),
     /// The stakes that may have doomed orders, and the ids at which closes have yet to look.
     to_look_at: BTreeMap<(AccountId, MarketId), RangeInclusive<OrderId>>,
+    /// Until when, by programs' time, the orders of these stakes are no depth.
+    discredited: BTreeMap<(AccountId, MarketId), Millis>,
+    /// The orders that this close's samples have passed without a look.
+    passed_in_samples: usize,
     /// The account at which the review of loss limits starts.
     review_cursor: AccountId,
     /// Matching steps and cancel-all removals that the open block has used.
@@ -131,6 +137,8 @@ struct Market {
     position_cap: Option<i128>,
     funding_rate: i128,
     samples: Vec<i128>,
+    /// What the last funding added to the index, and its samples, unless it has been taken back.
+    last_funding: (i128, Vec<i128>),
     /// The sample that its book gave when it was last measured.
     premium: Option<i128>,
     last_trade: u64,

@@ -46,7 +46,10 @@ impl Exchange {
         }
         for &(market, price) in prices {
             if self.market(market).status != MarketStatus::Settled {
-                let vote = (price, self.now);
+                let (vote, mark) = ((price, self.now), self.market(market).mark);
+                if self.oracle_keys > 1 && self.market(market).oracle.votes.is_empty() {
+                    self.market_mut(market).oracle.last_agreed = Some((mark, vote.1));
+                }
                 self.market_mut(market).oracle.votes.insert(key, vote);
                 self.count_votes(market);
             }
@@ -68,7 +71,7 @@ impl Exchange {
     /// The price that the live keys give, and its time.
     fn voted(&mut self, id: MarketId) -> Option<(Ticks, Millis)> {
         let (now, age_max) = (self.now, self.limits.price_age_max);
-        let Guards { tolerance, jump, .. } = self.guards;
+        let (Guards { tolerance, jump, .. }, keys) = (self.guards, self.oracle_keys);
         let Market { mark, oracle, .. } = self.market_mut(id);
         let live = oracle.votes.values().filter(|(_, time)| now - *time <= age_max);
         let (mut prices, mut times): (Vec<Ticks>, Vec<Millis>) = live.copied().unzip();
@@ -81,7 +84,13 @@ impl Exchange {
                 let leash = if times[0].0 < since.0 + 60_000 { tolerance } else { jump };
                 return (!differs(prices[0], agreed, leash)).then_some((prices[0], times[0]));
             }
-            1 => (prices[0], times[0]),
+            1 => match oracle.last_agreed {
+                Some((agreed, since)) if keys > 1 && times[0].0 < since.0 + 60_000 => {
+                    return (!differs(prices[0], agreed, tolerance))
+                        .then_some((prices[0], times[0]));
+                }
+                _ => (prices[0], times[0]),
+            },
             count if count % 2 == 1 => (prices[count / 2], times[count - 2]),
             count => {
                 let (low, high) = (prices[count / 2 - 1], prices[count / 2]);
@@ -182,9 +191,11 @@ impl Exchange {
         }
         prices.push(market.mark);
         prices.sort();
-        let kept = MILLION - i128::from(self.guards.doubt.0);
+        let age = i128::from(self.now.0) - i128::from(market.mark_time.0);
+        let hours_stale = (age - i128::from(self.limits.price_age_max.0)).max(0) / 3_600_000;
+        let kept = (MILLION - i128::from(self.guards.doubt.0) * (1 + hours_stale)).max(0);
         let low = floor(i128::from(prices[0].0) * kept, MILLION);
-        let high = ceil(i128::from(prices[prices.len() - 1].0) * MILLION, kept);
+        let high = ceil(i128::from(prices[prices.len() - 1].0) * MILLION, kept.max(100_000));
         [Ticks(low as u32), Ticks(high.min(price_max(&market.spec)) as u32)]
     }
 

@@ -258,6 +258,9 @@ impl Exchange {
         lots: i128,
         price: Ticks,
     ) {
+        if let Some(namesake) = self.find(who, &OrderRef::Id(ClientOrderId(CLOSING_ID))) {
+            self.remove(namesake, RemoveReason::CancelAll);
+        }
         let order = Order {
             client_id: ClientOrderId(CLOSING_ID),
             market,

@@ -138,3 +138,23 @@ fn fill_or_kill_stops_behind_too_many_orders_wait_in_turn_and_hold_up_no_other()
     assert_eq!(seen["Taker"], 4 + 5_500 + 2);
     assert!(!seen.contains_key("Removed:Unfilled") && seen.contains_key("Unfinished"));
 }
+
+#[test]
+fn a_bid_that_cannot_pay_goes_at_a_sample_and_discredits_its_maker_at_a_match() {
+    let mut log = venue(2);
+    log.open_account(5_500);
+    let limits = Limits { funding_interval: Millis(1_000), ..Limits::default() };
+    log.admin(Admin::SetLimits(limits));
+    log.admin(Admin::HoldTakers { market: MARKET, holds: true });
+    let bid = || Op::place(order(1, Side::Buy, 1_040, 1));
+    log.ops(3, [bid()]);
+    (0..3).for_each(|_| _ = log.close(100, 0));
+    log.ops(3, [bid()]);
+    log.ops(2, [Op::place(order(1, Side::Sell, 1_040, 1)), Op::CancelAll { market: None }]);
+    log.close(100, 0);
+    log.admin(Admin::Deposit { account: AccountId(3), amount: Atoms(1 << 40) });
+    log.ops(3, [Op::place(order(2, Side::Buy, 1_040, 1_000_000))]);
+    log.go_long(2, 10);
+    (0..20).for_each(|_| _ = log.close(100, 0));
+    assert_eq!(log.agree()["RemovedAtAClose:MarginShort"], 1);
+}

@@ -72,7 +72,7 @@ fn orders_through_price_crashes() {
         Removed:SelfTrade Removed:MarginShort Removed:ReduceOnly Removed:DeadMan
         Removed:PriceBand Removed:StalePrice StalePrice
         Removed:Liquidation WouldCross CannotFill WouldIncrease MarginShort NotRun Takeover
-        Quoted Frozen Removed:Protection Removed:Disconnected FundSold FundHolds Unfinished RemovedAtAClose:MarginShort RemovedAtAClose:PriceBand";
+        Quoted Frozen Removed:Protection Removed:Disconnected FundSold FundHolds Unfinished RemovedAtAClose:PriceBand";
     agree(Mix { size: 1, admin: 1, extreme: 0, calls: 0 }, 0..120, must_see);
 }
 

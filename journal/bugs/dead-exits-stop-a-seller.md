@@ -1,0 +1,17 @@
+# The exits of tiny positions kept a seller from deep bids
+
+**Found by.** A trial of the documents' limits and the journal's open items.
+
+**How it showed.** 210 accounts with one lot each rested 256 exits ahead of a deep bid. A seller of 5,000 lots sold 200.
+
+**Cause.** Once a position's one lot had filled, the taker met its other 255 exits one by one. Past the block's 50,000
+of dust, each cost a step.
+
+**Fix.** The first dead exit that a taker meets dooms the stake's others, which takers then pass over. An account now
+costs two meetings. Holding exits to the position's size lost: a position can shrink afterwards, and people rest several
+exits for all of it. Fill-or-kill orders and programs' actions still meet each one, since a doom that can be undone is
+not passed over.
+
+**Test.** `many_accounts_reduce_only_dust_stops_no_seller_and_no_liquidation`.
+
+**Cost.** None.
