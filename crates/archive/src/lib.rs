@@ -198,8 +198,13 @@ impl Archive {
 
     /// Drops one block, because it is wrong.
     pub fn drop_block(&mut self, wrong: BlockId) -> io::Result<()> {
-        let holder = self.reader().holder(wrong);
-        holder.map_or(Ok(()), |segment| self.rebuild(&segment, |block| block != wrong))
+        self.drop_blocks(&[wrong..wrong.next()].into())
+    }
+
+    /// The same for any number.
+    pub fn drop_blocks(&mut self, wrong: &Blocks) -> io::Result<()> {
+        let holders = self.segments_where(|it| wrong.overlaps(&it.blocks()));
+        holders.iter().try_for_each(|it| self.rebuild(it, |block| !wrong.contains(&block)))
     }
 
     fn segments_where(&self, test: impl Fn(&Segment) -> bool) -> Vec<Arc<Segment>> {

@@ -118,6 +118,11 @@ impl ArchiveReader {
         stored.into_iter().next().is_some_and(|stored| !pages().eq(stored))
     }
 
+    /// Whether this block is here.
+    pub fn has(&self, block: BlockId) -> bool {
+        self.holder(block).is_some()
+    }
+
     pub(crate) fn holder(&self, block: BlockId) -> Option<Arc<Segment>> {
         let segments = &self.catalogue.read().segments;
         let after = segments.partition_point(|segment| segment.first <= block);

@@ -6,6 +6,7 @@ mod holes;
 mod records;
 mod trust;
 
+use crate::executor::ToExecutor;
 use crate::orderer::{Debts, ToOrderer};
 use crate::recorder::{Recordable, Report, ToRecorder};
 use crate::{
@@ -18,8 +19,9 @@ use records::Recorded;
 use std::{collections::VecDeque, time::Duration};
 use trust::Trust;
 
-/// How long the log is kept for missing blocks while none of them arrives. The disk would fill.
-const SOURCE_PATIENCE: Duration = Duration::from_secs(30);
+/// For this long no peer must offer a block before the log is executed again for it, which takes the
+/// replica out of service for a while.
+const REPLAY_PATIENCE: Duration = Duration::from_secs(2);
 /// For this long all voters must lack a block before clients are told that it is gone.
 const LOSS_PATIENCE: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -62,8 +64,8 @@ pub(crate) struct Archivist {
     asked_before: BlockId,
     /// The blocks that had aged out and were fetched again. Retention may undo that, and so it is done once.
     fetched: Blocks,
-    /// When a fetch last began or brought something.
-    progress_at: Duration,
+    /// Since when, while level, it has had blocks that only the log can confirm.
+    unwitnessed_since: Option<Duration>,
     hopeless_since: Option<Duration>,
     scrub_every: Duration,
     scrub_at: Option<Duration>,
@@ -92,7 +94,7 @@ impl Archivist {
             prefetch_before: BlockId::FIRST,
             asked_before: BlockId::FIRST,
             fetched: Blocks::new(),
-            progress_at: Duration::ZERO,
+            unwitnessed_since: None,
             hopeless_since: None,
             scrub_every: config.scrub_every,
             scrub_at: None,
@@ -104,8 +106,8 @@ impl Archivist {
     }
 
     /// A copy that was never confirmed may be wrong, and gives way. Against a confirmed one it is
-    /// this execution that is wrong, and will be outvoted.
-    fn store(&mut self, block: &[Chunk]) -> Result<()> {
+    /// this execution that is wrong, and will be outvoted. Says whether the block was there.
+    fn store(&mut self, block: &[Chunk]) -> Result<bool> {
         let id = block[0].block;
         if !self.trust.is_confirmed(id) && self.archive.contradicts(block)? {
             tracing::error!(block = %id.number, "replacing an archived block that was never confirmed");
@@ -113,13 +115,16 @@ impl Archivist {
         }
         // A read may have found the stored copy damaged, and this one must not be ignored for it.
         self.archive.isolate_damage()?;
-        Ok(self.archive.append(block)?)
+        let was_there = self.archive.reader().has(id);
+        self.archive.append(block)?;
+        Ok(was_there)
     }
 
     fn store_executed(&mut self, block: &[Chunk], world: &mut dyn World) -> Result<()> {
         let (id, started) = (block[0].block, world.elapsed());
         if id >= self.archive.reader().start() {
-            self.store(block)?;
+            let was_there = self.store(block)?;
+            self.trust.executed(id, was_there);
         }
         self.executed_before = self.executed_before.max(id.next());
         self.board.time("archive_block", world.elapsed() - started);
@@ -127,7 +132,7 @@ impl Archivist {
     }
 
     fn store_fetched(&mut self, block: &[Chunk]) -> Result<()> {
-        self.store(block).map(|()| self.trust.fetched(block[0].block))
+        self.store(block).map(|_| self.trust.fetched(block[0].block))
     }
 
     fn scrub(&mut self, now: Duration) -> Result<()> {
@@ -149,20 +154,15 @@ impl Archivist {
         let peers = (&*notes, &ordering.membership.voters);
         let holes = Holes::survey(peers, self.id, now, &held, start..end);
         let needs_log = holes.owed.last().is_some_and(|run| run.end.number > ordering.log_start.1);
-        if !needs_log || ordering.leader.is_none() {
-            self.progress_at = now;
-        }
         self.trust.in_records = self.records.as_ref().map(Recorded::reachable).unwrap_or_default();
         let offered =
             self.trust.update(peers, now, &held, (self.executed_before, self.skipped_before));
-        self.facts.post(|facts| *facts = Archiving { offered, start, end });
+        let confirmed_end = self.trust.unconfirmed(&held, end).first().map_or(end, |run| run.start);
+        self.facts.post(|facts| *facts = Archiving { offered, start, end, confirmed_end });
         let mut lacking =
             self.records.as_ref().map(|it| it.lacking(&held, end)).unwrap_or_default();
-        let debts = Debts {
-            archive: !holes.owed.is_empty(),
-            needs_log: needs_log && now < self.progress_at + SOURCE_PATIENCE,
-            records: !lacking.is_empty(),
-        };
+        let debts =
+            Debts { archive: !holes.owed.is_empty(), needs_log, records: !lacking.is_empty() };
         self.board.alarm("archive_short", holes.describe());
         holes.owed.iter().for_each(|run| lacking.remove(run.clone()));
         self.records.iter().for_each(|records| records.raise_alarms(&lacking, &self.board));
@@ -189,14 +189,27 @@ impl Archivist {
         }
     }
 
+    /// Has the log executed again for blocks that nothing else can confirm, or drops them.
+    fn resolve_doubts(&mut self, world: &mut dyn World) -> Result<()> {
+        let (now, (_, log_start)) = (world.elapsed(), self.board.ordering.get().log_start);
+        let stored =
+            self.records.as_ref().map_or_else(|| self.trust.doubtful.clone(), Recorded::stored);
+        let useless = self.trust.useless((&self.board.notes.get(), now), log_start, &stored);
+        if let Some(block) = useless.first().map(|run| run.start.number) {
+            tracing::warn!(%block, "dropping a block that no peer can confirm any more");
+            self.archive.drop_blocks(&useless)?;
+        }
+        let waits = self.trust.needs_replay(log_start) && self.board.is_level();
+        self.unwitnessed_since = waits.then(|| self.unwitnessed_since.unwrap_or(now));
+        if self.unwitnessed_since.take_if(|since| now >= *since + REPLAY_PATIENCE).is_some() {
+            tracing::warn!("executing the log again, for blocks that no peer can confirm");
+            world.send(ToExecutor::StartOver);
+        }
+        Ok(())
+    }
+
     /// Tells readers, and the next start, which blocks to stop waiting for.
     fn give_up(&mut self, holes: &Holes, now: Duration) -> Result<()> {
-        let overtaken = self.trust.overtaken(&self.board.notes.get(), now);
-        let is_stored = |block: &BlockId| self.records.as_ref().is_none_or(|it| it.has(*block));
-        if let Some(block) = overtaken.filter(is_stored) {
-            tracing::warn!(block = %block.number, "dropping a block that no peer can confirm any more");
-            self.archive.drop_block(block)?;
-        }
         if holes.all_heard && !holes.aged_out.is_empty() {
             let aged_out = holes.aged_out.first().filter(|it| it.start == holes.start);
             aged_out.map_or(Ok(()), |run| self.archive.set_start(run.end))?;
@@ -216,7 +229,7 @@ impl Archivist {
         if self.asker.is_waiting(now) {
             return;
         }
-        let ahead = holes.end..self.prefetch_before;
+        let ahead = self.board.archiving.get().confirmed_end..self.prefetch_before;
         if !ahead.is_empty() && self.asker.choose(now, |note| note.has_block(ahead.start)) {
             return self.ask(Ask::Blocks(ahead), world);
         }
@@ -248,7 +261,6 @@ impl Archivist {
             return Ok(());
         };
         tracing::debug!(count = blocks.len(), "fetched archived blocks");
-        self.progress_at = world.elapsed();
         let (next, end) = (last[0].block.next(), self.board.archiving.get().end);
         if next <= self.archive.reader().start() {
             self.fetched.insert(blocks[0][0].block..next);
@@ -320,12 +332,13 @@ impl Logic for Archivist {
             world.send(ToOrderer::Owes(debts));
         }
         self.tell_recorder(&holes, world);
+        self.resolve_doubts(world)?;
         self.give_up(&holes, now)?;
         self.sync(&holes, world)?;
         self.fetch(&holes, world);
         let busy = !holes.missing.is_empty()
             || !self.trust.doubtful.is_empty()
-            || holes.end < self.prefetch_before;
+            || self.board.archiving.get().confirmed_end < self.prefetch_before;
         let pause = if busy { FETCH_POLL } else { LOOK_EVERY };
         Ok(if self.executed.is_empty() { Some(now + pause) } else { AGAIN })
     }
@@ -353,7 +366,7 @@ mod tests {
     }
 
     #[test]
-    fn missing_blocks_keep_the_log_that_can_give_them_until_none_has_come_for_long() {
+    fn missing_blocks_keep_the_log_that_can_give_them_however_long_none_comes() {
         let board = Board::default();
         let ordering = board.ordering.take_pen();
         ordering.post(|it| it.membership.voters = (1..=3).map(NodeId).collect());
@@ -367,9 +380,8 @@ mod tests {
         };
         assert!(!needs_log(0, Some(2), 31), "the log begins after them");
         assert!(needs_log(29, Some(2), 29));
-        assert!(needs_log(100, None, 29), "time without a leader does not count");
-        assert!(needs_log(129, Some(2), 29));
-        assert!(!needs_log(130, Some(2), 29));
+        assert!(needs_log(100, None, 29));
+        assert!(needs_log(86_400, Some(2), 29));
     }
 
     #[test]

@@ -44,8 +44,8 @@ impl Recorded {
         Hold { safe, is_away, usage, is_unknown: report.is_none() }
     }
 
-    pub fn has(&self, block: BlockId) -> bool {
-        self.report.as_ref().is_some_and(|it| it.stock.stored.contains(&block))
+    pub fn stored(&self) -> Blocks {
+        self.report.as_ref().map(|it| it.stock.stored.clone()).unwrap_or_default()
     }
 
     /// The blocks whose records it is about to copy from a peer.

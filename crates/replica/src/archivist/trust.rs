@@ -1,27 +1,32 @@
-//! Knows which archived blocks a second replica has confirmed. Only those are offered to peers.
+//! Knows which archived blocks have been confirmed. Only those are offered to peers, or recorded.
 //!
 //! Blocks that were executed here are confirmed by their digests. But a restart or a catch-up may
-//! skip blocks that were archived and never compared. Those are checked against a peer's copy,
+//! pass blocks that were archived and never compared. Those are checked against a peer's copy,
 //! before a checkpoint passes them: all that lies before the checkpoint counts as confirmed.
+//!
+//! If no peer has a copy, the log is the last witness: a block stands if executing it a second time
+//! gives the same. One that the log cannot give again goes. No block stands because time has passed.
 
 use crate::board::{BOUNDARIES_KEPT, Notes, last_block};
 use kestrel_archive::Blocks;
 use kestrel_types::*;
 use std::{collections::BTreeSet, time::Duration};
 
-/// For this long a majority of the voters must be heard, and no peer have a block, before the only
-/// copy is taken as it is.
-const PATIENCE: Duration = Duration::from_secs(5);
-
+#[derive(Default)]
 pub(super) struct Trust {
     confirmed: Blocks,
     /// The monitor's last [`super::ToArchivist::Confirmed`].
     pub verdict: (Blocks, Boundary),
-    /// Held blocks that only a peer's copy can confirm now.
+    /// Held blocks that no digest can confirm now.
     pub doubtful: Blocks,
     /// The blocks that a peer's records can give instead.
     pub in_records: Blocks,
-    unoffered_since: Option<Duration>,
+    /// The doubtful blocks of which a majority of the voters has no copy and no records.
+    unwitnessed: Blocks,
+    /// Executed since the start, so that the log and the checkpoint can give them again.
+    executed: Blocks,
+    /// Those of them that came out as an earlier execution had archived them.
+    repeated: Blocks,
 }
 
 impl Trust {
@@ -30,8 +35,7 @@ impl Trust {
         let newest = held.last().map_or(0, |run| run.end.number.0 / BLOCKS_PER_BOUNDARY);
         let long_ago = Boundary(newest.saturating_sub(BOUNDARIES_KEPT as u64));
         let end = last_block(if checkpoint.0 > 0 { checkpoint } else { long_ago }).next();
-        let (verdict, doubtful, in_records, unoffered_since) = Default::default();
-        Self { confirmed: before(end), verdict, doubtful, in_records, unoffered_since }
+        Self { confirmed: before(end), ..Self::default() }
     }
 
     pub fn is_confirmed(&self, block: BlockId) -> bool {
@@ -41,6 +45,14 @@ impl Trust {
     /// A peer gave this block, and peers give only confirmed ones.
     pub fn fetched(&mut self, block: BlockId) {
         self.confirmed.insert(block..block.next());
+    }
+
+    pub fn executed(&mut self, block: BlockId, was_archived_alike: bool) {
+        self.executed.insert(block..block.next());
+        match was_archived_alike {
+            true => self.repeated.insert(block..block.next()),
+            false => self.repeated.remove(block..block.next()),
+        }
     }
 
     /// Takes in the monitor's verdicts, and gives the blocks that may be offered.
@@ -55,27 +67,48 @@ impl Trust {
         self.confirmed = &self.confirmed | &(&self.verdict.0 & &before(executed_before));
         let passed = skipped_before.max(last_block(self.verdict.1).next().min(executed_before));
         self.doubtful = self.unconfirmed(held, passed);
-        let is_offered = notes
-            .sound(now)
-            .any(|(_, note)| note.archive.intersection(&self.doubtful).next().is_some());
-        let is_offered = is_offered
-            || self.overtaken(notes, now).is_some_and(|block| self.in_records.contains(&block));
         let heard = notes.sound(now).filter(|(id, _)| voters.contains(id)).count();
-        let waits = !self.doubtful.is_empty() && !is_offered && heard >= voters.len() / 2;
-        self.unoffered_since = waits.then(|| self.unoffered_since.unwrap_or(now));
-        if self.unoffered_since.take_if(|since| now >= *since + PATIENCE).is_some() {
-            tracing::warn!("no peer can confirm some archived blocks, so they stand");
-            self.confirmed = &self.confirmed | &std::mem::take(&mut self.doubtful);
+        let is_informed = !voters.is_empty() && heard >= voters.len() / 2;
+        self.unwitnessed = if is_informed { self.doubtful.clone() } else { Blocks::new() };
+        for (_, note) in notes.sound(now) {
+            let aged_out = &self.in_records & &before(note.archive_start);
+            (&note.archive | &aged_out).into_iter().for_each(|run| self.unwitnessed.remove(run));
+        }
+        for run in &self.unwitnessed & &self.repeated {
+            tracing::warn!("no peer has some archived blocks, but the log gave them twice");
+            self.unwitnessed.remove(run.clone());
+            self.doubtful.remove(run.clone());
+            self.confirmed.insert(run);
         }
         held & &self.confirmed
     }
 
-    /// A doubtful block that a peer's archive has passed. It may go once that peer's records of it
-    /// have been copied.
-    pub fn overtaken(&self, notes: &Notes, now: Duration) -> Option<BlockId> {
-        let (block, mut notes) = (self.doubtful.first()?.start, notes.sound(now));
-        let is_offered = notes.clone().any(|(_, note)| note.has_block(block));
-        (!is_offered && notes.any(|(_, note)| note.archive_start > block)).then_some(block)
+    /// Whether only executing the log again can confirm some blocks. It is whole after `log_start`.
+    pub fn needs_replay(&self, log_start: BlockNumber) -> bool {
+        self.unwitnessed.intersection(&self.replayable(log_start)).next().is_some()
+    }
+
+    /// The doubtful blocks that are of no use any more: nothing can confirm them, or a peer's archive
+    /// has passed them and their records are `stored` here.
+    pub fn useless(
+        &self,
+        (notes, now): (&Notes, Duration),
+        log_start: BlockNumber,
+        stored: &Blocks,
+    ) -> Blocks {
+        let start = notes.sound(now).map(|(_, note)| note.archive_start).max().unwrap_or_default();
+        let mut useless = self.unwitnessed.clone();
+        self.replayable(log_start).into_iter().for_each(|run| useless.remove(run));
+        useless.extend(&(&self.doubtful & stored) & &before(start));
+        let offered = notes.sound(now).flat_map(|(_, note)| note.archive.iter().cloned());
+        offered.for_each(|run| useless.remove(run));
+        useless
+    }
+
+    fn replayable(&self, log_start: BlockNumber) -> Blocks {
+        let mut blocks = self.executed.clone();
+        blocks.remove(BlockId::default()..BlockId { number: log_start, lane: Lane::Fast }.next());
+        blocks
     }
 
     /// The held blocks before `end` that nobody has confirmed.
@@ -85,13 +118,15 @@ impl Trust {
 }
 
 fn before(end: BlockId) -> Blocks {
-    [BlockId::default()..end].into()
+    Blocks::from_iter((end > BlockId::default()).then_some(BlockId::default()..end))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::peer::Note;
+
+    const A_DAY: Duration = Duration::from_secs(86_400);
 
     fn after(boundary: u64) -> BlockId {
         last_block(Boundary(boundary)).next()
@@ -101,26 +136,42 @@ mod tests {
         [after(from)..after(to)].into()
     }
 
+    fn each(from: u64, to: u64) -> impl Iterator<Item = BlockId> {
+        let blocks = std::iter::successors(Some(after(from)), |block| Some(block.next()));
+        blocks.take_while(move |block| *block < after(to))
+    }
+
+    /// It holds five boundaries and has passed four. Its peer, if heard, has three. Gives what is
+    /// offered, and what should go.
+    fn update(trust: &mut Trust, now: Duration, is_heard: bool) -> [Blocks; 2] {
+        let note = (now, Note { archive: span(0, 3), ..Note::default() });
+        let notes = Notes(is_heard.then_some((NodeId(2), note)).into_iter().collect());
+        let peers = (&notes, &BTreeSet::from([1, 2].map(NodeId)));
+        let offered = trust.update(peers, now, &span(0, 5), (BlockId::FIRST, after(4)));
+        [offered, trust.useless((&notes, now), BlockNumber(0), &Blocks::new())]
+    }
+
     #[test]
-    fn skipped_blocks_past_the_checkpoint_are_offered_once_checked_or_if_nobody_has_them() {
-        let (held, skipped) = (span(0, 5), (BlockId::FIRST, after(4)));
-        let (mut trust, mut notes) = (Trust::new(Boundary(2), &held), Notes::default());
-        let voters = BTreeSet::from([1, 2].map(NodeId));
-        let note = Note { archive: span(0, 3), ..Note::default() };
-        for now in [Duration::ZERO, PATIENCE] {
-            notes.0.insert(NodeId(2), (now, note.clone()));
-            assert_eq!(trust.update((&notes, &voters), now, &held, skipped), span(0, 2));
-            assert_eq!(trust.doubtful, span(2, 4));
+    fn skipped_blocks_past_the_checkpoint_are_offered_once_checked_and_never_for_waiting() {
+        let mut trust = Trust::new(Boundary(2), &span(0, 5));
+        assert_eq!(update(&mut trust, Duration::ZERO, false), [span(0, 2), Blocks::new()]);
+        assert_eq!(trust.doubtful, span(2, 4));
+        each(2, 3).for_each(|block| trust.fetched(block));
+        for now in [Duration::ZERO, A_DAY] {
+            assert_eq!(update(&mut trust, now, true), [span(0, 3), span(3, 4)]);
         }
-        let blocks = std::iter::successors(Some(after(2)), |block| Some(block.next()));
-        blocks.take_while(|block| *block < after(3)).for_each(|block| trust.fetched(block));
-        let mut update = |now, is_heard: bool| {
-            notes.0.extend(is_heard.then(|| (NodeId(2), (now, note.clone()))));
-            trust.update((&notes, &voters), now, &held, skipped)
-        };
-        assert_eq!(update(PATIENCE, true), span(0, 3));
-        assert_eq!(update(2 * PATIENCE, false), span(0, 3), "alone, it cannot know who has them");
-        assert_eq!(update(3 * PATIENCE, true), span(0, 3));
-        assert_eq!(update(4 * PATIENCE, true), span(0, 4));
+    }
+
+    #[test]
+    fn blocks_that_no_peer_has_stand_once_the_log_has_given_them_twice() {
+        let mut trust = Trust::new(Boundary(3), &span(0, 5));
+        each(3, 4).for_each(|block| trust.executed(block, false));
+        for now in [Duration::ZERO, A_DAY] {
+            assert_eq!(update(&mut trust, now, true), [span(0, 3), Blocks::new()]);
+            assert!(trust.needs_replay(BlockNumber(30)) && !trust.needs_replay(BlockNumber(50)));
+        }
+        each(3, 4).for_each(|block| trust.executed(block, true));
+        assert_eq!(update(&mut trust, A_DAY, false)[0], span(0, 3), "a peer may have others");
+        assert_eq!(update(&mut trust, A_DAY, true), [span(0, 4), Blocks::new()]);
     }
 }

@@ -44,6 +44,8 @@ pub(crate) struct Archiving {
     pub start: BlockId,
     /// Each block before this one is in the archive, or is left to peers to give.
     pub end: BlockId,
+    /// The same, but an archived block counts only once it is confirmed.
+    pub confirmed_end: BlockId,
 }
 
 /// The archivist's too, of the volume.

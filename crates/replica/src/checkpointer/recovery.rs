@@ -8,18 +8,25 @@
 //!
 //! The blocks that this skips are the archivist's to fetch. While the log could still produce a
 //! boundary's blocks, they are fetched *before* its run is adopted. Otherwise a majority could skip
-//! blocks that only one disk has.
+//! blocks that only one disk has. For the same reason a checkpoint replaces that log only if a majority
+//! has its blocks without this replica.
 
 use super::{Checkpointer, position_at};
 use crate::{
-    Result, archivist::ToArchivist, board::last_block, executor::ToExecutor, monitor::ToMonitor,
-    peer::*, publisher::ToPublisher, stage::*,
+    Result,
+    archivist::ToArchivist,
+    board::{Notes, last_block},
+    executor::ToExecutor,
+    monitor::ToMonitor,
+    peer::*,
+    publisher::ToPublisher,
+    stage::*,
 };
 use kestrel_checkpoint::*;
 use kestrel_log::LogEntry;
 use kestrel_machine::{Machine, record_hash};
-use kestrel_types::{BlockId, Boundary};
-use std::time::Duration;
+use kestrel_types::{BlockId, Boundary, NodeId};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 /// Further behind than this with no runs on offer, a transfer beats executing the log.
 const EXECUTED_BOUNDARIES_MAX: u64 = 120;
@@ -46,7 +53,9 @@ struct Offers {
     runs_to: Option<Boundary>,
     /// By how many boundaries the newest checkpoint is ahead of the tip.
     ahead: u64,
-    /// Where this replica's own archive ends.
+    /// Whether a majority of the voters has archived all that leads there, as far as retention goes.
+    is_safe: bool,
+    /// Where the confirmed blocks of this replica's own archive end.
     archived_before: BlockId,
 }
 
@@ -84,6 +93,21 @@ pub(crate) fn load(snapshot: &Snapshot, threads: usize) -> Result<Box<Machine>> 
         machine.finish_records(snapshot.stamp().hash);
     }
     Ok(machine)
+}
+
+/// Whether a majority of the voters, or all but this one, have these blocks or have aged them out.
+fn is_with_majority(
+    blocks: Range<BlockId>,
+    id: NodeId,
+    (notes, voters): (&Notes, &BTreeSet<NodeId>),
+    now: Duration,
+) -> bool {
+    let holders = notes.sound(now).filter(|(peer, note)| {
+        let run = note.archive.get(&blocks.start.max(note.archive_start));
+        voters.contains(peer) && run.is_some_and(|run| run.end >= blocks.end)
+    });
+    let others = voters.iter().filter(|voter| **voter != id).count();
+    holders.count() >= others.min(voters.len() / 2 + 1)
 }
 
 impl Checkpointer {
@@ -153,11 +177,11 @@ impl Checkpointer {
         // A run that is still under way has lost its source.
         state.setbacks += u32::from(state.fetch.take().is_some());
         let gave_up = state.setbacks >= SETBACKS_MAX;
-        let Offers { runs_to, ahead, archived_before } = self.offers(cut_off, now);
+        let Offers { runs_to, ahead, is_safe, archived_before } = self.offers(cut_off, now);
         let on_offer = runs_to.is_some();
         // From nothing, a checkpoint is less to fetch than all the runs that led to it.
         let joins = on_offer && tip.0 > 0 && !(gave_up && cut_off);
-        if !joins && ahead > if cut_off { 0 } else { EXECUTED_BOUNDARIES_MAX } {
+        if !joins && if cut_off { ahead > 0 } else { ahead > EXECUTED_BOUNDARIES_MAX && is_safe } {
             return Move::StartTransfer;
         }
         let lends =
@@ -188,14 +212,17 @@ impl Checkpointer {
         let (notes, (_, log_after)) =
             (notes.sound(now).map(|it| it.1), self.board.ordering.get().log_start);
         let newer = notes.clone().filter(|note| note.leads_from(tip, log_after));
-        let ahead = newer.map(|note| note.checkpoint.0 - tip.0).max();
-        let archived_before = self.board.archiving.get().end;
+        let ahead = newer.map(|note| note.checkpoint.0 - tip.0).max().unwrap_or(0);
+        let archived_before = self.board.archiving.get().confirmed_end;
+        let skipped = last_block(tip).next()..last_block(Boundary(tip.0 + ahead)).next();
+        let peers = (&*self.board.notes.get(), &self.board.ordering.get().membership.voters);
+        let is_safe = is_with_majority(skipped, self.config.id(), peers, now);
         let archive_follows = cut_off
             || archived_before > last_block(Boundary(tip.0 + 1))
             || notes.clone().any(|note| note.has_block(archived_before));
         let sources = notes.filter(|note| archive_follows && note.has_run_after(tip));
         let runs_to = sources.map(|note| note.saved).max();
-        Offers { runs_to, ahead: ahead.unwrap_or(0), archived_before }
+        Offers { runs_to, ahead, is_safe, archived_before }
     }
 
     fn wait_for(&self, what: Option<String>) {
@@ -285,7 +312,7 @@ impl Checkpointer {
     /// Asks for the run after the one that has just come, so that it travels while that is applied.
     fn ask_ahead(&mut self, world: &mut dyn World) -> Option<Download> {
         let next = Boundary(self.store.tip().boundary.0 + 2);
-        let has_blocks = self.board.archiving.get().end > last_block(next)
+        let has_blocks = self.board.archiving.get().confirmed_end > last_block(next)
             || self.board.ordering.get().log_start.1 > next.block();
         if !has_blocks || !self.asker.source_note(|note| note.has_run_after(Boundary(next.0 - 1))) {
             return None;
@@ -321,5 +348,35 @@ impl Checkpointer {
                 Ok(false)
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Config, board::Board};
+    use kestrel_types::{Genesis, Millis};
+    use std::sync::Arc;
+
+    /// The first move of replica 1 of 5, whose log is whole, when this many peers are 200 boundaries
+    /// ahead and have aged the first ten out.
+    fn first_move(peers: u64) -> Move {
+        let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
+        let config = Config::new(kestrel_consensus::Config::new(NodeId(1), 0, vec![], genesis));
+        let (board, disk) = (Board::default(), Arc::new(kestrel_disk::SimDisk::new(0)));
+        board.ordering.take_pen().post(|it| it.membership.voters = (1..=5).map(NodeId).collect());
+        let [archive_start, end] = [10, 200].map(|it| last_block(Boundary(it)).next());
+        let (archive, checkpoint) = ([archive_start..end].into(), Boundary(200));
+        let note = Note { archive, archive_start, checkpoint, ..Note::default() };
+        let notes = (2..2 + peers).map(|id| (NodeId(id), (Duration::ZERO, note.clone())));
+        board.notes.take_pen().post(|it| it.0.extend(notes));
+        let mut checkpointer = Checkpointer::open(&Arc::new(config), &board, disk).unwrap();
+        checkpointer.next_move(&mut Recovering::default(), 0, Duration::ZERO)
+    }
+
+    #[test]
+    fn a_checkpoint_replaces_the_own_log_only_once_a_majority_has_the_blocks() {
+        assert!(matches!(first_move(2), Move::Load));
+        assert!(matches!(first_move(3), Move::StartTransfer));
     }
 }

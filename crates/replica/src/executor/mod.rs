@@ -41,6 +41,8 @@ pub(crate) enum ToExecutor {
     Computed(Caller, Box<DryRun>, BlockId),
     Fault(Caller, Fault),
     Diverged,
+    /// Goes back to the checkpoint.
+    StartOver,
 }
 
 /// The machine, and how far it has got.
@@ -281,6 +283,11 @@ impl Logic for Executor {
                 self.queries.computed(caller, run, finish_at, head, world.elapsed())
             }
             ToExecutor::Fault(caller, fault) => self.inject(caller, fault, world),
+            ToExecutor::StartOver => {
+                if self.stop(world).is_some() {
+                    world.send(ToKeeper::Handback(Handback(None)));
+                }
+            }
             ToExecutor::Diverged => {
                 world.send(ToPublisher::Suspend);
                 self.stop(world);
