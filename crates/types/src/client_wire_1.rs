@@ -1,6 +1,6 @@
 //! What a client of protocol version 1 is sent in place of what it could not decode.
 
-use crate::{client_wire::*, node_wire::*, *};
+use crate::{client_wire::*, node_wire::*};
 
 impl FromGateway {
     /// A message of version 2, with nothing in it that is newer than version 1.
@@ -19,27 +19,6 @@ impl FromGateway {
             }
             _ => {}
         }
-        self.each_update(age_update);
         self
-    }
-}
-
-fn age_update(update: &mut Update) {
-    update.drop_events(|event| matches!(event, Event::Moved(_)));
-    for event in &mut update.events {
-        if let Event::Removed { reason, .. } = event {
-            *reason = match *reason {
-                RemoveReason::PriceBand => RemoveReason::Unfilled,
-                RemoveReason::StalePrice => RemoveReason::MarginShort,
-                known => known,
-            };
-        }
-        if let Event::Rejected { reason, .. } = event {
-            *reason = match *reason {
-                Reject::ReferenceInUse => Reject::AlreadyInUse,
-                Reject::TooManySmallWithdrawals => Reject::AmountOutOfRange,
-                known => known,
-            };
-        }
     }
 }

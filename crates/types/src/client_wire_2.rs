@@ -5,14 +5,8 @@ use crate::{client_wire::*, *};
 impl FromGateway {
     /// A message of version 3, with nothing in it that is newer than version 2.
     pub(crate) fn for_version_2(mut self) -> Self {
-        self.each_update(Update::age_to_version_2);
         if let Self::Refused { why: why @ Refusal::RecordsFull, .. } = &mut self {
             *why = Refusal::Overloaded;
-        }
-        if let Self::Reply { result, .. } = &mut self
-            && let Ok((_, Reply::DryRun(receipt))) = &mut **result
-        {
-            receipt.age_to_version_2();
         }
         // A list without its read-only keys would hide who can see the account.
         if let Self::Reply { result, .. } = &mut self
