@@ -15,3 +15,8 @@ is not moved: the command line rewrites its note, and sends it from a new client
 **Test.** `clients_that_push_each_other_out_all_get_their_orders_placed_in_order`.
 
 **Cost.** Such a request waits for a new logon, about three blocks.
+
+**Once the archive has dropped anything,** the gateway cannot prove that such a request never ran, and says `InDoubt: TooOld`. The client can: it follows
+its account without a gap, or (with an oracle's key) has sent the request on one connection only. It then treats that as `Superseded`. Having the gateway
+trust the missing resend mark lost, since a client that forgets the mark would be told "never ran" of what ran. The test is
+`a_request_whose_answer_would_have_been_seen_is_no_doubt_when_the_archive_cannot_tell`.

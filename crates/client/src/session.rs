@@ -76,6 +76,8 @@ struct Unanswered<T> {
     tag: T,
     /// Whether it may have run under the session's present id.
     sent: bool,
+    /// Whether it has been sent more than once under that id.
+    resent: bool,
     /// The first version of the protocol that has all its operations.
     needs: u16,
     /// The encoded expiry and operations.
@@ -99,6 +101,8 @@ pub struct Session<T = ()> {
     is_retiring: bool,
     /// From this number on, a request that a forgotten id shut out waits for the next id.
     carries_from: u64,
+    /// Whether it gets every update of its account.
+    follows_account: bool,
     /// The highest request that has run, or is in doubt for good. No lower one may run after it.
     last_run: u64,
     /// The requests that this connection's gateway could not decode, and that are not yet told.
@@ -133,6 +137,7 @@ impl<T> Session<T> {
             next_seq: 1,
             is_retiring: false,
             carries_from: u64::MAX,
+            follows_account: false,
             last_run: 0,
             unspoken: Vec::new(),
             unanswered: BTreeMap::new(),
@@ -251,7 +256,7 @@ impl<T> Session<T> {
         self.output.truncate(at);
         // Each release has raised the protocol and the rules together.
         let needs = Rules::needed_for(ops).0 as u16;
-        let mut request = Unanswered { seq, tag, sent: false, needs, body };
+        let mut request = Unanswered { seq, tag, sent: false, resent: false, needs, body };
         if self.is_ready() && !self.is_retiring {
             request.send(self.protocol, &mut self.output, &mut self.unspoken);
         }
@@ -380,6 +385,11 @@ impl<T> Session<T> {
 
     fn handle(&mut self, message: FromGateway) -> Result<Option<Notice<T>>, SessionError> {
         let head = self.marker;
+        if let FromGateway::InDoubt { seq, why: Doubt::TooOld } = message
+            && self.would_have_heard(seq)
+        {
+            return self.handle(FromGateway::Refused { seq, why: Refusal::Superseded });
+        }
         self.seen = self.seen.max(match &message {
             FromGateway::Block(head) | FromGateway::Closed(head) => head.id,
             FromGateway::Reply { result, .. } => {
@@ -456,6 +466,13 @@ impl<T> Session<T> {
         })
     }
 
+    /// Whether a request's answer could not have passed unseen, so that the archive need not tell.
+    /// That holds only for an id that this session has drawn itself.
+    fn would_have_heard(&self, seq: u64) -> bool {
+        let is_watched = |request: &Unanswered<T>| self.follows_account || !request.resent;
+        self.carries_from != u64::MAX && self.unanswered.get(&seq).is_some_and(is_watched)
+    }
+
     fn log_on(&mut self, challenge: &[u8; 32]) {
         let credentials = self.identity.as_ref().map(|identity| {
             let signature = identity.key.sign(&logon_text(challenge, identity.account, self.id));
@@ -480,6 +497,7 @@ impl<T> Session<T> {
         self.welcome = Some(key.map(|key| key.id));
         if let (Some(key), Updates::FromNow) = (key, self.updates) {
             self.updates = Updates::After(key.last_update);
+            self.follows_account = key.role.reads(key.account, key.account);
         }
         for request in self.unanswered.values_mut().filter(|it| it.sent || !self.is_retiring) {
             request.send(self.protocol, &mut self.output, &mut self.unspoken);
@@ -534,7 +552,7 @@ impl<T> Unanswered<T> {
             codec::encode_into(&(REQUEST_TAG, self.seq, self.sent), out);
             out.extend_from_slice(&self.body);
         });
-        self.sent = true;
+        (self.resent, self.sent) = (self.sent, true);
     }
 }
 
@@ -573,6 +591,33 @@ mod tests {
         assert_eq!(session.protocol(), 2);
         session.disconnected();
         assert_eq!(session.protocol(), CLIENT_PROTOCOL_NEWEST);
+    }
+
+    #[test]
+    fn a_request_whose_answer_would_have_been_seen_is_no_doubt_when_the_archive_cannot_tell() {
+        for (role, reconnects, goes_on) in
+            [(Role::Owner, true, true), (Role::Oracle, false, true), (Role::Oracle, true, false)]
+        {
+            let (account, key) = (AccountId(0), SigningKey::from_bytes(&[1; 32]));
+            let mut session =
+                Session::new(Identity { account, key }, SessionId(1), Updates::FromNow);
+            let hear = |session: &mut Session, message| {
+                let mut bytes = Vec::new();
+                frame::put(&message, &mut bytes);
+                session.receive(&bytes, drop).unwrap();
+            };
+            let (id, session_floor, last_update) = (KeyId(0), SessionId(0), UpdateSeq(9));
+            let key = Some(KeyInfo { account, id, role, session_floor, last_update });
+            session.carry_from(1);
+            hear(&mut session, FromGateway::Welcome(key));
+            let seq = session.submit(&[Op::SetPrices(Vec::new())], None, ());
+            if reconnects {
+                session.disconnected();
+                hear(&mut session, FromGateway::Welcome(key));
+            }
+            hear(&mut session, FromGateway::InDoubt { seq, why: Doubt::TooOld });
+            assert_eq!(session.withdraw(seq).is_some(), goes_on, "{role:?}");
+        }
     }
 
     #[test]
