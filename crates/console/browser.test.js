@@ -56,7 +56,9 @@ async function blocksAdvance() {
 }
 
 before(async () => {
-  up = spawn(binary, ["up", "--traffic", "--dir", dir], { stdio: ["ignore", "pipe", "inherit"] });
+  up = spawn(binary, ["up", "--traffic", "--local-accounts", "--dir", dir], {
+    stdio: ["ignore", "pipe", "inherit"],
+  });
   for await (const line of createInterface(up.stdout)) {
     for (const [, node, pid] of line.matchAll(/((?:replica|gateway)-\d) (\d+)/g))
       pids.set(node, Number(pid));

@@ -71,7 +71,8 @@ class Venue:
 
 
 @contextmanager
-def running(scratch: Path, *flags: str) -> Iterator[Venue]:
+def running(scratch: Path, *flags: str, local_accounts: bool = True) -> Iterator[Venue]:
+    flags += ("--local-accounts",) * local_accounts
     folder, output = scratch / "data", scratch / "output"
     with output.open("w") as file:
         up = subprocess.Popen([BINARY, "up", "--dir", folder, *flags], stdout=file)

@@ -42,6 +42,16 @@ def test_abort_messages_are_hidden_from_a_proxy_and_accounts_by_default(tmp_path
                 os.kill(venue.up, signal.SIGCONT)
 
 
+def test_by_default_only_the_token_in_its_urls_reads_accounts(tmp_path: Path) -> None:
+    with running(tmp_path, local_accounts=False) as venue:
+        venue.exchange(0).order("ETH", True, 1, 2000, {"limit": {"tif": "Gtc"}})
+        question = {"type": "openOrders", "user": venue.wallets[0]["address"]}
+        assert len(venue.info(**question)) == 1 and is_ready(venue.url)
+        # This is all that a plain proxy's request looks like.
+        bare = venue.url.split("/t/")[0]
+        assert requests.post(bare + "/info", json=question, timeout=30).status_code == 403
+
+
 def is_ready(url: str) -> bool:
     try:
         return requests.get(url + "/readyz", timeout=30).ok

@@ -39,6 +39,8 @@ pub struct Options {
     pub replica_args: Vec<String>,
     /// More arguments for every gateway.
     pub gateway_args: Vec<String>,
+    /// Whether callers on this machine read every account over HTTP without a token.
+    pub local_accounts: bool,
 }
 
 impl Options {
@@ -52,6 +54,7 @@ impl Options {
             gateways: 2,
             replica_args: Vec::new(),
             gateway_args: Vec::new(),
+            local_accounts: true,
         }
     }
 
@@ -176,7 +179,8 @@ impl LocalCluster {
                 command.args(["--archive-mib", ARCHIVE_MIB]).args(&self.options.replica_args);
             }
             NodeName::Gateway(id) => {
-                command.args(["gateway", "--id", &id.to_string(), "--local-accounts"]);
+                command.args(["gateway", "--id", &id.to_string()]);
+                command.args(self.options.local_accounts.then_some("--local-accounts"));
                 command.args(&self.options.gateway_args);
             }
             NodeName::Tool => bail!("a tool is not a node that can be started"),

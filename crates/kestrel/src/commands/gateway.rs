@@ -1,5 +1,6 @@
 //! Runs a gateway, with everything that it serves over HTTP.
 
+use axum::{http::Uri, response::Redirect, routing::get};
 use kestrel_console::Messages;
 use kestrel_gateway::Handle;
 use kestrel_hyperliquid::AccountData;
@@ -40,4 +41,12 @@ fn routes(handle: Handle, account_data: AccountData) -> axum::Router {
     };
     kestrel_hyperliquid::router(handle.clone(), account_data)
         .merge(kestrel_console::router(handle, messages))
+        .route("/t/{token}/", get(without_token))
+        .route("/t/{token}/{*page}", get(without_token))
+}
+
+/// Leads from a base URL to the console and its pages, which take no token.
+async fn without_token(uri: Uri) -> Redirect {
+    let page = uri.path().splitn(4, '/').nth(3).unwrap_or_default();
+    Redirect::temporary(&format!("/{}", page.trim_start_matches(['/', '\\'])))
 }

@@ -25,7 +25,7 @@ pub async fn run() -> Result<()> {
     until_interrupted(async {
         let began = Instant::now();
         println!("1. Starting five replicas and two gateways, with three markets and a vault");
-        let sandbox = Sandbox::open(None, Vec::new()).await?;
+        let sandbox = Sandbox::open(None, Vec::new(), false).await?;
         let oracle = traffic::oracle(&sandbox, false).await?;
         let (maker, manager) =
             (sandbox.trader(stock::MAKER).await?, sandbox.trader(stock::MANAGER).await?);

@@ -2,6 +2,7 @@
 
 pub mod demo;
 mod stock;
+mod token;
 mod traffic;
 pub mod up;
 
@@ -19,8 +20,13 @@ struct Sandbox {
 
 impl Sandbox {
     /// Starts or resumes a cluster, and stocks it with whatever it still lacks.
-    async fn open(dir: Option<PathBuf>, replica_args: Vec<String>) -> Result<Self> {
-        let options = Options { dir, replica_args, ..Options::new(std::env::current_exe()?) };
+    async fn open(
+        dir: Option<PathBuf>,
+        replica_args: Vec<String>,
+        local_accounts: bool,
+    ) -> Result<Self> {
+        let options =
+            Options { dir, replica_args, local_accounts, ..Options::new(std::env::current_exe()?) };
         let mut sandbox = Self { cluster: LocalCluster::start(options)? };
         sandbox.cluster.leader().await?;
         stock::stock(&sandbox).await?;

@@ -1,6 +1,6 @@
 //! `kestrel up`: a lasting local venue.
 
-use super::{Sandbox, stock, traffic, until_interrupted};
+use super::{Sandbox, stock, token::token, traffic, until_interrupted};
 use anyhow::{Context, Result};
 use kestrel_net::{ClusterConfig, DEFAULT_DIR, NodeName};
 use kestrel_records::Location;
@@ -26,6 +26,10 @@ pub struct UpArgs {
     /// How much of the archive each replica keeps, in MiB [default: 1024]
     #[arg(long)]
     archive_mib: Option<u64>,
+    /// Show every account to callers on this machine, and put no token into the URLs. A tunnel or a
+    /// plain proxy then shows them to anyone
+    #[arg(long)]
+    local_accounts: bool,
 }
 
 fn parse_bucket(text: &str) -> Result<Location> {
@@ -56,15 +60,18 @@ async fn serve(args: &UpArgs, endpoints: &std::path::Path) -> Result<()> {
     eprintln!("Starting five replicas and two gateways in {} ...", args.dir.display());
     let records = args.records.iter().map(|bucket| format!("--records={bucket}"));
     let archive = args.archive_mib.map(|mib| format!("--archive-mib={mib}"));
+    let replica_args = records.chain(archive).collect();
     let mut sandbox =
-        Sandbox::open(Some(args.dir.clone()), records.chain(archive).collect()).await?;
+        Sandbox::open(Some(args.dir.clone()), replica_args, args.local_accounts).await?;
+    let token = if args.local_accounts { None } else { token(&sandbox).await? };
+    let path = token.map_or(String::new(), |token| format!("/t/{token}/"));
     let oracle = match args.no_oracle {
         true => None,
         false => Some(traffic::oracle(&sandbox, args.traffic).await?),
     };
     let trading = traffic::trading(&sandbox).await?;
     let config = sandbox.cluster.config();
-    let urls = Vec::from_iter(config.gateways.iter().map(|it| format!("http://{}", it.http)));
+    let urls = Vec::from_iter(config.gateways.iter().map(|it| format!("http://{}{path}", it.http)));
     let addresses =
         json!({"http": urls[0], "all_http": urls, "cluster": config.path(), "vault": stock::VAULT});
     kestrel_net::write_secret(endpoints, &format!("{addresses:#}\n"))?;
@@ -121,11 +128,13 @@ fn welcome(sandbox: &Sandbox, url: &str) -> String {
     let (pids, dir) = (Vec::from_iter(pids).join(", "), config.dir.display());
     let (file, second_key) = (config.path(), config.account_key(kestrel_types::AccountId(2)));
     let (file, second_key) = (file.display(), second_key.display());
+    let console = &config.gateways[0].http;
     let name = std::env::args().next().unwrap_or("kestrel".into());
     format!(
         "The venue is up ({state}): markets BTC, ETH and SOL, accounts 1 to 8, and vault {vault}.
 
-  Console and Hyperliquid API  {url}
+  Console                      http://{console}
+  Hyperliquid API              {url}
   Wallets for bots             {dir}/accounts.json
   Process ids                  {pids}
 

@@ -405,10 +405,10 @@ fn an_opening_names_its_account_in_any_folder_and_keys_in_doubt_reach_the_cluste
     let (_, public) = up.run("key new second.key --account 0");
     let file = || std::fs::read_to_string(dir.path().join("kestrel-data/cluster.toml")).unwrap();
     let add = format!("key add {public} --role operator --key kestrel-data/keys/operator.key");
-    up.play(&format!("{add} => key 2 added"));
+    up.play(&format!("{add} => key 3 added"));
     assert!(file().contains(&public));
-    let revoke = "key revoke 2 --key second.key";
+    let revoke = "key revoke 3 --key second.key";
     up.doubt(revoke, Fault::AnswerLost(Signal::KILL));
-    up.play(&format!("{revoke} => key 2 revoked \n {revoke} !> does not have this key"));
+    up.play(&format!("{revoke} => key 3 revoked \n {revoke} !> does not have this key"));
     assert!(!file().contains(&public));
 }

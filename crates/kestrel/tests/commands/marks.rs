@@ -48,7 +48,7 @@ fn one_oracle_key_of_three_moves_nothing() {
         "admin price BTC 60000 --key c.key => the mark is 65000
          admin price BTC 64000 --key b.key => done
          marks => BTC fresh 64000
-         key revoke 3 {operator} => revoked
+         key revoke 4 {operator} => revoked
          admin price BTC 64100 --key b.key => done
          marks => BTC fresh 64100"
     ));

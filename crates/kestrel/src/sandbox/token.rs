@@ -1,0 +1,29 @@
+//! The token in a sandbox's URLs, which reads every account.
+
+use super::Sandbox;
+use anyhow::Result;
+use kestrel_client::ClientError;
+use kestrel_net::KeyFile;
+use kestrel_types::*;
+
+/// The one from the last start, unless it was revoked. None under rules that have no tokens.
+pub async fn token(sandbox: &Sandbox) -> Result<Option<String>> {
+    let operator_key = sandbox.cluster.config().operator_key();
+    let path = operator_key.with_file_name("reader.key");
+    let operator = sandbox.client(operator_key).await?;
+    if !operator.rules().await?.hides_accounts() {
+        return Ok(None);
+    }
+    loop {
+        let key = KeyFile::load_or_generate(&path, AccountId::VENUE)?;
+        let find = Query::Key { account: Some(key.account), key: key.public() };
+        if operator.query(find).await.is_ok() {
+            return Ok(Some(key.token()));
+        }
+        let grant = KeyGrant { key: key.public(), role: Role::Reader };
+        match operator.run(Op::AddKey(grant.into())).await {
+            Err(ClientError::Rejected(Reject::AlreadyInUse)) => std::fs::remove_file(&path)?,
+            added => return Ok(added.map(|_| Some(key.token()))?),
+        }
+    }
+}
