@@ -246,12 +246,11 @@ impl Store {
         let manifest = self.committed.manifest();
         let used = manifest.files().chain(self.fresh.iter().map(|run| run.name));
         let used: BTreeSet<String> = used.map(FileName::base).collect();
-        for name in self.disk().list(FOLDER)? {
-            if name != "manifest" && !used.contains(&name) {
-                self.disk().remove(&format!("{FOLDER}/{name}"))?;
-            }
-        }
-        Ok(())
+        let names = self.disk().list(FOLDER)?.into_iter();
+        let unused = names.filter(|name| name != "manifest" && !used.contains(name));
+        Ok(self
+            .disk()
+            .remove_all(&Vec::from_iter(unused.map(|name| format!("{FOLDER}/{name}"))))?)
     }
 
     fn disk(&self) -> &dyn Disk {

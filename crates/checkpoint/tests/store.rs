@@ -89,6 +89,24 @@ fn load(snapshot: &Snapshot, threads: usize) -> Result<Vec<(Vec<u8>, Vec<u8>)>> 
     Ok(records)
 }
 
+/// Each change waits for a sync, and the executor for the checkpointer.
+#[test]
+fn a_merge_drops_hundreds_of_runs_in_a_few_changes() {
+    let (disk, large) = (SimDisk::new(0), 1 << 30);
+    let tuning =
+        Tuning { unmerged_runs_max: 300, unmerged_bytes_max: large, shard_bytes: large, ..TINY };
+    let mut store = Store::open(Arc::new(disk.clone()), tuning).unwrap();
+    for boundary in (1..=301).map(Boundary) {
+        let stamp = Stamp { boundary, hash: StateHash(0), position: "log".into() };
+        store.add_run(stamp, &Records::default()).unwrap();
+    }
+    store.commit(store.tip().boundary).unwrap();
+    assert!(disk.list("checkpoint").unwrap().len() > 300);
+    disk.fail_after(Some(30));
+    while store.merge_step().unwrap().is_some() {}
+    assert!(disk.list("checkpoint").unwrap().len() < 20);
+}
+
 #[test]
 fn a_crash_at_any_step_leaves_the_last_commit_or_a_later_one() {
     for seed in 0..20 {

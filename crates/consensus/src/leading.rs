@@ -14,6 +14,8 @@ use std::{collections::BTreeMap, time::Duration};
 const LAG_TOLERANCE: u32 = 3;
 /// The least time from taking over, or a failed handover, to making way.
 const TENURE: Duration = Duration::from_secs(1);
+/// How long nothing may commit, though a majority answers, before no more requests are invited.
+const COMMIT_WAIT_MAX: Duration = Duration::from_secs(2);
 /// The appends' worth of old entries in one read from disk.
 const READ_PIECES: u64 = 4;
 
@@ -23,6 +25,8 @@ struct Follower {
     health: Health,
     is_whole: bool,
     reading: bool,
+    /// When it was last offered the lead, which it did not take.
+    offered_at: Option<Duration>,
 }
 
 /// Its times are on the [`AwakeClock`].
@@ -33,6 +37,8 @@ pub(crate) struct Leading {
     followers: BTreeMap<NodeId, Follower>,
     elected_at: Duration,
     heartbeat_at: Duration,
+    /// The commit index, and when it last rose or had nothing to wait for.
+    committed: (u64, Duration),
     /// While this is set nothing is logged, so that the successor can get level.
     handover_until: Option<Duration>,
     tenure_until: Duration,
@@ -55,6 +61,7 @@ impl Leading {
             followers: BTreeMap::new(),
             elected_at: clock.now,
             heartbeat_at: clock.now,
+            committed: (0, clock.now),
             handover_until: None,
             tenure_until: clock.now + TENURE,
             settled_index: last,
@@ -90,6 +97,11 @@ impl Leading {
         now - heard_at.unwrap_or(self.elected_at)
     }
 
+    /// Whether a majority stores what is logged. A follower whose disk hangs still answers.
+    pub fn commits(&self, now: Duration) -> bool {
+        now < self.committed.1 + COMMIT_WAIT_MAX
+    }
+
     /// The lag of the most level follower that could take over.
     pub fn successor_lag(&self, engine: &Engine, now: Duration) -> Option<Duration> {
         self.followers[&self.successor(engine, now)?].health.lag
@@ -114,7 +126,9 @@ impl Leading {
     fn successor(&self, engine: &Engine, now: Duration) -> Option<NodeId> {
         let voters = engine.members().voters.iter();
         let lags = voters.filter_map(|id| Some((self.lag(engine, *id, now)?, *id)));
-        lags.min().map(|(_, id)| id)
+        // A follower's lag says nothing of its disk, so the level ones take turns.
+        let turn = |id| self.followers[&id].offered_at;
+        lags.min_by_key(|&(lag, id)| (lag > self.timing.level, turn(id), lag, id)).map(|(_, id)| id)
     }
 
     pub fn hand_over(
@@ -131,6 +145,7 @@ impl Leading {
             None => self.successor(engine, now).ok_or(ChangeError::NoSuccessor),
         }?;
         tracing::info!(%to, "handing over");
+        self.followers.entry(to).or_default().offered_at = Some(now);
         self.handover_until = Some(now + self.timing.election / 2);
         self.tenure_until = now + TENURE;
         engine.hand_over(Some(to));
@@ -181,6 +196,10 @@ impl Leading {
     }
 
     pub fn tick(&mut self, engine: &mut Engine, clock: &AwakeClock, now: Now) {
+        let commit = engine.committed().index;
+        if commit > self.committed.0 || commit == engine.store().last().index {
+            self.committed = (commit, clock.now);
+        }
         if self.handover_until.take_if(|until| clock.now >= *until).is_some() {
             engine.hand_over(None);
         }

@@ -12,7 +12,9 @@ use crate::{
 };
 use kestrel_log::{Doubt, Incarnation, Incarnations, LogEntry, Membership, Position, Recovered};
 use kestrel_types::{
-    BlockNumber, Boundary, NodeId, Request, Rules, codec::Packed, node_wire::ReplicaRole,
+    BlockNumber, Boundary, NodeId, Request, Rules,
+    codec::Packed,
+    node_wire::{Reach, ReplicaRole},
 };
 use std::time::Duration;
 
@@ -457,6 +459,14 @@ impl Consensus {
         (*index, BlockNumber(cursor.block.0 + u64::from(cursor.begun && !cursor.at_boundary)))
     }
 
+    /// How far the log goes, if this replica votes. One in doubt may have lost what it once held.
+    pub fn reach(&self) -> Option<Reach> {
+        let store = self.engine.store();
+        let majority = store.newest_members().majority().max(self.engine.members().majority());
+        (self.rejoin.is_none() && self.engine.is_voter())
+            .then(|| Reach { block: store.last_block(), majority: majority as u8 })
+    }
+
     /// Committed entries from index `from`, until they reach `max_bytes`.
     pub fn committed(&self, from: u64, max_bytes: u64) -> Committed {
         let (store, commit) = (self.engine.store(), self.commit_index());
@@ -478,7 +488,8 @@ impl Consensus {
     pub fn status(&self, now: Now) -> Status {
         let engine = &self.engine;
         let awake = self.clock.now + now.elapsed.saturating_sub(self.clock.elapsed);
-        let silence = self.leading.as_ref().map(|leading| leading.silence(engine, awake));
+        let leading = self.leading.as_ref().filter(|leading| leading.commits(awake));
+        let silence = leading.map(|leading| leading.silence(engine, awake));
         let leads = silence.is_some_and(|silence| silence < self.config.timing.election);
         let role = match () {
             () if self.rejoin.is_some() => ReplicaRole::Rejoining,

@@ -5,6 +5,7 @@
 
 use crate::message::EntryId;
 use kestrel_log::{Body, LogEntry, Membership, Position};
+use kestrel_types::{BlockId, Entry, Lane};
 use raft::{
     GetEntriesContext, RaftState, Storage, StorageError,
     eraftpb::{self, ConfState, EntryType, Snapshot},
@@ -128,7 +129,21 @@ impl Store {
     /// The entries after the last close, newest first.
     pub fn since_last_close(&self) -> impl Iterator<Item = &Body> {
         let bodies = self.slots.iter().rev().map(|slot| &slot.entry.body);
-        bodies.take_while(|body| !matches!(body, Body::Venue(kestrel_types::Entry::Close { .. })))
+        bodies.take_while(|body| !matches!(body, Body::Venue(Entry::Close { .. })))
+    }
+
+    /// The last block that is whole, committed or not.
+    pub fn last_block(&self) -> BlockId {
+        let closed = self.slots.iter().rev().find_map(|slot| match slot.entry.body {
+            Body::Venue(Entry::Close { block, .. }) => Some((block, Lane::Fast)),
+            Body::Venue(Entry::Seal { boundary, .. }) => Some((boundary.block(), Lane::Slow)),
+            _ => None,
+        });
+        let base = &self.base.cursor;
+        let is_sealed = base.block.boundary().is_some() && base.settling.is_none();
+        let lane = if is_sealed && base.block.0 > 0 { Lane::Slow } else { Lane::Fast };
+        let (number, lane) = closed.unwrap_or((base.block, lane));
+        BlockId { number, lane }
     }
 
     pub fn position(&self, index: u64) -> Position {

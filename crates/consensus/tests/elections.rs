@@ -103,6 +103,32 @@ fn a_level_replica_is_preferred_and_a_lagging_leader_makes_way() {
 }
 
 #[test]
+fn an_unfit_leader_offers_the_lead_to_another_if_the_first_cannot_take_it() {
+    let mut cluster = Cluster::new(4);
+    let [leader, followers @ ..] = cluster.roles();
+    let slow = followers.into_iter().min().unwrap();
+    cluster.node(slow).sync_ms = 250;
+    cluster.run(1_000);
+    cluster.node(leader).lag = Some(Duration::from_secs(3));
+    cluster.run(3_000);
+    assert!(cluster.leader().is_some_and(|id| id != leader));
+}
+
+#[test]
+fn a_leader_whose_majority_answers_but_cannot_store_takes_no_orders() {
+    let mut cluster = Cluster::new(5);
+    let [leader, stuck, _, first, second] = cluster.roles();
+    let term = cluster.status(leader).term;
+    [first, second].into_iter().for_each(|id| cluster.kill(id));
+    cluster.node(stuck).sync_ms = 6_000;
+    cluster.run(2_500);
+    assert_eq!(cluster.leader(), None);
+    cluster.node(stuck).sync_ms = 2;
+    cluster.run(4_000);
+    assert_eq!((cluster.leader(), cluster.status(leader).term), (Some(leader), term));
+}
+
+#[test]
 fn without_a_majority_the_leader_says_so_and_commits_nothing() {
     let mut cluster = Cluster::new(5);
     let [leader, _, c, d, e] = cluster.roles();

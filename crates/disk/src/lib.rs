@@ -38,6 +38,11 @@ pub trait Disk: Debug + Send + Sync {
     /// Removes a file, if it exists. Open handles can still read it.
     fn remove(&self, name: &str) -> io::Result<()>;
 
+    /// Removes files of one folder with one sync. After a failure any of them may be left.
+    fn remove_all(&self, names: &[String]) -> io::Result<()> {
+        names.iter().try_for_each(|name| self.remove(name))
+    }
+
     /// The files directly in a folder, sorted, without the folder's name. A missing folder is empty.
     fn list(&self, folder: &str) -> io::Result<Vec<String>>;
 

@@ -86,6 +86,13 @@ impl Disk for RealDisk {
         or_absent(fs::remove_file(&path))?.map_or(Ok(()), |()| sync_parent(&path))
     }
 
+    fn remove_all(&self, names: &[String]) -> io::Result<()> {
+        for name in names {
+            or_absent(fs::remove_file(self.root.join(name)))?;
+        }
+        names.last().map_or(Ok(()), |name| sync_parent(&self.root.join(name)))
+    }
+
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         self.names(folder, false)
     }

@@ -289,6 +289,11 @@ impl Disk for SimDisk {
         }
     }
 
+    fn remove_all(&self, names: &[String]) -> io::Result<()> {
+        let gone = Vec::from_iter(names.iter().map(|name| (name.as_str(), None)));
+        if gone.is_empty() { Ok(()) } else { self.device.lock().rebind(&gone) }
+    }
+
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         let device = self.device.lock();
         let split = device.files.keys().map(|name| split(name));

@@ -33,12 +33,18 @@ pub struct Gateway {
     pub uplink: Uplink,
     /// Takes what happens on clients' connections, and holds what to write to them.
     pub shard: Shard,
+    /// The links that the owner must end, and make again.
+    pub redials: Vec<NodeId>,
 }
 
 impl Gateway {
     /// Gateway number `id`, with no link up yet.
     pub fn new(now: Duration, id: u32, replicas: &[NodeId], settings: Settings) -> Self {
-        Self { uplink: Uplink::new(now, id, replicas, settings), shard: Shard::new(settings) }
+        Self {
+            uplink: Uplink::new(now, id, replicas, settings),
+            shard: Shard::new(settings),
+            redials: Vec::new(),
+        }
     }
 
     /// Lets time pass and the halves talk, and returns what to send to replicas. Call it after
@@ -50,6 +56,7 @@ impl Gateway {
             while let Some(effect) = self.uplink.next_effect() {
                 match effect {
                     UplinkEffect::Send(node, message) => sends.push((node, message)),
+                    UplinkEffect::Redial(node) => self.redials.push(node),
                     UplinkEffect::Shard(_, message) | UplinkEffect::Broadcast(message) => {
                         self.shard.handle(now, message);
                     }

@@ -25,6 +25,8 @@ pub struct Route {
     pub lag_ms: u32,
     /// Whether results that the leader has are waiting for a second replica.
     pub awaits_second: bool,
+    /// Whether the leader has gone on for seconds, and no block has been released here.
+    pub is_stalled: bool,
     /// What too few voters have room for.
     pub shortage: kestrel_types::node_wire::Shortage,
     /// The rules in force, as far as any replica that it hears knows.

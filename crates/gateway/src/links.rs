@@ -5,8 +5,8 @@ use crate::{
     uplink_task::{ToTask, UplinkInput},
 };
 use kestrel_net::{LinkReader, LinkWriter, Linker, ReplicaConfig, complain, expand};
-use kestrel_types::node_wire::{FromReplica, ToReplica};
-use kestrel_types::{NodeId, QueryError};
+use kestrel_types::node_wire::{FromReplica, Reach, ToReplica};
+use kestrel_types::{BlockId, LinkVersion, NodeId, QueryError};
 use std::{io, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -79,6 +79,11 @@ async fn write(
             let reply = FromReplica::Reply { id, result: Err(QueryError::Unavailable) };
             _ = uplink.send(UplinkInput::Replica(node, reply));
         }
+        // Nor can it say how far its log goes, so its word is taken as before: by its pulses.
+        ToReplica::Probe { id, .. } if writer.version < LinkVersion(4) => {
+            let reach = Some(Reach { block: BlockId::default(), majority: 1 });
+            _ = uplink.send(UplinkInput::Replica(node, FromReplica::Logged { id, reach }));
+        }
         message => writer.queue(&message),
     };
     while let Some(message) = queue.recv().await {
@@ -90,5 +95,7 @@ async fn write(
         }
         timeout(SILENCE_MAX, writer.flush()).await??;
     }
-    Err(io::Error::other("the replica does not keep up with what is sent to it"))
+    Err(io::Error::other(
+        "the replica does not keep up with what is sent to it, or does not hear it",
+    ))
 }

@@ -144,6 +144,7 @@ impl Task {
                     self.drop_link(node);
                 }
             }
+            UplinkEffect::Redial(node) => drop(self.links.remove(&node)),
             UplinkEffect::Shard(index, message) => match self.shards.get(index) {
                 Some(shard) => shard.post(message),
                 None => _ = self.local.send(LocalInput::Uplink(message)),

@@ -61,6 +61,9 @@ impl Disk for PatientDisk {
     fn remove(&self, name: &str) -> io::Result<()> {
         self.disk.remove(name)
     }
+    fn remove_all(&self, names: &[String]) -> io::Result<()> {
+        self.disk.remove_all(names)
+    }
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         self.disk.list(folder)
     }

@@ -27,6 +27,8 @@ use std::time::Duration;
 use timekeeper::Timekeeper;
 
 const CONTROL_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a leader may be of use to no gateway, while one that reaches a follower finds none.
+const UNREACHED_MAX: Duration = Duration::from_secs(1);
 
 pub(crate) enum ToOrderer {
     Peer(NodeId, kestrel_consensus::PeerMessage),
@@ -38,6 +40,10 @@ pub(crate) enum ToOrderer {
         term: u64,
         requests: Screened,
     },
+    /// With whether the gateway has given up on finding a leader.
+    Probe(Caller, bool),
+    /// This peer hears a gateway that has.
+    Stranded(NodeId),
     Written(u64),
     Fetched(NodeId, Vec<LogEntry>),
     /// The executor wants committed entries from this index on, as soon as there are any.
@@ -84,6 +90,8 @@ pub(crate) struct Orderer {
     commands: Vec<(Caller, Outcome, Duration)>,
     pulse: Pulse,
     next_pulse: Duration,
+    /// When a gateway last showed that it has a leader, or this replica last did not lead.
+    reached_at: Duration,
     newest_rules: Rules,
     leaving: Option<leaving::Leaving>,
 }
@@ -105,6 +113,7 @@ impl Orderer {
             commands: Vec::new(),
             pulse: Pulse::default(),
             next_pulse: Duration::ZERO,
+            reached_at: Duration::ZERO,
             newest_rules: config.consensus.rules,
             leaving: None,
         }
@@ -188,6 +197,9 @@ impl Orderer {
             rules: committed.cursor.rules,
             rules_since: committed.cursor.rules_since,
         };
+        if !leads {
+            self.reached_at = now.elapsed;
+        }
         world.set_venue_time(committed.cursor.time);
         self.facts.post(|facts| facts.pulse = pulse);
 
@@ -203,6 +215,17 @@ impl Orderer {
         if news || now.elapsed >= self.next_pulse {
             (self.pulse, self.next_pulse) = (pulse, now.elapsed + Duration::from_millis(PULSE_MS));
             world.to_all_links(FromReplica::Pulse(pulse));
+        }
+    }
+
+    fn probed(&mut self, Caller { link, id }: Caller, is_leaderless: bool, world: &mut dyn World) {
+        world.to_link(link, FromReplica::Logged { id, reach: self.consensus.reach() });
+        if !is_leaderless {
+            self.reached_at = world.elapsed();
+        } else if let Some(leader) = self.consensus.status(world.now()).leader
+            && leader != self.id
+        {
+            world.to_peer(leader, PeerMessage(Body::Stranded));
         }
     }
 
@@ -265,7 +288,18 @@ impl Logic for Orderer {
             ToOrderer::PeerLost(peer) => self.consensus.peer_closed(now, peer),
             ToOrderer::Clock(from, probe) => self.timekeeper.hear(from, probe, world),
             ToOrderer::WrongClock(ahead_ms) => self.timekeeper.error_ms = ahead_ms,
+            ToOrderer::Probe(caller, is_leaderless) => self.probed(caller, is_leaderless, world),
+            ToOrderer::Stranded(peer) => {
+                // Under overload it does not read its gateways' links.
+                let is_unreached =
+                    self.pulse.lag_ms == 0 && now.elapsed > self.reached_at + UNREACHED_MAX;
+                if is_unreached && self.consensus.hand_over(now, Some(peer)).is_ok() {
+                    tracing::warn!(to = %peer, "making way for a replica that gateways reach");
+                    self.reached_at = now.elapsed;
+                }
+            }
             ToOrderer::Forward { term, requests } => {
+                self.reached_at = now.elapsed;
                 if let Some(rules) = self.consensus.rules_for_forwards() {
                     let requests = requests.under(rules);
                     self.admission.push(Forward { term, requests, arrived: now.elapsed });

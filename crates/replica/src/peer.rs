@@ -33,6 +33,7 @@ impl LinkMessage for PeerMessage {
             Body::Holdings(_)
             | Body::Part(..)
             | Body::Pace(..)
+            | Body::Stranded
             | Body::Ask(_, Ask::Part { .. }) => {
                 // What an older version cannot be told goes as an answer to nothing, which it ignores.
                 let nothing = Body::Blocks(Ticket::default(), Vec::new());
@@ -79,6 +80,8 @@ pub(crate) enum Body {
     Part(Option<Ticket>, PartPiece),
     /// See [`crate::monitor::ToMonitor::Pace`].
     Pace(Boundary, u64),
+    /// To the leader: a gateway that reaches the sender finds no leader.
+    Stranded,
 }
 
 /// What a replica regularly tells the others about itself.

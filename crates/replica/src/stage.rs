@@ -220,6 +220,7 @@ impl Input {
             Body::Consensus(message) => ToOrderer::Peer(from, message).into(),
             Body::Clock(probe) => ToOrderer::Clock(from, probe).into(),
             Body::Note(note) => ToMonitor::Note(from, note).into(),
+            Body::Stranded => ToOrderer::Stranded(from).into(),
             Body::Pace(boundary, settle_us) => ToMonitor::Pace(from, boundary, settle_us).into(),
             Body::Ask(ticket, ask) => Asked { from, ticket, ask }.into(),
             Body::Holdings(holdings) => ToRecorder::Holdings(from, holdings).into(),
@@ -252,6 +253,9 @@ impl Input {
             ToReplica::Query { id, at_least, finish_at, query } => {
                 ToExecutor::Query(Caller { link, id }, at_least, Box::new((query, finish_at)))
                     .into()
+            }
+            ToReplica::Probe { id, is_leaderless } => {
+                ToOrderer::Probe(Caller { link, id }, is_leaderless).into()
             }
             ToReplica::Control { id, control } => {
                 ToMonitor::Control(Caller { link, id }, control).into()

@@ -225,7 +225,9 @@ impl Auditor {
                 });
             }
             FromReplica::Controlled { result: Err(_), .. } | FromReplica::History(_) => {}
-            FromReplica::Vouches(_) | FromReplica::Parts(_) => unreachable!("it asks for none"),
+            FromReplica::Vouches(_) | FromReplica::Parts(_) | FromReplica::Logged { .. } => {
+                unreachable!("it asks for none")
+            }
             FromReplica::Compressed(_) | FromReplica::Members(_) => unreachable!("only nodes do"),
         }
     }

@@ -119,6 +119,12 @@ impl Running {
                 env.send(place, wire, Event::ToReplica(wire, message));
             }
         }
+        for node in std::mem::take(&mut self.logic.redials) {
+            if let Some(wire) = self.link(node) {
+                self.links.remove(&wire);
+                env.close(wire, ms(1));
+            }
+        }
         let shard = &mut self.logic.shard;
         while let Some(conn) = shard.next_dirty(Urgency::Low) {
             let Some((&wire, _)) = self.clients.iter().find(|(_, it)| **it == conn) else {

@@ -32,6 +32,9 @@ pub enum ToReplica {
     FollowShare { from: Option<BlockId>, share: crate::Share },
     /// As `Vouch`, with [`FromReplica::Parts`] ahead of each. It needs rules 4.
     VouchParts { from: Option<BlockId> },
+    /// Asks for [`FromReplica::Logged`], and says whether the gateway has given up on finding a
+    /// leader. It needs link version 4.
+    Probe { id: u64, is_leaderless: bool },
 }
 
 /// What a replica sends.
@@ -58,6 +61,17 @@ pub enum FromReplica {
     History(crate::Lineage),
     /// The parts of the blocks that it is about to vouch for.
     Parts(Vec<(BlockId, crate::PartDigests)>),
+    /// Answers a probe. Only a voter whose disk is not in doubt can tell how far its log goes.
+    Logged { id: u64, reach: Option<Reach> },
+}
+
+/// How far a voter's log goes. No client has heard of a block beyond what any majority has logged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    /// The last block that it has whole, committed or not.
+    pub block: BlockId,
+    /// How many voters are a majority.
+    pub majority: u8,
 }
 
 /// The committed members, as one replica knows them.

@@ -5,6 +5,8 @@
 
 use super::{ConnId, Shard, requests::Incoming};
 use kestrel_types::*;
+use rustc_hash::FxBuildHasher;
+use std::hash::BuildHasher;
 
 impl Shard {
     /// Call it before a connection is detached through its client's doing.
@@ -12,7 +14,14 @@ impl Shard {
         let Some(connection) = self.connections.all.get(conn) else { return };
         let Some(caller) = connection.caller().filter(|_| connection.has_lease) else { return };
         let ops = &[Op::Disconnect { session: caller.session, seq: connection.last_seq }][..];
-        let session = SessionId::at(self.closed_at, caller.session.0.wrapping_add(1));
+        // Sessions often share their low bits. A count keeps this shard's apart, and its scattered
+        // start those of other shards.
+        let scattered = FxBuildHasher.hash_one((caller.session, self.closed_at)) >> 32;
+        let salt = self.farewell_salt.filter(|_| !self.stand_ins.is_empty());
+        let session = SessionId::at(
+            self.closed_at,
+            *self.farewell_salt.insert(salt.unwrap_or(scattered) + 1),
+        );
         let (account, id, role) = (caller.account, caller.key, caller.role);
         let key =
             KeyInfo { account, id, role, session_floor: SessionId(0), last_update: UpdateSeq(0) };

@@ -82,7 +82,8 @@ impl Shard {
                 }
             }
             ToGateway::Ping => {
-                let serving = self.route.leadership != Leadership::NoMajority;
+                let serving =
+                    self.route.leadership != Leadership::NoMajority && !self.route.is_stalled;
                 self.connections.send(conn, &FromGateway::Pong { serving });
             }
         }

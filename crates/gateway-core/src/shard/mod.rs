@@ -60,6 +60,7 @@ pub struct Shard {
     closed_at: Millis,
     /// The connections that speak for those that have been cut off.
     stand_ins: Vec<ConnId>,
+    farewell_salt: Option<u64>,
     blocks_published: u64,
     streams: streams::Streams,
     wants: wants::Wants,

@@ -300,9 +300,13 @@ mod tests {
                 }
                 uplink.tick(now);
                 while let Some(effect) = uplink.next_effect() {
-                    if let UplinkEffect::Send(node, ToReplica::Follow { .. }) = effect {
-                        uplink.receive(now, node, FromReplica::Feed(Ok(BlockId::FIRST)));
-                    }
+                    let UplinkEffect::Send(node, message) = effect else { continue };
+                    let answer = match message {
+                        ToReplica::Follow { .. } => FromReplica::Feed(Ok(BlockId::FIRST)),
+                        ToReplica::Probe { id, .. } => FromReplica::Logged { id, reach: None },
+                        _ => continue,
+                    };
+                    uplink.receive(now, node, answer);
                 }
             }
             uplink.sources().for_each(|node| given[node.0 as usize - 1] += 1);

@@ -5,6 +5,7 @@ mod controls;
 mod feeds;
 mod gate;
 mod merge;
+mod probes;
 mod queries;
 mod release;
 mod sharing;
@@ -18,12 +19,16 @@ use std::time::Duration;
 
 /// A replica that has been silent for this long is not relied on.
 const SILENCE_MAX: Duration = Duration::from_millis(300);
+/// How long clients stay at a gateway that releases no block, while the leader goes on.
+const STALL_MAX: Duration = Duration::from_secs(2);
 
 /// What the uplink wants done.
 #[derive(Debug)]
 pub enum UplinkEffect {
     /// Send this on a link that is up. If it cannot be sent, the link must go down.
     Send(NodeId, ToReplica),
+    /// End this link, which the uplink has already forgotten, and make a new one.
+    Redial(NodeId),
     /// Give this to one shard.
     Shard(usize, ToShard),
     /// Give this to every shard.
@@ -38,6 +43,7 @@ struct Link {
     source: feeds::Source,
     is_sole_voter: bool,
     failed_query_at: Option<Duration>,
+    probes: probes::Probes,
     status: Option<ReplicaStatus>,
     status_due: Duration,
     awaits_status: bool,
@@ -88,6 +94,8 @@ pub struct Uplink {
     head_at: Duration,
     asks: BTreeMap<u64, controls::Ask>,
     inquiries: BTreeMap<u64, queries::Inquiry>,
+    /// Queries that wait for a majority to say how far the log goes, oldest first.
+    unprobed: VecDeque<(u64, queries::Inquiry)>,
     last_ask: u64,
     effects: VecDeque<UplinkEffect>,
 }
@@ -118,6 +126,7 @@ impl Uplink {
             head_at: now,
             asks: BTreeMap::new(),
             inquiries: BTreeMap::new(),
+            unprobed: VecDeque::new(),
             last_ask: 0,
             effects: VecDeque::new(),
         }
@@ -137,13 +146,17 @@ impl Uplink {
 
     /// A link is gone, with whatever was under way on it.
     pub fn link_down(&mut self, now: Duration, node: NodeId) {
-        if self.links.remove(&node).is_some() {
-            self.target.take_if(|(leader, _)| *leader == node);
-            self.effects
-                .retain(|effect| !matches!(effect, UplinkEffect::Send(to, _) if *to == node));
-            self.forget_queries_to(node);
+        if self.links.contains_key(&node) {
+            self.forget_link(node);
             self.tick(now);
         }
+    }
+
+    fn forget_link(&mut self, node: NodeId) {
+        self.links.remove(&node);
+        self.target.take_if(|(leader, _)| *leader == node);
+        self.effects.retain(|effect| !matches!(effect, UplinkEffect::Send(to, _) if *to == node));
+        self.forget_queries_to(node);
     }
 
     /// Takes a replica's message.
@@ -164,6 +177,7 @@ impl Uplink {
             FromReplica::Vouches(vouches) => self.vouched(now, node, vouches),
             FromReplica::Parts(parts) => self.vouches.add_parts(node, parts),
             FromReplica::Reply { id, result } => self.replied(now, node, id, result),
+            FromReplica::Logged { id, reach } => self.logged(now, node, id, reach),
             FromReplica::Controlled { id, result } => self.controlled(node, id, result),
             FromReplica::History(lineage) => {
                 self.effects.push_back(UplinkEffect::Broadcast(ToShard::History(lineage)));
@@ -203,6 +217,7 @@ impl Uplink {
         if let Some(pause) = self.clock.take_news() {
             tracing::warn!(ms = pause.as_millis() as u64, "the gateway did not run for a time");
         }
+        self.tend_probes(now);
         self.tend_route(now);
         self.tend_share(now);
         self.tend_feeds(now);
@@ -227,7 +242,7 @@ impl Uplink {
     }
 
     fn tend_route(&mut self, now: Duration) {
-        let mut route = Route { awaits_second: false, ..self.route };
+        let mut route = Route { awaits_second: false, is_stalled: false, ..self.route };
         if let Some(node) = self.leader(now) {
             let Link { pulse, heard, .. } = self.links[&node];
             if self.target.replace((node, pulse.term)) != Some((node, pulse.term)) {
@@ -236,6 +251,10 @@ impl Uplink {
             self.led_at = heard;
             (route.leadership, route.lag_ms) = (Leadership::Led, pulse.lag_ms / 100 * 100);
             route.awaits_second = self.awaits_second(now, node);
+            route.is_stalled = self.settings.feeds > 0
+                && pulse.executed.number.0
+                    > self.released().number.0 + STALL_MAX.as_millis() as u64 / BLOCK_MS
+                && now + self.clock.paused > self.head_at + STALL_MAX;
         } else if now < self.led_at + self.settings.hold {
             route.leadership = Leadership::Electing;
         } else {

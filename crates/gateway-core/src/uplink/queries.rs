@@ -5,7 +5,7 @@
 //! and each answers as it passes that block, however far apart they are.
 
 use super::{Link, Uplink, UplinkEffect};
-use crate::ToShard;
+use crate::{Leadership, ToShard};
 use kestrel_types::{node_wire::*, *};
 use std::{cmp::Reverse, time::Duration};
 
@@ -14,6 +14,10 @@ const TIMEOUT: Duration = Duration::from_millis(QUERY_TIMEOUT_MS);
 const PASS_OVER: Duration = Duration::from_secs(1);
 /// A replica that is more blocks behind than this is not counted on.
 const LAG_BLOCKS_MAX: u64 = 2;
+/// How long the replicas of a round may all be silent, before others are asked too.
+const FIRST_ANSWER_PATIENCE: Duration = Duration::from_millis(800);
+/// How much longer than twice the first's time the next answer may take.
+const NEXT_ANSWER_PATIENCE: Duration = Duration::from_millis(200);
 
 impl Link {
     fn is_level(&self, newest: BlockId) -> bool {
@@ -44,10 +48,27 @@ struct Round {
     at_least: BlockId,
     finish_at: BlockId,
     asked: Vec<NodeId>,
-    awaited: Vec<NodeId>,
+    /// Each with the time from which it could have answered.
+    awaited: Vec<(NodeId, Duration)>,
     answered: usize,
+    /// How long the first answer took.
+    first_took: Option<Duration>,
     /// Why a replica could not answer for now.
     trouble: Option<QueryError>,
+}
+
+impl Round {
+    /// Whether a replica that could have answered since then is no longer counted on.
+    fn is_late(&self, since: Duration, now: Duration) -> bool {
+        now > since
+            + self.first_took.map_or(FIRST_ANSWER_PATIENCE, |it| 2 * it + NEXT_ANSWER_PATIENCE)
+    }
+
+    /// Stops waiting for a replica, and says since when it was awaited.
+    fn cease_awaiting(&mut self, node: NodeId) -> Option<Duration> {
+        let at = self.awaited.iter().position(|it| it.0 == node)?;
+        Some(self.awaited.remove(at).1)
+    }
 }
 
 impl Inquiry {
@@ -121,15 +142,36 @@ impl Uplink {
         at_least: BlockId,
         query: Query,
     ) {
-        // Even a client without a cursor reads whatever any gateway is known to have acknowledged.
-        let at_least = at_least.max(self.newest(now)).max(self.released());
-        let round = Round { started: now, at_least, ..Round::default() };
+        let round = Round { at_least, ..Round::default() };
         let (deadline, answers, too_old) = (now + TIMEOUT, Vec::new(), Vec::new());
-        let mut inquiry = Inquiry { shard, token, query, deadline, answers, too_old, round };
         self.last_ask += 1;
-        match self.pursue(now, self.last_ask, &mut inquiry) {
-            Ok(()) => drop(self.inquiries.insert(self.last_ask, inquiry)),
-            Err(error) => self.conclude(&inquiry, Err(error)),
+        let inquiry = Inquiry { shard, token, query, deadline, answers, too_old, round };
+        self.unprobed.push_back((self.last_ask, inquiry));
+        self.put_queries(now);
+        self.probe(now);
+    }
+
+    /// Puts the queries for which the present is known, and fails those for which it will not be.
+    pub(super) fn put_queries(&mut self, now: Duration) {
+        while let Some((id, Inquiry { deadline, .. })) = self.unprobed.front() {
+            let is_hopeless = now >= *deadline || self.route.leadership == Leadership::NoMajority;
+            let present = self.present(*id).filter(|_| !is_hopeless);
+            let Some((id, mut inquiry)) =
+                self.unprobed.pop_front_if(|_| is_hopeless || present.is_some())
+            else {
+                return;
+            };
+            let pursued = present.ok_or(QueryError::Unavailable).and_then(|present| {
+                // Replicas of the last release do not say how far their logs go.
+                let known = self.newest(now).max(self.released());
+                let round = &mut inquiry.round;
+                (round.started, round.at_least) = (now, round.at_least.max(present).max(known));
+                self.pursue(now, id, &mut inquiry)
+            });
+            match pursued {
+                Ok(()) => drop(self.inquiries.insert(id, inquiry)),
+                Err(error) => self.conclude(&inquiry, Err(error)),
+            }
         }
     }
 
@@ -138,7 +180,7 @@ impl Uplink {
             self.pass_over(now, node);
         }
         let Some(mut inquiry) = self.inquiries.remove(&id) else { return };
-        inquiry.round.awaited.retain(|awaited| *awaited != node);
+        let took = inquiry.round.cease_awaiting(node).map(|since| now.saturating_sub(since));
         match result {
             // One that stays behind counts as absent, whether its patience or the gateway's ends first.
             Err(QueryError::Unavailable)
@@ -167,6 +209,7 @@ impl Uplink {
                     self.pass_over(now, *other);
                 }
                 inquiry.round.answered += 1;
+                inquiry.round.first_took = inquiry.round.first_took.or(took);
             }
         }
         match self.pursue(now, id, &mut inquiry) {
@@ -178,8 +221,7 @@ impl Uplink {
     /// A link is gone, with the queries that were under way on it.
     pub(super) fn forget_queries_to(&mut self, node: NodeId) {
         for Inquiry { round, .. } in self.inquiries.values_mut() {
-            if round.awaited.contains(&node) {
-                round.awaited.retain(|other| *other != node);
+            if round.cease_awaiting(node).is_some() {
                 round.asked.retain(|other| *other != node);
             }
         }
@@ -187,6 +229,7 @@ impl Uplink {
 
     /// Replaces replicas that have gone or fallen behind, and fails what is late.
     pub(super) fn tend_queries(&mut self, now: Duration) {
+        self.put_queries(now);
         let mut inquiries = std::mem::take(&mut self.inquiries);
         inquiries.retain(|id, inquiry| {
             let pursued = self.pursue(now, *id, inquiry);
@@ -198,18 +241,21 @@ impl Uplink {
     /// Sees to it that enough answers can be expected, or says why there will be none.
     fn pursue(&mut self, now: Duration, id: u64, inquiry: &mut Inquiry) -> Result<(), QueryError> {
         let (newest, witnesses) = (self.newest(now), 2 - usize::from(self.sole_voter().is_some()));
+        self.time_answers(now, &mut inquiry.round);
         loop {
             let round = &inquiry.round;
-            let awaited = round.awaited.iter().filter_map(|node| self.links.get(node));
-            let awaited = awaited.filter(|link| link.serves(now));
-            let expected = awaited.clone().filter(|link| link.is_level(newest)).count();
+            let awaited =
+                round.awaited.iter().filter_map(|it| Some((self.links.get(&it.0)?, it.1)));
+            let awaited = awaited.filter(|(link, _)| link.serves(now));
+            let level = awaited.clone().filter(|(link, _)| link.is_level(newest));
+            let expected = level.clone().filter(|(_, since)| !round.is_late(*since, now)).count();
             let none_awaited = awaited.count() == 0;
             // The answers so far may differ because a replica is wrong, so each round asks more.
             let wanted = witnesses + round.number as usize;
             if now >= inquiry.deadline {
                 // One that stays behind, as a removed replica does, counts as absent.
                 let why = inquiry.failure(witnesses, self.replicas.len());
-                let is_final = expected == 0 && why == QueryError::TooOld;
+                let is_final = level.count() == 0 && why == QueryError::TooOld;
                 return Err(if is_final { why } else { QueryError::Unavailable });
             } else if round.answered >= 2 && expected == 0 {
                 inquiry.next_round(now, newest);
@@ -218,13 +264,26 @@ impl Uplink {
             } else if let Some(node) = self.best_unasked(now, inquiry, newest) {
                 let Round { at_least, finish_at, asked, awaited, .. } = &mut inquiry.round;
                 asked.push(node);
-                awaited.push(node);
+                awaited.push((node, now));
                 let (at_least, finish_at, query) = (*at_least, *finish_at, inquiry.query.clone());
                 self.send(node, ToReplica::Query { id, at_least, finish_at, query });
             } else if none_awaited {
                 return Err(inquiry.failure(witnesses, self.replicas.len()));
             } else {
                 return Ok(());
+            }
+        }
+    }
+
+    /// Starts each replica's time once it has the block, and passes over those that are late.
+    fn time_answers(&mut self, now: Duration, round: &mut Round) {
+        for at in 0..round.awaited.len() {
+            let (node, since) = round.awaited[at];
+            let due = round.at_least.max(round.finish_at);
+            if self.links.get(&node).is_some_and(|link| link.pulse.executed < due) {
+                round.awaited[at].1 = now;
+            } else if round.is_late(since, now) {
+                self.pass_over(now, node);
             }
         }
     }

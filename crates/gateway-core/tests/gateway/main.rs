@@ -1,6 +1,8 @@
 //! The gateway's logic between real sessions and a toy venue.
 
 mod answers;
+mod farewells;
+mod half_dead;
 mod rig;
 mod rights;
 mod shares;

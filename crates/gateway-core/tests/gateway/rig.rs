@@ -172,6 +172,7 @@ impl Rig {
         for (node, message) in self.gateway.poll(self.now) {
             self.replicas.get_mut(&node).unwrap().inbox.push_back(message);
         }
+        std::mem::take(&mut self.gateway.redials).into_iter().for_each(|node| self.relink(node));
         if self.leader.is_some() {
             let count = self.capacity.min(self.venue.queue.len());
             let requests: Vec<_> = self.venue.queue.drain(..count).collect();

@@ -186,6 +186,10 @@ impl Venue {
 pub struct Replica {
     pub is_frozen: bool,
     pub fails_queries: bool,
+    /// It never answers a query, as when its disk hangs.
+    pub ignores_queries: bool,
+    /// Nothing that the gateway sends reaches it.
+    pub is_deaf: bool,
     /// Its feed waits, as for a gateway that was frozen, while its replies go on.
     pub withholds_feed: bool,
     pub is_sole_voter: bool,
@@ -217,6 +221,9 @@ pub struct Replica {
 
 impl Replica {
     pub fn step(&mut self, venue: &mut Venue, term: u64, leads: bool, rng: &mut ChaCha8Rng) {
+        self.inbox.retain(|it| {
+            !(self.is_deaf || self.ignores_queries && matches!(it, ToReplica::Query { .. }))
+        });
         while let Some(message) = self.inbox.pop_front() {
             match message {
                 ToReplica::Follow { .. } => self.share = Share::ALL,
@@ -244,6 +251,12 @@ impl Replica {
                 }
                 ToReplica::Query { id, at_least, query, .. } => {
                     self.queries.push((id, at_least, query))
+                }
+                ToReplica::Probe { id, .. } => {
+                    let block = venue.blocks[..venue.open()].last().map(|it| it.head.id);
+                    let majority = 2 - u8::from(self.is_sole_voter);
+                    let reach = Some(Reach { block: block.unwrap_or_default(), majority });
+                    self.outbox.push_back(FromReplica::Logged { id, reach });
                 }
                 ToReplica::Forward { .. } | ToReplica::Control { .. } => {}
             }

@@ -1,8 +1,8 @@
-//! A node bears what its host does to it: a log that takes no lines, limits, and strangers.
+//! A node bears what its host does to it: a log that takes no lines, limits, strangers and lost links.
 
-use crate::venue::*;
+use crate::{user::PATIENCE, venue::*};
 use kestrel_net::NodeName;
-use kestrel_types::*;
+use kestrel_types::{node_wire::ReplicaStatus, *};
 use std::{fs::File, net::TcpStream, process::Command};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_kestrel");
@@ -60,4 +60,30 @@ async fn strangers_cannot_take_a_replicas_open_files() {
     let strangers: Vec<_> = (0..400).map(call).collect();
     carry_on(venue).await;
     drop(strangers);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_no_gateway_reaches_makes_way() {
+    let mut venue = Venue::open(&[RICH; 2]).await;
+    venue.heal().await;
+    let (leader, config) = (venue.cluster.leader().await.unwrap(), venue.cluster.config().clone());
+    let nobody = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let [there, nowhere] = [
+        config.replica(leader).unwrap().address.to_string(),
+        nobody.local_addr().unwrap().to_string(),
+    ];
+    let text = std::fs::read_to_string(config.path()).unwrap().replace(&there, &nowhere);
+    let file = config.dir.join("cut-off.toml");
+    std::fs::write(&file, text).unwrap();
+    for id in [1, 2] {
+        let mut shell = Command::new("sh");
+        shell
+            .args(["-c", &format!("exec \"$0\" gateway --id {id} --cluster \"$1\""), BINARY])
+            .arg(&file);
+        venue.cluster.run_as(NodeName::Gateway(id), shell).unwrap();
+    }
+    let another =
+        |all: &[ReplicaStatus]| all.iter().find(|it| it.pulse.leads && it.id != leader).map(drop);
+    venue.cluster.wait_for("another leader", PATIENCE, another).await.unwrap();
+    venue.operator.query(Query::Venue).await;
 }

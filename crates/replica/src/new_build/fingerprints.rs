@@ -37,8 +37,13 @@ fn text(fingerprint: u128) -> String {
 
 impl Fingerprints {
     pub fn of_this_build(build: &str) -> Self {
-        let rules = Rules::supported().map(|rules| (rules, text(fingerprint(rules))));
-        Self { build: build.into(), rules: rules.collect() }
+        // Side by side, or each version would keep an upgraded replica away for longer.
+        let rules = std::thread::scope(|scope| {
+            let take = |rules| scope.spawn(move || (rules, text(fingerprint(rules))));
+            let taking = Vec::from_iter(Rules::supported().map(take));
+            taking.into_iter().map(|it| it.join().expect("a workload runs")).collect()
+        });
+        Self { build: build.into(), rules }
     }
 
     /// Empty for a new folder, one of the first release, or a file that is damaged.

@@ -1,0 +1,75 @@
+//! Learns how far the log goes before each query, and finds links that work only one way.
+//!
+//! Whatever any gateway has shown is in the logs of a majority. So a query is put only once a
+//! majority has answered a probe that was sent after it came, and then for the furthest block that
+//! any of them has. A link has one probe under way at a time, which serves every query before it.
+
+use super::{Link, Uplink, UplinkEffect};
+use crate::Leadership;
+use kestrel_types::{node_wire::*, *};
+use std::time::Duration;
+
+/// A link is probed at least this often.
+const PROBE_EVERY: Duration = Duration::from_millis(250);
+/// A replica that pulses, and has not answered for this long beyond its lag, does not hear us.
+const DEAF_AFTER: Duration = Duration::from_secs(3);
+
+/// One link's probes. Each bears the number of the last query before it.
+#[derive(Debug, Default)]
+pub(super) struct Probes {
+    sent_at: Option<Duration>,
+    is_awaited: bool,
+    answered: u64,
+    reach: Option<Reach>,
+}
+
+impl Uplink {
+    /// The furthest block that any client may have heard of when query `id` came, once it is known.
+    pub(super) fn present(&self, id: u64) -> Option<BlockId> {
+        let fresh = self.links.values().map(|link| &link.probes).filter(|it| it.answered >= id);
+        let reaches = fresh.filter_map(|it| it.reach);
+        let majority = reaches.clone().map(|it| it.majority).max()?;
+        let is_majority = reaches.clone().count() >= majority.into();
+        reaches.map(|it| it.block).max().filter(|_| is_majority)
+    }
+
+    pub(super) fn logged(&mut self, now: Duration, node: NodeId, id: u64, reach: Option<Reach>) {
+        if let Some(Link { probes, .. }) = self.links.get_mut(&node) {
+            (probes.is_awaited, probes.answered, probes.reach) = (false, id, reach);
+        }
+        self.put_queries(now);
+        self.probe(now);
+    }
+
+    /// Sends the probes that are due, or that a query waits for.
+    pub(super) fn probe(&mut self, now: Duration) {
+        let wanted = self.unprobed.back().map_or(0, |(id, _)| *id);
+        let is_leaderless = self.route.leadership == Leadership::NoMajority;
+        for (node, Link { probes, .. }) in &mut self.links {
+            let is_due = probes.sent_at.is_none_or(|at| now >= at + PROBE_EVERY);
+            if !probes.is_awaited && (is_due || probes.answered < wanted) {
+                (probes.sent_at, probes.is_awaited) = (Some(now), true);
+                let probe = ToReplica::Probe { id: self.last_ask, is_leaderless };
+                self.effects.push_back(UplinkEffect::Send(*node, probe));
+            }
+        }
+    }
+
+    pub(super) fn tend_probes(&mut self, now: Duration) {
+        let mut deaf = Vec::new();
+        for (node, link) in self.links.iter_mut().filter(|(_, link)| link.probes.is_awaited) {
+            let lag = Duration::from_millis(link.pulse.lag_ms.into());
+            if !(link.is_alive(now) && (link.pulse.serves || link.pulse.leads)) {
+                link.probes.sent_at = Some(now);
+            } else if link.probes.sent_at.is_some_and(|at| now > at + DEAF_AFTER + lag) {
+                deaf.push(*node);
+            }
+        }
+        for node in deaf {
+            tracing::warn!(replica = node.0, "a replica does not hear this gateway");
+            self.forget_link(node);
+            self.effects.push_back(UplinkEffect::Redial(node));
+        }
+        self.probe(now);
+    }
+}

@@ -1,0 +1,93 @@
+//! A replica that half works does no more harm than a dead one, and no read shows the past.
+
+use crate::{rig::*, venue::*};
+use kestrel_client::{Notice, Session};
+use kestrel_gateway_core::Settings;
+use kestrel_types::{client_wire::*, *};
+
+fn rig_with_guest() -> (Rig, usize) {
+    let mut rig = Rig::new(1, Settings::default());
+    let guest = rig.add(Session::guest());
+    rig.run_ms(500);
+    (rig, guest)
+}
+
+fn replica(rig: &mut Rig, node: NodeId) -> &mut Replica {
+    rig.replicas.get_mut(&node).unwrap()
+}
+
+/// Sends a message, and waits for the next notice.
+fn ask(rig: &mut Rig, user: usize, message: &ToGateway) -> Notice<()> {
+    rig.users[user].notices.clear();
+    rig.users[user].session.send(message);
+    (0..300)
+        .find_map(|_| {
+            rig.run_ms(10);
+            rig.users[user].notices.pop()
+        })
+        .expect("every question is answered")
+}
+
+/// The block that a read shows.
+fn read(rig: &mut Rig, user: usize) -> Result<BlockId, ReadError> {
+    let query =
+        ToGateway::Query { id: 0, at_least: BlockId::default(), query: Query::Markets.into() };
+    let Notice::Reply { result, .. } = ask(rig, user, &query) else { panic!() };
+    result.map(|(head, _)| head.id)
+}
+
+#[test]
+fn two_replicas_that_agree_on_the_past_answer_no_read() {
+    let (mut rig, guest) = rig_with_guest();
+    // The gateway loses sight of the leader, and so does not hear that it goes on.
+    let stalled_at = rig.venue.open_id();
+    replica(&mut rig, NODES[0]).is_frozen = true;
+    NODES[1..].iter().for_each(|node| replica(&mut rig, *node).stalled_at = Some(stalled_at));
+    rig.run_ms(400);
+    assert_eq!(read(&mut rig, guest), Err(QueryError::Unavailable.into()));
+}
+
+#[test]
+fn a_gateway_without_a_majority_answers_no_read() {
+    let (mut rig, guest) = rig_with_guest();
+    rig.elect(None);
+    rig.run_ms(1_000);
+    assert_eq!(read(&mut rig, guest), Err(QueryError::Unavailable.into()));
+    rig.elect(Some(NODES[1]));
+    rig.run_ms(100);
+    assert!(read(&mut rig, guest).is_ok());
+}
+
+#[test]
+fn a_replica_that_answers_no_query_fails_no_read() {
+    for node in NODES {
+        let (mut rig, guest) = rig_with_guest();
+        replica(&mut rig, node).ignores_queries = true;
+        for _ in 0..20 {
+            let (asked_at, open) = (rig.now, rig.venue.open_id());
+            assert!(read(&mut rig, guest).unwrap().next() >= open);
+            assert!((rig.now - asked_at).as_millis() < 1_000);
+        }
+    }
+}
+
+#[test]
+fn a_link_that_works_only_from_the_leader_is_made_again() {
+    let mut rig = Rig::new(1, Settings::default());
+    let user = rig.log_on(1, 0, Updates::AnswersOnly);
+    replica(&mut rig, NODES[0]).is_deaf = true;
+    let seq = rig.submit(user, order());
+    rig.run_ms(4_000);
+    assert!(matches!(rig.users[user].fates().get(&seq), Some(Fate::Acknowledged(..))));
+}
+
+#[test]
+fn a_gateway_that_gets_no_blocks_sends_its_clients_on() {
+    let (mut rig, guest) = rig_with_guest();
+    for serves in [false, true] {
+        NODES[1..].iter().for_each(|node| replica(&mut rig, *node).is_frozen = !serves);
+        rig.run_ms(2_500);
+        let pong = ask(&mut rig, guest, &ToGateway::Ping);
+        assert!(matches!(pong, Notice::Pong { serving } if serving == serves));
+    }
+}
