@@ -13,6 +13,8 @@ use std::{cmp::Ordering, io, ops::Range, sync::Arc};
 const HISTORY_BYTES_MAX: usize = 1 << 20;
 /// A search for a first answer that needs more pages than this leaves the request in doubt.
 const SEARCH_PAGES_MAX: u32 = 20_000;
+/// It reads this many besides, at each end of the updates that it searches.
+const EDGE_PAGES: usize = 16;
 
 /// The reading side of an archive. Its methods block on the disk.
 #[derive(Clone, Debug)]
@@ -236,11 +238,14 @@ impl ArchiveReader {
                     doubt = worse(doubt, &hole);
                 }
                 let first = trail.first_number(0)?;
-                match search(&trail, request.id, &mut budget)? {
+                let outcome = search(&trail, request, &mut budget)?;
+                if matches!(outcome, Search::GaveUp) {
+                    doubt = worse(doubt, &Some(QueryError::TooOld));
+                }
+                match outcome {
                     Search::Found(answer) => return Ok(Ok(Some(*answer))),
-                    Search::GaveUp => return Ok(Err(QueryError::TooOld)),
-                    Search::Earlier if first > request.first.0.max(1) => {}
-                    Search::Earlier | Search::Skipped => return Ok(doubt.map_or(Ok(None), Err)),
+                    Search::Earlier | Search::GaveUp if first > request.first.0.max(1) => {}
+                    _ => return Ok(doubt.map_or(Ok(None), Err)),
                 }
                 (hole, unseen) = (None, unseen.min(first - 1));
             }
@@ -309,8 +314,22 @@ enum Search {
 }
 
 /// Bisects on the session's rising sequence, stepping over pages that hold none of its answers.
-fn search(trail: &Trail, wanted: RequestId, budget: &mut u32) -> io::Result<Search> {
-    let (mut low, mut high, mut outcome) = (0, trail.offsets.len(), Search::Earlier);
+fn search(trail: &Trail, request: NotRun, budget: &mut u32) -> io::Result<Search> {
+    let NotRun { id: wanted, first: UpdateSeq(first), last: UpdateSeq(last), .. } = request;
+    let here = trail.first_number(0)?..=trail.last_number()?;
+    if last < *here.start() {
+        return Ok(Search::Earlier);
+    }
+    let (mut low, mut high) = (trail.page_of(first)?, trail.page_of(last)? + 1);
+    // A resend is mostly of its session's last requests, or of a short session's first.
+    let newest = (low..high).rev().take(if here.contains(&last) { EDGE_PAGES } else { 0 });
+    let oldest = (low..high).take(if here.contains(&first) { EDGE_PAGES } else { 0 });
+    for at in newest.chain(oldest) {
+        if let Ok(answer) = look(trail, at, wanted)? {
+            return Ok(Search::Found(answer));
+        }
+    }
+    let mut outcome = Search::Earlier;
     let mut neighbours = [None; 2];
     'halving: while low < high {
         let middle = low.midpoint(high);

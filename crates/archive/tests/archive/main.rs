@@ -163,3 +163,28 @@ fn a_reader_that_keeps_pages_gives_the_same_history_even_after_the_archive_is_re
         }
     }
 }
+
+#[test]
+fn a_first_answer_is_found_however_many_pages_other_sessions_have_filled_since() {
+    let ids = std::iter::successors(Some(BlockId::FIRST), |id| Some(id.next()));
+    let block = |(number, block): (u64, BlockId)| {
+        let (session, seq) = if number < 4 { (1, number) } else { (2, number) };
+        let id = RequestId { key: KeyId(0), session: SessionId(session), seq };
+        let answer = Some(Answer { id, ordinal: 0 });
+        let head = UpdateHead { account: AccountId(1), seq: UpdateSeq(number), answer };
+        let updates = [Update { head, events: [Event::Done].into() }].iter().collect();
+        let close = Some(BlockHead { id: block, time: Millis(number), count: 1 });
+        vec![Chunk { block, updates, close, ..Chunk::default() }]
+    };
+    let blocks = Vec::from_iter((1..=22_000).zip(ids).map(block));
+    let archive = filled(&Arc::new(SimDisk::new(0)), u64::MAX, &blocks);
+    for update in &of_account(&blocks, 1)[..3] {
+        let (account, id) = (AccountId(1), update.head.answer.unwrap().id);
+        // Its session is remembered, or else only how far back it can lie.
+        for last in [UpdateSeq(3), UpdateSeq(22_000)] {
+            let request = NotRun { account, id, first: UpdateSeq(1), last };
+            let found = archive.reader().first_answer(request).unwrap();
+            assert_eq!(found.map(|it| it.1).as_ref(), Some(update));
+        }
+    }
+}
