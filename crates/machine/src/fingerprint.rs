@@ -73,7 +73,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0x82709bf405371396b71a34e3db340300;
+    const OPEN: u128 = 0xbaac0c428cacb31ed6ade73945d46071;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {

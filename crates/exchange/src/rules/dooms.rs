@@ -196,7 +196,9 @@ impl Engine {
     /// Removes the doomed orders that an operation would otherwise find in its way.
     #[inline(always)]
     pub(crate) fn make_way(&mut self, account: AccountId, op: &Op, out: &mut Output) {
-        if self.dooms.has_any_of(account) || self.exit_dooms.has_any_of(account) {
+        let is_exit = matches!(op, Op::Place { order, .. } if order.reduce_only);
+        let is_exit = is_exit && self.check_account(account).is_ok();
+        if is_exit || self.dooms.has_any_of(account) || self.exit_dooms.has_any_of(account) {
             self.make_way_among_dooms(account, op, out);
         }
     }
@@ -209,24 +211,39 @@ impl Engine {
             let tag = extras.as_ref().and_then(|it| it.tag);
             self.remove_if_doomed(tag.and_then(|it| self.tags.get(&(account, it)).copied()), out);
             // One for one, so that doomed orders take no more memory than the limits allow.
-            if self.accounts[account.0 as usize].open_orders
-                == self.limits_of(account).open_orders_max
+            if self.has_ops_left(account)
+                && self.accounts[account.0 as usize].open_orders
+                    == self.limits_of(account).open_orders_max
             {
-                let stakes =
-                    self.dooms.range(all).filter_map(|(it, _)| self.find_stake(it.0, it.1));
-                let mut oldest = stakes.filter_map(|stake| self.stakes.orders(stake).first());
-                self.remove_if_doomed(oldest.find(|&slot| self.is_cancelled(slot)), out);
+                let stakes = self.dooms.range(all).map(|(it, _)| self.find_stake(it.0, it.1));
+                let oldest = stakes.map(|stake| self.stakes.orders(stake?).first());
+                let found = search(oldest, |slot| self.is_cancelled(slot));
+                self.remove_found(account, found, out);
             }
-            if order.reduce_only && !self.has_room_to_reduce(account, order) {
+            if order.reduce_only
+                && self.has_ops_left(account)
+                && !self.has_room_to_reduce(account, order)
+            {
                 let stake = self.stake_id(account, order.market);
-                let is_doomed = |&slot: &Slot| self.doom_of(&self.books.get(slot)).is_some();
-                let oldest = self.reducing(stake, order.side).find(is_doomed);
-                self.remove_if_doomed(oldest, out);
+                let exits = self.reducing(stake, order.side).map(Some);
+                let found = search(exits, |slot| self.doom_of(&self.books.get(slot)).is_some());
+                self.remove_found(account, found, out);
             }
         } else {
             self.remove_if_doomed(op.target().and_then(|name| self.find_order(account, name)), out);
         }
         self.return_vacated();
+    }
+
+    /// The search counts, or an account could have it made for every order that is then rejected.
+    fn remove_found(
+        &mut self,
+        account: AccountId,
+        (passed, found): (u32, Option<Slot>),
+        out: &mut Output,
+    ) {
+        self.note_ops(account, passed / STAKES_PER_OP);
+        self.remove_if_doomed(found, out);
     }
 
     fn remove_if_doomed(&mut self, slot: Option<Slot>, out: &mut Output) {
@@ -289,4 +306,14 @@ impl Engine {
             self.set_doom(key, Some(doom));
         }
     }
+}
+
+/// How many places come before the first order that is wanted, and that order.
+fn search(
+    places: impl Iterator<Item = Option<Slot>>,
+    is_wanted: impl Fn(Slot) -> bool,
+) -> (u32, Option<Slot>) {
+    let mut passed = 0;
+    let found = places.inspect(|_| passed += 1).flatten().find(|&slot| is_wanted(slot));
+    (passed - u32::from(found.is_some()), found)
 }

@@ -45,7 +45,7 @@ impl Engine {
         let (from, to) = if amount > Atoms::ZERO { (cross, isolated) } else { (isolated, cross) };
         self.draw(from, magnitude)?;
         self.add_collateral(to, magnitude);
-        self.keep_borrowed(stake, -amount);
+        self.note_adjustment(stake, amount);
         out.done(account);
         Ok(())
     }

@@ -92,49 +92,53 @@ impl Engine {
         }
     }
 
-    /// Backs a fill that has grown a position, with up to `own`. Only an incoming order takes what
-    /// the stake lacks. Money that other orders have borrowed may have passed for free, and must
-    /// not go back with them.
+    /// Takes what a stake lacks after an incoming order's fill, up to `own`. Gives how much.
     #[cold]
-    pub(super) fn back_fill(&mut self, stake: StakeId, own: Atoms, is_incoming: bool) {
-        let pool = Pool::Isolated(stake);
-        let lack = if is_incoming { -self.standing(pool).free() } else { Atoms::ZERO };
-        let taken = lack.min(own).max(Atoms::ZERO);
-        if taken > Atoms::ZERO {
-            self.isolate(stake, taken);
+    pub(super) fn back_fill(&mut self, stake: StakeId, own: Atoms) -> Atoms {
+        let amount = (-self.standing(Pool::Isolated(stake)).free()).min(own).max(Atoms::ZERO);
+        if amount > Atoms::ZERO {
+            self.isolate(stake, amount);
         }
-        if let Some(&borrowed) = self.borrowed.get(&self.stakes.key(stake)) {
-            let margin = self.margin_of(stake, self.position(stake).size());
-            self.keep_borrowed(
-                stake,
-                (margin + borrowed - self.standing(pool).equity).min(own - taken),
-            );
-        }
+        amount
     }
 
-    /// Stops counting so much as borrowed, as it has been put to another use.
-    pub(super) fn keep_borrowed(&mut self, stake: StakeId, amount: Atoms) {
+    /// Keeps up to `most` of what a stake has borrowed, for a fill: what its orders no longer need,
+    /// or what the grown position does. Others' loans may have passed for free margin.
+    #[cold]
+    pub(super) fn keep_for_fill(&mut self, stake: StakeId, most: Atoms, has_grown: bool) {
+        let Some(&borrowed) = self.borrowed.get(&self.stakes.key(stake)) else { return };
+        let margin = self.margin_of(stake, self.position(stake).size());
+        let lack = margin + borrowed - self.standing(Pool::Isolated(stake)).equity;
+        let spare = borrowed - self.need_of_orders(stake);
+        self.write_off(stake, if has_grown { spare.max(lack) } else { spare }.min(most));
+    }
+
+    /// What its owner takes out is the borrowed money first. The rest that its orders do not need is
+    /// the position's from now on, or the next cancel would undo a top-up.
+    pub(super) fn note_adjustment(&mut self, stake: StakeId, amount: Atoms) {
+        self.write_off(stake, -amount);
+        self.write_off(stake, self.spare_and_need(stake).map_or(Atoms::ZERO, |it| it[0]));
+    }
+
+    /// Stops counting so much as borrowed.
+    fn write_off(&mut self, stake: StakeId, amount: Atoms) {
         let key = self.stakes.key(stake);
         if let Some(&borrowed) = self.borrowed.get(&key).filter(|_| amount > Atoms::ZERO) {
             self.borrowed.set(key, (borrowed > amount).then(|| borrowed - amount));
         }
     }
 
-    /// Stops counting as borrowed what a stake's orders no longer need. Gives that and their need.
-    #[cold]
-    pub(super) fn trim_borrowed(&mut self, stake: StakeId) -> Option<[Atoms; 2]> {
-        let key = self.stakes.key(stake);
-        let (borrowed, need) = (*self.borrowed.get(&key)?, self.need_of_orders(stake));
-        (borrowed > need).then(|| {
-            self.borrowed.set(key, (need > Atoms::ZERO).then_some(need));
-            [borrowed - need, need]
-        })
+    /// What a stake has borrowed beyond its orders' need, if anything, and that need.
+    fn spare_and_need(&self, stake: StakeId) -> Option<[Atoms; 2]> {
+        let borrowed = *self.borrowed.get(&self.stakes.key(stake))?;
+        let need = self.need_of_orders(stake);
+        (borrowed > need).then(|| [borrowed - need, need])
     }
 
     /// Gives back what a stake borrowed for orders that have gone. The position may have lived on
-    /// that, and must not be left to the fund.
+    /// that, and must not be left to the fund. It then still owes it, or each requote would take more.
     pub(super) fn release(&mut self, stake: StakeId) {
-        let Some([spare, need]) = self.trim_borrowed(stake) else { return };
+        let Some([spare, need]) = self.spare_and_need(stake) else { return };
         let pool = Pool::Isolated(stake);
         let standing = self.standing(pool);
         let safe = standing.equity - self.doubt(pool).loss - standing.backstop - need;
@@ -142,6 +146,7 @@ impl Engine {
         if amount > Atoms::ZERO {
             self.isolate(stake, -amount);
         }
+        self.write_off(stake, if self.position(stake).lots == 0 { spare } else { amount });
     }
 
     /// Moves collateral from the cross pool to an isolated stake, or back if it is negative.

@@ -237,15 +237,13 @@ impl Engine {
         self.venue.fees += fee;
         self.note_fill(account, party, deal, fee);
         if position.isolated {
-            if grows {
-                let loss = party.loss(deal, self.market_row(market));
-                self.back_fill(
-                    stake,
-                    self.margin_of(stake, lots) + loss + fee,
-                    !party.is_resting(),
-                );
+            let (margin, loss) =
+                (self.margin_of(stake, lots), party.loss(deal, self.market_row(market)));
+            let mut most = margin + loss.max(Atoms::ZERO) + fee.max(Atoms::ZERO);
+            if grows && !party.is_resting() {
+                most -= self.back_fill(stake, margin + loss + fee);
             }
-            self.trim_borrowed(stake);
+            self.keep_for_fill(stake, most, grows);
         }
         if proceeds.funding != Atoms::ZERO {
             let before = position.lots - math::sign(side) * lots.0 as i64;

@@ -196,3 +196,15 @@ fn a_copy_that_follows_by_records_and_a_view_see_the_same_open_sizes() {
         assert_eq!(view.account(AccountId(3), []), desk.account(3), "{step}");
     }
 }
+
+#[test]
+fn a_search_for_a_doomed_order_counts_towards_the_rate_limit() {
+    let mut desk = Desk::new(FREE, &[100], &[RICH, RICH]);
+    desk.admin(Admin::SetLimits(Limits { ops_per_block_max: 330, ..Limits::default() }));
+    desk.script("2 sell 1@100\n 1 buy 1@100");
+    desk.bulk((0..256).map(|id| (1, format!("sell 1@110 reduce #{id}"))));
+    desk.script("1 buy 1@90 #999\n close");
+    desk.exchange.pull_quotes(AccountId(1), &[]);
+    let answers = (0..20).map(|_| desk.apply(1, op("sell 1@110 reduce #300")));
+    assert_eq!(answers.filter(|it| it == "1 OpenOrderLimit").count(), 10);
+}

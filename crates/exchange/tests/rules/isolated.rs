@@ -111,3 +111,26 @@ fn what_an_order_has_borrowed_backs_nothing_else_that_its_cancel_would_strip() {
         assert!(equity.0 >= i128::from(held.lots.0) * 5, "{at}: {held:?}");
     }
 }
+
+#[test]
+fn nor_do_quotes_that_follow_the_mark_down_while_others_rest() {
+    for fills_a_lot in [false, true] {
+        let mut desk = desk(Rules::NEWEST);
+        desk.script("2 sell 1000@100\n 1 buy 1000@100\n 1 buy 500@95 #0\n 1 buy 500@94 #1");
+        let isolated = taken(&desk);
+        for mark in (70..100).rev() {
+            desk.script(&format!("mark 0 {mark}"));
+            if desk.held(1) == 0 {
+                break;
+            }
+            for id in 0..2 {
+                let steps = [format!("cancel #{id}"), format!("buy 500@{} #{id}", mark - 5 - id)];
+                desk.bulk(steps.into_iter().map(|step| (1, step)));
+            }
+            if fills_a_lot {
+                desk.script("2 sell 1@50 ioc");
+            }
+        }
+        assert!(desk.held(1) == 0 && taken(&desk) <= isolated + 100, "{}", taken(&desk));
+    }
+}

@@ -146,16 +146,25 @@ impl Exchange {
             self.remove_if_doomed(self.find(who, &name));
         }
         let Op::Place { order, .. } = op else { return };
-        if self.account(who).orders.len() == self.limits_of(who).open_orders_max as usize {
-            let orders = self.orders_by_market(who);
-            let mut oldest =
-                orders.chunk_by(|a, b| a.order.market == b.order.market).map(|it| it[0]);
-            self.remove_if_doomed(oldest.find(|it| it.doom.is_by_cancel_all));
+        if self.has_ops_left(who)
+            && self.account(who).orders.len() == self.limits_of(who).open_orders_max as usize
+        {
+            let stakes = self.to_look_at.keys().filter(|it| it.0 == who);
+            let oldest: Vec<_> =
+                stakes.map(|it| self.orders_in(who, it.1).first().copied()).collect();
+            let passed = oldest
+                .iter()
+                .take_while(|it| !it.is_some_and(|it| it.doom.is_by_cancel_all))
+                .count();
+            self.count_ops(who, passed / 8);
+            self.remove_if_doomed(oldest.get(passed).copied().flatten());
         }
-        if order.reduce_only {
+        if order.reduce_only && self.has_ops_left(who) {
             let exits = self.exits_of(who, order.market, order.side);
             if exits.len() == EXITS_PER_SIDE {
-                self.remove_if_doomed(exits.into_iter().find(|it| it.doomed().is_some()));
+                let passed = exits.iter().take_while(|it| it.doomed().is_none()).count();
+                self.count_ops(who, passed / 8);
+                self.remove_if_doomed(exits.get(passed).copied());
             }
         }
     }

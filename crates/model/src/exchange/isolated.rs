@@ -54,19 +54,24 @@ impl Exchange {
         margin + self.maker_fee_at_mark(market, stake.open[0] + stake.open[1]) + costs
     }
 
-    /// Follows a fill that did not only shrink its position.
-    pub(super) fn take_for_fill(&mut self, party: Party, deal: Deal) {
-        if self.stake(party.who, deal.market).isolated.is_some() {
-            let lack = -self.health(party.who, Pool::Isolated(deal.market)).free();
-            let (who, id, most) =
-                (party.who, deal.market, self.with_loss_and_fee(deal.lots, party, deal));
-            let taken = if party.is_resting() { 0 } else { lack.min(most).max(0) };
-            self.isolate(who, id, taken);
-            let stake = self.stake(who, id);
-            let own = self.health(who, Pool::Isolated(id)).equity - stake.borrowed;
-            let kept = (self.own_margin(who, id, stake.lots) - own).min(most - taken);
-            self.account_mut(who).wallet.stake_mut(id).borrowed -= kept.clamp(0, stake.borrowed);
+    /// Follows a fill, which has `grown` the position unless it only shrank it.
+    pub(super) fn follow_fill(&mut self, party: Party, deal: Deal, grown: bool) {
+        let (who, id, pool) = (party.who, deal.market, Pool::Isolated(deal.market));
+        if self.stake(who, id).isolated.is_none() {
+            return;
         }
+        let lack = if grown && !party.is_resting() { -self.health(who, pool).free() } else { 0 };
+        let taken = lack.min(self.with_loss_and_fee(deal.lots, party, deal)).max(0);
+        self.isolate(who, id, taken);
+
+        let stake = self.stake(who, id);
+        let unneeded = stake.borrowed - self.orders_need(who, id);
+        let own = self.health(who, pool).equity - stake.borrowed;
+        let short = if grown { self.own_margin(who, id, stake.lots) - own } else { 0 };
+        let loss = self.market(id).overpaid(signed(party.side, deal.lots), deal.price);
+        let most = self.own_margin(who, id, deal.lots) + loss.max(0) + self.fee(party, deal).max(0);
+        let kept = unneeded.max(short).min(most - taken).clamp(0, stake.borrowed);
+        self.account_mut(who).wallet.stake_mut(id).borrowed -= kept;
     }
 
     /// Follows an order's coming to rest.
@@ -96,8 +101,12 @@ impl Exchange {
         let Some(collateral) = stake.isolated.filter(|_| stake.borrowed > 0) else { return };
         let (health, need) = (self.health(who, pool), self.orders_need(who, id));
         let spare = health.equity - self.doubt(who, pool).loss - health.backstop - need;
-        self.isolate(who, id, -(stake.borrowed - need).min(collateral).min(spare).max(0));
-        self.keep_what_is_spare(who, id);
+        let amount = (stake.borrowed - need).min(collateral).min(spare).max(0);
+        self.isolate(who, id, -amount);
+        self.account_mut(who).wallet.stake_mut(id).borrowed -= amount;
+        if stake.lots == 0 {
+            self.keep_what_is_spare(who, id);
+        }
     }
 
     /// Moves collateral from the cross pool, or back if it is negative.

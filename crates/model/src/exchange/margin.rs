@@ -230,6 +230,7 @@ impl Exchange {
         *wallet.collateral_mut(Pool::Isolated(market)) += amount;
         let borrowed = &mut wallet.stake_mut(market).borrowed;
         *borrowed = (*borrowed + amount.min(0)).max(0);
+        self.keep_what_is_spare(who, market);
         Ok(())
     }
 }

@@ -330,10 +330,7 @@ impl Exchange {
         // What is left of a taker's order is not open until it rests.
         let open = if party.is_resting() { lots_left } else { Lots::ZERO };
         order.inspect(|live| self.resize(*live, open));
-        if deal.lots > closable {
-            self.take_for_fill(party, deal);
-        }
-        self.keep_what_is_spare(who, market);
+        self.follow_fill(party, deal, deal.lots > closable);
         if let Some(live) = order.filter(|_| open < lots_left) {
             self.insert(Live { order: Order { lots: lots_left, ..live.order }, ..live });
         }

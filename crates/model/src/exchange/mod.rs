@@ -270,10 +270,14 @@ impl Exchange {
 
     /// Counts towards the rate limit, and refuses if that was reached before.
     pub fn admit_ops(&mut self, who: AccountId, count: usize) -> Result<(), Reject> {
-        let has_room =
-            self.account(who).ops_in_block < self.limits_of(who).ops_per_block_max as usize;
+        let has_room = self.has_ops_left(who);
         self.count_ops(who, count);
-        need(has_room || self.in_action, Reject::RateLimit)
+        need(has_room, Reject::RateLimit)
+    }
+
+    fn has_ops_left(&self, who: AccountId) -> bool {
+        self.in_action
+            || self.account(who).ops_in_block < self.limits_of(who).ops_per_block_max as usize
     }
 
     fn count_ops(&mut self, who: AccountId, count: usize) {

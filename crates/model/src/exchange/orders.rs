@@ -283,12 +283,6 @@ impl Exchange {
         }
     }
 
-    pub(super) fn orders_by_market(&self, who: AccountId) -> Vec<Live> {
-        let mut orders: Vec<Live> = self.account(who).orders.values().copied().collect();
-        orders.sort_by_key(|live| (live.order.market, live.id));
-        orders
-    }
-
     /// A stake's orders, oldest first.
     pub(super) fn orders_in(&self, who: AccountId, market: MarketId) -> Vec<Live> {
         let orders = self.account(who).orders.values().filter(|it| it.order.market == market);
