@@ -116,6 +116,8 @@ pub enum Op {
     Defer = 29,
     /// [`Op::Add`], which then deletes the value if all its counters are zero.
     Tally = 30,
+    /// Replies with nothing, or with none if the sender sent the call with a key that may only trade.
+    Owner = 31,
 }
 
 /// Why an action was refused.

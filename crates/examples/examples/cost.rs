@@ -45,8 +45,14 @@ impl Stub {
     fn plan(&mut self, entry: Entry, call: &Call) -> (Run, Step) {
         self.time += 1_000;
         let (grant, time) = (call.grant, Millis(self.time));
-        let context =
-            Context { program: PROGRAM, sender: AccountId(1), grant, boundary: Boundary(1), time };
+        let context = Context {
+            program: PROGRAM,
+            sender: AccountId(1),
+            grant,
+            is_traders: false,
+            boundary: Boundary(1),
+            time,
+        };
         let meter = Meter::new(call.gas_limit, call.late_gas_limit);
         let (mut run, mut step) = Run::start(&self.code, entry, context, &call.input, meter);
         loop {

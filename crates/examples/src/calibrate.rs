@@ -17,6 +17,7 @@ pub fn spins_per_microsecond() -> f64 {
     let program = AccountId(1);
     let call = compute::call(program, Load { spin: SPINS, abort: false });
     let context = Context {
+        is_traders: false,
         program,
         sender: program,
         grant: Grant::default(),

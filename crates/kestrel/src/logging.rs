@@ -33,6 +33,16 @@ pub fn start(is_node: bool) {
             last_words(format_args!("thread '{name}' {panic}{trace}"));
         }));
     }
+    // A broken invariant must stop the whole process, not one of its threads.
+    if !cfg!(debug_assertions) {
+        let report = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            report(panic);
+            if !kestrel_vm::is_panic_contained() {
+                std::process::abort();
+            }
+        }));
+    }
 }
 
 /// Gives the lines so far a chance to be written.

@@ -108,7 +108,14 @@ impl<'a> Host<'a> {
         };
         self.program = Some(program);
         let time = self.boundary.exchange.program_time();
-        let context = Context { program, sender: *sender, grant: call.grant, boundary, time };
+        let context = Context {
+            program,
+            sender: *sender,
+            grant: call.grant,
+            is_traders: self.queued.is_traders,
+            boundary,
+            time,
+        };
         let code = &self.now.programs[&program].code;
         let (mut run, mut step) = Run::start(code, entry, context, &call.input, self.meter);
         loop {

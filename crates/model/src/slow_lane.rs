@@ -45,6 +45,7 @@ pub struct Queued {
     pub id: CallId,
     pub sender: AccountId,
     pub call: Call,
+    pub is_traders: bool,
     price: u64,
     /// The most gas that it has been given up at.
     overran: Gas,
@@ -95,7 +96,14 @@ impl SlowLane {
 
     pub fn inherit_call(&mut self, id: CallId, row: (CallId, AccountId, u64, Call)) {
         let (_, sender, price, call) = row;
-        self.queue.push_back(Queued { id, sender, call, price, overran: Gas::ZERO });
+        self.queue.push_back(Queued {
+            id,
+            sender,
+            call,
+            is_traders: false,
+            price,
+            overran: Gas::ZERO,
+        });
     }
 
     pub fn admit(&mut self, now: &mut Lanes, sender: AccountId, call: &Call) -> Result<(), Reject> {
@@ -113,7 +121,8 @@ impl SlowLane {
         let tenths = (had.0 * 10 / SENDER_MAX.0).max(had.1 * 10 / SENDER_MAX.1);
         let price = 1 + load(self.queue.iter()).0 / WEIGHT_PER_PRICE_STEP + tenths * tenths;
         let id = CallId(self.last_call + 1);
-        let new = Queued { id, sender, call: call.clone(), price, overran: Gas::ZERO };
+        let new =
+            Queued { id, sender, call: call.clone(), is_traders: false, price, overran: Gas::ZERO };
         let all = || self.queue.iter().chain([&new]);
         let own = load(all().filter(|queued| queued.sender == sender));
         let fits = own.0 <= SENDER_MAX.0 && own.1 <= SENDER_MAX.1;

@@ -131,6 +131,21 @@ impl Venue {
         self.run(sender, full_gas(Target::Program(program), input, grant))
     }
 
+    /// [`Venue::run`], with a new key of the sender's that may only trade.
+    #[track_caller]
+    pub fn run_as_trader(&mut self, sender: AccountId, call: Call) -> Receipt {
+        let mut key = [0xee; 32];
+        key[..8].copy_from_slice(&self.next_serial().to_le_bytes());
+        let grant = KeyGrant { key: PublicKey::Ed25519(key), role: Role::Trader };
+        let Event::KeyAdded(key) = self.send(sender, Op::AddKey(grant.into()))[0] else {
+            panic!("account {sender} can have no more keys")
+        };
+        match self.ledger.request(sender, key, Op::Call(call.into())).swap_remove(0) {
+            Event::Queued { call, .. } => self.settle(call),
+            other => panic!("the call was not queued: {other:?}"),
+        }
+    }
+
     /// Queues any call, and runs the venue until it has settled.
     #[track_caller]
     pub fn run(&mut self, sender: AccountId, call: Call) -> Receipt {

@@ -113,6 +113,12 @@ pub fn require(condition: bool, message: &str) {
     }
 }
 
+/// Reverts the call if it came with a key that may only trade. The venue keeps such a key from spending,
+/// but cannot see what an account holds in a program: call this before that is moved, pledged or given up.
+pub fn require_owner() {
+    require(host::call(Op::Owner as u32, &[], &[], &mut []) >= 0, "this takes an owner's key");
+}
+
 /// Adds an event to the receipt, if the call commits.
 pub fn emit(event: &impl BorshSerialize) {
     host::call(Op::Emit as u32, &[], &encode(event), &mut []);

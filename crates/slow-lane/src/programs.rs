@@ -28,17 +28,17 @@ pub(crate) struct Wasm {
     bytes: Bytes,
     /// In each form. [`Programs::compile`] fills them, so that no call waits for the compiler.
     #[serde(skip)]
-    compiled: [OnceLock<Code>; Code::FORMS],
+    compiled: [OnceLock<Option<Code>>; Code::FORMS],
 }
 
 impl Wasm {
     fn new(code: Code) -> Self {
         let wasm = Self { bytes: code.wasm().clone(), compiled: Default::default() };
-        wasm.compiled(code.rules()).get_or_init(|| code);
+        wasm.compiled(code.rules()).get_or_init(|| Some(code));
         wasm
     }
 
-    fn compiled(&self, rules: Rules) -> &OnceLock<Code> {
+    fn compiled(&self, rules: Rules) -> &OnceLock<Option<Code>> {
         &self.compiled[Code::form(rules)]
     }
 }
@@ -47,10 +47,11 @@ impl Wasm {
 pub(crate) struct CodeRow(Arc<Wasm>);
 
 impl CodeRow {
-    pub fn code(&self, rules: Rules) -> Code {
-        let compile =
-            || Code::compile(self.0.bytes.clone(), rules).expect("deployed code compiles");
-        self.0.compiled(rules).get_or_init(compile).under(rules)
+    /// None if it does not compile under these rules, as when a dry run that began before an
+    /// activation calls what was deployed after it.
+    pub fn code(&self, rules: Rules) -> Option<Code> {
+        let compile = || Code::compile(self.0.bytes.clone(), rules).ok();
+        Some(self.0.compiled(rules).get_or_init(compile).as_ref()?.under(rules))
     }
 }
 

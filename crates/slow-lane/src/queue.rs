@@ -40,9 +40,11 @@ pub(crate) struct Queued {
     /// The least that it pays for. Only a plan's copy of the head has any.
     #[serde(skip)]
     pub gas_min: Gas,
-    /// Set only in a plan's copy, too.
+    /// These are set only in a plan's copy, too.
     #[serde(skip)]
     pub is_expired: bool,
+    #[serde(skip)]
+    pub is_traders: bool,
 }
 
 impl Queued {

@@ -74,7 +74,7 @@ impl Snapshot {
     fn code(&self, program: AccountId) -> Option<Code> {
         // Compiling, if it is due, must not hold the lock that a seal needs.
         let row = self.programs.read().code(program).cloned();
-        row.map(|row| row.code(self.rules))
+        row?.code(self.rules)
     }
 
     /// Charges for a call's code, if it deploys any, and gives the code to run.
@@ -102,10 +102,17 @@ impl Snapshot {
         code: &Code,
         meter: Meter,
     ) -> (Run, Step) {
-        let Queued { sender, call: Call { target, input, grant, .. }, .. } = queued;
+        let Queued { sender, is_traders, call: Call { target, input, grant, .. }, .. } = queued;
         let entry = if matches!(target, Target::Program(_)) { Entry::Call } else { Entry::Init };
         let (boundary, time) = (self.boundary, self.time);
-        let context = Context { program, sender: *sender, grant: *grant, boundary, time };
+        let context = Context {
+            program,
+            sender: *sender,
+            grant: *grant,
+            is_traders: *is_traders,
+            boundary,
+            time,
+        };
         Run::start(code, entry, context, input, meter)
     }
 }

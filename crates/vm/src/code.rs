@@ -2,6 +2,7 @@
 //!
 //! Compilation is eager, so that no call's gas depends on who ran a function first.
 
+use crate::containment::contain;
 use crate::fault::{BadCode, Cause, Fault};
 use crate::{Meter, code_2, gas, limits::*, metering};
 use bytes::Bytes;
@@ -38,7 +39,9 @@ pub(crate) struct Shape {
 impl Code {
     /// Checks and compiles WebAssembly.
     pub fn compile(wasm: Bytes, rules: Rules) -> Result<Self, BadCode> {
-        let (module, shape) = compile(&wasm, rules).map_err(|fault| BadCode { fault, rules })?;
+        let compiled = contain(|| compile(&wasm, rules))
+            .unwrap_or_else(|| Err(Cause::Invalid.because("the compiler fails on it")));
+        let (module, shape) = compiled.map_err(|fault| BadCode { fault, rules })?;
         Ok(Self(Arc::new(Compiled { wasm, module, shape }), rules))
     }
 
@@ -47,7 +50,7 @@ impl Code {
         let by_size = gas::deploy(wasm.len());
         meter.charge(by_size)?;
         if rules.gas_bounds_time()
-            && let Ok(shape) = Shape::of(wasm)
+            && let Some(Ok(shape)) = contain(|| Shape::of(wasm))
         {
             let by_shape = gas::deploy_dense(wasm.len(), shape.functions, shape.locals());
             meter.charge(by_shape.max(by_size) - by_size)?;

@@ -10,6 +10,7 @@
 
 mod code;
 mod code_2;
+mod containment;
 mod fault;
 mod frame;
 pub mod gas;
@@ -26,6 +27,7 @@ mod script;
 mod values;
 
 pub use code::Code;
+pub use containment::is_panic_contained;
 pub use fault::BadCode;
 pub use host::*;
 pub use meter::Meter;

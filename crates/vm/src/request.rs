@@ -9,6 +9,7 @@ use zerocopy::{FromBytes, TryFromBytes};
 /// What a program asks for. Only `Call` and `Host` reach the driver.
 pub enum Request {
     Context,
+    Owner,
     Fetch,
     Script,
     Defer,
@@ -47,6 +48,7 @@ pub fn decode(
     };
     let call = match op {
         abi::Op::Context => return Ok(Request::Context),
+        abi::Op::Owner => return Ok(Request::Owner),
         abi::Op::Fetch => return Ok(Request::Fetch),
         abi::Op::Script => return Ok(Request::Script),
         abi::Op::Defer => return Ok(Request::Defer),

@@ -30,6 +30,8 @@ pub struct Context {
     pub sender: AccountId,
     /// What it may do to the sender's account.
     pub grant: Grant,
+    /// Whether the sender sent the call with a key that may only trade.
+    pub is_traders: bool,
     /// The boundary that its reads show.
     pub boundary: Boundary,
     /// The time of that boundary's fast block.
@@ -260,6 +262,11 @@ impl Run {
                 let frame = self.top();
                 Ok(Next::Continue(reply::context(&frame.context, frame.unfetched.len())))
             }
+            Request::Owner => Ok(Next::Continue(if self.top().context.is_traders {
+                Answer::NONE
+            } else {
+                Answer::DONE
+            })),
             Request::Fetch => {
                 Ok(Next::Continue(Answer::Bytes(std::mem::take(&mut self.top().unfetched).into())))
             }
@@ -373,7 +380,8 @@ impl Run {
         let call = HostCall::Code(program);
         self.meter.charge(gas::request(&call))?;
         let caller = self.top().context;
-        let context = Context { program, sender: caller.program, grant, ..caller };
+        let context =
+            Context { program, sender: caller.program, grant, is_traders: false, ..caller };
         self.waiting = Some(Waiting::Enter { context, input });
         Ok(Next::Stop(Step::Host(call)))
     }

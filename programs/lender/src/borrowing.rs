@@ -6,10 +6,11 @@ use crate::pool::{Debt, Loan};
 use kestrel_example_messages::lender::{CREDIT_TERM_MS, Outcome};
 use kestrel_example_messages::vault;
 use kestrel_program::math::Round;
-use kestrel_program::{Atoms, act, require};
+use kestrel_program::{Atoms, act, require, require_owner};
 
 impl Lender<'_> {
     pub fn borrow(&self, debt: &Debt, amount: Atoms) -> Outcome {
+        require_owner();
         require(amount > 0, "a loan must be positive");
         require(!debt.loan.defaulted, "this borrower has defaulted");
         let units = debt.loan.units + self.pool.units(amount, Round::Up);

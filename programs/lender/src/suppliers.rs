@@ -11,7 +11,7 @@ use kestrel_example_messages::lender::{Credit, Outcome};
 use kestrel_program::math::{Round, mul_div, ppm};
 use kestrel_program::shares::SharePrice;
 use kestrel_program::storage::Map;
-use kestrel_program::{AccountId, Atoms, act, require};
+use kestrel_program::{AccountId, Atoms, act, require, require_owner};
 
 const HOLDINGS: Map<AccountId, Holding> = Map::new(b's');
 
@@ -73,6 +73,7 @@ impl Lender<'_> {
 
     pub fn withdraw(&self, shares: i128, min_amount: Atoms) -> Outcome {
         let supplier = self.context.sender;
+        require_owner();
         require(shares > 0, "the number of shares must be positive");
         // A leaver who names its least amount may give up its part of the unpriced loans.
         let pool = if min_amount > 0 { self.value() } else { self.value().priced() };

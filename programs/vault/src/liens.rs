@@ -4,7 +4,9 @@ use crate::ledger::{LEDGER, Outcome};
 use kestrel_example_messages::vault::Recovered;
 use kestrel_program::fund::{Exit, ForcedSale, Fund, Sold, holders};
 use kestrel_program::script::{self, Values};
-use kestrel_program::{AccountId, Atoms, Context, math::Round, require, storage::Map};
+use kestrel_program::{
+    AccountId, Atoms, Context, math::Round, require, require_owner, storage::Map,
+};
 
 /// By holder and lender.
 const LIENS: Map<(AccountId, AccountId), i128> = Map::new(b'l');
@@ -30,6 +32,7 @@ pub fn pledge(context: &Context, fund: &Fund, lender: AccountId, shares: i128) -
 }
 
 pub fn release(holder: AccountId, lender: AccountId) -> Outcome {
+    require_owner();
     let shares = lien(holder, lender);
     LIENS.remove(&(holder, lender));
     holders::credit(holder, shares);
@@ -45,6 +48,7 @@ pub fn foreclose(
     amount: Atoms,
     cost_ppm: u32,
 ) -> Outcome {
+    require_owner();
     require(amount > 0, "the amount must be positive");
     let lender = context.sender;
     let pledged = lien(holder, lender);
@@ -68,6 +72,7 @@ pub fn recover(
     wanted: Atoms,
     cost_ppm: u32,
 ) -> Recovered {
+    require_owner();
     require(wanted > 0, "the amount must be positive");
     require(cost_ppm < 1_000_000, "the cost must be below 100%");
     let (to, pledged) = (context.sender, lien(holder, context.sender));

@@ -46,6 +46,24 @@ fn a_dry_run_does_not_finish_under_other_rules_than_it_began_under() {
 }
 
 #[test]
+fn nor_does_it_stop_the_replica_by_calling_code_that_only_the_new_rules_accept() {
+    let mut venue = Venue::under(Rules(2), 1);
+    let caller = venue.deploy(probe::deploy(&[]));
+    let callee = AccountId(caller.0 + 1);
+    venue.seal(0);
+    let call =
+        probe::call(caller, &[probe::call_probe(callee, &[], Grant::default())], Grant::default());
+    let mut run = venue.machine.start_dry_run(ALICE, call).unwrap();
+    venue.apply(Entry::Activate(Rules::NEWEST));
+    let globals = "(global i32 (i32.const 0))".repeat(1_001);
+    let text = format!(r#"(module (memory (export "memory") 1) (func (export "call")) {globals})"#);
+    let target = Target::Deploy(wat::parse_str(text).unwrap().into());
+    assert_eq!(venue.deploy(Call { target, ..probe::deploy(&[]) }), callee);
+    run.compute();
+    assert_eq!(venue.machine.finish_dry_run(run), Err(QueryError::Busy));
+}
+
+#[test]
 fn the_hash_a_checkpoint_and_a_boundarys_changes_all_name_the_rules() {
     let [(mut old, _), (mut new, _)] = [with_calls_due(), with_calls_due()];
     let mut follower = Machine::new();

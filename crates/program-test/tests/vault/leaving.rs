@@ -303,3 +303,15 @@ fn a_pause_pulls_the_vaults_orders_and_those_of_a_call_that_was_under_way() {
     assert_eq!([0, 1].map(|market| world.lots(world.vault, market)), [100, 0]);
     assert_eq!(world.venue.orders(world.vault), []);
 }
+
+#[test]
+fn a_deposit_of_one_atom_does_not_end_a_lock_up() {
+    let (mut world, _, _) = two_holders(100);
+    let visitor = world.venue.open_account(RICH);
+    let shares = world.deposit(visitor, 100_000);
+    world.venue.set_mark(world.market, Ticks(1_200));
+    [1, 1_000].into_iter().for_each(|amount| _ = world.deposit(visitor, amount));
+    world.venue.set_mark(world.market, Ticks(1_100));
+    world.quote(0, 100, 1_100);
+    world.refused(visitor, redeem(shares), LOCKED);
+}

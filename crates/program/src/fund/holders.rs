@@ -36,8 +36,10 @@ pub fn credit(holder: impl Into<Field>, shares: impl Into<Num>) {
 }
 
 impl Fund<'_> {
-    /// Takes shares from the sender. Aborts unless it has them, and they are past their lock-up.
+    /// Takes shares from the sender. Aborts unless it has them, they are past their lock-up, and the
+    /// call came with an owner's key.
     pub fn debit(&self, state: &State, shares: i128) {
+        crate::require_owner();
         require((shares > 0).into(), "the number of shares must be positive");
         BALANCES.update(self.context.sender, |balance| {
             *balance -= shares;
@@ -62,8 +64,9 @@ impl Fund<'_> {
         when(balance(sender).below(all_shares), || {
             LOCKS.update(sender, |lock| {
                 // A visitor must not mark its gain with a small deposit, and then leave on a dip.
+                // Rounded up, this is at most the amount exactly if the new shares are no cheaper.
                 let then = lock.amount.mul_div(shares, lock.shares.max(1), Round::Up);
-                let stays = lock.until.above(time) & then.below(amount);
+                let stays = lock.until.above(time) & then.at_most(amount);
                 *lock = Lock {
                     until: (time + self.limits.lock_up_ms).into(),
                     amount: stays.select(lock.amount, amount),

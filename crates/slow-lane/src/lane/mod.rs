@@ -4,6 +4,7 @@ mod dry_run;
 mod overrun;
 mod records;
 mod stays;
+mod traders;
 
 use crate::{block::*, host::Host, output::*, queue::*, settle::*, snapshot::*, storage::*, *};
 use bytes::Bytes;
@@ -41,6 +42,7 @@ pub struct SlowLane {
     row_at_boundary: Option<LaneRow>,
     queue: Queue,
     stays: stays::Stays,
+    traders: traders::TradersCalls,
     /// As of the last seal.
     overrun: Option<OverrunRow>,
     /// From its entry until the seal.
@@ -76,6 +78,7 @@ impl SlowLane {
             row_at_boundary: None,
             queue: Queue::default(),
             stays: <_>::default(),
+            traders: <_>::default(),
             overrun: None,
             logged_overrun: None,
             plan: Plan::new(
@@ -115,6 +118,7 @@ impl SlowLane {
             call,
             gas_min: Gas::ZERO,
             is_expired: false,
+            is_traders: false,
         })
     }
 
@@ -229,7 +233,9 @@ impl SlowLane {
         block.truncate(exchange, count);
 
         self.pay_out(exchange, block.output.payouts());
-        self.stays.forget_settled(self.queue_ends().map(|(head, _)| head));
+        let head = self.queue_ends().map(|(head, _)| head);
+        self.stays.forget_settled(head);
+        self.traders.forget_settled(head);
 
         let mut programs = self.snapshot.programs.write();
         for Deployed { call, program, code } in block.deployed.drain(..) {
@@ -285,6 +291,7 @@ impl SlowLane {
             *head = overrun.charge(head);
         }
         self.stays.mark_expired(&mut calls, exchange.time());
+        self.traders.mark(&mut calls);
         self.plan = Plan::new(
             self.snapshot.clone(),
             calls,

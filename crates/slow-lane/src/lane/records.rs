@@ -1,6 +1,6 @@
 //! The slow lane's state as records: listing them, and loading them.
 
-use super::{SlowLane, overrun::OverrunRow, stays::*};
+use super::{SlowLane, overrun::OverrunRow, stays::*, traders::TraderRow};
 use crate::{
     Plan, block::Block, memory::MemoryRow, programs::*, queue::QueueRow, storage::StorageRow,
     viewers::ViewersRow,
@@ -41,6 +41,7 @@ pub struct Changes {
     overrun: Edits<OverrunRow>,
     stays: StayEdits,
     memory: Edits<MemoryRow>,
+    traders: Edits<TraderRow>,
     /// These take milliseconds to free.
     _spent: Option<(Plan, Block)>,
 }
@@ -56,6 +57,7 @@ impl Changes {
         self.overrun.net(sink);
         self.stays.net(sink);
         self.memory.net(sink);
+        self.traders.net(sink);
     }
 }
 
@@ -75,6 +77,7 @@ impl SlowLane {
             overrun,
             stays: std::mem::take(&mut self.stays.edits),
             memory: self.snapshot.memory.write().take_edits(),
+            traders: std::mem::take(&mut self.traders.edits),
             _spent: Some((self.plan.clone(), block)),
         }
     }
@@ -91,6 +94,7 @@ impl SlowLane {
             overrun: self.overrun.map(|row| ((), row)).into_iter().collect(),
             stays: self.stays.all(),
             memory: self.snapshot.memory.read().all(),
+            traders: self.traders.all(),
             _spent: None,
         }
     }
@@ -115,6 +119,7 @@ impl SlowLane {
             }
             OverrunRow::TABLE => self.overrun = OverrunRow::decode(key, value)?.1,
             ExpiryRow::TABLE | PauseRow::TABLE => self.stays.load(key, value)?,
+            TraderRow::TABLE => self.traders.load(key, value)?,
             MemoryRow::TABLE => {
                 let (deployer, row) = MemoryRow::decode(key, value)?;
                 self.snapshot.memory.write().load(deployer, row);

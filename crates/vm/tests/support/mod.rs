@@ -55,8 +55,14 @@ pub fn ask_raw(op: u32, head: u32, tail: u32) -> String {
 /// Starts a call whose sender grants 100 atoms and no trading.
 pub fn start_with(code: &Code, input: &[u8], meter: Meter) -> (Run, Step) {
     let grant = Grant { spend: Atoms(100), trade: false };
-    let context =
-        Context { program: PROGRAM, sender: SENDER, grant, boundary: Boundary(1), time: Millis(0) };
+    let context = Context {
+        program: PROGRAM,
+        sender: SENDER,
+        grant,
+        is_traders: false,
+        boundary: Boundary(1),
+        time: Millis(0),
+    };
     Run::start(code, Entry::Call, context, input, meter)
 }
 
