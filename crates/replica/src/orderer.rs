@@ -257,7 +257,7 @@ impl Orderer {
             if done {
                 caller.controlled(world, Ok(ControlReply::Done));
             } else if now > *deadline {
-                caller.controlled(world, Err("it has not taken effect yet; see the status".into()));
+                caller.controlled(world, Err(client_wire::CONTROL_PENDING.into()));
             }
             !done && now <= *deadline
         });

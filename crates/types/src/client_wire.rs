@@ -26,6 +26,13 @@ pub const QUERIES_MAX: usize = 256;
 pub const SUBSCRIPTIONS_MAX: usize = 4_096;
 /// The error of a control whose answer was lost, so that it may have had its effect.
 pub const CONTROL_UNANSWERED: &str = "the replica does not answer";
+/// The error of a control that was begun, and may yet have its effect.
+pub const CONTROL_PENDING: &str = "it has not taken effect yet; see the status";
+
+/// Whether a control with this error may have had its effect, or may yet.
+pub fn is_control_in_doubt(error: &str) -> bool {
+    [CONTROL_UNANSWERED, CONTROL_PENDING].contains(&error)
+}
 
 /// What a client sends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -62,8 +62,13 @@ pub async fn run(command: KeyCommand, Plain { output, connect }: Plain) -> Resul
     };
     let config = connect.config()?;
     let operators = operators_after(&op, config.operators(), &sender).await?;
+    let may_change_operators = sender.key.role == Role::Operator
+        && !matches!(&op, Op::AddKey(grant) if grant.role != Role::Operator);
     let answered = sender.once(op).await?;
+    // An earlier run may have been stopped between the cluster file and the hosts' copies.
+    let is_due = operators != config.operators() || (answered.is_old && may_change_operators);
     if answered.rejection().is_none()
+        && is_due
         && let Err(error) = record_operators(config, operators).await
     {
         anyhow::bail!(answered.doubt(format!("the cluster file does not show it yet: {error:#}")));
@@ -87,7 +92,9 @@ async fn finish_revoking_itself(
     let config = connect.config()?;
     let mut operators = config.operators();
     operators.retain(|it| Some(PublicKey::Ed25519(it.0)) != note.content.public);
-    record_operators(config, operators).await?;
+    if config.operators() != operators {
+        record_operators(config, operators).await?;
+    }
     let event = Event::KeyRevoked(id);
     let data = serde_json::json!({"events": [event], "repeat": true});
     output.print(&data, || describe(&event, &Markets(Vec::new())))?;
@@ -123,9 +130,6 @@ async fn operators_after(
 
 /// Replicas take controls only from the keys in their cluster file, so it has to follow.
 async fn record_operators(mut config: ClusterConfig, operators: Vec<OperatorKey>) -> Result<()> {
-    if operators == config.operators() {
-        return Ok(());
-    }
     if !Authority::key_path(&config).exists() {
         let keys = Vec::from_iter(operators.iter().map(|it| hex::encode(it.0)));
         remark("For `kestrel cluster`, set this in every replica's cluster file:");
@@ -134,7 +138,7 @@ async fn record_operators(mut config: ClusterConfig, operators: Vec<OperatorKey>
     }
     config.operators = Some(operators);
     let advice = super::init::write_host_folders(&config.amend()?)?;
-    remark("The cluster file's `operators` has changed, which `kestrel cluster` goes by.");
+    remark("The cluster file's `operators` is up to date, which `kestrel cluster` goes by.");
     remark(advice.trim_end());
     // Replicas on this machine read that very file, and have taken it up when this returns.
     tokio::time::sleep(SETTLE_TIME + 3 * REREAD_EVERY).await;

@@ -14,7 +14,7 @@ pub struct Answered {
     /// What it answers.
     pub sent: Sent,
     /// Whether it had run before this process started.
-    pub(super) is_old: bool,
+    pub is_old: bool,
     pub(super) note: Option<Note<Sent>>,
     pub(super) advice: Advice,
 }

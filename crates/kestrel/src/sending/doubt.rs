@@ -4,7 +4,7 @@ use super::line::command_line;
 use crate::interrupt::unless_interrupted;
 use anyhow::Result;
 use kestrel_client::ClientError;
-use kestrel_types::{Reference, client_wire::CONTROL_UNANSWERED};
+use kestrel_types::{Reference, client_wire::is_control_in_doubt};
 use std::{io::Write, path::PathBuf};
 
 /// How to find out, without doing the thing twice.
@@ -97,7 +97,7 @@ pub async fn answer<T>(
         Some(Err(error @ (ClientError::Ended(_) | ClientError::Unreachable(_)))) => {
             error.to_string()
         }
-        Some(Err(ClientError::Control(why))) if why == CONTROL_UNANSWERED => why,
+        Some(Err(ClientError::Control(why))) if is_control_in_doubt(&why) => why,
         Some(outcome) => return Ok(outcome),
     };
     Err(advice.doubt(cause).into())
