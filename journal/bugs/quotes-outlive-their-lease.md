@@ -12,7 +12,10 @@ and a step back moved only the exchange's times.
 covers requests that are delayed on the way, which a second pull after the held ones would not. Leases move with a step
 back.
 
-**Test.** `quotes_that_run_after_their_lease_has_run_out_go_too`,
+A `Disconnect` also passed the held quotes of the account's other sessions. So a lease's quotes are pulled again after the
+held requests, if its account had any.
+
+**Test.** `so_do_the_held_quotes_of_another_session`, `quotes_that_run_after_their_lease_has_run_out_go_too`,
 `a_lease_keeps_the_time_that_it_had_left_when_the_time_steps_back`.
 
 **Cost.** A lookup in a set for each request, and up to 64 rows an account.

@@ -73,7 +73,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0xbaac0c428cacb31ed6ade73945d46071;
+    const OPEN: u128 = 0x66094088fdcfa7338b29ea29df52c5a1;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {

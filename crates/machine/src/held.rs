@@ -56,6 +56,8 @@ pub(crate) struct Held {
     names: HashSet<(SessionRef, Name)>,
     /// Resends whose first answer may be yet to come.
     not_run: Vec<NotRun>,
+    /// The accounts and markets of the leases that have ended in this block.
+    pub cut_off: Vec<(AccountId, Vec<MarketId>)>,
 }
 
 fn session_of(account: AccountId, id: RequestId) -> SessionRef {
@@ -185,10 +187,23 @@ impl Machine {
         true
     }
 
+    /// Quotes that were held, whichever session sent them, must not outlive a lease that has ended.
+    fn pull_held_quotes(&mut self) {
+        if !self.held.cut_off.is_empty() {
+            let holding: HashSet<AccountId> = self.held.names.iter().map(|it| it.0.0.0).collect();
+            for (account, markets) in
+                self.held.cut_off.drain(..).filter(|it| holding.contains(&it.0))
+            {
+                self.exchange.pull_quotes(account, &markets);
+            }
+        }
+    }
+
     /// Runs all that is held.
     pub(crate) fn run_held(&mut self) {
         while self.run_slice() {}
         self.held.is_closing = false;
+        self.pull_held_quotes();
         self.held.names.clear();
         for not_run in self.held.not_run.drain(..) {
             let last = UpdateSeq(self.streams.next(not_run.account).0 - 1);

@@ -170,6 +170,8 @@ impl Machine {
     }
 
     fn pull_quotes_of(&mut self, session: SessionRef) -> u32 {
-        self.exchange.pull_quotes(session.0.0, &self.leases.rows[&session].markets)
+        let (account, markets) = (session.0.0, &self.leases.rows[&session].markets);
+        self.held.cut_off.push((account, markets.clone()));
+        self.exchange.pull_quotes(account, markets)
     }
 }

@@ -54,6 +54,7 @@ impl Model {
     pub(crate) fn run_held(&mut self) {
         let Held { requests, not_run } = std::mem::take(&mut self.held);
         requests.iter().for_each(|(request, ordinal)| self.run(request, *ordinal));
+        self.now.exchange.pull_again(|who| requests.iter().any(|it| it.0.account == who));
         for not_run in not_run {
             let last = UpdateSeq(self.next_update(not_run.account) - 1);
             self.open.not_run.push(NotRun { last, ..not_run });

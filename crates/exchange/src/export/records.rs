@@ -11,7 +11,7 @@
 //! | `0x11` | market | [`Market`]; [`Feed`] and then [`Risk`], up to the last that is not the default |
 //! | `0x12` | account | [`AccountRow`] |
 //! | `0x13` | account, market | [`Position`], unless it is the default; its last two fields likewise |
-//! | `0x14` | account, market | [`Doom`]; its last three fields unless they are empty |
+//! | `0x14` | account, market | [`Doom`]; its last four fields unless they are empty |
 //! | `0x14` | `b`, account, market | What an isolated stake has borrowed |
 //! | `0x14` | `d`, account, market | Until when a stake's orders count in no funding sample |
 //! | `0x14` | `e`, account, market | [`ExitDoom`] |
@@ -171,16 +171,17 @@ impl<T: Plain + DeserializeOwned + Copy + Send + Sync + 'static> Note for T {
 impl Value for Doom {
     fn write(&self, out: &mut Vec<u8>) {
         encode_into(&(self.through, self.reason), out);
-        stored(&(self.unfit, self.lots, self.looked)).inspect(|it| encode_into(it, out));
+        stored(&(self.unfit, self.lots, self.looked, self.looks_again))
+            .inspect(|it| encode_into(it, out));
     }
 }
 
 impl Note for Doom {
     fn read(value: &[u8]) -> Option<Self> {
         let ((through, reason), rest) = decode_prefix(value).ok()?;
-        let (unfit, lots, looked) =
+        let (unfit, lots, looked, looks_again) =
             if rest.is_empty() { <_>::default() } else { decode(rest).ok()? };
-        Some(Self { through, reason, unfit, lots, looked })
+        Some(Self { through, reason, unfit, lots, looked, looks_again })
     }
 }
 

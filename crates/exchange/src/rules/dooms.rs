@@ -101,7 +101,8 @@ impl Engine {
         if !self.firm_up() {
             self.firm_dooms.entry(key).or_insert(self.dooms.get(&key).copied());
         }
-        self.set_doom(key, Some(Doom { lots, looked: OrderId(0), ..doom }));
+        // To begin again at once would let new dooms keep the closes from ever getting to the end.
+        self.set_doom(key, Some(Doom { lots, looks_again: doom.looked > OrderId(0), ..doom }));
         self.vacate(stake);
     }
 
@@ -289,7 +290,8 @@ impl Engine {
                 self.remove_under(&mut doom, slot);
             }
         }
-        self.set_doom(key, next.map(|_| doom));
+        let anew = Doom { looked: OrderId(0), looks_again: false, ..doom };
+        self.set_doom(key, next.map(|_| doom).or(doom.looks_again.then_some(anew)));
         looks
     }
 

@@ -32,6 +32,8 @@ pub(super) struct Party {
 pub(super) enum Doubts {
     Counted,
     Ignored,
+    /// Doubted positions count at the best prices seen, as they do for a liquidation.
+    Favoured,
 }
 
 impl Party {
@@ -59,7 +61,11 @@ impl Party {
 impl Engine {
     #[inline(always)]
     pub(super) fn doubt_if(&mut self, doubts: Doubts, pool: Pool) -> Atoms {
-        if doubts == Doubts::Counted { self.loss_in_doubt(pool) } else { Atoms::ZERO }
+        match doubts {
+            Doubts::Counted => self.loss_in_doubt(pool),
+            Doubts::Favoured if self.has_rival_prices() => -self.doubt_seen(pool).gain,
+            Doubts::Ignored | Doubts::Favoured => Atoms::ZERO,
+        }
     }
 
     /// Whether a party can afford a deal, after which its open size differs by `open`.
@@ -92,7 +98,7 @@ impl Engine {
         deal: &Deal,
         open: i64,
     ) -> RemoveReason {
-        match self.affords_with(Doubts::Ignored, party, deal, open) {
+        match self.affords_with(Doubts::Favoured, party, deal, open) {
             true => RemoveReason::StalePrice,
             false => RemoveReason::MarginShort,
         }
@@ -117,7 +123,7 @@ impl Engine {
         // Closing at a loss within the backstop margin that it frees leaves the fund no worse off.
         let near = if shrinks { market.terms().backstop.max(NEAR_THE_MARK) } else { NEAR_THE_MARK };
         let is_near = loss <= math::share(market.value(bought.abs(), market.mark), near);
-        let doubt = if is_near { Atoms::ZERO } else { doubt };
+        let doubt = if is_near { doubt.min(Atoms::ZERO) } else { doubt };
         if party.is_resting() {
             let cost = loss + fee + doubt;
             if self.has_free(pool, margin + cost)

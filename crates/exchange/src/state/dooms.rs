@@ -24,12 +24,21 @@ pub struct Doom {
     pub lots: [i64; 2],
     /// How far the closes have looked through its orders.
     pub looked: OrderId,
+    /// Whether they must then begin again, as more has been doomed since they began.
+    pub looks_again: bool,
 }
 
 impl Doom {
     /// All orders up to an id.
     pub fn all(through: OrderId, reason: RemoveReason) -> Self {
-        Self { through, reason, unfit: [[None; 2]; 2], lots: [0; 2], looked: OrderId(0) }
+        Self {
+            through,
+            reason,
+            unfit: [[None; 2]; 2],
+            lots: [0; 2],
+            looked: OrderId(0),
+            looks_again: false,
+        }
     }
 
     /// Why it covers an order of its stake, if it does.

@@ -313,6 +313,12 @@ impl Engine {
         self.trust_rule().doubt(market, position.lots, profit)
     }
 
+    /// Whether any doubted market has seen another price than its mark. In a mere outage none has.
+    pub(crate) fn has_rival_prices(&self) -> bool {
+        let mut markets = self.doubted.iter().map(|it| self.market_row(it.0));
+        markets.any(|it| it.risk.last_fresh != it.mark || it.feed.rivals(false).next().is_some())
+    }
+
     /// A pool's doubt between the prices that were really seen, with no guess beyond them.
     pub(crate) fn doubt_seen(&self, pool: Pool) -> Doubt {
         if self.doubted.is_empty() {

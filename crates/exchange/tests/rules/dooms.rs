@@ -208,3 +208,17 @@ fn a_search_for_a_doomed_order_counts_towards_the_rate_limit() {
     let answers = (0..20).map(|_| desk.apply(1, op("sell 1@110 reduce #300")));
     assert_eq!(answers.filter(|it| it == "1 OpenOrderLimit").count(), 10);
 }
+
+#[test]
+fn new_dooms_do_not_keep_the_closes_from_reaching_the_old_ones() {
+    let mut desk = Desk::new(FREE, &[100], &[RICH]);
+    desk.bulk((0..21_000).map(|id| (1, format!("sell 1@10 stop=10 #{id}"))));
+    for id in 30_000..30_010 {
+        desk.script(&format!("1 buy 1@99 #{id}"));
+        desk.exchange.pull_quotes(AccountId(1), &[]);
+        desk.close(100);
+        assert!(desk.account(1).open_orders <= 21_002, "{id}");
+    }
+    desk.script("close\n close\n close");
+    assert_eq!(desk.account(1).open_orders, 21_000);
+}

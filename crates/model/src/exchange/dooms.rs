@@ -78,7 +78,7 @@ impl Exchange {
         let kind = |it: &Live| (it.order.side, it.order.reduce_only, it.extras.trigger);
         let is_meant = |it: &Live| kind(it) == kind(&met) && it.id <= last;
         self.doom_those(who, market, is_meant, RemoveReason::ReduceOnly);
-        self.to_look_at.insert((who, market), OrderId(0)..=looked_to);
+        self.look_up_to((who, market), looked_to);
     }
 
     pub(super) fn doom_those(
@@ -93,8 +93,14 @@ impl Exchange {
             self.delete(live);
             self.insert(Live { doom: Doom { reason: Some(reason), is_new, ..live.doom }, ..live });
         }
-        self.to_look_at.insert((who, market), OrderId(0)..=OrderId(self.last_order));
+        self.look_up_to((who, market), OrderId(self.last_order));
         self.vacated.push((who, market));
+    }
+
+    fn look_up_to(&mut self, stake: (AccountId, MarketId), last: OrderId) {
+        let first = self.to_look_at.get(&stake).map_or(OrderId(0), |ids| *ids.start());
+        self.to_look_at_again.extend((first > OrderId(0)).then_some(stake));
+        self.to_look_at.insert(stake, first..=last);
     }
 
     /// Ends a slow block, or a fill-or-kill order outside one.
@@ -122,8 +128,12 @@ impl Exchange {
             for live in now {
                 live.doom.reason.into_iter().for_each(|reason| self.remove(*live, reason));
             }
-            if let Some(next) = later.first() {
-                self.to_look_at.insert(stake, next.id..=*ids.end());
+            let onwards = now.last().map_or(*ids.start(), |it| OrderId(it.id.0 + 1));
+            let next = later.first().map(|_| onwards);
+            if let Some(next) =
+                next.or_else(|| self.to_look_at_again.remove(&stake).then_some(OrderId(0)))
+            {
+                self.to_look_at.insert(stake, next..=*ids.end());
                 turns.push_back(stake);
                 if left == 0 {
                     return self.next_doomed = stake;

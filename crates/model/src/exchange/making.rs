@@ -246,6 +246,17 @@ impl Exchange {
         if let Some(markets) = lease.ends.take().map(|_| lease.markets.clone()) {
             self.pull_quotes(session.0, &markets, RemoveReason::Disconnected);
             self.clear_leftovers();
+            self.ended_leases.push((session.0, markets));
+        }
+    }
+
+    /// Follows the block's held requests, of which these accounts had some.
+    pub fn pull_again(&mut self, had_any: impl Fn(AccountId) -> bool) {
+        for (who, markets) in std::mem::take(&mut self.ended_leases) {
+            if had_any(who) {
+                self.pull_quotes(who, &markets, RemoveReason::Disconnected);
+                self.clear_leftovers();
+            }
         }
     }
 

@@ -184,7 +184,7 @@ impl Exchange {
             None => {}
         }
         if taker.order.is_some() && !self.can_afford(taker, deal) {
-            let is_doubt = self.can_afford_in(taker, deal, |_| 0);
+            let is_doubt = self.can_afford_at_best(taker, deal);
             return Meeting::Stop(if is_doubt {
                 RemoveReason::StalePrice
             } else {
@@ -241,7 +241,11 @@ impl Exchange {
     }
 
     pub(super) fn could_afford_without_doubt(&self, resting: Live, deal: Deal) -> bool {
-        self.can_afford_in(Party::with_order(resting, FillKind::Maker), deal, |_| 0)
+        self.can_afford_at_best(Party::with_order(resting, FillKind::Maker), deal)
+    }
+
+    fn can_afford_at_best(&self, party: Party, deal: Deal) -> bool {
+        self.can_afford_in(party, deal, |pool| -self.seen_doubt(party.who, pool).gain)
     }
 
     /// Whether a party can afford a deal with this loss in doubt for each of its pools.
@@ -260,12 +264,12 @@ impl Exchange {
         let freed = if only_shrinks { market.1.spec.terms.backstop } else { Ppm(0) };
         let is_near =
             loss <= share(market.1.value(deal.lots, market.1.mark), freed.max(Ppm(10_000)));
-        let sure = after.equity - if party.is_resting() && is_near { 0 } else { doubt(pool) };
+        let near_doubt = if is_near { doubt(pool).min(0) } else { doubt(pool) };
+        let sure = after.equity - if party.is_resting() { near_doubt } else { doubt(pool) };
         let has_margin = sure >= after.initial
             || party.is_resting() && pool != Pool::Cross && sure >= after.maintenance;
         if only_shrinks {
-            let doubt = if is_near { 0 } else { doubt(pool) };
-            let sure = Health { equity: before.equity - doubt, ..before };
+            let sure = Health { equity: before.equity - near_doubt, ..before };
             let cushion = sure.cushion(after.maintenance, market.1.value(deal.lots, market.1.mark));
             has_margin
                 || before.equity - after.equity <= cushion && !self.is_bankrupt(party.who, pool)

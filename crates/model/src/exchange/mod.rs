@@ -59,6 +59,10 @@ pub struct Exchange {
     next_unfinished: (MarketId, OrderId),
     /// The stakes that may have doomed orders, and the ids at which closes have yet to look.
     to_look_at: BTreeMap<(AccountId, MarketId), RangeInclusive<OrderId>>,
+    /// Those of them at which closes must then look from the start again.
+    to_look_at_again: std::collections::BTreeSet<(AccountId, MarketId)>,
+    /// The accounts and markets of the leases that have ended in the open block.
+    ended_leases: Vec<(AccountId, Vec<MarketId>)>,
     /// Until when, by programs' time, the orders of these stakes are no depth.
     discredited: BTreeMap<(AccountId, MarketId), Millis>,
     /// The orders that this close's samples have passed without a look.

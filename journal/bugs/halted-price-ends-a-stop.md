@@ -1,0 +1,15 @@
+# A wrong price in a halted market ended a stop in another
+
+**Found by.** An independent test of the unreleased rules 4.
+
+**How it showed.** A market was halted, and its feed then said 85 for 100. A sound account's stop in another market
+fired over deep bids, and was removed as `margin_short`.
+
+**Cause.** The test of whether only doubt was in the way still valued the halted position at its mark.
+
+**Fix.** It counts doubted positions at their best prices seen, as a liquidation does. The stop then waits, and a
+maker's other orders are not doomed.
+
+**Test.** `a_wrong_price_in_a_halted_market_only_holds_a_stop_up_too`.
+
+**Cost.** A look at the doubted positions for each fill that cannot be afforded, while any market has a rival price.
