@@ -16,6 +16,12 @@ const SEGMENTS_MIN: u64 = 8;
 const YOUNG_SEGMENT_BYTES: u64 = 1 << 20;
 
 impl Archive {
+    /// Drops every block after this one, because a new history takes their numbers.
+    pub fn drop_after(&mut self, last: BlockId) -> io::Result<()> {
+        let later = self.segments_where(|it| it.next() > last.next());
+        later.iter().try_for_each(|segment| self.rebuild(segment, |block| block <= last))
+    }
+
     /// Changes how much is kept, and drops what is beyond it at once.
     pub fn set_retention(&mut self, bytes: u64) -> io::Result<()> {
         self.retention_bytes = bytes;

@@ -18,6 +18,8 @@ pub struct Config {
     pub genesis: Genesis,
     /// The history that it is of.
     pub history: HistoryId,
+    /// The term and the index that its log must reach before it stands, since that history begins there.
+    pub first_entry: (u64, u64),
     /// What to make of its disk.
     pub start: Start,
     /// The newest rules that it supports. A cluster that it founds starts under them.
@@ -31,9 +33,21 @@ pub struct Config {
 impl Config {
     /// The defaults.
     pub fn new(id: NodeId, seed: u64, peers: Vec<NodeId>, genesis: Genesis) -> Self {
-        let (successors, start, timing, limits) = Default::default();
+        let (successors, first_entry, start, timing, limits) = Default::default();
         let (history, rules) = (HistoryId::ORIGINAL, Rules::NEWEST);
-        Self { id, seed, peers, successors, genesis, history, start, rules, timing, limits }
+        Self {
+            id,
+            seed,
+            peers,
+            successors,
+            genesis,
+            history,
+            first_entry,
+            start,
+            rules,
+            timing,
+            limits,
+        }
     }
 }
 

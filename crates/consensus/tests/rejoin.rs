@@ -95,11 +95,14 @@ fn a_damaged_entry_does_not_count_as_one_never_received() {
     });
 }
 
-/// Shows that the tests above can fail: the override is exactly the bug that they look for.
+/// Shows that the tests above can fail: an old disk that passes for current is the bug that they look for.
 #[test]
 #[should_panic(expected = "two entries committed at one index")]
 fn trusting_an_old_disk_loses_the_order() {
-    survives_amnesia(Start::TrustDisk, |cluster, c, old| cluster.node(c).disk = old);
+    survives_amnesia(Start::Resume, |cluster, c, old| {
+        cluster.node(c).disk = old;
+        cluster.clear_doubt(c);
+    });
 }
 
 #[test]
@@ -205,7 +208,8 @@ fn with_three_disks_gone_the_cluster_waits_for_an_operator() {
     (1..=3).for_each(|id| cluster.start(id, Start::Resume));
     cluster.run(2_000);
     assert!(cluster.status(1).waiting_for.unwrap().contains("an operator"));
-    cluster.start(1, Start::TrustDisk);
+    cluster.clear_doubt(1);
+    cluster.start(1, Start::Resume);
     cluster.run(2_000);
     cluster.assert_level(1..=5);
 }

@@ -75,22 +75,37 @@ async fn last_trades(
     observer: &Observer,
     market: MarketId,
 ) -> Result<Vec<(Millis, Trade)>, QueryError> {
-    let stream = Stream::Trades(market);
-    let (_, Reply::StreamEnd(end)) = observer.ask(Query::StreamEnd(stream)).await? else {
-        return Err(QueryError::Unavailable);
-    };
-    let after = end.saturating_sub(TRADES.into());
-    let items = match observer.ask(Query::History { stream, after, limit: TRADES }).await {
-        Ok((_, Reply::History(items))) => items,
-        // A quiet market's last trades may be older than the archive.
-        Ok(_) | Err(QueryError::TooOld) => Vec::new(),
-        Err(error) => return Err(error),
-    };
-    let trades = items.into_iter().rev().filter_map(|(head, item)| match item {
-        StreamItem::Trade(trade) => Some((head.time, trade)),
-        _ => None,
-    });
-    Ok(trades.collect())
+    let mut count = TRADES;
+    loop {
+        match trades_back(observer, Stream::Trades(market), count).await {
+            // A quiet market's last trades may be older than the archive.
+            Err(QueryError::TooOld) => count /= 2,
+            other => return other,
+        }
+    }
+}
+
+async fn trades_back(
+    observer: &Observer,
+    stream: Stream,
+    count: u32,
+) -> Result<Vec<(Millis, Trade)>, QueryError> {
+    let mut trades = Vec::new();
+    let start = observer.ask(Query::CursorBefore { stream, count: count.into() }).await?;
+    let (_, Reply::StreamEnd(mut after)) = start else { return Err(QueryError::Unavailable) };
+    // A page ends where a restore made the numbers jump.
+    while let limit @ 1.. = count.saturating_sub(trades.len() as u32)
+        && let (_, Reply::History(page)) =
+            observer.ask(Query::History { stream, after, limit }).await?
+        && !page.is_empty()
+    {
+        for (head, item) in page {
+            let StreamItem::Trade(trade) = item else { return Err(QueryError::Unavailable) };
+            after = trade.seq.0;
+            trades.insert(0, (head.time, trade));
+        }
+    }
+    Ok(trades)
 }
 
 fn failure(error: QueryError) -> (StatusCode, String) {

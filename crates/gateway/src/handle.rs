@@ -55,6 +55,11 @@ impl Handle {
         self.shared.status.lock().rules
     }
 
+    /// The history that the gateway serves, once it has a head.
+    pub fn history(&self) -> kestrel_types::HistoryId {
+        crate::history::served()
+    }
+
     /// Counters and latencies since the start, up to a quarter of a second old.
     pub fn stats(&self) -> Stats {
         self.shared.stats.lock().0.clone()

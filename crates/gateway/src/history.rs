@@ -17,6 +17,11 @@ const LEFT_VARIABLE: &str = "KESTREL_GATEWAY_LEFT";
 /// The history that the process serves, and those of the replicas.
 static KNOWN: Mutex<(Option<Lineage>, Sightings)> = Mutex::new((None, Sightings::new()));
 
+/// The history that the process serves, once it has met a replica.
+pub(crate) fn served() -> HistoryId {
+    KNOWN.lock().0.as_ref().map_or(HistoryId::ORIGINAL, Lineage::history)
+}
+
 /// Checks a replica's history. If this process's has a successor now, this does not return.
 pub(crate) fn admit(replica: NodeId, lineage: &Lineage, linker: &Linker) -> io::Result<()> {
     let (history, left) = (lineage.history(), env::var(LEFT_VARIABLE).unwrap_or_default());

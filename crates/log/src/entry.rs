@@ -104,7 +104,8 @@ impl Cursor {
             matches!(entry, Entry::Genesis(_) | Entry::Seal { .. } | Entry::Activate(_));
         match *entry {
             Entry::Genesis(ref genesis) => (self.begun, self.time) = (true, genesis.time),
-            Entry::Requests(_) | Entry::Fork(_) | Entry::Lineup(_) | Entry::Overran { .. } => {}
+            Entry::Requests(_) | Entry::Lineup(_) | Entry::Overran { .. } => {}
+            Entry::Fork(_) | Entry::Branch(_) | Entry::Amend(_) => {}
             Entry::Close { block, time } => {
                 (self.block, self.time) = (block, time);
                 self.settling = block.boundary().map(|boundary| (boundary, 0));

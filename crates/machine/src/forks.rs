@@ -21,6 +21,18 @@ impl Row for ForkRow {
     type Key = HistoryId;
 }
 
+/// What new sessions must be above, in place of the time of the last fork. Since rules 4.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct CutoffRow {
+    pub address: SessionId,
+    pub native: SessionId,
+}
+
+impl Row for CutoffRow {
+    const TABLE: u8 = 0x0d;
+    type Key = ();
+}
+
 /// A stream's last item in a history that has ended. It exists if the stream had any there.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct SpanRow(u64);
@@ -67,10 +79,11 @@ pub struct Span {
 }
 
 #[derive(Default)]
-pub(crate) struct ForkEdits(Edits<ForkRow>, Edits<SpanRow>);
+pub(crate) struct ForkEdits(Edits<ForkRow>, Edits<SpanRow>, Edits<CutoffRow>);
 
 impl ForkEdits {
     pub fn net(self, sink: &mut dyn ChangeSink) {
+        self.2.net(sink);
         self.0.net(sink);
         self.1.net(sink);
     }
@@ -80,6 +93,7 @@ impl ForkEdits {
 pub(crate) struct Forks {
     forks: BTreeMap<HistoryId, ForkRow>,
     spans: BTreeMap<(StreamKey, HistoryId), SpanRow>,
+    cutoff: Option<CutoffRow>,
     edits: ForkEdits,
 }
 
@@ -131,6 +145,8 @@ impl Forks {
     pub fn load(&mut self, key: &[u8], value: Option<&[u8]>) -> Option<()> {
         if let Some((history, row)) = ForkRow::decode(key, value) {
             self.forks.insert(history, row?);
+        } else if let Some(((), row)) = CutoffRow::decode(key, value) {
+            self.cutoff = Some(row?);
         } else {
             let (key, row) = SpanRow::decode(key, value)?;
             self.spans.insert(key, row?);
@@ -146,6 +162,7 @@ impl Forks {
         ForkEdits(
             self.forks.clone().into_iter().collect(),
             self.spans.clone().into_iter().collect(),
+            self.cutoff.map(|row| ((), row)).into_iter().collect(),
         )
     }
 }
@@ -170,11 +187,23 @@ impl Machine {
         self.slow.number_above(history.floor());
     }
 
+    /// The same, but every session that could run still can.
+    pub(crate) fn branch(&mut self, history: HistoryId) {
+        self.cut_off(self.keys.cutoff);
+        self.fork(history);
+    }
+
+    pub(crate) fn cut_off(&mut self, row: CutoffRow) {
+        self.forks.edits.2.note((), self.forks.cutoff.replace(row), Some(row));
+        self.keys.cutoff = row;
+    }
+
     /// Sets what follows from the last fork, and so is in no record of its own.
     pub(crate) fn take_floors(&mut self) {
         let history = self.forks.history();
         self.streams.floor = UpdateSeq(history.floor());
-        self.keys.address_floor = SessionId(history.time().0);
+        let of_fork = CutoffRow { address: SessionId(history.time().0), native: SessionId(0) };
+        self.keys.cutoff = self.forks.cutoff.unwrap_or(of_fork);
     }
 
     fn counters(&self) -> Vec<(Stream, u64)> {

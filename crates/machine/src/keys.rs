@@ -5,6 +5,7 @@
 //! Adding a key proves nothing about who holds it. So it depends on no other account, and does
 //! nothing to one.
 
+use crate::forks::CutoffRow;
 use kestrel_types::{
     table::{Edits, Row},
     *,
@@ -96,7 +97,7 @@ pub(crate) struct Keys {
     counts: BTreeMap<AccountId, Counts>,
     edits: Edits<KeyRow>,
     /// The time of the last restore.
-    pub address_floor: SessionId,
+    pub cutoff: CutoffRow,
 }
 
 impl Keys {
@@ -106,13 +107,17 @@ impl Keys {
 
     /// What a key's new sessions must be above.
     ///
-    /// An address's sessions are nonces, which are times, and anybody who has a signed body can send
-    /// it. A restore forgets which of them ran, so none from before it may run afterwards.
+    /// Their ids are times. A restore forgets which requests ran, so none from before it may run
+    /// afterwards: a client resends what is in doubt, and anybody who has a signed body can send it.
     pub fn floor(&self, row: &KeyRow) -> SessionId {
         match row.grant.key {
-            PublicKey::Address(_) => row.floor.max(self.address_floor),
-            PublicKey::Ed25519(_) => row.floor,
+            PublicKey::Address(_) => row.floor.max(self.cutoff.address),
+            PublicKey::Ed25519(_) => row.floor.max(self.cutoff.native),
         }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (KeyRef, KeyRow)> {
+        self.rows.iter().map(|(key, row)| (*key, *row))
     }
 
     /// An account's live keys.
@@ -232,7 +237,7 @@ impl Keys {
     }
 
     pub fn all(&self) -> Edits<KeyRow> {
-        self.rows.iter().map(|(key, row)| (*key, *row)).collect()
+        self.iter().collect()
     }
 
     pub fn bytes(&self) -> usize {

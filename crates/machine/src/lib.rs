@@ -5,6 +5,7 @@
 //! by the time it is needed, the machine does itself. One thread that only calls
 //! [`Machine::apply`] therefore gets the same results as any other schedule.
 
+mod amends;
 mod backlog;
 mod custody;
 mod digest;
@@ -28,6 +29,7 @@ mod streams;
 mod views;
 mod vitals;
 
+pub use amends::{Amended, Roster};
 pub use fingerprint::{digest_of, fingerprint, released_fingerprint};
 pub use forks::Span;
 pub use keeper::{BoundaryJob, Sealed, record_hash};

@@ -126,7 +126,7 @@ impl Machine {
             Entry::Settle { boundary, .. }
             | Entry::Overran { boundary, .. }
             | Entry::Seal { boundary, .. } => Some(*boundary),
-            Entry::Fork(_) => self.open_boundary(),
+            Entry::Fork(_) | Entry::Branch(_) => self.open_boundary(),
             _ => None,
         };
         assert_eq!(for_boundary, self.open_boundary(), "entry out of place after {:?}", self.head);
@@ -136,6 +136,8 @@ impl Machine {
             Entry::Close { block, time } => self.close(*block, *time),
             Entry::Overran { overrun, .. } => self.slow.note_overrun(*overrun),
             Entry::Fork(history) => self.fork(*history),
+            Entry::Branch(history) => self.branch(*history),
+            Entry::Amend(amends) => self.amend(amends),
             Entry::Lineup(lineup) => self.lineup = Some(lineup.clone()),
             Entry::Activate(rules) => self.activate(rules.check()?),
             Entry::Settle { calls, .. } => self.timed(|machine| {

@@ -2,7 +2,7 @@
 //!
 //! The machine's own tables sort first, then the exchange's, then the slow lane's.
 
-use crate::forks::{ForkEdits, ForkRow, SpanRow};
+use crate::forks::{CutoffRow, ForkEdits, ForkRow, SpanRow};
 use crate::leases::LeaseRow;
 use crate::order_times::OrderTimeRow;
 use crate::{
@@ -157,7 +157,7 @@ impl Machine {
                 (self.head, self.outbox.digest) = (row.head, row.digest.clone());
                 self.clock_at_boundary = Some(row);
             }
-            ForkRow::TABLE | SpanRow::TABLE => {
+            CutoffRow::TABLE | ForkRow::TABLE | SpanRow::TABLE => {
                 self.forks.load(key, value)?;
                 self.take_floors();
             }

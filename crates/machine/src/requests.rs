@@ -216,6 +216,15 @@ impl Machine {
         Ok(())
     }
 
+    pub(crate) fn tell_revoked(&mut self, (account, id): (AccountId, KeyId)) {
+        self.sessions.set_role((account, id), None);
+        if account == AccountId::VENUE {
+            self.exchange.note_oracles(self.keys.oracles());
+            self.exchange.forget_oracle(id);
+        }
+        self.emit(account, Event::KeyRevoked(id));
+    }
+
     pub(crate) fn emit(&mut self, account: AccountId, event: Event) {
         self.outbox.open.raw.events.push((account, event));
     }
@@ -239,12 +248,10 @@ impl Machine {
             }
             Op::RevokeKey(id) => {
                 self.keys.revoke((account, *id))?;
-                self.sessions.set_role((account, *id), None);
-                if account == AccountId::VENUE {
-                    self.exchange.note_oracles(self.keys.oracles());
-                    self.exchange.forget_oracle(*id);
-                }
-                self.emit(account, Event::KeyRevoked(*id));
+                self.tell_revoked((account, *id));
+            }
+            Op::Admin(admin) if let Admin::GrantOwner { account, key } = **admin => {
+                self.grant_owner(account, key)?
             }
             Op::Admin(admin) if let Admin::OpenAccount { owners, .. } = &**admin => {
                 self.keys.check_owners(owners, rules)?;

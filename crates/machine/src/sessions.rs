@@ -197,6 +197,24 @@ impl Sessions {
         self.by_name.range(Self::range(key)).next().is_some()
     }
 
+    /// The highest of a key's sessions.
+    pub fn highest(&self, key: KeyRef) -> Option<SessionId> {
+        self.by_name.range(Self::range(key)).next_back().map(|(name, _)| name.1)
+    }
+
+    /// Lets no further request of any native session run. A resend still finds its first answer.
+    pub fn end_native(&mut self) {
+        for (&name, &slot) in &self.by_name {
+            let session = &mut self.slots[slot.0 as usize];
+            if !session.is_nonce {
+                if !std::mem::replace(&mut session.touched, true) {
+                    self.touched.push((slot, name, Some(session.row)));
+                }
+                session.row.seq = u64::MAX;
+            }
+        }
+    }
+
     /// Follows a change to a key's rights.
     pub fn set_role(&mut self, key: KeyRef, role: Option<Role>) {
         for (_, slot) in self.by_name.range(Self::range(key)) {

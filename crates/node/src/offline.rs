@@ -1,17 +1,20 @@
 //! The commands that work on data folders: `verify`, `backup` and `restore`.
 
-use crate::currency;
 use crate::folder::{self, IDENTITY_FILE, Kind, Owner};
 use crate::history::Standing;
 use crate::inventory::{self, PARTS, checksums};
 use crate::replica::load_threads;
 use crate::saved_records::{Backup, SavedRecords};
+use crate::{amending, currency, records::beside};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use kestrel_disk::{Disk, RECORDS_FOLDER, RealDisk};
 use kestrel_log::Membership;
 use kestrel_net::ClusterConfig;
-use kestrel_records::Location;
-use kestrel_replica::{Copied, Copying, DUE_FILE, RULES_FILE, Verified, history::Origin};
+use kestrel_records::{Location, Store};
+use kestrel_replica::{
+    Copied, Copying, DUE_FILE, RULES_FILE, Verified,
+    history::{Origin, Outline, Sequel},
+};
 use kestrel_types::{Boundary, NodeId, StateHash};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -82,6 +85,10 @@ pub struct RestoreArgs {
     /// Leave out everything after this boundary [default: leave out nothing]
     #[arg(long)]
     boundary: Option<Boundary>,
+    /// A data folder that the restore abandons, such as the one that this replica had. Keys that it
+    /// has revoked stay so, and numbers that it has given out stay taken
+    #[arg(long, value_name = "FOLDER")]
+    abandoned: Option<PathBuf>,
     /// Take what a damaged or partial backup has
     #[arg(long)]
     partial: bool,
@@ -179,7 +186,7 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
                 )?);
                 job.accept(&copied.lacks)?;
             }
-            Ok(Kind::Data(Standing::Restored(Origin::of(verified))))
+            args.standing(verified, &cluster).map(Kind::Data)
         })
     };
     let made = restore().with_context(|| format!("cannot restore {}", args.from.display()))?;
@@ -191,6 +198,42 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
         voters.join(", ")
     );
     Ok(())
+}
+
+impl RestoreArgs {
+    /// How the folder, which has been filled, will begin its history.
+    fn standing(&self, restored: &Verified, cluster: &ClusterConfig) -> Result<Standing> {
+        let (venue, mut origin) = (Owner::new(cluster, self.id).cluster, Origin::of(restored));
+        let log = Outline::read(Arc::new(RealDisk::read_only(&self.data)))?;
+        let mut sequel = Sequel::of_restore(&mut origin, &log);
+
+        let mut places = vec![self.records.clone().map_or_else(|| beside(&self.data), Ok)?];
+        places.extend(self.records_from.clone());
+        places.extend(SavedRecords::of(&self.from)?.into_iter().flat_map(|it| it.elsewhere()));
+        let open =
+            |place| Store::new(place, &venue).inspect_err(|why| eprintln!("{place}: {why:#}"));
+        let stores = Vec::from_iter(places.iter().flat_map(open));
+        let found =
+            amending::from_records(&stores, (restored.lineage.clone(), origin.block()), cluster);
+
+        let state_of = |folder: &Path| {
+            ensure!(folder::finished(folder)?.0.cluster == venue, "it is of another cluster");
+            replay(folder, |_, _| {})
+        };
+        let mut later = Vec::new();
+        for folder in self.abandoned.iter().chain(self.boundary.map(|_| &self.from)) {
+            match state_of(folder).with_context(|| format!("cannot read {}", folder.display())) {
+                // Damage after the boundary may be the reason for it.
+                Err(why) if self.partial || *folder == self.from => eprintln!("{why:#}"),
+                state => later.push(state?),
+            }
+        }
+        sequel.amends = amending::for_restore((restored, origin.block()), found, &later)?;
+        Ok(match sequel == Sequel::default() {
+            true => Standing::Restored(origin),
+            false => Standing::Amending(origin, sequel),
+        })
+    }
 }
 
 /// Only the backup's own voters can begin its next history.

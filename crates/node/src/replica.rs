@@ -2,7 +2,7 @@
 
 use crate::{
     folder,
-    history::{self, History, Wishes},
+    history::{self, History, Settler},
     links::{Compression, Links},
     listener::listen,
     patient_disk::PatientDisk,
@@ -42,8 +42,8 @@ pub struct ReplicaArgs {
     /// Found a new cluster, once every voter is up. Has no effect on a folder with a log
     #[arg(long)]
     create: bool,
-    /// Vote with this folder although nothing proves that it is current. If it is an old copy,
-    /// acknowledged orders can be lost
+    /// Begin a new history from the best log of the voters that are given this flag, a majority.
+    /// Acknowledged orders that it lacks are lost. Has no effect while the cluster has a leader
     #[arg(long, conflicts_with = "create")]
     trust_disk: bool,
     /// After a restore: begin the new history without these voters, which must then start empty.
@@ -89,7 +89,7 @@ impl ReplicaArgs {
         let mut consensus =
             kestrel_consensus::Config::new(self.id, rand::random(), voters, genesis);
         consensus.successors = cluster.successors();
-        consensus.start = self.start();
+        consensus.start = if self.create { Start::Create } else { Start::Resume };
         consensus.rules = Rules(self.rules);
         if let Some(entries) = self.retain_entries {
             consensus.limits.retain_entries = entries;
@@ -106,14 +106,6 @@ impl ReplicaArgs {
             clock_error_ms: self.clock_error_ms.unwrap_or(0),
             stopwatch: Some(elapsed),
             ..Config::new(consensus)
-        }
-    }
-
-    fn start(&self) -> Start {
-        match (self.create, self.trust_disk) {
-            (true, _) => Start::Create,
-            (_, true) => Start::TrustDisk,
-            _ => Start::Resume,
         }
     }
 
@@ -146,12 +138,11 @@ impl ReplicaArgs {
         Door::open(&address, linker.clone())
     }
 
-    fn open(&self, cluster: &ClusterConfig, records: &RecordsConfig) -> Result<Vec<Stage>> {
+    fn open(&self, config: Config) -> Result<Vec<Stage>> {
         let disk = Arc::new(PatientDisk::new(Arc::new(RealDisk::new(&self.data)?)));
         let options = kestrel_log::Options::new(self.id, rand::random());
         let log = Log::open(disk.clone(), Witness::for_folder(&self.data)?, options)?;
-        let stages =
-            kestrel_replica::open(self.config(cluster, records), disk.clone(), log, now())?;
+        let stages = kestrel_replica::open(config, disk.clone(), log, now())?;
         disk.begin_waiting();
         Ok(stages)
     }
@@ -195,23 +186,33 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     args.make_room(&cluster, &records).with_context(in_folder)?;
     args.records.note(&args.data).with_context(in_folder)?;
 
-    let wishes = Wishes {
-        start: args.start(),
+    let settler = Settler {
+        data: &args.data,
+        owner: &owner,
+        linker: &linker,
+        records: &records.store,
+        create: args.create,
+        trust_disk: args.trust_disk,
         rules: Rules(args.rules),
         without: &args.without,
         clock_error_ms: args.clock_error_ms.unwrap_or(0),
     };
-    let settle = history::settle((&args.data, &owner, standing), (&cluster, &linker), wishes);
-    let claim = runtime.block_on(settle).with_context(in_folder)?;
+    let running = runtime.block_on(settler.settle(standing)).with_context(in_folder)?;
+    let claim = Claim::Running(running.clone().into());
     args.admit_build(&claim, &linker, &runtime).with_context(in_folder)?;
-    records.lineage = claim.begun().expect("the lobby has settled it").lineage();
-    let stages = args.open(&cluster, &records).with_context(in_folder)?;
+    records.lineage = running.begun.lineage();
+    let mut config = args.config(&cluster, &records);
+    config.consensus.first_entry = running.begun.first_entry();
+    let stages = args.open(config).with_context(in_folder)?;
     let door = args.door(&linker, &runtime)?;
 
     let (senders, receivers): (Vec<_>, Vec<_>) = stages.iter().map(|_| unbounded()).unzip();
     let (ended, end) = unbounded();
-    let history =
-        Arc::new(History::new((args.data.clone(), owner), (claim, linker.clone()), ended.clone()));
+    let history = Arc::new(History::new(
+        (args.data.clone(), owner),
+        (running, linker.clone()),
+        ended.clone(),
+    ));
     let wiring = Arc::new(Wiring {
         ended,
         stages: stages.iter().map(Stage::id).zip(senders).collect(),

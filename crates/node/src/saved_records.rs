@@ -42,6 +42,11 @@ impl SavedRecords {
         self.place.clone().unwrap_or_else(|| Location::Folder(backup.join(RECORDS_FOLDER)))
     }
 
+    /// The stores outside the backup, which may have gained later files.
+    pub fn elsewhere(self) -> impl Iterator<Item = Location> {
+        self.place.into_iter().chain(self.buckets)
+    }
+
     fn extent(&self) -> Extent {
         let end = self.blocks.last().map_or(BlockId::FIRST, |run| run.end);
         Extent { lineage: self.lineage.clone(), end }

@@ -66,6 +66,9 @@ impl World for &Wiring {
     }
 
     fn to_all_links(&mut self, message: FromReplica) {
+        if let FromReplica::Pulse(pulse) = &message {
+            self.peers.history.set_leads(pulse.leads);
+        }
         self.links.send_to_all(&message);
     }
 

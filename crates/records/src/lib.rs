@@ -11,9 +11,10 @@
 //! - `part` names the files, `store` keeps them, and `catalog` knows which there are.
 //! - `table` is Parquet, `schema` the records' columns, and `batch` makes a file of blocks.
 //! - `recorder` writes and copies, by what `peers` have and what is `due`, and `scrub` finds rot.
-//! - `survey` and `tidy` follow restores, `cold` moves old files away, and `backup` copies them.
+//! - `survey`, `tidy` and `abandoned` serve restores, `cold` moves old files away, and `backup` copies them.
 //! - `reader` finds one subject's records, with the help of `index`, and `audit` whole blocks.
 
+mod abandoned;
 mod audit;
 mod backup;
 mod batch;
@@ -35,6 +36,7 @@ mod survey;
 mod table;
 mod tidy;
 
+pub use abandoned::Abandoned;
 pub use backup::Extent;
 pub use catalog::Records;
 pub use cold::Cold;

@@ -247,16 +247,19 @@ impl Cells<'_> {
         Ok(Recorded { place: self.place()?, time: self.time()?, event: self.event()? })
     }
 
-    pub fn row(&self) -> Result<Row> {
-        let request = match (self.unsigned(Col::Session)?, self.unsigned(Col::Request)?) {
+    pub fn request(&self) -> Result<Option<RequestId>> {
+        Ok(match (self.unsigned(Col::Session)?, self.unsigned(Col::Request)?) {
             (Some(session), Some(seq)) => Some(RequestId {
                 key: KeyId(self.get(Col::Key)?),
                 session: SessionId(session),
                 seq,
             }),
             _ => None,
-        };
-        let other = self.optional(Col::Counterparty)?.map(AccountId);
+        })
+    }
+
+    pub fn row(&self) -> Result<Row> {
+        let (request, other) = (self.request()?, self.optional(Col::Counterparty)?.map(AccountId));
         let counterparty = if self.kind()? == RecordKind::Fill { other } else { None };
         Ok(Row { subject: self.subject()?, record: self.record()?, request, counterparty })
     }

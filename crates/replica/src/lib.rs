@@ -47,10 +47,11 @@ mod wrong;
 
 pub use config::{Config, RecordsConfig};
 pub use kestrel_consensus::Now;
+pub use kestrel_machine::Amended;
 pub use new_build::{
     Dispute, RULES_FILE, Ruling, admit_build, check_rules_unchanged, is_rules_file_sound,
 };
-pub use offline::{Copied, Copying, Verified, begin_history, log_ends, verify};
+pub use offline::{Copied, Copying, Verified, log_ends, verify};
 pub use peer::PeerMessage;
 pub use recorder::DUE_FILE;
 pub use room::{BALLAST, make_room};

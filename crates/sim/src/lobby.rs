@@ -63,7 +63,9 @@ impl Host {
             (restore.origin.clone(), restore.without.clone(), self.witness());
         self.claim = match Standing::of(&self.disk) {
             None => Claim::Blank,
-            Some(Standing::Begun(it)) => Claim::Founded(*it, Tickets::spend(&self.disk, &witness)?),
+            Some(Standing::Begun(it)) => {
+                Claim::Founded(*it, Tickets::spend(&self.disk, &witness)?.0)
+            }
             Some(Standing::Restored) => {
                 let fresh = Ticket { number: env.random.random(), time: self.wall(env) };
                 let ticket = *self.ticket.insert(Tickets::own(&self.disk, &witness, fresh)?);
@@ -82,11 +84,13 @@ impl Host {
         let begun = if let (Claim::Founder(founder), Some(own)) = (&self.claim, self.ticket) {
             claims.insert(self.id, self.claim.clone());
             let Ok((begun, tickets)) = founder.hear(&claims) else { return Ok(()) };
-            Tickets::save(&self.disk, own, tickets.clone())?;
-            let (log, seed) =
-                ((Arc::new(self.disk.clone()) as _, self.witness()), env.random.random());
+            Tickets::save(&self.disk, own, (tickets.clone(), None))?;
+            let options = kestrel_log::Options::new(self.id, env.random.random());
+            let folder =
+                Beginner { disk: Arc::new(self.disk.clone()), witness: self.witness(), options };
             let restore = env.restore.as_mut().expect("it was restored");
-            kestrel_replica::begin_history(log, (self.id, seed), restore.origin.end(), begun.id)
+            folder
+                .after_restore(&begun, &Sequel::default())
                 .inspect_err(|_| self.cannot_begin = !self.disk_may_fail)?;
             restore.joined.insert(self.id);
             let is_other = !restore.tickets.is_empty() && restore.tickets != tickets;

@@ -38,6 +38,11 @@ pub enum Entry {
     Overran { boundary: Boundary, overrun: Overrun },
     /// The members or the rules have changed. The open fast block's close tells the venue's account.
     Lineup(Lineup),
+    /// A [`Entry::Fork`] that shuts out no session yet, so that the restored log's last entries can
+    /// follow it. Since rules 4.
+    Branch(crate::HistoryId),
+    /// The last entry of a restore. No request from before it runs afterwards.
+    Amend(Box<crate::Amends>),
 }
 
 /// Who runs the venue, and under which rules.

@@ -4,6 +4,10 @@
 //! 4,096 items in a millisecond, so that floor is above every number of an abandoned history, and a
 //! bare number tells which history it belongs to.
 
+mod amends;
+
+pub use amends::Amends;
+
 use crate::{NodeId, feed::BlockId, units::Millis};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};

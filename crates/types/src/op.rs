@@ -242,4 +242,6 @@ pub enum Admin {
     HoldTakers { market: MarketId, holds: bool },
     /// Raises one account's limits above the venue's. Zeroes take that back.
     SetAccountLimits { account: AccountId, limits: AccountLimits },
+    /// Gives an owner to an account that a restore has left with none.
+    GrantOwner { account: AccountId, key: PublicKey },
 }

@@ -83,6 +83,7 @@ impl Rules {
                 Admin::SetGuards(_) => Self::FIRST_WITH_GUARDS,
                 Admin::SetPositionCap { .. } => Self::FIRST_WITH_CAPS,
                 Admin::HoldTakers { .. } | Admin::SetAccountLimits { .. } => Self::FIRST_FOR_MAKERS,
+                Admin::GrantOwner { .. } => Self::FIRST_WITH_AMENDS,
             },
         }
     }
@@ -98,6 +99,13 @@ impl Rules {
     const FIRST_WITH_CAPS: Self = Self(4);
     const FIRST_FOR_MAKERS: Self = Self(4);
     const FIRST_WITH_DEPOSITS: Self = Self(4);
+    const FIRST_WITH_AMENDS: Self = Self(4);
+
+    /// A restore [branches](crate::Entry::Branch) off at the last block that is sure, and shuts out
+    /// every older session. Before, it forked at the log's end, and shut out only nonces.
+    pub fn amends_restores(self) -> bool {
+        self >= Self::FIRST_WITH_AMENDS
+    }
 
     /// Programs' memory needs a deposit beyond a free share. Before, gas alone bought it for good.
     pub fn counts_memory(self) -> bool {

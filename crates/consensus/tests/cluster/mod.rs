@@ -109,6 +109,19 @@ impl Cluster {
         node.process = Some(Process { consensus, log, unsynced, sync_ends: 0, executed, trials });
     }
 
+    /// Stops a replica, and has its log say that it is current.
+    pub fn clear_doubt(&mut self, id: u64) {
+        let node = self.node(id);
+        node.process = None;
+        let (witness, options) =
+            (Witness::on(Arc::new(node.memory.clone())), Options::new(NodeId(id), id));
+        let (mut log, mut found) =
+            Log::open(Arc::new(node.disk.clone()), witness, options).unwrap();
+        found.state.doubt = kestrel_log::Doubt::None;
+        found.state.incarnations.renew(NodeId(id), u64::MAX);
+        log.write(&[Write { state: found.state, ..Write::default() }]).unwrap();
+    }
+
     /// Kills a process. The others see its connections close.
     pub fn kill(&mut self, id: u64) {
         self.node(id).process = None;

@@ -36,6 +36,7 @@ impl Frozen {
             Admin::WithdrawFees(amount) => return self.withdraw_fees(amount, Atoms::ZERO, out),
             Admin::SetPositionCap { .. }
             | Admin::HoldTakers { .. }
+            | Admin::GrantOwner { .. }
             | Admin::SetAccountLimits { .. } => return Err(Reject::NotPermitted),
             Admin::PauseProgram { .. } => return Err(Reject::UnknownProgram),
             Admin::ListMarket { ref spec, mark } => {

@@ -33,6 +33,7 @@ impl Engine {
             }
             Admin::WithdrawFees(amount) => return self.withdraw_fees(amount, Atoms::ZERO, out),
             Admin::PauseProgram { .. } => return Err(Reject::UnknownProgram),
+            Admin::GrantOwner { .. } => return Err(Reject::NotPermitted),
             Admin::ListMarket { ref spec, mark } => {
                 result = Event::MarketListed(self.list(spec, mark)?)
             }

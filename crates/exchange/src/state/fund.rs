@@ -60,7 +60,8 @@ impl Risk {
 
 impl Engine {
     #[inline]
-    pub(crate) fn is_fund(&self, account: AccountId) -> bool {
+    /// Whether it is the insurance fund's.
+    pub fn is_fund(&self, account: AccountId) -> bool {
         self.venue.fund.account == Some(account)
     }
 

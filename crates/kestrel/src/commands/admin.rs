@@ -24,6 +24,14 @@ pub enum AdminCommand {
         #[command(flatten)]
         reference: ReferenceArg,
     },
+    /// Give an owner to an account that a restore has left with none
+    GrantOwner {
+        /// The account
+        account: AccountId,
+        /// The owner's public key in hex, or a 0x address
+        #[arg(value_parser = parse_public_key)]
+        key: PublicKey,
+    },
     /// Credit money that has arrived for an account
     Deposit {
         /// Whose it is
@@ -286,6 +294,7 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
         AdminCommand::Guards(guards) => {
             set(Admin::SetGuards(guards.over(marks::load(&sender.client).await?.1.guards))).await
         }
+        AdminCommand::GrantOwner { account, key } => set(Admin::GrantOwner { account, key }).await,
         AdminCommand::HoldTakers { market, setting: holds } => {
             set(Admin::HoldTakers { market: markets.find(&market)?.id, holds }).await
         }

@@ -89,15 +89,19 @@ async fn after_three_disks_are_lost_the_operator_can_go_on_from_the_survivors() 
     let replicas = venue.replicas().await;
     venue.checkpoints_pass(replicas[0], 3).await;
     traffic.stop().await;
-    // The survivors must have every order, or the audit would rightly miss some.
     venue.heal().await;
+    let trades = venue.trades_at(replicas[0]).await;
+    venue.checkpoints_pass(replicas[3], 1).await;
+    venue.stop_recording().await;
     replicas[..3].iter().for_each(|id| venue.cluster.wipe(*id).unwrap());
     for id in &replicas[2..] {
         venue.cluster.start_with(NodeName::Replica(*id), &["--trust-disk"]).unwrap();
     }
     assert!(replicas[3..].contains(&venue.cluster.leader().await.unwrap()));
-    venue.traders[0].run(vec![place(1, Side::Sell, MARK + 1, 1)]).await;
-    venue.audit().await;
+    for id in &replicas[3..] {
+        venue.status_when(*id, "it to serve", |it| it.pulse.serves).await;
+        assert_eq!(venue.trades_at(*id).await, trades);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -103,3 +103,41 @@ fn markets_accounts_orders_and_calls_that_are_new_take_no_number_that_an_abandon
     };
     assert_eq!(book.seq.0, floor);
 }
+
+#[test]
+fn sessions_outlast_a_branch_and_end_with_the_amends_even_on_a_replica_that_loads_the_state() {
+    let mut venue = Venue::new(2);
+    let start = Millis(FIRST.time().0 - 5_000);
+    let request = |venue: &mut Venue, ms: u64, seq: u64| {
+        let mut request = venue.request(ALICE, KeyId(0), [Op::cancel(ClientOrderId(0))]);
+        (request.id.session, request.id.seq) = (SessionId::at(start + Millis(ms), 0), seq);
+        request
+    };
+    let runs = |venue: &mut Venue, ms, seq| {
+        let request = request(venue, ms, seq);
+        venue.run(&request).is_some()
+    };
+    let reload = |venue: &mut Venue| {
+        venue.seal(0);
+        let mut loaded = Machine::new();
+        loaded.apply_records(&venue.machine.all_records()).unwrap();
+        loaded.finish_records(venue.machine.hash_from_scratch());
+        venue.machine = loaded;
+    };
+    assert!(runs(&mut venue, 1, 1));
+    venue.apply(Entry::Branch(FIRST));
+    reload(&mut venue);
+    assert!(runs(&mut venue, 1, 2) && runs(&mut venue, 2, 1));
+
+    let mut amends = Amends::default();
+    amends.note_session(ALICE, KeyId(0), SessionId::at(start + Millis(9_000), 0), start);
+    venue.apply(Entry::Amend(amends.into()));
+    reload(&mut venue);
+    for (ms, seq) in [(1, 3), (3, 1), (9_000, 1)] {
+        assert!(!runs(&mut venue, ms, seq), "request {seq} of the session at {ms}");
+    }
+    assert!(runs(&mut venue, 9_001, 1));
+    let mut old = venue.request(BOB, KeyId(0), [Op::cancel(ClientOrderId(0))]);
+    old.id.session = SessionId::at(start + Millis(4_000), 0);
+    assert_eq!(venue.run(&old), None);
+}

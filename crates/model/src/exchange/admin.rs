@@ -62,7 +62,7 @@ impl Exchange {
                 self.fund.untold += amount.0;
                 self.net_deposits += amount.0;
             }
-            Admin::WithdrawFees(_) | Admin::PauseProgram { .. } => {
+            Admin::WithdrawFees(_) | Admin::PauseProgram { .. } | Admin::GrantOwner { .. } => {
                 unreachable!("it needs the slow lane")
             }
             Admin::ListMarket { ref spec, mark } => result = self.list_market(spec, mark)?,

@@ -2,14 +2,15 @@
 
 mod appeal;
 mod lobby;
+mod settle;
 
 pub(crate) use appeal::{appeal, is_agreed};
-pub(crate) use lobby::{Wishes, settle};
+pub(crate) use settle::Settler;
 
 use crate::folder::{self, Kind, Owner};
 use anyhow::anyhow;
 use kestrel_net::{LinkReader, LinkWriter, Linker};
-use kestrel_replica::history::{Begun, Claim, Origin};
+use kestrel_replica::history::{Begun, Claim, Origin, Running, Sequel};
 use kestrel_types::*;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,10 @@ pub(crate) enum Standing {
     /// It has been restored, and its history has yet to begin.
     Restored(Origin),
     Begun(Begun),
+    /// As `Restored`, with more to log than a fork.
+    Amending(Origin, Sequel),
+    /// It was trusted and has joined this history, but its files may have yet to follow.
+    Beginning(Box<Begun>, Option<(Sequel, u64)>),
 }
 
 async fn exchange(
@@ -40,7 +45,7 @@ async fn exchange(
 
 pub(crate) fn abandoned(history: HistoryId, by: HistoryId) -> anyhow::Error {
     anyhow!(
-        "its data is of an abandoned history: a restore left {history} and began {by}. Move the \
+        "its data is of an abandoned history: a restore or --trust-disk left {history} and began {by}. Move the \
          folder away, and start the replica with an empty one"
     )
 }
@@ -50,7 +55,7 @@ pub(crate) struct History {
     folder: PathBuf,
     owner: Owner,
     linker: Linker,
-    claim: Claim,
+    running: Mutex<Running>,
     lineage: Lineage,
     /// None once it is abandoned.
     seen: Mutex<Option<Sightings>>,
@@ -61,16 +66,21 @@ impl History {
     /// `stop` is told why the replica must stop.
     pub fn new(
         (folder, owner): (PathBuf, Owner),
-        (claim, linker): (Claim, Linker),
+        (running, linker): (Running, Linker),
         stop: crossbeam_channel::Sender<anyhow::Result<()>>,
     ) -> Self {
-        let lineage = claim.begun().expect("the lobby has settled it").lineage();
+        let lineage = running.begun.lineage();
         let seen = Mutex::new(Some(Sightings::new()));
-        Self { folder, owner, linker, claim, lineage, seen, stop }
+        Self { folder, owner, linker, running: running.into(), lineage, seen, stop }
     }
 
     pub fn lineage(&self) -> &Lineage {
         &self.lineage
+    }
+
+    /// Peers that were told to trust their disks need not, if this replica leads.
+    pub fn set_leads(&self, leads: bool) {
+        self.running.lock().leads = leads;
     }
 
     /// Opens a link with a peer, from either end. It fails unless both are of one history.
@@ -81,7 +91,8 @@ impl History {
         writer: &mut LinkWriter,
     ) -> io::Result<()> {
         self.seen.lock().as_ref().ok_or(io::ErrorKind::ConnectionAborted)?;
-        let claim = exchange(&self.claim, reader, writer).await?;
+        let own = Claim::Running(self.running.lock().clone().into());
+        let claim = exchange(&own, reader, writer).await?;
         let other =
             claim.begun().ok_or_else(|| io::Error::other("it has joined no history yet"))?;
         if let Err(error) = self.note(peer, other) {

@@ -191,6 +191,8 @@ impl Executor {
             }
             Entry::Genesis(_)
             | Entry::Fork(_)
+            | Entry::Branch(_)
+            | Entry::Amend(_)
             | Entry::Lineup(_)
             | Entry::Settle { .. }
             | Entry::Overran { .. } => {}

@@ -5,7 +5,7 @@
 //! compute the same id, whenever each hears the others. A second restore has other tickets, and a
 //! folder joins only a history that has its own.
 
-use super::{Begun, Claim, Origin, list};
+use super::{Begun, Claim, Origin, Running, Sequel, list};
 use kestrel_types::{HistoryId, Millis, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,6 +43,43 @@ impl Founder {
         Ok(Self { origin, founders, ticket })
     }
 
+    /// What it tells its peers. Without a sequel, it can found with replicas of link version 3.
+    pub fn claim(&self, sequel: &Sequel) -> Claim {
+        match *sequel == Sequel::default() {
+            true => Claim::Founder(self.clone()),
+            false => Claim::Amending(self.clone(), sequel.clone().into()),
+        }
+    }
+
+    /// As [`Founder::hear`]. Each founder knows only its own records, so all take the sum of their amends.
+    pub fn hear_amending(
+        &self,
+        sequel: &Sequel,
+        claims: &BTreeMap<NodeId, Claim>,
+    ) -> Result<Running, String> {
+        let mut running = claims.values().filter_map(Claim::running);
+        if let Some(running) = running.find(|it| it.tickets.contains(&self.ticket)) {
+            return Ok(running.clone());
+        }
+        let plain = claims.iter().filter_map(|(id, claim)| match claim {
+            Claim::Amending(it, theirs) if theirs.branch == sequel.branch => {
+                Some((*id, Claim::Founder(it.clone())))
+            }
+            Claim::Founder(_) if sequel.branch.is_some() => None,
+            _ => Some((*id, claim.clone())),
+        });
+        let (begun, tickets) = self.hear(&plain.collect())?;
+        let amends = claims.values().filter_map(|claim| match claim {
+            Claim::Amending(it, sequel) if tickets.contains(&it.ticket) => sequel.amends.clone(),
+            _ => None,
+        });
+        let amends = amends.reduce(|mut all, more| {
+            all.merge(*more);
+            all
+        });
+        Ok(Running { begun, tickets, amends, leads: false })
+    }
+
     /// Takes the claims of all who answer, its own among them. Gives the history to join and the
     /// founders' tickets, or what it waits for.
     pub fn hear(&self, claims: &BTreeMap<NodeId, Claim>) -> Result<(Begun, Vec<Ticket>), String> {
@@ -57,22 +94,12 @@ impl Founder {
         let tickets = tickets.collect::<Option<Vec<_>>>().filter(|it| it.contains(&self.ticket));
         let tickets = tickets.ok_or_else(|| self.waiting_for(claims))?;
         let (origin, founders) = (Some(self.origin.clone()), self.founders.clone());
-        Ok((Begun { id: self.name(&tickets), origin, founders }, tickets))
+        Ok((Begun { id: name(&self.origin, &tickets), origin, founders }, tickets))
     }
 
     fn ticket_of(&self, claim: &Claim) -> Option<Ticket> {
         let Claim::Founder(other) = claim else { return None };
         (other.origin == self.origin && other.founders == self.founders).then_some(other.ticket)
-    }
-
-    /// The median keeps one wrong clock from moving every stream's numbers.
-    fn name(&self, tickets: &[Ticket]) -> HistoryId {
-        let mut times: Vec<_> = tickets.iter().map(|it| it.time).collect();
-        times.sort_unstable();
-        let (by_clock, least) =
-            (HistoryId::at(times[(times.len() - 1) / 2]), self.origin.history_min);
-        let drawn = tickets.iter().fold(0, |all, it| all ^ it.number) % DRAWN_IDS;
-        if by_clock >= least { by_clock } else { HistoryId(least.0 + drawn) }
     }
 
     fn waiting_for(&self, claims: &BTreeMap<NodeId, Claim>) -> String {
@@ -85,6 +112,9 @@ impl Founder {
                 }
                 (Claim::Founder(it), _) if it.founders != self.founders => {
                     format!("; replica {id} waits for replicas {} instead", list(&it.founders))
+                }
+                (Claim::Amending(it, _), _) => {
+                    format!("; replica {id} is restored to {}, from another backup", it.origin)
                 }
                 (Claim::Restored2(..), _) => format!("; replica {id} runs an older build"),
                 (_, Some(Begun { id: history, origin: Some(origin), .. })) => {
@@ -108,6 +138,15 @@ impl Founder {
         }
         text
     }
+}
+
+/// The median keeps one wrong clock from moving every stream's numbers.
+pub(super) fn name(origin: &Origin, tickets: &[Ticket]) -> HistoryId {
+    let mut times: Vec<_> = tickets.iter().map(|it| it.time).collect();
+    times.sort_unstable();
+    let (by_clock, least) = (HistoryId::at(times[(times.len() - 1) / 2]), origin.history_min);
+    let drawn = tickets.iter().fold(0, |all, it| all ^ it.number) % DRAWN_IDS;
+    if by_clock >= least { by_clock } else { HistoryId(least.0 + drawn) }
 }
 
 #[cfg(test)]

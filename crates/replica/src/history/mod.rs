@@ -4,11 +4,17 @@
 //! Each link between replicas starts with both ends' [`Claim`]s. This module only decides; its
 //! caller owns the links, and says where the files are.
 
+mod beginning;
 mod founding;
+mod outline;
 mod tickets;
+mod trust;
 
+pub use beginning::{Beginner, Sequel};
 pub use founding::{Founder, Ticket};
+pub use outline::Outline;
 pub use tickets::Tickets;
+pub use trust::{Step, Trusted};
 
 use crate::Verified;
 use kestrel_types::*;
@@ -20,7 +26,8 @@ const BLANK_WAITS_FOR: &str =
     "a member of a cluster to answer, as its disk is empty (a new cluster needs --create)";
 
 /// Where a restore ended. Folders with the same origin hold the same log, whichever backup it is from.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// For trusted replicas, `index` and `term` are those of the last entry but one that their decider logs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     lineage: Lineage,
     index: u64,
@@ -47,9 +54,9 @@ impl Origin {
         }
     }
 
-    /// The index and the term of the restored log's last entry.
-    pub fn end(&self) -> (u64, u64) {
-        (self.index, self.term)
+    /// The last block that the new history keeps.
+    pub fn block(&self) -> BlockId {
+        self.block
     }
 }
 
@@ -73,6 +80,11 @@ pub struct Begun {
 }
 
 impl Begun {
+    /// The term and the index that a log must reach in order to be of it.
+    pub fn first_entry(&self) -> (u64, u64) {
+        self.origin.as_ref().map_or((0, 0), |origin| (origin.term, origin.index + 1))
+    }
+
     /// The restores that led to it.
     pub fn lineage(&self) -> Lineage {
         self.origin.as_ref().map_or_else(Lineage::default, |origin| {
@@ -80,6 +92,19 @@ impl Begun {
             Lineage([&origin.lineage.0[..], &[fork]].concat())
         })
     }
+}
+
+/// A replica that is of a history.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Running {
+    /// The history.
+    pub begun: Begun,
+    /// If it helped to found that, the founders' tickets.
+    pub tickets: Vec<Ticket>,
+    /// What the founders of a restore logged, for any of them that is late.
+    pub amends: Option<Box<Amends>>,
+    /// Whether it leads a majority.
+    pub leads: bool,
 }
 
 /// What a replica tells another of its history.
@@ -95,6 +120,12 @@ pub enum Claim {
     Founder(Founder),
     /// It helped to found this history, with the folders that drew these tickets.
     Founded(Begun, Vec<Ticket>),
+    /// Takes the place of `Begun` and `Founded` since link version 4.
+    Running(Box<Running>),
+    /// A founder that logs more than a fork.
+    Amending(Founder, Box<Sequel>),
+    /// It was started with `--trust-disk`, and waits for the others that were.
+    Trusted(Box<Trusted>),
 }
 
 impl Claim {
@@ -102,19 +133,30 @@ impl Claim {
     pub fn begun(&self) -> Option<&Begun> {
         match self {
             Self::Begun(begun) | Self::Founded(begun, _) => Some(begun),
-            Self::Blank | Self::Restored2(..) | Self::Founder(_) => None,
+            _ => self.running().map(|it| &it.begun),
         }
+    }
+
+    fn running(&self) -> Option<&Running> {
+        if let Self::Running(running) = self { Some(running) } else { None }
     }
 }
 
 impl LinkMessage for Claim {
     fn encode(&self, version: LinkVersion, out: &mut Vec<u8>) {
-        match self {
-            Self::Founded(begun, _) if version < LinkVersion(3) => {
-                codec::encode_into(&Self::Begun(begun.clone()), out)
+        let older = match self {
+            _ if version >= LinkVersion(4) => None,
+            Self::Running(it) if version == LinkVersion(3) && it.amends.is_none() => {
+                Some(Self::Founded(it.begun.clone(), it.tickets.clone()))
             }
-            _ => codec::encode_into(self, out),
-        }
+            Self::Running(it) => Some(Self::Begun(it.begun.clone())),
+            // An older build cannot found with it, and must not take it for an empty folder.
+            Self::Amending(..) | Self::Trusted(_) => {
+                Some(Self::Restored2(Origin::default(), NodeId(0), Millis::ZERO))
+            }
+            _ => None,
+        };
+        codec::encode_into(older.as_ref().unwrap_or(self), out);
     }
 }
 
@@ -132,9 +174,17 @@ pub fn for_blank(
     let seen: Sightings = begun().map(|(id, it)| (id, it.lineage())).collect();
     let mut standing =
         begun().map(|it| it.1).filter(|it| seen.successor(&it.lineage(), voters).is_none());
-    let is_restored = |claim: &&Claim| matches!(claim, Claim::Founder(_) | Claim::Restored2(..));
+    let is_restored = |claim: &&Claim| {
+        matches!(claim, Claim::Founder(_) | Claim::Amending(..) | Claim::Restored2(..))
+    };
     let restored = claims.values().filter(is_restored).count();
     let first = standing.next();
+    let leads = |claim: &Claim| claim.running().is_some_and(|it| it.leads);
+    if claims.values().any(|it| matches!(it, Claim::Trusted(_))) && !claims.values().any(leads) {
+        return Err(
+            "the replicas with --trust-disk to begin a history, as its disk is empty".into()
+        );
+    }
     if restored > voters.len() / 2 || (first.is_none() && restored > 0) {
         return Err("restored voters to begin their history, as its disk is empty".into());
     }

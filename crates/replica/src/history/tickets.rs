@@ -3,6 +3,7 @@
 use super::Ticket;
 use kestrel_disk::Disk;
 use kestrel_log::Witness;
+use kestrel_types::Amends;
 use serde::{Deserialize, Serialize};
 use std::io;
 
@@ -14,7 +15,12 @@ pub struct Tickets {
     version: u32,
     own: Ticket,
     founders: Vec<Ticket>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    amends: Option<Box<Amends>>,
 }
+
+/// The founders' tickets, and the amends that they logged.
+type Founding = (Vec<Ticket>, Option<Box<Amends>>);
 
 impl Tickets {
     fn read(disk: &dyn Disk) -> io::Result<Option<Self>> {
@@ -28,8 +34,8 @@ impl Tickets {
     }
 
     /// Call it before the folder begins its history.
-    pub fn save(disk: &dyn Disk, own: Ticket, founders: Vec<Ticket>) -> io::Result<()> {
-        disk.replace(FILE, &serde_json::to_vec(&Self { version: 1, own, founders })?)
+    pub fn save(disk: &dyn Disk, own: Ticket, (founders, amends): Founding) -> io::Result<()> {
+        disk.replace(FILE, &serde_json::to_vec(&Self { version: 1, own, founders, amends })?)
     }
 
     /// The folder's own, which becomes `fresh` unless the witness says that it is unspent. So a copy
@@ -41,13 +47,13 @@ impl Tickets {
             return Ok(own);
         }
         witness.set_aside(Some(&fresh.number.to_le_bytes()))?;
-        Self::save(disk, fresh, Vec::new()).map(|()| fresh)
+        Self::save(disk, fresh, Founding::default()).map(|()| fresh)
     }
 
     /// Spends the ticket of a folder that has joined its history, and gives the founders'.
-    pub fn spend(disk: &dyn Disk, witness: &Witness) -> io::Result<Vec<Ticket>> {
+    pub fn spend(disk: &dyn Disk, witness: &Witness) -> io::Result<Founding> {
         witness.set_aside(None)?;
         // Only a founder that is still waiting needs them, and it can start empty instead.
-        Ok(Self::read(disk).ok().flatten().map(|it| it.founders).unwrap_or_default())
+        Ok(Self::read(disk).ok().flatten().map(|it| (it.founders, it.amends)).unwrap_or_default())
     }
 }

@@ -8,10 +8,8 @@ use crate::{RULES_FILE, Result, checkpointer::position_at, recorder::DueFile};
 use kestrel_archive::{Archive, Blocks};
 use kestrel_checkpoint::*;
 use kestrel_disk::{Disk, SimDisk};
-use kestrel_log::{
-    Body, HardState, Incarnations, Log, LogEntry, Options, Position, Witness, Write,
-};
-use kestrel_types::{BlockId, Boundary, Entry, HistoryId, NodeId};
+use kestrel_log::{HardState, Log, Options, Position, Witness, Write};
+use kestrel_types::{BlockId, Boundary};
 use std::{io, sync::Arc};
 
 /// How often a file may be merged away under the copy before the source counts as damaged.
@@ -156,45 +154,4 @@ fn boundary_from(block: BlockId) -> Boundary {
 fn last_boundary(end: &Position) -> Boundary {
     let closed = end.cursor.block.0 / kestrel_types::BLOCKS_PER_BOUNDARY;
     Boundary(closed - u64::from(end.cursor.settling.is_some()))
-}
-
-/// Begins a history in a restored folder, whose log ends with entry `index` of `term`.
-///
-/// Every replica of the history starts with this very log, so all of it is committed. This one has
-/// promised nothing in that history, so its disk is in no doubt.
-pub fn begin_history(
-    (disk, witness): (Arc<dyn Disk>, Witness),
-    (node, seed): (NodeId, u64),
-    (index, term): (u64, u64),
-    history: HistoryId,
-) -> io::Result<()> {
-    let (mut log, found) = Log::open(disk, witness, Options::new(node, seed))?;
-    let last = found.entries.last().map_or(found.base.index, |entry| entry.index);
-    if found.base.index > index || last < index {
-        return Err(io::Error::other("its log has been damaged since; restore it again"));
-    }
-    let fork = LogEntry { index: index + 1, term, body: Body::Venue(Entry::Fork(history)) };
-    let incarnations = Incarnations::first_in(history, node, seed);
-    let state = HardState { incarnations, ..hard_state(term, index + 1) };
-    log.write(&[Write { entries: vec![fork], state, ..Write::default() }])
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use kestrel_log::Finding;
-
-    #[test]
-    fn a_witness_of_the_abandoned_history_does_not_make_a_restored_folder_count_as_lost() {
-        let (node, new_disk) = (NodeId(1), || Arc::new(SimDisk::new(0)) as Arc<dyn Disk>);
-        let (first_host, restored) = (new_disk(), new_disk());
-        let open = |disk| Log::open(disk, Witness::on(first_host.clone()), Options::new(node, 1));
-        let mut state = HardState::default();
-        (0..3).for_each(|seed| state.incarnations.renew(node, seed));
-        open(new_disk()).unwrap().0.write(&[Write { state, ..Write::default() }]).unwrap();
-
-        let elsewhere = (restored.clone(), Witness::on(new_disk()));
-        begin_history(elsewhere, (node, 2), (0, 0), HistoryId::above(0)).unwrap();
-        assert_eq!(open(restored).unwrap().1.finding, Finding::Unwitnessed);
-    }
 }

@@ -8,7 +8,7 @@ mod replay;
 mod tail;
 mod verify;
 
-pub use copy::{Copied, Copying, begin_history};
+pub use copy::{Copied, Copying};
 pub(crate) use replay::rehearse;
 pub use tail::log_ends;
 pub use verify::{Verified, verify};

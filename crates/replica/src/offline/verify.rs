@@ -24,6 +24,8 @@ pub struct Verified {
     pub lineage: Lineage,
     /// The lowest id of a history that begins at its end.
     pub next_history_min: HistoryId,
+    /// Its accounts and keys at the end.
+    pub roster: kestrel_machine::Roster,
     /// Why it may hold less than its replica acknowledged.
     pub lacks: Vec<String>,
     /// Whether all money equals deposits less withdrawals at the end, or else the sums.
@@ -67,6 +69,7 @@ pub fn verify(
         end,
         lineage: machine.lineage(),
         next_history_min: machine.next_history_min(),
+        roster: machine.roster(),
         lacks: log_lacks.into_iter().chain(archive.lacks).collect(),
         money: machine.check_conservation(),
     })

@@ -2,18 +2,17 @@
 
 use super::*;
 use futures_util::{SinkExt, StreamExt};
-use kestrel_client::{Goodbye, Identity, ReadError, Session, SessionError};
+use kestrel_client::{Goodbye, Identity, Session, SessionError};
 use kestrel_hyperliquid::Wallet;
 use kestrel_types::client_wire::{FromGateway, ToGateway, Updates};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
-const ABANDONED: ClientError = ClientError::Read(ReadError::Query(QueryError::Abandoned));
 const BY_NAME: &str = "abandoned history";
 
 impl Site {
-    async fn command(&self, line: &str) -> Result<String, String> {
+    pub(super) async fn command(&self, line: &str) -> Result<String, String> {
         let file = self.venue.cluster.config().path();
         run(&line.split(' ').chain(["--cluster", text(&file)]).collect::<Vec<_>>()).await
     }
@@ -81,7 +80,7 @@ impl Site {
     }
 
     /// Adds a wallet to the buyer's account or the seller's.
-    async fn grant(&self, wallet: &Wallet, to: usize) {
+    pub(super) async fn grant(&self, wallet: &Wallet, to: usize) {
         let grant = KeyGrant { key: PublicKey::Address(wallet.address().0), role: Role::Trader };
         self.user(&self.keys[to]).await.run(vec![Op::AddKey(grant.into())]).await;
     }

@@ -1,20 +1,23 @@
 //! Backups hold all that was committed, and a restore begins a history that nothing old gets into.
 
+mod amends;
 mod cursors;
 mod feeder;
 mod records;
 mod replicas;
+mod trust;
 mod whole;
 
 use crate::user::*;
 use crate::venue::*;
-use kestrel_client::{Client, ClientError};
+use kestrel_client::{Client, ClientError, ReadError};
 use kestrel_net::{KeyFile, NodeName};
 use kestrel_types::*;
 use std::path::{Path, PathBuf};
 use tempfile::TempDir;
 
 const ALL: [u64; 5] = [1, 2, 3, 4, 5];
+const ABANDONED: ClientError = ClientError::Read(ReadError::Query(QueryError::Abandoned));
 const TRADES: Stream = Stream::Trades(MARKET);
 
 /// A venue on default settings, with room for backups and old folders.

@@ -5,7 +5,7 @@ use kestrel_types::node_wire::ReplicaRole;
 
 impl Site {
     /// Waits until each of these replicas has stopped and named the reason.
-    async fn assert_abandoned(&mut self, ids: &[u64]) {
+    pub(super) async fn assert_abandoned(&mut self, ids: &[u64]) {
         for _ in ids {
             let last_words =
                 until("it to stop", async || self.venue.cluster.check_alive().err()).await;
@@ -15,7 +15,7 @@ impl Site {
         assert_eq!(ids.iter().find(is_up), None);
     }
 
-    async fn assert_waits(&mut self, id: u64, words: &str) {
+    pub(super) async fn assert_waits(&mut self, id: u64, words: &str) {
         let says = |it: &node_wire::ReplicaStatus| {
             it.waiting_for.as_ref().is_some_and(|it| it.contains(words))
         };
@@ -53,8 +53,9 @@ async fn a_majority_of_old_voters_with_a_longer_log_and_a_higher_term_is_refused
     site.shelve(&[3, 4, 5], "abandoned");
     site.bring_back(&[3], "new");
     // Another folder has run in its place, so with two empty ones a majority would be in doubt.
-    site.venue.cluster.start_with(NodeName::Replica(NodeId(3)), &["--trust-disk"]).unwrap();
-    site.start(&[1, 2, 4]);
+    site.start_with(&[1, 2, 3], &["--trust-disk"]);
+    site.serving(&[1, 2, 3]).await;
+    site.start(&[4]);
     // A wiped replica joins even if it is still told to found a cluster.
     site.venue.cluster.start_with(NodeName::Replica(NodeId(5)), &["--create"]).unwrap();
     site.serving(&ALL).await;

@@ -46,15 +46,19 @@ async fn a_backup_has_the_fill_that_was_acknowledged_just_before_its_replica_was
     ALL.iter().for_each(|id| _ = fs::remove_dir_all(site.data(*id)));
     site.restore(&ALL, "backup", &[]).await;
     site.serving(&ALL).await;
-    assert_eq!(site.trades_after(0).await.unwrap(), [(1, 1), (2, 2), (3, 3)]);
+    // The last has a new number, unless the follower had saved that it was committed.
+    let trades = site.trades_after(0).await.unwrap();
+    assert!(matches!(trades[..], [(1, 1), (2, 2), (last, 3)] if follows(2, last)), "{trades:?}");
     // Its block's close was past the saved commit index. Another close would have another time.
     let before = told.update.head.seq.0 - 1;
     let buyer = site.user(&site.keys[1]).await;
     let mut updates =
         buyer.client.subscribe(Stream::Account(buyer.account), Some(before)).await.unwrap();
-    assert_eq!(updates.next().await.unwrap(), (told.head, StreamItem::Update(told.update)));
+    let (head, StreamItem::Update(update)) = updates.next().await.unwrap() else { panic!() };
+    assert_eq!((head, update.head.answer), (told.head, told.update.head.answer));
+    assert_eq!(update == told.update, trades[2].0 == 3, "{update:?}");
     site.trade(&[4]).await;
-    assert_eq!(site.sizes_after(3).await, [4]);
+    assert_eq!(site.sizes_after(trades[2].0).await, [4]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,66 @@
+//! `--trust-disk` may go back in time, so it begins a history as a restore does.
+
+use super::*;
+
+const TRUST: &[&str] = &["--trust-disk"];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_three_lost_disks_nothing_that_outlived_them_takes_a_new_block_for_a_lost_one() {
+    let mut site = Site::with_observers(1).await;
+    site.command("cluster add-observer 6").await.unwrap();
+    site.serving(&[6]).await;
+    site.trade(&[1]).await;
+    site.next_boundary(4).await;
+    site.kill(&[5]);
+    site.trade(&[2]).await;
+    site.next_boundary(4).await;
+    site.kill(&[4]);
+    site.trade(&[7]).await;
+    let lost = site.last_trade().await;
+    site.next_boundary(6).await;
+    site.shelve(&[1, 2, 3], "lost");
+
+    site.start_with(&[5, 4], TRUST);
+    site.assert_waits(4, "a majority of the voters to start with --trust-disk").await;
+    site.start(&[2]);
+    site.assert_waits(2, "the replicas with --trust-disk to begin a history").await;
+    site.start_with(&[1], TRUST);
+    site.assert_abandoned(&[6]).await;
+    site.start_with(&[3], TRUST);
+    site.serving(&ALL).await;
+    site.trade(&[3]).await;
+    assert_eq!(site.sizes_after(0).await, [1, 2, 3]);
+    assert_eq!(site.trades_after(lost).await, Err(ABANDONED));
+    assert_eq!(site.sizes_after(lost - 1).await, [3]);
+    site.next_boundary(5).await;
+    assert_eq!(site.venue.trades_at(NodeId(5)).await, site.venue.trades_at(NodeId(4)).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn survivors_of_a_power_loss_keep_every_order_and_a_flag_that_is_left_on_does_nothing() {
+    let mut site = Site::open().await;
+    site.trade(&[1, 2]).await;
+    site.kill(&ALL);
+    for id in ALL {
+        kestrel_log::Witness::for_folder(&site.data(id)).unwrap().forget().unwrap();
+    }
+    site.start(&[4]);
+    site.assert_waits(4, "an answer from replicas").await;
+    site.start_with(&[1, 2, 3], TRUST);
+    let names_it = |all: &[node_wire::ReplicaStatus]| {
+        let mut waits = all.iter().filter_map(|it| it.waiting_for.as_ref());
+        waits.any(|it| it.contains("replicas 4 to stop")).then_some(())
+    };
+    site.venue.cluster.wait_for("word of replica 4", PATIENCE, names_it).await.unwrap();
+    site.start_with(&[4], TRUST);
+    site.serving(&[1, 2, 3]).await;
+    site.trade(&[3]).await;
+    assert_eq!(site.sizes_after(0).await, [1, 2, 3]);
+
+    site.shelve(&[5], "late");
+    site.start(&[5]);
+    site.serving(&[5]).await;
+    site.start_with(&[5], TRUST);
+    site.serving(&[5]).await;
+    assert_says(site.venue.log_of(NodeId(5)), "ignoring --trust-disk");
+}

@@ -1,0 +1,90 @@
+//! Finds out what a new history must not undo, and tells the operator what follows from it.
+
+use crate::wiring::now;
+use anyhow::{Result, ensure};
+use kestrel_net::ClusterConfig;
+use kestrel_records::{Abandoned, Store};
+use kestrel_replica::{Amended, Verified};
+use kestrel_types::*;
+
+/// What these stores tell of all that came after a block, and whom the cluster file names as operators.
+/// A store that is away tells nothing, since it may be gone for good.
+pub(crate) fn from_records(
+    stores: &[Store],
+    (lineage, after): (Lineage, BlockId),
+    cluster: &ClusterConfig,
+) -> Abandoned {
+    let mut found = Abandoned::new(lineage, after, now().wall);
+    for store in stores {
+        if let Err(error) = found.read(store) {
+            eprintln!(
+                "cannot read what {} has after block {}: {error:#}",
+                store.location(),
+                after.number
+            );
+        }
+    }
+    found.amends.operators.extend(cluster.operators().iter().map(|it| PublicKey::Ed25519(it.0)));
+    found
+}
+
+/// The amends that a restored state needs, if any. `later` are states of the abandoned history.
+pub(crate) fn for_restore(
+    (restored, after): (&Verified, BlockId),
+    mut found: Abandoned,
+    later: &[Verified],
+) -> Result<Option<Box<Amends>>> {
+    let mut known_to = after;
+    for state in later {
+        found.amends.merge(restored.roster.learn_from(&state.roster, now().wall));
+        known_to = known_to.max(BlockId { number: state.end.cursor.block, lane: Lane::Fast });
+    }
+    known_to = found.blocks.get(&known_to.next()).map_or(known_to, |run| run.end);
+    let amended = restored.roster.amended(&found.amends);
+    ensure!(
+        !amended.orphans.contains(&AccountId::VENUE),
+        "every operator's key that it has was revoked later, and the cluster file names no new one. \
+         Put the public half of today's key into the file's `operators`"
+    );
+    report(&amended, &found.markets);
+    eprintln!(
+        "nothing here tells of the blocks after {}: a key that was revoked since works again, and the \
+         number of an account that was opened since is given out again, unless another replica's \
+         restore knows of them. --abandoned names a data folder that does",
+        known_to.number
+    );
+    let is_current = restored.end.cursor.rules.amends_restores();
+    if !is_current && !amended.is_empty() {
+        eprintln!("0.3.0 cannot run this history until those changes have left its log");
+    }
+    Ok((is_current || !amended.is_empty()).then(|| found.amends.into()))
+}
+
+fn report(Amended { reserved, revoked, operators, orphans, .. }: &Amended, markets: &[String]) {
+    for (account, key) in revoked {
+        eprintln!("key {} of account {account} was revoked later, and stays so", key.0);
+    }
+    if !operators.is_empty() {
+        eprintln!(
+            "the operators are those of the cluster file, of which {} are new",
+            operators.len()
+        );
+    }
+    for account in orphans {
+        eprintln!("account {account} has no owner left; `kestrel admin grant-owner` gives it one");
+    }
+    if !reserved.is_empty() {
+        eprintln!(
+            "accounts {} to {} may have been opened later. They stay empty and without a key, until \
+             `kestrel admin grant-owner` gives one back",
+            reserved.start,
+            reserved.end - 1
+        );
+    }
+    if !markets.is_empty() {
+        eprintln!(
+            "the markets {} were listed later. List them again in that order, or their numbers go to others",
+            markets.join(", ")
+        );
+    }
+}

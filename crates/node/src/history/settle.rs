@@ -1,0 +1,169 @@
+//! Takes a data folder from what it says of its history to the history that its replica will run in.
+
+use super::{Standing, lobby::Lobby};
+use crate::folder::{self, Kind, Owner};
+use crate::{amending, wiring::now};
+use anyhow::{Result, anyhow, bail};
+use kestrel_disk::{Disk, RealDisk};
+use kestrel_log::{Options, Witness};
+use kestrel_net::Linker;
+use kestrel_records::Store;
+use kestrel_replica::history::*;
+use kestrel_types::{Millis, NodeId, Rules};
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+use std::{path::Path, sync::Arc};
+
+/// How long trusted replicas wait for more, after the last has come.
+const LATECOMER_WAIT: Duration = Duration::from_secs(2);
+/// And after one has gone, which may have decided and be opening its folder.
+const LEAVER_WAIT: Duration = Duration::from_secs(30);
+
+/// A replica that is starting, and what the operator has said that bears on its history.
+pub(crate) struct Settler<'a> {
+    pub data: &'a Path,
+    pub owner: &'a Owner,
+    pub linker: &'a Linker,
+    pub records: &'a Store,
+    pub create: bool,
+    pub trust_disk: bool,
+    pub rules: Rules,
+    /// The voters that a restore leaves out.
+    pub without: &'a [NodeId],
+    pub clock_error_ms: i64,
+}
+
+impl Settler<'_> {
+    /// If the folder does not say which it is, this waits until its peers do, and saves that.
+    pub async fn settle(&self, standing: Option<Standing>) -> Result<Running> {
+        let is_empty = |part| anyhow::Ok(self.disk()?.list(part)?.is_empty());
+        let joined = match standing {
+            Some(Standing::Restored(origin)) => return self.found(origin, Sequel::default()).await,
+            Some(Standing::Amending(origin, sequel)) => return self.found(origin, sequel).await,
+            Some(Standing::Beginning(begun, sequel)) => return self.begin_on_trust(*begun, sequel),
+            Some(Standing::Begun(begun)) => Some(begun),
+            None if is_empty("log")? && is_empty("checkpoint")? => None,
+            None if is_empty("log")? && self.trust_disk => bail!(
+                "it has a checkpoint but no log, like a backup of the first release; make a data \
+                 folder of it with `kestrel restore`"
+            ),
+            None => Some(Begun::default()),
+        };
+        if self.trust_disk
+            && let Some(running) = self.trust(&joined.clone().unwrap_or_default()).await?
+        {
+            return Ok(running);
+        }
+        match joined {
+            Some(begun) => self.running(begun),
+            None => self.join().await,
+        }
+    }
+
+    fn disk(&self) -> Result<Arc<dyn Disk>> {
+        Ok(Arc::new(RealDisk::new(self.data)?))
+    }
+
+    fn lobby(&self, claim: Claim) -> Arc<Lobby> {
+        Lobby::new((self.owner.replica, self.rules), self.linker.clone(), claim)
+    }
+
+    fn ticket(&self) -> Result<Ticket> {
+        let time = Millis(now().wall.0.saturating_add_signed(self.clock_error_ms));
+        let fresh = Ticket { number: rand::random(), time };
+        Ok(Tickets::own(&*self.disk()?, &Witness::for_folder(self.data)?, fresh)?)
+    }
+
+    fn beginner(&self) -> Result<Beginner> {
+        let options = Options::new(self.owner.replica, rand::random());
+        Ok(Beginner { disk: self.disk()?, witness: Witness::for_folder(self.data)?, options })
+    }
+
+    fn mark(&self, standing: Standing) -> Result<()> {
+        folder::mark(self.data, self.owner, Some(Kind::Data(standing)))
+    }
+
+    fn enter(&self, begun: Begun) -> Result<Running> {
+        if begun != Begun::default() {
+            self.mark(Standing::Begun(begun.clone()))?;
+            tracing::info!(history = begun.id.0, "joined a restored history");
+        }
+        self.running(begun)
+    }
+
+    /// It may have stopped between joining and spending its ticket.
+    fn running(&self, begun: Begun) -> Result<Running> {
+        if begun == Begun::default() {
+            return Ok(Running::default());
+        }
+        let (tickets, amends) = Tickets::spend(&*self.disk()?, &Witness::for_folder(self.data)?)?;
+        Ok(Running { begun, tickets, amends, leads: false })
+    }
+
+    /// For an empty folder.
+    async fn join(&self) -> Result<Running> {
+        let lobby = self.lobby(Claim::Blank);
+        let begun = lobby.wait(async |claims| {
+            let voters = self.linker.credentials().config().likely_voters();
+            for_blank(&claims, (self.owner.replica, &voters), self.create)
+        });
+        self.enter(begun.await?)
+    }
+
+    /// For a restored folder.
+    async fn found(&self, origin: Origin, mut sequel: Sequel) -> Result<Running> {
+        let own = self.ticket()?;
+        let founder = Founder::new(origin, self.without, own).map_err(|why| anyhow!(why))?;
+        let lobby = self.lobby(founder.claim(&sequel));
+        let found = lobby.wait(async |_| founder.hear_amending(&sequel, &lobby.heard()));
+        let Running { begun, tickets, amends, .. } = found.await?;
+        Tickets::save(&*self.disk()?, own, (tickets, amends.clone()))?;
+        sequel.amends = amends;
+        self.beginner()?.after_restore(&begun, &sequel)?;
+        self.enter(begun)
+    }
+
+    /// For `--trust-disk`. Gives nothing if the cluster turns out to have a leader.
+    async fn trust(&self, joined: &Begun) -> Result<Option<Running>> {
+        let (id, own, outline) = (self.owner.replica, self.ticket()?, Outline::read(self.disk()?)?);
+        let mut trusted = Trusted::new(own, joined, &outline);
+        let lobby = self.lobby(Claim::Trusted(trusted.clone().into()));
+        let (mut company, mut calm_at) = (BTreeSet::new(), Instant::now());
+        let step = lobby.wait(async |mut claims| {
+            claims.insert(id, Claim::Trusted(trusted.clone().into()));
+            let present = claims.iter().filter(|(_, claim)| matches!(claim, Claim::Trusted(_)));
+            let before = std::mem::replace(&mut company, present.map(|(id, _)| *id).collect());
+            if before != company {
+                let wait = if before.is_subset(&company) { LATECOMER_WAIT } else { LEAVER_WAIT };
+                calm_at = calm_at.max(Instant::now() + wait);
+            }
+            match trusted.hear((id, &outline), &claims, Instant::now() >= calm_at) {
+                Step::Wait(what) => Err(what),
+                Step::ReadRecords(place) => {
+                    let (store, at) = (self.records.clone(), place.clone());
+                    let cluster = self.linker.credentials().config().clone();
+                    let read = move || amending::from_records(&[store], at, &cluster).amends;
+                    let amends =
+                        tokio::task::spawn_blocking(read).await.expect("it does not panic");
+                    trusted.amends = Some((place, amends));
+                    lobby.set_claim(Claim::Trusted(trusted.clone().into()));
+                    Err("its records to be read".into())
+                }
+                Step::Resume => Ok(None),
+                Step::Join(begun, tickets, sequel) => Ok(Some((*begun, tickets, sequel))),
+            }
+        });
+        let Some((begun, tickets, sequel)) = step.await? else {
+            tracing::warn!("ignoring --trust-disk, as the cluster has a leader");
+            return Ok(None);
+        };
+        Tickets::save(&*self.disk()?, own, (tickets, None))?;
+        self.mark(Standing::Beginning(begun.clone().into(), sequel.clone()))?;
+        self.begin_on_trust(begun, sequel).map(Some)
+    }
+
+    fn begin_on_trust(&self, begun: Begun, sequel: Option<(Sequel, u64)>) -> Result<Running> {
+        self.beginner()?.on_trust(&begun, sequel.as_ref())?;
+        self.enter(begun)
+    }
+}

@@ -1,0 +1,153 @@
+//! Writes the entries that begin a history.
+//!
+//! ```text
+//! the kept log   Branch   the entries that may not have been committed   [Seal]   Amend
+//! the whole log  Fork     [Seal]   [Amend]                                 before rules 4
+//! ```
+
+use super::{Begun, Origin, Outline};
+use crate::decoder::BATCH_BYTES;
+use kestrel_archive::Archive;
+use kestrel_disk::Disk;
+use kestrel_log::*;
+use kestrel_types::{Amends, Entry, NodeId};
+use serde::{Deserialize, Serialize};
+use std::{io, sync::Arc};
+
+/// How a log is to go on in a new history. The default is a bare fork at its end.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sequel {
+    /// The index after which it branches off.
+    pub(super) branch: Option<u64>,
+    /// What it takes over from the histories that it abandons.
+    pub amends: Option<Box<Amends>>,
+}
+
+impl Sequel {
+    /// For a restored folder. It moves the origin's block back to the last that is sure.
+    pub fn of_restore(origin: &mut Origin, log: &Outline) -> Self {
+        let branch;
+        (branch, origin.block) = log.fork(log.commit);
+        Self { branch, amends: None }
+    }
+
+    /// How many entries it adds to a log that ends here.
+    pub(super) fn adds(&self, end: &Position) -> u64 {
+        1 + self.closing(end).count() as u64
+    }
+
+    fn closing(&self, end: &Position) -> impl Iterator<Item = Entry> {
+        let seal = end.cursor.settling.map(|(boundary, _)| Entry::Seal { boundary, calls: 0 });
+        let amend = self.amends.clone().map(Entry::Amend);
+        seal.filter(|_| amend.is_some()).into_iter().chain(amend)
+    }
+}
+
+/// A folder's log, and whose it is.
+pub struct Beginner {
+    /// The folder.
+    pub disk: Arc<dyn Disk>,
+    /// Its witness.
+    pub witness: Witness,
+    /// Its replica, and a random seed.
+    pub options: Options,
+}
+
+impl Beginner {
+    /// Begins a history in a restored folder. Every founder writes this very log, so all of it is
+    /// committed.
+    pub fn after_restore(self, begun: &Begun, sequel: &Sequel) -> io::Result<()> {
+        let end = begun.origin.as_ref().map_or(0, |origin| origin.index);
+        self.begin(begun, Some((sequel, end)))
+    }
+
+    /// Begins a history in a folder that is trusted. Only the one with a `sequel` logs that, in a term
+    /// of its own, and no replica stands for election before it has those entries.
+    ///
+    /// After a crash it can be called again.
+    pub fn on_trust(self, begun: &Begun, sequel: Option<&(Sequel, u64)>) -> io::Result<()> {
+        let kept = begun.origin.as_ref().map(|origin| origin.block).unwrap_or_default();
+        let mut archive = Archive::open(self.disk.clone(), u64::MAX)?;
+        archive.drop_after(kept).and_then(|()| archive.sync())?;
+        self.begin(begun, sequel.map(|(sequel, end)| (sequel, *end)))
+    }
+
+    /// The replica has promised nothing in that history, so its disk is then in no doubt.
+    fn begin(self, begun: &Begun, sequel: Option<(&Sequel, u64)>) -> io::Result<()> {
+        let Options { node, seed, .. } = self.options;
+        let (mut log, found) = Log::open(self.disk.clone(), self.witness, self.options)?;
+        let outline = Outline::of(found, &*self.disk);
+        let mut write = Write { state: first_state(begun, node, seed), ..Write::default() };
+        write.reset = outline.is_reset.then(|| outline.base.clone().into());
+        write.state.commit = match sequel {
+            // Entries that it knew to be committed are replaced too, from the end of their block on.
+            None => outline.last_sure(outline.commit).map_or(0, |it| it.index),
+            Some((sequel, end)) => {
+                write.entries = entries(begun, sequel, end, (&outline, &log.reader()))?;
+                write.entries.last().map_or(outline.at(u64::MAX).index, |it| it.index)
+            }
+        };
+        log.write(&[write])
+    }
+}
+
+fn first_state(begun: &Begun, node: NodeId, seed: u64) -> HardState {
+    let incarnations = Incarnations::first_in(begun.id, node, seed);
+    HardState { term: begun.first_entry().0, incarnations, ..HardState::default() }
+}
+
+/// What follows the kept log, of which `end` was the last entry. None if they are there already.
+fn entries(
+    begun: &Begun,
+    sequel: &Sequel,
+    end: u64,
+    (outline, reader): (&Outline, &LogReader),
+) -> io::Result<Vec<LogEntry>> {
+    let (kept, last) = (sequel.branch.unwrap_or(end), outline.at(end));
+    let opening = if sequel.branch.is_some() { Entry::Branch } else { Entry::Fork };
+    let mut bodies = vec![Body::Venue(opening(begun.id))];
+    if outline.entries.iter().any(|it| it.body == bodies[0]) {
+        return Ok(Vec::new());
+    }
+    let has_branched =
+        |it: &LogEntry| it.index > kept && matches!(it.body, Body::Venue(Entry::Branch(_)));
+    if outline.base.index > kept || last.index < end || outline.entries.iter().any(has_branched) {
+        return Err(io::Error::other("its log has been damaged since; restore it again"));
+    }
+    while let next = kept + bodies.len() as u64
+        && next <= end
+    {
+        bodies.extend(reader.read(next, end, BATCH_BYTES)?.into_iter().map(|it| it.body));
+    }
+    bodies.extend(sequel.closing(&last).map(Body::Venue));
+    let entry = |(index, mut body)| {
+        if let Body::Members(members) = &mut body {
+            members.index = index;
+        }
+        LogEntry { index, term: begun.first_entry().0, body }
+    };
+    Ok((kept + 1..).zip(bodies).map(entry).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use kestrel_disk::SimDisk;
+    use kestrel_types::HistoryId;
+
+    #[test]
+    fn a_witness_of_the_abandoned_history_does_not_make_a_restored_folder_count_as_lost() {
+        let (node, new_disk) = (NodeId(1), || Arc::new(SimDisk::new(0)) as Arc<dyn Disk>);
+        let (first_host, restored) = (new_disk(), new_disk());
+        let open = |disk| Log::open(disk, Witness::on(first_host.clone()), Options::new(node, 1));
+        let mut state = HardState::default();
+        (0..3).for_each(|seed| state.incarnations.renew(node, seed));
+        open(new_disk()).unwrap().0.write(&[Write { state, ..Write::default() }]).unwrap();
+
+        let (witness, options) = (Witness::on(new_disk()), Options::new(node, 2));
+        let begun = Begun { id: HistoryId::above(0), ..Begun::default() };
+        let elsewhere = Beginner { disk: restored.clone(), witness, options };
+        elsewhere.after_restore(&begun, &Sequel::default()).unwrap();
+        assert_eq!(open(restored).unwrap().1.finding, Finding::Unwitnessed);
+    }
+}

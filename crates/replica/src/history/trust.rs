@@ -1,0 +1,170 @@
+//! How replicas that the operator trusts, a majority of the voters, begin a history.
+//!
+//! They may lack entries that were committed, whose numbers gateways, observers and records still know.
+//! So they never go on in the history that they had. The one with the best log decides, and names the
+//! others' tickets. Each joins one history, so of two deciders at most one gets a majority.
+
+use super::{Begun, Claim, Origin, Outline, Sequel, Ticket, founding::name, list};
+use kestrel_log::Body;
+use kestrel_types::*;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A term and an index, in Raft's order of "at least as up to date".
+type EntryId = (u64, u64);
+
+/// A replica that was started with `--trust-disk`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trusted {
+    ticket: Ticket,
+    /// The history that it had joined.
+    joined: HistoryId,
+    /// The one that its log has got to, and the last block that it would keep.
+    keeps: (Lineage, BlockId),
+    /// The highest term that it has seen.
+    term: u64,
+    /// The entry before its log's first, and then the last of each term.
+    log: Vec<EntryId>,
+    commit: EntryId,
+    /// What its records tell of all that came after a block.
+    pub amends: Option<((Lineage, BlockId), Amends)>,
+}
+
+/// What a trusted replica does next.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Step {
+    /// It waits for this.
+    Wait(String),
+    /// The cluster has a leader, so it starts as if it had not been told to trust its disk.
+    Resume,
+    /// It fills in [`Trusted::amends`] for this place.
+    ReadRecords((Lineage, BlockId)),
+    /// It joins the history that these tickets begin. The decider also logs a sequel after an index.
+    Join(Box<Begun>, Vec<Ticket>, Option<(Sequel, u64)>),
+}
+
+impl Trusted {
+    /// `joined` is what its folder says of its history.
+    pub fn new(ticket: Ticket, joined: &Begun, outline: &Outline) -> Self {
+        let mut log = vec![(outline.base.term, outline.base.index)];
+        let terms = outline.entries.chunk_by(|one, next| one.term == next.term);
+        log.extend(terms.filter_map(<[_]>::last).map(|it| (it.term, it.index)));
+        let (commit, mut lineage) = (outline.at(outline.commit), joined.lineage());
+        let begins = |body: &Body| matches!(body, Body::Venue(Entry::Fork(id) | Entry::Branch(id)) if *id == joined.id);
+        if log.last() < Some(&joined.first_entry())
+            && !outline.entries.iter().any(|it| begins(&it.body))
+        {
+            lineage.0.pop();
+        }
+        let (keeps, commit) =
+            ((lineage, outline.fork(outline.commit).1), (commit.term, commit.index));
+        Self { ticket, joined: joined.id, keeps, term: outline.term, log, commit, amends: None }
+    }
+
+    fn last(&self) -> EntryId {
+        self.log.last().copied().unwrap_or_default()
+    }
+
+    fn holds(&self, (term, index): EntryId) -> bool {
+        let at = self.log.iter().position(|(_, last)| index <= *last);
+        at.is_some_and(|at| self.log[at].0 == term || (at == 0 && index < self.log[0].1))
+    }
+
+    /// Takes the claims of all who answer, its own among them. `is_calm` says that those have not
+    /// changed for a while, so that no other is likely to be starting.
+    pub fn hear(
+        &self,
+        (own, outline): (NodeId, &Outline),
+        claims: &BTreeMap<NodeId, Claim>,
+        is_calm: bool,
+    ) -> Step {
+        let running = || claims.values().filter_map(Claim::running);
+        if let Some(it) = running().find(|it| it.tickets.contains(&self.ticket)) {
+            return Step::Join(it.begun.clone().into(), it.tickets.clone(), None);
+        } else if running().any(|it| it.leads) {
+            return Step::Resume;
+        }
+        let founders = founders(claims);
+        let holds_all = |it: &Self| founders.values().all(|other| it.holds(other.commit));
+        let best = founders.iter().filter(|(_, it)| it.last().1 > 0 && holds_all(it));
+        let Some((&decider, best)) = best.max_by_key(|(id, it)| (it.last(), **id)) else {
+            return Step::Wait("a replica that has the log to start with --trust-disk".into());
+        };
+        let block = founders.values().map(|it| it.keeps.1).max().unwrap_or_default();
+        let place = (best.keeps.0.clone(), block);
+        let has_read = |it: &Self| it.amends.as_ref().is_some_and(|it| it.0 == place);
+        if !has_read(self) {
+            return Step::ReadRecords(place);
+        } else if decider != own {
+            return Step::Wait(format!(
+                "replica {decider}, which has the best log of those with --trust-disk, to begin a history"
+            ));
+        }
+        let commit = founders.values().map(|it| it.commit.1).max().unwrap_or_default();
+        let members = [outline.at(commit), outline.end()].map(|it| it.membership);
+        let voters: BTreeSet<_> = members.iter().flat_map(|it| &it.voters).copied().collect();
+        let untrusted =
+            voters.iter().filter(|id| claims.get(id).is_some_and(|it| it.begun().is_some()));
+        let (untrusted, absent) =
+            (list(untrusted), list(voters.iter().filter(|id| !founders.contains_key(id))));
+        let has_majority = |it: &kestrel_log::Membership| {
+            it.voters.iter().filter(|id| founders.contains_key(id)).count() >= it.majority()
+        };
+        if !untrusted.is_empty() {
+            Step::Wait(format!("replicas {untrusted} to stop, or to start with --trust-disk too"))
+        } else if !members.iter().all(has_majority) {
+            Step::Wait(format!(
+                "a majority of the voters to start with --trust-disk; {absent} have not"
+            ))
+        } else if !(is_calm || absent.is_empty()) || !founders.values().all(|it| has_read(it)) {
+            Step::Wait("the others with --trust-disk to be ready".into())
+        } else {
+            self.decide(outline, commit, &founders)
+        }
+    }
+
+    fn decide(&self, outline: &Outline, commit: u64, founders: &BTreeMap<NodeId, &Self>) -> Step {
+        let ((branch, block), end) = (outline.fork(commit), outline.end());
+        let mut amends = Amends::default();
+        founders.values().flat_map(|it| it.amends.clone()).for_each(|it| amends.merge(it.1));
+        let is_needed = end.cursor.rules.amends_restores() || !amends.is_silent();
+        let sequel = Sequel { branch, amends: is_needed.then(|| amends.into()) };
+
+        // No state is at hand, but numbers rise more slowly than ids do with time.
+        let lineage = self.keeps.0.clone();
+        let began = lineage.0.last().map(|it| (it.history, it.after.number));
+        let used = began
+            .map_or(0, |(id, at)| id.0 + (end.cursor.block.0 + 1).saturating_sub(at.0) * BLOCK_MS);
+        let origin = Origin {
+            lineage,
+            index: end.index + sequel.adds(&end) - 1,
+            term: founders.values().map(|it| it.term).max().unwrap_or_default() + 1,
+            block,
+            boundary: (Boundary(block.number.0 / BLOCKS_PER_BOUNDARY), StateHash::default()),
+            voters: end.membership.voters,
+            history_min: HistoryId::above(HistoryId(used).floor()),
+        };
+        let tickets = Vec::from_iter(founders.values().map(|it| it.ticket));
+        let (id, founders) = (name(&origin, &tickets), founders.keys().copied().collect());
+        Step::Join(
+            Begun { id, origin: Some(origin), founders }.into(),
+            tickets,
+            Some((sequel, end.index)),
+        )
+    }
+}
+
+/// The trusted replicas that are empty, or of the latest history that any of their logs is of.
+fn founders(claims: &BTreeMap<NodeId, Claim>) -> BTreeMap<NodeId, &Trusted> {
+    let mut all = BTreeMap::new();
+    for (id, claim) in claims {
+        if let Claim::Trusted(trusted) = claim {
+            all.insert(*id, &**trusted);
+        }
+    }
+    let latest = all.values().map(|it| (it.keeps.0.history(), it.joined)).max().unwrap_or_default();
+    all.retain(|_, it| {
+        it.last().1 == 0 || it.keeps.0.history() == latest.0 || it.joined == latest.1
+    });
+    all
+}
