@@ -25,6 +25,8 @@ struct Follower {
     health: Health,
     is_whole: bool,
     reading: bool,
+    /// Whether its link has closed since it was last heard.
+    is_lost: bool,
     /// When it was last offered the lead, which it did not take.
     offered_at: Option<Duration>,
 }
@@ -72,9 +74,25 @@ impl Leading {
     /// A follower's health comes with whether it is whole.
     pub fn heard(&mut self, now: Duration, from: NodeId, health: Option<(Health, bool)>) {
         let follower = self.followers.entry(from).or_default();
-        follower.heard_at = Some(now);
+        (follower.heard_at, follower.is_lost) = (Some(now), false);
         (follower.health, follower.is_whole) =
             health.unwrap_or((follower.health, follower.is_whole));
+    }
+
+    pub fn lost(&mut self, peer: NodeId) {
+        self.followers.entry(peer).or_default().is_lost = true;
+    }
+
+    /// What is logged without a majority may commit after an outage, at its old time, and so past
+    /// its expiry. What only waits here is dropped with the term, and judged anew when it is resent.
+    fn takes_requests(&self, engine: &Engine, now: Duration) -> bool {
+        let is_there = |it: &Follower| {
+            !it.is_lost && now < it.heard_at.unwrap_or(self.elected_at) + self.timing.election / 2
+        };
+        let uncommitted = engine.store().bytes_after(engine.committed().index);
+        uncommitted <= engine.limits.backlog_bytes
+            && !engine.disk_is_behind()
+            && self.majority_reach(engine, true, is_there)
     }
 
     pub fn fetched(&mut self, peer: NodeId) {
@@ -205,7 +223,8 @@ impl Leading {
         }
         while self.handover_until.is_none() {
             self.activate_if_due(engine, clock.now);
-            let Some(entry) = self.sequencer.next(now, takes_requests(engine)) else { break };
+            let takes_requests = self.takes_requests(engine, clock.now);
+            let Some(entry) = self.sequencer.next(now, takes_requests) else { break };
             if matches!(entry, Entry::Close { .. }) {
                 self.tell_lineup(engine);
             }
@@ -256,7 +275,7 @@ impl Leading {
     pub fn deadline(&self, engine: &Engine, clock: &AwakeClock) -> Duration {
         let next = match self.handover_until {
             Some(until) => clock.when(until),
-            None => self.sequencer.deadline(takes_requests(engine)),
+            None => self.sequencer.deadline(self.takes_requests(engine, clock.now)),
         };
         next.min(clock.when(self.heartbeat_at))
     }
@@ -289,9 +308,4 @@ impl Leading {
             let _ = self.hand_over(engine, now, None);
         }
     }
-}
-
-fn takes_requests(engine: &Engine) -> bool {
-    let uncommitted = engine.store().bytes_after(engine.committed().index);
-    uncommitted <= engine.limits.backlog_bytes && !engine.disk_is_behind()
 }

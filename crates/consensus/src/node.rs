@@ -271,6 +271,7 @@ impl Consensus {
     /// starts at once.
     pub fn peer_closed(&mut self, now: Now, peer: NodeId) {
         self.clock.advance(now.elapsed);
+        self.leading.iter_mut().for_each(|leading| leading.lost(peer));
         if self.engine.leader() == Some(peer) {
             self.election.lost_leader(self.clock.now);
         }

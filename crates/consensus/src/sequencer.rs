@@ -187,8 +187,8 @@ impl Sequencer {
         Entry::Close { block, time: self.close_time(now) }
     }
 
-    /// The time never goes back a little: it stands still. It steps back only from so far ahead
-    /// that standing still would lock the venue.
+    /// The time never goes back a little: it crawls, so that no two blocks share a millisecond. It
+    /// steps back only from so far ahead that crawling would lock the venue.
     fn close_time(&mut self, now: Now) -> Millis {
         let is_ahead = self.cursor.time > now.wall + STEP_BACK_MIN;
         self.ahead_since = is_ahead.then(|| self.ahead_since.unwrap_or(now.elapsed));
@@ -198,6 +198,26 @@ impl Sequencer {
             self.ahead_since = None;
             return now.wall;
         }
-        self.cursor.time.max(now.wall)
+        let follows_a_block = self.cursor.block > BlockNumber(0);
+        (self.cursor.time + Millis(follows_a_block.into())).max(now.wall)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_two_blocks_share_a_millisecond_while_the_clocks_catch_up() {
+        let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
+        let config = Config::new(kestrel_types::NodeId(1), 0, Vec::new(), genesis);
+        let cursor = Cursor { begun: true, time: Millis(10_400), ..Cursor::default() };
+        let mut sequencer = Sequencer::new(&config, cursor, BlockNumber(0), Duration::ZERO);
+        let times = [1, 2, 3, 4, 5].map(|n| {
+            let now = Now { elapsed: BLOCK * n, wall: Millis(10_000 + 100 * u64::from(n)) };
+            let Some(Entry::Close { time, .. }) = sequencer.next(now, true) else { panic!() };
+            time.0
+        });
+        assert_eq!(times, [10_401, 10_402, 10_403, 10_404, 10_500]);
     }
 }

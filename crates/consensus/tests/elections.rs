@@ -129,6 +129,27 @@ fn a_leader_whose_majority_answers_but_cannot_store_takes_no_orders() {
 }
 
 #[test]
+fn a_request_that_comes_after_the_majority_is_gone_does_not_run_at_its_return() {
+    for is_killed in [true, false] {
+        let mut cluster = Cluster::new(5);
+        let [leader, _, gone @ ..] = cluster.roles();
+        if is_killed {
+            gone.into_iter().for_each(|id| cluster.kill(id));
+        } else {
+            cluster.isolate(&gone);
+            cluster.run(160);
+        }
+        cluster.forward(leader, b"expires soon");
+        cluster.run(5_000);
+        cluster.heal();
+        gone.into_iter().filter(|_| is_killed).for_each(|id| cluster.start(id, Start::Resume));
+        cluster.run(2_000);
+        cluster.assert_level(1..=5);
+        assert!(cluster.committed_items().is_empty());
+    }
+}
+
+#[test]
 fn without_a_majority_the_leader_says_so_and_commits_nothing() {
     let mut cluster = Cluster::new(5);
     let [leader, _, c, d, e] = cluster.roles();

@@ -61,14 +61,29 @@ pub(crate) fn fields(line: &str) -> Vec<&str> {
     if line.starts_with('#') {
         return Vec::new();
     }
-    let rest = line.trim_start_matches(|it: char| !it.is_whitespace() && !SEPARATORS.contains(&it));
+    let first = split_unquoted(line, |it| it.is_whitespace() || SEPARATORS.contains(&it))[0];
+    let rest = &line[first.len()..];
     let cells: Vec<_> = match rest.trim_start_matches(' ').chars().next() {
-        Some(separator) if SEPARATORS.contains(&separator) => line.split(separator).collect(),
-        _ => line.split_whitespace().collect(),
+        Some(separator) if SEPARATORS.contains(&separator) => {
+            split_unquoted(line, |it| it == separator)
+        }
+        _ => split_unquoted(line, char::is_whitespace)
+            .into_iter()
+            .filter(|it| !it.is_empty())
+            .collect(),
     };
     let mut cells = Vec::from_iter(cells.into_iter().map(|it| it.trim().trim_matches('"')));
     while cells.pop_if(|last| last.is_empty()).is_some() {}
     cells
+}
+
+fn split_unquoted(line: &str, separates: impl Fn(char) -> bool) -> Vec<&str> {
+    let mut is_quoted = false;
+    let ends_cell = |it| {
+        is_quoted ^= it == '"';
+        !is_quoted && separates(it)
+    };
+    line.split(ends_cell).collect()
 }
 
 /// A number may count seconds, milliseconds, microseconds or nanoseconds. At most one of those

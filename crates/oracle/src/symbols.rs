@@ -51,10 +51,14 @@ impl Symbols {
             let mut cells = fields(line);
             let find = |name| cells.iter().position(|it| it.eq_ignore_ascii_case(name));
             if let Some(heads) = find("market").zip(find("symbol")) {
-                columns = Some(heads);
+                columns = Some((heads, cells.len()));
                 continue;
             }
-            if let Some((market, symbol)) = columns.filter(|_| !cells.is_empty()) {
+            if let Some(((market, symbol), count)) = columns.filter(|_| !cells.is_empty()) {
+                ensure!(
+                    cells.len() <= count,
+                    "line {number} has more cells than there are headings"
+                );
                 cells =
                     [market, symbol].map(|at| cells.get(at).copied().unwrap_or_default()).into();
                 cells.pop_if(|symbol| symbol.is_empty());
@@ -111,6 +115,7 @@ mod tests {
             "BTC=XBT\nETH",
             "market,symbol\rBTC,XBT\rETH\r",
             "Symbol;Market\r\nXBT;BTC\r\n;ETH\r\n",
+            "note,market,base,symbol\n\"big, \"\"old\"\"\",BTC,B,XBT\n,ETH\n",
             ",market,note,symbol\n,BTC,the big one,XBT\n,,,\n,ETH,,\n",
         ] {
             let mut symbols =

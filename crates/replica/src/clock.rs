@@ -22,6 +22,8 @@ const COAST_MAX: Duration = Duration::from_secs(3);
 /// How long the other voters get to answer, if the first that do disagree. Those could be two
 /// wrong clocks and a right one.
 const STRAGGLERS_WAIT: Duration = Duration::from_millis(500);
+/// A time that is so far past another that could be right waits for more voters, however long.
+const LEAP_MS_MAX: i64 = 60_000;
 
 /// A question about a clock, or its answer.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -50,13 +52,15 @@ pub(crate) struct Clocks {
     chosen: Option<Reading>,
     /// Since when a majority has been heard without a break.
     majority_since: Option<Duration>,
+    /// Whether the voters that answer disagree so much that the time is not known.
+    pub is_torn: bool,
 }
 
 impl Clocks {
     /// `life` must be new at each start.
     pub fn new(id: NodeId, life: u64) -> Self {
         let (readings, asked_at, chosen, majority_since) = Default::default();
-        Self { id, life, readings, asked_at, chosen, majority_since }
+        Self { id, life, readings, asked_at, chosen, majority_since, is_torn: false }
     }
 
     /// The question for the other voters, when one is due.
@@ -85,7 +89,7 @@ impl Clocks {
         None
     }
 
-    /// Chooses the time afresh. `logged` is the venue's time so far, which only breaks a tie.
+    /// Chooses the time afresh. `logged` is the venue's time so far, which breaks a tie and rules out slow clocks.
     pub fn update(&mut self, now: Now, voters: &[NodeId], logged: Millis) {
         let (own, now) = (offset_of(now.wall, now.elapsed), now.elapsed);
         self.readings.insert(self.id, Reading { offset: own, doubt: 0, at: now });
@@ -94,6 +98,7 @@ impl Clocks {
             voters.iter().filter_map(|id| self.readings.get(id).copied()).collect();
         heard.sort_unstable_by_key(|reading| reading.offset);
         let majority = voters.len() / 2 + 1;
+        self.is_torn = false;
         if heard.len() < majority {
             self.majority_since = None;
             return;
@@ -108,6 +113,14 @@ impl Clocks {
         } else if self.offset(now).is_some() {
             nearest(allowed, expected)
         } else if now >= since + STRAGGLERS_WAIT {
+            // Two fast clocks and a right one look just like two right ones and a slow one.
+            let credible =
+                offset_of(logged, now) - CLOCK_TOLERANCE.0 as i64..median.offset - LEAP_MS_MAX;
+            self.is_torn = heard.len() < voters.len()
+                && allowed.iter().any(|it| credible.contains(&it.offset));
+            if self.is_torn {
+                return;
+            }
             median
         } else {
             return;

@@ -79,8 +79,10 @@ impl Streams {
 
     /// A follower's cursor, if it waits for a replica.
     pub fn lagging_at(&mut self, stream: Stream, conn: ConnId) -> Option<u64> {
-        match self.follower(stream, conn)?.position {
-            Position::Starting => Some(0),
+        let follower = self.follower(stream, conn)?;
+        match follower.position {
+            // One subscription that starts must not pass for another.
+            Position::Starting => Some(follower.round),
             Position::At { cursor, catching_up } => catching_up.then_some(cursor),
             Position::Aside => None,
         }

@@ -155,6 +155,18 @@ fn a_read_that_one_replica_fails_goes_to_another() {
 }
 
 #[test]
+fn a_client_that_keeps_subscribing_is_not_taken_for_stuck() {
+    let mut rig = Rig::new(1, Settings::default());
+    let (user, stream) = (rig.log_on(0, 0, Updates::AnswersOnly), Stream::Account(ACCOUNT));
+    for _ in 0..2_500 {
+        rig.users[user].session.unsubscribe(stream);
+        rig.users[user].session.subscribe(stream, None);
+        rig.run_ms(10);
+    }
+    assert_eq!(rig.users[user].error, None);
+}
+
+#[test]
 fn a_client_whose_history_never_comes_is_sent_on_and_no_other() {
     let mut rig = Rig::new(1, Settings { recent_bytes_max: 0, ..Settings::default() });
     let [healthy, _idle] = [1, 2].map(|account| rig.log_on(account, 0, Updates::FromNow));

@@ -12,6 +12,8 @@ pub(super) struct Offer {
     /// Its place among all the quotes heard.
     pub number: u64,
     pub price: Ticks,
+    /// The price before it was rounded to a tick.
+    pub exact: f64,
     /// The source's own time for it.
     pub time: Option<Millis>,
     /// How often the source's prices had changed by then.
@@ -86,7 +88,7 @@ impl Feed {
         if !is_new {
             return Err(Reason::NotNewer.because("its quote is no newer than the last"));
         }
-        self.still_since.take_if(|_| same.is_none());
+        self.still_since.take_if(|_| same.is_none_or(|same| same.exact != offer.exact));
         let still = now - *self.still_since.get_or_insert(now);
         if let (Some(same), None, Some(quiet_max)) = (same, offer.time, quiet_max)
             && (same.changes == offer.changes || still > quiet_max)

@@ -167,7 +167,8 @@ impl Ledger {
             let offer = quote.ticks(self.feeds[&name].spec()).and_then(|price| {
                 let time = quote.millis()?;
                 let expires = self.expiry(time, since, now)?;
-                Ok(Offer { number, price, time, changes: self.changes.count, expires })
+                let exact = quote.price.parse().unwrap_or_default();
+                Ok(Offer { number, price, exact, time, changes: self.changes.count, expires })
             });
             match offer {
                 Ok(offer) => to.push((name, offer)),

@@ -280,3 +280,12 @@ fn without_a_time_a_source_that_is_stuck_gives_no_price() {
     assert_eq!([gives(1, 9, 2), gives(1, 9, 2), gives(50, 9, 3)], ["BTC=9", "unchanged", "BTC=9"]);
     assert_eq!([gives(10, 9, 4), gives(1, 8, 4)], ["unchanged", "BTC=8"]);
 }
+
+#[test]
+fn a_price_that_moves_within_one_tick_is_not_taken_for_stuck() {
+    let mut rig = Rig::new("--quotes $.all.* --symbol key --price @");
+    for step in 1..9 {
+        rig.now += Duration::from_secs(30);
+        assert_eq!(rig.gives(&format!(r#"{{"all":{{"BTC":5.00000{step}}}}}"#)), "BTC=5");
+    }
+}

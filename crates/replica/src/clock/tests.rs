@@ -79,6 +79,15 @@ fn from_a_cold_start_the_time_is_right_while_most_clocks_that_answer_are() {
 }
 
 #[test]
+fn two_fast_clocks_of_the_three_that_start_set_no_time() {
+    let (mut watcher, fast) = (Watcher::new(), Some(HOURS_8));
+    assert!(watcher.run(9_000, [fast, fast, Some(0), None, None]).iter().all(Option::is_none));
+    assert!(watcher.clocks.is_torn);
+    assert_eq!(watcher.run(600, [fast, fast, Some(0), Some(0), None]).pop(), Some(Some(0)));
+    assert!(!watcher.clocks.is_torn);
+}
+
+#[test]
 fn two_clocks_may_jump_and_any_two_replicas_fail_without_a_moment_of_doubt() {
     for errors in all_clusters() {
         let (right, wrong) = count(&errors);

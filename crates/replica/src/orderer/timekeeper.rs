@@ -62,7 +62,10 @@ impl Timekeeper {
         }
         self.was_wrong = error_ms.is_some();
         let detail = |ms| format!("its clock is {} the voters'; set it", clock_error_text(ms));
-        self.board.alarm("wrong_clock", error_ms.map(detail));
+        let torn = "the voters that are up disagree on the time, so no block closes; \
+            set their clocks, or start more voters";
+        let torn = self.clocks.is_torn.then(|| torn.into());
+        self.board.alarm("wrong_clock", error_ms.map(detail).or(torn));
     }
 
     fn report_venue(&self, committed: &Position, time: Option<Millis>) {
