@@ -10,6 +10,7 @@ import pytest
 import websocket
 from conftest import Venue, eventually, running
 from hyperliquid.utils.types import Cloid
+from sockets import follow
 from test_guards import signed
 from test_records import s3_server, use_s3
 from trading import GTC, IOC, cancel, now, paged, rest, status
@@ -47,6 +48,9 @@ def test_answers_outlive_the_archive(venue: Venue) -> None:
     taker.order("SOL", False, 1, 141, IOC)
     traded = status(maker.order("SOL", True, 1, 142, GTC, cloid=Cloid.from_int(2)))["resting"]
     taker.order("SOL", False, 1, 142, IOC)
+    halved = Cloid.from_int(3)
+    maker.order("ETH", True, 0.2, 2400, GTC, cloid=halved)
+    taker.order("ETH", False, 0.1, 2400, IOC)
     last_seen = now()
 
     def read() -> Any:
@@ -62,8 +66,8 @@ def test_answers_outlive_the_archive(venue: Venue) -> None:
         )
 
     before = read()
-    assert [it["oid"] for it in before[0]] == [*oids, lasting, traded["oid"]]
-    assert before[0][-1]["cloid"] == traded["cloid"]
+    assert [it["oid"] for it in before[0][:-1]] == [*oids, lasting, traded["oid"]]
+    assert before[0][-2]["cloid"] == traded["cloid"]
     history = {"type": "historicalOrders", "user": user}
 
     def has_aged() -> bool:
@@ -81,6 +85,15 @@ def test_answers_outlive_the_archive(venue: Venue) -> None:
         assert (lost.status_code, lost.json()) == (206, {"status": "unknownOid"})
     assert venue.post("/info", history).status_code == 206
     assert info.query_order_by_cloid(user, Cloid.from_int(2))["order"]["status"] == "filled"
+    # A later order with its id may have gone unseen.
+    assert (
+        venue.post("/info", {"type": "orderStatus", "user": user, "oid": oids[0]}).status_code
+        == 206
+    )
+    with follow(venue, "orderUpdates", user=user) as socket:
+        assert socket.confirmation["kestrelSince"] > last_seen
+    taker.order("ETH", False, 0.1, 2400, IOC)
+    assert info.query_order_by_cloid(user, halved)["order"]["status"] == "filled"
     assert status(maker.cancel("SOL", lasting)) == "success"
     assert info.query_order_by_oid(user, lasting)["order"]["status"] == "canceled"
 

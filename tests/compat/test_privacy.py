@@ -13,7 +13,7 @@ from urllib.parse import urljoin
 import ccxt
 import pytest
 import requests
-from conftest import BINARY, Venue
+from conftest import BINARY, Venue, eventually
 from eth_account import Account
 from hyperliquid.exchange import Exchange
 from test_guards import buy, signed
@@ -54,13 +54,27 @@ def test_a_rivals_claim_to_a_wallet_locks_nobody_out_and_tells_it_nothing(venue:
     run(venue, 0, "viewer", "add", str(venue.wallets[2]["account"]))
     for address in (customer, stranger):
         run(venue, 0, "key", "add", address)
-        for url in (new_token(venue, it)["urls"][0] for it in (0, 2)):
-            state = requests.post(
-                url + "/info", json={"type": "clearinghouseState", "user": address}
-            )
-            assert state.json()["marginSummary"]["totalMarginUsed"] == "0.0", "the rival's own"
+        asked = {"type": "clearinghouseState", "user": address}
+        urls = [new_token(venue, it)["urls"][0] for it in (0, 2)]
+        own, viewers = (requests.post(url + "/info", json=asked) for url in urls)
+        assert own.json()["marginSummary"]["totalMarginUsed"] == "0.0", "the rival's own"
+        assert viewers.status_code == 403, "the rival does not answer for that address"
     rest(venue.exchange(1), "ETH", True, 1, [2004])
     assert (prices(venue, 0), prices(venue, 1)) == ([], [f"200{it}.0" for it in (4, 3, 2, 1)])
+
+
+def test_a_revoked_token_of_the_operator_brings_no_action(venue: Venue) -> None:
+    operator = ["--cluster", f"{venue.dir}/cluster.toml", "--key", f"{venue.dir}/keys/operator.key"]
+    token = loads(subprocess.check_output([BINARY, "token", "new", "--json", *operator]))
+
+    def send(nonce: int) -> Any:
+        action = signed(venue.wallets[2]["private_key"], {"type": "noop"}, nonce)
+        return requests.post(token["urls"][0] + "exchange", json=action, timeout=30).json()
+
+    assert send(now())["status"] == "ok"
+    subprocess.run([BINARY, "key", "revoke", str(token["id"]), *operator], check=True)
+    eventually(lambda: requests.post(token["urls"][0] + "info", json={}).status_code == 401)
+    assert "another venue" in send(now())["response"]
 
 
 def test_an_action_counts_only_where_its_account_is_named(venue: Venue) -> None:

@@ -1,5 +1,6 @@
 """What keeps a bot's socket and reads alive, and what bounds the memory that a socket can hold."""
 
+import asyncio
 import json
 import os
 import signal
@@ -9,9 +10,14 @@ from contextlib import closing
 from threading import Event
 from typing import Any
 
+import ccxt.pro
+import pytest
 import requests
 import websocket
 from conftest import Venue, eventually
+from hyperliquid.utils.signing import sign_l1_action
+from trading import connect as connect_ccxt
+from trading import now, rest
 
 
 def connect(venue: Venue) -> "closing[websocket.WebSocket]":
@@ -40,6 +46,56 @@ def test_posted_reads_wait_their_turn_and_are_all_answered(venue: Venue) -> None
     assert {(it["id"], it["response"]["type"]) for it in replies} == {
         (number, "info") for number in range(600)
     }
+
+
+def test_every_post_is_answered_and_actions_run_in_the_order_sent(venue: Venue) -> None:
+    wallet, first = venue.exchange(0).wallet, now() - 10_000
+    bid = {"a": 2, "b": True, "p": "140", "s": "1", "r": False, "t": {"limit": {"tif": "Gtc"}}}
+    posts: list[Any] = [{"type": "neither"}]
+    for cloid in (f"0x{it:032x}" for it in range(600)):
+        for action in (
+            {"type": "order", "orders": [bid | {"c": cloid}], "grouping": "na"},
+            {"type": "cancelByCloid", "cancels": [{"asset": 2, "cloid": cloid}]},
+        ):
+            nonce = first + len(posts)
+            signature = sign_l1_action(wallet, action, None, nonce, None, False)
+            payload = {"action": action, "nonce": nonce, "signature": signature}
+            posts.append({"type": "action", "payload": payload})
+    with connect(venue) as socket:
+        for number, request in enumerate(posts):
+            socket.send(json.dumps({"method": "post", "id": number, "request": request}))
+        replies = [json.loads(socket.recv())["data"] for _ in posts]
+    answers = {it["id"]: it["response"]["payload"] for it in replies}
+    assert answers.pop(0)["code"] == 422
+    # A busy gateway may refuse some. The cancel of each order that it took must find that.
+    for number in range(1, len(posts), 2):
+        pair = [answers[number], answers[number + 1]]
+        if all("code" not in it for it in pair):
+            assert pair[1]["response"]["data"]["statuses"] == ["success"], pair
+    assert sum(it.get("status") == "ok" for it in answers.values()) > 128
+
+
+def test_ccxt_raises_for_a_posted_action_that_is_refused_or_in_doubt(venue: Venue) -> None:
+    (oid,) = rest(venue.exchange(1), "SOL", True, 1, [139])
+    pids = [venue.pid(f"replica-{it}") for it in range(1, 6)]
+
+    async def cancel_in_an_outage() -> None:
+        async with connect_ccxt(venue, 1, ccxt.pro) as client:
+            await client.create_order_ws("SOL/USDC:USDC", "limit", "buy", 1, 138)
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+            for _ in range(3):
+                with pytest.raises((ccxt.RequestTimeout, ccxt.ExchangeError)) as failure:
+                    await client.cancel_order_ws(str(oid), "SOL/USDC:USDC")
+                assert failure.type is ccxt.RequestTimeout or '"code":503' in str(failure.value)
+
+    try:
+        asyncio.run(cancel_in_an_outage())
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+    venue.command("cluster", "wait")
+    eventually(lambda: venue.info(type="exchangeStatus")["specialStatuses"] is None)
 
 
 def test_a_cursor_beyond_the_end_is_refused_and_the_socket_lives(venue: Venue) -> None:

@@ -194,6 +194,8 @@ def test_a_token_opens_only_what_is_shown_to_its_account(deployed: Deployment) -
     assert statuses(bare) == statuses(rival.url) == [403] * 5
     bot.run("viewer", "add", rival.account)
     assert json.loads(bot.run("viewer", "list", "--json")) == [int(rival.account)]
+    assert statuses(rival.url) == [403] * 5, "anybody could have added that address"
+    assert Exchange(bot.wallet, bot.url).update_leverage(2, "BTC")["status"] == "ok"
     assert statuses(rival.url) == [200, 403, 403, 403, 403]
     bot.run("viewer", "remove", rival.account)
     assert statuses(rival.url) == [403] * 5

@@ -218,6 +218,9 @@ fn answers(result: &Event, op: &Op) -> bool {
         (_, Event::Rejected { .. }) => true,
         // The venue may shrink a reduce-only order to the position.
         (Op::Place { order: sent, .. }, Event::Placed { order, .. }) => {
+            let is_numbered = sent.client_id == ClientOrderId::TO_BE_NUMBERED;
+            let sent =
+                if is_numbered { &Order { client_id: order.client_id, ..*sent } } else { sent };
             order == sent
                 || (sent.reduce_only
                     && order.lots < sent.lots

@@ -1,7 +1,7 @@
 //! Whose account data a caller may see. `docs/privacy.md` has the same in words.
 
 use crate::error::{ApiError, Result};
-use crate::{Api, Hex, exchange::Scope, venue::ask};
+use crate::{Api, Hex, exchange::Scope, tokens, venue::ask};
 use axum::extract::{FromRequestParts, Path};
 use axum::http::{HeaderMap, Uri, header, request::Parts};
 use kestrel_gateway::KeyWatch;
@@ -36,7 +36,7 @@ impl AccountData {
 #[derive(Clone)]
 enum Sight {
     Public,
-    Token(KeyWatch),
+    Token(KeyWatch, tokens::Name),
     All,
 }
 
@@ -58,7 +58,10 @@ impl FromRequestParts<Arc<Api>> for Caller {
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self> {
         let sight = match token_in(parts).await? {
-            Some(token) => Sight::Token(api.tokens.check(api, &token).await?),
+            Some(token) => {
+                let name = (token.account, token.public_bytes());
+                Sight::Token(api.tokens.check(api, name).await?, name)
+            }
             None if api.account_data.is_shown_to(&parts.headers) => Sight::All,
             None => Sight::Public,
         };
@@ -66,18 +69,24 @@ impl FromRequestParts<Arc<Api>> for Caller {
     }
 }
 
-/// A revoked token will do here, so that its bot can still cancel.
+/// A revoked token will do here, so that its bot can still cancel; but not the operator's.
 impl FromRequestParts<Arc<Api>> for Scope {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self> {
         match token_in(parts).await? {
             None if api.account_data.is_shown_to(&parts.headers) => Ok(Self::Any),
+            Some(token) if token.account == AccountId::VENUE => {
+                match api.tokens.check(api, (token.account, token.public_bytes())).await {
+                    Err(ApiError::BadToken) => Ok(Self::Named),
+                    live => live.map(|_| Self::Any),
+                }
+            }
             Some(token) if api.venue.rules().await?.shares_addresses() => {
                 let _permit = api.actions.try_acquire().map_err(|_| ApiError::Busy)?;
                 let key = api.venue.key(Some(token.account), token.public()).await?;
                 let key = key.filter(|it| it.role == Role::Reader).ok_or(ApiError::BadToken)?;
-                Ok(Self::of_token(key.account))
+                Ok(Self::Account(key.account))
             }
             _ => Ok(Self::Named),
         }
@@ -88,7 +97,7 @@ impl Caller {
     fn may_read(&self, account: AccountId) -> bool {
         match &self.sight {
             Sight::Public => false,
-            Sight::Token(pass) => Role::Reader.reads(pass.key.account, account),
+            Sight::Token(pass, _) => Role::Reader.reads(pass.key.account, account),
             Sight::All => true,
         }
     }
@@ -103,7 +112,7 @@ impl Caller {
     pub fn scope(&self) -> Scope {
         match &self.sight {
             Sight::Public => Scope::Named,
-            Sight::Token(pass) => Scope::of_token(pass.key.account),
+            Sight::Token(pass, _) => Scope::of_token(pass.key.account),
             Sight::All => Scope::Any,
         }
     }
@@ -127,7 +136,7 @@ impl Caller {
     pub async fn shown_account(&self, user: Hex<20>) -> Result<Option<(BlockHead, AccountInfo)>> {
         let venue = &self.api.venue;
         let viewer =
-            if let Sight::Token(pass) = &self.sight { Some(pass.key.account) } else { None };
+            if let Sight::Token(pass, _) = &self.sight { Some(pass.key.account) } else { None };
         let query = match self.account(user).await {
             Ok(None) => return Ok(None),
             Ok(Some(account)) => Query::Account(account),
@@ -147,18 +156,25 @@ impl Caller {
         })
     }
 
-    /// Fails if the caller's token was revoked by the block of anything read so far.
-    pub fn check_live(&self) -> Result<()> {
-        match &self.sight {
-            Sight::Token(pass) if !pass.is_live() => Err(ApiError::BadToken),
-            _ => Ok(()),
+    /// False if the caller's token may have been revoked by the block of anything read so far.
+    pub fn is_live(&self) -> bool {
+        !matches!(&self.sight, Sight::Token(pass, _) if !pass.is_live())
+    }
+
+    /// Fails unless it was not. A watch also ends when the gateway loses its feed, so it looks again.
+    pub async fn check_live(&self) -> Result<()> {
+        if let Sight::Token(_, name) = self.sight
+            && !self.is_live()
+        {
+            self.api.tokens.check(&self.api, name).await?;
         }
+        Ok(())
     }
 
     /// Waits until the caller's token, if it has one, counts no more.
     pub async fn lapsed(&self) {
         match &self.sight {
-            Sight::Token(pass) => pass.ended().await,
+            Sight::Token(pass, _) => pass.ended().await,
             Sight::Public | Sight::All => std::future::pending().await,
         }
     }

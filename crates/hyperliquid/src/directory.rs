@@ -64,7 +64,8 @@ impl Venue {
 
     /// A key, live or revoked: an account's, or else that of the best claim to an address.
     pub async fn key(&self, account: Option<AccountId>, key: PublicKey) -> Result<Option<KeyInfo>> {
-        if let Some(known) = self.directory.known(account, key) {
+        // A home may have moved, which only an action finds out.
+        if let Some(known) = account.and_then(|_| self.directory.known(account, key)) {
             return Ok(Some(known));
         }
         let found = match self.holder(key, account.map(Among::Only)).await {

@@ -4,6 +4,7 @@
 //! admission, resend and routing logic as a native client's. `docs/http-api.md` is its manual.
 
 mod access;
+mod coins;
 mod directory;
 mod error;
 mod exchange;
@@ -86,7 +87,7 @@ pub fn router(handle: Handle, account_data: AccountData) -> Router {
 
 async fn post_info(caller: Caller, body: Bytes) -> Result<past::Partial<info::Answer>> {
     let answer = info::answer(&caller, serde_json::from_slice(&body)?).await;
-    caller.check_live().and(answer)
+    caller.check_live().await.and(answer)
 }
 
 async fn post_exchange(

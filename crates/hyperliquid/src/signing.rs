@@ -11,6 +11,34 @@ use std::sync::LazyLock;
 /// Which network a client believes it is on. With a custom URL, the official SDK signs for the
 /// test network and ccxt for the main one, so both are accepted.
 pub const SOURCES: [&str; 2] = ["b", "a"];
+/// The fields of all actions, each before those that follow it in Hyperliquid's own types.
+const FIELDS: [&str; 25] = [
+    "type",
+    "orders",
+    "grouping",
+    "builder",
+    "cancels",
+    "modifies",
+    "oid",
+    "order",
+    "time",
+    "asset",
+    "cloid",
+    "isCross",
+    "leverage",
+    "isBuy",
+    "ntli",
+    "a",
+    "b",
+    "p",
+    "s",
+    "r",
+    "t",
+    "c",
+    "isMarket",
+    "triggerPx",
+    "tpsl",
+];
 const RECOVERY_OFFSET: u8 = 27;
 
 /// A signed request, as `/exchange` takes it.
@@ -36,7 +64,33 @@ fn keccak(parts: &[&[u8]]) -> [u8; 32] {
     parts.iter().fold(Keccak256::new(), Digest::chain_update).finalize().into()
 }
 
+/// Puts every object's fields into the order of [`FIELDS`]. False if they were so.
+fn reorder(value: &mut Value) -> bool {
+    let rank = |key: &String| FIELDS.iter().position(|it| it == key).unwrap_or(FIELDS.len());
+    match value {
+        Value::Array(items) => items.iter_mut().map(reorder).filter(|it| *it).count() > 0,
+        Value::Object(map) => {
+            let is_shuffled = !map.keys().is_sorted_by_key(rank);
+            if is_shuffled {
+                let mut fields = Vec::from_iter(std::mem::take(map));
+                fields.sort_by_cached_key(|it| rank(&it.0));
+                map.extend(fields);
+            }
+            map.values_mut().map(reorder).filter(|it| *it).count() > 0 || is_shuffled
+        }
+        _ => false,
+    }
+}
+
 impl Signed {
+    /// What the signature may cover: the action as sent, or with its fields in Hyperliquid's order.
+    /// Some clients sign that, and send the fields sorted by name.
+    pub fn hashes(&mut self) -> Vec<[u8; 32]> {
+        let mut hashes = vec![self.hash()];
+        hashes.extend(reorder(&mut self.action).then(|| self.hash()));
+        hashes
+    }
+
     /// The hash of everything that the signature covers.
     pub fn hash(&self) -> [u8; 32] {
         let mut bytes = rmp_serde::to_vec(&self.action).expect("JSON values fit MessagePack");

@@ -6,7 +6,6 @@
 use crate::Api;
 use crate::error::{ApiError, Result};
 use kestrel_gateway::KeyWatch;
-use kestrel_net::KeyFile;
 use kestrel_types::{AccountId, Role};
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -14,8 +13,11 @@ use std::num::NonZero;
 
 const REMEMBERED_MAX: NonZero<usize> = NonZero::new(1 << 14).unwrap();
 
+/// A token's account and public key.
+pub type Name = (AccountId, [u8; 32]);
+
 /// Recent tokens, by public key, so that only a first request waits for a look-up.
-pub struct Tokens(Mutex<LruCache<(AccountId, [u8; 32]), KeyWatch>>);
+pub struct Tokens(Mutex<LruCache<Name, KeyWatch>>);
 
 impl Default for Tokens {
     fn default() -> Self {
@@ -24,8 +26,7 @@ impl Default for Tokens {
 }
 
 impl Tokens {
-    pub async fn check(&self, api: &Api, secret: &KeyFile) -> Result<KeyWatch> {
-        let name @ (account, key) = (secret.account, secret.public_bytes());
+    pub async fn check(&self, api: &Api, name @ (account, key): Name) -> Result<KeyWatch> {
         if let Some(pass) = self.0.lock().get(&name).filter(|it| it.is_live()) {
             return Ok(pass.clone());
         }

@@ -1,5 +1,6 @@
 //! Typed questions to the gateway, and caches of the answers that cannot change.
 
+use crate::coins;
 use crate::directory::Directory;
 use crate::error::{Result, invalid};
 use crate::past::FirstSizes;
@@ -126,12 +127,16 @@ impl Venue {
     }
 
     pub async fn contexts(&self) -> Result<Arc<[MarketContext]>> {
-        Ok(ask!(self, Query::Contexts, Reply::Contexts(it) => it)?.1.into())
+        let (_, mut all) = ask!(self, Query::Contexts, Reply::Contexts(it) => it)?;
+        coins::rename(all.iter_mut().map(|it| &mut it.info));
+        Ok(all.into())
     }
 
     /// The markets as they are now.
     pub async fn markets(&self) -> Result<Markets> {
-        let markets = Markets(ask!(self, Query::Markets, Reply::Markets(it) => it)?.1.into());
+        let (_, mut all) = ask!(self, Query::Markets, Reply::Markets(it) => it)?;
+        coins::rename(all.iter_mut());
+        let markets = Markets(all.into());
         *self.markets.write() = markets.clone();
         Ok(markets)
     }
@@ -145,7 +150,7 @@ impl Venue {
 
     /// A market's listing, by name.
     pub async fn listing(&self, coin: &str) -> Result<MarketInfo> {
-        let find = |markets: Markets| markets.0.iter().find(|it| it.spec.name == coin).cloned();
+        let find = |markets: Markets| coins::find(&markets.0, coin).cloned();
         let known = find(self.markets.read().clone());
         let found = if known.is_some() { known } else { find(self.markets().await?) };
         found.map_or_else(|| invalid(format!("Unknown coin {coin:?}.")), Ok)

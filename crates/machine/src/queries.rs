@@ -75,6 +75,10 @@ impl Machine {
             }
             Query::Holder { key, among: Among::ShownTo(viewer) } => {
                 let mut claims = Vec::from_iter(self.keys.claims(*key));
+                // Or anybody could answer for an address, by adding it and showing its own account.
+                claims.retain(|it @ ((account, _), _)| {
+                    self.is_proven(it) || Some(*account) == *viewer
+                });
                 claims.retain(|((account, _), _)| self.shown_account(*account, *viewer).is_ok());
                 self.best_claim(claims.into_iter())?
             }
@@ -173,9 +177,7 @@ impl Machine {
     /// Anybody can claim an address, so a claim that its holder or the operator has borne out comes
     /// first. That is so even once it is revoked, or a resend would run again in another account.
     fn best_claim(&self, claims: impl Iterator<Item = (KeyRef, KeyRow)>) -> Result<Reply, Reject> {
-        let rank = |(key, row): &(KeyRef, KeyRow)| {
-            (row.floor > SessionId(0) || self.sessions.has_any(*key), !row.revoked)
-        };
+        let rank = |it: &(KeyRef, KeyRow)| (self.is_proven(it), !it.1.revoked);
         let counts = |it: &_| rank(it) > (false, false) || !self.rules().shares_addresses();
         let mut claims = Vec::from_iter(claims.filter(counts));
         claims.sort_by_key(rank);
@@ -183,6 +185,10 @@ impl Machine {
             [.., second, best] if rank(second) == rank(best) => Err(Reject::AlreadyInUse),
             _ => self.key_reply(claims.pop()),
         }
+    }
+
+    fn is_proven(&self, (key, row): &(KeyRef, KeyRow)) -> bool {
+        row.floor > SessionId(0) || self.sessions.has_any(*key)
     }
 
     fn key_reply(&self, found: Option<(KeyRef, KeyRow)>) -> Result<Reply, Reject> {

@@ -101,7 +101,7 @@ pub struct Happenings {
 pub enum Orders {
     /// The live ones with order ids above this, oldest first. At most [`OPEN_PAGE_MAX`].
     Open(OrderId),
-    /// The live order of that name, or else the last one that had it.
+    /// The live order of that name, or else the last that was accepted, or else the last that was refused.
     Named(OrderRef),
     /// The last order with each id, as it was at the end of a block. At most [`crate::PAGE_MAX`].
     AsOf(Vec<(ClientOrderId, BlockId)>),
@@ -138,6 +138,11 @@ impl OrderFate {
     pub fn is_live(self) -> bool {
         matches!(self, Self::Open | Self::Triggered)
     }
+
+    /// Whether it was never accepted. It then has no claim to its id or tag.
+    pub fn is_refusal(self) -> bool {
+        matches!(self, Self::Rejected(_))
+    }
 }
 
 /// What an event says of an order.
@@ -160,8 +165,10 @@ impl OrderStep {
         let step = |id, market, fate, lots| Some(Self { id, market, fate, lots });
         match *event {
             Event::Placed { order: it, .. } => step(it.client_id, it.market, Open, Some(it.lots)),
-            // Its name is still that of the live order.
-            Event::Declined { reason: Reject::DuplicateClientId, .. } => None,
+            // Its name is still that of the live order; or its sender does not speak for the account.
+            Event::Declined {
+                reason: Reject::DuplicateClientId | Reject::NotPermitted, ..
+            } => None,
             Event::Declined { order: it, reason, .. } => {
                 step(it.client_id, it.market, Rejected(reason), Some(it.lots))
             }
@@ -242,6 +249,9 @@ impl OrderStory {
     /// An order's story after one more event, unless that is about none or tells too little.
     pub fn after(before: Option<Self>, head: BlockHead, event: &Event) -> Option<Self> {
         let OrderStep { id, market, fate, lots } = OrderStep::of(event)?;
+        if fate.is_refusal() && before.is_some_and(|it| it.fate.is_live()) {
+            return None;
+        }
         let lots = lots.or(before.map(|it| it.lots))?;
         let begun = OrderTerms::of(event);
         let mut terms = begun.or(before.and_then(|it| it.terms));
@@ -286,6 +296,15 @@ impl Stories {
         let since = self.since.max(other.since);
         if since.is_none() || self.next != other.next {
             return (self == other).then(|| self.clone());
+        }
+        // A refusal stands in for an accepted namesake that its archive has dropped.
+        let (short, long) = if self.since > other.since { (self, other) } else { (other, self) };
+        if let ([Some(last)], [Some(earlier)]) = (&short.orders[..], &long.orders[..])
+            && short.since != long.since
+            && last.fate.is_refusal()
+            && !earlier.fate.is_refusal()
+        {
+            return Some(short.clone());
         }
         // A list of ended orders is shorter at its old end.
         let pairs = self.orders.iter().rev().zip(other.orders.iter().rev()).rev();

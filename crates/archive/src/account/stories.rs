@@ -21,12 +21,14 @@ struct Search {
     found: Vec<(Part, BlockHead, Event)>,
     /// What it traded before it was last replaced.
     filled: Lots,
+    /// The last refused order with its id. That is told only if none was accepted.
+    refused: Option<OrderStory>,
 }
 
 impl Search {
     fn new((id, as_of): (ClientOrderId, BlockId)) -> Self {
         let (found, filled) = Default::default();
-        Self { id, as_of, ended: None, tag: None, live: None, found, filled }
+        Self { id, as_of, ended: None, tag: None, live: None, found, filled, refused: None }
     }
 
     fn has(&self, part: Part) -> bool {
@@ -48,6 +50,10 @@ impl Search {
         if is_later || !self.wants(part) {
             return;
         }
+        if matches!(event, Event::Declined { .. }) && self.ended != Some((*update, *place)) {
+            self.refused = self.refused.or_else(|| OrderStory::after(None, *head, event));
+            return;
+        }
         if part == Part::Used && self.has(Part::Replaced) {
             self.filled += if let Event::Filled(fill) = event { fill.lots } else { Lots::ZERO };
             return;
@@ -65,7 +71,7 @@ impl Search {
             let replaced = (*part == Part::Replaced).then(|| (head.time, story.lots + self.filled));
             Some(OrderStory { stated: replaced.or(story.stated), ..story })
         };
-        self.found.iter().rev().fold(self.live, step)
+        self.found.iter().rev().fold(self.live, step).or(self.refused)
     }
 }
 
@@ -108,22 +114,23 @@ impl Past<'_> {
         let has_tag = |it: &&Happening| {
             OrderTerms::of(&it.event).is_some_and(|it| it.extras.tag == Some(tag))
         };
+        let mut refused = None;
         for segment in self.segments.iter().rev() {
             let (disk, bucket) = (&*self.reader.disk, topics::order_bucket(self.account));
             let offsets = segment.with_bucket(disk, bucket, |bucket| {
                 Vec::from_iter(bucket.timed().filter(|it| it.name == name).map(|it| it.offset))
             })?;
             for offset in offsets.into_iter().rev() {
-                let events = self.events(&segment.pages(disk)?, offset)?;
-                if let Some(step) =
-                    events.iter().rfind(has_tag).and_then(|it| OrderStep::of(&it.event))
-                {
-                    let search = Search::new((step.id, self.head));
-                    return self.tell(vec![Search { tag: Some(tag), ..search }], false);
+                for it in self.events(&segment.pages(disk)?, offset)?.iter().rev().filter(has_tag) {
+                    if let Event::Placed { order, .. } = it.event {
+                        let search = Search::new((order.client_id, self.head));
+                        return self.tell(vec![Search { tag: Some(tag), ..search }], false);
+                    }
+                    refused = refused.or_else(|| OrderStory::after(None, it.head, &it.event));
                 }
             }
         }
-        self.conclude(vec![None], true)
+        self.conclude(vec![refused], true)
     }
 
     /// `is_short` says that older orders would have been wanted too.

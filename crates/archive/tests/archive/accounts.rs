@@ -26,15 +26,16 @@ struct Run {
 
 fn next_event(random: &mut ChaCha8Rng, id: ClientOrderId, open: Option<Lots>) -> Event {
     let (client_id, market, order_id, side) = (id, MARKET, OrderId(random.random()), Side::Buy);
+    let is_refused = random.random_range(0..8) == 0;
     let (price, size) = (Ticks(random.random()), Lots(random.random_range(1..5)));
-    let Some(lots) = open else {
+    let Some(lots) = open.filter(|_| !is_refused) else {
         let tif = TimeInForce::GoodTillCancel;
         let order = Order { client_id, market, side, price, lots: size, tif, reduce_only: false };
         let tag = Some(OrderTag(u128::from(id.0) * 2 + random.random_range(0..2)));
         let extras = Some(Box::new(OrderExtras { tag, trigger: Some(Trigger::Stop(price)) }));
-        return match random.random_range(0..8) {
-            0 => Event::Declined { order, extras, reason: Reject::MarginShort },
-            _ => Event::Placed { order, order_id, extras },
+        return match is_refused {
+            true => Event::Declined { order, extras, reason: Reject::Expired },
+            false => Event::Placed { order, order_id, extras },
         };
     };
     match random.random_range(0..8) {
@@ -71,8 +72,11 @@ fn run(seed: u64, steps_back: bool) -> Run {
             let stories = if who == 0 { &mut run.by_id } else { &mut others };
             let before = stories.get(&id).copied().filter(|it: &OrderStory| it.fate.is_live());
             let event = next_event(&mut random, id, before.map(|it| it.lots));
-            let story = OrderStory::after(before, head, &event).unwrap();
-            stories.insert(id, story);
+            let is_refused = matches!(event, Event::Declined { .. });
+            let story = OrderStory::after(before.filter(|_| !is_refused), head, &event).unwrap();
+            if !is_refused || stories.get(&id).is_none_or(|it| it.fate.is_refusal()) {
+                stories.insert(id, story);
+            }
             numbers[who] += 1;
             let seq = UpdateSeq(numbers[who]);
             let update_head = UpdateHead { account: ACCOUNTS[who], seq, answer: None };
@@ -142,7 +146,9 @@ fn each_story_is_what_a_replay_gives() {
     for (id, story) in &run.by_id {
         assert_eq!(named(OrderRef::Id(*id)).orders, [Some(*story)]);
     }
-    let tagged = run.ended.iter().chain(run.by_id.values()).map(|it| (it.tag().unwrap(), *it));
+    let mut all = Vec::from_iter(run.ended.iter().chain(run.by_id.values()));
+    all.sort_by_key(|it| !it.fate.is_refusal());
+    let tagged = all.into_iter().map(|it| (it.tag().unwrap(), *it));
     for (tag, story) in BTreeMap::from_iter(tagged) {
         assert_eq!(named(OrderRef::Tag(tag.into())).orders, [Some(story)]);
     }
@@ -172,6 +178,12 @@ fn what_has_aged_out_is_never_passed_over_in_silence() {
     let mut wrong = ended.clone();
     wrong.orders[0].as_mut().unwrap().lots.0 += 1;
     assert_eq!(more.common(&wrong), None);
+
+    for id in 0..IDS {
+        let named = Orders::Named(OrderRef::Tag(OrderTag(id.into()).into()));
+        let [near, far] = [&short, &long].map(|it| it.stories(&named, &[]).unwrap());
+        assert!(far.common(&near).is_some(), "{near:?} {far:?}");
+    }
 
     let quiet = readers[0].past(AccountId(2), None, run.head());
     assert_eq!(quiet.activity(fills(0, false, 10)), Ok(Happenings::default()));

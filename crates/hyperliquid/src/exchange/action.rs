@@ -1,9 +1,9 @@
 //! The actions that `/exchange` takes, as clients spell them.
 
 use crate::error::{Result, invalid};
-use crate::hex_text::{Hex, HexBytes};
+use crate::hex_text::HexBytes;
 use kestrel_types::{decimal::*, *};
-use serde::{Deserialize, de::IgnoredAny};
+use serde::{Deserialize, Deserializer, de::Error, de::IgnoredAny};
 
 /// A triggered market order may trade a tenth beyond its trigger, as on Hyperliquid.
 const MARKET_SLIPPAGE_DIVISOR: u32 = 10;
@@ -55,29 +55,56 @@ pub enum Action {
 
 /// An order's `oid`, which is its native client id, or its `cloid`, which is its native tag.
 #[derive(Clone, Copy, Deserialize)]
-#[serde(untagged, expecting = "an order id, or a cloid in hex")]
+#[serde(untagged, expecting = "an order id, or a cloid in hex after 0x")]
 pub enum OrderName {
     Oid(ClientOrderId),
-    Cloid(Hex<16>),
+    Cloid(Cloid),
+    /// Many bots keep ids as text.
+    #[serde(deserialize_with = "quoted")]
+    Quoted(ClientOrderId),
 }
 
-fn tag(cloid: Hex<16>) -> OrderTag {
-    OrderTag(u128::from_be_bytes(cloid.0))
+fn quoted<'de, D: Deserializer<'de>>(text: D) -> std::result::Result<ClientOrderId, D::Error> {
+    String::deserialize(text)?.parse().map_err(D::Error::custom)
+}
+
+/// It begins with `0x` or has all its digits, so that no `oid` passes for one.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Cloid(OrderTag);
+
+impl TryFrom<String> for Cloid {
+    type Error = &'static str;
+    fn try_from(text: String) -> std::result::Result<Self, Self::Error> {
+        let digits = text.strip_prefix("0x").or((text.len() == 32).then_some(&text));
+        let tag = digits.and_then(|it| u128::from_str_radix(it, 16).ok());
+        tag.map(|it| Self(OrderTag(it))).ok_or("a cloid is 0x and up to 32 hex digits")
+    }
 }
 
 impl From<OrderName> for OrderRef {
     fn from(name: OrderName) -> Self {
         match name {
-            OrderName::Oid(id) => Self::Id(id),
-            OrderName::Cloid(cloid) => Self::Tag(tag(cloid).into()),
+            OrderName::Oid(id) | OrderName::Quoted(id) => Self::Id(id),
+            OrderName::Cloid(Cloid(tag)) => Self::Tag(tag.into()),
         }
     }
 }
 
 #[derive(Deserialize)]
-pub struct CancelWire {
-    #[serde(rename = "o", alias = "cloid")]
-    pub order: OrderName,
+#[serde(untagged, expecting = "an order id as `o`, or a `cloid` in hex after 0x")]
+pub enum CancelWire {
+    Named { o: OrderName },
+    Tagged { cloid: Cloid },
+}
+
+impl From<&CancelWire> for OrderRef {
+    fn from(wire: &CancelWire) -> Self {
+        match *wire {
+            CancelWire::Named { o } => o.into(),
+            CancelWire::Tagged { cloid } => OrderName::Cloid(cloid).into(),
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -101,7 +128,7 @@ pub struct OrderWire {
     #[serde(rename = "t")]
     kind: Kind,
     #[serde(rename = "c")]
-    cloid: Option<Hex<16>>,
+    cloid: Option<Cloid>,
 }
 
 #[derive(Deserialize)]
@@ -181,7 +208,7 @@ impl OrderWire {
             tif,
             reduce_only: self.reduce_only,
         };
-        Ok((order, OrderExtras { tag: self.cloid.map(tag), trigger }))
+        Ok((order, OrderExtras { tag: self.cloid.map(|it| it.0), trigger }))
     }
 }
 

@@ -37,7 +37,7 @@ impl Batch {
             }
             Action::Cancel { cancels } | Action::CancelByCloid { cancels } => {
                 let cancels = counted(&cancels)?.iter();
-                ("cancel", cancels.map(|it| Ok(Op::Cancel(it.order.into()))).collect())
+                ("cancel", cancels.map(|it| Ok(Op::Cancel(it.into()))).collect())
             }
             Action::Modify { always_place: true, .. }
             | Action::BatchModify { always_place: true, .. } => {

@@ -108,7 +108,11 @@ struct Checked {
 
 impl Checked {
     async fn of(venue: &Venue, scope: Scope, mut signed: Signed) -> Result<Self> {
-        let action = Action::deserialize(&signed.action)?;
+        let mut action = Action::deserialize(&signed.action)?;
+        if let Action::ScheduleCancel { time } = &mut action {
+            // That is how ccxt says that the timer is to be cancelled.
+            time.take_if(|time| time.0 == signed.nonce);
+        }
         if matches!(action, Action::Unsupported) {
             return invalid(format!("Unsupported action {}.", signed.action["type"]));
         }
@@ -117,11 +121,11 @@ impl Checked {
             return invalid(NONCE_OUT_OF_RANGE);
         }
         let is_too_old = nonce < now.saturating_sub(2 * DAY_MS);
-        let hash = signed.hash();
+        let hashes = signed.hashes();
         // Parsed JSON can be many times its text, and the signer is not known yet.
         signed.action = Value::Null;
-        let signer = Signer::of(venue, scope, &signed, &hash).await?;
-        let ids = Ids::of(&hash, venue.rules().await?);
+        let signer = Signer::of(venue, scope, &signed, &hashes).await?;
+        let ids = Ids::of(&signer.hash, venue.rules().await?);
         let batch = Batch::of(venue, signer.key.account, action, ids).await?;
         // An action that is too old may have run in its day. Sent as expired, it cannot run now, but
         // still finds that answer.
@@ -138,10 +142,17 @@ impl Checked {
         venue.handle.submit(self.signer.key, SessionId(self.nonce), 1, self.expires, ops)
     }
 
-    async fn response(self, venue: &Venue, submitted: Submitted) -> Result<Value> {
+    async fn response(mut self, venue: &Venue, mut submitted: Submitted) -> Result<Value> {
+        let never_ran =
+            |it: &Submitted| matches!(it, Err(ClientError::Refused(Refusal::Superseded)));
+        if never_ran(&submitted) && self.signer.is_revoked(venue).await {
+            if !self.signer.find_new_home(venue).await? {
+                return invalid(statuses::rejection(Reject::NotPermitted));
+            }
+            submitted = self.submit(venue).await;
+        }
         let ack = match submitted {
             Err(ClientError::Refused(Refusal::Superseded)) => {
-                self.signer.check_not_revoked(venue).await?;
                 return invalid("Invalid nonce: too low.");
             }
             Err(ClientError::Refused(why @ (Refusal::TooLarge | Refusal::NoKey))) => {

@@ -28,30 +28,39 @@ impl Scope {
 
 pub struct Signer {
     pub key: KeyInfo,
+    /// What it signed.
+    pub hash: [u8; 32],
     address: Hex<20>,
     /// Whether something other than its address said which account it acts for.
     is_named: bool,
 }
 
 impl Signer {
-    pub async fn of(venue: &Venue, scope: Scope, signed: &Signed, hash: &[u8; 32]) -> Result<Self> {
+    /// `hashes` are what it may have signed, the likeliest first.
+    pub async fn of(
+        venue: &Venue,
+        scope: Scope,
+        signed: &Signed,
+        hashes: &[[u8; 32]],
+    ) -> Result<Self> {
         let account = named_account(venue, scope, signed.vault_address).await?;
-        let signer = |key, address| Self { key, address, is_named: account.is_some() };
+        let signer =
+            |key, (hash, address)| Self { key, hash, address, is_named: account.is_some() };
         let mut strangers = Vec::new();
-        for source in SOURCES {
-            let Some(address) = signed.signature.signer(hash, source) else {
+        for (hash, source) in hashes.iter().flat_map(|hash| SOURCES.map(|it| (*hash, it))) {
+            let Some(address) = signed.signature.signer(&hash, source) else {
                 return invalid("Unable to recover signer.");
             };
             match venue.directory.known(account, address.into()) {
-                Some(key) => return Ok(signer(key, address)),
-                None => strangers.push(address),
+                Some(key) => return Ok(signer(key, (hash, address))),
+                None => strangers.push((hash, address)),
             }
         }
-        let keys = strangers.iter().map(|address| venue.key(account, (*address).into()));
+        let keys = strangers.iter().map(|it| venue.key(account, it.1.into()));
         let keys = futures_util::future::try_join_all(keys).await?;
-        match keys.into_iter().zip(&strangers).find_map(|(key, address)| Some((key?, *address))) {
-            Some((key, address)) => Ok(signer(key, address)),
-            None => invalid(format!("User or API Wallet {} does not exist.", strangers[0])),
+        match keys.into_iter().zip(&strangers).find_map(|(key, it)| Some((key?, *it))) {
+            Some((key, stranger)) => Ok(signer(key, stranger)),
+            None => invalid(format!("User or API Wallet {} does not exist.", strangers[0].1)),
         }
     }
 
@@ -62,14 +71,19 @@ impl Signer {
         }
     }
 
-    /// For an action that never ran.
-    pub async fn check_not_revoked(&self, venue: &Venue) -> Result<()> {
+    pub async fn is_revoked(&self, venue: &Venue) -> bool {
         let live = Query::Key { account: Some(self.key.account), key: self.address.into() };
-        if venue.query(live).await.is_err_and(|it| it.rejection() == Some(Reject::UnknownKey)) {
-            self.note_home(venue, false);
-            return invalid(super::statuses::rejection(Reject::NotPermitted));
+        venue.query(live).await.is_err_and(|it| it.rejection() == Some(Reject::UnknownKey))
+    }
+
+    /// Moves it to the best claim to its address, if it named no account and that is now another's.
+    pub async fn find_new_home(&mut self, venue: &Venue) -> Result<bool> {
+        if self.is_named {
+            return Ok(false);
         }
-        Ok(())
+        self.note_home(venue, false);
+        let home = venue.key(None, self.address.into()).await?;
+        Ok(home.is_some_and(|it| std::mem::replace(&mut self.key, it).account != it.account))
     }
 }
 

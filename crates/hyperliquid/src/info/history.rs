@@ -2,7 +2,7 @@
 
 use super::Answer;
 use crate::error::Result;
-use crate::past::{OrderList, Partial, Past, page_of};
+use crate::past::{OrderList, PAGE_ROWS, Partial, Past, page_of};
 use crate::shapes::{self, OrderShape};
 use crate::venue::ask;
 use crate::{Caller, Hex};
@@ -38,7 +38,7 @@ pub async fn open_orders(caller: &Caller, user: Hex<20>) -> Result<Partial<Answe
     let Some(past) = past(caller, user).await? else { return Ok(nothing()) };
     // A new gateway learns the markets meanwhile, and not afterwards.
     let (open, _) = tokio::try_join!(past.open_orders(), past.venue.listings([MarketId(0)]))?;
-    Ok(listed(past, open, shapes::order).await?.into())
+    Ok(Partial { value: listed(past, open.value, shapes::order).await?, since: open.since })
 }
 
 /// The live ones, and then those that have ended. Each newest first.
@@ -68,8 +68,9 @@ pub async fn order_status(
 pub async fn fills(caller: &Caller, range: Range) -> Result<Partial<Answer>> {
     let Some(past) = past(caller, range.user).await? else { return Ok(nothing()) };
     let wanted = page_of(Topic::Fills, range.start_time, range.end_time);
+    let combine = range.aggregate_by_time == Some(true);
     let Partial { value: mut fills, since } =
-        past.fills(wanted, range.aggregate_by_time == Some(true)).await?;
+        past.rows(wanted, (PAGE_ROWS, None), |it| shapes::traded(&it, combine)).await?;
     past.tag(&mut fills).await?;
     if wanted.newest {
         fills.reverse();

@@ -6,7 +6,7 @@ use crate::venue::ask;
 use kestrel_types::*;
 
 /// The records do not index orders, so one is looked for among only so many pages of fills.
-pub(super) const SEARCH_PAGES_MAX: usize = 4;
+const SEARCH_PAGES_MAX: usize = 4;
 /// Rows beyond a page that are asked for with it, since they often share its last time.
 const SPARE_ROWS: u32 = 200;
 
@@ -52,7 +52,7 @@ impl Past<'_> {
             limit: PAGE_MAX.min(wanted.limit + SPARE_ROWS),
             ..RecordsQuery::new(Subject::Account(self.account), kinds(wanted.topic))
         };
-        let mut items = Vec::new();
+        let (mut items, mut gap) = (Vec::new(), None);
         // Records come in the order of blocks, and time can step back. So a full page only narrows
         // the range, which is then read to its end.
         let since = loop {
@@ -65,9 +65,9 @@ impl Past<'_> {
             if let Some(last) = trim(&mut items, &wanted) {
                 *if wanted.newest { &mut query.from } else { &mut query.to } = last;
             }
-            query.past = page.next;
+            (query.past, gap) = (page.next, gap.max(page.whole_since));
             if page.next.is_none() {
-                break page.whole_since.filter(|since| *since > query.from);
+                break gap.filter(|since| *since > query.from);
             }
         };
         if wanted.newest {
@@ -77,30 +77,43 @@ impl Past<'_> {
         Ok(Happenings { items, since })
     }
 
-    /// The story of an order that traded and ended before a time, as far as its last fill tells it.
-    pub(super) async fn traded_before(
+    /// The story of an order that the archive, which is whole `since`, does not have by that name,
+    /// as far as its last fill tells it.
+    pub(super) async fn last_traded(
         self,
         name: &OrderRef,
-        mut time: Millis,
+        since: Millis,
+    ) -> Result<Option<OrderStory>> {
+        if let OrderRef::Tag(_) = name
+            && let Some(story) = self.traded_within(name, since, Millis(u64::MAX)).await?
+        {
+            return Ok(Some(story));
+        }
+        self.traded_within(name, Millis::ZERO, since).await
+    }
+
+    async fn traded_within(
+        self,
+        name: &OrderRef,
+        from: Millis,
+        mut to: Millis,
     ) -> Result<Option<OrderStory>> {
         for _ in 0..SEARCH_PAGES_MAX {
-            let wanted = Activity { limit: PAGE_MAX, ..page_of(Topic::Fills, None, Some(time)) };
-            let fills = self.recorded(wanted).await?.items;
+            let wanted =
+                Activity { from, limit: PAGE_MAX, ..page_of(Topic::Fills, None, Some(to)) };
+            let fills = self.events(wanted).await?.items;
             let is_its = |it: &&Happening| match (&it.event, name) {
                 (Event::Filled(fill), OrderRef::Id(id)) => fill.client_id == Some(*id),
                 (Event::Filled(fill), OrderRef::Tag(tag)) => fill.tag == Some(**tag),
                 _ => false,
             };
             if let Some(last) = fills.iter().rfind(is_its) {
-                let story = OrderStory::after(None, last.head, &last.event);
-                let ended = |it: OrderStory| match it.fate.is_live() {
-                    true => OrderStory { fate: OrderFate::Cancelled, ..it },
-                    false => it,
-                };
-                return Ok(story.map(ended));
+                return Ok(OrderStory::after(None, last.head, &last.event));
             }
-            let Some(oldest) = fills.first() else { break };
-            time = Millis(oldest.head.time.0.saturating_sub(1));
+            let Some(oldest) = fills.first().filter(|_| fills.len() >= PAGE_MAX as usize) else {
+                break;
+            };
+            to = Millis(oldest.head.time.0.saturating_sub(1));
         }
         Ok(None)
     }

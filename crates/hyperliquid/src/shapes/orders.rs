@@ -25,7 +25,8 @@ pub async fn order_states(venue: &Venue, stories: &[OrderStory]) -> Result<Vec<V
 
 /// An order with its status.
 pub fn order_state(spec: &MarketSpec, it: &OrderStory) -> Value {
-    let mut state = json!({"status": status(it), "statusTimestamp": it.changed.map(|it| it.1)});
+    let time = it.changed.map(|it| it.1).or(it.stated.map(|it| it.0));
+    let mut state = json!({"status": status(it), "statusTimestamp": time});
     state["order"] = order(spec, it);
     state
 }

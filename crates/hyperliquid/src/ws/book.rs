@@ -9,7 +9,7 @@ use crate::{shapes, venue::Venue};
 use futures_util::FutureExt;
 use kestrel_gateway::Subscription;
 use kestrel_types::*;
-use serde_json::{Value, json};
+use serde_json::Value;
 use std::{collections::HashMap, convert::Infallible, sync::Arc};
 use tokio::sync::{Mutex, Semaphore};
 
@@ -55,24 +55,21 @@ impl Books {
         mut deltas: Subscription,
         outbox: &Outbox,
     ) -> Result<Infallible> {
-        let (mut changed, mut sent) = (deltas.next().await?.0.id, None::<(BlockId, Value)>);
+        let (mut due, mut sent) = (deltas.next().await?.0.id, None);
         loop {
-            if sent.as_ref().is_none_or(|it| it.0 < changed)
-                && let Ok(book) = self.as_of(venue, market, changed).await
+            if sent < Some(due)
+                && let Ok((block, book)) = self.as_of(venue, market, due).await
             {
-                outbox.send("l2Book", book.1.clone()).await;
-                sent = Some(book);
+                outbox.send("l2Book", book).await;
+                sent = Some(block);
             }
             let mut next = tokio::time::timeout(REPEAT, deltas.next()).await.ok();
-            if let (None, Some((block, book))) = (&next, &mut sent)
-                && let Some(head) =
-                    venue.handle.head().filter(|head| (changed..=head.id).contains(block))
-            {
-                book["time"] = json!(head.time);
-                outbox.send("l2Book", book.clone()).await;
+            if next.is_none() {
+                // It is read again, since deltas of the newest block may still be on their way.
+                (due, sent) = (due.max(venue.handle.head().unwrap_or_default().id), None);
             }
             while let Some(delta) = next {
-                (changed, next) = (delta?.0.id, deltas.next().now_or_never());
+                (due, next) = (delta?.0.id, deltas.next().now_or_never());
             }
         }
     }

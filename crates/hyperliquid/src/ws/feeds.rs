@@ -1,14 +1,18 @@
 //! What each subscription sends.
 
 use super::Outbox;
-use super::user::{Kind, UserFeed};
+use super::user::{Asked, Kind, UserFeed};
 use crate::error::{ApiError, Result, invalid};
-use crate::{Caller, Hex, past::Past, shapes};
+use crate::{Caller, Hex, coins, past::Past, shapes};
 use kestrel_types::*;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::sync::{Arc, Weak};
-use std::{collections::HashMap, convert::Infallible, time::Duration};
+use std::{
+    collections::HashMap,
+    convert::Infallible,
+    time::{Duration, Instant},
+};
 
 /// Books and prices are sent this often even if nothing changed, because bots act on their arrival.
 pub const REPEAT: Duration = Duration::from_millis(500);
@@ -51,6 +55,13 @@ impl Feed {
         match *self {
             Self::UserFills { user, .. } => Self::UserFills { user, aggregate_by_time: None },
             Self::KestrelStream { stream, .. } => Self::KestrelStream { stream, after: None },
+            Self::ActiveAssetCtx { ref coin } => {
+                Self::ActiveAssetCtx { coin: coins::spelled(coin) }
+            }
+            Self::Trades { ref coin } => Self::Trades { coin: coins::spelled(coin) },
+            Self::L2Book { ref coin, n_sig_figs } => {
+                Self::L2Book { coin: coins::spelled(coin), n_sig_figs }
+            }
             _ => self.clone(),
         }
     }
@@ -67,13 +78,16 @@ impl Feed {
         let _permit = caller.api.feeds.try_acquire().map_err(|_| ApiError::Busy)?;
         let venue = &caller.api.venue;
         crate::info::check_dex(&subscription)?;
-        let echo = json!({"method": "subscribe", "subscription": subscription});
-        let confirm = async {
+        let mut echo = json!({"method": "subscribe", "subscription": subscription});
+        let confirm = async move |since: Option<Millis>| {
             *confirmed = true;
+            if since.is_some() {
+                echo["kestrelSince"] = json!(since);
+            }
             outbox.send("subscriptionResponse", echo).await;
         };
         let follow = async |kind, user, confirm| {
-            let asked = venue.head().await?;
+            let asked = Asked { at: Instant::now(), head: venue.handle.head().unwrap_or_default() };
             let Some(account) = caller.account(user).await? else {
                 return invalid(format!("User {user} does not exist."));
             };
@@ -84,18 +98,18 @@ impl Feed {
         };
         match self {
             Self::AllMids => {
-                confirm.await;
+                confirm(None).await;
                 let mids =
                     async || Ok(json!({"mids": shapes::mids(&venue.recent_markets().await?)}));
                 prices("allMids", outbox, mids).await
             }
             Self::ActiveAssetCtx { coin } => {
                 let id = venue.listing(&coin).await?.id;
-                confirm.await;
+                confirm(None).await;
                 let context = async || {
                     let all = venue.recent_contexts().await?;
                     let own = all.get(usize::from(id.0)).ok_or(ApiError::Busy)?;
-                    Ok(json!({"coin": coin, "ctx": shapes::context(own)}))
+                    Ok(json!({"coin": own.info.spec.name, "ctx": shapes::context(own)}))
                 };
                 prices("activeAssetCtx", outbox, context).await
             }
@@ -103,13 +117,13 @@ impl Feed {
             Self::L2Book { coin, .. } => {
                 let market = venue.listing(&coin).await?;
                 let items = venue.handle.subscribe(Stream::Book(market.id), None).await?;
-                confirm.await;
+                confirm(None).await;
                 caller.api.books.follow(venue, &market, items, outbox).await
             }
             Self::Trades { coin } => {
                 let market = venue.listing(&coin).await?;
                 let mut items = venue.handle.subscribe(Stream::Trades(market.id), None).await?;
-                confirm.await;
+                confirm(None).await;
                 loop {
                     if let (head, StreamItem::Trade(trade)) = items.next().await? {
                         outbox
@@ -133,7 +147,7 @@ impl Feed {
                     venue.history(stream, after, 1).await?;
                 }
                 let mut items = venue.handle.subscribe(stream, after).await?;
-                confirm.await;
+                confirm(None).await;
                 loop {
                     let (head, item) = items.next().await?;
                     outbox.send("kestrelStream", shapes::stream_item(head, &item)).await;

@@ -5,6 +5,7 @@
 
 mod book;
 mod feeds;
+mod orders;
 mod posts;
 mod user;
 
@@ -98,7 +99,7 @@ pub async fn serve(caller: Caller, socket: WebSocket) {
                 text = queue.recv() => text.flatten().map(Message::text),
                 _ = pings.tick() => Some(Message::Ping(<_>::default())),
             };
-            let Some(message) = message.filter(|_| caller.check_live().is_ok()) else { return };
+            let Some(message) = message.filter(|_| caller.is_live()) else { return };
             if !matches!(timeout(STALL_TIMEOUT, sink.send(message)).await, Ok(Ok(()))) {
                 return;
             }

@@ -2,15 +2,19 @@
 //! back from another gateway has missed some of it.
 
 use super::Outbox;
+use super::orders::{LiveOrders, removed_unasked};
 use crate::error::Result;
-use crate::past::{Partial, Past, page_of};
+use crate::past::{PAGE_ROWS, Partial, Past, page_of};
 use crate::shapes::{self, Traded};
 use crate::{Hex, venue::ask};
 use futures_util::FutureExt;
 use kestrel_gateway::Subscription;
 use kestrel_types::*;
 use serde_json::{Value, json};
-use std::{collections::HashMap, convert::Infallible};
+use std::{collections::HashMap, convert::Infallible, time::Instant};
+
+/// The most rows in one message, which is then about 1 MB. Clients drop a socket at a large one.
+const MESSAGE_ROWS: usize = PAGE_ROWS;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Kind {
@@ -26,16 +30,23 @@ pub struct UserFeed<'a> {
     user: Hex<20>,
     past: Past<'a>,
     outbox: &'a Outbox,
-    /// The orders that later events may be about.
-    orders: HashMap<ClientOrderId, OrderStory>,
-    /// For fills that are yet to be sent, since their orders may have ended.
-    tags: HashMap<(MarketId, TradeSeq), OrderTag>,
+    /// The orders that later events may be about, if the feed needs them.
+    orders: Option<LiveOrders>,
+}
+
+/// When a client subscribed. Clients order straight afterwards.
+#[derive(Clone, Copy)]
+pub struct Asked {
+    /// The gateway's newest block then, which may be far behind the venue's.
+    pub head: BlockHead,
+    pub at: Instant,
 }
 
 /// What one batch of updates did.
 #[derive(Default)]
 struct News {
     orders: Vec<OrderStory>,
+    removed: Vec<(MarketId, ClientOrderId)>,
     fills: Vec<Traded>,
     /// Of the feed's kind.
     transfers: Vec<Happening>,
@@ -43,65 +54,66 @@ struct News {
 
 impl<'a> UserFeed<'a> {
     pub fn new(kind: Kind, user: Hex<20>, past: Past<'a>, outbox: &'a Outbox) -> Self {
-        Self { kind, user, past, outbox, orders: HashMap::new(), tags: HashMap::new() }
+        Self { kind, user, past, outbox, orders: None }
     }
 
-    /// `asked` is the newest block when the client subscribed. Clients order straight afterwards.
+    /// `confirm` is given the time from which its first messages are whole, unless they are.
     pub async fn run(
         mut self,
-        asked: BlockHead,
-        confirm: impl Future<Output = ()>,
+        asked: Asked,
+        confirm: impl AsyncFnOnce(Option<Millis>),
     ) -> Result<Infallible> {
         let (venue, stream) = (self.past.venue, Stream::Account(self.past.account));
         let (start, cursor) = ask!(venue, Query::StreamEnd(stream), Reply::StreamEnd(it) => it)?;
-        let Partial { value: news, since } = self.recall(asked, start.id).await?;
+        let Partial { value: news, since } = self.recall(asked, start).await?;
         let mut items = venue.handle.subscribe(stream, Some(cursor)).await?;
-        confirm.await;
+        confirm(since).await;
         let mut marks = json!({"isSnapshot": true});
         if since.is_some() {
             marks["kestrelSince"] = json!(since);
         }
         self.send(news, Some(marks)).await?;
         loop {
-            let news = self.follow(next_batch(&mut items).await?);
+            let news = self.follow(next_batch(&mut items).await?).await?;
             self.send(news, None).await?;
         }
     }
 
-    /// The past up to the end of block `start`. The stream brings all that is later.
-    async fn recall(&mut self, asked: BlockHead, start: BlockId) -> Result<Partial<News>> {
+    /// The past up to the end of block `start`, or of a later one for orders. The stream brings the rest.
+    async fn recall(&mut self, asked: Asked, start: BlockHead) -> Result<Partial<News>> {
         let (past, mut news, mut since) = (self.past, News::default(), None);
-        let orders = match self.kind {
-            Kind::Orders => past.all_orders().await?.value,
-            // Only for their tags, which newer fills have themselves.
-            Kind::Events | Kind::Fills { .. } if past.venue.rules().await?.are_frozen() => {
-                past.open_orders().await?
+        // Its messages cannot say that they are a snapshot, so `userEvents` repeats nothing. No block
+        // that closed after the client asked is older than `start` by more than the time since.
+        let waited = asked.at.elapsed().as_millis() as u64 + BLOCK_MS;
+        let (from, after, count) = match self.kind {
+            Kind::Events => {
+                let from = asked.head.time.max(Millis(start.time.0.saturating_sub(waited)));
+                (from, asked.head.id, usize::MAX)
             }
-            _ => <_>::default(),
+            _ => (Millis::ZERO, BlockId::default(), PAGE_ROWS),
         };
-        for story in orders.stories {
-            let is_later = story.changed.is_some_and(|(block, _)| block > start);
-            if is_later || story.fate.is_live() {
-                self.orders.insert(story.id, story);
-            }
-            news.orders.extend((!is_later && self.kind == Kind::Orders).then_some(story));
+        let (recent, extent) =
+            (|topic| Activity { from, ..page_of(topic, None, None) }, (count, Some(start.id)));
+        if self.kind == Kind::Orders {
+            let list = past.all_orders().await?;
+            self.orders = Some(LiveOrders::new(&list.value));
+            (since, news.orders) = (list.since.max(list.value.cut), list.value.stories);
         }
-        // Its messages cannot say that they are a snapshot, so `userEvents` repeats nothing.
-        let (from, after) =
-            if self.kind == Kind::Events { (asked.time, asked.id) } else { Default::default() };
-        let is_due = |head: BlockHead| head.id > after && head.id <= start;
-        let recent = |topic| Activity { from, ..page_of(topic, None, None) };
         if matches!(self.kind, Kind::Events | Kind::Fills { .. }) {
+            // Only for their tags, which newer fills have themselves.
+            if past.venue.rules().await?.are_frozen() {
+                self.orders = Some(LiveOrders::new(&past.open_orders().await?.value));
+            }
+            let traded = |events: Vec<_>| shapes::traded(&events, self.combines());
             Partial { value: news.fills, since } =
-                past.fills(recent(Topic::Fills), self.combines()).await?;
+                past.rows(recent(Topic::Fills), extent, traded).await?;
+            news.fills.retain(|it| it.head.id > after);
             past.tag(&mut news.fills).await?;
-            let later = news.fills.iter().filter(|it| it.head.id > start);
-            self.tags.extend(later.filter_map(|it| Some((trade_of(&it.first), it.tag?))));
-            news.fills.retain(|it| is_due(it.head));
         }
         if let Some(topic) = self.transfers() {
-            Happenings { items: news.transfers, since } = past.events(recent(topic)).await?;
-            news.transfers.retain(|it| is_due(it.head));
+            Partial { value: news.transfers, since } =
+                past.rows(recent(topic), extent, |events| events).await?;
+            news.transfers.retain(|it| it.head.id > after);
         }
         Ok(Partial { value: news, since })
     }
@@ -118,28 +130,26 @@ impl<'a> UserFeed<'a> {
         }
     }
 
-    fn follow(&mut self, mut events: Vec<Happening>) -> News {
-        let mut orders = Vec::new();
-        for Happening { head, event, .. } in &events {
-            let before = OrderStep::of(event).and_then(|step| self.orders.remove(&step.id));
-            let Some(story) = OrderStory::after(before, *head, event) else { continue };
-            if story.fate.is_live() {
-                self.orders.insert(story.id, story);
+    async fn follow(&mut self, mut events: Vec<Happening>) -> Result<News> {
+        let (mut orders, mut fills) = (Vec::new(), shapes::traded(&events, self.combines()));
+        if let Some(live) = &mut self.orders {
+            let mut tags = HashMap::new();
+            for it in &events {
+                let Some(story) = live.follow(it) else { continue };
+                if let (Event::Filled(fill), Some(tag)) = (&it.event, story.tag()) {
+                    tags.insert(trade_of(fill), tag);
+                }
+                orders.push(story);
             }
-            if let (Event::Filled(fill), Some(tag)) = (event, story.tag()) {
-                self.tags.insert(trade_of(fill), tag);
+            for it in &mut fills {
+                it.tag = it.tag.or(tags.get(&trade_of(&it.first)).copied());
             }
-            orders.push(story);
+            let early = fills.partition_point(|it| live.were_listed_after(it.head.id));
+            self.past.tag(&mut fills[..early]).await?;
         }
-        let mut fills = shapes::traded(&events, self.combines());
-        fills
-            .iter_mut()
-            .for_each(|it| it.tag = it.tag.or(self.tags.get(&trade_of(&it.first)).copied()));
-        shapes::traded(&events, false)
-            .iter()
-            .for_each(|it| _ = self.tags.remove(&trade_of(&it.first)));
+        let removed = removed_unasked(&events);
         events.retain(|it| Topic::of(&it.event).any(|topic| Some(topic) == self.transfers()));
-        News { orders, fills, transfers: events }
+        Ok(News { orders, removed, fills, transfers: events })
     }
 
     /// A snapshot, which has `marks`, is sent even if it is empty.
@@ -148,9 +158,11 @@ impl<'a> UserFeed<'a> {
         let fills = async || shapes::fills(venue, self.user, &news.fills).await;
         let transfers = shapes::transfers(venue, account, &news.transfers).await?;
         let (channel, field, rows) = match self.kind {
-            Kind::Events => return self.send_events(fills().await?, transfers, &news.orders).await,
+            Kind::Events => {
+                return self.send_events(fills().await?, transfers, &news.removed).await;
+            }
             Kind::Orders => {
-                for orders in news.orders.chunks(PAGE_MAX as usize) {
+                for orders in news.orders.chunks(MESSAGE_ROWS) {
                     let states = shapes::order_states(venue, orders).await?;
                     self.outbox.send("orderUpdates", states.into()).await;
                 }
@@ -162,8 +174,9 @@ impl<'a> UserFeed<'a> {
             }
             Kind::Ledger => ("userNonFundingLedgerUpdates", "nonFundingLedgerUpdates", transfers),
         };
-        if marks.is_some() || !rows.is_empty() {
-            let mut data = marks.unwrap_or_default();
+        let empty = (marks.is_some() && rows.is_empty()).then_some(&[][..]);
+        for rows in rows.chunks(MESSAGE_ROWS).chain(empty) {
+            let mut data = marks.clone().unwrap_or_default();
             (data["user"], data[field]) = (json!(self.user), rows.into());
             self.outbox.send(channel, data).await;
         }
@@ -174,22 +187,17 @@ impl<'a> UserFeed<'a> {
         &self,
         fills: Vec<Value>,
         funding: Vec<Value>,
-        orders: &[OrderStory],
+        removed: &[(MarketId, ClientOrderId)],
     ) -> Result<()> {
         for payment in funding {
             self.outbox.send("user", json!({"funding": flat_funding(payment)})).await;
         }
-        let mut cancels = Vec::new();
-        for story in orders {
-            if matches!(story.fate, OrderFate::Removed(why) if !matches!(why, RemoveReason::Unfilled | RemoveReason::CancelAll))
-            {
-                let markets = self.past.venue.listings([story.market]).await?;
-                cancels
-                    .push(json!({"coin": markets.get(story.market)?.spec.name, "oid": story.id}));
-            }
-        }
+        let markets = self.past.venue.listings(removed.iter().map(|it| it.0)).await?;
+        let cancel =
+            |&(market, oid): &_| Ok(json!({"coin": markets.get(market)?.spec.name, "oid": oid}));
+        let cancels = removed.iter().map(cancel).collect::<Result<Vec<_>>>()?;
         for (field, rows) in [("fills", fills), ("nonUserCancel", cancels)] {
-            if !rows.is_empty() {
+            for rows in rows.chunks(MESSAGE_ROWS) {
                 self.outbox.send("user", json!({field: rows})).await;
             }
         }

@@ -92,7 +92,9 @@ impl HttpTrader {
             });
             let state = if fills.sum::<Lots>() == order.lots { "filled" } else { "resting" };
             assert_eq!(status[state]["oid"], client_id.0, "{status} for {update:?}");
-            let ops = vec![Op::place(Order { client_id, ..order })].into();
+            let Some(Event::Gone(mark)) = update.events.last() else { panic!("{update:?}") };
+            let order = Order { client_id: ClientOrderId::TO_BE_NUMBERED, ..order };
+            let ops = vec![Op::place(order), Op::Cancel(mark.clone())].into();
             sent.push(Record::Sent(Request { account, id, expires: None, ops }));
         }
         venue.history.add_first(sent);

@@ -211,6 +211,9 @@ fn a_strangers_claim_to_an_address_neither_locks_it_out_nor_shows_its_account() 
     assert_eq!(among(Among::Only(ALICE)), Ok(ALICE));
     assert_eq!(among(Among::ShownTo(Some(CAROL))), Ok(CAROL), "as if Bob had no such key");
     assert_eq!(among(Among::ShownTo(None)), Err(Reject::UnknownKey));
+    venue.send(CAROL, [Op::SetViewer { viewer: ALICE, sees: true }]);
+    let shown = Query::Holder { key: ADDRESS, among: Among::ShownTo(Some(ALICE)) };
+    assert_eq!(holder(&mut venue, shown), Err(Reject::UnknownKey), "Carol does not answer for it");
     venue.send(BOB, [Op::RevokeKey(KeyId(1))]);
     assert_eq!(home(&mut venue), Ok(BOB), "a resend must not run again for Carol");
 }

@@ -1,0 +1,151 @@
+//! What has become of an account's orders.
+
+use super::{PAGE_ROWS, Partial, Past};
+use crate::error::{ApiError, Result};
+use crate::venue::ask;
+use kestrel_types::*;
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+use tokio::{sync::OwnedSemaphorePermit, time::timeout};
+
+/// How long a long list of orders waits for its turn.
+const TURN_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Orders, with their turn at the gateway's memory if they are more than a page.
+#[derive(Default)]
+pub struct OrderList {
+    pub stories: Vec<OrderStory>,
+    /// The block of the list. Only in one of several pages can a live order be as of an earlier one.
+    pub head: BlockHead,
+    /// If a full page of endings has left older ones out, the time from which it has them all.
+    pub cut: Option<Millis>,
+    turn: Option<OwnedSemaphorePermit>,
+}
+
+impl OrderList {
+    pub fn take_last(&mut self, count: usize) -> Option<Vec<OrderStory>> {
+        let last = self.stories.split_off(self.stories.len().saturating_sub(count));
+        (!last.is_empty()).then_some(last)
+    }
+}
+
+fn block_of(story: &OrderStory) -> Option<BlockId> {
+    story.changed.map(|it| it.0)
+}
+
+/// Clients keep orders by name, and would take such a refusal for the end of the real order.
+fn drop_refused_namesakes(stories: &mut Vec<OrderStory>) {
+    let (mut ids, mut tags) = (HashSet::new(), HashMap::new());
+    for it in stories.iter().filter(|it| !it.fate.is_refusal()) {
+        ids.insert(it.id);
+        if let Some(tag) = it.tag() {
+            tags.entry(tag).or_insert(it.stated.map(|it| it.0));
+        }
+    }
+    let is_namesake = |it: &OrderStory| {
+        let taken_at = it.tag().and_then(|tag| tags.get(&tag));
+        ids.contains(&it.id) || taken_at.is_some_and(|at| *at <= it.stated.map(|it| it.0))
+    };
+    stories.retain(|it| !(it.fate.is_refusal() && is_namesake(it)));
+}
+
+impl Past<'_> {
+    /// Live orders, in the order in which they took their places in their queues.
+    pub async fn open_orders(self) -> Result<Partial<OrderList>> {
+        let mut since = None;
+        let (mut list, mut next) = (OrderList::default(), Some(OrderId(0)));
+        while let Some(after) = next {
+            let (head, page) = self.stories(Orders::Open(after)).await?;
+            list.stories.extend(page.orders.into_iter().flatten());
+            (list.head, next, since) = (head, page.next, since.max(page.since));
+            if next.is_some() && list.turn.is_none() {
+                let waited = timeout(TURN_PATIENCE, self.venue.long_lists.clone().acquire_owned());
+                list.turn = Some(waited.await.ok().and_then(|it| it.ok()).ok_or(ApiError::Busy)?);
+            }
+        }
+        // One that was replaced between two pages is in both.
+        let mut seen = HashSet::new();
+        list.stories.reverse();
+        list.stories.retain(|it| seen.insert(it.id));
+        list.stories.reverse();
+        Ok(Partial { value: list, since })
+    }
+
+    /// The last page of orders that have ended, oldest first, and then the live ones.
+    pub async fn all_orders(self) -> Result<Partial<OrderList>> {
+        let Partial { value: mut list, since: sizes_since } = self.open_orders().await?;
+        let Partial { value: (mut ended, cut), since } = self.ended_by(list.head).await?;
+        // An order of an early page may have ended before the last.
+        let accepted = ended.iter().filter(|it| !it.fate.is_refusal());
+        let endings: HashMap<_, _> = accepted.map(|it| (it.id, block_of(it))).collect();
+        list.stories.retain(|it| endings.get(&it.id).is_none_or(|at| *at <= block_of(it)));
+        // Clients cannot read a list in which one order has no side or price.
+        ended.retain(|it| it.terms.is_some());
+        list.stories.splice(..0, ended);
+        drop_refused_namesakes(&mut list.stories);
+        Ok(Partial { value: OrderList { cut, ..list }, since: since.max(sizes_since) })
+    }
+
+    /// The last page of orders that had ended by a block, and its [`OrderList::cut`].
+    async fn ended_by(self, head: BlockHead) -> Result<Partial<(Vec<OrderStory>, Option<Millis>)>> {
+        let mut limit = PAGE_ROWS;
+        loop {
+            let (_, Stories { orders, since, .. }) =
+                self.stories(Orders::Ended(limit as u32)).await?;
+            let is_full = orders.len() >= limit;
+            let mut ended = Vec::from_iter(orders.into_iter().flatten());
+            ended.retain(|it| block_of(it) <= Some(head.id));
+            let is_crowded_out = is_full && ended.len() < PAGE_ROWS;
+            if is_crowded_out && limit < PAGE_MAX as usize {
+                limit = PAGE_MAX as usize;
+                continue;
+            }
+            let has_more = is_full || ended.len() > PAGE_ROWS;
+            ended.drain(..ended.len().saturating_sub(PAGE_ROWS));
+            let oldest = ended.first().and_then(|it| it.changed).map_or(head.time, |it| it.1);
+            let cut = has_more.then_some(oldest + Millis(1));
+            let since = since.max(cut.filter(|_| is_crowded_out));
+            return Ok(Partial { value: (ended, cut), since });
+        }
+    }
+
+    /// The last order of that name. With `since`, another may yet have ended before then.
+    pub async fn order(self, name: OrderRef) -> Result<Partial<Option<OrderStory>>> {
+        let (story, since) = self.named(name.clone()).await?;
+        let Some(from) = since.filter(|_| story.is_none_or(|it| it.fate.is_refusal())) else {
+            let is_live = story.is_some_and(|it| it.fate.is_live());
+            return Ok(Partial { value: story, since: since.filter(|_| is_live) });
+        };
+        let traded = match self.last_traded(&name, from).await {
+            Err(_) if story.is_some() => None,
+            traded => traded?,
+        };
+        let Some(traded) = traded else { return Ok(Partial { value: story, since }) };
+        // The archive finds a tag only by its placing, but may have the end under the id.
+        if let OrderRef::Tag(_) = name
+            && let (Some(end), _) = self.named(OrderRef::Id(traded.id)).await?
+            && end.terms.is_none()
+        {
+            return Ok(Some(end).into());
+        }
+        let fate = if traded.fate.is_live() { OrderFate::Cancelled } else { traded.fate };
+        Ok(Partial { value: Some(OrderStory { fate, ..traded }), since })
+    }
+
+    async fn named(self, name: OrderRef) -> Result<(Option<OrderStory>, Option<Millis>)> {
+        let (_, Stories { orders, since, .. }) = self.stories(Orders::Named(name)).await?;
+        Ok((orders.into_iter().flatten().next(), since))
+    }
+
+    /// An answer with only live orders has `since` if their sizes are in doubt.
+    pub(super) async fn stories(self, orders: Orders) -> Result<(BlockHead, Stories)> {
+        let is_present = matches!(orders, Orders::Open(_) | Orders::Named(_));
+        let query = Query::Stories { account: self.account, orders };
+        let (head, mut stories) = ask!(self.venue, query, Reply::Stories(it) => it)?;
+        let are_live = stories.orders.iter().all(|it| it.is_some_and(|it| it.fate.is_live()));
+        if is_present && self.restate(&mut stories.orders).await? && are_live {
+            stories.since = None;
+        }
+        Ok((head, stories))
+    }
+}

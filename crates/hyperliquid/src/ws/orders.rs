@@ -1,0 +1,110 @@
+//! Follows an account's orders from a list of them on, through its events.
+
+use crate::past::OrderList;
+use kestrel_types::*;
+use std::collections::{HashMap, HashSet};
+
+#[derive(Default)]
+pub struct LiveOrders {
+    stories: HashMap<ClientOrderId, OrderStory>,
+    tags: HashSet<OrderTag>,
+    /// The block of the list.
+    listed: BlockId,
+    /// Until the events have passed that, the block of the last one in each listed story.
+    told_to: HashMap<ClientOrderId, Option<BlockId>>,
+}
+
+impl LiveOrders {
+    pub fn new(list: &OrderList) -> Self {
+        let mut this = Self { listed: list.head.id, ..Self::default() };
+        for story in list.stories.iter().filter(|it| it.fate.is_live()) {
+            this.told_to.insert(story.id, story.changed.map(|it| it.0));
+            this.keep(*story);
+        }
+        this
+    }
+
+    /// Whether the list was read at this block or later, and so may lack the orders of its fills.
+    pub fn were_listed_after(&self, block: BlockId) -> bool {
+        block <= self.listed
+    }
+
+    fn keep(&mut self, story: OrderStory) {
+        self.tags.extend(story.tag());
+        self.stories.insert(story.id, story);
+    }
+
+    /// The order that an event is about, as it is afterwards, unless that is no news.
+    pub fn follow(&mut self, Happening { head, event, .. }: &Happening) -> Option<OrderStory> {
+        let id = OrderStep::of(event)?.id;
+        if head.id > self.listed {
+            self.told_to = HashMap::new();
+        } else if self.told_to.get(&id).is_none_or(|told| Some(head.id) <= *told) {
+            return None;
+        }
+        let story = OrderStory::after(self.stories.get(&id).copied(), *head, event)?;
+        if story.fate.is_refusal() {
+            return Some(story).filter(|it| it.tag().is_none_or(|tag| !self.tags.contains(&tag)));
+        }
+        if story.fate.is_live() {
+            self.keep(story);
+        } else if let Some(tag) = self.stories.remove(&id).and_then(|it| it.tag()) {
+            self.tags.remove(&tag);
+        }
+        Some(story)
+    }
+}
+
+/// The orders that the venue removed, and of which their sender did not ask for that.
+pub fn removed_unasked(events: &[Happening]) -> Vec<(MarketId, ClientOrderId)> {
+    let (mut removed, mut immediate) = (Vec::new(), None);
+    for Happening { event, .. } in events {
+        match *event {
+            Event::Placed { order, ref extras, .. } => {
+                let waits = extras.as_ref().is_some_and(|it| it.trigger.is_some());
+                immediate = (order.tif.is_immediate() && !waits).then_some(order.client_id);
+            }
+            // The rest of an immediate order is told in its answer, but that of a stop is not.
+            Event::Removed { client_id, reason: RemoveReason::Unfilled, .. }
+                if immediate == Some(client_id) => {}
+            Event::Removed { reason: RemoveReason::CancelAll, .. } => {}
+            Event::Removed { client_id, market, .. } => removed.push((market, client_id)),
+            _ => {}
+        }
+    }
+    removed
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ID: ClientOrderId = ClientOrderId(7);
+    const MARKET: MarketId = MarketId(0);
+
+    fn at(block: usize, event: Event) -> Happening {
+        let id = std::iter::successors(Some(BlockId::FIRST), |it| Some(it.next())).nth(block);
+        let head = BlockHead { id: id.unwrap(), time: Millis(block as u64), count: 0 };
+        Happening { head, update: UpdateSeq(block as u64), place: 0, event }
+    }
+
+    fn resized(lots: u64) -> Event {
+        let (order_id, price, lots) = (OrderId(1), Ticks(9), Lots(lots));
+        Event::Replaced { client_id: ID, market: MARKET, order_id, price, lots }
+    }
+
+    #[test]
+    fn an_event_is_news_only_if_the_listed_order_does_not_have_it() {
+        let events = [50, 40, 30, 20, 10].map(resized).into_iter().enumerate();
+        let events = Vec::from_iter(events.map(|(block, event)| at(block, event)));
+        let mut list = OrderList::default();
+        // Its page was read at block 1, and the list's last at block 3.
+        list.stories.extend(OrderStory::after(None, events[1].head, &events[1].event));
+        list.head = events[3].head;
+        let mut orders = LiveOrders::new(&list);
+        let ended = Event::Cancelled { client_id: ClientOrderId(8), market: MARKET, lots: Lots(1) };
+        assert_eq!(orders.follow(&at(0, ended)), None);
+        let told = events.iter().filter_map(|it| orders.follow(it)).map(|it| it.lots.0);
+        assert_eq!(Vec::from_iter(told), [30, 20, 10]);
+    }
+}

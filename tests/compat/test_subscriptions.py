@@ -1,0 +1,114 @@
+"""A subscription tells only what was, all of it, and in messages that clients can take."""
+
+import json
+import os
+import signal
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from threading import Event
+from typing import Any
+
+import pytest
+import websocket
+from conftest import Venue, running
+from eth_account import Account
+from hyperliquid.exchange import Exchange
+from sockets import follow, until
+from trading import GTC, IOC, cancel, rest, status
+
+
+@pytest.fixture(scope="module")
+def venue(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Venue]:
+    with running(tmp_path_factory.mktemp("venue"), "--no-oracle") as venue:
+        venue.command("admin", "limits", "--price-age-ms", "600000")
+        yield venue
+
+
+def test_a_socket_that_joins_a_busy_account_is_told_what_an_older_one_was(venue: Venue) -> None:
+    maker, taker, stop = venue.exchange(0), venue.exchange(1), Event()
+    user = maker.wallet.address
+
+    def trade(oid: int) -> None:
+        size = 100
+        while not stop.is_set():
+            size += 1
+            maker.modify_order(oid, "ETH", True, size / 100, 2400 + size % 50, GTC)
+            taker.order("ETH", False, 0.01, 2400, IOC)
+
+    def states(messages: list[Any]) -> set[str]:
+        return {json.dumps(it) for rows in messages for it in rows}
+
+    with follow(venue, "orderUpdates", user=user) as first, ThreadPoolExecutor() as pool:
+        (oid,) = rest(maker, "ETH", True, 1, [2400])
+        trading, told = pool.submit(trade, oid), set()
+        try:
+            for _ in range(15):
+                with follow(venue, "orderUpdates", user=user) as late:
+                    told |= states([json.loads(late.recv())["data"] for _ in range(3)])
+        finally:
+            stop.set()
+        trading.result()
+        cancel(maker, "ETH", [oid])
+        assert told <= states(until(first, lambda rows: rows[-1]["status"] == "canceled"))
+
+
+def test_a_large_block_comes_in_pieces_and_a_cut_snapshot_says_so(venue: Venue) -> None:
+    maker, taker = venue.exchange(2), venue.exchange(1)
+    user, oids = maker.wallet.address, rest(maker, "ETH", False, 0.01, [2500.0] * 4_500)
+    sweep = {"coin": "ETH", "is_buy": True, "sz": 9, "limit_px": 2500, "order_type": IOC}
+
+    def pages(socket: Any) -> list[list[int]]:
+        heard = until(socket, lambda it: it["fills"] and it["fills"][-1]["oid"] == oids[-1])
+        return [[it["oid"] for it in message["fills"]] for message in heard]
+
+    with follow(venue, "userFills", user=user) as early:
+        taker.bulk_orders([sweep | {"reduce_only": False}] * 5)
+        with follow(venue, "userFills", user=user) as late:
+            for heard in (pages(early), pages(late)):
+                assert max(map(len, heard)) <= 2_000
+                assert [it for page in heard for it in page] == oids
+    with follow(venue, "orderUpdates", user=user) as socket:
+        assert "kestrelSince" in socket.confirmation
+
+
+def test_a_stop_that_cannot_trade_is_told_and_an_immediate_order_is_not(venue: Venue) -> None:
+    trader = venue.exchange(3)
+    stop = {"trigger": {"triggerPx": 64_000, "isMarket": True, "tpsl": "sl"}}
+    with follow(venue, "userEvents", user=trader.wallet.address) as socket:
+        trader.order("BTC", False, 0.01, 64_000, IOC)
+        oid = status(trader.order("BTC", True, 0.01, 64_000, stop))["resting"]["oid"]
+        assert json.loads(socket.recv())["data"] == {"nonUserCancel": [{"coin": "BTC", "oid": oid}]}
+
+
+def test_a_repeated_book_is_the_book_of_its_time(venue: Venue) -> None:
+    maker = venue.exchange(3)
+    with follow(venue, "l2Book", coin="SOL") as socket:
+        for _ in range(8):
+            rest(maker, "SOL", True, 1, [100])
+            time.sleep(0.42)
+        books = until(socket, lambda it: it["levels"][0] and it["levels"][0][0]["n"] == 8)
+    times = [it["timestamp"] for it in maker.info.open_orders(maker.wallet.address)]
+    for book in books:
+        assert sum(it["n"] for it in book["levels"][0]) == sum(it <= book["time"] for it in times)
+
+
+def test_a_gateway_that_is_behind_gives_no_old_fill_as_news(venue: Venue) -> None:
+    taker = Exchange(Account.from_key(venue.wallets[1]["private_key"]), venue.urls[1])
+    rest(venue.exchange(0), "SOL", False, 2, [151])
+    subscription = {"type": "userEvents", "user": taker.wallet.address}
+    with closing(websocket.create_connection(venue.url.replace("http", "ws") + "/ws", 30)) as ws:
+        os.kill(venue.pid("gateway-1"), signal.SIGSTOP)
+        try:
+            taker.order("SOL", True, 1, 151, IOC)
+            time.sleep(3)
+            ws.send(json.dumps({"method": "subscribe", "subscription": subscription}))
+        finally:
+            os.kill(venue.pid("gateway-1"), signal.SIGCONT)
+        asked = time.time()
+        assert json.loads(ws.recv())["channel"] == "subscriptionResponse"
+        waited = time.time() - asked
+        oid = status(taker.order("SOL", True, 1, 151, IOC))["filled"]["oid"]
+        # It cannot tell where in its wait the client asked.
+        assert json.loads(ws.recv())["data"]["fills"][0]["oid"] == oid or waited > 2
