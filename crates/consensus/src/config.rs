@@ -59,8 +59,6 @@ pub enum Start {
     Resume,
     /// As `Resume`, but an empty disk may also found a cluster, once every peer has answered.
     Create,
-    /// Votes on this disk without proof. If the disk is old, acknowledged orders can be lost.
-    TrustDisk,
 }
 
 /// Timers.

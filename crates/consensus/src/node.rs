@@ -46,10 +46,6 @@ impl Consensus {
         if engine.doubt() != Doubt::None {
             engine.outbox.edit_incarnations().reach(config.history, config.id);
         }
-        if config.start == Start::TrustDisk && engine.doubt() != Doubt::None {
-            engine.outbox.edit_incarnations().renew(config.id, config.seed);
-            engine.outbox.set_doubt(Doubt::None);
-        }
         let mut this = Self {
             clock: AwakeClock::new(now.elapsed, &config.timing),
             election: Election::new(config.id, config.seed, config.timing),
@@ -148,9 +144,6 @@ impl Consensus {
 
     fn outlived(&mut self) {
         let (id, engine) = (self.config.id, &mut self.engine);
-        if self.config.start == Start::TrustDisk {
-            return engine.outbox.edit_incarnations().renew(id, self.config.seed);
-        }
         // One that never rejoined may have been a start that got nowhere, before this disk's time.
         let doubt =
             if engine.incarnations().has_rejoined(id) { Doubt::Lost } else { Doubt::Unproven };
@@ -421,10 +414,11 @@ impl Consensus {
 
     /// When this replica will stand, if it may.
     fn turn(&self) -> Option<Duration> {
-        let engine = &self.engine;
+        let (engine, last) = (&self.engine, self.engine.store().last());
         let may = self.leading.is_none()
             && self.rejoin.is_none()
             && engine.is_voter()
+            && (last.term, last.index) >= self.config.first_entry
             && engine.outbox.is_synced();
         may.then(|| self.election.turn(engine.members(), engine.health.lag))
     }

@@ -240,3 +240,19 @@ fn empty_disks_found_no_cluster_unless_told_to() {
     cluster.run(2_000);
     assert!(cluster.status(1).waiting_for.unwrap().contains("--create"));
 }
+
+#[test]
+fn replicas_that_lack_their_historys_first_entry_elect_none_of_themselves() {
+    let mut cluster = Cluster::new(7);
+    let [a, b, c, d, e] = cluster.roles();
+    [b, c, d, e].into_iter().for_each(|id| cluster.kill(id));
+    cluster.run(200);
+    cluster.first_entry = (cluster.status(a).term, cluster.history.len() as u64 + 2);
+    cluster.kill(a);
+    [b, c, d, e].into_iter().for_each(|id| cluster.start(id, Start::Resume));
+    cluster.run(3_000);
+    assert_eq!(cluster.leader(), None);
+    cluster.start(a, Start::Resume);
+    cluster.run(2_000);
+    assert_eq!(cluster.leader(), Some(a));
+}

@@ -37,6 +37,7 @@ pub struct Cluster {
     seed: u64,
     /// The newest rules of the replicas that are started from now on.
     pub rules: Rules,
+    pub first_entry: (u64, u64),
     pub knows_time: bool,
     pub nodes: BTreeMap<u64, Node>,
     /// Messages from the first to the second are lost.
@@ -58,6 +59,7 @@ impl Cluster {
         Self {
             ms: 0,
             seed,
+            first_entry: (0, 0),
             knows_time: true,
             rules: Rules::NEWEST,
             nodes: BTreeMap::new(),
@@ -96,7 +98,7 @@ impl Cluster {
         let (now, seed) = (self.now(), (self.seed << 32) + self.ms * 8 + id);
         let genesis = Genesis { keys: Vec::new(), time: Millis(1) };
         let mut config = Config::new(NodeId(id), seed, (1..=5).map(NodeId).collect(), genesis);
-        (config.start, config.rules) = (start, self.rules);
+        (config.start, config.rules, config.first_entry) = (start, self.rules, self.first_entry);
         config.limits.cache_bytes = 1_000;
         config.limits.retain_entries = 5;
         let node = self.node(id);
