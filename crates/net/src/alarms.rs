@@ -9,7 +9,7 @@ impl Credentials {
         let alarms = [
             ("certificate_expires", self.expiry()),
             ("files_differ", self.other_files()),
-            ("unusable_file", self.trouble.clone()),
+            ("unusable_file", self.unusable_files()),
         ];
         let alarm = |(name, detail): (&str, _)| Some(Alarm { name: name.into(), detail: detail? });
         alarms.into_iter().filter_map(alarm).collect()
@@ -46,9 +46,19 @@ impl Credentials {
             .then(|| format!("certificates expire: {}; see `kestrel certs --help`", due.join(", ")))
     }
 
+    fn unusable_files(&self) -> Option<String> {
+        let gateways = self.callers().filter(|(_, shown)| shown.file == !self.trust.digest);
+        let gateways = gateways.map(|(name, _)| {
+            format!("{name} cannot take up its cluster file or its certificate; its log says why")
+        });
+        let all = Vec::from_iter(self.trouble.clone().into_iter().chain(gateways));
+        (!all.is_empty()).then(|| all.join("; "))
+    }
+
     /// A removal holds only once every node has it, and one may have been down for the copying.
     fn other_files(&self) -> Option<String> {
-        let others = self.callers().filter(|(_, shown)| shown.file != self.trust.digest);
+        let alike = [self.trust.digest, !self.trust.digest];
+        let others = self.callers().filter(|(_, shown)| !alike.contains(&shown.file));
         let others = Vec::from_iter(others.map(|(name, _)| name.to_string()));
         (!others.is_empty()).then(|| {
             let (own, others) = (self.name, others.join(", "));

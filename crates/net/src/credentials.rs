@@ -23,7 +23,8 @@ pub struct Roll {
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) struct Shown {
     pub certificate: Certificate,
-    /// The digest of its cluster file.
+    /// The digest of its cluster file. A gateway that cannot take up its files inverts it, since only
+    /// replicas raise alarms. Earlier releases then say that the files differ.
     pub file: u64,
 }
 
@@ -78,7 +79,9 @@ impl Credentials {
     }
 
     pub(crate) fn shown(&self) -> Shown {
-        Shown { certificate: self.identity.certificate.clone(), file: self.trust.digest }
+        let complains = self.trouble.is_some() && matches!(self.name, NodeName::Gateway(_));
+        let file = if complains { !self.trust.digest } else { self.trust.digest };
+        Shown { certificate: self.identity.certificate.clone(), file }
     }
 
     /// The identity on disk, unless it would cut off a node that now works.

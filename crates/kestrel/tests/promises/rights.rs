@@ -280,6 +280,7 @@ async fn a_broken_file_or_certificate_raises_an_alarm_and_changes_nothing() {
     let config = venue.cluster.config().clone();
     let (file, pem) = (config.path(), NodeName::Replica(leader).identity_path(&config));
     let [text, own] = [&file, &pem].map(|path| fs::read_to_string(path).unwrap());
+    let gateways = NodeName::Gateway(2).identity_path(&config);
     let dir = tempfile::tempdir().unwrap();
     let other = kestrel_net::found_cluster(dir.path(), config.replicas, config.gateways).unwrap();
     let foreign = fs::read_to_string(NodeName::Replica(leader).identity_path(&other)).unwrap();
@@ -291,6 +292,7 @@ async fn a_broken_file_or_certificate_raises_an_alarm_and_changes_nothing() {
         (&file, &other_authority, "has not signed"),
         (&pem, &own[..own.len() / 2], ".pem"),
         (&pem, &foreign, "has not signed"),
+        (&gateways, &own[..own.len() / 2], "gateway-2 cannot take up"),
     ] {
         let whole = fs::read(path).unwrap();
         fs::write(path, broken).unwrap();
