@@ -26,6 +26,7 @@ fn main() -> Result<()> {
         confirmed,
         doubtful_before: BlockId::FIRST,
         level_from,
+        has_all_on_offer: true,
         all_keep_records,
         given_up_before,
         peers,

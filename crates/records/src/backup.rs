@@ -1,12 +1,15 @@
 //! Copies one history's records between stores, for backups and restores, and checks a copy.
 
+use crate::part::{Span, before};
+use crate::recorder::is_live;
 use crate::store::{Store, unless_lost};
 use crate::survey::Survey;
 use crate::table::TableFile;
 use crate::{Records, batch, tidy};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use kestrel_archive::Blocks;
 use kestrel_types::{BlockId, Lineage};
+use std::ops::Range;
 
 /// The records of one history, as far as a backup goes.
 pub struct Extent {
@@ -32,20 +35,44 @@ impl Extent {
     /// Gives a replica's store the intact files that it lacks, and says which blocks it then has. The
     /// replica brings them into sight.
     pub fn restore(&self, from: &Store, to: &Store) -> Result<Blocks> {
-        self.copy(std::slice::from_ref(from), to, self.found_in(to, false)?)
+        self.copy(std::slice::from_ref(from), to, self.found_in(to, true)?)
     }
 
     /// The same for a store that only backups write. It then shows this history.
     pub fn back_up(&self, from: &[Store], to: &Store) -> Result<Blocks> {
+        ensure!(
+            !is_live(to)?,
+            "replicas keep their records in {}, and a backup needs a place of its own. If that is \
+             a copy, delete its file `_owner` or `_shared`",
+            to.location()
+        );
         let mut offered = Blocks::new();
         for store in from {
             offered.extend(self.found_in(store, false)?);
         }
         tidy::tidy(to, &self.lineage, |part| offered.contains(&part.first))?;
-        let shown = Records::new(to.clone(), self.lineage.clone());
-        let has = self.copy(from, to, shown.list().map(|()| shown.covered())?)?;
+        let has = self.copy(from, to, self.sound_in(to, from)?)?;
         // A whole file may have joined one that an earlier restore cut short.
         tidy::tidy(to, &self.lineage, |_| false).map(|()| has)
+    }
+
+    /// The blocks that earlier backups have left in sight, unless a file has rotted or is of another run.
+    fn sound_in(&self, to: &Store, from: &[Store]) -> Result<Blocks> {
+        let listed = Records::new(to.clone(), self.lineage.clone()).listing()?;
+        let spans = |run: &Range<BlockId>| Span::of(run.start).0..=Span::of(before(run.end)).0;
+        let parts = listed
+            .covered
+            .iter()
+            .flat_map(spans)
+            .flat_map(|it| listed.parts(Span(it), &self.lineage));
+        let mut sound = Blocks::new();
+        for part in parts.filter(|part| part.first < self.end) {
+            from.iter().try_for_each(|store| store.outrank(to, &part.name()))?;
+            if unless_lost(TableFile::open(to, part.name()).and_then(|it| it.verify()))?.is_some() {
+                sound.extend(part.kept(&self.lineage));
+            }
+        }
+        Ok(sound)
     }
 
     fn copy(&self, from: &[Store], to: &Store, mut has: Blocks) -> Result<Blocks> {
@@ -58,7 +85,7 @@ impl Extent {
                 }
                 let read = || batch::kept_of(file.part, store.read_own(&file.name())?, lineage);
                 if let Some((part, bytes)) = unless_lost(read())? {
-                    to.create(&part.name(), bytes)?;
+                    to.put_right(&part.name(), bytes)?;
                     has.insert(part.blocks());
                 }
             }

@@ -1,8 +1,8 @@
-//! Which files a store has of one history and its ancestors. The files' names are the only truth.
+//! Which files a store has of one history and its ancestors, by their names.
 
 use crate::part::{Part, Span, Volume};
 use crate::table::{TableFile, Times};
-use crate::{Store, store::is_loss};
+use crate::{Store, store::is_foreign, store::is_loss};
 use anyhow::Result;
 use bytes::Bytes;
 use kestrel_archive::Blocks;
@@ -10,7 +10,7 @@ use kestrel_types::{BlockId, Lineage, RecordsQuery};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet};
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::atomic::AtomicBool, time::Duration};
 
 /// About a week of parts. Past it, what is remembered of their times starts afresh.
 const TIMES_KEPT: usize = 1 << 16;
@@ -29,6 +29,8 @@ pub struct Catalog {
     pub own_bytes: u64,
     /// The blocks whose file the cheaper store has.
     pub cold: Blocks,
+    /// One of the files that were set aside for being of another run.
+    pub foreign: Option<String>,
 }
 
 impl Catalog {
@@ -44,7 +46,7 @@ impl Catalog {
     }
 
     /// Takes a name in the replica's own store, or after all those, one in the cheaper store.
-    fn add_name(&mut self, name: &str, is_cold: bool, lineage: &Lineage) {
+    pub fn add_name(&mut self, name: &str, is_cold: bool, lineage: &Lineage) {
         if let Some(part) = Part::parse(name) {
             let is_own = self.covered.contains(&part.first);
             self.add(part, lineage);
@@ -54,6 +56,9 @@ impl Catalog {
                     self.own.remove(part.blocks());
                 }
             }
+        }
+        if is_foreign(name) {
+            self.foreign = Some(name.into());
         }
         let number = name.strip_suffix(".index").and_then(|it| it.rsplit('_').next()?.parse().ok());
         let is_ours = |volume: &Volume| volume.index_name(lineage) == name;
@@ -68,6 +73,26 @@ impl Catalog {
         for blocks in [&mut self.covered, &mut self.own, &mut self.cold] {
             part.kept(lineage).into_iter().for_each(|kept| blocks.remove(kept));
         }
+    }
+
+    /// Takes out the parts from this block on, at which one begins.
+    pub fn split_off(&mut self, first: BlockId) -> Self {
+        let split = |blocks: &mut Blocks| {
+            let later = blocks.iter().filter(|run| run.end > first);
+            let later: Blocks = later.map(|run| run.start.max(first)..run.end).collect();
+            later.iter().for_each(|run| blocks.remove(run.clone()));
+            later
+        };
+        let [covered, own, cold] = [&mut self.covered, &mut self.own, &mut self.cold].map(split);
+        Self { covered, own, cold, odd: self.odd.split_off(&first), ..Self::default() }
+    }
+
+    /// Puts back what was split off.
+    pub fn append(&mut self, other: Self) {
+        self.covered.extend(other.covered);
+        self.own.extend(other.own);
+        self.cold.extend(other.cold);
+        self.odd.extend(other.odd);
     }
 
     /// The parts of one span, in order.
@@ -86,7 +111,11 @@ impl Catalog {
     }
 
     pub fn last_partial(&self) -> Option<Part> {
-        self.odd.values().rfind(|part| part.is_partial).copied()
+        self.partials().next_back()
+    }
+
+    pub fn partials(&self) -> impl DoubleEndedIterator<Item = Part> {
+        self.odd.values().filter(|part| part.is_partial).copied()
     }
 }
 
@@ -100,6 +129,12 @@ pub struct Records {
     pub(crate) lost: Mutex<BTreeSet<String>>,
     /// The blocks that a page may pass over: see [`crate::Stock::excused`].
     pub(crate) excused: RwLock<Blocks>,
+    /// Those that are due, and that no voter has any more.
+    pub(crate) nowhere: RwLock<Blocks>,
+    /// Why files cannot be moved to the cheaper store.
+    pub(crate) cold_failure: Mutex<Option<String>>,
+    /// Whether the catalog may no longer be what the stores have.
+    pub(crate) must_list: AtomicBool,
     /// Without one, a read starts no thread and takes as long as it needs.
     pub(crate) stopwatch: Option<fn() -> Duration>,
     times: Mutex<FxHashMap<String, Times>>,
@@ -109,7 +144,19 @@ impl Records {
     /// Reaches nothing yet.
     pub fn new(store: Store, lineage: Lineage) -> Self {
         let (catalog, lost, excused, stopwatch, times) = Default::default();
-        Self { store, lineage, catalog, lost, excused, stopwatch, times }
+        let (nowhere, cold_failure, must_list) = Default::default();
+        Self {
+            store,
+            lineage,
+            catalog,
+            lost,
+            excused,
+            nowhere,
+            cold_failure,
+            must_list,
+            stopwatch,
+            times,
+        }
     }
 
     /// Lets a page be read on several threads, and be given up once nobody waits for it.
@@ -126,13 +173,16 @@ impl Records {
 
     /// Finds out which files the store has.
     pub fn list(&self) -> Result<()> {
+        self.listing().map(|catalog| *self.catalog.write() = Some(catalog))
+    }
+
+    pub(crate) fn listing(&self) -> Result<Catalog> {
         let mut catalog = Catalog { own_bytes: self.store.used_bytes()?, ..Catalog::default() };
         self.store.list(|name| catalog.add_name(name, false, &self.lineage))?;
         if let Some(cold) = &self.store.cold {
             cold.store.list(|name| catalog.add_name(name, true, &self.lineage))?;
         }
-        *self.catalog.write() = Some(catalog);
-        Ok(())
+        Ok(catalog)
     }
 
     /// The blocks that are known to be in the store.
@@ -199,6 +249,11 @@ impl Records {
             return Ok(Vec::new());
         }
         self.read(name, |file| if may_match(file.times()?) { read(file) } else { Ok(Vec::new()) })
+    }
+
+    /// A name is about to have other contents.
+    pub(crate) fn forget_times(&self) {
+        self.times.lock().clear();
     }
 
     /// A file's times, if it has been read lately.

@@ -7,8 +7,9 @@ use crate::catalog::{Catalog, Records};
 use crate::part::{Part, Volume};
 use crate::store::{Store, unless_lost};
 use crate::table::TableFile;
-use anyhow::Result;
+use anyhow::{Result, bail};
 use kestrel_types::{BLOCK_MS, Lineage, Millis};
+use std::sync::atomic::Ordering::Relaxed;
 
 /// A cheaper store, behind a replica's own.
 pub struct Cold {
@@ -24,9 +25,38 @@ enum Step {
     MoveIndex(Volume),
 }
 
+impl Records {
+    /// Takes one step of moving, and says whether there was one to take. That store may hang, so this
+    /// is for another thread than the recorder's.
+    pub fn move_next(&self, is_short_of_room: bool) -> bool {
+        let is_listed = self.catalog.read().is_some();
+        let Some(cold) = self.store.cold.as_ref().filter(|_| is_listed) else { return false };
+        let step = cold.check(self).and_then(|()| cold.step(self, is_short_of_room));
+        let why =
+            |error| format!("cannot move its records to {}: {error:#}", cold.store.location());
+        *self.cold_failure.lock() = step.as_ref().err().map(why);
+        step.unwrap_or(false)
+    }
+}
+
 impl Cold {
-    /// Takes one step, and says whether there was one to take.
-    pub(crate) fn step(&self, records: &Records, is_short_of_room: bool) -> Result<bool> {
+    /// Fails unless it is still the store that was listed.
+    pub(crate) fn check(&self, records: &Records) -> Result<()> {
+        match crate::tidy::shown(&self.store)? {
+            Some(lineage) if lineage == records.lineage => Ok(()),
+            Some(other) => {
+                records.must_list.store(true, Relaxed);
+                bail!("it shows {}", other.history())
+            }
+            None if self.store.has(crate::tidy::MARKER)? => {
+                records.must_list.store(true, Relaxed);
+                bail!("its {} is damaged", crate::tidy::MARKER)
+            }
+            None => bail!("it is empty, as if it were not mounted"),
+        }
+    }
+
+    fn step(&self, records: &Records, is_short_of_room: bool) -> Result<bool> {
         let Records { store, lineage, catalog, .. } = records;
         let next = catalog.read().as_ref().and_then(|it| self.next(it, lineage, is_short_of_room));
         let name = match next {
@@ -34,6 +64,9 @@ impl Cold {
             Some(Step::Copy(part) | Step::Move(part)) => part.name(),
             Some(Step::MoveIndex(volume)) => volume.index_name(lineage),
         };
+        if !matches!(next, Some(Step::MoveIndex(_))) {
+            store.outrank(&self.store, &name)?;
+        }
         let must_read_back = !matches!(next, Some(Step::Copy(_)));
         let is_there = match must_read_back {
             true => self.has_intact(&name)?,
@@ -47,6 +80,8 @@ impl Cold {
             self.store.replace(&name, store.read_own(&name)?)?;
             anyhow::ensure!(!must_read_back || self.has_intact(&name)?, "it damages {name}");
         }
+        // The copy may have gone under a mount point.
+        self.check(records)?;
         let freed = if must_read_back { store.remove_counting(&name)? } else { 0 };
         records.change(|catalog, _| {
             catalog.own_bytes = catalog.own_bytes.saturating_sub(freed);

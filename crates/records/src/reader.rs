@@ -82,7 +82,14 @@ impl Records {
             None => BlockId::FIRST..head.next(),
         };
         kept.extend((!unstored.is_empty()).then(|| unstored.clone()));
-        let lacking = gaps(&kept, head.next());
+        let mut lacking = gaps(&kept, head.next());
+        // As with blocks that were never recorded, those that are lost cost no page that begins later.
+        let nowhere = &lacking & &self.nowhere.read();
+        let is_later = |run: &&Range<BlockId>| {
+            let next = catalog.holder(run.end, &self.lineage);
+            next.and_then(|part| self.times(&part.name()).ok()).is_some_and(|it| it[0] < query.from)
+        };
+        nowhere.iter().filter(is_later).for_each(|run| lacking.remove(run.clone()));
         let is_short = !blocks.is_empty() && lacking.overlaps(&blocks);
         // It can still tell the newest records, if a page of them comes before what it lacks.
         let blocks = match lacking.overlapping(&blocks).next_back() {
@@ -91,7 +98,8 @@ impl Records {
             _ => blocks,
         };
         // What is lacking is not known to be lost, so this page says what a whole replica's does.
-        let whole_since = self.whole_since(&catalog, &lacking, unstored.start, archive)?;
+        let last = before(blocks.end.max(BlockId::FIRST.next()));
+        let whole_since = self.whole_since(&catalog, &lacking, [last, unstored.start], archive)?;
         let whole_since = whole_since.filter(|it| *it > query.from);
         let deadline = self.stopwatch.map(|now| now() + PATIENCE);
         let mut search = Search {
@@ -114,19 +122,20 @@ impl Records {
         Ok(RecordsPage { records: search.found.records, next, whole_since })
     }
 
-    /// The time after the last block that has no records anywhere, if there is one. The archive has
-    /// all from `unstored`.
+    /// The time after the last blocks that have no records anywhere, of those that begin by `last`.
+    /// The archive has all from `unstored`.
     fn whole_since(
         &self,
         catalog: &Catalog,
         lacking: &Blocks,
-        unstored: BlockId,
+        [last, unstored]: [BlockId; 2],
         archive: &ArchiveReader,
     ) -> Result<Option<Millis>> {
         let mut whole = &catalog.covered | lacking;
         whole.insert(unstored..unstored.next());
-        catalog.last_partial().into_iter().for_each(|part| whole.remove(part.blocks()));
-        let first = whole.get(&unstored).map_or(unstored, |run| run.start);
+        catalog.partials().for_each(|part| whole.remove(part.blocks()));
+        let run = whole.iter().find(|run| run.end > last.min(unstored));
+        let first = run.map_or(unstored, |run| run.start);
         let time = match catalog.holder(first, &self.lineage) {
             _ if first == BlockId::FIRST => return Ok(None),
             Some(part) => self.times(&part.name())?[0],

@@ -1,8 +1,10 @@
 //! Fills one replica's store: from its archive where it can, and else from its peers.
 
 mod claim;
+mod proof;
 mod usage;
 
+pub(crate) use claim::is_live;
 pub use usage::Usage;
 
 use crate::batch::{Batch, is_alike, kept_of};
@@ -31,8 +33,8 @@ const TELL_EVERY: Duration = Duration::from_secs(1);
 const MADE_KEPT: usize = 16;
 /// For this long nobody must have a part, or its missing blocks, before it is written without them.
 const LOSS_PATIENCE: Duration = Duration::from_secs(30);
-/// How long a cheaper store that has failed is left alone.
-const COLD_RETRY_AFTER: Duration = Duration::from_secs(5);
+/// How often it looks in its own store for a file that no replica has.
+const LOOK_AGAIN_EVERY: Duration = Duration::from_secs(1);
 const READ_BYTES: u64 = 1 << 20;
 
 /// What a replica can give its recorder.
@@ -48,6 +50,8 @@ pub struct Source {
     pub doubtful_before: BlockId,
     /// While the replica is level, the block from which its archive is unbroken.
     pub level_from: Option<BlockId>,
+    /// Whether it is level, and its archive has every block that a running peer could give it.
+    pub has_all_on_offer: bool,
     /// Whether the rules in force rule out a voter that keeps no records.
     pub all_keep_records: bool,
     /// The operator has given up the records before this block, unless a peer has them.
@@ -81,6 +85,12 @@ pub struct Stock {
     pub excused: Blocks,
     /// Those that running peers have.
     pub offered: Blocks,
+    /// Those that are due, and that no voter has.
+    pub nowhere: Blocks,
+    /// Those whose files are there, and have yet to be checked against the archive.
+    pub unproven: Blocks,
+    /// A file that was set aside, for it is of another run of its blocks.
+    pub foreign: Option<String>,
     /// The last file that was written without some of its blocks, unless those are given up.
     pub partial: Option<Range<BlockId>>,
     /// The room that it takes.
@@ -108,10 +118,11 @@ pub struct Recorder {
     tell_at: Duration,
     has_news: bool,
     growth: usage::Growth,
-    /// Whether files should move to the cheaper store before their time.
-    pub is_short_of_room: bool,
-    /// Why that store fails, and when to try it again.
-    cold_failure: Option<(String, Duration)>,
+    /// The blocks that the operator has given up, and that a majority of the voters lacks.
+    given_up: Blocks,
+    proof: proof::Proof,
+    /// The block before which it next looks for a file that no replica has, and when.
+    look_again: (BlockId, Duration),
 }
 
 impl Recorder {
@@ -132,16 +143,19 @@ impl Recorder {
             tell_at: Duration::ZERO,
             has_news: false,
             growth: <_>::default(),
-            is_short_of_room: false,
-            cold_failure: None,
+            given_up: Blocks::new(),
+            proof: <_>::default(),
+            look_again: <_>::default(),
         };
         this.due.add(due);
         this
     }
 
     /// The blocks that every store should have. Keep them apart from the store, which may be lost.
-    pub fn due(&self) -> &Blocks {
-        &self.due.blocks
+    pub fn due(&self) -> Blocks {
+        let mut due = self.due.blocks.clone();
+        self.given_up.iter().for_each(|run| due.remove(run.clone()));
+        due
     }
 
     /// Takes what a member has told.
@@ -180,10 +194,10 @@ impl Recorder {
             Ok((part, file))
         };
         match check() {
-            Ok((part, _)) if self.records.covered().overlaps(&part.blocks()) => Ok(true),
+            Ok((part, _)) if self.listed().overlaps(&part.blocks()) => Ok(true),
             Ok((part, file)) => {
                 tracing::debug!(name, "copied a file of the records");
-                self.records.store.create(&part.name(), file.clone())?;
+                self.records.store.put_right(&part.name(), file.clone())?;
                 self.add(part, &file);
                 Ok(true)
             }
@@ -198,10 +212,33 @@ impl Recorder {
     /// means that the store is away, and the next call tries again.
     pub fn work(&mut self, source: &Source, now: Duration) -> Result<bool> {
         let has_more = self.step(source, now);
-        self.due.add(&self.records.covered());
+        self.due.add(&self.listed());
         self.due.update(source, source.level_from.map(|it| self.first_part_from(it)), now);
         *self.records.excused.write() = self.excused(source, now);
+        let heard = self.peers.heard(now);
+        let voters = source.voters.iter().filter(|voter| heard.contains(voter)).count();
+        let all_heard = voters == source.voters.len();
+        if 2 * voters >= source.voters.len() && source.has_all_on_offer {
+            let known = &self.listed() | &self.peers.offered(&source.peers, now);
+            self.given_up = gaps(&known, source.given_up_before.min(source.archive.start()));
+        }
+        *self.records.nowhere.write() =
+            if all_heard { self.unoffered(source, now) } else { Blocks::new() };
         has_more
+    }
+
+    /// The blocks that have a file in the store, checked or not.
+    fn listed(&self) -> Blocks {
+        &self.records.covered() | &self.proof.awaited.covered
+    }
+
+    /// The blocks that are due, and that neither this replica nor a running peer can give.
+    fn unoffered(&self, source: &Source, now: Duration) -> Blocks {
+        let mut known = &self.listed() | &self.peers.offered(&source.peers, now);
+        known.extend(source.archive.held());
+        known.extend(self.records.excused.read().clone());
+        let end = source.archive.next().filter(|_| source.has_all_on_offer);
+        &gaps(&known, end.unwrap_or_default()) & &self.due.blocks
     }
 
     fn step(&mut self, source: &Source, now: Duration) -> Result<bool> {
@@ -210,27 +247,43 @@ impl Recorder {
             (self.tell_at, self.has_news) = (now + TELL_EVERY, true);
         }
         self.upkeep.drop_lost(&self.records)?;
-        let has_written = self.write_next(source, now)?;
-        let has_found = self.copy_next(source, now)?;
-        let has_moved = self.move_next(now);
-        if has_written || has_found || has_moved {
+        if self.prove_next(source)? {
+            self.has_news = true;
             return Ok(true);
         }
+        let has_written = self.write_next(source, now)?;
+        let has_found = self.copy_next(source, now)? || self.look_again(source, now)?;
+        if has_written || has_found {
+            return Ok(true);
+        }
+        self.recheck_next(source)?;
         self.write_hopeless(source, now)?;
         self.undo_hopeless(source)?;
         self.upkeep.scrub(&self.records, self.seed, now)?;
         self.upkeep.index(&self.records)
     }
 
-    /// Recording goes on while the cheaper store fails.
-    fn move_next(&mut self, now: Duration) -> bool {
-        let is_due = self.cold_failure.as_ref().is_none_or(|(_, retry_at)| now >= *retry_at);
-        let Some(cold) = self.records.store.cold.as_ref().filter(|_| is_due) else { return false };
-        let step = cold.step(&self.records, self.is_short_of_room);
-        let why =
-            |error| format!("cannot move its records to {}: {error:#}", cold.store.location());
-        self.cold_failure = step.as_ref().err().map(|error| (why(error), now + COLD_RETRY_AFTER));
-        step.unwrap_or(false)
+    /// A file that no replica has may have been put back, or its store may have denied it only briefly.
+    fn look_again(&mut self, source: &Source, now: Duration) -> Result<bool> {
+        let ((end, at), lacking) = (self.look_again, self.unoffered(source, now));
+        let earlier = &lacking & &gaps(&Blocks::new(), end);
+        let block = earlier.last().or(lacking.last()).map(|run| before(run.end));
+        let part = block.filter(|_| now >= at).and_then(|it| self.part_around(it, &self.listed()));
+        let Some(part) = part else { return Ok(false) };
+        self.look_again = (part.first, now + LOOK_AGAIN_EVERY);
+        let is_found = self.find(part, source)? || self.find_cold(part);
+        self.look_again.1 = if is_found { now } else { self.look_again.1 };
+        Ok(is_found)
+    }
+
+    fn find_cold(&self, part: Part) -> bool {
+        let is_sound = self.records.cold_failure.lock().is_none();
+        let cold = self.records.store.cold.as_ref().filter(|_| is_sound);
+        let is_there = cold.is_some_and(|it| it.store.has_durably(&part.name()).unwrap_or(false));
+        if is_there {
+            self.records.change(|catalog, lineage| catalog.add_name(&part.name(), true, lineage));
+        }
+        is_there
     }
 
     fn excused(&self, source: &Source, now: Duration) -> Blocks {
@@ -263,8 +316,22 @@ impl Recorder {
         let partial = self.records.catalog.read().as_ref().and_then(|it| it.last_partial());
         let partial = partial.map(Part::blocks).filter(|it| it.end > source.given_up_before);
         let (offered, usage) = (self.peers.offered(&source.alive, now), self.usage());
-        let cold_failure = self.cold_failure.as_ref().map(|(why, _)| why.clone());
-        Stock { safe, stored, excused, offered, partial, usage, cold_failure }
+        let cold_failure = self.records.cold_failure.lock().clone();
+        let foreign = self.records.catalog.read().as_ref().and_then(|it| it.foreign.clone());
+        let (nowhere, unproven) =
+            (self.records.nowhere.read().clone(), self.proof.awaited.covered.clone());
+        Stock {
+            safe,
+            stored,
+            excused,
+            offered,
+            nowhere,
+            unproven,
+            foreign,
+            partial,
+            usage,
+            cold_failure,
+        }
     }
 
     /// The part that a block which is not `covered` belongs in.
@@ -291,7 +358,7 @@ impl Recorder {
 
     /// Makes or copies the oldest part whose blocks are all here. Says whether it is stored now.
     fn write_next(&mut self, source: &Source, now: Duration) -> Result<bool> {
-        let covered = self.records.covered();
+        let covered = self.listed();
         let ready = source.confirmed.iter().find_map(|run| {
             let is_whole = |part: &Part| run.start <= part.first && part.end <= run.end;
             self.parts_missing(run.clone(), &covered).find(is_whole)
@@ -305,7 +372,7 @@ impl Recorder {
         let is_due = now >= *self.ready_since.get_or_insert(now) + turn;
         // In a bucket the second maker's file is the only check on the first's.
         let checks = turn < MAKERS_PATIENCE && !self.records.store.is_folder();
-        if !checks && (is_due || holders > 0) && self.find(part)? {
+        if !checks && (is_due || holders > 0) && self.find(part, source)? {
             return Ok(true);
         }
         let (is_idle, has_tried) = (self.wish.is_none(), self.copied == Some(part));
@@ -333,8 +400,9 @@ impl Recorder {
     }
 
     /// Looks whether another replica, or this one before a failure, has stored a part.
-    fn find(&mut self, part: Part) -> Result<bool> {
-        let is_there = self.records.store.has_durably(&part.name())?;
+    fn find(&mut self, part: Part, source: &Source) -> Result<bool> {
+        let is_there =
+            self.records.store.has_durably(&part.name())? && self.accept(part, source)?;
         if is_there {
             self.records.change(|catalog, lineage| catalog.add(part, lineage));
         }
@@ -376,7 +444,7 @@ impl Recorder {
 
     /// Wishes for the newest part that only peers have. Says whether the store had it after all.
     fn copy_next(&mut self, source: &Source, now: Duration) -> Result<bool> {
-        let covered = self.records.covered();
+        let covered = self.listed();
         let has = &covered | &source.confirmed;
         let end = has.last().map_or(BlockId::FIRST, |run| run.end);
         let lacking = gaps(&has, end.max(source.doubtful_before));
@@ -384,7 +452,7 @@ impl Recorder {
         let newest = on_offer.last().map(|run| before(run.end));
         let Some(block) = newest.filter(|_| self.wish.is_none()) else { return Ok(false) };
         if let Some(part) = self.part_around(block, &covered)
-            && self.find(part)?
+            && self.find(part, source)?
         {
             return Ok(true);
         }
@@ -394,7 +462,7 @@ impl Recorder {
 
     /// Keeps what is left of a part whose other blocks no voter has, in its archive or its store.
     fn write_hopeless(&mut self, source: &Source, now: Duration) -> Result<()> {
-        let (covered, offered) = (self.records.covered(), self.peers.offered(&source.peers, now));
+        let (covered, offered) = (self.listed(), self.peers.offered(&source.peers, now));
         let (lost, start) = (source.archive.lost(), source.archive.start());
         let known = &lost | &source.confirmed;
         let is_hopeless = |part: &Part| {

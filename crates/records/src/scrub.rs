@@ -2,7 +2,8 @@
 
 use crate::index::Indexing;
 use crate::part::{Part, Span, Volume, before};
-use crate::{Records, store::unless_lost};
+use crate::store::{is_absence, is_loss, unless_lost};
+use crate::{Records, catalog::Catalog};
 use anyhow::Result;
 use kestrel_types::BlockId;
 use std::time::Duration;
@@ -49,11 +50,25 @@ impl Upkeep {
         let lost = std::mem::take(&mut *records.lost.lock());
         for name in lost {
             // It may have been replaced since a reader found it.
-            if unless_lost(records.read(&name, |file| file.verify()))?.is_some() {
+            let error = match records.read(&name, |file| file.verify()) {
+                Ok(_) => continue,
+                Err(error) if is_loss(&error) => error,
+                Err(error) => return Err(error),
+            };
+            // It is not gone if it has moved, and that store is an empty mount point for now.
+            let is_own =
+                |it: &Catalog| Part::parse(&name).is_some_and(|part| it.own.contains(&part.first));
+            let has_moved = !records.catalog.read().as_ref().is_some_and(is_own);
+            if has_moved && records.store.cold.as_ref().is_some_and(|it| it.check(records).is_err())
+            {
+                records.lost.lock().remove(&name);
                 continue;
             }
             tracing::error!(name, "a file of the records is damaged or gone, and will be replaced");
-            records.store.set_aside(&name)?;
+            // One that is said to be gone may be back by now, and sound.
+            if !is_absence(&error) {
+                records.store.set_aside(&name)?;
+            }
             records.change(|catalog, lineage| match Part::parse(&name) {
                 Some(part) => catalog.remove(part, lineage),
                 None => [&mut catalog.indexed, &mut catalog.own_indexes]

@@ -7,7 +7,7 @@ mod bucket;
 mod folder;
 mod listing;
 
-use crate::{Cold, location::Location};
+use crate::{Cold, batch::is_alike, location::Location, part::Part, table::TableFile};
 use anyhow::{Context, Result};
 use bucket::Bucket;
 use bytes::Bytes;
@@ -76,11 +76,21 @@ impl Store {
     }
 
     /// The same store of a replica, with a cheaper one behind it.
-    pub fn with_cold(self, mut cold: Cold, replica: NodeId) -> Self {
-        if let Home::Folder(folder) = &mut cold.store.home {
-            folder.writer = Some(replica);
+    pub fn with_cold(self, cold: Cold, replica: NodeId) -> Self {
+        Self { cold: Some(Cold { store: cold.store.shared_by(replica.0), ..cold }.into()), ..self }
+    }
+
+    /// The same store for one of several writers, each with its own number.
+    pub fn shared_by(mut self, writer: u64) -> Self {
+        if let Home::Folder(folder) = &mut self.home {
+            folder.writer = Some(writer);
         }
-        Self { cold: Some(cold.into()), ..self }
+        self
+    }
+
+    /// Whether it has a cheaper store behind it.
+    pub fn has_cold(&self) -> bool {
+        self.cold.is_some()
     }
 
     /// The size of its files, if it is a folder.
@@ -143,6 +153,11 @@ impl Store {
         }
     }
 
+    /// A whole file, wherever it is.
+    pub(crate) fn read_whole(&self, name: &str) -> Result<Bytes> {
+        Ok(self.read(name, GetRange::Offset(0)).with_context(|| format!("cannot read {name}"))?.0)
+    }
+
     /// A whole file, unless it has been moved.
     pub(crate) fn read_own(&self, name: &str) -> Result<Bytes> {
         let read = at_home!(self.read(name, GetRange::Offset(0)));
@@ -152,6 +167,13 @@ impl Store {
     /// Gives the name of every file, in no order.
     pub fn list(&self, mut each: impl FnMut(&str)) -> Result<()> {
         at_home!(self.list(&mut each))
+    }
+
+    /// Whether it or the cheaper store shows the records of any block.
+    pub fn has_records(&self) -> bool {
+        let mut found = false;
+        _ = self.list(|name| found |= Part::parse(name).is_some());
+        found || self.cold.as_ref().is_some_and(|cold| cold.store.has_records())
     }
 
     /// Renames a file, in place of any of the new name. In a bucket both show for a moment.
@@ -164,11 +186,27 @@ impl Store {
         unless_lost(at_home!(self.remove(name))).map(drop)
     }
 
-    /// The same, and gives the size that it had.
+    /// The same, in the cheaper store too.
+    pub(crate) fn remove_everywhere(&self, name: &str) -> Result<()> {
+        self.cold.iter().try_for_each(|cold| cold.store.remove(name))?;
+        self.remove(name)
+    }
+
+    /// Removes a file, and gives the size that it had.
     pub(crate) fn remove_counting(&self, name: &str) -> Result<u64> {
         let size =
             unless_lost(at_home!(self.read(name, GetRange::Suffix(1))))?.map_or(0, |it| it.1);
         self.remove(name).map(|()| size)
+    }
+
+    /// Makes a whole file, also in place of a damaged one.
+    pub(crate) fn put_right(&self, name: &str, bytes: Bytes) -> Result<()> {
+        let verify = || TableFile::open(self, name.into())?.verify();
+        if !self.create(name, bytes.clone())? && unless_lost(verify())?.is_none() {
+            self.set_aside(name)?;
+            self.create(name, bytes)?;
+        }
+        Ok(())
     }
 
     /// Frees a damaged file's name, and keeps its bytes.
@@ -177,6 +215,35 @@ impl Store {
             (None, Some(cold)) => cold.store.set_aside(name),
             _ => Ok(()),
         }
+    }
+
+    /// Frees the name of a file of another run, and gives the one that its bytes have now.
+    pub(crate) fn disown(&self, name: &str) -> Result<Option<String>> {
+        let Some(bytes) = unless_lost(self.read_whole(name))? else { return Ok(None) };
+        // Several runs may have had a file of that name.
+        let aside = hidden(name, &format!("{FOREIGN}{:016x}", xxhash_rust::xxh3::xxh3_64(&bytes)));
+        for store in [self].into_iter().chain(self.cold.iter().map(|cold| &cold.store)) {
+            if unless_lost(store.read_own(name))?.is_some_and(|found| found == bytes) {
+                unless_lost(store.rename(name, &aside))?;
+            }
+        }
+        Ok(Some(aside))
+    }
+
+    /// Disowns another store's file if this one has an intact file of that name with other rows.
+    pub(crate) fn outrank(&self, other: &Self, name: &str) -> Result<()> {
+        let times =
+            |store| unless_lost(TableFile::open(store, name.into()).and_then(|it| it.times()));
+        if times(other)?.zip(times(self)?).is_some_and(|(theirs, own)| theirs != own) {
+            let own = self.read_whole(name)?;
+            if TableFile::of_bytes(own.clone())?.verify().is_ok()
+                && !is_alike(other.read_own(name)?, &own)
+            {
+                tracing::error!(name, place = %other.location, "setting aside a file of another run");
+                other.disown(name)?;
+            }
+        }
+        Ok(())
     }
 
     /// Removes what crashes left of writes. Version 3 named its drafts with a `#`.
@@ -190,6 +257,13 @@ impl Store {
     }
 }
 
+const FOREIGN: &str = "foreign-";
+
+/// Whether a file is one that was [disowned](Store::disown).
+pub fn is_foreign(name: &str) -> bool {
+    name.rsplit_once('.').is_some_and(|(_, ending)| ending.starts_with(FOREIGN))
+}
+
 /// `a/_b.ENDING` for `a/b`.
 pub fn hidden(name: &str, ending: &str) -> String {
     let (folder, file) = name.split_at(name.rfind('/').map_or(0, |at| at + 1));
@@ -198,10 +272,14 @@ pub fn hidden(name: &str, ending: &str) -> String {
 
 /// Whether an error says that a file is gone or damaged, and not that the store is away.
 pub fn is_loss(error: &anyhow::Error) -> bool {
-    use io::ErrorKind::{NotFound, UnexpectedEof};
     error.is::<crate::table::Damaged>()
-        || matches!(error.downcast_ref(), Some(object_store::Error::NotFound { .. }))
-        || matches!(error.downcast_ref().map(io::Error::kind), Some(NotFound | UnexpectedEof))
+        || error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::UnexpectedEof)
+        || is_absence(error)
+}
+
+pub fn is_absence(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(object_store::Error::NotFound { .. }))
+        || error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::NotFound)
 }
 
 pub fn unless_lost<T>(result: Result<T>) -> Result<Option<T>> {

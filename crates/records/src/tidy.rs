@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use kestrel_types::{HistoryId, Lineage};
 
 /// Names the restores that led to the history which is in sight.
-const MARKER: &str = "_lineage.json";
+pub const MARKER: &str = "_lineage.json";
 
 /// The history that a store shows, unless it is blank or only version 3 has used it.
 pub fn shown(store: &Store) -> Result<Option<Lineage>> {

@@ -161,8 +161,12 @@ impl Archivist {
         self.facts.post(|facts| *facts = Archiving { offered, start, end, confirmed_end });
         let mut lacking =
             self.records.as_ref().map(|it| it.lacking(&held, end)).unwrap_or_default();
-        let debts =
-            Debts { archive: !holes.owed.is_empty(), needs_log, records: !lacking.is_empty() };
+        let debts = Debts {
+            archive: !holes.owed.is_empty(),
+            needs_log,
+            records: self.records.as_ref().is_some_and(|it| !it.is_known() || !lacking.is_empty()),
+            records_are_lost: self.records.as_ref().is_some_and(|it| it.are_lost(&lacking)),
+        };
         self.board.alarm("archive_short", holes.describe());
         holes.owed.iter().for_each(|run| lacking.remove(run.clone()));
         self.records.iter().for_each(|records| records.raise_alarms(&lacking, &self.board));
@@ -182,6 +186,7 @@ impl Archivist {
             },
             doubtful_before: self.trust.doubtful.last().map_or(BlockId::FIRST, |run| run.end),
             level_from: unbroken.filter(|_| self.board.is_level()).map(|run| run.start),
+            has_all_on_offer: self.board.is_level() && !holes.can_be_filled,
         };
         if recordable != records.told {
             records.told = recordable.clone();

@@ -50,6 +50,8 @@ pub(crate) type Board = Arc<Sections>;
 #[derive(Default)]
 pub(crate) struct Sections {
     pub ordering: Posted<Ordering>,
+    /// When the log's writer began the write that it is in.
+    pub syncing_since: Posted<Option<Duration>>,
     pub executing: Posted<Executing>,
     /// The publisher's last block.
     pub executed: Posted<BlockId>,

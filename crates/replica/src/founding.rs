@@ -6,7 +6,6 @@
 use crate::{Config, board::Board};
 use kestrel_consensus::Start;
 use kestrel_log::Recovered;
-use kestrel_records::Records;
 use kestrel_types::HistoryId;
 
 /// The settings for consensus, with what the records and the history say.
@@ -18,12 +17,9 @@ pub(crate) fn consensus_config(
     let mut consensus = config.consensus.clone();
     let Some(settings) = &config.records else { return consensus };
     consensus.history = settings.lineage.history();
-    let has_records = || {
-        Records::of_latest_history(settings.store.clone()).is_ok_and(|it| !it.covered().is_empty())
-    };
     if consensus.start == Start::Create
         && log.state.term == 0
-        && (consensus.history != HistoryId::ORIGINAL || has_records())
+        && (consensus.history != HistoryId::ORIGINAL || settings.store.has_records())
     {
         tracing::warn!("ignoring --create, as the venue has run before");
         consensus.start = Start::Resume;

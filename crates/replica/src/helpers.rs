@@ -1,7 +1,13 @@
 //! Stages that only run one kind of slow work for the orderer or the executor.
 
 use crate::{
-    Result, board::Board, checkpointer::*, executor::*, monitor::ToMonitor, orderer::*, stage::*,
+    Result,
+    board::{Board, Pen},
+    checkpointer::*,
+    executor::*,
+    monitor::ToMonitor,
+    orderer::*,
+    stage::*,
 };
 use kestrel_log::{Body, Log, LogReader, Position, Write};
 use kestrel_machine::{BoundaryJob, DryRun};
@@ -15,13 +21,15 @@ const LULL_AFTER: Duration = Duration::from_millis(10);
 pub(crate) struct LogWriter {
     log: Log,
     board: Board,
+    syncing_since: Pen<Option<Duration>>,
     writes: Vec<Write>,
     lull_at: Wake,
 }
 
 impl LogWriter {
     pub fn new(log: Log, board: &Board) -> Self {
-        Self { log, board: board.clone(), writes: Vec::new(), lull_at: None }
+        let syncing_since = board.syncing_since.take_pen();
+        Self { log, board: board.clone(), syncing_since, writes: Vec::new(), lull_at: None }
     }
 }
 
@@ -37,8 +45,9 @@ impl Logic for LogWriter {
     }
 
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
+        let started = world.elapsed();
+        self.syncing_since.post(|since| *since = Some(started));
         if let Some(number) = self.writes.last().map(|write| write.number) {
-            let started = world.elapsed();
             self.log.limit_slack(self.board.spare_bytes());
             self.log.write(&self.writes)?;
             world.send(ToOrderer::Written(number));
@@ -47,6 +56,7 @@ impl Logic for LogWriter {
         } else if self.lull_at.take_if(|at| *at <= world.elapsed()).is_some() {
             self.log.prepare()?;
         }
+        self.syncing_since.post(|since| *since = None);
         Ok(self.lull_at)
     }
 }

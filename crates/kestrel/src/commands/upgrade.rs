@@ -9,11 +9,15 @@ use kestrel_client::ClientError;
 use kestrel_console::{Load, ask_gateway, outage};
 use kestrel_net::NodeName;
 use kestrel_types::client_wire::{CONTROL_UNANSWERED, ClusterStatus};
-use kestrel_types::node_wire::{Control, ReplicaRole, ReplicaStatus};
+use kestrel_types::node_wire::{Alarm, Control, RECORDS_SHORT, ReplicaRole, ReplicaStatus};
 use std::time::{Duration, Instant};
 
 /// A gateway has a fresh status of each replica after this long.
 const STATUS_AGE_MAX: Duration = Duration::from_millis(300);
+/// A replica that is further behind cannot stand in for one that is stopped.
+const LAG_MS_MAX: u32 = 1_000;
+/// With one of these a replica is not whole, or is not known to be.
+const GRAVE_ALARMS: [&str; 2] = [RECORDS_SHORT, "records_away"];
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
 /// The cluster as each gateway sees it, if that gateway answers.
@@ -107,8 +111,12 @@ impl Survey {
                 let what = status.waiting_for.as_deref().unwrap_or("its restart");
                 return Some(format!("replica {id}, which waits for {what}"));
             }
-            if status.alarms.iter().any(|alarm| alarm.name == node_wire::RECORDS_SHORT) {
-                return Some(format!("replica {id}, which is copying its records"));
+            if status.pulse.lag_ms > LAG_MS_MAX {
+                return Some(format!("replica {id}, which is {} ms behind", status.pulse.lag_ms));
+            }
+            let is_grave = |alarm: &&Alarm| GRAVE_ALARMS.contains(&&*alarm.name);
+            if let Some(Alarm { name, detail }) = status.alarms.iter().find(is_grave) {
+                return Some(format!("replica {id}, which has the alarm {name}: {detail}"));
             }
         }
         let serves = |view: &ClusterStatus| view.leader.is_some() && view.head.is_some();
@@ -140,16 +148,17 @@ pub async fn wait(only: Option<NodeId>, patience: Duration, plain: Plain) -> Res
         plain.connect.config()?.replica(id)?;
     }
     let deadline = Instant::now() + patience;
-    let (mut spread, mut missed_at) = (spread::Spread::default(), Instant::now());
+    let (mut spread, began) = (spread::Spread::default(), Instant::now());
     // A gateway's share depends on what the others have.
     let everywhere = ConnectArgs { gateway: None, ..plain.connect.clone() };
     loop {
+        // What the gateways know at first may be from before a stop or a restart.
+        let stale_for = STATUS_AGE_MAX.saturating_sub(began.elapsed());
         let mut missing = Survey::take(&plain.connect).await?.missing(only);
         if missing.is_some() {
-            (spread, missed_at) = (spread::Spread::default(), Instant::now());
-        } else if missed_at.elapsed() < STATUS_AGE_MAX {
-            // What the gateways know may be from before a stop or a restart.
-            tokio::time::sleep(STATUS_AGE_MAX).await;
+            spread = spread::Spread::default();
+        } else if !stale_for.is_zero() {
+            tokio::time::sleep(STATUS_AGE_MAX.saturating_sub(began.elapsed())).await;
             continue;
         } else if only.is_none() {
             let counts = Survey::take(&everywhere).await?.connections();

@@ -1,16 +1,26 @@
 //! Makes sure that a store is the one that was listed, and this replica's own.
 
-use super::{Recorder, Source};
+use super::{Recorder, Source, proof::Proof};
 use crate::store::{Store, unless_lost};
 use crate::tidy::{shown, tidy};
 use crate::{Cold, Records, part::Part};
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_types::NodeId;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// Names the replica that a folder belongs to.
 const OWNER: &str = "_owner";
 /// What version 3 called it.
 const OLD_OWNER: &str = "owner";
+/// Marks a bucket or a cheaper store that replicas use.
+const SHARED: &str = "_shared";
+/// Names the cheaper store that a folder's files have moved to.
+const MOVED_TO: &str = "_moved_to";
+
+/// Whether any replica keeps its records in a store.
+pub fn is_live(store: &Store) -> Result<bool> {
+    Ok(store.has(OWNER)? || store.has(OLD_OWNER)? || store.has(SHARED)?)
+}
 
 /// The file has the id twice, so that damage cannot name another replica. Version 3 had it once.
 fn owner_in(file: &[u8]) -> Option<NodeId> {
@@ -21,10 +31,13 @@ fn owner_in(file: &[u8]) -> Option<NodeId> {
 
 impl Recorder {
     /// Tidies and lists the store at first, and again if it is another than it was, as an empty mount point is.
-    pub(super) fn check_store(&self, source: &Source) -> Result<()> {
-        let Records { store, lineage, catalog, .. } = &*self.records;
+    pub(super) fn check_store(&mut self, source: &Source) -> Result<()> {
+        let Records { store, lineage, catalog, must_list, .. } = &*self.records;
         self.claim_folder(source).inspect_err(|_| *catalog.write() = None)?;
-        if shown(store)?.as_ref() != Some(lineage) {
+        if shown(store)?.as_ref() != Some(lineage)
+            || must_list.swap(false, Relaxed)
+            || self.is_foreign_gone()?
+        {
             *catalog.write() = None;
         }
         if catalog.read().is_some() {
@@ -41,6 +54,7 @@ impl Recorder {
         store.remove_drafts()?;
         if !store.is_folder() {
             self.check_may_change(store, source)?;
+            store.create(SHARED, "replicas\n".into())?;
         }
         tidy(store, lineage, can_make)?;
         if let Some(Cold { store: cold, .. }) = store.cold.as_deref() {
@@ -53,21 +67,46 @@ impl Recorder {
                     .unwrap_or(false)
             };
             let prepare = || {
+                let place = cold.location().to_string();
+                let has_moved =
+                    unless_lost(store.read_own(MOVED_TO))?.is_some_and(|it| it == place);
+                ensure!(
+                    !has_moved || cold.has(SHARED)?,
+                    "it is empty, as if it were not mounted; if its files are gone for good, delete \
+                     `{MOVED_TO}` in {}",
+                    store.location()
+                );
                 self.check_may_change(cold, source)?;
                 tidy(cold, lineage, |part| can_make(part) || is_own(part))?;
-                cold.make_durable()
+                cold.create(SHARED, "replicas\n".into())?;
+                cold.make_durable()?;
+                if has_moved { Ok(()) } else { store.replace(MOVED_TO, place.into()) }
             };
             prepare().with_context(|| format!("cannot use {}", cold.location()))?;
         }
         store.make_durable()?;
-        self.records.list()
+        let mut listed = self.records.listing()?;
+        self.proof = Proof::of(&mut listed, source, lineage);
+        *catalog.write() = Some(listed);
+        Ok(())
+    }
+
+    /// Whether the operator has taken away the file of another run that the alarm names.
+    fn is_foreign_gone(&self) -> Result<bool> {
+        let Records { store, catalog, .. } = &*self.records;
+        let foreign = catalog.read().as_ref().and_then(|it| it.foreign.clone());
+        let Some(name) = foreign else { return Ok(false) };
+        let is_cold = || store.cold.as_ref().is_some_and(|it| it.store.has(&name).unwrap_or(true));
+        Ok(!store.has(&name)? && !is_cold())
     }
 
     /// A store that replicas share follows a restore, and not an old replica that has come back.
     fn check_may_change(&self, store: &Store, source: &Source) -> Result<()> {
-        let Some(other) = shown(store)?.filter(|it| *it != self.records.lineage) else {
+        // Version 3 did not say. An empty archive must not decide which of its files to make again.
+        let other = shown(store)?.unwrap_or_default();
+        if other == self.records.lineage {
             return Ok(());
-        };
+        }
         let heard = source.voters.iter().filter(|voter| source.alive.contains(voter)).count();
         let runs = 2 * heard >= source.voters.len() && !source.archive.held().is_empty();
         ensure!(runs, "it shows {}, until a majority of the voters runs this one", other.history());

@@ -44,7 +44,7 @@ impl Recorder {
         if !store.is_folder() {
             return Usage::default();
         }
-        let stays = store.cold.is_none() || self.cold_failure.is_some();
+        let stays = store.cold.is_none() || self.records.cold_failure.lock().is_some();
         Usage {
             bytes: self.records.catalog.read().as_ref().map_or(0, |it| it.own_bytes),
             bytes_a_day: bytes.checked_div(blocks).filter(|_| stays).unwrap_or(0)

@@ -11,7 +11,7 @@ pub struct Folder {
     pub disk: Arc<dyn Disk>,
     pub root: String,
     /// Names its drafts, if others write there too.
-    pub writer: Option<kestrel_types::NodeId>,
+    pub writer: Option<u64>,
 }
 
 impl Folder {

@@ -27,12 +27,14 @@ fn moved_files_are_read_where_they_are_and_never_fetched_back() {
     mover.crash();
     run(&mut [&mut mover, &mut peer, &mut wiped], 30..40);
     assert_eq!([own, blank].map(parts), [2, 0]);
+    let behind = Cold { store: store_in(cold), after: Millis::ZERO };
+    assert!(store_in(blank).with_cold(behind, NodeId(3)).has_records(), "it founds no venue");
     assert_eq!(rows_in_sight(cold), venue.rows);
     for replica in [&mover, &wiped] {
         assert_eq!(replica.read(all_of(1), venue.head()), (venue.answer(&all_of(1)), None));
     }
 
-    mover.recorder.is_short_of_room = true;
+    mover.is_short_of_room = true;
     run(&mut [&mut mover], 40..41);
     assert_eq!(parts(own), 0);
 
@@ -58,6 +60,7 @@ fn no_file_leaves_before_the_cheaper_store_has_it_intact() {
     mover.append(late);
     let source = mover.source(&[]);
     (0..9).for_each(|_| _ = mover.recorder.work(&source, <_>::default()));
+    mover.records.move_next(false);
     let stock = mover.recorder.stock(&source, <_>::default());
     assert!(stock.cold_failure.is_some() && stock.stored.contains(&fast(600)));
     assert_eq!(parts(own), 5);
@@ -66,4 +69,40 @@ fn no_file_leaves_before_the_cheaper_store_has_it_intact() {
     std::fs::rename(away, cold).unwrap();
     run(&mut [&mut mover], 10..11);
     assert_eq!((parts(own), rows_in_sight(cold)), (2, venue.rows));
+}
+
+#[test]
+fn a_cheaper_store_that_is_not_mounted_is_away_and_loses_nothing() {
+    let (venue, folders) = (Venue::new(2).run_to(900, 1), [(); 2].map(|()| tempdir().unwrap()));
+    let (own, cold) = (folders[0].path(), &folders[1].path().join("cold"));
+    let (early, late) = venue.blocks.split_at(660);
+    let mut mover = replica(1, own, cold, &original()).archiving(early);
+    run(&mut [&mut mover], 0..1);
+    let away = cold.with_extension("away");
+    std::fs::rename(cold, &away).unwrap();
+    std::fs::create_dir(cold).unwrap();
+    mover.append(late);
+    run(&mut [&mut mover], 1..9);
+    let stock = mover.recorder.stock(&mover.source(&[]), <_>::default());
+    assert!(stock.cold_failure.is_some());
+    assert_eq!(stock.stored, [BlockId::FIRST..fast(901)].into());
+    mover.crash();
+    assert!(mover.recorder.work(&mover.source(&[]), <_>::default()).is_err());
+
+    std::fs::remove_dir(cold).expect("nothing has gone under the mount point");
+    std::fs::rename(away, cold).unwrap();
+    run(&mut [&mut mover], 9..11);
+    assert_eq!((parts(own), rows_in_sight(cold)), (2, venue.rows));
+}
+
+#[test]
+fn an_empty_replica_hides_no_file_of_a_shared_store_that_version_3_left() {
+    let (venue, folders) = (Venue::new(2).run_to(600, 1), [(); 3].map(|()| tempdir().unwrap()));
+    let [own, cold, blank] = folders.each_ref().map(|it| it.path());
+    let lineage = Lineage(vec![Fork { history: HistoryId(7), after: fast(150) }]);
+    run(&mut [&mut replica(1, own, cold, &lineage).archiving(&venue.blocks)], 0..1);
+    std::fs::remove_file(cold.join("venue/_lineage.json")).unwrap();
+    let mut empty = replica(2, blank, cold, &lineage);
+    _ = empty.recorder.work(&empty.source(&[]), <_>::default());
+    assert_eq!(rows_in_sight(cold), venue.rows);
 }

@@ -4,6 +4,7 @@ mod cold;
 mod durability;
 mod pages;
 mod restores;
+mod runs;
 mod saved;
 mod venue;
 
@@ -221,6 +222,10 @@ fn blocks_that_no_voter_has_cost_no_others_and_every_page_says_so() {
     left.retain(|record| !lost.contains(&record.place.block));
     assert_eq!(one.read(all_of(1), venue.head()), (left, Some(Millis(1_800_000_020_101))));
 
+    let past = Some(RecordPlace::before(fast(90)));
+    let earlier = RecordsQuery { past, newest_first: true, ..all_of(1) };
+    assert_eq!(one.read(earlier, venue.head()).1, None, "it ends before them");
+
     one.append(venue.blocks.iter().filter(|it| lost.contains(&it.block)));
     run(&mut [&mut one], 95..120);
     assert_eq!(one.stored_rows(), venue.rows, "the blocks were put back");
@@ -272,4 +277,24 @@ fn replicas_copy_a_part_that_two_have_made_alike_and_no_other() {
         run(&mut replicas.each_mut(), 1..25);
         assert_eq!(replicas[2].stored_rows(), right.rows);
     }
+}
+
+#[test]
+fn a_file_that_no_voter_has_costs_no_later_page_and_counts_again_once_it_is_back() {
+    let (venue, folder) = (Venue::new(3).run_to(500, 1), tempdir().unwrap());
+    run(&mut [&mut Replica::new(1, folder.path(), &original()).archiving(&venue.blocks)], 0..1);
+    let recent = venue.blocks.iter().filter(|it| it.block > fast(450));
+    let mut replica = Replica::new(1, folder.path(), &original()).archiving(recent);
+    replica.archive.set_start(fast(450).next()).unwrap();
+    run(&mut [&mut replica], 0..1);
+    let (path, away) = (folder.path().join(SECOND_PART), folder.path().join("away"));
+    std::fs::rename(&path, &away).unwrap();
+    run(&mut [&mut replica], 1..5);
+    assert!(replica.records.page(&all_of(1), venue.head(), &replica.archive.reader()).is_err());
+    let later = RecordsQuery { from: Millis(1_800_000_025_000), ..all_of(1) };
+    assert_eq!(replica.read(later.clone(), venue.head()), (venue.answer(&later), None));
+
+    std::fs::rename(away, path).unwrap();
+    run(&mut [&mut replica], 5..7);
+    assert_eq!(replica.read(all_of(1), venue.head()), (venue.answer(&all_of(1)), None));
 }

@@ -73,7 +73,8 @@ fn an_empty_archive_that_has_forgotten_its_start_hides_no_records_from_before_th
         let source = Source { resumed_at, ..replica.source(&[]) };
         replica.recorder.work(&source, Duration::ZERO).unwrap();
         let end = if resumed_at == fast(101) { resumed_at } else { fast(160).next() };
-        assert_eq!(replica.records.covered(), [BlockId::FIRST..end].into());
+        let stock = replica.recorder.stock(&source, Duration::ZERO);
+        assert_eq!(&stock.stored | &stock.unproven, [BlockId::FIRST..end].into());
     }
 }
 
@@ -98,4 +99,22 @@ fn backups_of_two_histories_share_a_store_and_each_comes_back_whole() {
         extent(history).restore(&shared, &store_in(blank.path())).unwrap();
         assert_eq!(rows_in_sight(blank.path()), history.0.rows);
     }
+}
+
+#[test]
+fn a_backup_mends_what_has_rotted_in_its_place_and_refuses_one_that_replicas_use() {
+    let [folder, shelf] = [(); 2].map(|()| tempdir().unwrap());
+    let (own, shared) = ([store_in(folder.path())], store_in(shelf.path()));
+    let (venue, extent) =
+        (Venue::new(4).run_to(300, 1), Extent { lineage: original(), end: fast(301) });
+    check(folder.path(), (&venue, &original()), 1);
+    let rot = |folder: &Path| std::fs::write(folder.join(crate::SECOND_PART), "rot").unwrap();
+    extent.back_up(&own, &shared).unwrap();
+    rot(shelf.path());
+    extent.back_up(&own, &shared).unwrap();
+    rot(folder.path());
+    extent.restore(&shared, &own[0]).unwrap();
+    assert_eq!(rows_in_sight(folder.path()), venue.rows);
+    let refusal = extent.back_up(&[shared], &own[0]).unwrap_err();
+    assert!(refusal.to_string().contains("a place of its own"), "{refusal}");
 }

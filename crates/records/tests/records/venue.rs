@@ -21,6 +21,8 @@ pub struct Venue {
     numbers: u64,
     /// As rules 4 do.
     pub names_orders: bool,
+    /// How much later than usual its next blocks close.
+    pub delay: Millis,
 }
 
 impl Venue {
@@ -32,6 +34,7 @@ impl Venue {
             rows: Vec::new(),
             numbers: 0,
             names_orders: true,
+            delay: Millis::ZERO,
         }
     }
 
@@ -43,8 +46,11 @@ impl Venue {
     pub fn run_to(mut self, number: u64, quiet: u32) -> Self {
         while self.head().next().number.0 <= number {
             let id = self.head().next();
-            let head =
-                BlockHead { id, time: Millis(1_800_000_000_000 + 100 * id.number.0), count: 0 };
+            let head = BlockHead {
+                id,
+                time: Millis(1_800_000_000_000 + 100 * id.number.0) + self.delay,
+                count: 0,
+            };
             let mut updates = Vec::new();
             if self.random.random_ratio(1, quiet) {
                 self.trade(head, &mut updates);
@@ -219,6 +225,7 @@ pub struct Replica {
     pub records: Arc<Records>,
     pub recorder: Recorder,
     pub given_up_before: BlockId,
+    pub is_short_of_room: bool,
     store: Store,
     lineage: Lineage,
 }
@@ -237,6 +244,7 @@ impl Replica {
             records,
             recorder,
             given_up_before: BlockId::FIRST,
+            is_short_of_room: false,
             store,
             lineage: lineage.clone(),
         }
@@ -268,6 +276,7 @@ impl Replica {
             confirmed: archive.held(),
             doubtful_before: BlockId::FIRST,
             level_from: archive.held().last().map(|run| run.start),
+            has_all_on_offer: true,
             all_keep_records: true,
             given_up_before: self.given_up_before,
             archive,
@@ -311,6 +320,7 @@ pub fn run(replicas: &mut [&mut Replica], seconds: std::ops::Range<u64>) {
         for at in 0..replicas.len() {
             let source = replicas[at].source(&ids);
             while replicas[at].recorder.work(&source, now).unwrap() {}
+            while replicas[at].records.move_next(replicas[at].is_short_of_room) {}
             if let Some(news) = replicas[at].recorder.take_news() {
                 let others = replicas.iter_mut().filter(|it| it.id != ids[at]);
                 others.for_each(|it| it.recorder.hear(ids[at], news.clone(), now));

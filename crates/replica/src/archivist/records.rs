@@ -44,6 +44,17 @@ impl Recorded {
         Hold { safe, is_away, usage, is_unknown: report.is_none() }
     }
 
+    /// Whether the recorder has looked at its store yet.
+    pub fn is_known(&self) -> bool {
+        self.report.is_some()
+    }
+
+    /// Whether no voter has any of these, so that only an operator can bring them.
+    pub fn are_lost(&self, lacking: &Blocks) -> bool {
+        let nowhere = self.report.as_ref().map(|it| &it.stock.nowhere);
+        !lacking.is_empty() && nowhere.is_some_and(|it| (it & lacking) == *lacking)
+    }
+
     pub fn stored(&self) -> Blocks {
         self.report.as_ref().map(|it| it.stock.stored.clone()).unwrap_or_default()
     }
@@ -73,6 +84,16 @@ impl Recorded {
             let place = &self.place;
             format!("cannot store its records in {place}, so its archive drops nothing more: {why}")
         });
+        let mut lacking = lacking.clone();
+        stock.unproven.iter().for_each(|run| lacking.remove(run.clone()));
+        let foreign = stock.foreign.as_ref().map(|name| {
+            format!(
+                "{} had files of another run of the same blocks, such as {name}. It has set them \
+                 aside, and records the real ones. Those older than its archive cannot be checked. \
+                 Remove all `*.foreign-*` to end this",
+                self.place
+            )
+        });
         let ends = lacking.first().zip(lacking.last()).filter(|_| away.is_none());
         let short = ends.map(|(first, last)| {
             let (from, to) = (first.start.number, last.end.number);
@@ -80,7 +101,7 @@ impl Recorded {
                 true => "it is copying them from its peers, so replace no other disk".to_owned(),
                 false => format!(
                     "no replica that is up has them. Start those that are down, or copy the files \
-                     back and restart. To give them up, restart with --records-lost-before {to}"
+                     back. To give them up, restart with --records-lost-before {to}"
                 ),
             };
             format!("it lacks records between blocks {from} and {to}; {outlook}")
@@ -93,6 +114,7 @@ impl Recorded {
             )
         });
         board.alarm("records_away", away);
+        board.alarm("records_foreign", foreign);
         board.alarm("cold_records_away", stock.cold_failure.clone());
         board.alarm(RECORDS_SHORT, short);
         board.alarm("records_partial", partial);

@@ -1,12 +1,14 @@
 //! How a replica describes itself to operators.
 
 use super::Monitor;
-use crate::{board::Board, stage::World};
+use crate::{board::Board, orderer::Lack, stage::World};
 use kestrel_types::{BLOCK_MS, node_wire::*};
 use std::time::Duration;
 
 /// The block that is open, and the one that is on its way, are no lag.
 const IN_TRANSIT_MS: u64 = 2 * BLOCK_MS;
+/// A replica whose sync takes longer is of no use to a majority.
+const SYNC_MAX: Duration = Duration::from_secs(1);
 const MEASURE_DISK_EVERY: Duration = Duration::from_secs(2);
 
 impl Monitor {
@@ -44,7 +46,7 @@ impl Monitor {
             leader: ordering.leader,
             voters: ordering.membership.voters.iter().copied().collect(),
             observers: ordering.membership.observers.iter().copied().collect(),
-            waiting_for: waiting_for(board),
+            waiting_for: waiting_for(board, now),
             hashes: self.own.hashes.0.iter().map(|(boundary, hash)| (*boundary, *hash)).collect(),
             checkpoints: saving.checkpoints,
             state_bytes: executing.state_bytes,
@@ -68,20 +70,26 @@ impl Monitor {
 
 fn role(board: &Board) -> ReplicaRole {
     let ordering = board.ordering.get();
-    match board.serves() && ordering.lacks.is_none() {
+    match board.serves() && ordering.lacks.is_none_or(|lack| lack == Lack::LostRecords) {
         _ if board.judging.get().diverged => ReplicaRole::Diverged,
         true => ordering.role,
         false => ReplicaRole::Rejoining,
     }
 }
 
-fn waiting_for(board: &Board) -> Option<String> {
+fn waiting_for(board: &Board, now: Duration) -> Option<String> {
     let (ordering, judging) = (board.ordering.get(), board.judging.get());
     if judging.diverged {
         return Some("a restart, which sets its data aside and rebuilds it from its peers".into());
     }
     if judging.disputed {
         return Some("a second replica with the same hash".into());
+    }
+    if let Some(since) = board.syncing_since.get().filter(|since| now > *since + SYNC_MAX) {
+        return Some(format!(
+            "its disk, which has stored nothing for {} s",
+            (now - since).as_secs()
+        ));
     }
     let own = || match ordering.leader {
         _ if board.is_level() => ordering.lacks.map(|lack| lack.awaited().into()),
@@ -92,4 +100,18 @@ fn waiting_for(board: &Board) -> Option<String> {
         }
     };
     ordering.waits_for.clone().or_else(|| board.saving.get().waits_for.clone()).or_else(own)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replica_whose_sync_hangs_waits_for_its_disk() {
+        let board = Board::default();
+        board.judging.take_pen().post(|it| it.level_after = Some(0));
+        board.syncing_since.take_pen().post(|it| *it = Some(Duration::ZERO));
+        assert_eq!(waiting_for(&board, SYNC_MAX), None);
+        assert!(waiting_for(&board, 2 * SYNC_MAX).is_some_and(|it| it.contains("its disk")));
+    }
 }

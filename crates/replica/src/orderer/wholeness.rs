@@ -13,6 +13,8 @@ pub(crate) struct Debts {
     pub needs_log: bool,
     /// It lacks blocks that should have records, in both its store and its archive.
     pub records: bool,
+    /// No voter has those.
+    pub records_are_lost: bool,
 }
 
 /// What keeps a replica from being whole.
@@ -23,13 +25,15 @@ pub(crate) enum Lack {
     Time,
     Archive,
     Checkpoint,
+    /// It has all that its peers can give it.
+    LostRecords,
     Records,
 }
 
 impl Lack {
     /// Copying records may take days, and their store may be away for all.
     pub fn rules_out_leading(self) -> bool {
-        self != Self::Records
+        !matches!(self, Self::Records | Self::LostRecords)
     }
 
     pub fn awaited(self) -> &'static str {
@@ -38,6 +42,7 @@ impl Lack {
             Self::Time => "its restart",
             Self::Archive => "the archive's missing blocks, from a peer",
             Self::Checkpoint => "its next checkpoint",
+            Self::LostRecords => "records that no replica has",
             Self::Records => "its records",
         }
     }
@@ -51,7 +56,9 @@ pub(super) struct Wholeness {
 
 impl Default for Wholeness {
     fn default() -> Self {
-        Self { checkpoint_index: 0, debts: Debts { archive: true, needs_log: true, records: true } }
+        let debts =
+            Debts { archive: true, needs_log: true, records: true, records_are_lost: false };
+        Self { checkpoint_index: 0, debts }
     }
 }
 
@@ -63,6 +70,7 @@ impl Wholeness {
             (is_leaving, Lack::Time),
             (self.debts.archive, Lack::Archive),
             (self.checkpoint_index < log_base, Lack::Checkpoint),
+            (self.debts.records_are_lost, Lack::LostRecords),
             (self.debts.records, Lack::Records),
         ];
         all.into_iter().find_map(|(is_lacking, lack)| is_lacking.then_some(lack))
@@ -80,7 +88,8 @@ mod tests {
 
     #[test]
     fn a_replica_is_whole_only_with_its_state_its_checkpoint_its_archive_and_its_records() {
-        let none = Debts { archive: false, needs_log: false, records: false };
+        let none =
+            Debts { archive: false, needs_log: false, records: false, records_are_lost: false };
         let with = |debts| Wholeness { checkpoint_index: 30, debts };
         assert_eq!(with(none).lacks(true, false, 30), None);
         assert_eq!(with(none).lacks(false, false, 30), Some(Lack::State));

@@ -47,6 +47,7 @@ pub(crate) struct Recordable {
     pub confirmed: Blocks,
     pub doubtful_before: BlockId,
     pub level_from: Option<BlockId>,
+    pub has_all_on_offer: bool,
 }
 
 /// The answer to [`Ask::Part`], with the name of the file that has the block.
@@ -99,6 +100,7 @@ pub(crate) fn stages(
             confirmed: Blocks::new(),
             doubtful_before: BlockId::FIRST,
             level_from: None,
+            has_all_on_offer: false,
             all_keep_records: false,
             given_up_before: settings.given_up_before,
             peers: Vec::new(),
@@ -112,7 +114,11 @@ pub(crate) fn stages(
         reported: None,
     };
     let reader = |number| RecordsReader::stage(number, records.clone(), archive.clone());
-    (0..=PEERS_READER).map(reader).chain([recorder.into()]).collect()
+    let mover = settings
+        .store
+        .has_cold()
+        .then(|| RecordsReader::mover(records.clone(), archive.clone(), board));
+    (0..=PEERS_READER).map(reader).chain([recorder.into()]).chain(mover).collect()
 }
 
 impl Recorder {
@@ -122,7 +128,6 @@ impl Recorder {
         source.peers = facts.membership.members().filter(is_other).collect();
         source.voters = facts.membership.voters.iter().copied().filter(is_other).collect();
         source.alive = self.board.notes.get().sound(now).map(|(peer, _)| peer).collect();
-        self.inner.is_short_of_room = self.board.space.get().records.is_tight;
         // The records came with the ledger, and every voter has the rules in force.
         source.all_keep_records = facts.pulse.rules.keeps_ledger();
     }
@@ -192,8 +197,14 @@ impl Logic for Recorder {
 
     fn handle(&mut self, mail: ToRecorder, world: &mut dyn World) -> Result<()> {
         match mail {
-            ToRecorder::Archived(Recordable { confirmed, doubtful_before, level_from }) => {
+            ToRecorder::Archived(Recordable {
+                confirmed,
+                doubtful_before,
+                level_from,
+                has_all_on_offer,
+            }) => {
                 self.source.doubtful_before = doubtful_before;
+                self.source.has_all_on_offer = has_all_on_offer;
                 (self.source.confirmed, self.source.level_from) = (confirmed, level_from);
             }
             // A certificate is not enough to be believed about the records.
@@ -214,7 +225,7 @@ impl Logic for Recorder {
             }
         }
         self.fetch(world);
-        self.due_file.write(self.inner.due());
+        self.due_file.write(&self.inner.due());
         self.report(world);
         Ok(if has_more { AGAIN } else { Some(world.elapsed() + LOOK_EVERY) })
     }

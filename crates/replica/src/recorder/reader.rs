@@ -1,16 +1,19 @@
-//! Reads the records for clients and for peers.
+//! Reads the records for clients, for peers, and for the cheaper store that old ones move to.
 
 use super::PartPiece;
-use crate::{Result, librarian::ToLibrarian, peer::*, stage::*};
+use crate::{Result, board::Board, librarian::ToLibrarian, peer::*, stage::*};
 use kestrel_archive::ArchiveReader;
 use kestrel_records::Records;
 use kestrel_types::*;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 /// How many answer clients. The librarian gives each one query at a time.
 pub(crate) const READERS: usize = 4;
 /// The number of one more, so that no client delays the copying of records.
 pub(crate) const PEERS_READER: usize = READERS;
+/// And of the one that moves files, since that store may hang while the replica's own works.
+const MOVER: usize = PEERS_READER + 1;
+const MOVE_EVERY: Duration = Duration::from_secs(1);
 /// The threads that send a piece also send the log.
 const PIECE_BYTES: u64 = 256 << 10;
 
@@ -29,11 +32,18 @@ pub(crate) struct RecordsReader {
     number: usize,
     records: Arc<Records>,
     archive: ArchiveReader,
+    /// Only the mover has it, to see whether room is short.
+    board: Option<Board>,
 }
 
 impl RecordsReader {
     pub(super) fn stage(number: usize, records: Arc<Records>, archive: ArchiveReader) -> Stage {
-        Stage::from(Self { number, records, archive }).numbered(number)
+        Stage::from(Self { number, records, archive, board: None }).numbered(number)
+    }
+
+    pub(super) fn mover(records: Arc<Records>, archive: ArchiveReader, board: &Board) -> Stage {
+        Stage::from(Self { number: MOVER, records, archive, board: Some(board.clone()) })
+            .numbered(MOVER)
     }
 
     fn piece(&self, block: BlockId, offset: u64) -> PartPiece {
@@ -65,5 +75,11 @@ impl Logic for RecordsReader {
             }
         }
         Ok(())
+    }
+
+    fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
+        let Some(board) = &self.board else { return Ok(None) };
+        let has_more = self.records.move_next(board.space.get().records.is_tight);
+        Ok(if has_more { AGAIN } else { Some(world.elapsed() + MOVE_EVERY) })
     }
 }

@@ -1,0 +1,78 @@
+//! Data folders that are put back use block numbers again. No file of the other run may pass for theirs.
+
+use crate::{all_of, fast, original, venue::*};
+use kestrel_records::{Cold, Extent};
+use kestrel_types::*;
+use std::{path::Path, time::Duration};
+use tempfile::tempdir;
+
+/// Two runs that share 130 blocks. The one that was given up got to 700, and is recorded in `folder`.
+fn real_run(folder: &Path) -> Venue {
+    let common = Venue::new(1).run_to(130, 1);
+    let given_up = common.clone().run_to(700, 1);
+    run(&mut [&mut Replica::new(1, folder, &original()).archiving(&given_up.blocks)], 0..1);
+    let mut real = common;
+    real.delay = Millis(DAY_MS);
+    real.run_to(400, 2)
+}
+
+fn foreign(replica: &Replica) -> Option<String> {
+    replica.recorder.stock(&replica.source(&[]), Duration::ZERO).foreign
+}
+
+#[test]
+fn files_of_another_run_never_count_and_are_set_aside_with_an_alarm() {
+    let folder = tempdir().unwrap();
+    let (folder, real) = (folder.path(), real_run(folder.path()));
+    let (early, late) = real.blocks.split_at(200);
+    let mut replica = Replica::new(1, folder, &original()).archiving(early);
+    run(&mut [&mut replica], 0..1);
+    assert_eq!(replica.safe(), [BlockId::FIRST..fast(101)].into());
+    let so_far = real.restored_to(early[199].block);
+    assert_eq!(replica.read(all_of(1), so_far.head()).0, so_far.answer(&all_of(1)));
+
+    replica.append(late);
+    run(&mut [&mut replica], 1..3);
+    assert_eq!(rows_in_sight(folder), real.rows);
+    replica.crash();
+    run(&mut [&mut replica], 3..4);
+    assert!(foreign(&replica).is_some());
+    let aside = Vec::from_iter(files(folder).into_keys().filter(|it| it.contains(".foreign-")));
+    assert_eq!(aside.len(), 6);
+    aside.iter().for_each(|name| std::fs::remove_file(folder.join(name)).unwrap());
+    run(&mut [&mut replica], 4..6);
+    assert_eq!((foreign(&replica), replica.stored_rows()), (None, real.rows));
+}
+
+#[test]
+fn they_are_found_behind_files_that_a_release_without_checks_has_added() {
+    let [folder, other] = [(); 2].map(|()| tempdir().unwrap());
+    let real = real_run(folder.path()).run_to(800, 1);
+    run(&mut [&mut Replica::new(1, other.path(), &original()).archiving(&real.blocks)], 0..1);
+    let last = "venue/history-0/000000/000000000701-000000000800.parquet";
+    std::fs::copy(other.path().join(last), folder.path().join(last)).unwrap();
+    run(&mut [&mut Replica::new(1, folder.path(), &original()).archiving(&real.blocks)], 0..5);
+    assert_eq!(rows_in_sight(folder.path()), real.rows);
+}
+
+#[test]
+fn a_cheaper_store_and_a_backups_place_take_the_real_files_for_them() {
+    let folders = [(); 4].map(|()| tempdir().unwrap());
+    let [old, own, cold, shelf] = folders.each_ref().map(|it| it.path());
+    let real = real_run(old);
+    let back_up = |from: &Path| {
+        let extent = Extent { lineage: original(), end: fast(401) };
+        extent.back_up(&[store_in(from)], &store_in(shelf)).unwrap();
+    };
+    back_up(old);
+    run(&mut [&mut Replica::new(1, own, &original()).archiving(&real.blocks)], 0..1);
+    back_up(own);
+    assert_eq!(rows_in_sight(shelf), real.rows);
+
+    let extent = Extent { lineage: original(), end: fast(401) };
+    extent.restore(&store_in(old), &store_in(cold)).unwrap();
+    let store =
+        store_in(own).with_cold(Cold { store: store_in(cold), after: Millis::ZERO }, NodeId(1));
+    run(&mut [&mut Replica::on(1, store, &original()).archiving(&real.blocks)], 0..1);
+    assert_eq!((rows_in_sight(own), rows_in_sight(cold)), (vec![], real.rows));
+}
