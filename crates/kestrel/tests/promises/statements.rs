@@ -123,6 +123,44 @@ async fn two_days_with_funding_isolated_margin_and_a_liquidation_add_up_to_the_a
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_new_accounts_days_join_on_a_venue_that_is_older_than_its_records() {
+    let noon = (DAY_MS + DAY_MS / 2 - now().0 % DAY_MS) as i64;
+    let mut options = Options::new(env!("CARGO_BIN_EXE_kestrel")).allowing_faults();
+    options.replica_args.push(format!("--clock-error-ms={noon}"));
+    options.replica_args.extend(["--archive-mib=1", "--records-lost-before=101"].map(Into::into));
+    let mut venue = Venue::open_with(&[RICH; 2], options).await;
+    let all = [1, 2, 3, 4, 5].map(NodeId);
+    let first_segment = |id| venue.cluster.data_dir(id).join("archive/00000000000000000002.pages");
+    while all.iter().any(|id| first_segment(*id).exists()) {
+        crate::records::make_noise(&venue.traders[1]).await;
+    }
+    let name = "history-0/000000/000000000001-000000000100.parquet";
+    for id in all {
+        let store = venue.cluster.records_dir(id).join(hex::encode(venue.cluster.config().id));
+        venue.cluster.kill(kestrel_net::NodeName::Replica(id));
+        std::fs::remove_file(store.join(name)).unwrap();
+    }
+    venue.heal().await;
+    set_mark(&venue, MARK + 1).await;
+    let owners = vec![PublicKey::Ed25519([7; 32])];
+    venue.operator.run(vec![admin(Admin::OpenAccount { owners, deposit: Atoms(50) })]).await;
+    let today = Millis(venue.operator.query(Query::Venue).await.0.time.0 / DAY_MS * DAY_MS);
+
+    // A statement that begins with the day's balance, and not at midnight, lacks what lies between.
+    set_clocks(&venue, noon + DAY_MS as i64).await;
+    let tomorrow = today + Millis(DAY_MS);
+    let text = printed(&venue, 3, tomorrow, "--json").await;
+    let opening: Value = serde_json::from_str(text.lines().next().unwrap()).unwrap();
+    assert_eq!((&opening["time"], &opening["equity"]), (&tomorrow.0.into(), &"50".into()));
+
+    // An older account's first day may have had any lines in the lost blocks.
+    let day = chrono::DateTime::from_timestamp_millis(today.0 as i64).unwrap().date_naive();
+    let key = venue.cluster.config().operator_key();
+    let line = format!("statement 1 --day {day} --key {}", key.display());
+    assert!(venue.command(&line).await.unwrap_err().contains("some of its blocks"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn funding_that_a_long_round_has_yet_to_pay_is_in_the_closing_equity() {
     let (venue, _) = venue_at_noon(&[RICH; 2]).await;
     // A round through these takes three fundings, so the traders are mostly owed one.

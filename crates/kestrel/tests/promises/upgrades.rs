@@ -126,3 +126,23 @@ async fn an_old_observer_does_not_hold_an_activation_back_but_stops_at_it() {
     venue.assert_stops_for_want_of_rules().await;
     venue.audit().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_custody_feed_says_that_it_lacks_the_movements_from_before_its_rules() {
+    let notes = async |venue: &Venue| {
+        let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_kestrel"));
+        command.args(["records", "custody", "--cluster"]).arg(venue.cluster.config().path());
+        let output = command.output().await.unwrap();
+        (output.status.success(), String::from_utf8(output.stderr).unwrap())
+    };
+    assert_eq!(notes(&Venue::open(&[RICH]).await).await, (true, String::new()));
+    let mut venue = old_venue(0).await;
+    let (passes, said) = notes(&venue).await;
+    assert!(!passes && said.contains("begins with rules 3"), "{said}");
+    for id in 1..=5 {
+        venue.upgrade(id).await;
+    }
+    venue.activate().await;
+    let (passes, said) = notes(&venue).await;
+    assert!(passes && said.contains("may lack the movements before"), "{said}");
+}

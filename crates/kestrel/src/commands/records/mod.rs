@@ -4,7 +4,7 @@ mod explain;
 pub mod statement;
 mod trade_name;
 
-use super::{Plain, account_or_own, parse_word};
+use super::{Plain, account_or_own, ask, parse_word};
 use crate::markets::Markets;
 use crate::output::describe;
 use anyhow::{Context, Result, ensure};
@@ -96,7 +96,12 @@ async fn page(client: &Client, query: &RecordsQuery) -> Result<RecordsPage, Clie
     }
 }
 
-/// A market's last few marks before a block, newest first.
+/// Whether blocks after a record were never recorded. The first whole block is a millisecond before `since`.
+fn precedes_gap(record: &Recorded, since: Option<Millis>) -> bool {
+    since.is_some_and(|since| record.time + Millis(1) < since)
+}
+
+/// A market's last few marks before a block, newest first. It leaves out those that a lost one may follow.
 async fn latest_marks(
     client: &Client,
     market: MarketId,
@@ -106,8 +111,9 @@ async fn latest_marks(
     let kinds = RecordKinds::of(&[RecordKind::Mark, RecordKind::FundingRate]);
     let (all, past) =
         (RecordsQuery::new(Subject::Market(market), kinds), Some(RecordPlace::before(end)));
-    let records =
-        page(client, &RecordsQuery { newest_first: true, past, limit, ..all }).await?.records;
+    let RecordsPage { mut records, whole_since, .. } =
+        page(client, &RecordsQuery { newest_first: true, past, limit, ..all }).await?;
+    records.retain(|record| !precedes_gap(record, whole_since));
     let mark = |record: Recorded| match record.event {
         Event::Marked(marks) => Some((record.place.block, marks.into_iter().next()?)),
         _ => None,
@@ -124,9 +130,65 @@ pub async fn run(command: RecordsCommand) -> Result<()> {
         }
         RecordsCommand::Custody(range) => {
             let client = range.common.connect.connect_operator().await?;
+            check_custody_is_whole(&client, &range).await?;
             print(&client, AccountId::VENUE, RecordKinds::of(&[RecordKind::Custody]), range).await
         }
         RecordsCommand::Explain(args) => explain::run(args).await,
+    }
+}
+
+/// Account 0 is told of movements only from rules 3 on. If those were activated, its ledger opens with a
+/// balance. If the venue began with them, it opens with the operator's first action.
+async fn check_custody_is_whole(client: &Client, range: &Range) -> Result<()> {
+    const INSTEAD: &str = "`kestrel records show ACCOUNT --kind deposit,withdrawal` lists";
+    ensure!(
+        ask!(client, Query::Rules, Reply::Rules(it) => it).keeps_ledger(),
+        "the custody feed begins with rules 3, which are yet to be activated; {INSTEAD} each account's"
+    );
+    // A cursor is of the feed itself, and so from after its start.
+    if range.after.is_some() {
+        return Ok(());
+    }
+    let has_customers = ask!(client, Query::Venue, Reply::Venue(it) => it).accounts > 1;
+    let first_of = async |kinds| {
+        let all = RecordsQuery::new(Subject::Account(AccountId::VENUE), RecordKinds::of(kinds));
+        let page = patient_page(client, &RecordsQuery { limit: 1, ..all }, range.follow).await?;
+        anyhow::Ok(page.records.first().map(|it| (it.place.block, it.time)))
+    };
+    let first = first_of(&[RecordKind::Action, RecordKind::Balance]).await?;
+    let since = match first {
+        None if has_customers => "now".into(),
+        Some((_, time))
+            if range.day < Some(time) && first == first_of(&[RecordKind::Balance]).await? =>
+        {
+            time_text(time)
+        }
+        _ => return Ok(()),
+    };
+    eprintln!(
+        "The feed may lack the movements before {since}; {INSTEAD} those from before rules 3."
+    );
+    Ok(())
+}
+
+/// If it `waits`, a page outlasts any outage.
+async fn patient_page(client: &Client, query: &RecordsQuery, waits: bool) -> Result<RecordsPage> {
+    let mut has_said = false;
+    loop {
+        match page(client, query).await {
+            Err(
+                error @ (ClientError::Unreachable(_)
+                | ClientError::Read(ReadError::Query(
+                    QueryError::Busy | QueryError::Unavailable,
+                ))),
+            ) if waits => {
+                if !std::mem::replace(&mut has_said, true) {
+                    eprintln!("Waiting for the venue: {error}");
+                }
+                tokio::time::sleep(POLL).await;
+            }
+            other => return Ok(other?),
+        }
     }
 }
 
@@ -160,15 +222,7 @@ async fn print(
     }
     let (markets, mut is_first) = (Markets::load(client).await?, true);
     loop {
-        let page = match page(client, &query).await {
-            Err(ClientError::Read(ReadError::Query(
-                QueryError::Busy | QueryError::Unavailable,
-            ))) if range.follow => {
-                tokio::time::sleep(POLL).await;
-                continue;
-            }
-            other => other?,
-        };
+        let page = patient_page(client, &query, range.follow).await?;
         if let Some(since) = page.whole_since.filter(|_| std::mem::take(&mut is_first)) {
             eprintln!("Some blocks before {} were never recorded.", time_text(since));
         }

@@ -73,9 +73,9 @@ async fn records_that_no_replica_has_stay_missing_until_they_are_back_or_given_u
             .for_each(|id| std::fs::remove_dir_all(venue.cluster.records_dir(*id)).unwrap());
         venue.restart_whatever_is_down();
         for id in all {
-            let status =
-                venue.status_when(id, "the alarm", |it| it.pulse.serves && is_short(it)).await;
-            assert_eq!(status.role, ReplicaRole::Rejoining);
+            let votes = |it: &ReplicaStatus| it.pulse.serves && it.role != ReplicaRole::Rejoining;
+            let status = venue.status_when(id, "the alarm", |it| votes(it) && is_short(it)).await;
+            assert_eq!(status.waiting_for.as_deref(), Some("records that no replica has"));
         }
         // A client asks again for as long as the answer is unavailable.
         let page =
@@ -95,6 +95,45 @@ async fn records_that_no_replica_has_stay_missing_until_they_are_back_or_given_u
     }
     venue.heal().await;
     assert!(until("a page", async || oldest_page(&venue).await.ok()).await.whole_since.is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_whose_store_is_away_is_not_ready_though_its_archive_has_everything() {
+    let mut venue = Venue::open(&[RICH]).await;
+    let id = venue.replicas().await[1];
+    let store = venue.cluster.records_dir(id);
+    venue.cluster.kill(NodeName::Replica(id));
+    _ = std::fs::remove_dir_all(&store);
+    std::fs::write(&store, "in the way").unwrap();
+    venue.restart_whatever_is_down();
+    venue.status_when(id, "it to serve", |it| it.pulse.serves).await;
+    let wait = async || venue.command("cluster wait --at-most 1").await.unwrap_err();
+    until("the cause", async || wait().await.contains("records_away").then_some(())).await;
+    std::fs::remove_file(store).unwrap();
+    venue.command("cluster wait").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_of_the_custody_feed_waits_through_an_outage() {
+    use tokio::io::{AsyncBufReadExt, BufReader};
+    let mut venue = Venue::open(&[RICH]).await;
+    venue.stop_recording().await;
+    let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_kestrel"));
+    command
+        .args(["records", "custody", "--follow", "--cluster"])
+        .arg(venue.cluster.config().path());
+    command.stdout(std::process::Stdio::piped()).stderr(std::process::Stdio::piped());
+    let mut child = command.kill_on_drop(true).spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    let mut notes = BufReader::new(child.stderr.take().unwrap()).lines();
+    lines.next_line().await.unwrap().expect("the first deposit");
+    [1, 2].into_iter().for_each(|id| venue.cluster.kill(NodeName::Gateway(id)));
+    let note = notes.next_line().await.unwrap().unwrap_or_default();
+    assert!(note.starts_with("Waiting for the venue"), "{note}");
+    venue.restart_whatever_is_down();
+    venue.command("cluster wait").await.unwrap();
+    venue.command("admin deposit 1 5 --reference afterwards").await.unwrap();
+    while !lines.next_line().await.unwrap().expect("it goes on").contains("afterwards") {}
 }
 
 /// A second venue of the same name would take the first one's files for its own.

@@ -5,13 +5,12 @@ mod holdings;
 mod sheet;
 
 use super::*;
-use crate::commands::ask;
 use days::Days;
 use holdings::{Holdings, Unsettled};
 use sheet::{Line, Printer};
 
-const NO_MARKS: &str = "that day is from before the records had marks and balances, which begin with \
-                        rules 3; `kestrel records show` lists what they have of it";
+const NO_MARKS: &str = "the records lack that day's marks and balances, which begin with rules 3, or \
+                        some of its blocks; `kestrel records show` lists what they have of it";
 
 #[derive(clap::Args)]
 pub struct StatementArgs {
@@ -84,7 +83,7 @@ impl Walk<'_> {
     fn begin_at(&mut self, record: &Recorded, whole_since: Option<Millis>) {
         if let Event::Balance(balance) = &record.event {
             (self.holdings, self.past) = (Holdings::of(balance), Some(record.place));
-            self.short = whole_since.filter(|since| record.time < *since);
+            self.short = whole_since.filter(|_| precedes_gap(record, whole_since));
         }
     }
 
@@ -103,6 +102,16 @@ impl Walk<'_> {
         }))
     }
 
+    /// Whether the account's records lead from zero to its first balance, so that none is missing.
+    async fn leads_from_nothing(&self, balance: &Recorded) -> Result<bool> {
+        let (holdings, past, short) = Default::default();
+        let mut trial = Walk { holdings, past, short, ..*self };
+        match trial.until(balance.place.block.next(), |_| Ok(())).await {
+            Err(error) if error.is::<ClientError>() => Err(error),
+            outcome => Ok(outcome.is_ok()),
+        }
+    }
+
     /// Goes to a day's start, from the balance before it or from the account's opening. Where the
     /// records do not reach that, it goes to the day's own balance. Gives the time reached.
     async fn open(
@@ -110,17 +119,29 @@ impl Walk<'_> {
         day: Millis,
         [start, end]: [BlockId; 2],
     ) -> Result<(Millis, Unsettled)> {
-        let (before, whole_since) = self.balance(start, true).await?;
+        let (before, whole_since) =
+            (self.balance(start, true).await?.0, self.balance(end, true).await?.1);
         before.iter().for_each(|record| self.begin_at(record, whole_since));
-        if before.is_some() || whole_since.is_none() {
+        let next = self.balance(start, false).await?.0;
+        let is_known = match (&before, whole_since, &next) {
+            (None, Some(since), Some(next)) => {
+                since <= day && self.leads_from_nothing(next).await?
+            }
+            _ => before.is_some() || whole_since.is_none(),
+        };
+        if is_known {
             self.until(start, |_| Ok(())).await?;
             if let Some(unsettled) = self.unsettled(start).await? {
                 return Ok((day, unsettled));
             }
         }
-        let Some(own) = self.balance(start, false).await?.0.filter(|it| it.place.block < end)
-        else {
+        let Some(own) = next.filter(|it| it.place.block < end) else {
             ensure!(self.has_the_round_of(day).await?, NO_MARKS);
+            let first = RecordsQuery { limit: 1, ..self.query(RecordKinds::ALL) };
+            ensure!(
+                page(self.client, &first).await?.records.iter().all(|it| it.place.block >= start),
+                "the day's balances have yet to reach the account; try again in a minute"
+            );
             // That round passed the account by, so it was opened later.
             (self.holdings, self.past, self.short) = Default::default();
             return Ok((day, Unsettled::default()));
@@ -133,16 +154,18 @@ impl Walk<'_> {
         Ok((own.time, self.unsettled(own.place.block.next()).await?.context(NO_MARKS)?))
     }
 
-    /// Where blocks are missing, only the next balance can show that they moved none of its money.
-    async fn prove_whole(&mut self, end: BlockId) -> Result<()> {
+    /// Blocks of the day that are missing may have had lines that cancel out. Of those before it, a later
+    /// balance can show that they moved none of its money.
+    async fn prove_whole(&mut self, day: Millis, [start, end]: [BlockId; 2]) -> Result<()> {
         let Some(since) = self.short else { return Ok(()) };
-        let next = self.balance(end, false).await?.0.with_context(|| {
+        let next = self.balance(start, false).await?.0.filter(|_| since <= day);
+        let next = next.with_context(|| {
             format!(
                 "it may lack lines: some blocks before {} were never recorded",
                 time_text(since)
             )
         })?;
-        self.until(next.place.block.next(), |_| Ok(())).await
+        self.until(end.max(next.place.block.next()), |_| Ok(())).await
     }
 }
 
@@ -180,5 +203,5 @@ pub async fn run(args: StatementArgs) -> Result<()> {
     line.block = (head.time <= last).then_some(head.id.number);
     printer.add(line)?;
     printer.finish(args.common.output)?;
-    walk.prove_whole(end).await
+    walk.prove_whole(day, [start, end]).await
 }
