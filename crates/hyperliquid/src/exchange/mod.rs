@@ -25,6 +25,9 @@ use serde_json::{Value, json};
 use signer::Signer;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1_000;
+const LEAD_AFTER_RESTORE_MS: u64 = 5_000;
+const NONCE_MAY_PREDATE: &str = "Invalid nonce: it is over 5 s ahead of the venue's time, and so may \
+    have been signed before the venue was restored. Set this machine's clock.";
 const NONCE_OUT_OF_RANGE: &str =
     "Invalid nonce: it must be a time within the last two days or the next one.";
 /// One operation of a request is kept for the mark.
@@ -100,7 +103,8 @@ type Submitted = std::result::Result<Ack, ClientError>;
 struct Checked {
     signer: Signer,
     nonce: u64,
-    is_too_old: bool,
+    /// Why it must not run now, although it may have before.
+    bar: Option<&'static str>,
     expires: Option<Millis>,
     ids: Ids,
     batch: Batch,
@@ -120,18 +124,24 @@ impl Checked {
         if nonce >= now + DAY_MS {
             return invalid(NONCE_OUT_OF_RANGE);
         }
-        let is_too_old = nonce < now.saturating_sub(2 * DAY_MS);
+        let restored = venue.handle.history();
+        let may_predate = restored != HistoryId::ORIGINAL && nonce < restored.time().0 + DAY_MS;
+        let bar = if nonce < now.saturating_sub(2 * DAY_MS) {
+            Some(NONCE_OUT_OF_RANGE)
+        } else {
+            (may_predate && nonce > now + LEAD_AFTER_RESTORE_MS).then_some(NONCE_MAY_PREDATE)
+        };
         let hashes = signed.hashes();
         // Parsed JSON can be many times its text, and the signer is not known yet.
         signed.action = Value::Null;
         let signer = Signer::of(venue, scope, &signed, &hashes).await?;
         let ids = Ids::of(&signer.hash, venue.rules().await?);
         let batch = Batch::of(venue, signer.key.account, action, ids).await?;
-        // An action that is too old may have run in its day. Sent as expired, it cannot run now, but
+        // An action that is barred may have run in its day. Sent as expired, it cannot run now, but
         // still finds that answer.
         let expires =
-            if is_too_old { Some(Millis::ZERO) } else { signed.expires_after.map(Millis) };
-        Ok(Self { signer, nonce, is_too_old, expires, ids, batch })
+            if bar.is_some() { Some(Millis::ZERO) } else { signed.expires_after.map(Millis) };
+        Ok(Self { signer, nonce, bar, expires, ids, batch })
     }
 
     fn submit(&self, venue: &Venue) -> impl Future<Output = Submitted> + use<> {
@@ -165,8 +175,8 @@ impl Checked {
         if !self.ids.appear_in(&ack.update) {
             return invalid(format!("Invalid nonce: duplicate nonce {}.", self.nonce));
         }
-        if self.is_too_old && is_refused_as(Reject::Expired) {
-            return invalid(NONCE_OUT_OF_RANGE);
+        if let Some(why) = self.bar.filter(|_| is_refused_as(Reject::Expired)) {
+            return invalid(why);
         }
         statuses::response(&self.batch, &ack.update)
     }

@@ -1,7 +1,8 @@
 //! A restore abandons what came later, and does no other harm.
 
 use super::*;
-use serde_json::Value;
+use kestrel_hyperliquid::Wallet;
+use serde_json::{Value, json};
 
 impl Site {
     /// The first event of its answer, or nothing if the key cannot get one.
@@ -175,4 +176,22 @@ async fn an_entry_that_the_cluster_had_replaced_runs_under_new_numbers() {
     site.serving(&ALL).await;
     assert_eq!(site.sizes_after(0).await, [3]);
     assert_eq!(site.trades_after(1).await, Err(ABANDONED));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_body_from_a_fast_clock_does_not_run_again() {
+    let mut site = Site::open().await;
+    let wallet = Wallet::generate();
+    site.grant(&wallet, 1).await;
+    site.back_up_running(1, "backup").await;
+    let noop = |ahead_ms: u64| wallet.sign(json!({"type": "noop"}), now().0 + ahead_ms);
+    let body = noop(3_600_000);
+    assert_eq!(site.post(0, "exchange", &body).await.unwrap().1["status"], "ok");
+
+    site.shelve(&ALL, "old");
+    site.restore(&ALL, "backup", &[]).await;
+    site.serving(&ALL).await;
+    site.trade(&[1]).await;
+    assert_says(site.post(0, "exchange", &body).await.unwrap().1, "before the venue was restored");
+    assert_eq!(site.post(0, "exchange", &noop(0)).await.unwrap().1["status"], "ok");
 }
