@@ -3,10 +3,14 @@
 //! It caches what cannot change within one: blocks, fills, listings, and the account of each address.
 //! A restore can change all of that, so on meeting its history's successor the process starts afresh
 //! in place. No cache can then be overlooked, now or when one is added.
+//!
+//! It does the same when the venue has gone back and begun no history: it was founded again, or all its
+//! folders were put back.
 
 use kestrel_net::{Linker, LogQueue};
-use kestrel_types::{HistoryId, Lineage, NodeId, Sightings};
+use kestrel_types::{BlockNumber, HistoryId, Lineage, NodeId, Sightings, node_wire::Pulse};
 use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::{env, io, process};
@@ -16,6 +20,22 @@ const LEFT_VARIABLE: &str = "KESTREL_GATEWAY_LEFT";
 
 /// The history that the process serves, and those of the replicas.
 static KNOWN: Mutex<(Option<Lineage>, Sightings)> = Mutex::new((None, Sightings::new()));
+
+/// The latest block that each replica has executed.
+static FURTHEST: Mutex<BTreeMap<NodeId, BlockNumber>> = Mutex::new(BTreeMap::new());
+
+/// A leader has all that was ever committed. One that serves lags by fewer blocks than this.
+const LEADER_LAG_MAX: u64 = 30;
+
+/// Checks a replica's progress. If the venue uses its blocks' numbers again, this does not return.
+pub(crate) fn watch(replica: NodeId, &Pulse { executed, leads, serves, .. }: &Pulse) {
+    let mut all = FURTHEST.lock();
+    let furthest = all.entry(replica).or_default();
+    if leads && serves && executed.number.0 + LEADER_LAG_MAX < furthest.0 {
+        start_afresh(served(), env::var(LEFT_VARIABLE).unwrap_or_default());
+    }
+    *furthest = executed.number.max(*furthest);
+}
 
 /// The history that the process serves, once it has met a replica.
 pub(crate) fn served() -> HistoryId {
@@ -43,7 +63,10 @@ pub(crate) fn admit(replica: NodeId, lineage: &Lineage, linker: &Linker) -> io::
 }
 
 fn start_afresh(next: HistoryId, left: String) -> ! {
-    tracing::warn!(history = next.0, "the venue was restored, so the gateway starts afresh");
+    tracing::warn!(
+        history = next.0,
+        "the venue has gone back in time, so the gateway starts afresh"
+    );
     let mut line = env::args_os();
     let mut again = process::Command::new(line.next().unwrap_or_default());
     _ = LogQueue.flush();

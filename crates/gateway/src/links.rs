@@ -60,6 +60,8 @@ async fn read(
         let message = expand(timeout(SILENCE_MAX, reader.receive()).await??, reader.version)?;
         if let FromReplica::History(lineage) = &message {
             crate::history::admit(node, lineage, linker)?;
+        } else if let FromReplica::Pulse(pulse) = &message {
+            crate::history::watch(node, pulse);
         }
         if let Some(message) = shared.members.screen(node, message, linker) {
             _ = uplink.send(UplinkInput::Replica(node, message));

@@ -64,3 +64,33 @@ async fn survivors_of_a_power_loss_keep_every_order_and_a_flag_that_is_left_on_d
     site.serving(&[5]).await;
     assert_says(site.venue.log_of(NodeId(5)), "ignoring --trust-disk");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_stayed_up_forgets_the_blocks_of_folders_that_were_all_put_back() {
+    let mut site = Site::open().await;
+    site.trade(&[1]).await;
+    site.kill(&ALL);
+    for id in ALL {
+        crate::disks::copy_folder(&site.data(id), &site.path(&format!("copy-{id}")));
+    }
+    site.start(&ALL);
+    site.serving(&ALL).await;
+    site.trade(&[7]).await;
+    for _ in 0..10 {
+        site.next_boundary(1).await;
+    }
+
+    site.kill(&ALL);
+    for id in ALL {
+        kestrel_log::Witness::for_folder(&site.data(id)).unwrap().forget().unwrap();
+    }
+    site.shelve(&ALL, "later");
+    site.bring_back(&ALL, "copy");
+    for gateway in [1, 2].map(|id| site.venue.cluster.log_path(NodeName::Gateway(id))) {
+        let says = || std::fs::read_to_string(&gateway).unwrap().contains("starts afresh");
+        until("the gateway to start afresh", async || says().then_some(())).await;
+    }
+    site.serving(&ALL).await;
+    site.trade(&[3]).await;
+    assert_eq!(site.sizes_after(0).await, [1, 3]);
+}
