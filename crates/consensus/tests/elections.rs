@@ -107,11 +107,11 @@ fn an_unfit_leader_offers_the_lead_to_another_if_the_first_cannot_take_it() {
     let mut cluster = Cluster::new(4);
     let [leader, followers @ ..] = cluster.roles();
     let slow = followers.into_iter().min().unwrap();
-    cluster.node(slow).sync_ms = 250;
+    cluster.node(slow).sync_ms = 5_000;
     cluster.run(1_000);
     cluster.node(leader).lag = Some(Duration::from_secs(3));
     cluster.run(3_000);
-    assert!(cluster.leader().is_some_and(|id| id != leader));
+    assert!(cluster.leader().is_some_and(|id| id != leader && id != slow));
 }
 
 #[test]
