@@ -134,6 +134,8 @@ impl ArchiveReader {
     /// Whole, consecutive blocks from `from` on, as pieces that [`crate::Archive::append`] and
     /// feeds accept: at least one, and about `bytes_max` stored bytes. Empty if `from` is not here.
     pub fn blocks(&self, from: BlockId, bytes_max: u64) -> io::Result<Vec<Vec<Chunk>>> {
+        /// They are held and sent decoded, and a program's output can shrink hundreds of times.
+        const EXPANSION_MAX: u64 = 8;
         let (mut blocks, mut block, mut bytes) = (Vec::new(), Vec::new(), 0);
         let Some(segment) = self.holder(from) else { return Ok(blocks) };
         let Some(mut offset) = segment.landmark(from) else { return Ok(blocks) };
@@ -147,7 +149,7 @@ impl ArchiveReader {
                 other => other?,
             };
             if page.head.id >= from {
-                bytes += end - offset;
+                bytes += (end - offset).max(page.chunk.item_bytes() as u64 / EXPANSION_MAX);
                 let closes = page.chunk.close.is_some();
                 block.push(page.chunk);
                 if closes {

@@ -30,6 +30,7 @@ mod config;
 mod decoder;
 mod executor;
 mod founding;
+mod head_planner;
 mod helpers;
 pub mod history;
 mod librarian;
@@ -124,6 +125,7 @@ pub fn open(
         helpers::LogWriter::new(log, &board).into(),
         helpers::Keeper(board.clone()).into(),
         helpers::DryRunner.into(),
+        head_planner::HeadPlanner::default().into(),
         publisher::Publisher::new(&config, &board).into(),
         librarian::Librarian::new(archive.reader(), config.records.is_some()).into(),
         archivist::Archivist::new(&config, &board, archive, room)?.into(),

@@ -62,7 +62,8 @@ impl Logic for Planner {
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
         let Some(assignment) = &self.assignment else { return Ok(None) };
         let now = world.elapsed();
-        let makes_way = assignment.head_alone && assignment.plan.is_at_head();
+        let makes_way = assignment.plan.awaits_owed_head()
+            || assignment.head_alone && assignment.plan.is_at_head();
         let is_needed = self.number == 0 || !assignment.can_spare(self.number, now);
         if is_needed && !makes_way && assignment.plan.step() {
             return Ok(AGAIN);

@@ -1,8 +1,9 @@
 //! What a driver sees: stages, their inputs, and the world that they act on.
 
 use crate::{
-    Now, PeerMessage, Result, archivist::*, checkpointer::*, decoder::*, executor::*, helpers::*,
-    librarian::*, monitor::*, orderer::*, peer::*, planner::*, publisher::*, recorder::*,
+    Now, PeerMessage, Result, archivist::*, checkpointer::*, decoder::*, executor::*,
+    head_planner::*, helpers::*, librarian::*, monitor::*, orderer::*, peer::*, planner::*,
+    publisher::*, recorder::*,
 };
 use kestrel_types::{NodeId, node_wire::*};
 use std::time::Duration;
@@ -152,6 +153,8 @@ stages! {
     Keeper(ToKeeper),
     /// Runs the next slow block's calls ahead.
     Planner(ToPlanner),
+    /// Does so for a call that orders will wait for.
+    HeadPlanner(ToHeadPlanner),
     /// Computes dry runs.
     DryRunner(ComputeDryRun),
     /// Writes the archive, and fills its gaps from peers.

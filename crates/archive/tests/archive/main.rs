@@ -188,3 +188,20 @@ fn a_first_answer_is_found_however_many_pages_other_sessions_have_filled_since()
         }
     }
 }
+
+#[test]
+fn blocks_that_compress_well_are_read_in_batches_that_are_small_when_decoded_too() {
+    let bloat = |block: Vec<Chunk>| {
+        let close = block[1].close;
+        let seq = UpdateSeq(close.unwrap().id.number.0);
+        let head = UpdateHead { account: AccountId(1), seq, answer: None };
+        let update = Update { head, events: vec![Event::Done; 100_000].into() };
+        let updates = [update].iter().filter(|_| block[1].block.lane == Lane::Fast).collect();
+        vec![Chunk { updates, ..block[1].clone() }]
+    };
+    let blocks: Vec<_> = blocks(0, 30).into_iter().map(bloat).collect();
+    let archive = filled(&Arc::new(SimDisk::new(0)), u64::MAX, &blocks);
+    let read = archive.reader().blocks(BlockId::FIRST, 50_000).unwrap();
+    let bytes: usize = read.iter().flatten().map(Chunk::item_bytes).sum();
+    assert!((100_000..600_000).contains(&bytes), "{bytes}");
+}

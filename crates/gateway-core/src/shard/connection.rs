@@ -76,6 +76,7 @@ pub(super) struct Connection {
     /// Its unanswered requests, by rising number.
     pub pending: VecDeque<(u64, Ticket)>,
     pub ops_in_flight: u64,
+    pub bytes_in_flight: usize,
     /// Where the answers to pending requests lie, if its stream has not come that far yet.
     pub deferred: Vec<NotRun>,
     pub streams: SmallVec<[Stream; 1]>,
@@ -102,6 +103,7 @@ impl Connection {
             has_lease: false,
             pending: VecDeque::new(),
             ops_in_flight: 0,
+            bytes_in_flight: 0,
             deferred: Vec::new(),
             streams: SmallVec::new(),
             questions: 0,

@@ -34,9 +34,10 @@ impl Shard {
             Op::Move(movement) => !matches!(movement.funds, Funds::Withdraw(_)),
             _ => op.is_cancel(),
         });
-        let is_full =
-            self.in_flight.bytes() > self.settings.in_flight_bytes_max || self.reads.is_full();
         let own_ops = connection.ops_in_flight + ops.len() as u64;
+        let own_bytes = connection.bytes_in_flight + body.len();
+        let is_full = self.lacks_bytes_for(own_bytes) || self.reads.is_full();
+        let connection = &self.connections.all[conn];
         let is_too_new = Rules::needed_for(ops) > self.route.rules;
         let admitted = match connection.caller().filter(|caller| caller.role != Role::Reader) {
             // No gateway takes such a request, so even its resend cannot have run.
@@ -67,6 +68,7 @@ impl Shard {
         codec::encode_into(&(caller.account, id), &mut self.scratch);
         self.scratch.extend_from_slice(body);
         let (ops, bytes) = (ops.len() as u32, SmallVec::from_slice(&self.scratch));
+        self.connections.all[conn].bytes_in_flight += bytes.len();
         let flight = Flight { conn, seq, admitted: self.now, ops, urgent, exposed: resend, bytes };
         let connection = &mut self.connections.all[conn];
         connection.pending.push_back((seq, self.in_flight.admit(flight)));
@@ -78,6 +80,12 @@ impl Shard {
             self.doubt(conn, seq, Doubt::NoMajority);
         }
         Ok(())
+    }
+
+    /// The second half of the room is shared out equally, so that no client can take it from the others.
+    fn lacks_bytes_for(&self, own_bytes: usize) -> bool {
+        let (all, half) = (self.in_flight.bytes(), self.settings.in_flight_bytes_max / 2);
+        all > 2 * half || all > half && own_bytes > half / self.connections.all.len()
     }
 
     fn has_room(&mut self, urgent: bool, own_ops: u64) -> bool {
@@ -160,7 +168,9 @@ impl Shard {
 
     fn release(&mut self, ticket: Ticket) -> Option<Flight> {
         let flight = self.in_flight.release(ticket)?;
-        self.connections.all[flight.conn].ops_in_flight -= u64::from(flight.ops);
+        let connection = &mut self.connections.all[flight.conn];
+        connection.ops_in_flight -= u64::from(flight.ops);
+        connection.bytes_in_flight -= flight.bytes.len();
         Some(flight)
     }
 

@@ -251,3 +251,20 @@ fn a_gateway_takes_its_own_pause_neither_for_an_outage_nor_for_overload() {
         assert!(!rig.users[user].notices.iter().any(|it| matches!(it, Notice::InDoubt { .. })));
     }
 }
+
+#[test]
+fn one_clients_large_requests_leave_room_for_the_others() {
+    let mut rig = Rig::new(1, Settings { in_flight_bytes_max: 1 << 20, ..Settings::default() });
+    let [large, small] = [1, 2].map(|account| rig.log_on(account, 0, Updates::FromNow));
+    rig.capacity = 0;
+    let (target, input) = (Target::Program(AccountId(9)), vec![0; 64 << 10].into());
+    let call =
+        Call { target, input, gas_limit: Gas(1), late_gas_limit: Gas(0), grant: <_>::default() };
+    (0..40).for_each(|_| _ = rig.submit(large, Op::Call(call.clone().into())));
+    rig.run_ms(30);
+    rig.submit(small, Op::cancel(ClientOrderId(1)));
+    rig.submit(small, order());
+    rig.run_ms(20);
+    assert_eq!(rig.users[large].fates()[&40], Fate::Refused(Refusal::Overloaded));
+    assert_eq!(rig.users[small].fates(), [].into());
+}

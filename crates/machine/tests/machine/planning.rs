@@ -5,6 +5,8 @@ use kestrel_examples::probe::*;
 use kestrel_machine::{Allowance, Trial};
 use kestrel_types::*;
 use kestrel_vm::gas;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 /// Far more gas than a trial with no time left will compute.
 const HEAVY: u32 = 2_500_000;
@@ -185,4 +187,31 @@ fn a_trial_ends_before_its_receipts_outgrow_what_feeds_keep() {
     }
     plan_next_block_then(&mut venue, |_| ());
     assert!((1_100..1_120).contains(&try_all(&mut venue)), "{}", venue.machine.settled());
+}
+
+#[test]
+fn an_owed_call_that_is_being_planned_in_haste_is_waited_for_and_not_run_again() {
+    let mut venue = Venue::new(1);
+    let program = venue.deploy(deploy(&[]));
+    let heavy = call(program, &[spin(u32::MAX)], Grant::default());
+    venue.queue(ALICE, Call { gas_limit: Gas(60_000_000), ..heavy });
+    // A clock that ticks at each reading.
+    static TICKS: AtomicU64 = AtomicU64::new(0);
+    venue.machine.set_stopwatch(|| Duration::from_micros(TICKS.fetch_add(1, Relaxed)));
+    let owed = [(); 3].map(|()| {
+        venue.seal(0);
+        venue.machine.plan().awaits_owed_head()
+    });
+    assert_eq!(owed, [false, false, true]);
+    venue.reach_boundary();
+    let plan = venue.machine.plan();
+    std::thread::scope(|scope| {
+        let planner = scope.spawn(|| plan.plan_owed_head());
+        while !plan.is_at_head() && !planner.is_finished() {
+            std::thread::yield_now();
+        }
+        venue.seal(1);
+    });
+    let cost = venue.machine.last_slow_block();
+    assert!(cost.cpu_us > cost.settle_us, "the planner's result is used: {cost:?}");
 }

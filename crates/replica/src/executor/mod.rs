@@ -118,6 +118,9 @@ impl Executor {
     }
 
     fn plan(&self, assignment: Option<Assignment>, world: &mut dyn World) {
+        if let Some(owed) = assignment.as_ref().filter(|it| it.plan.awaits_owed_head()) {
+            world.send(crate::head_planner::ToHeadPlanner(owed.plan.clone()));
+        }
         for planner in 0..self.config.planners {
             world.post(Input::from(ToPlanner(assignment.clone())).numbered(planner));
         }

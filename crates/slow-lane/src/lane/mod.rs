@@ -189,6 +189,9 @@ impl SlowLane {
         let block =
             self.block.get_or_insert_with(|| Block::new(exchange, self.plan.wanted(), &self.room));
         let index = block.calls.len();
+        if index == 0 && allowance == Allowance::Unlimited {
+            self.plan.await_owed_head();
+        }
         self.plan.prefetch_after(index, exchange, block);
         let (mut planned, mut unplanned) = (self.plan.claim(index), Default::default());
         let (trace, planning) = planned.as_deref_mut().unwrap_or(&mut unplanned);

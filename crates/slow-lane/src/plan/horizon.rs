@@ -11,6 +11,8 @@ pub(crate) struct Horizon {
     most: usize,
     /// None while no call slips.
     calls: Option<usize>,
+    /// The blocks in a row that have settled none of their calls.
+    missed: u32,
 }
 
 impl Horizon {
@@ -19,8 +21,14 @@ impl Horizon {
         self.calls.map_or(due, |calls| calls.min(due))
     }
 
+    /// Whether the seal will wait for the first call, as it does after two such blocks.
+    pub fn owes_head(self) -> bool {
+        self.missed >= 2
+    }
+
     /// Notes how many of a block's calls settled.
     pub fn sealed(&mut self, settled: usize, due: usize) {
+        self.missed = if settled == 0 && due > 0 { self.missed.saturating_add(1) } else { 0 };
         // A lost window says nothing about what fits in one.
         let faded = if settled == 0 { self.most } else { self.most - self.most / 4 };
         let was_full = (faded..self.of(due)).contains(&settled) && self.calls.is_some();

@@ -53,6 +53,9 @@ struct Shared {
     attended: AtomicBool,
     /// Whether one is running the first call.
     at_head: AtomicBool,
+    owes_head: bool,
+    /// Held while that runs on a thread which is no slower than the matching thread.
+    hurrying: Mutex<()>,
     /// Made by the first thread that plans.
     work: OnceLock<Work>,
     lessons: Arc<RwLock<Lessons>>,
@@ -81,6 +84,8 @@ impl Plan {
             claimed,
             attended: false.into(),
             at_head: false.into(),
+            owes_head: horizon.owes_head(),
+            hurrying: Mutex::default(),
             work,
             lessons,
             stopwatch,
@@ -181,6 +186,25 @@ impl Plan {
     /// Whether a thread is partway through the first call.
     pub fn is_at_head(&self) -> bool {
         self.0.at_head.load(Relaxed)
+    }
+
+    /// Whether the first call is owed its window, and is yet to be given to [`Plan::plan_owed_head`].
+    pub fn awaits_owed_head(&self) -> bool {
+        self.0.owes_head && !self.0.attended.load(Relaxed) && self.0.claimed.load(Relaxed) == 0
+    }
+
+    /// Plans the first call if it is owed. Settling waits for this, so call it only on a thread
+    /// that yields to no other.
+    pub fn plan_owed_head(&self) {
+        let _hurrying = self.0.hurrying.lock();
+        if self.awaits_owed_head() {
+            self.step();
+        }
+    }
+
+    /// Waits for that, which ends sooner than running the call again would.
+    pub(crate) fn await_owed_head(&self) {
+        drop(self.0.hurrying.lock());
     }
 
     /// Roughly the share of it that is done. It is 1 once no step will ever find work again.
