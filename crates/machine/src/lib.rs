@@ -10,6 +10,7 @@ mod backlog;
 mod custody;
 mod digest;
 mod fingerprint;
+mod forgotten;
 mod forks;
 mod held;
 mod keeper;

@@ -2,6 +2,7 @@
 //!
 //! The machine's own tables sort first, then the exchange's, then the slow lane's.
 
+use crate::forgotten::BandRow;
 use crate::forks::{CutoffRow, ForkEdits, ForkRow, SpanRow};
 use crate::leases::LeaseRow;
 use crate::order_times::OrderTimeRow;
@@ -50,6 +51,7 @@ pub(crate) struct OwnChanges {
     movements: Edits<MovementRow>,
     order_times: Edits<OrderTimeRow>,
     leases: Edits<LeaseRow>,
+    bands: Edits<BandRow>,
 }
 
 impl OwnChanges {
@@ -61,6 +63,7 @@ impl OwnChanges {
         self.movements.net(sink);
         self.order_times.net(sink);
         self.leases.net(sink);
+        self.bands.net(sink);
         self.forks.net(sink);
     }
 }
@@ -82,6 +85,7 @@ impl Machine {
             movements: self.movements.take_edits(),
             order_times: self.order_times.take_edits(),
             leases: self.leases.take_edits(),
+            bands: self.sessions.forgotten.take_edits(),
         }
     }
 
@@ -96,6 +100,7 @@ impl Machine {
             movements: self.movements.all(),
             order_times: self.order_times.all(),
             leases: self.leases.all(),
+            bands: self.sessions.forgotten.all(),
         };
         own.net(&mut tally);
         self.exchange.dump(&mut |key, value| tally.change(key, None, Some(value)));
@@ -176,6 +181,10 @@ impl Machine {
             LeaseRow::TABLE => {
                 let (session, row) = LeaseRow::decode(key, value)?;
                 self.leases.load(session, row);
+            }
+            BandRow::TABLE => {
+                let (name, row) = BandRow::decode(key, value)?;
+                self.sessions.forgotten.load(name, row);
             }
             KeyRow::TABLE => {
                 let (key, row) = KeyRow::decode(key, value)?;

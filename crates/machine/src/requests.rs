@@ -275,6 +275,10 @@ impl Machine {
                     &mut self.outbox.open.raw,
                 )?;
             }
+            Op::Admin(admin) if let Admin::Amend(change) = **admin => {
+                let whole = Op::Admin(self.exchange.spell_out(change)?.into());
+                return self.run_op(account, &whole, None);
+            }
             Op::Move(movement) => self.run_movement(account, movement)?,
             Op::Admin(admin) if matches!(**admin, Admin::ListMarket { .. }) => {
                 self.exchange.apply(account, op, out);

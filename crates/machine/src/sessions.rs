@@ -4,6 +4,7 @@
 //! used last. A hit costs two cache lines and no search. The hints, the slots' numbers and their
 //! copies of the keys' roles are not replicated state, and no result depends on them.
 
+use crate::forgotten::Forgotten;
 use crate::keys::{KeyRef, KeyRow, Keys};
 use kestrel_exchange::prefetch_line;
 use kestrel_types::{
@@ -17,6 +18,8 @@ use std::collections::BTreeMap;
 const PAST_MAX: usize = 128;
 /// And how many in all, with those that lie ahead.
 const SESSIONS_MAX: usize = 1_024;
+/// How many nonces an address may have beyond the [`NONCE_LEAD`], besides those.
+const EARLY_MAX: usize = 1_024;
 
 pub(crate) type SessionRef = (KeyRef, SessionId);
 
@@ -59,6 +62,13 @@ pub(crate) struct Age {
     pub now: Millis,
 }
 
+impl Age {
+    /// The highest nonce that a clock which is about right gives.
+    fn horizon(self) -> SessionId {
+        SessionId(self.now.0.saturating_add(NONCE_LEAD.0))
+    }
+}
+
 /// What to do with a request.
 pub(crate) enum Admission {
     Run(Slot),
@@ -76,7 +86,8 @@ pub(crate) struct Sessions {
     hints: Vec<Slot>,
     /// The sessions used since the last boundary, and what they were then.
     touched: Vec<(Slot, SessionRef, Option<SessionRow>)>,
-    forgotten: Vec<(SessionRef, SessionRow)>,
+    dropped: Vec<(SessionRef, SessionRow)>,
+    pub forgotten: Forgotten,
 }
 
 pub(crate) fn is_address(key: &KeyRow) -> bool {
@@ -144,7 +155,8 @@ impl Sessions {
         match (self.by_name.get(&name).copied(), keys.get(name.0)) {
             (Some(slot), _) => Admission::Run(self.hint(account, slot)),
             (None, Some(key)) if id.session > keys.floor(&key) => {
-                if key.revoked && is_address(&key) && age.rules.serves_wallets() {
+                let is_shut = key.revoked && age.rules.serves_wallets();
+                if is_address(&key) && (is_shut || self.is_one_too_early(name, age)) {
                     // It has never run, so there are no updates to search.
                     let (first, last) = (answer, UpdateSeq(answer.0 - 1));
                     return Admission::NotRun(NotRun { account, id, first, last });
@@ -153,7 +165,7 @@ impl Sessions {
                 Admission::Run(self.open(name, key, answer))
             }
             (None, Some(_)) => {
-                let (first, last) = (UpdateSeq(1), UpdateSeq(answer.0 - 1));
+                let (first, last) = (self.forgotten.first_possible(name), UpdateSeq(answer.0 - 1));
                 Admission::NotRun(NotRun { account, id, first, last })
             }
             (None, None) => Admission::Skip,
@@ -235,6 +247,16 @@ impl Sessions {
         slot
     }
 
+    /// Whether a nonce lies far ahead, and finds no room there. Forgetting such a one would shut out
+    /// the present.
+    fn is_one_too_early(&self, (key, id): SessionRef, age: Age) -> bool {
+        let early =
+            (key, SessionId(age.horizon().0.saturating_add(1)))..=(key, SessionId(u64::MAX));
+        age.rules.spares_the_present()
+            && id > age.horizon()
+            && self.by_name.range(early).nth(EARLY_MAX - 1).is_some()
+    }
+
     /// The session that a key forgets in order to open another, if it must.
     ///
     /// Forgetting one shuts out every lower id, so none goes before its time while there is room.
@@ -244,7 +266,8 @@ impl Sessions {
             known.map(|(name, slot)| (*name, *slot))
         };
         let is_nonce = matches!(public, PublicKey::Address(_)) && age.rules.keeps_highest_nonces();
-        let mut all = up_to(SessionId(u64::MAX));
+        let spares = is_nonce && age.rules.spares_the_present();
+        let mut all = up_to(if spares { age.horizon() } else { SessionId(u64::MAX) });
         let mut past = match public {
             _ if !age.rules.keeps_highest_nonces() => all.clone(),
             PublicKey::Address(_) => up_to(SessionId(age.now.0)),
@@ -265,9 +288,12 @@ impl Sessions {
         let Some((old, slot)) = self.to_forget(name, key.grant.key, age) else { return };
         let session = self.slots[slot.0 as usize];
         if !session.touched {
-            self.forgotten.push((old, session.row));
+            self.dropped.push((old, session.row));
         }
         self.remove(old);
+        if age.rules.bounds_searches() {
+            self.forgotten.add(old, session.row.first_answer, key.floor);
+        }
         keys.put(name, KeyRow { floor: key.floor.max(old.1), ..key });
     }
 
@@ -321,14 +347,14 @@ impl Sessions {
     }
 
     pub fn take_edits(&mut self) -> Edits<SessionRow> {
-        let mut edits = Edits::with_capacity(self.touched.len() + self.forgotten.len());
+        let mut edits = Edits::with_capacity(self.touched.len() + self.dropped.len());
         for (slot, name, old) in self.touched.drain(..) {
             let session = &mut self.slots[slot.0 as usize];
             session.touched = false;
             // A forgotten session never returns, so another name in its slot means it is gone.
             edits.note(name, old, (session.name == Some(name)).then_some(session.row));
         }
-        for (name, old) in self.forgotten.drain(..) {
+        for (name, old) in self.dropped.drain(..) {
             edits.note(name, Some(old), None);
         }
         edits
@@ -341,6 +367,7 @@ impl Sessions {
     pub fn bytes(&self) -> usize {
         size_of_val(&self.slots[..])
             + size_of_val(&self.hints[..])
+            + self.forgotten.bytes()
             + self.by_name.len() * size_of::<(SessionRef, Slot)>()
     }
 }

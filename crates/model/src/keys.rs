@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 
 const PAST_SESSIONS_MAX: usize = 128;
 const SESSIONS_MAX: usize = 1_024;
+const EARLY_NONCES_MAX: usize = 1_024;
+const EARLY_FROM_MS: u64 = 10_000;
 const LIVE_KEYS_MAX: usize = 64;
 const KEYS_MAX: usize = 4_096;
 
@@ -20,6 +22,8 @@ pub struct Key {
     /// Least recently used first.
     sessions: Vec<Session>,
     floor: SessionId,
+    /// The top of each band of forgotten ids, and the earliest answer in it. Lowest first.
+    bands: Vec<(u64, UpdateSeq)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -42,15 +46,22 @@ impl Key {
         let is_restored = history != HistoryId::ORIGINAL;
         let is_nonce = matches!(self.grant.key, PublicKey::Address(_));
         let predates_restore = is_restored && is_nonce && id.session.0 <= history.time().0;
+        let is_early = |id: SessionId| id.0 > now.0 + EARLY_FROM_MS;
+        let early = self.sessions.iter().filter(|session| is_early(session.id)).count();
         let first = match self.sessions.iter().position(|session| session.id == id.session) {
             Some(at) if id.seq <= self.sessions[at].highest => {
                 return Err(self.sessions[at].answers);
             }
             Some(at) => self.sessions.remove(at).answers.0,
             None if id.session <= self.floor || predates_restore => {
-                return Err((oldest, UpdateSeq(next.0 - 1)));
+                let band = self.bands.iter().find(|(top, _)| id.session.0 <= *top);
+                return Err((band.map_or(oldest, |it| it.1.max(oldest)), UpdateSeq(next.0 - 1)));
             }
-            None if is_nonce && self.revoked => return Err((next, UpdateSeq(next.0 - 1))),
+            None if is_nonce
+                && (self.revoked || (is_early(id.session) && early >= EARLY_NONCES_MAX)) =>
+            {
+                return Err((next, UpdateSeq(next.0 - 1)));
+            }
             None => {
                 self.make_room(is_nonce, now);
                 next
@@ -70,7 +81,8 @@ impl Key {
     }
 
     fn make_room(&mut self, is_nonce: bool, now: Millis) {
-        let ids: Vec<SessionId> = self.sessions.iter().map(|session| session.id).collect();
+        let mut ids: Vec<SessionId> = self.sessions.iter().map(|session| session.id).collect();
+        ids.retain(|id| !is_nonce || id.0 <= now.0 + EARLY_FROM_MS);
         let time = |id: &SessionId| if is_nonce { id.0 } else { id.0 >> 20 };
         let past: Vec<_> = ids.iter().filter(|id| time(id) <= now.0).collect();
         let forgotten = match past.len() >= PAST_SESSIONS_MAX {
@@ -79,8 +91,26 @@ impl Key {
             false => ids.iter().min().filter(|_| ids.len() >= SESSIONS_MAX),
         };
         if let Some(forgotten) = forgotten {
-            self.sessions.retain(|session| session.id != *forgotten);
-            self.floor = self.floor.max(*forgotten);
+            let at = self.sessions.iter().position(|session| session.id == *forgotten);
+            let session = self.sessions.remove(at.expect("it is remembered"));
+            self.forget(session);
+        }
+    }
+
+    fn forget(&mut self, Session { id, answers: (first, _), .. }: Session) {
+        if self.floor.0 > self.bands.last().map_or(0, |(top, _)| *top) {
+            self.bands.push((self.floor.0, UpdateSeq(1)));
+        }
+        match self.bands.iter_mut().find(|(top, _)| id.0 <= *top) {
+            Some((_, earliest)) => *earliest = first.min(*earliest),
+            None => self.bands.push((id.0, first)),
+        }
+        self.floor = self.floor.max(id);
+        while let Some(upper) = (2..self.bands.len()).find(|&upper| {
+            self.bands[upper].0 - self.bands[upper - 2].0 <= self.floor.0 - self.bands[upper].0
+        }) {
+            let (_, lower) = self.bands.remove(upper - 1);
+            self.bands[upper - 1].1 = lower.min(self.bands[upper - 1].1);
         }
     }
 
@@ -135,7 +165,8 @@ impl Keys {
     /// Adds a key without any check.
     pub fn grant(&mut self, who: AccountId, grant: KeyGrant) -> KeyId {
         let keys = self.0.entry(who).or_default();
-        keys.push(Key { grant, revoked: false, sessions: Vec::new(), floor: SessionId(0) });
+        let (sessions, bands) = Default::default();
+        keys.push(Key { grant, revoked: false, sessions, floor: SessionId(0), bands });
         KeyId(keys.len() as u32 - 1)
     }
 

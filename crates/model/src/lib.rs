@@ -261,6 +261,10 @@ impl Model {
                 exchange.disconnect((who, request.id.key, *session), *seq)
             }
             Op::ReserveMemory { deployer, bytes } => self.now.reserve(who, *deployer, *bytes)?,
+            Op::Admin(admin) if let Admin::Amend(amendment) = **admin => {
+                let action = Op::Admin(exchange.amended(amendment)?.into());
+                return self.operation(request, &action, None);
+            }
             Op::Move(movement) => self.movement(request, movement)?,
             Op::Call(call) => self.slow.admit(&mut self.now, who, call)?,
             Op::Admin(admin) if let Admin::OpenAccount { owners, .. } = &**admin => {

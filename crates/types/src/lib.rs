@@ -6,6 +6,7 @@
 pub mod accounting;
 pub mod activity;
 pub mod agreement;
+pub mod amendment;
 pub mod call;
 pub mod client_wire;
 mod client_wire_1;
@@ -43,6 +44,7 @@ pub mod units;
 
 pub use accounting::*;
 pub use activity::*;
+pub use amendment::*;
 pub use call::*;
 pub use digest::*;
 pub use entry::*;

@@ -244,4 +244,6 @@ pub enum Admin {
     SetAccountLimits { account: AccountId, limits: AccountLimits },
     /// Gives an owner to an account that a restore has left with none.
     GrantOwner { account: AccountId, key: PublicKey },
+    /// Changes only some settings. It is told as the action that sets them all, as they then are.
+    Amend(crate::Amendment),
 }

@@ -9,6 +9,9 @@ pub const REQUEST_OPS_MAX: usize = 1_000;
 /// The most bytes in one encoded request. A deployment's code must fit.
 pub const REQUEST_BYTES_MAX: usize = 512 << 10;
 
+/// A nonce that is further ahead of the venue's time than this comes from a wrong clock.
+pub const NONCE_LEAD: Millis = Millis(10_000);
+
 /// A request's identity within its account.
 ///
 /// A request runs only if `seq` is above every `seq` that has run in its session. So it runs at

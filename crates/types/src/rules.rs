@@ -80,6 +80,7 @@ impl Rules {
                 | Admin::SetTerms { .. }
                 | Admin::SetLimits(_) => Self::FIRST,
                 Admin::PauseProgram { .. } => Self::FIRST_WITH_STAYS,
+                Admin::Amend(_) => Self(4),
                 Admin::SetGuards(_) => Self::FIRST_WITH_GUARDS,
                 Admin::SetPositionCap { .. } => Self::FIRST_WITH_CAPS,
                 Admin::HoldTakers { .. } | Admin::SetAccountLimits { .. } => Self::FIRST_FOR_MAKERS,
@@ -181,6 +182,17 @@ impl Rules {
     /// Before, the least recently used went, so one from the future shut out all that followed.
     pub fn keeps_highest_nonces(self) -> bool {
         self >= Self(3)
+    }
+
+    /// An address forgets no nonce beyond the [`crate::NONCE_LEAD`], and so has room for only so many.
+    /// Before, a fast clock raised its floor, and shut it out once the clock was right.
+    pub fn spares_the_present(self) -> bool {
+        self >= Self(4)
+    }
+
+    /// The state knows how far back a forgotten session's answers can lie.
+    pub fn bounds_searches(self) -> bool {
+        self >= Self(4)
     }
 
     /// An isolated stake takes the margin of its orders and fills from the cross pool.

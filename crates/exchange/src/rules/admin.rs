@@ -34,6 +34,9 @@ impl Engine {
             Admin::WithdrawFees(amount) => return self.withdraw_fees(amount, Atoms::ZERO, out),
             Admin::PauseProgram { .. } => return Err(Reject::UnknownProgram),
             Admin::GrantOwner { .. } => return Err(Reject::NotPermitted),
+            Admin::Amend(change) => {
+                return self.administer(operator, &self.spell_out(change)?, out);
+            }
             Admin::ListMarket { ref spec, mark } => {
                 result = Event::MarketListed(self.list(spec, mark)?)
             }
@@ -98,6 +101,21 @@ impl Engine {
             out.transfer(account, amount, TransferReason::Deposit);
         }
         Ok(())
+    }
+
+    /// The action that makes a change, and sets the other settings to what they are.
+    pub fn spell_out(&self, change: Amendment) -> Result<Admin, Reject> {
+        Ok(match change {
+            Amendment::Terms { market, terms } => {
+                Admin::SetTerms { market, terms: terms.over(self.known_market(market)?.spec.terms) }
+            }
+            Amendment::Limits(limits) => Admin::SetLimits(limits.over(self.venue.limits)),
+            Amendment::Guards(guards) => Admin::SetGuards(guards.over(self.guards)),
+            Amendment::AccountLimits { account, limits } => {
+                let own = self.own_limits.get(&(account, ALL_MARKETS)).copied().unwrap_or_default();
+                Admin::SetAccountLimits { account, limits: limits.over(own) }
+            }
+        })
     }
 
     /// Pays out fees, of which the slow lane has earned `gas_fees`. It emits its result unless it

@@ -172,17 +172,17 @@ pub struct TermsArgs {
 }
 
 impl TermsArgs {
-    fn over(self, spec: &MarketSpec) -> Result<MarketTerms> {
-        let old = spec.terms;
+    fn given(self, spec: &MarketSpec) -> Result<SomeTerms> {
+        let Self { leverage_max, maintenance, backstop, liquidation_fee, .. } = self;
         let position_max = self.position_max.map(|text| spec.sizes().parse(&text)).transpose()?;
-        Ok(MarketTerms {
-            leverage_max: self.leverage_max.unwrap_or(old.leverage_max),
-            maintenance: self.maintenance.unwrap_or(old.maintenance),
-            backstop: self.backstop.unwrap_or(old.backstop),
-            liquidation_fee: self.liquidation_fee.unwrap_or(old.liquidation_fee),
-            maker_fee: self.maker_fee.unwrap_or(old.maker_fee),
-            taker_fee: self.taker_fee.unwrap_or(old.taker_fee),
-            position_max: position_max.map_or(old.position_max, Lots),
+        Ok(SomeTerms {
+            leverage_max,
+            maintenance,
+            backstop,
+            liquidation_fee,
+            maker_fee: self.maker_fee,
+            taker_fee: self.taker_fee,
+            position_max: position_max.map(Lots),
         })
     }
 }
@@ -207,12 +207,19 @@ pub struct LimitsArgs {
 }
 
 impl LimitsArgs {
-    fn over(self, old: Limits) -> Limits {
-        Limits {
-            open_orders_max: self.open_orders.unwrap_or(old.open_orders_max),
-            ops_per_block_max: self.ops_per_block.unwrap_or(old.ops_per_block_max),
-            price_age_max: self.price_age_ms.unwrap_or(old.price_age_max),
-            funding_interval: self.funding_interval_ms.unwrap_or(old.funding_interval),
+    fn given(self) -> Amendment {
+        let (open_orders_max, ops_per_block_max) = (self.open_orders, self.ops_per_block);
+        match self.account {
+            Some(account) => {
+                let limits = SomeAccountLimits { open_orders_max, ops_per_block_max };
+                Amendment::AccountLimits { account, limits }
+            }
+            None => Amendment::Limits(SomeLimits {
+                open_orders_max,
+                ops_per_block_max,
+                price_age_max: self.price_age_ms,
+                funding_interval: self.funding_interval_ms,
+            }),
         }
     }
 }
@@ -270,7 +277,7 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
             let mut spec =
                 MarketSpec { name, tick_value: 1, lot_decimals, terms: Default::default() };
             spec.tick_value = spec.prices().parse(&tick).context("bad tick for such lots")?;
-            spec.terms = terms.over(&spec)?;
+            spec.terms = terms.given(&spec)?.over(spec.terms);
             let mark = Ticks(spec.prices().parse(&mark).context("bad mark")?);
             once(Admin::ListMarket { spec, mark }).await
         }
@@ -283,7 +290,8 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
         }
         AdminCommand::Terms { market, terms } => {
             let market = markets.find(&market)?;
-            set(Admin::SetTerms { market: market.id, terms: terms.over(&market.spec)? }).await
+            let terms = terms.given(&market.spec)?;
+            settings::change(&sender, Amendment::Terms { market: market.id, terms }).await
         }
         AdminCommand::Cap { market, value } => {
             set(Admin::SetPositionCap { market: markets.find(&market)?.id, value }).await
@@ -292,24 +300,13 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
             set(Admin::PauseProgram { program, paused: !resume }).await
         }
         AdminCommand::Guards(guards) => {
-            set(Admin::SetGuards(guards.over(marks::load(&sender.client).await?.1.guards))).await
+            settings::change(&sender, Amendment::Guards(guards.given())).await
         }
         AdminCommand::GrantOwner { account, key } => set(Admin::GrantOwner { account, key }).await,
         AdminCommand::HoldTakers { market, setting: holds } => {
             set(Admin::HoldTakers { market: markets.find(&market)?.id, holds }).await
         }
-        AdminCommand::Limits(new @ LimitsArgs { account: Some(account), .. }) => {
-            let old = ask!(sender.client, Query::Maker(account), Reply::Maker(it) => it.limits);
-            let limits = AccountLimits {
-                open_orders_max: new.open_orders.unwrap_or(old.open_orders_max),
-                ops_per_block_max: new.ops_per_block.unwrap_or(old.ops_per_block_max),
-            };
-            set(Admin::SetAccountLimits { account, limits }).await
-        }
-        AdminCommand::Limits(limits) => {
-            let old = ask!(sender.client, Query::Venue, Reply::Venue(it) => it.limits);
-            set(Admin::SetLimits(limits.over(old))).await
-        }
+        AdminCommand::Limits(limits) => settings::change(&sender, limits.given()).await,
     };
     answered?.report(&markets, output)
 }

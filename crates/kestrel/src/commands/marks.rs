@@ -28,15 +28,9 @@ pub struct GuardsArgs {
 }
 
 impl GuardsArgs {
-    pub fn over(self, old: Guards) -> Guards {
-        Guards {
-            jump: self.jump.unwrap_or(old.jump),
-            jump_wait: self.jump_wait_ms.unwrap_or(old.jump_wait),
-            doubt: self.doubt.unwrap_or(old.doubt),
-            tolerance: self.tolerance.unwrap_or(old.tolerance),
-            band: self.band.unwrap_or(old.band),
-            funding_depth: self.funding_depth.unwrap_or(old.funding_depth),
-        }
+    pub fn given(self) -> SomeGuards {
+        let Self { jump, jump_wait_ms: jump_wait, doubt, tolerance, band, funding_depth } = self;
+        SomeGuards { jump, jump_wait, doubt, tolerance, band, funding_depth }
     }
 }
 
@@ -98,8 +92,8 @@ pub async fn warn_unless_mark(client: &Client, (market, price): (MarketId, Ticks
     let Ok(markets) = Markets::load(client).await else { return };
     if let Some(it) = markets.0.iter().find(|it| it.id == market && it.mark != price) {
         let mark = markets.price(market, it.mark);
-        eprintln!(
+        crate::sending::remark(&format!(
             "the mark is {mark}: a jump must be sent again and stand, and keys must agree; see `kestrel marks`"
-        );
+        ));
     }
 }

@@ -412,3 +412,31 @@ fn an_opening_names_its_account_in_any_folder_and_keys_in_doubt_reach_the_cluste
     up.play(&format!("{revoke} => key 3 revoked \n {revoke} !> does not have this key"));
     assert!(!file().contains(&public));
 }
+
+#[test]
+fn a_change_of_settings_that_is_held_up_undoes_no_other() {
+    for rules in [3, 4] {
+        let dir = tempfile::tempdir().unwrap();
+        let _founded = crate::found_under(dir.path(), rules);
+        let up = Up::start(dir.path());
+        for (slow, quick) in [
+            ("guards --band 0.3", "guards --jump 0.2"),
+            ("terms BTC --leverage-max 5", "terms BTC --taker-fee 0.001"),
+            ("limits --open-orders 500", "limits --ops-per-block 700"),
+        ] {
+            let (mut command, request) = up.catch(&format!("admin {slow} --timeout 60"));
+            up.play(&format!("admin {quick} => done"));
+            // Its client sends it again, straight to the gateway.
+            up.mend_link();
+            drop(request);
+            assert!(command.wait().unwrap().success());
+        }
+        up.play(
+            r#"marks --json => "jump":200000
+               marks --json => "band":300000
+               markets --json => "leverage_max":5
+               markets --json => "taker_fee":1000
+               venue => open orders limit 500 operations per block 700"#,
+        );
+    }
+}

@@ -42,11 +42,44 @@ fn nonces_from_the_future_lock_no_signer_out() {
 }
 
 #[test]
-fn a_signer_whose_clock_is_fast_is_never_refused() {
+fn a_signer_whose_clock_is_a_little_fast_is_never_refused() {
     let mut venue = with_signer(Rules::NEWEST);
-    let nonces = START.0 + HOUR..START.0 + HOUR + 3_000;
+    let nonces = START.0 + 5_000..START.0 + 8_000;
     assert!(nonces.clone().all(|nonce| runs(&mut venue, SIGNER, nonce, 1)));
     assert!(!nonces.into_iter().any(|nonce| runs(&mut venue, SIGNER, nonce, 1)));
+}
+
+#[test]
+fn a_signer_whose_clock_was_an_hour_fast_is_served_once_it_is_right() {
+    let mut venue = with_signer(Rules::NEWEST);
+    let (fast, right) = (START.0 + HOUR..START.0 + HOUR + 3_000, START.0 - 2_000..START.0);
+    assert_eq!(fast.clone().filter(|nonce| runs(&mut venue, SIGNER, *nonce, 1)).count(), 1_024);
+    assert!(right.clone().all(|nonce| runs(&mut venue, SIGNER, nonce, 1)));
+    assert!(!fast.chain(right).any(|nonce| runs(&mut venue, SIGNER, nonce, 1)));
+}
+
+#[test]
+fn the_search_for_a_forgotten_nonce_covers_its_answer_and_goes_back_about_twice_as_far() {
+    let mut venue = with_signer(Rules(3));
+    let (noop, mut answers) = ([Op::cancel(ClientOrderId(1))], Vec::new());
+    for nonce in (START.0 - 6_000..START.0).step_by(2) {
+        answers.push((nonce, signed(&mut venue, nonce, &noop).unwrap().head.seq));
+        if answers.len() == 300 {
+            venue.seal_all();
+            venue.apply(Entry::Activate(Rules::NEWEST));
+        }
+    }
+    venue.seal_all();
+    for (nonce, answer) in answers {
+        // The odd ones never ran.
+        for nonce in [nonce, nonce - 1].into_iter().filter(|it| *it < START.0 - 300) {
+            assert_eq!(signed(&mut venue, nonce, &noop), None);
+            let NotRun { first, last, .. } = *venue.feed.not_run.last().unwrap();
+            assert!((first..=last).contains(&answer), "{nonce}");
+            let is_recent = nonce > START.0 - 2_000;
+            assert!(!is_recent || last.0 - first.0 <= 2 * (last.0 - answer.0), "{nonce}: {first}");
+        }
+    }
 }
 
 #[test]

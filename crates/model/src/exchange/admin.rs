@@ -65,6 +65,7 @@ impl Exchange {
             Admin::WithdrawFees(_) | Admin::PauseProgram { .. } | Admin::GrantOwner { .. } => {
                 unreachable!("it needs the slow lane")
             }
+            Admin::Amend(_) => unreachable!("it runs as another action"),
             Admin::ListMarket { ref spec, mark } => result = self.list_market(spec, mark)?,
             Admin::SetStatus { market, status } => {
                 self.check_unsettled(market)?;
@@ -133,6 +134,23 @@ impl Exchange {
             self.bring_in(account, amount.0, TransferReason::Deposit);
         }
         Ok(())
+    }
+
+    /// The action that an amendment runs as.
+    pub fn amended(&self, amendment: Amendment) -> Result<Admin, Reject> {
+        Ok(match amendment {
+            Amendment::Terms { market, terms } => {
+                self.check_market(market)?;
+                Admin::SetTerms { market, terms: terms.over(self.market(market).spec.terms) }
+            }
+            Amendment::Limits(limits) => Admin::SetLimits(limits.over(self.limits)),
+            Amendment::Guards(guards) => Admin::SetGuards(guards.over(self.guards)),
+            Amendment::AccountLimits { account, limits } => {
+                self.check_account(account)?;
+                let limits = limits.over(self.account(account).limits);
+                Admin::SetAccountLimits { account, limits }
+            }
+        })
     }
 
     pub fn withdraw_fees(&mut self, amount: i128, gas_fees: i128) -> Result<(), Reject> {

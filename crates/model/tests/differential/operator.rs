@@ -90,7 +90,41 @@ impl World {
         Admin::ListMarket { spec, mark: self.near(mark, -300, 0) }
     }
 
+    /// An action, of which one that sets settings sometimes names only a few.
     pub fn admin(&mut self) -> Admin {
+        let whole = self.whole_action();
+        if self.chance(60) {
+            return whole;
+        }
+        let [a, b] = [(); 2].map(|()| self.chance(60));
+        Admin::Amend(match whole {
+            Admin::SetTerms { market, terms } => {
+                let leverage_max = a.then_some(terms.leverage_max);
+                let taker_fee = b.then_some(terms.taker_fee);
+                let terms = SomeTerms { leverage_max, taker_fee, ..Default::default() };
+                Amendment::Terms { market, terms }
+            }
+            Admin::SetLimits(it) => Amendment::Limits(SomeLimits {
+                open_orders_max: a.then_some(it.open_orders_max),
+                price_age_max: b.then_some(it.price_age_max),
+                ..Default::default()
+            }),
+            Admin::SetGuards(it) => Amendment::Guards(SomeGuards {
+                jump: a.then_some(it.jump),
+                band: b.then_some(it.band),
+                ..Default::default()
+            }),
+            Admin::SetAccountLimits { account, limits } => {
+                let open_orders_max = a.then_some(limits.open_orders_max);
+                let ops_per_block_max = b.then_some(limits.ops_per_block_max);
+                let limits = SomeAccountLimits { open_orders_max, ops_per_block_max };
+                Amendment::AccountLimits { account, limits }
+            }
+            other => return other,
+        })
+    }
+
+    fn whole_action(&mut self) -> Admin {
         use MarketStatus::*;
         let (market, mark) = self.market();
         match self.range(0..31) {
