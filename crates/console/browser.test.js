@@ -106,6 +106,47 @@ test("it shows the replicas, both lanes, a market and receipts", async () => {
   await page.selectOption("#market", { label: "BTC" });
 });
 
+/** A page of its own, whose answers from the gateway pass through `change`. */
+async function pageWith(t, change) {
+  const other = await browser.newPage();
+  t.after(async () => {
+    await other.unrouteAll({ behavior: "ignoreErrors" });
+    await other.close();
+  });
+  other.setDefaultTimeout(60_000);
+  await other.route(/\/console\/(overview|markets(\/\d+)?)$/, async (route) => {
+    const response = await route.fetch();
+    await route.fulfill(response.ok() ? { json: change(await response.json()) } : { response });
+  });
+  await other.goto(base);
+  return other;
+}
+
+test("replicas that catch up are not counted as down", async (t) => {
+  const other = await pageWith(t, (data) => {
+    for (const { state } of data.replicas ?? []) if (state) state.is_behind = true;
+    return data;
+  });
+  await other.locator("#health", { hasText: "5 of 5 replicas up, 5 behind" }).waitFor();
+});
+
+test("another venue at its address gets its own markets' names", async (t) => {
+  let name = "BTC";
+  const other = await pageWith(t, (data) =>
+    JSON.parse(JSON.stringify(data).replaceAll('"BTC"', `"${name}"`)),
+  );
+  await other.locator("#book td").first().waitFor();
+  name = "GOLD";
+  await other.waitForFunction(() => document.querySelector("#market option")?.text === "GOLD");
+  await other.locator("#book td").first().waitFor();
+});
+
+test("a book that goes on says so", async () => {
+  for (let step = 0; step < 9; step++)
+    assert.equal(kestrel("order", "buy", "0.001", "BTC", String(50_000 + step)).status, 0);
+  await shows("#book td", "more bids");
+});
+
 test("a program's words stay text", async () => {
   // The probe's constructor runs a script of one step: host call 3, which aborts.
   const probe = join(import.meta.dirname, "../examples/wasm/probe.wasm");

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+import requests
 import websocket
 from conftest import Venue, eventually, running
 from hyperliquid.utils.types import Cloid
@@ -94,6 +95,8 @@ def test_answers_outlive_the_archive(venue: Venue) -> None:
         assert socket.confirmation["kestrelSince"] > last_seen
     taker.order("ETH", False, 0.1, 2400, IOC)
     assert info.query_order_by_cloid(user, halved)["order"]["status"] == "filled"
+    (last, *_) = requests.get(venue.url + "/console/markets/1", timeout=30).json()["trades"]
+    assert last[0] > last_seen
     assert status(maker.cancel("SOL", lasting)) == "success"
     assert info.query_order_by_oid(user, lasting)["order"]["status"] == "canceled"
 
@@ -130,3 +133,5 @@ def test_a_bot_hears_of_its_fills_while_the_records_are_away(
         polled = venue.post("/info", {"type": "userFills", "user": user})
         assert (polled.status_code, [it["sz"] for it in polled.json()]) == (206, ["0.5"])
         assert [it["oid"] for it in maker.info.open_orders(user)] == [oid]
+        unsure = venue.post("/info", {"type": "openOrders", "user": user})
+        assert unsure.status_code == 206 or unsure.json()[0]["origSz"] == "2.0"

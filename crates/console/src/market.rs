@@ -7,7 +7,7 @@ use kestrel_types::*;
 use serde::Serialize;
 use std::sync::Arc;
 
-const DEPTH: u32 = 8;
+const DEPTH: usize = 8;
 const TRADES: u32 = 16;
 
 type Served<T> = Result<Json<T>, (StatusCode, String)>;
@@ -30,17 +30,25 @@ pub struct Listing {
 
 #[derive(Serialize)]
 pub struct Activity {
+    /// Read with the rest, since another venue may have had this address a moment ago.
+    market: Listing,
     bids: Vec<Level>,
     asks: Vec<Level>,
+    /// Whether there are further bids, and asks.
+    is_cut: [bool; 2],
     /// Newest first, each with the time of its block.
     trades: Vec<(Millis, Trade)>,
 }
 
 pub async fn list(State(observer): State<Arc<Observer>>) -> Served<Vec<Listing>> {
     let _turn = observer.viewers.try_acquire().map_err(|_| failure(QueryError::Busy))?;
+    listings(&observer).await.map(Json).map_err(failure)
+}
+
+async fn listings(observer: &Observer) -> Result<Vec<Listing>, QueryError> {
     let asked = tokio::try_join!(observer.ask(Query::Markets), observer.ask(Query::Marks));
-    let ((_, Reply::Markets(markets)), (_, Reply::Marks(marks))) = asked.map_err(failure)? else {
-        return Err(failure(QueryError::Unavailable));
+    let ((_, Reply::Markets(markets)), (_, Reply::Marks(marks))) = asked? else {
+        return Err(QueryError::Unavailable);
     };
     let listing =
         |(MarketInfo { id, spec, status, .. }, MarkInfo { mark, trust, jump, .. })| Listing {
@@ -53,7 +61,7 @@ pub async fn list(State(observer): State<Arc<Observer>>) -> Served<Vec<Listing>>
             lot: spec.sizes().format(1),
             name: spec.name,
         };
-    Ok(Json(markets.into_iter().zip(marks.markets).map(listing).collect()))
+    Ok(markets.into_iter().zip(marks.markets).map(listing).collect())
 }
 
 pub async fn one(
@@ -61,14 +69,22 @@ pub async fn one(
     Path(market): Path<MarketId>,
 ) -> Served<Activity> {
     let _turn = observer.viewers.try_acquire().map_err(|_| failure(QueryError::Busy))?;
-    let (book, trades) = tokio::join!(
-        observer.ask(Query::Book { market, depth: DEPTH }),
+    let (all, book, trades) = tokio::join!(
+        listings(&observer),
+        observer.ask(Query::Book { market, depth: DEPTH as u32 + 1 }),
         last_trades(&observer, market)
     );
-    let (_, Reply::Book(BookLevels { bids, asks, .. })) = book.map_err(failure)? else {
+    let (_, Reply::Book(BookLevels { mut bids, mut asks, .. })) = book.map_err(failure)? else {
         return Err(failure(QueryError::Unavailable));
     };
-    Ok(Json(Activity { bids, asks, trades: trades.map_err(failure)? }))
+    let market = all.map_err(failure)?.into_iter().find(|it| it.id == market);
+    let market = market.ok_or_else(|| failure(QueryError::Rejected(Reject::UnknownMarket)))?;
+    let is_cut = [&mut bids, &mut asks].map(|side| {
+        let had = side.len();
+        side.truncate(DEPTH);
+        had > DEPTH
+    });
+    Ok(Json(Activity { market, bids, asks, is_cut, trades: trades.map_err(failure)? }))
 }
 
 async fn last_trades(

@@ -28,6 +28,7 @@ export function showCalls({ queued_calls, call_wait_ms, slow_block, window_us, r
     ];
   });
   byId("receipts").replaceChildren(
-    table(headings, rows, "No call has settled since this gateway started."),
+    table(headings, rows, "This gateway has seen no call settle."),
+    html("small", "", "While the venue is busy, a gateway may see only its own clients' calls."),
   );
 }

@@ -6,8 +6,10 @@ import { byId, bytes, facts, html, table, UNKNOWN, whole } from "./dom.js";
 export function showCluster({ gateway, verdict, troubles, replicas, venue, capacity }) {
   document.body.classList.remove("stale");
   const members = replicas.filter(({ is_member }) => is_member);
-  const up = members.filter(({ state }) => state && !state.is_behind).length;
-  showHealth(verdict.tone, `${verdict.headline} · ${up} of ${members.length} replicas up`);
+  const up = members.filter(({ state }) => state);
+  const behind = up.filter(({ state }) => state?.is_behind).length;
+  const count = `${up.length} of ${members.length} replicas up${behind ? `, ${behind} behind` : ""}`;
+  showHealth(verdict.tone, `${verdict.headline} · ${count}`);
   byId("troubles").replaceChildren(...troubles.map(troubleItem));
 
   /** @param {string | undefined} amount */

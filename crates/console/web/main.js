@@ -38,7 +38,7 @@ async function refreshOverview() {
 
 async function refreshMarket() {
   const market = chosenMarket();
-  if (market) showActivity(market, await load(`markets/${market.id}`));
+  if (market) showActivity(await load(`markets/${market.id}`));
 }
 
 repeat(250, refreshOverview, () => showUnreachable(otherGateways));

@@ -7,9 +7,11 @@ const select = /** @type {HTMLSelectElement} */ (byId("market"));
 /** @type {Listing[]} */
 let listings = [];
 
-select.addEventListener("change", () => {
+function clear() {
   for (const id of ["book", "trades", "market-note"]) byId(id).replaceChildren();
-});
+}
+
+select.addEventListener("change", clear);
 
 export function chosenMarket() {
   return listings.find(({ id }) => String(id) === select.value);
@@ -17,8 +19,12 @@ export function chosenMarket() {
 
 /** @param {Listing[]} latest */
 export function showListings(latest) {
+  // A venue only ever adds markets, and replacing the options would close an open menu.
+  if (listings.some(({ name }, at) => name !== latest[at]?.name)) {
+    select.replaceChildren();
+    clear();
+  }
   listings = latest;
-  // Markets are only ever added, and replacing the options would close an open menu.
   select.append(...latest.slice(select.length).map(({ id, name }) => new Option(name, String(id))));
   if (latest.length === 0) byId("market-note").textContent = "none is listed yet";
 }
@@ -28,9 +34,11 @@ export function showMarketTrouble(error) {
   byId("market-note").textContent = `not updating: ${error.message}`;
 }
 
-/** @param {Listing} market @param {Activity} activity */
-export function showActivity(market, { bids, asks, trades }) {
+/** @param {Activity} activity */
+export function showActivity({ market, bids, asks, is_cut, trades }) {
   if (market.id !== chosenMarket()?.id) return;
+  // Another venue has this address now, and its markets have yet to be loaded.
+  if (market.name !== chosenMarket()?.name) return clear();
   const trust = market.jump ? `jumping to ${market.jump}` : market.trust;
   const notes = new Set([`mark ${market.mark}`, trust, market.status.replace("_", " ")]);
   byId("market-note").textContent = [...notes].join(" · ");
@@ -42,9 +50,13 @@ export function showActivity(market, { bids, asks, trades }) {
     size.style.setProperty("--share", `${(100 * lots) / largest}%`);
     return [side === "buy" ? "bid" : "ask", html("span", side, times(price, market.tick)), size];
   };
+  /** @param {boolean} isCut @param {string} side */
+  const more = (isCut, side) => (isCut ? [[html("small", "", `more ${side}`), "", ""]] : []);
   const levels = [
+    ...more(is_cut[1], "asks"),
     ...asks.toReversed().map((ask) => level("sell", ask)),
     ...bids.map((bid) => level("buy", bid)),
+    ...more(is_cut[0], "bids"),
   ];
   byId("book").replaceChildren(table(["Book", "Price", "Size"], levels, "The book is empty."));
 

@@ -87,7 +87,9 @@ interface Level {
 }
 
 interface Activity {
+  market: Listing;
   bids: Level[];
   asks: Level[];
+  is_cut: [bids: boolean, asks: boolean];
   trades: [time: number, trade: Level & { taker_side: "buy" | "sell" }][];
 }

@@ -2,7 +2,7 @@
 
 use crate::coins;
 use crate::directory::Directory;
-use crate::error::{Result, invalid};
+use crate::error::{ApiError, Result, invalid};
 use crate::past::FirstSizes;
 use kestrel_client::ClientError;
 use kestrel_gateway::Handle;
@@ -10,10 +10,12 @@ use kestrel_types::*;
 use parking_lot::{Mutex, RwLock};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// Lists of more than a page of orders that are held at once.
+/// Lists of more than [`OPEN_PAGE_MAX`] orders or fills that are held at once.
 const LONG_LISTS_MAX: usize = 4;
+/// How long one waits for its turn.
+const TURN_PATIENCE: Duration = Duration::from_secs(10);
 /// Levels on each side of a book.
 const BOOK_DEPTH: u32 = 20;
 const PATIENCE: Duration = Duration::from_millis(1_500);
@@ -67,7 +69,7 @@ pub struct Venue {
     recent_contexts: Recent<Arc<[MarketContext]>>,
     pub directory: Directory,
     pub first_sizes: FirstSizes,
-    pub long_lists: Arc<Semaphore>,
+    long_lists: Arc<Semaphore>,
 }
 
 impl Venue {
@@ -164,6 +166,12 @@ impl Venue {
         }
     }
 
+    /// A turn at the gateway's memory.
+    pub async fn long_list_turn(&self) -> Result<OwnedSemaphorePermit> {
+        let waited = tokio::time::timeout(TURN_PATIENCE, self.long_lists.clone().acquire_owned());
+        waited.await.ok().and_then(|it| it.ok()).ok_or(ApiError::Busy)
+    }
+
     /// The best bids and asks, each level with its number of orders.
     pub async fn depth(&self, market: MarketId) -> Result<(BlockHead, [Vec<(Level, u32)>; 2])> {
         ask!(self, Query::Depth { market, depth: BOOK_DEPTH }, Reply::Depth(it) => it)
@@ -177,6 +185,16 @@ impl Venue {
     ) -> Result<Vec<(BlockHead, StreamItem)>> {
         Ok(ask!(self, Query::History { stream, after, limit }, Reply::History(it) => it)?.1)
     }
+}
+
+/// Rows that keep a turn until they are dropped.
+pub fn holding<T>(
+    turn: Option<OwnedSemaphorePermit>,
+    rows: impl Iterator<Item = T>,
+) -> impl Iterator<Item = T> {
+    rows.inspect(move |_| {
+        let _held = &turn;
+    })
 }
 
 fn wall_clock() -> Millis {

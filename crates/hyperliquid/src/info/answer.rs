@@ -1,14 +1,12 @@
-//! A read's answer. A list of orders becomes JSON only as it is sent: as a tree it would take over
-//! ten times the memory of its text.
+//! A read's answer. A list of orders or fills becomes JSON only as it is sent: as a tree it would
+//! take over ten times the memory of its text, and hold up other clients meanwhile.
 
 use crate::error::{Result, invalid};
-use crate::past::{OrderList, Partial};
-use crate::shapes::{self, OrderShape};
-use crate::venue::Markets;
+use crate::past::Partial;
 use axum::body::Body;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use futures_util::stream;
+use futures_util::{StreamExt, stream};
 use kestrel_types::OPEN_PAGE_MAX;
 use serde_json::Value;
 use std::convert::Infallible;
@@ -17,8 +15,7 @@ const ROWS_AT_ONCE: usize = 200;
 
 pub enum Answer {
     Json(Value),
-    /// To be listed from the last to the first.
-    Orders(OrderList, Markets, OrderShape),
+    Rows(Box<dyn Iterator<Item = Value> + Send>),
 }
 
 impl Answer {
@@ -26,32 +23,32 @@ impl Answer {
     pub fn into_json(self) -> Result<Value> {
         match self {
             Self::Json(value) => Ok(value),
-            Self::Orders(list, ..) if list.stories.len() > OPEN_PAGE_MAX as usize => {
-                invalid(format!("A list of over {OPEN_PAGE_MAX} orders is only sent over HTTP."))
+            Self::Rows(rows) if rows.size_hint().1 > Some(OPEN_PAGE_MAX as usize) => {
+                invalid(format!("A list of over {OPEN_PAGE_MAX} rows is only sent over HTTP."))
             }
-            Self::Orders(list, markets, shape) => {
-                Ok(shapes::each_order(&markets, list.stories.iter().rev(), shape).collect())
-            }
+            Self::Rows(rows) => Ok(rows.collect()),
         }
     }
 
     fn into_body(self) -> Body {
-        let (mut list, markets, shape) = match self {
+        let mut rows = match self {
             Self::Json(value) => return value.to_string().into(),
-            Self::Orders(list, markets, shape) => (list, markets, shape),
+            Self::Rows(rows) => rows,
         };
         let mut separator = "";
         let rows = std::iter::from_fn(move || {
-            let stories = list.take_last(ROWS_AT_ONCE)?;
             let mut text = String::new();
-            for row in shapes::each_order(&markets, stories.iter().rev(), shape) {
+            for row in rows.by_ref().take(ROWS_AT_ONCE) {
                 text += std::mem::replace(&mut separator, ",");
                 text += &row.to_string();
             }
-            Some(text)
+            (!text.is_empty()).then_some(text)
         });
         let parts = ["[".to_owned()].into_iter().chain(rows).chain(["]".to_owned()]);
-        Body::from_stream(stream::iter(parts.map(Ok::<_, Infallible>)))
+        Body::from_stream(stream::iter(parts).then(|text| async {
+            tokio::task::yield_now().await;
+            Ok::<_, Infallible>(text)
+        }))
     }
 }
 

@@ -4,7 +4,7 @@ use super::Answer;
 use crate::error::Result;
 use crate::past::{OrderList, PAGE_ROWS, Partial, Past, page_of};
 use crate::shapes::{self, OrderShape};
-use crate::venue::ask;
+use crate::venue::{ask, holding};
 use crate::{Caller, Hex};
 use kestrel_types::*;
 use serde::Deserialize;
@@ -30,7 +30,8 @@ fn nothing() -> Partial<Answer> {
 
 async fn listed(past: Past<'_>, list: OrderList, shape: OrderShape) -> Result<Answer> {
     let markets = past.venue.listings(list.stories.iter().map(|it| it.market).max()).await?;
-    Ok(Answer::Orders(list, markets, shape))
+    let row = move |it| shapes::shaped(&markets, &it, shape);
+    Ok(Answer::Rows(Box::new(list.newest_first().filter_map(row))))
 }
 
 /// Newest first.
@@ -75,8 +76,10 @@ pub async fn fills(caller: &Caller, range: Range) -> Result<Partial<Answer>> {
     if wanted.newest {
         fills.reverse();
     }
-    let rows = shapes::fills(past.venue, range.user, &fills).await?;
-    Ok(Partial { value: Answer::Json(rows.into()), since })
+    let is_long = fills.len() > OPEN_PAGE_MAX as usize;
+    let turn = if is_long { Some(past.venue.long_list_turn().await?) } else { None };
+    let rows = shapes::fills(past.venue, range.user, fills).await?;
+    Ok(Partial { value: Answer::Rows(Box::new(holding(turn, rows))), since })
 }
 
 /// Oldest first.

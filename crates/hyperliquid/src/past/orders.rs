@@ -1,15 +1,11 @@
 //! What has become of an account's orders.
 
 use super::{PAGE_ROWS, Partial, Past};
-use crate::error::{ApiError, Result};
-use crate::venue::ask;
+use crate::error::Result;
+use crate::venue::{ask, holding};
 use kestrel_types::*;
 use std::collections::{HashMap, HashSet};
-use std::time::Duration;
-use tokio::{sync::OwnedSemaphorePermit, time::timeout};
-
-/// How long a long list of orders waits for its turn.
-const TURN_PATIENCE: Duration = Duration::from_secs(10);
+use tokio::sync::OwnedSemaphorePermit;
 
 /// Orders, with their turn at the gateway's memory if they are more than a page.
 #[derive(Default)]
@@ -23,9 +19,9 @@ pub struct OrderList {
 }
 
 impl OrderList {
-    pub fn take_last(&mut self, count: usize) -> Option<Vec<OrderStory>> {
-        let last = self.stories.split_off(self.stories.len().saturating_sub(count));
-        (!last.is_empty()).then_some(last)
+    /// It keeps its turn until the last is taken.
+    pub fn newest_first(self) -> impl Iterator<Item = OrderStory> {
+        holding(self.turn, self.stories.into_iter().rev())
     }
 }
 
@@ -59,8 +55,7 @@ impl Past<'_> {
             list.stories.extend(page.orders.into_iter().flatten());
             (list.head, next, since) = (head, page.next, since.max(page.since));
             if next.is_some() && list.turn.is_none() {
-                let waited = timeout(TURN_PATIENCE, self.venue.long_lists.clone().acquire_owned());
-                list.turn = Some(waited.await.ok().and_then(|it| it.ok()).ok_or(ApiError::Busy)?);
+                list.turn = Some(self.venue.long_list_turn().await?);
             }
         }
         // One that was replaced between two pages is in both.

@@ -4,7 +4,7 @@ mod money;
 mod orders;
 
 pub use money::{Traded, fills, traded, transfers};
-pub use orders::{OrderShape, each_order, order, order_state, order_states};
+pub use orders::{OrderShape, order, order_state, order_states, shaped};
 
 use crate::hex_text::{Hex, to_text};
 use crate::venue::Markets;

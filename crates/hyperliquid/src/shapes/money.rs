@@ -46,20 +46,26 @@ pub fn traded(events: &[Happening], combine: bool) -> Vec<Traded> {
     all
 }
 
-pub async fn fills(venue: &Venue, user: Hex<20>, fills: &[Traded]) -> Result<Vec<Value>> {
-    let markets = venue.listings(fills.iter().map(|it| it.first.market)).await?;
+/// Their rows, each made when it is taken.
+pub async fn fills(
+    venue: &Venue,
+    user: Hex<20>,
+    fills: Vec<Traded>,
+) -> Result<impl Iterator<Item = Value> + use<>> {
+    let last = fills.iter().map(|it| it.first.market).max();
+    let markets = venue.listings(last).await?;
+    last.map(|it| markets.get(it)).transpose()?;
     let marks =
         Marks::read(venue, fills.iter().filter(|it| liquidation_method(it).is_some())).await;
-    let shape = |it: &Traded| {
-        let spec = &markets.get(it.first.market)?.spec;
-        let mut json = fill(spec, it);
-        if let Some(method) = liquidation_method(it) {
-            let mark = marks.at(it).map(|mark| price(spec, mark));
+    Ok(fills.into_iter().map(move |it| {
+        let spec = &markets.0[usize::from(it.first.market.0)].spec;
+        let mut json = fill(spec, &it);
+        if let Some(method) = liquidation_method(&it) {
+            let mark = marks.at(&it).map(|mark| price(spec, mark));
             json["liquidation"] = json!({"liquidatedUser": user, "markPx": mark, "method": method});
         }
-        Ok(json)
-    };
-    fills.iter().map(shape).collect()
+        json
+    }))
 }
 
 fn liquidation_method(it: &Traded) -> Option<&'static str> {

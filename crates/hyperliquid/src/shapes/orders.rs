@@ -9,18 +9,14 @@ use serde_json::{Value, json};
 /// [`order`] or [`order_state`].
 pub type OrderShape = fn(&MarketSpec, &OrderStory) -> Value;
 
-/// Leaves out an order that was rejected for naming no market, since it has no coin or units.
-pub fn each_order<'a>(
-    markets: &Markets,
-    stories: impl Iterator<Item = &'a OrderStory>,
-    shape: OrderShape,
-) -> impl Iterator<Item = Value> {
-    stories.filter_map(move |it| Some(shape(&markets.get(it.market).ok()?.spec, it)))
+/// None for an order that was rejected for naming no market, since it has no coin or units.
+pub fn shaped(markets: &Markets, it: &OrderStory, shape: OrderShape) -> Option<Value> {
+    Some(shape(&markets.get(it.market).ok()?.spec, it))
 }
 
 pub async fn order_states(venue: &Venue, stories: &[OrderStory]) -> Result<Vec<Value>> {
     let markets = venue.listings(stories.iter().map(|it| it.market)).await?;
-    Ok(each_order(&markets, stories.iter(), order_state).collect())
+    Ok(stories.iter().filter_map(|it| shaped(&markets, it, order_state)).collect())
 }
 
 /// An order with its status.

@@ -155,53 +155,62 @@ impl<'a> UserFeed<'a> {
     /// A snapshot, which has `marks`, is sent even if it is empty.
     async fn send(&self, news: News, marks: Option<Value>) -> Result<()> {
         let Past { venue, account } = self.past;
-        let fills = async || shapes::fills(venue, self.user, &news.fills).await;
-        let transfers = shapes::transfers(venue, account, &news.transfers).await?;
-        let (channel, field, rows) = match self.kind {
+        let fills = || shapes::fills(venue, self.user, news.fills);
+        let transfers = shapes::transfers(venue, account, &news.transfers).await?.into_iter();
+        let is_snapshot = marks.is_some();
+        let in_field = |field: &'static str| {
+            move |rows| {
+                let mut data = marks.clone().unwrap_or_default();
+                (data["user"], data[field]) = (json!(self.user), rows);
+                data
+            }
+        };
+        match self.kind {
             Kind::Events => {
-                return self.send_events(fills().await?, transfers, &news.removed).await;
+                for payment in transfers {
+                    self.outbox.send("user", json!({"funding": flat_funding(payment)})).await;
+                }
+                self.send_rows("user", fills().await?, false, |rows| json!({"fills": rows})).await;
+                let markets = venue.listings(news.removed.iter().map(|it| it.0)).await?;
+                let cancel =
+                    |(market, oid)| Ok(json!({"coin": markets.get(market)?.spec.name, "oid": oid}));
+                let rows = news.removed.into_iter().map(cancel).collect::<Result<Vec<_>>>()?;
+                self.send_rows("user", rows, false, |rows| json!({"nonUserCancel": rows})).await;
             }
             Kind::Orders => {
                 for orders in news.orders.chunks(MESSAGE_ROWS) {
                     let states = shapes::order_states(venue, orders).await?;
-                    self.outbox.send("orderUpdates", states.into()).await;
+                    self.send_rows("orderUpdates", states, false, |rows| rows).await;
                 }
-                return Ok(());
             }
-            Kind::Fills { .. } => ("userFills", "fills", fills().await?),
+            Kind::Fills { .. } => {
+                self.send_rows("userFills", fills().await?, is_snapshot, in_field("fills")).await;
+            }
             Kind::Funding => {
-                ("userFundings", "fundings", transfers.into_iter().map(flat_funding).collect())
+                let rows = transfers.map(flat_funding);
+                self.send_rows("userFundings", rows, is_snapshot, in_field("fundings")).await;
             }
-            Kind::Ledger => ("userNonFundingLedgerUpdates", "nonFundingLedgerUpdates", transfers),
-        };
-        let empty = (marks.is_some() && rows.is_empty()).then_some(&[][..]);
-        for rows in rows.chunks(MESSAGE_ROWS).chain(empty) {
-            let mut data = marks.clone().unwrap_or_default();
-            (data["user"], data[field]) = (json!(self.user), rows.into());
-            self.outbox.send(channel, data).await;
+            Kind::Ledger => {
+                let data = in_field("nonFundingLedgerUpdates");
+                self.send_rows("userNonFundingLedgerUpdates", transfers, is_snapshot, data).await;
+            }
         }
         Ok(())
     }
 
-    async fn send_events(
+    async fn send_rows(
         &self,
-        fills: Vec<Value>,
-        funding: Vec<Value>,
-        removed: &[(MarketId, ClientOrderId)],
-    ) -> Result<()> {
-        for payment in funding {
-            self.outbox.send("user", json!({"funding": flat_funding(payment)})).await;
+        channel: &str,
+        rows: impl IntoIterator<Item = Value>,
+        mut even_if_none: bool,
+        data: impl Fn(Value) -> Value,
+    ) {
+        let mut rows = rows.into_iter().peekable();
+        while std::mem::take(&mut even_if_none) || rows.peek().is_some() {
+            let message = data(rows.by_ref().take(MESSAGE_ROWS).collect());
+            self.outbox.send(channel, message).await;
+            tokio::task::yield_now().await;
         }
-        let markets = self.past.venue.listings(removed.iter().map(|it| it.0)).await?;
-        let cancel =
-            |&(market, oid): &_| Ok(json!({"coin": markets.get(market)?.spec.name, "oid": oid}));
-        let cancels = removed.iter().map(cancel).collect::<Result<Vec<_>>>()?;
-        for (field, rows) in [("fills", fills), ("nonUserCancel", cancels)] {
-            for rows in rows.chunks(MESSAGE_ROWS) {
-                self.outbox.send("user", json!({field: rows})).await;
-            }
-        }
-        Ok(())
     }
 }
 
