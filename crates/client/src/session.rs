@@ -7,7 +7,7 @@
 use ed25519_dalek::{Signer, SigningKey};
 use kestrel_types::{client_wire::*, codec, node_wire::ControlReply, *};
 use smallvec::SmallVec;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 /// The position of [`ToGateway::Request`] in its enum.
 const REQUEST_TAG: u8 = 1;
@@ -111,6 +111,9 @@ pub struct Session<T = ()> {
     unanswered: BTreeMap<u64, Unanswered<T>>,
     updates: Updates,
     cursors: BTreeMap<Stream, Option<u64>>,
+    /// The pings of this connection that have no answer yet, and the stream that each one ends.
+    /// Until then, what comes of that stream is of a subscription that was given up.
+    pings: VecDeque<Option<Stream>>,
     watches_blocks: bool,
     marker: BlockHead,
     seen: BlockId,
@@ -143,6 +146,7 @@ impl<T> Session<T> {
             unanswered: BTreeMap::new(),
             updates: Updates::AnswersOnly,
             cursors: BTreeMap::new(),
+            pings: VecDeque::new(),
             watches_blocks: false,
             marker: BlockHead::default(),
             seen: BlockId::default(),
@@ -196,6 +200,7 @@ impl<T> Session<T> {
         self.input = PartialFrame::default();
         self.output.clear();
         self.unspoken.clear();
+        self.pings.clear();
     }
 
     /// Asks for an older version of the protocol, until a logon has succeeded. False if it cannot.
@@ -294,8 +299,11 @@ impl<T> Session<T> {
 
     /// Stops following a stream.
     pub fn unsubscribe(&mut self, stream: Stream) {
-        self.cursors.remove(&stream);
         self.send(&ToGateway::Unsubscribe(stream));
+        if self.cursors.remove(&stream).is_some() && self.is_ready() {
+            frame::put(&ToGateway::Ping, &mut self.output);
+            self.pings.push_back(Some(stream));
+        }
     }
 
     /// Turns [`Notice::Closed`] on or off, across connections.
@@ -313,6 +321,7 @@ impl<T> Session<T> {
     pub fn send(&mut self, message: &ToGateway) {
         if self.is_ready() {
             frame::put(message, &mut self.output);
+            self.pings.extend(matches!(message, ToGateway::Ping).then_some(None));
         }
     }
 
@@ -443,6 +452,12 @@ impl<T> Session<T> {
                 self.settle(seq).map(|tag| Notice::InDoubt { seq, tag: Some(tag), why })
             }
             FromGateway::InDoubt { seq, why } => Some(Notice::InDoubt { seq, tag: None, why }),
+            FromGateway::Subscribed { stream, .. } | FromGateway::Ended { stream, .. }
+                if self.is_leaving(stream) =>
+            {
+                None
+            }
+            FromGateway::Snapshot(book) if self.is_leaving(Stream::Book(book.market)) => None,
             FromGateway::Subscribed { stream, after } => self.cursors.get_mut(&stream).map(|at| {
                 at.get_or_insert(after);
                 Notice::Subscribed { stream, after }
@@ -462,7 +477,10 @@ impl<T> Session<T> {
                 Some(Notice::Status { id, status: status.into() })
             }
             FromGateway::Status { id, status } => Some(Notice::Status { id, status }),
-            FromGateway::Pong { serving } => Some(Notice::Pong { serving }),
+            FromGateway::Pong { serving } => {
+                self.pings.pop_front();
+                Some(Notice::Pong { serving })
+            }
         })
     }
 
@@ -510,14 +528,19 @@ impl<T> Session<T> {
         }
     }
 
+    fn is_leaving(&self, stream: Stream) -> bool {
+        self.pings.contains(&Some(stream))
+    }
+
     /// Moves a cursor past some items. False if they were under way when their stream was given up.
     fn advance(&mut self, (stream, got): (Stream, u64), count: u32) -> Result<bool, SessionError> {
+        let is_leaving = self.is_leaving(stream);
         let cursor = match (&mut self.updates, &self.identity) {
             (Updates::After(seq), Some(own)) if stream == Stream::Account(own.account) => {
                 &mut seq.0
             }
             _ => match self.cursors.get_mut(&stream) {
-                Some(Some(cursor)) => cursor,
+                Some(Some(cursor)) if !is_leaving => cursor,
                 _ => return Ok(false),
             },
         };
@@ -618,6 +641,33 @@ mod tests {
             hear(&mut session, FromGateway::InDoubt { seq, why: Doubt::TooOld });
             assert_eq!(session.withdraw(seq).is_some(), goes_on, "{role:?}");
         }
+    }
+
+    #[test]
+    fn what_was_under_way_of_an_earlier_subscription_is_no_gap() {
+        let (mut session, mut got) = (Session::<()>::guest(), Vec::new());
+        let mut hear = |session: &mut Session, messages: &[FromGateway]| {
+            let mut bytes = Vec::new();
+            messages.iter().for_each(|it| frame::put(it, &mut bytes));
+            session.receive(&bytes, |notice| {
+                if let Notice::Item { item, .. } = notice {
+                    got.push(item.place().1);
+                }
+            })
+        };
+        let from = |after| {
+            let terms = codec::encode(&[(Ticks(900), Lots(1), Side::Sell)]).into();
+            let run = TradeRun { market: MARKET, first: TradeSeq(after + 1), count: 1, terms };
+            [FromGateway::Subscribed { stream: STREAM, after }, FromGateway::Trades(run)]
+        };
+        hear(&mut session, &[FromGateway::Welcome(None)]).unwrap();
+        session.subscribe(STREAM, None);
+        session.unsubscribe(STREAM);
+        session.subscribe(STREAM, None);
+        hear(&mut session, &from(4)).unwrap();
+        hear(&mut session, &[FromGateway::Pong { serving: true }]).unwrap();
+        hear(&mut session, &from(9)).unwrap();
+        assert_eq!(got, [10]);
     }
 
     #[test]
