@@ -17,6 +17,8 @@ pub const LISTED_ACCOUNTS: u32 = 512;
 pub const CREDIT_TERM_MS: u64 = 30 * 24 * 3_600_000;
 /// The most credit lines of one pool.
 pub const CREDIT_LINES_MAX: usize = 64;
+/// The most suppliers who can wait for shares back, having left while loans were short or in doubt.
+pub const LEAVERS_MAX: usize = 128;
 
 messages! {
     /// The constructor's input. It never changes, so suppliers know whom they lend to.
@@ -60,9 +62,10 @@ messages! {
     /// What a call asks for. Each returns an [`Outcome`], unless it names another output.
     pub enum Command {
         /// Swaps the sender's margin for pool shares. Needs a grant to spend `amount`. Refused
-        /// while loans that are short of collateral wait for `Enforce`.
+        /// while loans are short or in doubt.
         Supply { amount: i128 },
-        /// Swaps pool shares for margin, if that much is not lent out. It also does `Claim`.
+        /// Swaps pool shares for margin, if that much is not lent out. It also does `Claim`, and first
+        /// enforces a few short loans. If loans that are short or in doubt recover, shares come back.
         Withdraw { shares: i128 },
         /// Pays a loan into the sender's margin. One with a credit line must have the pool as a viewer.
         Borrow { amount: i128 },
@@ -78,7 +81,7 @@ messages! {
         /// Tells an account, or its viewer, its pool shares, what withdrawing them would pay, and its debt.
         Balance { account: u32 },
         /// `Withdraw`, unless that would pay less than `min_amount`. With a positive one it also
-        /// works while untrusted marks keep loans from being valued, and counts those as nothing.
+        /// works when [`LEAVERS_MAX`] others wait for shares back, and then gets none back itself.
         WithdrawAtLeast { shares: i128, min_amount: i128 },
         /// Pays the sender its part of what has been repaid on credit lines that were written off
         /// while it held shares.
@@ -89,7 +92,7 @@ messages! {
         /// Tells the [`Terms`].
         Terms,
         /// `WithdrawAtLeast`, which asks the vault nothing and counts the loans that stand on it as
-        /// nothing. It is the way out while the vault is paused.
+        /// nothing for now. It is the way out if the vault's calls fail.
         Abandon { shares: i128, min_amount: i128 },
     }
 

@@ -139,10 +139,28 @@ pub fn call<O: BorshDeserialize>(
     input: &impl BorshSerialize,
     grant: Grant,
 ) -> O {
+    decode(
+        &call_with(Op::Call as u32, program, &encode(input), grant).unwrap_or_default(),
+        MALFORMED,
+    )
+}
+
+/// [`call`], but none if that program is paused or does not exist. It needs version 4 of the rules.
+pub fn try_call<O: BorshDeserialize>(
+    program: AccountId,
+    input: &impl BorshSerialize,
+    grant: Grant,
+) -> Option<O> {
+    let op = Op::Call as u32 | kestrel_abi::HANDLE_REFUSAL;
+    Some(decode(&call_with(op, program, &encode(input), grant)?, MALFORMED))
+}
+
+const MALFORMED: &str = "the called program's output is malformed";
+
+fn call_with(op: u32, program: AccountId, input: &[u8], grant: Grant) -> Option<Vec<u8>> {
     let head =
         kestrel_abi::Call { spend: grant.spend, program, trade: grant.trade.into(), reserved: 0 };
-    let output = host::ask(Op::Call as u32, head.as_bytes(), &encode(input)).unwrap_or_default();
-    decode(&output, "the called program's output is malformed")
+    host::ask(op, head.as_bytes(), input).ok()
 }
 
 fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {

@@ -17,7 +17,7 @@ pub enum Request {
     Return(Vec<u8>),
     Abort(String),
     Emit(Bytes),
-    Call { program: AccountId, grant: Grant, input: Vec<u8> },
+    Call { program: AccountId, grant: Grant, input: Vec<u8>, handles_refusal: bool },
     Host { call: HostCall, handles_refusal: bool, positions: bool },
 }
 
@@ -35,8 +35,8 @@ pub fn decode(
         .filter(|op| *op != abi::Op::Sees || rules.serves_funds())
         .filter(|op| (*op as u8) < abi::Op::Defer as u8 || rules.scripts_compose())
         .ok_or_else(|| Revert::Trapped(format!("unknown host call {}", raw.op)))?;
-    let handles_refusal =
-        raw.op & abi::HANDLE_REFUSAL != 0 && (op != abi::Op::Trade || rules.scripts_compose());
+    let handles_refusal = raw.op & abi::HANDLE_REFUSAL != 0
+        && (!matches!(op, abi::Op::Trade | abi::Op::Call) || rules.scripts_compose());
     let (head, tail) = (raw.head.of(memory)?, raw.tail.of(memory)?);
     let key = || bounded::<StoredKey>("a key", head, KEY_MAX);
     let money = || read::<abi::Money>(head).map(|m| (AccountId(m.account), Atoms(m.amount)));
@@ -58,7 +58,7 @@ pub fn decode(
         abi::Op::Emit => {
             return Ok(Request::Emit(bounded::<Vec<u8>>("an event", tail, EVENTS_MAX)?.into()));
         }
-        abi::Op::Call => return program_call(read(head)?, tail),
+        abi::Op::Call => return program_call(read(head)?, tail, handles_refusal),
         abi::Op::Get => HostCall::Get(key()?),
         abi::Op::GetAtBoundary => HostCall::GetAtBoundary(key()?),
         abi::Op::Set => HostCall::Set { key: key()?, value: Some(value(tail)?) },
@@ -161,11 +161,12 @@ pub fn message(bytes: &[u8]) -> String {
     String::from_utf8_lossy(&bytes[..bytes.len().min(MESSAGE_MAX)]).into_owned()
 }
 
-fn program_call(call: abi::Call, input: &[u8]) -> Result<Request, Revert> {
+fn program_call(call: abi::Call, input: &[u8], handles_refusal: bool) -> Result<Request, Revert> {
     Ok(Request::Call {
         program: AccountId(call.program),
         grant: Grant { spend: Atoms(call.spend), trade: call.trade != 0 },
         input: bounded("an input", input, INPUT_MAX)?,
+        handles_refusal,
     })
 }
 

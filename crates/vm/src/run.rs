@@ -83,6 +83,7 @@ enum Waiting {
     Enter {
         context: Context,
         input: Vec<u8>,
+        handles_refusal: bool,
     },
     /// Whatever it is, this status follows.
     Status(i32),
@@ -118,11 +119,14 @@ impl Run {
     /// If the run is over.
     pub fn resume(&mut self, reply: Reply) -> Step {
         let stop = match (self.waiting.take().expect("the run waits for a reply"), reply) {
-            (Waiting::Enter { context, input }, Reply::Code(Some(code))) => {
+            (Waiting::Enter { context, input, .. }, Reply::Code(Some(code))) => {
                 self.enter(&code, Entry::Call, context, input)
             }
             (Waiting::Status(status), _) => self.answer(Answer::Status(status)),
-            (Waiting::Enter { .. }, _) => Err(Revert::Refused(Reject::UnknownProgram)),
+            (Waiting::Enter { handles_refusal, .. }, _) => {
+                reply::refuse(Reject::UnknownProgram, handles_refusal)
+                    .and_then(|answer| self.answer(answer))
+            }
             (Waiting::Answer { handles_refusal, positions, spends, extra }, reply) => {
                 if reply == Reply::Acted(Ok(())) {
                     self.top().context.grant.spend -= spends;
@@ -279,7 +283,9 @@ impl Run {
             Request::Return(output) => self.leave(output),
             Request::Abort(message) => Err(Revert::Aborted(message)),
             Request::Emit(event) => self.emit(event),
-            Request::Call { program, grant, input } => self.call(program, grant, input),
+            Request::Call { program, grant, input, handles_refusal } => {
+                self.call(program, grant, input, handles_refusal)
+            }
             Request::Host { call, handles_refusal, positions } => {
                 self.ask(call, handles_refusal, positions)
             }
@@ -368,7 +374,13 @@ impl Run {
         Ok(Next::Continue(Answer::DONE))
     }
 
-    fn call(&mut self, program: AccountId, grant: Grant, input: Vec<u8>) -> Result<Next, Revert> {
+    fn call(
+        &mut self,
+        program: AccountId,
+        grant: Grant,
+        input: Vec<u8>,
+        handles_refusal: bool,
+    ) -> Result<Next, Revert> {
         if self.frames.iter().any(|frame| frame.context.program == program) {
             let text = format!("program {program} is already running");
             return Err(Cause::Reentry.because(text).trapped(self.rules));
@@ -382,7 +394,7 @@ impl Run {
         let caller = self.top().context;
         let context =
             Context { program, sender: caller.program, grant, is_traders: false, ..caller };
-        self.waiting = Some(Waiting::Enter { context, input });
+        self.waiting = Some(Waiting::Enter { context, input, handles_refusal });
         Ok(Next::Stop(Step::Host(call)))
     }
 

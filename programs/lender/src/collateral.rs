@@ -57,25 +57,33 @@ impl Lender<'_> {
         self.terms.collateral.as_ref().unwrap_or_else(|| abort("this pool takes no collateral"))
     }
 
-    /// None if the vault would refuse to give a price. Its revert cannot be caught.
+    /// None if the vault is paused, or would refuse to give a price. Its revert cannot be caught.
     pub fn try_haircut(&self) -> Option<Haircut> {
-        *self.haircut.get_or_init(|| self.find_haircut())
+        let haircut = self.haircut.get().unwrap_or_else(|| self.find_haircut());
+        self.haircut.set(Some(haircut));
+        haircut
     }
 
     fn find_haircut(&self) -> Option<Haircut> {
         let Some(Collateral { vault, borrow_ppm, seize_ppm, .. }) = self.terms.collateral else {
             return Some(Haircut::default());
         };
-        let vault = act::appraise(vault).unwrap_or_default();
-        if !vault.is_sure() {
+        let account = act::appraise(vault).unwrap_or_default();
+        if !account.is_sure() {
             return None;
         }
+        let ask = |command| -> Option<vault::Outcome> {
+            kestrel_program::try_call(vault, &Input::from(command), Grant::default())
+        };
         // The shares also own the vault's cash, which its account does not show.
         let assets = match VAULT_DEFERS.get() {
-            true => self.ask_vault(vault::Command::Assets).amount,
-            false => vault.account.equity,
+            true => ask(vault::Command::Assets)?.amount,
+            false => {
+                ask(vault::Command::Lien { holder: self.context.program })?;
+                account.account.equity
+            }
         };
-        Some(Haircut { notional: vault.notional, assets, borrow_ppm, seize_ppm })
+        Some(Haircut { notional: account.notional, assets, borrow_ppm, seize_ppm })
     }
 
     pub fn haircut(&self) -> Haircut {
@@ -133,6 +141,7 @@ impl Lender<'_> {
         amount: Atoms,
         cost_ppm: u32,
     ) -> vault::Recovered {
+        self.haircut.set(None);
         if VAULT_DEFERS.get() {
             let input = Input::from(vault::Command::Recover { holder, amount, cost_ppm });
             return kestrel_program::call(self.collateral().vault, &input, Grant::default());

@@ -4,8 +4,9 @@
 //! to the pool, it could buy shares cheaply in between. So it goes to those who bore the loss. And
 //! the debt runs on at the pool's highest rate, so that looking dead saves no interest.
 
-use crate::Lender;
+use crate::leavers::Leavers;
 use crate::pool::{self, Debt};
+use crate::{Lender, holdings};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kestrel_example_messages::lender::CREDIT_LINES_MAX;
@@ -29,27 +30,44 @@ struct Unpaid {
 struct Loss {
     /// This is in the program's cash until it is claimed, but is no part of the pool.
     recovered: Atoms,
-    /// The pool's shares when it was written off.
+    /// The shares that bore it: the pool's when it was written off, and some of earlier leavers.
     shares: i128,
 }
 
 /// One supplier's part in the defaults.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Claims {
-    /// Its shares at each of them.
-    shares: Vec<i128>,
+    /// Its shares at each of them, in runs: the place at which each ends, and the shares.
+    runs: Vec<(u8, i128)>,
     paid: Atoms,
 }
 
+/// How many defaults there have been.
+pub fn count() -> usize {
+    DEFAULTS.get().map_or(0, |it| it.len())
+}
+
 impl Claims {
+    /// Notes that the supplier held `shares` at each of so many defaults that it has not yet met.
+    pub fn catch_up(&mut self, defaults: usize, shares: i128) {
+        if self.runs.last().map_or(0, |it| it.0.into()) < defaults {
+            self.runs.pop_if(|it| it.1 == shares);
+            self.runs.push((defaults as u8, shares));
+        }
+    }
+
     /// Gives what is due, and counts it as paid. Call it before the supplier's shares change: it
     /// has held `shares` at every default since it last did.
     pub fn settle(&mut self, shares: i128) -> Atoms {
         let defaults = DEFAULTS.get().unwrap_or_default();
-        self.shares.resize(defaults.len(), shares);
-        let repaid = defaults.iter().zip(&self.shares).filter(|(it, _)| it.recovered > 0);
-        let earned: Atoms =
-            repaid.map(|(it, &held)| mul_div(it.recovered, held, it.shares, Round::Down)).sum();
+        self.catch_up(defaults.len(), shares);
+        let (mut earned, mut start) = (0, 0);
+        for &(end, held) in &self.runs {
+            for loss in defaults[start..end.into()].iter().filter(|it| it.recovered > 0) {
+                earned += mul_div(loss.recovered, held, loss.shares, Round::Down);
+            }
+            start = end.into();
+        }
         earned - core::mem::replace(&mut self.paid, earned)
     }
 }
@@ -60,7 +78,25 @@ impl Lender<'_> {
         let place = DEFAULTS.update(|it| it.push(Loss { recovered: 0, shares })).len() - 1;
         // Only a pool that lends to everyone can get this far.
         require(place < 2 * CREDIT_LINES_MAX, "too many credit lines are written off already");
+        self.new_defaults.update(|(count, sum)| (count + 1, sum + amount));
         UNPAID.update(&borrower, |it| it.push(Unpaid { place: place as u8, amount, time }));
+    }
+
+    /// Gives earlier leavers their part in the defaults just recorded. It takes those together, to fit in
+    /// one call. Call it before any shares change.
+    pub fn share_defaults(&self) {
+        let (new @ 1.., loss) = self.new_defaults.take() else { return };
+        let leavers = Leavers::load().bearing(loss, self.pool.totals().shares.max(1));
+        if leavers.is_empty() {
+            return;
+        }
+        let theirs: i128 = leavers.iter().map(|it| it.1).sum();
+        let add =
+            |all: &mut Vec<Loss>| all.iter_mut().rev().take(new).for_each(|it| it.shares += theirs);
+        let count = DEFAULTS.update(add).len();
+        for (leaver, shares) in leavers {
+            holdings::add_to_defaults(leaver, count - new..count, shares);
+        }
     }
 
     /// Takes a repayment of up to what is [`Self::unpaid`], for the oldest write-off first.

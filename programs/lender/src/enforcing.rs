@@ -1,9 +1,9 @@
 //! What happens to a loan that has gone bad: its credit line is closed, its collateral is sold, and
 //! what is left is written off.
 
+use crate::Lender;
 use crate::collateral::{Haircut, Pledge};
 use crate::pool::{Debt, Loan};
-use crate::{Lender, UNPRICED};
 use kestrel_example_messages::lender::{Outcome, SALE_BAND_PPM, SALE_COST_PPM, WrittenOff};
 use kestrel_example_messages::vault::Recovered;
 use kestrel_program::math::{MILLION, Round, mul_div, ppm};
@@ -28,8 +28,14 @@ const COVERED: &str = "that account has no loan that can be enforced";
 impl Lender<'_> {
     pub fn enforce(&self, borrower: AccountId) -> Outcome {
         require(self.enforceable(borrower).contains(&borrower), COVERED);
-        let found = self.pool.debt(borrower);
-        let mut debt = self.review_credit(&found).unwrap_or_else(|| abort(UNPRICED));
+        let outcome = self.act_on(&self.pool.debt(borrower)).unwrap_or_else(|| abort(COVERED));
+        self.share_defaults();
+        outcome
+    }
+
+    /// Gives none if the loan calls for nothing.
+    pub fn act_on(&self, found: &Debt) -> Option<Outcome> {
+        let (borrower, (mut debt, _)) = (found.account, self.review_credit(found));
         let (pledge, haircut, credit) = (self.pledge(borrower), self.haircut(), self.credit(&debt));
         let mut recovered = 0;
         if self.all_owed(&debt) > haircut.cover(pledge.value) + credit && pledge.shares > 0 {
@@ -37,11 +43,11 @@ impl Lender<'_> {
         } else if debt.owed > 0 && credit == 0 && pledge.shares != debt.loan.pledged {
             // The vault does not tell a lender of a new pledge. The debt is covered, and so private.
             self.pool.book(&debt, Loan { pledged: pledge.shares, ..debt.loan }, 0, || ());
-            return Outcome::default();
-        } else {
-            require(debt.loan.defaulted != found.loan.defaulted, COVERED);
+            return Some(Outcome::default());
+        } else if debt.loan.defaulted == found.loan.defaulted {
+            return None;
         }
-        Outcome { shares: 0, amount: recovered, debt: self.all_owed(&debt) }
+        Some(Outcome { shares: 0, amount: recovered, debt: self.all_owed(&debt) })
     }
 
     /// Sells what the vault can of a pledge. Gives the debt afterwards, and what suppliers got.

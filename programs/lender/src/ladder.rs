@@ -2,14 +2,19 @@
 //!
 //! All loans share one interest index and one vault's share price, so their order by pledged shares
 //! per unit of debt holds whatever prices do. A tree over that ratio, with 256 ways at each of four
-//! levels, keeps the sums. A loan adds to four tallies and reads none, so loans are planned side by side.
+//! levels, keeps the sums. A loan adds to five tallies and reads none, so loans are planned side by side.
 //! A sum reads at most a thousand, for any number of borrowers.
 
-use kestrel_program::require;
+use alloc::vec::Vec;
 use kestrel_program::storage::{Cell, Tallies};
+use kestrel_program::{AccountId, require};
 
 /// By level and node. A node sums the rungs that begin with its bits.
 const NODES: Tallies<(u8, u32), 2> = Tallies::new(b'l');
+/// By rung and an account's last byte: how many borrowers are there, and the sum of their numbers.
+const BORROWERS: Tallies<(u32, u8), 2> = Tallies::new(b'b');
+/// How many tallies a search for borrowers reads.
+const SEARCH_MAX: u32 = 2_500;
 /// How many bits of a rung each level leaves out.
 const LEVELS: [u8; 4] = [24, 16, 8, 0];
 /// No loan has ever been below this rung. So a sum reads no node until the vault has fallen that far.
@@ -25,14 +30,14 @@ pub struct Secured {
 }
 
 /// Puts a loan in place of another. Either has no shares if it is not on the ladder.
-pub fn replace(old: Secured, new: Secured) {
+pub fn replace(borrower: AccountId, old: Secured, new: Secured) {
     if new.shares > 0 {
         let rung = rung(new);
         make_room(rung);
-        add(rung, [new.units, new.shares]);
+        add(borrower, rung, new, 1);
     }
     if old.shares > 0 {
-        add(rung(old), [-old.units, -old.shares]);
+        add(borrower, rung(old), old, -1);
     }
 }
 
@@ -58,6 +63,50 @@ pub fn no_better_than(limit: Secured) -> Secured {
     sum
 }
 
+/// Up to `count` borrowers of such loans, the worst first. It passes over those who share a tally.
+pub fn worst(limit: Secured, count: usize) -> Vec<AccountId> {
+    let last = if limit.units == 0 { u32::MAX } else { rung(limit) };
+    let floor = FLOOR.get().unwrap_or(u32::MAX);
+    let mut search = Search { floor, last, count, reads: 0, found: Vec::new() };
+    search.below(0, &LEVELS);
+    search.found
+}
+
+struct Search {
+    floor: u32,
+    last: u32,
+    count: usize,
+    reads: u32,
+    found: Vec<AccountId>,
+}
+
+impl Search {
+    fn may_read(&mut self) -> bool {
+        self.reads += 1;
+        self.reads <= SEARCH_MAX && self.found.len() < self.count
+    }
+
+    fn below(&mut self, parent: u32, levels: &[u8]) {
+        let Some((&level, lower)) = levels.split_first() else { return self.on_rung(parent) };
+        let first = (parent << 8).max(self.floor >> level);
+        for node in first..=(parent << 8 | 0xff).min(self.last >> level) {
+            if self.may_read() && NODES.get(&(level, node)) != [0; 2] {
+                self.below(node, lower);
+            }
+        }
+    }
+
+    fn on_rung(&mut self, rung: u32) {
+        for byte in 0..=u8::MAX {
+            if self.may_read()
+                && let [1, borrower] = BORROWERS.get(&(rung, byte))
+            {
+                self.found.push(borrower as AccountId);
+            }
+        }
+    }
+}
+
 /// Shares per unit, as a binary floating-point number with 8 bits of exponent and 24 of fraction.
 /// Loans on one rung differ by under a part in 16 million.
 fn rung(Secured { units, shares }: Secured) -> u32 {
@@ -75,8 +124,11 @@ fn make_room(rung: u32) {
     }
 }
 
-fn add(rung: u32, change: [i128; 2]) {
+fn add(borrower: AccountId, rung: u32, Secured { units, shares }: Secured, sign: i128) {
+    const OUT_OF_RANGE: &str = "the loans' sums are out of range";
+    let signed = |amount: i128| if sign < 0 { -amount } else { amount };
     for level in LEVELS {
-        require(NODES.add(&(level, rung >> level), change), "the loans' sums are out of range");
+        require(NODES.add(&(level, rung >> level), [signed(units), signed(shares)]), OUT_OF_RANGE);
     }
+    require(BORROWERS.add(&(rung, borrower as u8), [sign, signed(borrower.into())]), OUT_OF_RANGE);
 }

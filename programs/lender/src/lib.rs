@@ -14,24 +14,27 @@ mod borrowing;
 mod collateral;
 mod defaults;
 mod enforcing;
+mod holdings;
 mod ladder;
+mod leavers;
 mod lines;
 mod listing;
 mod pool;
 mod suppliers;
+mod valuing;
 
 use collateral::Haircut;
-use core::cell::OnceCell;
+use core::cell::Cell;
 use kestrel_example_messages::Input;
 use kestrel_example_messages::lender::{
     CREDIT_LINES_MAX, Collateral, Command, Credit, Outcome, SALE_COST_PPM, Terms,
 };
 use kestrel_program::storage::Constant;
-use kestrel_program::{Context, reply, require};
+use kestrel_program::{Atoms, Context, reply, require};
 use pool::Pool;
 
 const TERMS: Constant<Terms> = Constant::new(b't');
-const UNPRICED: &str = "a loan cannot be valued while a mark is stale, halted or jumping";
+const UNPRICED: &str = "a loan cannot be valued while a mark is in doubt or the vault is paused";
 
 kestrel_program::program!(init, call);
 
@@ -53,15 +56,14 @@ fn init(context: &Context, mut terms: Terms) {
     }
     require(terms.credit_limit >= 0, "the credit limit is negative");
     TERMS.init(&terms);
-    Lender { context, terms, pool: Pool::open(context), haircut: OnceCell::new() }.meet_vault();
+    Lender::new(context, terms, Pool::open(context)).meet_vault();
 }
 
 fn call(context: &Context, Input { command, load }: Input<Command>) -> Outcome {
     let terms = TERMS.get();
     let pool = Pool::accrue(context, &terms);
     load.compute(pool.index() as u64);
-    let (lender, sender) =
-        (Lender { context, terms, pool, haircut: OnceCell::new() }, context.sender);
+    let (lender, sender) = (Lender::new(context, terms, pool), context.sender);
     let outcome = match command {
         Command::Supply { amount } => lender.supply(amount),
         Command::Withdraw { shares } => lender.withdraw(shares, 0),
@@ -89,6 +91,14 @@ struct Lender<'a> {
     context: &'a Context,
     terms: Terms,
     pool: Pool,
-    /// Found once: no call looks at it again after a sale. With none, the vault is asked for no price.
-    haircut: OnceCell<Option<Haircut>>,
+    /// Found once, and again after a sale. With none found, the vault is asked for no price.
+    haircut: Cell<Option<Option<Haircut>>>,
+    /// How many defaults are yet to be shared with earlier leavers, and their sum.
+    new_defaults: Cell<(usize, Atoms)>,
+}
+
+impl<'a> Lender<'a> {
+    fn new(context: &'a Context, terms: Terms, pool: Pool) -> Self {
+        Self { context, terms, pool, haircut: Cell::new(None), new_defaults: Cell::default() }
+    }
 }

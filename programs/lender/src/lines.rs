@@ -3,14 +3,12 @@
 use crate::Lender;
 use crate::pool::{Debt, Loan};
 use kestrel_example_messages::lender::Credit;
-use kestrel_program::{AccountId, Atoms, act};
+use kestrel_program::{Atoms, act};
 
 /// How a borrower's credit stands.
 pub enum Line {
-    /// Or it has none.
-    Live,
-    /// Untrusted marks leave that open.
-    Unpriced,
+    /// With the debt that is not surely covered now. One that has no line is live too.
+    Live { uncovered: Atoms },
     /// With its pledged shares, and the debt that those do not cover.
     Dead { pledged: i128, bare: Atoms },
 }
@@ -34,39 +32,36 @@ impl Lender<'_> {
         let (overdue, watches) = (self.context.time > debt.loan.due, self.watches_lines());
         let is_rich = || !watches || act::try_require_margin(debt.account, debt.owed).is_ok();
         if debt.owed == 0 || self.credit(debt) == 0 || (!overdue && is_rich()) {
-            return Line::Live;
+            return Line::Live { uncovered: 0 };
         }
-        let Some(haircut) = self.try_haircut() else { return Line::Unpriced };
+        // One that hides from the pool has nothing, or its choice would keep the pool from being priced.
+        let means = watches.then(|| act::appraise(debt.account).unwrap_or_default());
+        let lacks = |debt: Atoms| means.map_or(0, |it| (debt - it.worst.max(0)).max(0));
+        if !overdue && lacks(debt.owed) == 0 {
+            return Line::Live { uncovered: 0 };
+        }
+        let Some(haircut) = self.try_haircut() else {
+            return Line::Live { uncovered: if overdue { debt.owed } else { lacks(debt.owed) } };
+        };
         let pledge = self.pledge(debt.account);
         let bare = (debt.owed - haircut.after_sale(pledge.value)).max(0);
-        let is_dead = match overdue && debt.owed > haircut.cover(pledge.value) {
-            false if watches && bare > 0 => has_less_than(debt.account, bare),
-            is_late => Some(is_late),
-        };
-        match is_dead {
-            None => Line::Unpriced,
-            Some(false) => Line::Live,
-            Some(true) => Line::Dead { pledged: pledge.shares, bare },
+        // A dip can pass. But no move of prices brings back money that is gone.
+        let is_gone = means.is_some_and(|it| 2 * (it.best + it.notional).max(0) < bare);
+        match is_gone || overdue && debt.owed > haircut.cover(pledge.value) {
+            true => Line::Dead { pledged: pledge.shares, bare },
+            false => Line::Live { uncovered: lacks(bare) },
         }
     }
 
     /// Closes a credit line if it is dead. From then on the loan stands on its collateral alone.
-    /// Gives none if untrusted marks leave that open.
-    pub fn review_credit(&self, debt: &Debt) -> Option<Debt> {
+    /// Gives the debt afterwards, and what a live line leaves uncovered.
+    pub fn review_credit(&self, debt: &Debt) -> (Debt, Atoms) {
         match self.line(debt) {
-            Line::Live => Some(*debt),
-            Line::Unpriced => None,
+            Line::Live { uncovered } => (*debt, uncovered),
             // At once, so that whatever is repaid of it belongs to those who bear it.
             Line::Dead { pledged, bare } => {
-                Some(self.write_off(debt, Loan { pledged, defaulted: true, ..debt.loan }, bare))
+                (self.write_off(debt, Loan { pledged, defaulted: true, ..debt.loan }, bare), 0)
             }
         }
     }
-}
-
-/// Whether an account's equity is below an amount, unless untrusted marks leave that open. One that
-/// hides from the pool has nothing, or its choice would keep the pool from being priced.
-fn has_less_than(account: AccountId, amount: Atoms) -> Option<bool> {
-    let Some(equity) = act::appraise(account) else { return Some(true) };
-    (equity.best < amount || equity.worst >= amount).then_some(equity.best < amount)
 }

@@ -47,6 +47,6 @@ impl Lender<'_> {
             let pledge = (owed > credit).then(|| self.pledge(debt.account));
             pledge.is_some_and(|it| it.shares > 0 && owed > credit + self.haircut().cover(it.value))
         };
-        !matches!(self.line(debt), Line::Live) || is_past()
+        matches!(self.line(debt), Line::Dead { .. }) || is_past()
     }
 }

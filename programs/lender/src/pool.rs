@@ -123,7 +123,7 @@ impl Pool {
         let amounts =
             [cash_in, loan.units - old.units, 0, is.units - was.units, is.shares - was.shares];
         self.add(amounts, || {
-            ladder::replace(was, is);
+            ladder::replace(account, was, is);
             actions();
         });
         new

@@ -77,6 +77,7 @@ impl Ledger {
 
     pub fn enqueue(&mut self, context: &Context, fund: &Fund, shares: i128) -> Outcome {
         fund.debit(&self.fund, shares);
+        fund.set_aside(context.sender, shares);
         // Otherwise one holder could put any number of turns ahead of the next.
         let is_large = self.fund.shares().mul_div(1, REQUESTS_MAX, Round::Down).at_most(shares);
         when(!is_large, || {
@@ -89,10 +90,11 @@ impl Ledger {
         Outcome::of_shares(shares)
     }
 
-    pub fn unqueue(&mut self, context: &Context, skip: u64) -> Outcome {
+    pub fn unqueue(&mut self, context: &Context, fund: &Fund, skip: u64) -> Outcome {
         let shares = self.queue.leave(context.sender, skip);
         require((shares > 0).into(), "the sender has no shares in that part of the queue");
         holders::credit(context.sender, shares);
+        fund.set_aside(context.sender, -shares);
         Outcome::of_shares(shares)
     }
 
@@ -169,6 +171,9 @@ impl Ledger {
         // The event is the messages' `Served`.
         when(paid.shares.above(0), || script::emit(paid.amount));
         when(paid.too_small, || holders::credit(holder.u32(), shares));
+        if fund.lock_up_ms() > 0 {
+            fund.set_aside(holder.u32(), Num::ZERO - paid.too_small.select(shares, paid.shares));
+        }
         let go_to_the_back = || {
             let mut queue = self.queue;
             queue.push(Request { holder, shares: shares - paid.shares }, context.time);

@@ -115,7 +115,7 @@ fn finish(load: Load, ending: &dyn Fn() -> Outcome) -> ! {
 /// The commands that loop, need no reply, or are too seldom sent to be worth a script.
 fn run_plainly(context: &Context, fund: &Fund, command: &Command) -> Outcome {
     match *command {
-        Command::Unqueue { skip } => LEDGER.update(|ledger| ledger.unqueue(context, skip)),
+        Command::Unqueue { skip } => LEDGER.update(|ledger| ledger.unqueue(context, fund, skip)),
         Command::Pass => LEDGER.update(|ledger| ledger.pass(context)),
         Command::Cut => {
             Outcome { lots: LEDGER.update(|it| fund.cut(&mut it.fund)), ..Outcome::ZERO }
@@ -127,7 +127,7 @@ fn run_plainly(context: &Context, fund: &Fund, command: &Command) -> Outcome {
         }
         Command::Pledge { lender, shares } => liens::pledge(context, fund, lender, shares),
         Command::Secure { holder, value } => liens::secure(context, fund, holder, value),
-        Command::Release { holder } => liens::release(holder, context.sender),
+        Command::Release { holder } => liens::release(fund, holder, context.sender),
         Command::Seize { holder, amount } => {
             liens::foreclose(context, fund, holder, amount, u32::MAX)
         }

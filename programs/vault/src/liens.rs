@@ -27,15 +27,17 @@ pub fn secure(context: &Context, fund: &Fund, holder: AccountId, value: Atoms) -
 
 pub fn pledge(context: &Context, fund: &Fund, lender: AccountId, shares: i128) -> Outcome {
     fund.debit(&LEDGER.get().fund, shares);
+    fund.set_aside(context.sender, shares);
     LIENS.update(&(context.sender, lender), |pledged| *pledged += shares);
     Outcome::of_shares(shares)
 }
 
-pub fn release(holder: AccountId, lender: AccountId) -> Outcome {
+pub fn release(fund: &Fund, holder: AccountId, lender: AccountId) -> Outcome {
     require_owner();
     let shares = lien(holder, lender);
     LIENS.remove(&(holder, lender));
     holders::credit(holder, shares);
+    fund.set_aside(holder, -shares);
     Outcome::of_shares(shares)
 }
 
@@ -61,6 +63,7 @@ pub fn foreclose(
         let exit = Exit::Part { shared: ledger.queue.waiting.above(0), cost_ppm };
         let paid = fund.redeem(&mut ledger.fund, (lender.into(), shares), exit, None);
         LIENS.set(&(holder, lender), &(pledged - paid.shares.get()));
+        fund.set_aside(holder, -paid.shares.get());
         paid.into()
     })
 }
@@ -88,5 +91,6 @@ pub fn recover(
         )
     });
     LIENS.set(&(holder, to), &(pledged - shares));
+    fund.set_aside(holder, -shares);
     Recovered { shares, amount, left }
 }

@@ -122,9 +122,9 @@ fn a_line_is_judged_by_its_equity_and_not_on_a_halted_mark() {
     world.move_mark(900);
     world.venue.admin(Admin::SetStatus { market, status: MarketStatus::Halted });
     let refusal = world.abort_message(second, Command::Enforce { borrower: alice.0 });
-    assert_eq!(refusal, UNPRICED);
+    assert_eq!(refusal, COVERED);
     world.venue.admin(Admin::SetStatus { market, status: MarketStatus::Open });
-    assert_about(world.value(second), 750_000);
+    assert_about(world.value(second), 900_000);
 }
 
 #[test]

@@ -60,7 +60,8 @@ fn no_supplier_leaves_at_par_ahead_of_a_loss_that_nobody_has_enforced() {
 
     world.bid(200, 648);
     assert_eq!(world.enforce(leaver, world.alice).0.debt, 0);
-    assert_about(world.withdraw_all(world.supplier) + paid, 2_000_000 - (49_932 - 29_600));
+    assert_about(world.withdraw_all(leaver) + paid, 1_000_000 - (49_932 - 29_600) / 2);
+    assert_about(world.withdraw_all(world.supplier), 1_000_000 - (49_932 - 29_600) / 2);
 }
 
 #[test]
@@ -180,8 +181,8 @@ fn nothing_is_seized_lent_or_priced_on_a_mark_that_is_not_trusted() {
         let calls = [
             (supplier, Command::Enforce { borrower: alice.0 }),
             (supplier, Command::Supply { amount: 1_000 }),
-            (supplier, Command::Withdraw { shares: 1_000_000_000 }),
             (alice, Command::Borrow { amount: 1 }),
+            (supplier, Command::Withdraw { shares: 100_000_000_000 }),
             (alice, Command::Repay),
         ]
         .map(|(sender, command)| {
@@ -196,11 +197,12 @@ fn nothing_is_seized_lent_or_priced_on_a_mark_that_is_not_trusted() {
             "stale" => _ = world.venue.admin(Admin::SetLimits(brief)),
             _ => world.venue.set_mark(market, Ticks(700)),
         }
-        let [refused @ .., repaid] = calls.map(|call| world.venue.settle(call));
+        let [refused @ .., withdrawn, repaid] = calls.map(|call| world.venue.settle(call));
         let (stale, unpriced) =
             (Revert::Refused(Reject::StalePrice), Revert::Aborted(UNPRICED.into()));
-        let expected = [stale.clone(), unpriced.clone(), unpriced, stale].map(Err);
+        let expected = [stale.clone(), unpriced, stale].map(Err);
         assert_eq!(refused.map(|receipt| receipt.outcome), expected, "{doubt}");
+        assert_about(output::<Outcome>(&withdrawn).amount, (1_000_000 - 49_000) / 10);
         assert_eq!(output::<Outcome>(&repaid).debt, 0, "{doubt}");
     }
 }
@@ -218,18 +220,19 @@ fn a_dust_loan_that_cannot_be_valued_stops_no_supplier() {
 }
 
 #[test]
-fn a_supplier_may_leave_during_a_halt_by_giving_up_the_loans_in_doubt() {
+fn a_supplier_who_leaves_during_a_halt_is_paid_nothing_for_the_loans_in_doubt() {
     let mut world = borrowed(50_000);
     let leaver = world.new_supplier(1_000_000);
     let shares = world.balance(leaver).shares;
     halt(&mut world);
-    assert_eq!(world.abort_message(leaver, Command::Withdraw { shares }), UNPRICED);
+    let more = Command::WithdrawAtLeast { shares, min_amount: 975_010 };
+    assert_eq!(world.abort_message(leaver, more), "the shares are worth too little");
     let paid = world.run(leaver, Command::WithdrawAtLeast { shares, min_amount: 970_000 });
     assert_about(paid.amount, 975_000);
 }
 
 #[test]
-fn a_supplier_may_leave_while_the_vault_is_paused_by_giving_up_the_loans_on_it() {
+fn a_supplier_may_leave_without_asking_the_vault_and_keeps_its_part_of_the_loans() {
     for loan in [1, 50_000] {
         let mut world = borrowed(loan);
         let leaver = world.new_supplier(1_000_000);
@@ -246,7 +249,8 @@ fn a_supplier_may_leave_while_the_vault_is_paused_by_giving_up_the_loans_on_it()
         );
         assert_about(world.run(leaver, abandon(970_000)).amount, 1_000_000 - loan / 2);
         pause(&mut world, false);
-        assert_about(world.value(world.supplier), 1_000_000 + loan / 2);
+        assert_about(world.value(world.supplier), 1_000_000);
+        assert_about(world.value(leaver), loan / 2);
     }
 }
 

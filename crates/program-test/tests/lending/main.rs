@@ -3,6 +3,7 @@
 mod credit;
 mod enforcing;
 mod fairness;
+mod leavers;
 mod liquidator;
 mod loans;
 mod obstacles;

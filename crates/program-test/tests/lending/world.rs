@@ -9,7 +9,8 @@ pub const DAY: Millis = Millis(24 * 3_600_000);
 pub const YEAR: Millis = Millis(365 * DAY.0);
 
 pub const COVERED: &str = "that account has no loan that can be enforced";
-pub const UNPRICED: &str = "a loan cannot be valued while a mark is stale, halted or jumping";
+pub const UNPRICED: &str =
+    "a loan cannot be valued while a mark is in doubt or the vault is paused";
 
 pub struct World {
     pub venue: Venue,

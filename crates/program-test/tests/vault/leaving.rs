@@ -315,3 +315,46 @@ fn a_deposit_of_one_atom_does_not_end_a_lock_up() {
     world.quote(0, 100, 1_100);
     world.refused(visitor, redeem(shares), LOCKED);
 }
+
+#[test]
+fn a_holder_without_margin_leaves_in_kind_on_its_own_money() {
+    for (lots, has_fees) in [(10, false), (290, false), (290, true)] {
+        let (mut world, shares, _) = two_holders(lots);
+        if has_fees {
+            world.charge_fees();
+        }
+        let alice = world.alice;
+        let leave = Command::RedeemInKind { shares, min_amount: 0 };
+        let call = world.venue.queue(alice, vault::call(world.vault, leave, Load::default()));
+        let all = world.venue.account(alice).withdrawable;
+        assert_eq!(world.venue.send(alice, Op::Withdraw(all.into()))[0], Event::Done);
+        let paid = output::<vault::Outcome>(&world.venue.settle(call)).amount;
+        assert!((if has_fees { 89_800 } else { 90_000 }..=90_000).contains(&paid), "{paid}");
+        assert_eq!(world.lots(alice, 0), lots * 9 / 10);
+        assert_eq!((world.equity(), world.worth(world.bob)), (10_000, 10_000));
+    }
+}
+
+#[test]
+fn a_sole_holder_has_no_lock_up_wherever_its_shares_are() {
+    let mut world = World::new();
+    let (alice, bob, lender) = (world.alice, world.bob, world.maker);
+    let shares = world.deposit(alice, 10_000);
+    world.run(alice, Command::Pledge { lender: lender.0, shares: shares / 2 });
+    world.run(alice, Command::Queue { shares: shares / 2 });
+    world.deposit(alice, 10_000);
+    world.run(alice, Command::Pledge { lender: lender.0, shares });
+
+    // Shares that have gone count no longer.
+    world.serve();
+    world.run(lender, Command::Seize { holder: alice.0, amount: 5_000 });
+    let recover = Command::Recover { holder: alice.0, amount: 5_000, cost_ppm: 0 };
+    world.try_run(lender, recover).outcome.unwrap();
+    world.run(lender, Command::Release { holder: alice.0 });
+    let bobs = world.deposit(bob, 1);
+    world.wait(DAY);
+    world.deposit(alice, 1_000);
+    world.refused(alice, redeem(shares / 2), LOCKED);
+    world.redeem(bob, bobs);
+    world.redeem(alice, shares / 2);
+}

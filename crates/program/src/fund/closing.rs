@@ -22,6 +22,10 @@ const SPECK_RATIO: Atoms = 500;
 const DEFERRED_MAX: u64 = WHOLE / 20;
 /// More than any fund holds.
 const UNLIMITED: Atoms = 1 << 90;
+/// How much of its money a leaver in kind may get ahead of its positions.
+const ADVANCE_PPM: u32 = 900_000;
+
+const CANNOT_TAKE: &str = "the sender cannot take its part of a position";
 
 impl Fund<'_> {
     /// Closes the shares' part, or that of as many as the exit allows, and says what to pay for them.
@@ -41,7 +45,14 @@ impl Fund<'_> {
         ask.manner += may_defer.select(manner::MAY_DEFER, 0);
 
         // The books' work is paid for even if it is undone, so nothing from here on is left to `rarely`.
-        let done = self.unwind(&ask);
+        let mut done = self.unwind(&ask);
+        // In kind no book does any.
+        let is_advanced =
+            matches!(exit, Exit::InKind { .. }) && rarely(done.part().below(ask.part));
+        if is_advanced {
+            self.advance(leaving);
+            done = self.unwind(&ask);
+        }
         let is_short = done.part().below(ask.part);
         let (mut closed, mut too_small) = (shares, Bool::ZERO);
         if let Exit::Part { cost_ppm, .. } = exit {
@@ -67,14 +78,21 @@ impl Fund<'_> {
         }
         let (mut amount, has_closed) =
             (payment(leaving, state.shares, closed, done), closed.above(0));
+        let mut from_margin = amount - now.cash();
+        if is_advanced {
+            let rest = amount - leaving.advanced.get();
+            require(rest.at_least(0), CANNOT_TAKE);
+            from_margin = rest - leaving.cash.get();
+        }
         if is_tied {
-            amount = self.keep_freed(amount, leaving);
+            let advanced = leaving.advanced.get();
+            amount = advanced + self.keep_freed(amount - advanced, leaving);
         }
         state.budget.counted += done.lost();
         let deferred = done.part().equals(DEFERRED).select(arrears + shares, 0);
         state.unclosed = has_closed.select(deferred, arrears);
         when(has_closed & now.orders().above(0), || {
-            self.cancel_if_overreaching((amount - now.cash()).max(0))
+            self.cancel_if_overreaching(from_margin.max(0))
         });
         (
             state,
@@ -82,12 +100,24 @@ impl Fund<'_> {
         )
     }
 
+    /// Pays a leaver in kind most of its money ahead, as far as the fund can spare it. The rest is for fees.
+    fn advance(&self, &Leaving { amount, cash, advanced, .. }: &Leaving) {
+        let wanted = amount.ppm(ADVANCE_PPM, Round::Down);
+        let spare = || cash.get() + risk::measure_anyway().withdrawable();
+        when(spare().below(wanted), || risk::cancel(None));
+        let amount = wanted.min(spare());
+        script::take(self.context.program, (amount - cash.get()).max(0));
+        script::pay(self.context.sender, amount);
+        cash.set((cash.get() - amount).max(0));
+        advanced.set(amount);
+    }
+
     /// Keeps as much of the cash that an unwinding freed as pays a leaver, and gives what it can be paid.
     /// The freed part is rounded down, and has nothing for specks.
     fn keep_freed(&self, amount: Num, leaving: &Leaving) -> Num {
         let now = risk::measure_anyway();
         let amount = amount.min(now.cash() + now.withdrawable());
-        let cash = amount.max(leaving.now.cash()).min(now.cash());
+        let cash = amount.max(leaving.cash.get()).min(now.cash());
         script::pay(self.context.program, now.cash() - cash);
         leaving.cash.set(cash);
         amount
@@ -152,7 +182,7 @@ impl Fund<'_> {
         &Leaving { now, shares, amount, exit, .. }: &Leaving,
     ) {
         let is_whole = matches!(exit, Exit::Whole { .. });
-        require(is_whole.into(), "the sender cannot take its part of a position");
+        require(is_whole.into(), CANNOT_TAKE);
         let is_alone = (holders::balance(self.context.sender) + shares).equals(state.shares);
         let may_stay = is_alone & self.is_within_cap(now.notional(), now.equity() - amount);
         require(may_stay, "the books cannot take this part of the positions");

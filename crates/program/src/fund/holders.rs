@@ -2,11 +2,13 @@
 
 use super::{Fund, State};
 use crate::math::Round;
-use crate::script::{Field, Map, Num, require, when};
+use crate::script::{Bool, Field, Map, Num, require, when};
 use crate::{AccountId, Atoms};
 
 const BALANCES: Map<Num> = Map::new(242);
 const LOCKS: Map<Lock> = Map::new(243);
+/// Shares that are out of a holder's balance and still its own. Only a fund with a lock-up counts them.
+const ASIDE: Map<Num> = Map::new(245);
 
 /// What a deposit can lose to rounding alone, in atoms.
 const ROUNDING: Atoms = 2;
@@ -35,7 +37,20 @@ pub fn credit(holder: impl Into<Field>, shares: impl Into<Num>) {
     BALANCES.update(holder, |balance| *balance += shares);
 }
 
+/// Whether a holder owns all of so many shares.
+fn owns(holder: AccountId, shares: Num) -> Bool {
+    (balance(holder) + ASIDE.get(holder)).at_least(shares)
+}
+
 impl Fund<'_> {
+    /// Notes that a holder still owns shares that were debited, as when they are pledged or queued. Undo it
+    /// with a negative number once they are redeemed or credited.
+    pub fn set_aside(&self, holder: impl Into<Field>, shares: impl Into<Num>) {
+        if self.limits.lock_up_ms > 0 {
+            ASIDE.update(holder, |aside| *aside += shares);
+        }
+    }
+
     /// Takes shares from the sender. Aborts unless it has them, they are past their lock-up, and the
     /// call came with an owner's key.
     pub fn debit(&self, state: &State, shares: i128) {
@@ -47,12 +62,11 @@ impl Fund<'_> {
         });
         let lock = LOCKS.get(self.context.sender);
         when(lock.until.above(self.context.time), || {
+            let is_alone = owns(self.context.sender, state.shares - shares);
             // A visitor at a loss has taken nothing, and nobody should have to sit and watch one grow.
             let floor = lock.amount - lock.amount.ppm(self.limits.loss_ppm, Round::Up) - ROUNDING;
-            require(
-                self.price(state).value(lock.shares).below(floor),
-                "the shares are in their lock-up",
-            );
+            let has_lost = || self.price(state).value(lock.shares).below(floor);
+            when(!is_alone, || require(has_lost(), "the shares are in their lock-up"));
         });
     }
 
@@ -61,7 +75,7 @@ impl Fund<'_> {
     /// there is none. `all_shares` is from before the deposit.
     pub(super) fn lock(&self, all_shares: Num, amount: Num, shares: Num) {
         let (sender, time) = (self.context.sender, self.context.time);
-        when(balance(sender).below(all_shares), || {
+        when(!owns(sender, all_shares), || {
             LOCKS.update(sender, |lock| {
                 // A visitor must not mark its gain with a small deposit, and then leave on a dip.
                 // Rounded up, this is at most the amount exactly if the new shares are no cheaper.

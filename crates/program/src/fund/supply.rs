@@ -46,7 +46,8 @@ pub enum Exit {
         /// beyond the exit band as it allows.
         min_amount: Atoms,
     },
-    /// To the sender, which must grant trading and have the margin. It trades at the marks, past the books.
+    /// To the sender, which must grant trading. It trades at the marks, past the books, and if need be
+    /// is paid first, so that its own money backs them.
     InKind {
         /// The least to be paid.
         min_amount: Atoms,
@@ -147,11 +148,11 @@ impl Fund<'_> {
         );
         let slight =
             || (State { unclosed, ..*state }, Redeemed { shares, amount, ..Redeemed::ZERO });
-        let cash = &Cell::new(now.cash());
+        let (cash, advanced) = (&Cell::new(now.cash()), &Cell::new(Num::ZERO));
         let close = || {
             self.close(
                 *state,
-                &Leaving { now, price, shares, amount, has_margin, exit, open_max, cash },
+                &Leaving { now, price, shares, amount, has_margin, exit, open_max, cash, advanced },
             )
         };
         let (after, redeemed) = either(lots.above(0) | !has_margin, close, slight);
@@ -159,8 +160,12 @@ impl Fund<'_> {
             require(redeemed.amount.at_least(min_amount), "the shares are worth too little");
         }
         *state = State { shares: after.shares - redeemed.shares, ..after };
-        script::take(self.context.program, (redeemed.amount - cash.get()).max(0));
-        script::pay(to, redeemed.amount);
+        let rest = match exit {
+            Exit::InKind { .. } => redeemed.amount - advanced.get(),
+            _ => redeemed.amount,
+        };
+        script::take(self.context.program, (rest - cash.get()).max(0));
+        script::pay(to, rest);
         self.limit_losses(
             &state.budget,
             now.worst() + now.cash() - redeemed.cost - redeemed.amount,
@@ -182,6 +187,8 @@ pub struct Leaving<'a> {
     pub open_max: Atoms,
     /// The fund's cash. Only plain code changes it.
     pub cash: &'a Cell<Num>,
+    /// What a leaver in kind has been paid ahead. Likewise.
+    pub advanced: &'a Cell<Num>,
 }
 
 /// A fraction, of [`WHOLE`].

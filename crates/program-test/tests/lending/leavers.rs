@@ -1,0 +1,176 @@
+//! Suppliers who leave while loans are short or in doubt.
+
+use crate::world::*;
+use kestrel_examples::lender::{CREDIT_LINES_MAX, Command, LEAVERS_MAX, Loans};
+use kestrel_program_test::*;
+use rand::{Rng, SeedableRng};
+
+/// Two suppliers of 1,000,000, and a loan of 50,000 on a pledge of 100,000 that is long 200 lots.
+fn secured() -> (World, AccountId) {
+    let mut world = World::secured();
+    world.run(world.alice, Command::Borrow { amount: 50_000 });
+    let leaver = world.new_supplier(1_000_000);
+    (world, leaver)
+}
+
+/// The same suppliers, and 500,000 on the credit of a borrower who has 600,000 and is long 3,000 lots.
+fn on_credit() -> (World, AccountId) {
+    let mut world = World::new();
+    let (alice, market) = (world.alice, world.market);
+    world.open_secured_pool(&[alice]);
+    let leaver = world.new_supplier(1_000_000);
+    world.run(alice, Command::Borrow { amount: 500_000 });
+    world.drain(alice, 600_000);
+    world.venue.place(world.maker, market, Side::Sell, 3_000, 1_000);
+    world.venue.place(alice, market, Side::Buy, 3_000, 1_000);
+    (world, leaver)
+}
+
+impl World {
+    fn halt(&mut self, is_halted: bool) {
+        let status = if is_halted { MarketStatus::Halted } else { MarketStatus::Open };
+        self.venue.admin(Admin::SetStatus { market: self.market, status });
+    }
+
+    fn pause(&mut self, paused: bool) {
+        self.venue.admin(Admin::PauseProgram { program: self.vault, paused });
+        self.venue.next_boundary();
+    }
+}
+
+#[test]
+fn a_halt_or_a_pause_keeps_no_supplier_from_its_cash_and_costs_it_nothing() {
+    for doubt in [World::halt, World::pause] {
+        let (mut world, leaver) = secured();
+        doubt(&mut world, true);
+        assert_about(world.withdraw_all(leaver), 975_000);
+        assert_about(world.withdraw_all(world.supplier), 975_000);
+        doubt(&mut world, false);
+        assert_about(world.value(leaver), 25_000);
+        assert_about(world.value(world.supplier), 25_000);
+    }
+}
+
+#[test]
+fn a_withdrawal_first_enforces_the_short_loans() {
+    let mut world = World::new();
+    world.open_secured_pool(&[]);
+    let leaver = world.new_supplier(1_000_000);
+    for amount in [50_000, 50_000, 10_000, 48_000] {
+        let borrower = world.venue.open_account(RICH);
+        world.pledge(borrower, 100_000);
+        world.run(borrower, Command::Borrow { amount });
+    }
+    world.vault_buys(800);
+    world.move_mark(700);
+    world.bid(800, 700);
+    assert_about(world.withdraw_all(leaver), 1_000_000 - 28_000 / 2);
+    assert_about(world.value(world.supplier), 1_000_000 - 28_000 / 2);
+}
+
+#[test]
+fn a_leaver_gets_its_part_of_what_a_later_sale_brings() {
+    let (mut world, leaver) = secured();
+    world.move_mark(700);
+    assert_about(world.withdraw_all(leaver), 1_000_000 - 17_000 / 2);
+    world.bid(200, 700);
+    world.enforce(world.maker, world.alice);
+    let newcomer = world.new_supplier(1_000_000);
+    assert_about(world.withdraw_all(leaver), 7_000 / 2);
+    assert_about(world.withdraw_all(world.supplier), 1_000_000 - 10_000 / 2);
+    assert_about(world.withdraw_all(newcomer), 1_000_000);
+}
+
+#[test]
+fn money_that_has_left_earns_no_interest() {
+    let (mut world, leaver) = secured();
+    world.pause(true);
+    world.withdraw_all(leaver);
+    world.venue.skip_time(YEAR);
+    world.run(world.alice, Command::Repay);
+    let kept = world.value(leaver);
+    assert!((25_000..25_200).contains(&kept), "{kept}");
+}
+
+/// Each leaves at some point of a fall, in a pause or not. Prices then come back part of the way, or all.
+#[test]
+fn whenever_equal_suppliers_leave_they_end_with_the_same() {
+    for seed in 0..12 {
+        let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let (mut world, first) = secured();
+        let leavers = [first, world.new_supplier(1_000_000), world.new_supplier(1_000_000)];
+        let paid = leavers.map(|leaver| {
+            world.move_mark(random.random_range(600..700));
+            world.pause(random.random());
+            world.withdraw_all(leaver)
+        });
+        world.pause(false);
+        world.move_mark(random.random_range(700..850));
+        let stayed = world.value(world.supplier);
+        for (leaver, paid) in leavers.into_iter().zip(paid) {
+            let total = paid + world.value(leaver);
+            assert!((total - stayed).abs() <= 4, "seed {seed}: {total} against {stayed}");
+        }
+    }
+}
+
+#[test]
+fn a_dip_counts_a_line_at_its_borrowers_equity_and_writes_nothing_off() {
+    for (mark, short) in [(965, 5_000), (850, 350_000)] {
+        let (mut world, leaver) = on_credit();
+        world.move_mark(mark);
+        let supply = world.abort_message(world.maker, Command::Supply { amount: 1_000 });
+        assert_eq!(supply, "a borrower's equity may not cover its credit line");
+        let paid = world.withdraw_all(leaver);
+        assert_about(paid, 1_000_000 - short / 2);
+        world.move_mark(1_000);
+        assert_about(world.value(world.supplier), 1_000_000);
+        assert_about(paid + world.value(leaver), 1_000_000);
+    }
+}
+
+#[test]
+fn a_leaver_shares_in_what_is_repaid_of_a_line_that_died_after_it_left() {
+    let (mut world, leaver) = on_credit();
+    world.move_mark(900);
+    assert_about(world.withdraw_all(leaver), 900_000);
+    world.venue.send(world.alice, Op::SetViewer { viewer: world.pool, sees: false });
+    assert_about(world.value(world.supplier), 600_000);
+    world.venue.admin(Admin::Deposit { account: world.alice, amount: RICH });
+    world.run(world.alice, Command::Repay);
+    assert_about(world.value(leaver), 100_000);
+    assert_about(world.value(world.supplier), 1_000_000);
+}
+
+#[test]
+fn a_paused_vault_takes_nothing_from_a_line_that_equity_covers() {
+    let (mut world, leaver) = on_credit();
+    world.pause(true);
+    let shares = world.balance(leaver).shares / 2;
+    assert_about(world.run(leaver, Command::Abandon { shares, min_amount: 1 }).amount, 500_000);
+    assert_about(world.withdraw_all(leaver), 500_000);
+    let listed: Loans = output(&world.try_run(leaver, Command::Enforceable { from: 0 }));
+    assert!(listed.borrowers.is_empty());
+}
+
+#[test]
+fn the_most_leavers_get_their_shares_back_in_one_call_after_every_line_has_died() {
+    let mut world = World::new();
+    let lines = Vec::from_iter((0..CREDIT_LINES_MAX).map(|_| world.venue.open_account(RICH)));
+    world.open_secured_pool(&lines);
+    world.pledge(world.alice, 100_000);
+    world.run(world.alice, Command::Borrow { amount: 50_000 });
+    let leavers = Vec::from_iter((0..LEAVERS_MAX).map(|_| world.new_supplier(10_000)));
+    lines.iter().for_each(|&line| _ = world.run(line, Command::Borrow { amount: 100 }));
+    world.pause(true);
+    let paid = Vec::from_iter(leavers.iter().map(|&leaver| world.withdraw_all(leaver)));
+    let refusal = world.abort_message(world.supplier, Command::Withdraw { shares: 1_000_000 });
+    assert_eq!(refusal, "too many have left while loans are in doubt");
+    world.run(world.supplier, Command::WithdrawAtLeast { shares: 10_000_000, min_amount: 1 });
+
+    lines.iter().for_each(|&line| world.drain(line, 0));
+    world.pause(false);
+    for place in [0, LEAVERS_MAX - 1] {
+        assert_about(paid[place] + world.value(leavers[place]), 10_000 - 6_400 / 228);
+    }
+}
