@@ -1,0 +1,26 @@
+# An old order's first size was guessed, with 200
+
+## Found by
+
+An independent test of the changes for 0.4.0.
+
+## How it showed
+
+A partly filled order looked untouched while the records' store hung, or if an older order of its account had used up the search.
+
+## Cause
+
+All orders shared four pages from the oldest on, and one that was not reached counted as never filled.
+
+## Fix
+
+Each order's search keeps its progress from one read to the next. Until all are done the answer is a 206. A null size would make clients
+refuse the list.
+
+## Test
+
+`test_a_bot_hears_of_its_fills_while_the_records_are_away` has the outage.
+
+## Cost
+
+Up to eight pages a read, until the searches are done.

@@ -1,0 +1,31 @@
+# A refused order took over the story of its namesake
+
+## Found by
+
+An independent test of the connectors. A check of clients' records under faults met it in five runs of five.
+
+## How it showed
+
+A late copy of an order expired, or a requote met a halt. `openOrders` then showed the refused order's side and size for the live one, and a
+filled `cloid` was `rejected` for good.
+
+## Cause
+
+Every `Declined` began a new story under its id and tag, unless its reason was `DuplicateClientId`. Most reasons are checked before that
+one.
+
+## Fix
+
+A refusal is told under a name only if no accepted order has it. The archive's search passes over refusals and keeps the last as a fallback;
+lists and sockets leave out those that name a real order. Two archives of different reach agree on the shorter one's answer.
+
+Having the engine omit the event would not mend stored archives, nor a copy that arrives after its original has filled.
+
+## Test
+
+`each_story_is_what_a_replay_gives`, whose orders are now refused while live too, and `test_a_refused_order_takes_the_name_of_no_other`.
+
+## Cost
+
+The status of a refused order searches the whole archive, as that of an unknown one does. A reused `cloid` whose new order is refused keeps
+the old order's status.
