@@ -6,7 +6,7 @@
 
 **Cause.** With 1,024 sessions, a key forgot its lowest even if that lay in the future, and its floor rose to it.
 
-**Fix.** Under rules 4 a nonce that is over 10 s ahead is never forgotten, and an address has room for 1,024. A further one does not run. So the floor never
+**Fix.** Under rules 4 a nonce that is over 10 s ahead is never forgotten, and an address has room for 1,024. A further one does not run, and gets 429 with the cause. So the floor never
 passes the present by more than 10 s.
 
 Bounded memory cannot both serve a fast clock for ever and tell its nonces from later, right ones. Shutting out only the forgotten stretch of the future lost: the signer

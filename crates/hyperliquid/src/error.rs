@@ -25,6 +25,10 @@ pub enum ApiError {
     BadToken,
     #[error("Too many requests are waiting; this one had no effect.")]
     Busy,
+    #[error(
+        "Too many of this signer's nonces lie in the future; set its clock. This had no effect."
+    )]
+    Early,
     #[error("The answer may lie before {0}, and the venue has kept such things only since then.")]
     NotKept(Millis),
     #[error("A page of combined fills would take over {0} fills; ask for a shorter time.")]
@@ -71,7 +75,7 @@ impl ApiError {
             Self::Invalid(_) | Self::NotKept(_) | Self::TooMany(_) => StatusCode::BAD_REQUEST,
             Self::Hidden => StatusCode::FORBIDDEN,
             Self::BadToken => StatusCode::UNAUTHORIZED,
-            Self::Busy => StatusCode::TOO_MANY_REQUESTS,
+            Self::Busy | Self::Early => StatusCode::TOO_MANY_REQUESTS,
             Self::Venue(ClientError::InDoubt(_)) => StatusCode::GATEWAY_TIMEOUT,
             Self::Venue(ClientError::Read(ReadError::Query(
                 QueryError::Rejected(_)

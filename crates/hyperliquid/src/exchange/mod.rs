@@ -103,6 +103,8 @@ type Submitted = std::result::Result<Ack, ClientError>;
 struct Checked {
     signer: Signer,
     nonce: u64,
+    /// Whether its nonce lies so far ahead that it needs room.
+    is_early: bool,
     /// Why it must not run now, although it may have before.
     bar: Option<&'static str>,
     expires: Option<Millis>,
@@ -141,7 +143,8 @@ impl Checked {
         // still finds that answer.
         let expires =
             if bar.is_some() { Some(Millis::ZERO) } else { signed.expires_after.map(Millis) };
-        Ok(Self { signer, nonce, bar, expires, ids, batch })
+        let is_early = nonce > now + NONCE_LEAD.0 && venue.rules().await?.spares_the_present();
+        Ok(Self { signer, nonce, is_early, bar, expires, ids, batch })
     }
 
     fn submit(&self, venue: &Venue) -> impl Future<Output = Submitted> + use<> {
@@ -162,6 +165,8 @@ impl Checked {
             submitted = self.submit(venue).await;
         }
         let ack = match submitted {
+            // It may run if it is sent again, so this is no rejection.
+            _ if never_ran(&submitted) && self.is_early => return Err(ApiError::Early),
             Err(ClientError::Refused(Refusal::Superseded)) => {
                 return invalid("Invalid nonce: too low.");
             }

@@ -184,3 +184,28 @@ async fn the_orders_of_an_account_that_keeps_replacing_them_are_listed_once_each
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_signer_whose_clock_is_hours_fast_is_told_so_and_served_once_it_is_right() -> Result<()> {
+    let (venue, wallet) = (Venue::start(&[]).await?, kestrel_hyperliquid::Wallet::generate());
+    let owner = venue.client(Some(&venue.open_account().await?), None).await?;
+    let grant = KeyGrant { key: PublicKey::Address(wallet.address().0), role: Role::Trader };
+    owner.run(Op::AddKey(grant.into())).await?;
+    let url = format!("http://{}/exchange", venue.cluster.config().gateways[0].http);
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    let answer_has = &async |nonce, text: &str| {
+        let body = wallet.sign(serde_json::json!({"type": "noop"}), nonce);
+        // A resend is safe, and a crowded machine may be busy for a while.
+        while !http.post(&url).json(&body).send().await?.text().await?.contains(text) {}
+        anyhow::Ok(())
+    };
+    let story = async {
+        let fast = owner.venue_time().0 + 8 * 3_600_000;
+        for first in (fast..fast + 1_024).step_by(128) {
+            try_join_all((first..first + 128).map(|nonce| answer_has(nonce, "\"ok\""))).await?;
+        }
+        answer_has(fast + 1_024, "set its clock").await?;
+        answer_has(owner.venue_time().0, "\"ok\"").await
+    };
+    timeout(2 * PATIENCE, story).await?
+}
