@@ -84,6 +84,11 @@ pub fn context() -> Step {
     host(HostOp::Context, &[], &[])
 }
 
+/// Asks whether the call came with an owner's key.
+pub fn owner() -> Step {
+    host(HostOp::Owner, &[], &[])
+}
+
 /// Reads a value.
 pub fn get(key: &[u8]) -> Step {
     host(HostOp::Get, key, &[])

@@ -167,6 +167,11 @@ impl Machine {
         } else {
             self.run_permitted(request, op, call_before)
         };
+        if let (Op::Call(_), Ok(()), Some(Role::Trader)) = (op, result, role)
+            && self.rules().serves_funds()
+        {
+            self.slow.note_traders_call();
+        }
         if let Err(reason) = result {
             self.emit(account, Event::Rejected { client_id: client_id(op), reason });
         }

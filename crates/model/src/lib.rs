@@ -266,7 +266,12 @@ impl Model {
                 return self.operation(request, &action, None);
             }
             Op::Move(movement) => self.movement(request, movement)?,
-            Op::Call(call) => self.slow.admit(&mut self.now, who, call)?,
+            Op::Call(call) => {
+                let is_its = |(id, key): &(KeyId, KeyGrant)| {
+                    *id == request.id.key && key.role == Role::Trader
+                };
+                self.slow.admit(&mut self.now, who, call, self.keys.live(who).iter().any(is_its))?
+            }
             Op::Admin(admin) if let Admin::OpenAccount { owners, .. } = &**admin => {
                 self.keys.check_owners(owners)?;
                 let account = AccountId(exchange.account_ids().len() as u32);

@@ -106,7 +106,13 @@ impl SlowLane {
         });
     }
 
-    pub fn admit(&mut self, now: &mut Lanes, sender: AccountId, call: &Call) -> Result<(), Reject> {
+    pub fn admit(
+        &mut self,
+        now: &mut Lanes,
+        sender: AccountId,
+        call: &Call,
+        is_traders: bool,
+    ) -> Result<(), Reject> {
         let (gas, late) = (call.gas_limit.0, call.late_gas_limit.0);
         need(
             (1..=250_000_000).contains(&gas) && late <= gas.min(10_000_000),
@@ -121,8 +127,7 @@ impl SlowLane {
         let tenths = (had.0 * 10 / SENDER_MAX.0).max(had.1 * 10 / SENDER_MAX.1);
         let price = 1 + load(self.queue.iter()).0 / WEIGHT_PER_PRICE_STEP + tenths * tenths;
         let id = CallId(self.last_call + 1);
-        let new =
-            Queued { id, sender, call: call.clone(), is_traders: false, price, overran: Gas::ZERO };
+        let new = Queued { id, sender, call: call.clone(), is_traders, price, overran: Gas::ZERO };
         let all = || self.queue.iter().chain([&new]);
         let own = load(all().filter(|queued| queued.sender == sender));
         let fits = own.0 <= SENDER_MAX.0 && own.1 <= SENDER_MAX.1;

@@ -128,3 +128,23 @@ fn an_older_client_is_sent_reverts_and_rejections_that_it_knows() {
         [Reject::AmountOutOfRange, Reject::Expired, Reject::NotPermitted].map(Revert::Refused)
     );
 }
+
+#[test]
+fn a_replica_that_loads_a_traders_queued_call_still_knows_whose_key_sent_it() {
+    let mut venue = Venue::new(1);
+    let program = venue.deploy(deploy(&[]));
+    let grant = KeyGrant { key: key(99), role: Role::Trader };
+    venue.send(ALICE, [Op::AddKey(grant.into())]);
+    let call = call(program, &[owner()], Grant::default());
+    for key in [0, 1] {
+        venue.send_with(ALICE, KeyId(key), [Op::Call(call.clone().into())]);
+    }
+    venue.seal(0);
+    let mut loaded = kestrel_machine::Machine::new();
+    loaded.apply_records(&venue.machine.all_records()).unwrap();
+    loaded.finish_records(venue.machine.hash_from_scratch());
+    let (from, receipts) = (venue.log.len(), venue.seal(2));
+    assert_ne!(receipts[0].outcome, receipts[1].outcome);
+    let last = venue.log[from..].iter().filter_map(|entry| loaded.apply(entry)).last();
+    assert_eq!(last.unwrap().run().hash, venue.sealed.last().unwrap().hash);
+}

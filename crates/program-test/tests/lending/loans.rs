@@ -159,3 +159,20 @@ fn a_program_cannot_use_a_loan_before_its_pledge_is_checked() {
     let receipt = world.venue.call(world.maker, borrower, &steps, Grant::default());
     assert_eq!(receipt.outcome, Err(Revert::Aborted("not enough collateral or credit".into())));
 }
+
+#[test]
+fn a_key_that_may_only_trade_can_neither_borrow_nor_give_up_a_supply() {
+    let mut world = World::secured();
+    let shares = world.balance(world.supplier).shares;
+    for (sender, command) in [
+        (world.alice, Command::Borrow { amount: 1_000 }),
+        (world.alice, Command::BorrowOrRepay { amount: 1_000 }),
+        (world.supplier, Command::Withdraw { shares }),
+        (world.supplier, Command::Abandon { shares, min_amount: 1 }),
+    ] {
+        let mut call = kestrel_examples::lender::call(world.pool, command, Default::default());
+        call.grant.spend = Atoms::ZERO;
+        let outcome = world.venue.run_as_trader(sender, call).outcome;
+        assert_eq!(outcome, Err(Revert::Aborted("this takes an owner's key".into())));
+    }
+}

@@ -6,6 +6,7 @@ mod dust;
 mod fairness;
 mod funding;
 mod gas;
+mod keys;
 mod large_lots;
 mod leaving;
 mod manager;
