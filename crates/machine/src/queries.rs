@@ -48,6 +48,11 @@ impl Machine {
         Ok((span.last > span.after).then_some(UpdateSeq(span.after + 1)))
     }
 
+    /// The latest time from which the venue has stepped back, or zero.
+    pub fn stepped_back_from(&self) -> Millis {
+        self.exchange.stepped_back_from()
+    }
+
     /// Those of the orders that are live, if they are asked for as they are now.
     pub fn live_orders(&self, account: AccountId, orders: &Orders) -> Vec<OrderInfo> {
         match orders {

@@ -42,16 +42,19 @@ pub(crate) enum Wanted {
         end: u64,
     },
     FirstAnswer(NotRun),
-    /// `first` is the account's first update.
+    /// `first` is the account's first update, and `furthest` the latest time from which the venue
+    /// has stepped back.
     Activity {
         account: AccountId,
         first: Option<UpdateSeq>,
+        furthest: Millis,
         wanted: Activity,
     },
     /// `live` is what the state has of `orders`.
     Stories {
         account: AccountId,
         first: Option<UpdateSeq>,
+        furthest: Millis,
         orders: Orders,
         live: Vec<OrderInfo>,
     },
@@ -98,16 +101,19 @@ impl Librarian {
 
     fn look_up(&self, wanted: Wanted, head: BlockId) -> std::result::Result<Reply, QueryError> {
         let archive = self.rush.as_ref().map_or(&self.archive, |(reader, _)| reader);
+        let past = |account, first, furthest| {
+            archive.past(account, first, head).stepped_back_from(furthest)
+        };
         match wanted {
             Wanted::History { stream, after, limit, end } => {
                 archive.history(stream, after, limit, end).map(Reply::History)
             }
             Wanted::FirstAnswer(request) => archive.first_answer(request).map(Reply::FirstAnswer),
-            Wanted::Activity { account, first, wanted } => {
-                archive.past(account, first, head).activity(wanted).map(Reply::Activity)
+            Wanted::Activity { account, first, furthest, wanted } => {
+                past(account, first, furthest).activity(wanted).map(Reply::Activity)
             }
-            Wanted::Stories { account, first, orders, live } => {
-                archive.past(account, first, head).stories(&orders, &live).map(Reply::Stories)
+            Wanted::Stories { account, first, furthest, orders, live } => {
+                past(account, first, furthest).stories(&orders, &live).map(Reply::Stories)
             }
             Wanted::Records(_) => Err(QueryError::Unavailable),
         }

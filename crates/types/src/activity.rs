@@ -1,5 +1,9 @@
 //! Questions about what an account has done, which the archive answers from its index.
 
+mod paging;
+
+pub use paging::Paging;
+
 use crate::{event::*, feed::*, op::*, query::OrderInfo, request::Update, units::*};
 use serde::{Deserialize, Serialize};
 
@@ -51,18 +55,8 @@ pub struct Activity {
     pub to: Millis,
     /// Whether the page is the last of that range, and not the first.
     pub newest: bool,
-    /// How many make a page. See [`Activity::has_room`].
+    /// How many make a page. See [`Paging`].
     pub limit: u32,
-}
-
-impl Activity {
-    /// Whether a page takes an event of time `next`, after `count` from `first` to `last`.
-    ///
-    /// Clients page by time. So a page never ends within one time, nor at the time at which it
-    /// began, or asking again from its last time would get no further.
-    pub fn has_room(&self, count: usize, [first, last]: [Millis; 2], next: Millis) -> bool {
-        count < self.limit as usize || next == last || (first == last && !self.newest)
-    }
 }
 
 /// An event, and where it is in its account's stream.
@@ -89,7 +83,7 @@ impl Happening {
 /// The answer to an [`Activity`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Happenings {
-    /// Oldest first.
+    /// In the order of their blocks.
     pub items: Vec<Happening>,
     /// Set on a short page of the newest, if the archive lacks the account's updates before this time.
     pub since: Option<Millis>,
@@ -319,8 +313,9 @@ impl Stories {
 impl Happenings {
     /// What two archives both say, unless they contradict each other. One may reach further back.
     pub fn common(&self, other: &Self) -> Option<Self> {
-        let (short, long) = if self.since > other.since { (self, other) } else { (other, self) };
-        let shared = long.items.iter().filter(|it| Some(it.head.time) >= short.since);
-        (shared.eq(&short.items)).then(|| short.clone())
+        let lack = |it: &Self| (it.since, std::cmp::Reverse(it.items.len()));
+        let (short, long) = if lack(self) > lack(other) { (self, other) } else { (other, self) };
+        let more = long.items.strip_suffix(&short.items[..])?;
+        more.iter().all(|it| Some(it.head.time) < short.since).then(|| short.clone())
     }
 }

@@ -6,7 +6,7 @@ use crate::reader::{ArchiveReader, Found, Stop, answer};
 use crate::segment::{Pages, Segment};
 use crate::{page::damaged, topics};
 use kestrel_types::*;
-use std::{io, sync::Arc};
+use std::{io, ops::RangeInclusive, sync::Arc};
 
 /// One account's past, as of a block that is archived.
 pub struct Past<'a> {
@@ -18,6 +18,16 @@ pub struct Past<'a> {
     segments: Vec<Arc<Segment>>,
     /// Why what came before those cannot be read, if anything did.
     before: Option<QueryError>,
+    /// The latest time from which the venue has stepped back.
+    furthest: Millis,
+}
+
+/// A page that may have events of a topic.
+#[derive(Clone, Copy, PartialEq)]
+struct Lead {
+    time: Millis,
+    segment: usize,
+    offset: u64,
 }
 
 impl ArchiveReader {
@@ -43,11 +53,16 @@ impl ArchiveReader {
             }
         }
         segments.reverse();
-        Past { reader: self, account, head, first_update, segments, before }
+        Past { reader: self, account, head, first_update, segments, before, furthest: Millis::ZERO }
     }
 }
 
 impl Past<'_> {
+    /// Takes the latest time from which the venue has stepped back, which a dropped block may have.
+    pub fn stepped_back_from(self, furthest: Millis) -> Self {
+        Self { furthest, ..self }
+    }
+
     /// Answers [`Query::Activity`].
     pub fn activity(&self, wanted: Activity) -> Result<Happenings, QueryError> {
         answer(self.whole_page(wanted))
@@ -59,46 +74,74 @@ impl Past<'_> {
         if let Some(error) = lacking.clone().filter(|_| !wanted.newest) {
             return Ok(Err(error));
         }
-        let from = if lacking.is_some() { since } else { wanted.from };
-        let items = self.page(Activity { from, limit, ..wanted })?;
+        let mut items = self.page(Activity { limit, ..wanted })?;
+        if lacking.is_some() {
+            // A dropped block may share the oldest one's time, and a page has all of a time or none.
+            let oldest = self.oldest_time()?;
+            items.drain(..items.iter().take_while(|it| Some(it.head.time) == oldest).count());
+        }
         Ok(match lacking.filter(|_| items.len() < limit as usize) {
             Some(QueryError::Unavailable) => Err(QueryError::Unavailable),
             lacking => Ok(Happenings { items, since: lacking.map(|_| since) }),
         })
     }
 
-    /// A page of what is here, oldest first.
+    /// A page of what is here, oldest first. [`Paging`] has the rule.
     fn page(&self, wanted: Activity) -> io::Result<Vec<Happening>> {
-        let name = topics::topic_name(self.account, wanted.topic);
-        let mut leads = Vec::new();
+        let mut leads = self.leads(wanted.topic)?;
+        if wanted.newest {
+            leads.reverse();
+        }
+        let find = |leads: &[Lead], times: RangeInclusive<Millis>| {
+            for (at, lead) in leads.iter().enumerate().filter(|it| times.contains(&it.1.time)) {
+                if !self.follow(*lead, wanted.topic)?.is_empty() {
+                    return Ok(Some(at));
+                }
+            }
+            io::Result::Ok(None)
+        };
+        match wanted.cursor().map_or(Ok(None), |cursor| find(&leads, cursor))? {
+            Some(at) => {
+                let seen = leads[at..].iter().take_while(|it| wanted.was_seen(it.time)).count();
+                leads.drain(..at + seen);
+            }
+            None => leads.retain(|it| wanted.times().contains(&it.time)),
+        }
+        let (mut page, mut paging, mut reach) = (Vec::new(), Paging::new(wanted), 0);
+        for (at, lead) in leads.iter().enumerate() {
+            if at >= reach && wanted.is_beyond(lead.time) {
+                let Some(within) = find(&leads[at..], wanted.goal())? else { break };
+                reach = at + within;
+            }
+            let mut events = self.follow(*lead, wanted.topic)?;
+            if !events.is_empty() && !paging.takes(page.len(), lead.time) {
+                break;
+            }
+            page.append(&mut events);
+        }
+        page.sort_unstable_by_key(|it| (it.update, it.place));
+        Ok(page)
+    }
+
+    /// In the order of their blocks.
+    fn leads(&self, topic: Topic) -> io::Result<Vec<Lead>> {
+        let (name, mut leads) = (topics::topic_name(self.account, topic), Vec::new());
         for (at, segment) in self.segments.iter().enumerate() {
             let bucket = topics::topic_bucket(self.account);
             segment.with_bucket(&*self.reader.disk, bucket, |bucket| {
                 let own = bucket.timed().filter(|it| it.name == name);
-                let due = own.filter(|it| (wanted.from..=wanted.to).contains(&it.time));
-                leads.extend(due.map(|it| (it.time, at, it.offset)));
+                leads.extend(own.map(|it| Lead { time: it.time, segment: at, offset: it.offset }));
             })?;
         }
-        // The venue's time can step back, so the order of blocks will not do.
-        leads.sort_unstable();
         leads.dedup();
-        if wanted.newest {
-            leads.reverse();
-        }
-        let (mut page, mut times) = (Vec::new(), None::<[Millis; 2]>);
-        for (time, at, offset) in leads {
-            if times.is_some_and(|times| !wanted.has_room(page.len(), times, time)) {
-                break;
-            }
-            let mut events = self.events(&self.segments[at].pages(&*self.reader.disk)?, offset)?;
-            events.retain(|it| Topic::of(&it.event).any(|topic| topic == wanted.topic));
-            if !events.is_empty() {
-                times = Some([times.map_or(time, |[first, _]| first), time]);
-                page.append(&mut events);
-            }
-        }
-        page.sort_unstable_by_key(|it| (it.head.time, it.update, it.place));
-        Ok(page)
+        Ok(leads)
+    }
+
+    fn follow(&self, lead: Lead, topic: Topic) -> io::Result<Vec<Happening>> {
+        let pages = self.segments[lead.segment].pages(&*self.reader.disk)?;
+        let mut events = self.events(&pages, lead.offset)?;
+        events.retain(|it| Topic::of(&it.event).any(|it| it == topic));
+        Ok(events)
     }
 
     /// The account's events in one page, in order.
@@ -112,11 +155,17 @@ impl Past<'_> {
         Ok(events)
     }
 
-    /// The time from which every block is here. Two can share one, so it is after the oldest.
+    /// The time from which every block is here. Two can share one, so it is after the oldest. A
+    /// page from the millisecond after a step back resumes before it, so it is after that too.
     fn whole_since(&self) -> io::Result<Millis> {
+        let after = |oldest: Millis| oldest.max(self.furthest + Millis(1)) + Millis(1);
+        Ok(self.oldest_time()?.map_or(Millis(u64::MAX), after))
+    }
+
+    fn oldest_time(&self) -> io::Result<Option<Millis>> {
         let oldest = self.segments.first().and_then(|it| Some((it, it.landmark(it.first)?)));
-        let Some((segment, offset)) = oldest else { return Ok(Millis(u64::MAX)) };
-        Ok(segment.pages(&*self.reader.disk)?.read(offset)?.0.head.time + Millis(1))
+        let Some((segment, offset)) = oldest else { return Ok(None) };
+        Ok(Some(segment.pages(&*self.reader.disk)?.read(offset)?.0.head.time))
     }
 
     /// Why some of the account's updates cannot be read, if it has any such.

@@ -13,6 +13,7 @@ const ACCOUNTS: [AccountId; 2] = [AccountId(1), AccountId(257)];
 const MARKET: MarketId = MarketId(0);
 const FIRST: Option<UpdateSeq> = Some(UpdateSeq(1));
 const IDS: u64 = 300;
+const YEAR: u64 = 365 * 86_400_000;
 
 /// Blocks in which accounts use a few ids and tags again and again, and the time once steps back.
 #[derive(Default)]
@@ -61,11 +62,20 @@ fn next_event(random: &mut ChaCha8Rng, id: ClientOrderId, open: Option<Lots>) ->
 }
 
 fn run(seed: u64, steps_back: bool) -> Run {
+    run_by(seed, |block| block * 100 - if steps_back && block > 60 { 2_050 } else { 0 })
+}
+
+/// The clocks are wrong by so much for a second.
+fn excursion(error: i64) -> Run {
+    let error = |block| if (20..30).contains(&block) { error } else { 0 };
+    run_by(5, |block| (2 * YEAR + block * 100).saturating_add_signed(error(block)))
+}
+
+fn run_by(seed: u64, clock: impl Fn(u64) -> u64) -> Run {
     let (mut random, mut run) = (ChaCha8Rng::seed_from_u64(seed), Run::default());
     let (mut others, mut numbers) = (BTreeMap::new(), [0; 2]);
     for id in std::iter::successors(Some(BlockId::FIRST), |id| Some(id.next())).take(110) {
-        let back = if steps_back && id.number.0 > 60 { 2_050 } else { 0 };
-        let head = BlockHead { id, time: Millis(id.number.0 * 100 - back), count: 0 };
+        let head = BlockHead { id, time: Millis(clock(id.number.0)), count: 0 };
         let mut updates = Vec::new();
         for _ in 0..random.random_range(0..400) {
             let (who, id) = (random.random_range(0..2), ClientOrderId(random.random_range(0..IDS)));
@@ -107,7 +117,6 @@ impl Run {
     fn fills(&self, from: Millis) -> Vec<Happening> {
         let mut fills = self.events.clone();
         fills.retain(|it| matches!(it.event, Event::Filled(_)) && it.head.time >= from);
-        fills.sort_by_key(|it| it.head.time);
         fills
     }
 }
@@ -117,24 +126,74 @@ fn fills(from: u64, newest: bool, limit: u32) -> Activity {
 }
 
 #[test]
-fn paging_by_time_gives_every_fill_whether_or_not_the_last_time_is_repeated() {
-    let run = run(1, true);
-    let reader = run.archive(u64::MAX).reader();
-    let past = reader.past(ACCOUNTS[0], FIRST, run.head());
-    for (limit, skip) in [(1, 0), (1, 1), (100, 0), (100, 1)] {
-        let (mut seen, mut from) = (Vec::<Happening>::new(), 0);
-        loop {
-            let mut page = past.activity(fills(from, false, limit)).unwrap().items;
-            page.retain(|it| seen.last().is_none_or(|last| it.head.time > last.head.time));
-            let Some(last) = page.last() else { break };
-            from = last.head.time.0 + skip;
-            seen.extend(page);
+fn paging_by_time_gives_every_fill_once_in_block_order_whatever_the_clocks_did() {
+    let year = YEAR.cast_signed();
+    for run in [run(1, true), excursion(year), excursion(-year), excursion(3_000)] {
+        let (reader, all) = (run.archive(u64::MAX).reader(), run.fills(Millis::ZERO));
+        let past = reader.past(ACCOUNTS[0], FIRST, run.head());
+        for (limit, skip) in [(1, 0), (1, 1), (100, 0), (100, 1)] {
+            let (mut seen, mut from) = (Vec::<Happening>::new(), 0);
+            while seen.len() < all.len() {
+                let mut page = past.activity(fills(from, false, limit)).unwrap().items;
+                page.drain(..page.iter().take_while(|it| it.head.time.0 + skip == from).count());
+                from = page.last().unwrap().head.time.0 + skip;
+                seen.extend(page);
+            }
+            assert!(seen == all, "{limit} {skip}");
         }
-        assert!(seen == run.fills(Millis::ZERO), "{limit} {skip}");
+        let newest = past.activity(fills(0, true, 100)).unwrap();
+        assert!(newest.items.len() >= 100 && newest.since.is_none());
+        assert!(all.ends_with(&newest.items));
     }
-    let newest = past.activity(fills(0, true, 100)).unwrap();
-    assert!(newest.items.len() >= 100 && newest.since.is_none());
-    assert_eq!(newest.items, run.fills(newest.items[0].head.time));
+}
+
+/// It asks after every block, up to the time by its own clock, which is right, or with no end.
+#[test]
+fn a_poller_gets_every_fill_once_whatever_the_clocks_did() {
+    let year = YEAR.cast_signed();
+    for error in [year, -year, 3_050, -1_050] {
+        let run = excursion(error);
+        let reader = run.archive(u64::MAX).reader();
+        for has_end in [false, true] {
+            let mut seen = Vec::<Happening>::new();
+            for head in run.blocks.iter().map(|it| it[0].block) {
+                let from = seen.last().map_or(0, |last| last.head.time.0 + 1);
+                let to = Millis(if has_end { 2 * YEAR + head.number.0 * 100 } else { u64::MAX });
+                let wanted = Activity { to, ..fills(from, false, PAGE_MAX) };
+                if head.next().lane == Lane::Fast {
+                    let past = reader.past(ACCOUNTS[0], FIRST, head);
+                    seen.extend(past.activity(wanted).unwrap().items);
+                }
+            }
+            assert!(seen == run.fills(Millis::ZERO), "{error} {has_end}");
+        }
+    }
+}
+
+#[test]
+fn a_window_by_a_right_clock_has_its_own_fills_after_a_year_ahead() {
+    let run = excursion(YEAR.cast_signed());
+    let (reader, from, to) = (run.archive(u64::MAX).reader(), 2 * YEAR + 5_050, 2 * YEAR + 7_050);
+    let wanted = Activity { to: Millis(to), ..fills(from, false, PAGE_MAX) };
+    let page = reader.past(ACCOUNTS[0], FIRST, run.head()).activity(wanted).unwrap().items;
+    let own = run.fills(Millis(from)).into_iter().filter(|it| it.head.time.0 <= to);
+    assert!(!page.is_empty() && own.eq(page));
+}
+
+#[test]
+fn dropped_fills_from_before_a_step_back_are_not_passed_over() {
+    let (run, furthest) = (excursion(YEAR.cast_signed()), 3 * YEAR + 2_900);
+    let readers = [150_000, 250_000].map(|bytes| run.archive(bytes).reader());
+    let [short, long] = readers
+        .each_ref()
+        .map(|it| it.past(ACCOUNTS[0], FIRST, run.head()).stepped_back_from(Millis(furthest)));
+    for from in [3 * YEAR, furthest + 1] {
+        assert_eq!(short.activity(fills(from, false, 10)), Err(QueryError::TooOld));
+    }
+    let [page, longer] = [&short, &long].map(|it| it.activity(fills(0, true, PAGE_MAX)).unwrap());
+    assert!(page.since > Some(Millis(furthest)) && !page.items.is_empty());
+    assert!(run.fills(Millis::ZERO).ends_with(&page.items));
+    assert_eq!([longer.common(&page), page.common(&longer)], [Some(page.clone()), Some(page)]);
 }
 
 #[test]

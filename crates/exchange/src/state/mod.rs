@@ -349,6 +349,11 @@ impl Engine {
         self.has_several_oracles = count > 1;
     }
 
+    /// The latest time from which it has stepped back, or zero.
+    pub fn stepped_back_from(&self) -> Millis {
+        self.venue.stepped_back.furthest
+    }
+
     /// The time of the last close.
     pub fn time(&self) -> Millis {
         self.venue.time

@@ -54,7 +54,7 @@ pub struct Past<'a> {
 impl Past<'_> {
     /// Oldest first.
     pub async fn events(self, wanted: Activity) -> Result<Happenings> {
-        match self.archived(wanted).await {
+        match self.archived(wanted).await.map(|it| it.1) {
             Err(error) if error.of_query() == Some(&QueryError::TooOld) => {
                 self.recorded(wanted).await
             }
@@ -70,17 +70,17 @@ impl Past<'_> {
     /// None only if the account has never had it.
     pub async fn receipt(self, call: CallId) -> Result<Option<Receipt>> {
         let wanted = Activity { limit: 1, ..page_of(Topic::Receipt(call), None, None) };
-        let Happenings { mut items, since } = self.archived(wanted).await?;
+        let (head, Happenings { mut items, since }) = self.archived(wanted).await?;
         match (items.pop().map(|it| it.event), since) {
             (Some(Event::Receipt(receipt)), _) => Ok(Some(*receipt)),
-            (_, Some(since)) => self.receipt_before(call, since).await,
+            (_, Some(_)) => self.recorded_receipt(call, head.id.number).await,
             _ => Ok(None),
         }
     }
 
-    async fn archived(self, wanted: Activity) -> Result<Happenings> {
+    async fn archived(self, wanted: Activity) -> Result<(BlockHead, Happenings)> {
         let query = Query::Activity { account: self.account, wanted };
-        Ok(ask!(self.venue, query, Reply::Activity(it) => it)?.1)
+        ask!(self.venue, query, Reply::Activity(it) => it)
     }
 
     /// Oldest first, and none from after block `last`. Clients take a short page for the last, so
@@ -91,12 +91,20 @@ impl Past<'_> {
         (count, last): (usize, Option<BlockId>),
         rows_of: impl Fn(Vec<Happening>) -> Vec<T>,
     ) -> Result<Partial<Vec<T>>> {
-        let (mut rows, mut read) = (Vec::new(), 0);
+        let (mut rows, mut read, mut edge) = (Vec::new(), 0, None);
         loop {
             let Happenings { mut items, since } = self.events(wanted).await?;
             let is_full = items.len() >= wanted.limit as usize;
             let times = items.first().zip(items.last()).map(|it| (it.0.head.time, it.1.head.time));
             read += items.len();
+            // A time that the venue has had twice may resume too early.
+            let is_new = |it: &Happening, edge| {
+                if wanted.newest { it.update < edge } else { it.update > edge }
+            };
+            items.retain(|it| edge.is_none_or(|edge| is_new(it, edge)));
+            edge = if wanted.newest { items.first() } else { items.last() }
+                .map(|it| it.update)
+                .or(edge);
             items.retain(|it| last.is_none_or(|last| it.head.id <= last));
             let at = if wanted.newest { 0 } else { rows.len() };
             rows.splice(at..at, rows_of(items));

@@ -4,6 +4,7 @@ use super::{Past, page_of};
 use crate::error::{ApiError, Result};
 use crate::venue::ask;
 use kestrel_types::*;
+use std::ops::RangeInclusive;
 
 /// The records do not index orders, so one is looked for among only so many pages of fills.
 const SEARCH_PAGES_MAX: usize = 4;
@@ -28,52 +29,75 @@ fn happening(Recorded { place, time, event }: Recorded) -> Happening {
     Happening { head, update: place.update, place: place.item, event }
 }
 
-/// Sorts events by time, and keeps one page of them. Gives its last time if others were left out.
-fn trim(items: &mut Vec<Happening>, wanted: &Activity) -> Option<Millis> {
-    items.sort_unstable_by_key(|it| (it.head.time, it.update, it.place));
-    if wanted.newest {
-        items.reverse();
-    }
-    let time = |at: usize| items[at].head.time;
-    let end =
-        (1..items.len()).find(|&at| !wanted.has_room(at, [time(0), time(at - 1)], time(at)))?;
-    let last = time(end - 1);
-    items.truncate(end);
-    Some(last)
-}
-
 impl Past<'_> {
-    /// A page as the archive would have given it, but with every receipt for [`Topic::Receipt`].
+    async fn records(self, query: &RecordsQuery) -> Result<RecordsPage> {
+        Ok(ask!(self.venue, Query::Records(query.clone().into()), Reply::Records(it) => it)?.1)
+    }
+
+    /// Where the next record of a query is that has one of these times.
+    async fn first_in(
+        self,
+        query: &RecordsQuery,
+        times: RangeInclusive<Millis>,
+    ) -> Result<Option<RecordPlace>> {
+        let (from, to) = times.into_inner();
+        let page = self.records(&RecordsQuery { from, to, limit: 1, ..query.clone() }).await?;
+        Ok(page.records.first().map(|it| it.place))
+    }
+
+    /// A page as the archive would have given it. [`Paging`] has the rule.
     pub(super) async fn recorded(self, wanted: Activity) -> Result<Happenings> {
         let mut query = RecordsQuery {
-            from: wanted.from,
-            to: wanted.to,
             newest_first: wanted.newest,
             limit: PAGE_MAX.min(wanted.limit + SPARE_ROWS),
             ..RecordsQuery::new(Subject::Account(self.account), kinds(wanted.topic))
         };
-        let (mut items, mut gap) = (Vec::new(), None);
-        // Records come in the order of blocks, and time can step back. So a full page only narrows
-        // the range, which is then read to its end.
-        let since = loop {
-            let asked = Query::Records(query.clone().into());
-            let (_, page) = ask!(self.venue, asked, Reply::Records(it) => it)?;
-            if let Some(since) = page.whole_since.filter(|_| !wanted.newest) {
+        if let Some(cursor) = wanted.cursor()
+            && let Some(RecordPlace { block, .. }) = self.first_in(&query, cursor).await?
+        {
+            let start = if wanted.newest { block.next() } else { block };
+            query.past = Some(RecordPlace::before(start));
+        } else {
+            (query.from, query.to) = (wanted.from, wanted.to);
+        }
+        let (mut items, mut paging) = (Vec::new(), Paging::new(wanted));
+        // Rows that are beyond the range are taken on the way to this one, which is not.
+        let (mut within, mut since) = (None, None);
+        'pages: loop {
+            let page = self.records(&query).await?;
+            since = since.max(page.whole_since.filter(|since| *since > wanted.from));
+            if let Some(since) = since.filter(|_| !wanted.newest) {
                 return Err(ApiError::NotKept(since));
             }
-            items.extend(page.records.into_iter().map(happening));
-            if let Some(last) = trim(&mut items, &wanted) {
-                *if wanted.newest { &mut query.from } else { &mut query.to } = last;
+            for record in page.records {
+                if items.is_empty() && wanted.was_seen(record.time) {
+                    continue;
+                }
+                within.take_if(|it| *it == record.place);
+                if within.is_none() && wanted.is_beyond(record.time) {
+                    query.past = Some(record.place);
+                    within = self.first_in(&query, wanted.goal()).await?;
+                    if within.is_none() {
+                        break 'pages;
+                    }
+                }
+                if !paging.takes(items.len(), record.time) {
+                    since = since.filter(|since| {
+                        items.last().is_some_and(|it: &Happening| it.head.time < *since)
+                    });
+                    break 'pages;
+                }
+                items.push(happening(record));
             }
-            (query.past, gap) = (page.next, gap.max(page.whole_since));
+            query.past = page.next;
             if page.next.is_none() {
-                break gap.filter(|since| *since > query.from);
+                break;
             }
-        };
+        }
         if wanted.newest {
             items.reverse();
         }
-        items.retain(|it| Some(it.head.time) >= since);
+        items.drain(..items.iter().take_while(|it| Some(it.head.time) < since).count());
         Ok(Happenings { items, since })
     }
 
@@ -118,60 +142,31 @@ impl Past<'_> {
         Ok(None)
     }
 
-    /// Calls settle in order, so a receipt from before a time is found by halving the times.
-    pub(super) async fn receipt_before(
+    /// Calls settle in order, so a receipt is found by halving the blocks up to `head`.
+    pub(super) async fn recorded_receipt(
         self,
         call: CallId,
-        mut high: Millis,
+        head: BlockNumber,
     ) -> Result<Option<Receipt>> {
-        let (mut low, mut from, mut lacking) = (Millis::ZERO, Millis::ZERO, None);
-        while low <= high {
-            let wanted =
-                Activity { limit: 1, ..page_of(Topic::Receipt(call), Some(from), Some(high)) };
-            let items = match self.recorded(wanted).await {
-                Err(ApiError::NotKept(since)) if since > from => {
-                    (low, from, lacking) = (since, since, Some(since));
-                    continue;
+        let all = RecordsQuery::new(Subject::Account(self.account), kinds(Topic::Receipt(call)));
+        // It comes after `low`, and the first receipt from `high` on is not an earlier call's.
+        let (mut low, mut high, mut low_time) = (RecordPlace::default(), head.0 + 1, Millis::ZERO);
+        loop {
+            let number = BlockNumber(low.block.number.0.midpoint(high));
+            let from = low.max(RecordPlace::before(BlockId { number, lane: Lane::Fast }));
+            let query = RecordsQuery { past: Some(from), limit: 1, ..all.clone() };
+            let page = self.records(&query).await?;
+            match page.records.into_iter().next().map(|it| (it.event, it.place, it.time)) {
+                Some((Event::Receipt(it), ..)) if it.call == call => return Ok(Some(*it)),
+                Some((Event::Receipt(it), place, time)) if it.call < call => {
+                    (low, low_time) = (place, time);
                 }
-                page => page?.items,
-            };
-            let mut earlier = None;
-            for Happening { head, event, .. } in items {
-                match event {
-                    Event::Receipt(it) if it.call == call => return Ok(Some(*it)),
-                    Event::Receipt(it) if it.call < call => earlier = Some(head.time),
-                    _ => {}
+                _ if from > low => high = number.0,
+                _ => {
+                    let lacking = page.whole_since.filter(|since| low_time < *since);
+                    return lacking.map_or(Ok(None), |since| Err(ApiError::NotKept(since)));
                 }
             }
-            match earlier {
-                Some(time) => (low, lacking) = (time + Millis(1), None),
-                None if from == low => break,
-                None => high = from - Millis(1),
-            }
-            from = Millis(low.0.midpoint(high.0));
         }
-        lacking.map_or(Ok(None), |since| Err(ApiError::NotKept(since)))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_page_goes_by_time_and_ends_with_a_whole_time_that_is_not_its_first() {
-        let page = |from, limit| {
-            let at = |(update, time)| {
-                let place = RecordPlace { update: UpdateSeq(update), ..<_>::default() };
-                happening(Recorded { place, time: Millis(time), event: Event::Done })
-            };
-            // The time steps back after the third.
-            let mut items = Vec::from_iter((0..).zip([1, 1, 9, 2, 2, 3]).map(at));
-            let last = trim(&mut items, &Activity { limit, ..page_of(Topic::Fills, from, None) });
-            (Vec::from_iter(items.iter().map(|it| it.update.0)), last.map(|it| it.0))
-        };
-        assert_eq!(page(Some(Millis(0)), 1), (vec![0, 1, 3, 4], Some(2)));
-        assert_eq!(page(Some(Millis(0)), 6), (vec![0, 1, 3, 4, 5, 2], None));
-        assert_eq!(page(None, 3), (vec![2, 5, 4, 3], Some(2)));
     }
 }

@@ -1,5 +1,7 @@
 //! No single clock is believed.
 
+mod history;
+
 use crate::{user::*, venue::*};
 use kestrel_check::Record;
 use kestrel_client::Client;

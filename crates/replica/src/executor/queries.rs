@@ -146,7 +146,8 @@ impl Queries {
             Query::Records(query) => Wanted::Records(query),
             Query::FirstAnswer(request) => Wanted::FirstAnswer(request),
             Query::Activity { account, wanted } => {
-                Wanted::Activity { account, first: machine.first_update(account)?, wanted }
+                let first = machine.first_update(account)?;
+                Wanted::Activity { account, first, furthest: machine.stepped_back_from(), wanted }
             }
             Query::Stories { orders: Orders::AsOf(ids), .. } if ids.len() > PAGE_MAX as usize => {
                 return Err(QueryError::Rejected(Reject::TooLarge));
@@ -156,6 +157,7 @@ impl Queries {
                 Wanted::Stories {
                     account,
                     first,
+                    furthest: machine.stepped_back_from(),
                     live: machine.live_orders(account, &orders),
                     orders,
                 }

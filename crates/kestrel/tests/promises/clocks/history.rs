@@ -1,0 +1,94 @@
+//! An account's history goes by blocks, in the archive and in the records.
+
+use crate::{records::make_noise, user::*, venue::*};
+use kestrel_check::Record;
+use kestrel_examples::probe;
+use kestrel_hyperliquid::Wallet;
+use kestrel_local::Options;
+use kestrel_types::*;
+use serde_json::{Value, json};
+
+const DAY: i64 = 86_400_000;
+
+async fn info(venue: &Venue, body: Value) -> Value {
+    let url = format!("http://{}/info", venue.cluster.config().gateways[0].http);
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let ask = async || {
+        let reply = http.post(&url).json(&body).send().await.unwrap();
+        Some(reply).filter(|it| it.status() != 503)
+    };
+    let reply = until("an answer", ask).await;
+    assert_eq!(reply.status(), 200, "{body}");
+    reply.json().await.unwrap()
+}
+
+/// `all` has two fills from each of five times, which are right, ahead, right, behind and right.
+async fn check_pages(venue: &Venue, user: &str, all: &[Value]) {
+    let page = async |start: Option<u64>, end: Option<u64>| {
+        let body =
+            json!({"type": "userFillsByTime", "user": user, "startTime": start, "endTime": end});
+        info(venue, body).await.as_array().unwrap().clone()
+    };
+    let time = |at: usize| all[at]["time"].as_u64().unwrap();
+    assert_eq!(page(Some(0), None).await, all);
+    for at in 0..all.len() {
+        assert_eq!(page(Some(time(at)), None).await, all[at..], "{at}");
+        assert_eq!(page(Some(time(at) + 1), Some(now().0)).await, all[at + 1..], "{at}");
+    }
+    assert_eq!(page(Some(time(2) - 1_000), Some(time(3))).await, all[2..4]);
+    assert_eq!(page(Some(time(4) - 2), Some(time(5))).await, all[4..6]);
+    assert_eq!(page(Some(time(0)), Some(time(1))).await, all[..2]);
+    let newest = info(venue, json!({"type": "userFills", "user": user})).await;
+    assert!(newest.as_array().unwrap().iter().rev().eq(all));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fills_and_receipts_from_wrong_times_are_paged_by_block_and_outlive_the_archive() {
+    let mut options = Options::new(env!("CARGO_BIN_EXE_kestrel")).allowing_faults();
+    options.replica_args.push("--archive-mib=1".into());
+    let mut venue = Venue::open_with(&[RICH; 3], options).await;
+    venue.history.add(Record::WrongClocks);
+    let (program, wallet) = (venue.deploy_probe().await, Wallet::generate());
+    let [maker, taker, noisy] = [0, 1, 2].map(|at| venue.traders[at].clone());
+    let grant = KeyGrant { key: PublicKey::Address(wallet.address().0), role: Role::Trader };
+    maker.run(vec![Op::AddKey(grant.into())]).await;
+    let (user, mut calls, mut ids) = (wallet.address().to_string(), Vec::new(), 1..);
+    for ahead in [0, DAY, 0, -DAY, 0] {
+        for id in 1..=5 {
+            venue.set_clock(NodeId(id), ahead).await;
+        }
+        until("the time to follow", async || {
+            let time = venue.operator.query(Query::Venue).await.0.time;
+            (time.0.abs_diff(now().0.saturating_add_signed(ahead)) < 3_600_000).then_some(())
+        })
+        .await;
+        for id in ids.by_ref().take(2) {
+            venue.oracle.run(vec![Op::SetPrices(vec![(MARKET, Ticks(MARK))])]).await;
+            maker.run(vec![place(id, Side::Buy, MARK, 1)]).await;
+            taker.run(vec![place(id, Side::Sell, MARK, 1)]).await;
+            calls.push(maker.call(probe::call(program, &[], Grant::default())).await.call);
+        }
+    }
+    let all = info(&venue, json!({"type": "userFillsByTime", "user": user, "startTime": 0})).await;
+    let all = all.as_array().unwrap();
+    assert!(all.iter().map(|it| it["oid"].as_u64().unwrap()).eq(1..=10), "{all:?}");
+    check_pages(&venue, &user, all).await;
+
+    let wanted =
+        Activity { topic: Topic::Fills, from: Millis::ZERO, to: now(), newest: true, limit: 1 };
+    until("the archive to drop the fills", async || {
+        make_noise(&noisy).await;
+        match maker.client.query(Query::Activity { account: maker.account, wanted }).await {
+            Ok((_, Reply::Activity(page))) => page.items.is_empty().then_some(()),
+            _ => None,
+        }
+    })
+    .await;
+    check_pages(&venue, &user, all).await;
+    for call in calls {
+        let told = info(&venue, json!({"type": "kestrelReceipt", "user": user, "call": call}));
+        assert_eq!(told.await["status"], "committed", "{call:?}");
+    }
+    let never = json!({"type": "kestrelReceipt", "user": user, "call": 1_000});
+    assert_eq!(info(&venue, never).await["status"], "unknown");
+}
