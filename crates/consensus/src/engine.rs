@@ -134,6 +134,11 @@ impl Engine {
         &self.outbox.state().incarnations
     }
 
+    /// The last entry that is durable here.
+    pub fn persisted(&self) -> u64 {
+        self.raft.raft_log.persisted
+    }
+
     /// Whether the disk is so far behind that no more entries should be taken.
     pub fn disk_is_behind(&self) -> bool {
         self.store().bytes_after(self.raft.raft_log.persisted) > self.limits.backlog_bytes

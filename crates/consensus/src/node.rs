@@ -443,7 +443,12 @@ impl Consensus {
         self.engine.committed().index
     }
 
-    /// The members and the blocks as of that entry.
+    /// The last of the committed entries that is on the disk. After it, that may still have a dead leader's.
+    pub fn stored_commit(&self) -> u64 {
+        self.commit_index().min(self.engine.persisted())
+    }
+
+    /// The members and the blocks as of the last committed entry.
     pub fn committed_position(&self) -> &Position {
         self.engine.committed()
     }

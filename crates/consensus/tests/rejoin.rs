@@ -256,3 +256,17 @@ fn replicas_that_lack_their_historys_first_entry_elect_none_of_themselves() {
     cluster.run(2_000);
     assert_eq!(cluster.leader(), Some(a));
 }
+
+#[test]
+fn a_committed_entry_is_not_offered_from_a_disk_that_still_has_a_dead_leaders() {
+    let mut cluster = Cluster::new(9);
+    let [old, ..] = cluster.roles();
+    cluster.isolate(&[old]);
+    cluster.forward(old, b"replaced");
+    cluster.run(1_000);
+    let shared = cluster.process(old).consensus.commit_index();
+    cluster.node(old).sync_ms = 200;
+    cluster.heal();
+    cluster.run_until(|cluster| cluster.process(old).consensus.commit_index() > shared + 1);
+    assert!(cluster.process(old).consensus.stored_commit() <= shared + 1);
+}

@@ -107,7 +107,8 @@ pub fn open(
     let (config, board) = (Arc::new(config), Board::default());
     monitor::set_aside_if_diverged(&*disk)?;
     let archive = room::open_archive(&disk, &config)?;
-    let checkpointer = checkpointer::Checkpointer::open(&config, &board, disk.clone())?;
+    let checkpointer =
+        checkpointer::Checkpointer::open(&config, &board, disk.clone(), log.reader())?;
     let positions = [&recovered.base, &checkpointer.position()?];
     orderer::check_rules(positions, &recovered.entries, config.consensus.rules)?;
     let room = room::Room::new(&config, &board, disk.clone());

@@ -171,7 +171,8 @@ impl Orderer {
         let new_members = self.facts.post(|facts| {
             (facts.role, facts.leader) = (status.role, status.leader);
             facts.waits_for.clone_from(&status.waiting_for);
-            (facts.committed, facts.commit_index) = (committed.cursor.block, committed.index);
+            facts.committed = committed.cursor.block;
+            facts.stored_commit = self.consensus.stored_commit();
             (facts.log_start, facts.lacks) = (log_start, lacks);
             let new_members = facts.membership != committed.membership;
             if new_members {

@@ -187,7 +187,7 @@ impl Logic for Source {
         let ordering = self.board.ordering.get();
         // A certificate is not enough. Members ask only those who send them notes, as members.
         let may_answer = !self.board.judging.get().diverged && ordering.membership.contains(from);
-        let committed = ordering.commit_index;
+        let committed = ordering.stored_commit;
         if may_answer {
             let answer = match ask {
                 Ask::State(it) => Body::State(ticket, kestrel_checkpoint::answer(&*self.disk, it)),

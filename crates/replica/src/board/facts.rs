@@ -18,7 +18,8 @@ pub(crate) struct Ordering {
     pub leader: Option<NodeId>,
     pub membership: Membership,
     pub committed: BlockNumber,
-    pub commit_index: u64,
+    /// The last committed entry that can be read from the log.
+    pub stored_commit: u64,
     /// The index before the log's first, and the last block that the log does not have whole.
     pub log_start: (u64, BlockNumber),
     pub waits_for: Option<String>,

@@ -5,6 +5,7 @@
 //! before it. The log is trimmed only behind such a checkpoint. And it commits only as far as a
 //! second replica agrees, so that neither a restart nor a peer takes on a wrong state.
 
+mod belonging;
 mod borrowing;
 mod damage;
 mod recovery;
@@ -15,7 +16,7 @@ use crate::{Config, Result, archivist::ToArchivist, board::*, peer::*, stage::*}
 use crate::{monitor::ToMonitor, orderer::ToOrderer};
 use kestrel_checkpoint::{Reply, Stamp, Store};
 use kestrel_disk::Disk;
-use kestrel_log::{LogEntry, Position};
+use kestrel_log::{LogEntry, LogReader, Position};
 use kestrel_machine::Sealed;
 use kestrel_types::{Boundary, StateHash};
 use recovery::Recovering;
@@ -42,6 +43,7 @@ pub(crate) struct Checkpointer {
     /// The last [`ToOrderer::Checkpointed`].
     told_index: u64,
     disk: Arc<dyn Disk>,
+    log: LogReader,
     store: Store,
     /// The boundary of a damaged checkpoint that is still on the disk, or 0 if that is unknown.
     damaged: Option<Boundary>,
@@ -65,7 +67,12 @@ pub(crate) fn position_at(stamp: &Stamp) -> Result<Position> {
 }
 
 impl Checkpointer {
-    pub fn open(config: &Arc<Config>, board: &Board, disk: Arc<dyn Disk>) -> Result<Self> {
+    pub fn open(
+        config: &Arc<Config>,
+        board: &Board,
+        disk: Arc<dyn Disk>,
+        log: LogReader,
+    ) -> Result<Self> {
         let mut this = Self {
             store: Store::ignoring_files(disk.clone(), config.checkpoint_tuning),
             damaged: None,
@@ -76,6 +83,7 @@ impl Checkpointer {
             states_taken: 0,
             told_index: 0,
             disk,
+            log,
             asker: Asker::new(board, !config.consensus.seed),
             recovering: Some(Recovering::default()),
             syncing: None,

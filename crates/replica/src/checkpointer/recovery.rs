@@ -25,8 +25,12 @@ use crate::{
 use kestrel_checkpoint::*;
 use kestrel_log::LogEntry;
 use kestrel_machine::{Machine, record_hash};
-use kestrel_types::{BlockId, Boundary, NodeId};
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use kestrel_types::{BlockId, BlockNumber, Boundary, NodeId};
+use std::{
+    collections::BTreeSet,
+    ops::{Range, RangeInclusive},
+    time::Duration,
+};
 
 /// Further behind than this with no runs on offer, a transfer beats executing the log.
 const EXECUTED_BOUNDARIES_MAX: u64 = 120;
@@ -95,6 +99,11 @@ pub(crate) fn load(snapshot: &Snapshot, threads: usize) -> Result<Box<Machine>> 
     Ok(machine)
 }
 
+/// Whether a peer's checkpoint leads on from the tip to a log that has committed these blocks.
+fn is_of_use(note: &Note, tip: Boundary, log: RangeInclusive<BlockNumber>) -> bool {
+    note.leads_from(tip, *log.start()) && note.checkpoint.block() <= *log.end()
+}
+
 /// Whether a majority of the voters, or all but this one, have these blocks or have aged them out.
 fn is_with_majority(
     blocks: Range<BlockId>,
@@ -128,6 +137,15 @@ impl Checkpointer {
                 tracing::info!(%tip, "fetching a checkpoint from peers");
                 (state.machine, state.setbacks) = (None, 0);
                 (state.fetch, wake) = (Some(Fetch::Checkpoint(Box::default())), AGAIN);
+            }
+            Move::Install(manifest)
+                if let verdict @ (None | Some(false)) = self.leads_to(&manifest.stamp)? =>
+            {
+                if verdict.is_some() {
+                    tracing::error!("refused a peer's checkpoint, which this log does not lead to");
+                    self.asker.drop_source(now);
+                    state.fetch = None;
+                }
             }
             Move::Install(manifest) => {
                 self.store =
@@ -171,7 +189,9 @@ impl Checkpointer {
         }
         if let Some(Fetch::Checkpoint(transfer)) = &mut state.fetch {
             transfer.change_source();
-            let found = self.asker.choose(now, |note| note.leads_from(tip, first_block));
+            let committed = self.board.ordering.get().committed;
+            let found =
+                self.asker.choose(now, |note| is_of_use(note, tip, first_block..=committed));
             return if found { Move::Ask(Ask::State(transfer.request())) } else { Move::Wait };
         }
         // A run that is still under way has lost its source.
@@ -198,7 +218,10 @@ impl Checkpointer {
         } else if lends && (gave_up || !on_offer) {
             state.fetch = Some(Fetch::Log(Vec::new()));
             return Move::Ask(Ask::Log(index + 1));
-        } else if (cut_off || !gave_up) && self.asker.choose(now, |note| note.has_run_after(tip)) {
+        } else if (cut_off || !gave_up)
+            && self.has_passed(Boundary(tip.0 + 1))
+            && self.asker.choose(now, |note| note.has_run_after(tip))
+        {
             let download = Download::new(FileName::Run(Boundary(tip.0 + 1)));
             let request = download.request();
             state.fetch = Some(Fetch::Run(download));
@@ -211,7 +234,8 @@ impl Checkpointer {
         let (tip, notes) = (self.store.tip().boundary, self.board.notes.get());
         let (notes, (_, log_after)) =
             (notes.sound(now).map(|it| it.1), self.board.ordering.get().log_start);
-        let newer = notes.clone().filter(|note| note.leads_from(tip, log_after));
+        let committed = self.board.ordering.get().committed;
+        let newer = notes.clone().filter(|note| is_of_use(note, tip, log_after..=committed));
         let ahead = newer.map(|note| note.checkpoint.0 - tip.0).max().unwrap_or(0);
         let archived_before = self.board.archiving.get().confirmed_end;
         let skipped = last_block(tip).next()..last_block(Boundary(tip.0 + ahead)).next();
@@ -314,7 +338,10 @@ impl Checkpointer {
         let next = Boundary(self.store.tip().boundary.0 + 2);
         let has_blocks = self.board.archiving.get().confirmed_end > last_block(next)
             || self.board.ordering.get().log_start.1 > next.block();
-        if !has_blocks || !self.asker.source_note(|note| note.has_run_after(Boundary(next.0 - 1))) {
+        if !has_blocks
+            || !self.has_passed(next)
+            || !self.asker.source_note(|note| note.has_run_after(Boundary(next.0 - 1)))
+        {
             return None;
         }
         let download = Download::new(FileName::Run(next));
@@ -327,6 +354,12 @@ impl Checkpointer {
     /// Applies the run that was just fetched, unless it starts from another state.
     fn adopt(&mut self, machine: &mut Machine, world: &mut dyn World) -> Result<bool> {
         let started = world.elapsed();
+        if let Some(stamp) = stamps_after(&*self.disk, self.store.tip()).first()
+            && self.leads_to(stamp)? != Some(true)
+        {
+            self.asker.drop_source(started);
+            return Ok(false);
+        }
         match self.store.adopt_run()? {
             Adoption::Taken(changes) => {
                 tracing::debug!("adopted a peer's changes");
@@ -364,13 +397,17 @@ mod tests {
         let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
         let config = Config::new(kestrel_consensus::Config::new(NodeId(1), 0, vec![], genesis));
         let (board, disk) = (Board::default(), Arc::new(kestrel_disk::SimDisk::new(0)));
-        board.ordering.take_pen().post(|it| it.membership.voters = (1..=5).map(NodeId).collect());
+        board.ordering.take_pen().post(|it| {
+            (it.membership.voters, it.committed) =
+                ((1..=5).map(NodeId).collect(), Boundary(200).block());
+        });
         let [archive_start, end] = [10, 200].map(|it| last_block(Boundary(it)).next());
         let (archive, checkpoint) = ([archive_start..end].into(), Boundary(200));
         let note = Note { archive, archive_start, checkpoint, ..Note::default() };
         let notes = (2..2 + peers).map(|id| (NodeId(id), (Duration::ZERO, note.clone())));
         board.notes.take_pen().post(|it| it.0.extend(notes));
-        let mut checkpointer = Checkpointer::open(&Arc::new(config), &board, disk).unwrap();
+        let log = kestrel_log::Log::inspect(disk.clone()).unwrap().1;
+        let mut checkpointer = Checkpointer::open(&Arc::new(config), &board, disk, log).unwrap();
         checkpointer.next_move(&mut Recovering::default(), 0, Duration::ZERO)
     }
 
