@@ -41,6 +41,14 @@ pub fn release(fund: &Fund, holder: AccountId, lender: AccountId) -> Outcome {
     Outcome::of_shares(shares)
 }
 
+/// A holder's lock-up must not hold up its lender, unless that is the holder itself.
+fn check_lender(context: &Context, fund: &Fund, holder: AccountId) {
+    require_owner();
+    if holder == context.sender {
+        fund.require_unlocked(&LEDGER.get().fund, 0);
+    }
+}
+
 /// Takes one turn after the first of the queue. So a sham lender gains little on them, and no number of
 /// requests keeps a real one waiting.
 pub fn foreclose(
@@ -50,7 +58,7 @@ pub fn foreclose(
     amount: Atoms,
     cost_ppm: u32,
 ) -> Outcome {
-    require_owner();
+    check_lender(context, fund, holder);
     require(amount > 0, "the amount must be positive");
     let lender = context.sender;
     let pledged = lien(holder, lender);
@@ -75,7 +83,7 @@ pub fn recover(
     wanted: Atoms,
     cost_ppm: u32,
 ) -> Recovered {
-    require_owner();
+    check_lender(context, fund, holder);
     require(wanted > 0, "the amount must be positive");
     require(cost_ppm < 1_000_000, "the cost must be below 100%");
     let (to, pledged) = (context.sender, lien(holder, context.sender));

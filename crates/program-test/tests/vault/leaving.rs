@@ -358,3 +358,16 @@ fn a_sole_holder_has_no_lock_up_wherever_its_shares_are() {
     world.redeem(bob, bobs);
     world.redeem(alice, shares / 2);
 }
+
+#[test]
+fn a_holder_who_is_its_own_lender_keeps_its_lock_up() {
+    let (mut world, _, shares) = two_holders(100);
+    let (bob, holder) = (world.bob, world.bob.0);
+    world.run(bob, Command::Pledge { lender: holder, shares });
+    world.deposit(bob, 10_000);
+    world.quote(0, 100, 1_000);
+    world.refused(bob, Command::Seize { holder, amount: 10_000 }, LOCKED);
+    world.refused(bob, Command::Recover { holder, amount: 10_000, cost_ppm: 0 }, LOCKED);
+    world.wait(DAY);
+    assert_eq!(world.run(bob, Command::Seize { holder, amount: 10_000 }).amount, 10_000);
+}

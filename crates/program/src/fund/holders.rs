@@ -60,9 +60,15 @@ impl Fund<'_> {
             *balance -= shares;
             require(balance.at_least(0), "not enough shares");
         });
+        self.require_unlocked(state, shares);
+    }
+
+    /// Aborts if the sender is in its lock-up. `debited` are shares of its own that are neither in its
+    /// balance nor set aside.
+    pub fn require_unlocked(&self, state: &State, debited: i128) {
         let lock = LOCKS.get(self.context.sender);
         when(lock.until.above(self.context.time), || {
-            let is_alone = owns(self.context.sender, state.shares - shares);
+            let is_alone = owns(self.context.sender, state.shares - debited);
             // A visitor at a loss has taken nothing, and nobody should have to sit and watch one grow.
             let floor = lock.amount - lock.amount.ppm(self.limits.loss_ppm, Round::Up) - ROUNDING;
             let has_lost = || self.price(state).value(lock.shares).below(floor);
