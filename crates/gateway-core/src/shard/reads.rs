@@ -16,6 +16,8 @@ const OWN_SENT_MAX: usize = 1_024;
 const CLIENTS_SENT_MAX: usize = 1_024;
 /// The fast blocks that a read may wait for. Reads of a far future would hold every place.
 const AHEAD_BLOCKS_MAX: u64 = 20;
+/// A client's read of a block that is no further ahead hardly waits.
+const SOON_BLOCKS_MAX: u64 = 2;
 /// With this many waiting their turn, no more subscriptions are taken.
 const CROWDED: usize = 50_000;
 /// With this many, no more requests are taken.
@@ -98,7 +100,10 @@ impl Shard {
         let at_least = at_least.max(connection.seen);
         *query = connection.vet(*query, self.route.rules)?;
         let is_private = secret_of(&query).is_some();
-        if !self.ask(conn, id, |token| ToUplink::Query { token, at_least, query }) {
+        // One that waits holds its place for seconds, so those get none of the second half.
+        let waits = at_least.number.0 > self.closed.number.0 + SOON_BLOCKS_MAX;
+        let is_shut_out = waits && self.reads.clients.len() >= CLIENTS_SENT_MAX / 2;
+        if is_shut_out || !self.ask(conn, id, |token| ToUplink::Query { token, at_least, query }) {
             return Err(QueryError::Busy.into());
         }
         self.reads.private.extend(is_private.then_some(self.reads.last_token));

@@ -91,3 +91,17 @@ fn a_gateway_that_gets_no_blocks_sends_its_clients_on() {
         assert!(matches!(pong, Notice::Pong { serving } if serving == serves));
     }
 }
+
+#[test]
+fn reads_that_wait_for_far_off_blocks_leave_room_for_others() {
+    let (mut rig, guest) = rig_with_guest();
+    let waiters = Vec::from_iter((0..200).map(|_| rig.add(Session::guest())));
+    rig.run_ms(100);
+    let at_least = BlockId { number: BlockNumber(1_000_000), ..BlockId::FIRST };
+    for (user, id) in waiters.into_iter().flat_map(|user| (0..20).map(move |id| (user, id))) {
+        let query = Query::Markets.into();
+        rig.users[user].session.send(&ToGateway::Query { id, at_least, query });
+    }
+    rig.run_ms(100);
+    assert_eq!(read(&mut rig, guest).err(), None);
+}
