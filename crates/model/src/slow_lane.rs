@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 /// Bounds on the queue's weight and late gas for one sender, and on its weight for all.
 const SENDER_MAX: (u64, u64) = (10_000_000_000, 1_000_000_000);
 const QUEUE_WEIGHT_MAX: u64 = 250_000_000_000;
+const QUEUE_WEIGHT_MAX_FOR_A_FIRST_CALL: u64 = 300_000_000_000;
 const WEIGHT_PER_PRICE_STEP: u64 = 10_000_000_000;
 
 /// All that a call can change, in both lanes.
@@ -131,7 +132,9 @@ impl SlowLane {
         let all = || self.queue.iter().chain([&new]);
         let own = load(all().filter(|queued| queued.sender == sender));
         let fits = own.0 <= SENDER_MAX.0 && own.1 <= SENDER_MAX.1;
-        need(fits && load(all()).0 <= QUEUE_WEIGHT_MAX, Reject::QueueFull)?;
+        let is_first = self.queue.iter().all(|queued| queued.sender != sender);
+        let most = if is_first { QUEUE_WEIGHT_MAX_FOR_A_FIRST_CALL } else { QUEUE_WEIGHT_MAX };
+        need(fits && load(all()).0 <= most, Reject::QueueFull)?;
         let result_at = now.exchange.events.len();
         now.exchange.move_margin(sender, -new.escrow(), TransferReason::Gas)?;
         let result = Event::Queued { call: new.id, ahead: self.queue.len() as u32 };

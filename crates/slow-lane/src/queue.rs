@@ -15,7 +15,9 @@ const LOADS_MAX: [Load; 2] = [
     Load { weight: 10_000_000_000, late: 1_000_000_000 },
     Load { weight: 250_000_000_000, late: u64::MAX },
 ];
-/// The same up to rules 3.
+/// The weight beyond that which only senders with nothing queued can use, so that a few cannot shut out all.
+const FIRST_CALLS: Load = Load { weight: 50_000_000_000, late: 0 };
+/// The bounds up to rules 3.
 const LOADS_MAX_3: [Load; 2] = [
     Load { weight: 10_000_000_000, late: 2_000_000_000 },
     Load { weight: 250_000_000_000, late: 40_000_000_000 },
@@ -172,8 +174,10 @@ impl Queue {
 
     pub fn has_room_for(&self, call: &Queued, rules: Rules) -> bool {
         let [own_max, all_max] = if rules.prices_floods() { LOADS_MAX } else { LOADS_MAX_3 };
-        self.own_load(call.sender).plus(call.load()).within(own_max)
-            && self.load.plus(call.load()).within(all_max)
+        let own = self.own_load(call.sender);
+        let is_first = own.weight == 0 && rules.prices_floods();
+        let all_max = if is_first { all_max.plus(FIRST_CALLS) } else { all_max };
+        own.plus(call.load()).within(own_max) && self.load.plus(call.load()).within(all_max)
     }
 
     fn own_load(&self, sender: AccountId) -> Load {

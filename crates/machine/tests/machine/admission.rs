@@ -78,10 +78,24 @@ fn fill_the_queue(rules: Rules, last_escrows: [Atoms; 2]) {
     let escrows: Vec<_> = (1..=30).map(&mut fill).collect();
     assert_eq!((escrows[0].len(), &escrows[0][..4]), (39, &[Atoms(2_500_000); 4][..]));
     assert_eq!([escrows[0][38], escrows[1][38]], last_escrows);
-    assert_eq!(escrows.concat().len(), 999);
+    // Those who came too late each get one call in, under the newest rules.
+    let admitted = if rules == Rules(3) { 999 } else { 999 + 4 };
+    assert_eq!(escrows.concat().len(), admitted);
     assert_eq!(offer(&mut venue, AccountId(30), heavy.clone()), Err(Reject::QueueFull));
-    assert_eq!(venue.settle().len(), 999);
+    assert_eq!(venue.settle().len(), admitted);
     assert_eq!(offer(&mut venue, ALICE, heavy), Ok(Atoms(2_500_000)));
+}
+
+#[test]
+fn a_full_queue_still_takes_each_senders_first_call_up_to_a_second_bound() {
+    let mut venue = Venue::new(250);
+    let program = venue.deploy(probe::deploy(&[]));
+    let heavy = with_gas(program, 250_000_000, 0);
+    let mut fill = |sender| {
+        std::iter::from_fn(|| offer(&mut venue, AccountId(sender), heavy.clone()).ok()).count()
+    };
+    let admitted: Vec<_> = (1..=250).map(&mut fill).collect();
+    assert_eq!(admitted[26..], [[1; 199].as_slice(), &[0; 25]].concat());
 }
 
 #[test]
