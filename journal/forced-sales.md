@@ -44,7 +44,8 @@ below its sale value.
 | Count each pledge at its own cost of rounding | The ladder needs one sale value for each share. One for all would be the smallest pledge's. |
 | Close nothing, or charge the holders who stay | It raises their leverage by 11%, or lowers their value. Any holder can be its own lender. |
 
-**A paused vault.** A call to it reverts the caller, and no host call shows a pause. The pool can read the vault's equity, but not its cash
-or its number of shares, and a stored price is stale after any deposit. It could skip the vault while secured loans are under 0.01% of the
-pool. But then every leaver would give that up with no pause at all, and a slightly larger loan would block as before. `Abandon` costs a
-leaver only its part of the secured loans, so for a loan of one atom it costs at most an atom.
+**A paused vault** was left too, and has [since been mended](bugs/halt-or-pause-locks-suppliers-in.md).
+
+**A defaulter who bids alone,** looked at again. Refusing its own bids fails to a second account. Letting a caller widen the band by its part of the pool
+would hold the gain near 2%, but a pool of small suppliers could then not sell into honest bids 3% under the mark. A narrower band
+also refuses more loans on less than a lot. Neither was built.
