@@ -19,7 +19,12 @@ pub async fn change(sender: &Sender, mut change: Amendment) -> Result<Answered> 
         if answered.rejection().is_some() {
             return Ok(answered);
         }
-        let others = actions_between(client, cursor, answered.ack.update.head.seq).await?;
+        let others = match actions_between(client, cursor, answered.ack.update.head.seq).await {
+            Ok(others) => others,
+            Err(error) => anyhow::bail!(answered.doubt(format!(
+                "it may have undone a change that another operator made just then ({error:#})"
+            ))),
+        };
         let merged = others.iter().rev().fold(change, |change, other| keeping(change, &old, other));
         if std::mem::replace(&mut change, merged) == merged {
             return Ok(answered);

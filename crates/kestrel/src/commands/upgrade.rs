@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use kestrel_client::ClientError;
 use kestrel_console::{Load, ask_gateway, outage};
 use kestrel_net::NodeName;
-use kestrel_types::client_wire::{CONTROL_UNANSWERED, ClusterStatus};
+use kestrel_types::client_wire::{ClusterStatus, is_control_in_doubt};
 use kestrel_types::node_wire::{Alarm, Control, RECORDS_SHORT, ReplicaRole, ReplicaStatus};
 use std::time::{Duration, Instant};
 
@@ -210,7 +210,7 @@ async fn ask_until_active(wanted: Option<Rules>, Plain { output, connect }: Plai
                     continue;
                 }
                 Err(ClientError::Control(why)) => {
-                    may_have_run |= why == CONTROL_UNANSWERED;
+                    may_have_run |= is_control_in_doubt(&why);
                     why
                 }
                 Err(error) => bail!(InDoubt::harmless(error)),

@@ -1,8 +1,9 @@
 //! The token in a sandbox's URLs, which reads every account.
 
 use super::Sandbox;
+use crate::sending::remark;
 use anyhow::Result;
-use kestrel_client::ClientError;
+use kestrel_client::{ClientError, ReadError};
 use kestrel_net::KeyFile;
 use kestrel_types::*;
 
@@ -17,12 +18,18 @@ pub async fn token(sandbox: &Sandbox) -> Result<Option<String>> {
     loop {
         let key = KeyFile::load_or_generate(&path, AccountId::VENUE)?;
         let find = Query::Key { account: Some(key.account), key: key.public() };
-        if operator.query(find).await.is_ok() {
-            return Ok(Some(key.token()));
+        match operator.query(find).await {
+            Err(ClientError::Read(ReadError::Query(QueryError::Rejected(_)))) => {}
+            found => return Ok(found.map(|_| Some(key.token()))?),
         }
         let grant = KeyGrant { key: key.public(), role: Role::Reader };
         match operator.run(Op::AddKey(grant.into())).await {
             Err(ClientError::Rejected(Reject::AlreadyInUse)) => std::fs::remove_file(&path)?,
+            // A venue that is short of room must still start.
+            Err(error @ (ClientError::Rejected(_) | ClientError::Refused(_))) => {
+                remark(&format!("The URLs have no token, since adding one was {error}."));
+                return Ok(None);
+            }
             added => return Ok(added.map(|_| Some(key.token()))?),
         }
     }
