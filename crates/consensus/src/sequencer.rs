@@ -3,21 +3,22 @@
 //! Forwards are logged whole, in their order of arrival, and only ever dropped all together when
 //! leadership ends. Blocks close on a fixed grid, and a stuck executor does not stop them.
 
+mod stamps;
+
 use crate::{Config, Limits, Now, Overflow, Timing};
 use kestrel_log::Cursor;
 use kestrel_seal::{Offer, Report, State, Window};
 use kestrel_types::{
-    BLOCK_MS, BlockNumber, Boundary, Entry, Genesis, Millis, Overrun, Request, STEP_BACK_MIN,
+    BLOCK_MS, BlockNumber, Boundary, Entry, Genesis, Millis, Overrun, Request,
     codec::{Packed, Packer},
 };
+use stamps::Stamps;
 use std::{collections::VecDeque, time::Duration};
 
 const BLOCK: Duration = Duration::from_millis(BLOCK_MS);
 /// Requests run at the time of the last close. Once that is this old, the next close goes first,
 /// so that what expired during an outage does not run after it.
 const CLOSE_AGE_MAX: Millis = Millis(1_000);
-/// How long the venue's time must stay ahead before it steps back, so that no blip moves it.
-const STEP_BACK_AFTER: Duration = Duration::from_secs(1);
 
 /// A leader's choice of entries, apart from their replication.
 pub struct Sequencer {
@@ -37,8 +38,7 @@ pub struct Sequencer {
     /// What ended that trial, until it is logged.
     overrun: Option<Overrun>,
     awaits_time: bool,
-    /// Since when the venue's time has been more than [`STEP_BACK_MIN`] ahead.
-    ahead_since: Option<Duration>,
+    stamps: Stamps,
 }
 
 impl Sequencer {
@@ -58,7 +58,7 @@ impl Sequencer {
             tried: 0,
             overrun: None,
             awaits_time: false,
-            ahead_since: None,
+            stamps: Stamps::default(),
         }
     }
 
@@ -184,22 +184,7 @@ impl Sequencer {
         self.window.closed(now.elapsed);
         self.tried = 0;
         let block = BlockNumber(self.cursor.block.0 + 1);
-        Entry::Close { block, time: self.close_time(now) }
-    }
-
-    /// The time never goes back a little: it crawls, so that no two blocks share a millisecond. It
-    /// steps back only from so far ahead that crawling would lock the venue.
-    fn close_time(&mut self, now: Now) -> Millis {
-        let is_ahead = self.cursor.time > now.wall + STEP_BACK_MIN;
-        self.ahead_since = is_ahead.then(|| self.ahead_since.unwrap_or(now.elapsed));
-        let is_stuck = self.ahead_since.is_some_and(|at| now.elapsed >= at + STEP_BACK_AFTER);
-        if is_stuck && self.cursor.rules.time_steps_back() {
-            tracing::warn!(from = %self.cursor.time, to = %now.wall, "stepping the venue's time back");
-            self.ahead_since = None;
-            return now.wall;
-        }
-        let follows_a_block = self.cursor.block > BlockNumber(0);
-        (self.cursor.time + Millis(follows_a_block.into())).max(now.wall)
+        Entry::Close { block, time: self.stamps.next(&self.cursor, now) }
     }
 }
 
@@ -211,7 +196,8 @@ mod tests {
     fn no_two_blocks_share_a_millisecond_while_the_clocks_catch_up() {
         let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
         let config = Config::new(kestrel_types::NodeId(1), 0, Vec::new(), genesis);
-        let cursor = Cursor { begun: true, time: Millis(10_400), ..Cursor::default() };
+        let (block, time) = (BlockNumber(1), Millis(10_400));
+        let cursor = Cursor { begun: true, block, time, ..Cursor::default() };
         let mut sequencer = Sequencer::new(&config, cursor, BlockNumber(0), Duration::ZERO);
         let times = [1, 2, 3, 4, 5].map(|n| {
             let now = Now { elapsed: BLOCK * n, wall: Millis(10_000 + 100 * u64::from(n)) };

@@ -269,6 +269,11 @@ impl Machine {
         self.open_boundary().and_then(|_| self.slow.next_gas_limit())
     }
 
+    /// How long after the block's time that call expires. None if it never does, or already has.
+    pub fn next_call_life(&self) -> Option<Millis> {
+        self.slow.next_expiry()?.0.checked_sub(self.head.time.0).map(Millis)
+    }
+
     /// The calls settled at the open boundary so far, on trial or for good.
     pub fn settled(&self) -> u32 {
         self.slow.settled() as u32

@@ -15,7 +15,8 @@
 //! 4. **The seal cuts off no long call.** It waits for a block's first call, and for any that may
 //!    compute much, once they have begun. It does not wait for an executor that is merely silent.
 //! 5. **After two lost windows the third is owed.** The log waits for the executor to get there,
-//!    and the first call settles whatever that takes.
+//!    and the first call settles whatever that takes. One that expired while the close grew old
+//!    waits for the next boundary, at which it reverts.
 //!
 //! So the call at the head settles within [`HEAD_BOUNDARIES_MAX`] boundaries of one leader, however
 //! long it computes, unless that leader's executor is stuck.
@@ -36,9 +37,15 @@ pub const HEAD_BOUNDARIES_MAX: u32 = 3;
 /// waiting at worst doubles the delay, if the planner has lost its core.
 const PLANNER_PATIENCE: Duration = Duration::from_millis(250);
 
+/// Calls settle at their close's time. Once that is this old, they wait for the next, and in an owed
+/// window those do that have expired meanwhile.
+const CLOSE_AGE_MAX: Duration = Duration::from_secs(1);
+
 /// The time that a trial is given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Offer {
+    /// When the boundary's block was closed.
+    pub closed_at: Duration,
     /// No call starts from then on, unless it is owed.
     pub deadline: Duration,
     /// Whether the first call must settle.

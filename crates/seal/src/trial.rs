@@ -1,6 +1,6 @@
 //! The executor's side: which calls it starts, and how much each may compute.
 
-use crate::{Offer, PLANNER_PATIENCE, Report, State};
+use crate::{CLOSE_AGE_MAX, Offer, PLANNER_PATIENCE, Report, State};
 use kestrel_types::{Gas, Overrun};
 use std::time::Duration;
 
@@ -33,6 +33,8 @@ pub trait Lane {
     fn settled(&self) -> u32;
     /// The gas limit of the next call, if the block can take another.
     fn next_limit(&self) -> Option<Gas>;
+    /// How long after the block's time that call expires, if it does.
+    fn next_life(&self) -> Option<Duration>;
     /// Whether a planner is partway through the block's first call.
     fn is_planning_head(&self) -> bool;
     /// Settles the next call, unless that takes more computing than `allowance`.
@@ -66,11 +68,11 @@ impl Trial {
 
     /// The first call has a step to itself, so that no later one keeps it from being reported.
     fn head(&mut self, lane: &mut impl Lane) -> State {
-        let (now, Offer { deadline, owed }) = (lane.now(), self.offer);
+        let (now, Offer { deadline, owed, .. }) = (lane.now(), self.offer);
         if lane.next_limit().is_none() {
             return State::Done;
         }
-        if now >= deadline && self.awaits_planner_until.is_none() {
+        if (now >= deadline && self.awaits_planner_until.is_none()) || self.has_lapsed(lane) {
             return State::Blocked(None);
         }
         if owed
@@ -95,7 +97,7 @@ impl Trial {
         for _ in 0..STEP_CALLS_MAX {
             let now = lane.now();
             let ends_at = if lane.settled() > ahead_from { eases_at } else { self.offer.deadline };
-            let goes_on = now < ends_at && lane.settled() < calls_max;
+            let goes_on = now < ends_at && lane.settled() < calls_max && !self.has_lapsed(lane);
             let Some(limit) = lane.next_limit().filter(|_| goes_on) else { return State::Done };
             if now >= started + STEP {
                 break;
@@ -108,6 +110,12 @@ impl Trial {
             }
         }
         State::Settling
+    }
+
+    /// Whether the next call has expired, though not by the time of an old close.
+    fn has_lapsed(&self, lane: &impl Lane) -> bool {
+        let age = lane.now().saturating_sub(self.offer.closed_at);
+        age > CLOSE_AGE_MAX && lane.next_life().is_some_and(|life| life < age)
     }
 
     fn allowance(&self, now: Duration) -> Gas {

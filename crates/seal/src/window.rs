@@ -1,6 +1,6 @@
 //! The sequencer's side: when a trial may run, and when the boundary is sealed without it.
 
-use crate::{HEAD_BOUNDARIES_MAX, Offer, PLANNER_PATIENCE, Report, State};
+use crate::{CLOSE_AGE_MAX, HEAD_BOUNDARIES_MAX, Offer, PLANNER_PATIENCE, Report, State};
 use kestrel_types::BlockNumber;
 use std::time::Duration;
 
@@ -8,8 +8,6 @@ use std::time::Duration;
 const GAIN_EVERY: Duration = Duration::from_millis(300);
 /// Gateways see the wait as overload, and refuse the excess.
 const WAIT_MAX: Duration = Duration::from_secs(2);
-/// Calls settle at their close's time. Once that is this old, they wait for the next.
-const CLOSE_AGE_MAX: Duration = Duration::from_secs(1);
 /// How often to look at the executor's progress while waiting.
 const POLL: Duration = Duration::from_millis(2);
 
@@ -76,7 +74,7 @@ impl Window {
             return None;
         }
         let share = if owed && !behind { self.length } else { self.length / 3 };
-        let offer = Offer { deadline: (closed_at + self.length).max(now + share), owed };
+        let offer = Offer { closed_at, deadline: (closed_at + self.length).max(now + share), owed };
         self.phase = Phase::Open { offer, seal_at: offer.deadline + self.grace };
         Some(offer)
     }

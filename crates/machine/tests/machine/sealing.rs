@@ -19,6 +19,7 @@ struct Leader {
     venue: Venue,
     sequencer: Sequencer,
     nanos_per_gas: u64,
+    commit: Duration,
     /// What settling a planned call takes.
     confirming: Duration,
     after_seal: Duration,
@@ -54,6 +55,7 @@ impl Leader {
             sequencer: Sequencer::new(&config, cursor, cursor.block, zero),
             venue,
             nanos_per_gas,
+            commit: COMMIT,
             confirming: Duration::from_micros(10),
             after_seal: Duration::from_millis(13),
             planning,
@@ -98,7 +100,7 @@ impl Leader {
                 }
                 _ => {}
             }
-            self.uncommitted.push_back((now + COMMIT, entry));
+            self.uncommitted.push_back((now + self.commit, entry));
         }
         while let Some((_, entry)) = self.uncommitted.pop_front_if(|it| it.0 <= now) {
             if let Entry::Close { block, .. } = entry {
@@ -169,6 +171,10 @@ impl Lane for Leader {
         self.venue.machine.next_gas_limit()
     }
 
+    fn next_life(&self) -> Option<Duration> {
+        self.venue.machine.next_call_life().map(|it| Duration::from_millis(it.0))
+    }
+
     fn is_planning_head(&self) -> bool {
         self.planned == 0
     }
@@ -220,6 +226,22 @@ fn the_call_at_the_head_settles_within_three_boundaries_however_slow_the_machine
         leader.planner_done_at = leader.planning;
         leader.run_until_sealed(2 * HEAD_BOUNDARIES_MAX as usize);
         assert_eq!(leader.counts(), [0, 0, 1, 0, 0, 1], "at {millis} ms a call");
+    }
+}
+
+/// The third boundary closes at 5.7 s, and its window opens at 7.2 s.
+#[test]
+fn on_slow_disks_an_owed_window_runs_no_call_that_expired_since_its_close() {
+    for (calls, counts) in [(1, [0, 0, 0, 1]), (2, [0, 0, 1, 0])] {
+        let mut venue = with_calls(calls, Gas(50_000));
+        let (call, at) = (Some(CallId(1 + u64::from(calls))), START + Millis(66_500));
+        assert_eq!(rejection(&venue.send(BOB, [Op::ExpireCall { call, at }])), None);
+        let mut leader = Leader::new(venue, 1, Duration::ZERO);
+        leader.commit = Duration::from_millis(1_500);
+        leader.run_until_sealed(6);
+        let last = leader.venue.feed.receipts().last().unwrap();
+        assert_eq!((Some(last.call), &last.outcome), (call, &Err(Revert::Expired)));
+        assert_eq!(leader.counts()[..4], counts);
     }
 }
 

@@ -60,6 +60,10 @@ impl Lane for Trying<'_> {
         self.machine.next_gas_limit()
     }
 
+    fn next_life(&self) -> Option<Duration> {
+        self.machine.next_call_life().map(|it| Duration::from_millis(it.0))
+    }
+
     fn is_planning_head(&self) -> bool {
         self.machine.plan().is_at_head()
     }

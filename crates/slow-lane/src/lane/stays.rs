@@ -101,6 +101,11 @@ impl Stays {
 }
 
 impl SlowLane {
+    /// The expiry of the next call to settle, if it has one.
+    pub fn next_expiry(&self) -> Option<Millis> {
+        self.stays.expiries.get(&self.plan.calls().get(self.settled())?.id).copied()
+    }
+
     /// Gives a sender's queued call an expiry, or brings that forward.
     pub fn expire(&mut self, sender: AccountId, call: CallId, at: Millis) -> Result<(), Reject> {
         let queued = self.queue_place(call).map(|place| &self.queue.calls()[place as usize]);

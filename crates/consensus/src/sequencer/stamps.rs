@@ -1,0 +1,73 @@
+//! The time that a leader gives each block.
+
+use crate::Now;
+use kestrel_log::Cursor;
+use kestrel_types::{BlockNumber, Millis, STEP_BACK_MIN};
+use std::{collections::BTreeSet, time::Duration};
+
+/// How long the venue's time must stay ahead before it steps back, so that no blip moves it.
+const STEP_BACK_AFTER: Duration = Duration::from_secs(1);
+/// The most milliseconds by which a block's time avoids an earlier one.
+const NUDGE_MAX: u64 = 30;
+/// An hour of blocks.
+const GIVEN_MAX: usize = 36_000;
+
+#[derive(Default)]
+pub struct Stamps {
+    /// Since when the venue's time has been more than [`STEP_BACK_MIN`] ahead.
+    ahead_since: Option<Duration>,
+    /// The greatest times that this leader has given.
+    given: BTreeSet<Millis>,
+}
+
+impl Stamps {
+    /// The time never goes back a little: it crawls, so that no two blocks share a millisecond. It
+    /// steps back only from so far ahead that crawling would lock the venue.
+    pub fn next(&mut self, cursor: &Cursor, now: Now) -> Millis {
+        let is_ahead = cursor.time > now.wall + STEP_BACK_MIN;
+        self.ahead_since = is_ahead.then(|| self.ahead_since.unwrap_or(now.elapsed));
+        let is_stuck = self.ahead_since.is_some_and(|at| now.elapsed >= at + STEP_BACK_AFTER);
+        let time = if is_stuck && cursor.rules.time_steps_back() {
+            tracing::warn!(from = %cursor.time, to = %now.wall, "stepping the venue's time back");
+            self.ahead_since = None;
+            now.wall
+        } else {
+            (cursor.time + Millis((cursor.block > BlockNumber(0)).into())).max(now.wall)
+        };
+        // Clients resume their history from a block's time or the next millisecond. So that those
+        // name one block, a time that comes round again keeps clear of its first coming.
+        let around = |time: Millis| Millis(time.0.saturating_sub(1))..=time + Millis(1);
+        let is_clear = |time: &Millis| {
+            self.given.range(around(*time)).all(|it| *it == cursor.time && it < time)
+        };
+        let time = (0..=NUDGE_MAX).map(|by| time + Millis(by)).find(is_clear).unwrap_or(time);
+        self.given.insert(time);
+        if self.given.len() > GIVEN_MAX {
+            self.given.pop_first();
+        }
+        time
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use kestrel_types::Rules;
+
+    #[test]
+    fn times_after_a_step_back_keep_clear_of_those_before_it() {
+        let mut cursor = Cursor { rules: Rules::NEWEST, ..Cursor::default() };
+        let (mut stamps, mut times) = (Stamps::default(), Vec::new());
+        for block in 1..400 {
+            let wall = Millis(100_000 + 100 * block - if block > 150 { 10_000 } else { 0 });
+            cursor.time =
+                stamps.next(&cursor, Now { elapsed: Duration::from_millis(100 * block), wall });
+            cursor.block = BlockNumber(block);
+            assert!((151..161).contains(&block) || cursor.time.0 - wall.0 < 15, "{block}");
+            times.push(cursor.time.0);
+        }
+        let (before, after) = times.split_at(160);
+        assert!(after[0] < before[159] && after.is_sorted());
+        assert!(after.iter().all(|new| before.iter().all(|old| old.abs_diff(*new) > 1)));
+    }
+}
