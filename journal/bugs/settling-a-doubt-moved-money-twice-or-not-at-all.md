@@ -37,3 +37,7 @@ Options that lost:
 **Cost.** Cancels and settings now write and remove a note, which is three syncs. Settling a request that never ran takes
 two blocks more, and leaves an `expired` rejection in the stream. Without a folder or a reference, money does not move.
 Notes gained optional fields; each release reads the other's.
+
+**A fault in the first version of the fix,** which an independent test of it found: a retry that could not rewrite its note removed it, as if its request were known to have done nothing.
+For a movement tried with another key that is not known, and the next retry drew a new reference and paid twice. A movement's note now stays when it cannot be rewritten, and outlasts a refusal
+unless its reference is known to be unused. The test is `a_retry_that_fails_keeps_the_reference_of_money_that_has_moved`.

@@ -92,12 +92,13 @@ impl Sender {
         if is_own && let Fate::Ran(ack) = self.close(&note, guard).await? {
             return self.first_answer(ack, note, guard).await;
         }
-        if self.may_be_new(&note, guard)
-            && let Some(moved) = self.moved_under(&op).await?
-        {
-            return Err(ran_long_ago(&note, &describe_moved(&moved)));
+        let may_ask = self.key.role.reads(self.key.account, self.key.account);
+        let moved = if may_ask { self.moved_under(&op).await? } else { None };
+        if let Some(moved) = moved.as_ref().filter(|_| self.may_be_new(&note, guard)) {
+            return Err(ran_long_ago(&note, &describe_moved(moved)));
         }
-        let may_be_under_way = may_be_under_way || !is_own;
+        // Then only an answer under the reference may end the note, and no refusal of this try.
+        let may_be_under_way = may_be_under_way || !is_own || moved.is_some();
         let sent = Sent { may_be_under_way, ..self.sent(Draft::new(op, within)) };
         self.send(sent, within, unsettled, Some(note), guard).await
     }
@@ -132,7 +133,7 @@ impl Sender {
             }
             Some(reason) if answered.sent.may_be_under_way => bail!(answered.doubt(format!(
                 "this try was turned down ({reason}), but an earlier one, from elsewhere or with \
-                 another key, may still be under way"
+                 another key, may still be under way or have run"
             ))),
             _ => {}
         }

@@ -25,7 +25,7 @@ pub struct Sent {
     pub made: Option<Millis>,
     /// What showing the answer needs.
     pub secret: Option<String>,
-    /// Set for a movement that has had a try which nobody here can close.
+    /// Set for a movement that has had another try, which may have run or may yet.
     #[serde(default)]
     pub may_be_under_way: bool,
 }
@@ -90,11 +90,13 @@ impl Unsettled {
         Ok(None)
     }
 
-    /// Notes a request that is about to be sent, in place of a closed one if there is one. None if no
+    /// Notes a request that is about to be sent, in place of an earlier try if there is one. None if no
     /// folder can be written.
-    pub fn write(&self, sent: &Sent, closed: Option<Note<Sent>>) -> Option<Note<Sent>> {
-        if let Some(mut note) = closed {
-            if note.rewrite(sent.clone()).is_ok() {
+    pub fn write(&self, sent: &Sent, earlier: Option<Note<Sent>>) -> Option<Note<Sent>> {
+        if let Some(mut note) = earlier {
+            // Even as it is, a movement's note keeps a later run to the same reference.
+            let has_reference = matches!(note.content.op, Op::Move(_));
+            if note.rewrite(sent.clone()).is_ok() || has_reference {
                 return Some(note);
             }
             // It would tell a later run that nothing has happened.

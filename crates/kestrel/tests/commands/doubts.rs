@@ -440,3 +440,21 @@ fn a_change_of_settings_that_is_held_up_undoes_no_other() {
         );
     }
 }
+
+#[test]
+fn a_retry_that_fails_keeps_the_reference_of_money_that_has_moved() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let (_, public) = up.run("key new kestrel-data/keys/second.key --account 1");
+    up.play(&format!("key add {public} --role owner => added"));
+    // No file can grow, and another key cannot ask for the first answer.
+    up.moves(-7, || {
+        up.doubt("withdraw 7", Fault::AnswerLost(Signal::KILL));
+        let line = "withdraw 7 --key kestrel-data/keys/second.key";
+        let script = format!("trap '' XFSZ; ulimit -f 0; exec \"$0\" {line} >/dev/full");
+        let mut full = Command::new("sh");
+        full.args(["-c", &script, env!("CARGO_BIN_EXE_kestrel")]).current_dir(up.dir);
+        assert!(!full.env_clear().output().unwrap().status.success());
+        up.play(&format!("{line} => a repeat"));
+    });
+}
