@@ -35,10 +35,10 @@ fn a_market_that_got_no_turn_to_trigger_is_first_at_the_next_close() {
     assert_eq!(closes_until(&mut desk, "3 Taker 1@91"), 2);
 }
 
-/// Account 1 has cancelled 100,000 bids, of which half are left.
+/// Account 1 has cancelled 110,000 bids, of which more are left than a close removes.
 fn after_a_huge_cancel_all(rules: Rules) -> Desk {
     let mut desk = Desk::new(FREE, &[100], &[RICH; 3]).under(rules);
-    desk.bulk((0..100_000).map(|id| (1, format!("buy 1@{} #{id}", 91 + id % 9))));
+    desk.bulk((0..110_000).map(|id| (1, format!("buy 1@{} #{id}", 91 + id % 9))));
     desk.script("2 buy 1@91\n1 cancel-all");
     desk
 }
@@ -48,7 +48,7 @@ fn a_taker_reaches_the_live_bid_behind_a_huge_cancel_all() {
     for order in ["sell 1@91 ioc", "sell 1@91 fok", "sell 1@91"] {
         let told = since_2(|rules| after_a_huge_cancel_all(rules).apply(3, op(order)));
         assert!(!told[0].contains("Taker"), "{order}");
-        assert_eq!(told[1], "3 placed 100002, 2 Maker 1@91, 3 Taker 1@91", "{order}");
+        assert_eq!(told[1], "3 placed 110002, 2 Maker 1@91, 3 Taker 1@91", "{order}");
     }
 }
 
@@ -59,7 +59,7 @@ fn a_small_cancel_all_does_not_wait_for_the_end_of_a_huge_one() {
         desk.script("2 cancel-all => 2 Done");
         closes_until(&mut desk, "2 removed 1 CancelAll")
     });
-    assert_eq!(closes, [3, 1]);
+    assert_eq!(closes, [4, 1]);
 }
 
 /// Accounts from 2 on buy one lot at 1,000 from account 1, in each of some markets.

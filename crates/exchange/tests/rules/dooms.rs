@@ -111,7 +111,7 @@ fn only_bids_that_could_fill_move_funding() {
     };
     assert_eq!(since_3(|rules| funding_rate(rules, RICH, limited)), [5_000, 1_250]);
     let cancelled = |desk: &mut Desk| {
-        desk.bulk((0..75_000).map(|id| (1, format!("buy 1@104 #{id}"))));
+        desk.bulk((0..105_000).map(|id| (1, format!("buy 1@104 #{id}"))));
         desk.script("1 cancel-all");
     };
     assert_eq!(since_3(|rules| funding_rate(rules, RICH, cancelled)), [5_000, 0]);
@@ -212,13 +212,22 @@ fn a_search_for_a_doomed_order_counts_towards_the_rate_limit() {
 #[test]
 fn new_dooms_do_not_keep_the_closes_from_reaching_the_old_ones() {
     let mut desk = Desk::new(FREE, &[100], &[RICH]);
-    desk.bulk((0..21_000).map(|id| (1, format!("sell 1@10 stop=10 #{id}"))));
-    for id in 30_000..30_010 {
+    desk.bulk((0..51_000).map(|id| (1, format!("sell 1@10 stop=10 #{id}"))));
+    for id in 60_000..60_010 {
         desk.script(&format!("1 buy 1@99 #{id}"));
         desk.exchange.pull_quotes(AccountId(1), &[]);
         desk.close(100);
-        assert!(desk.account(1).open_orders <= 21_002, "{id}");
+        assert!(desk.account(1).open_orders <= 51_002, "{id}");
     }
     desk.script("close\n close\n close");
-    assert_eq!(desk.account(1).open_orders, 21_000);
+    assert_eq!(desk.account(1).open_orders, 51_000);
+}
+
+#[test]
+fn all_the_orders_that_an_account_may_have_by_default_leave_the_book_in_one_block() {
+    let mut desk = Desk::new(FREE, &[100], &[RICH]);
+    let most = Limits::of_a_new_venue().open_orders_max;
+    desk.bulk((0..most).map(|id| (1, format!("buy 1@99 #{id}"))));
+    desk.script("close\n 1 cancel-all\n close");
+    assert_eq!(desk.exchange.book(MarketId(0), 1).unwrap().bids, []);
 }

@@ -5,7 +5,7 @@ use super::*;
 use std::collections::VecDeque;
 
 const BLOCK_REMOVALS: u64 = 50_000;
-const CLOSE_LOOKS: usize = 20_000;
+const CLOSE_LOOKS: usize = 50_000;
 const TURN_LOOKS: usize = 250;
 pub const EXITS_PER_SIDE: usize = 256;
 

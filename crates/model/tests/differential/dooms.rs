@@ -56,9 +56,9 @@ fn one_unfit_order_dooms_more_than_a_close_removes_also_in_a_call_that_first_rev
         let mut log = venue(3);
         log.ops(1, [Op::Call(probe::deploy(&[]).into())]);
         (0..20).for_each(|_| _ = log.close(100, 1));
-        log.open_account(21_500 * 5_000);
-        log.bid(5, 21_500);
-        log.ops(5, (30_000..30_300).map(|id| Op::place(order(id, Side::Sell, 1_200, 1))));
+        log.open_account(51_500 * 5_000);
+        log.bid(5, 51_500);
+        log.ops(5, (60_000..60_300).map(|id| Op::place(order(id, Side::Sell, 1_200, 1))));
         log.ops(2, [Op::place(order(0, Side::Buy, 990, 10))]);
         let terms = MarketTerms { leverage_max: 10, ..MarketTerms::default() };
         log.admin(Admin::SetTerms { market: MARKET, terms });
@@ -75,7 +75,7 @@ fn one_unfit_order_dooms_more_than_a_close_removes_also_in_a_call_that_first_rev
         }
         log.ops(3, [sale]);
         let seen = log.agree();
-        assert_eq!((seen["Maker"], seen["Removed:MarginShort"]), (1, 21_500));
+        assert_eq!((seen["Maker"], seen["Removed:MarginShort"]), (1, 51_500));
     }
 }
 

@@ -81,7 +81,7 @@ fn dust_costs_no_steps_until_the_block_has_met_too_much() {
 #[test]
 fn doomed_orders_never_trade_and_go_in_later_blocks() {
     let mut log = venue(3);
-    log.offer(1, 72_000);
+    log.offer(1, 102_000);
     log.offer(2, 20);
     let trigger = Some(Trigger::Stop(Ticks(1)));
     let extras = Some(Box::new(OrderExtras { tag: None, trigger }));
@@ -101,7 +101,7 @@ fn doomed_orders_never_trade_and_go_in_later_blocks() {
     log.ops(3, [Op::place(order(0, Side::Buy, 1_001, 5))]);
     log.ops(1, [Op::SetDeadMan { at: Some(genesis().time + Millis(1)) }]);
     let seen = log.agree();
-    assert_eq!((seen["Maker"], seen["Removed:CancelAll"]), (1, 72_021));
+    assert_eq!((seen["Maker"], seen["Removed:CancelAll"]), (1, 102_021));
 }
 
 #[test]

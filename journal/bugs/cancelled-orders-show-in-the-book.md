@@ -1,0 +1,21 @@
+# Cancelled orders showed in the book, and kept others from resting
+
+**Found by.** A trial of the documents' limits and the journal's open items.
+
+**How it showed.** An account cancelled 300,000 bids. After the answer the book still showed 230,000, and another's
+offer below them was removed.
+
+**Cause.** A block removed 70,000 such orders at most. The rest were doomed: they cannot trade, but they count in their
+levels, and nothing rests across them.
+
+**Fix.** Narrowed, not fixed. A block now removes 100,000, which is all that an account may have by default. Past that
+in one block, the rest still show, and go at 50,000 a block.
+
+Two whole fixes were worked through and lost. Taking doomed orders out of their levels at once is a walk through all of
+them, which is the unbounded work that dooming is there to avoid; sums by stake and price would put that cost on every
+order. Hiding only the levels ahead of the best live order takes constant time for each, but hidden levels come back
+whenever a better order arrives, and anyone could make a block publish all of them.
+
+**Test.** `all_the_orders_that_an_account_may_have_by_default_leave_the_book_in_one_block`.
+
+**Cost.** A close may remove 30,000 more orders.
