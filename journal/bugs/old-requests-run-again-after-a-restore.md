@@ -18,6 +18,7 @@ A fork raised only addresses' floors, and only to its own time, although nonces 
 Under rules 4 a restore ends every native session that the state remembers, and raises native floors too. A key's floor
 also passes any session from the future that the records or an abandoned folder show. A gateway sends a nonce that is
 over 5 s ahead, and within a day of the restore, as expired: that uses it up, and still finds a first answer.
+The Rust client moves a superseded request to a new session by itself, but not one that it sent before a restore.
 A floor a day ahead would refuse every right clock for a day. So a body that left no record, and is first sent again
 when its time has come, cannot be told from a new one.
 

@@ -413,6 +413,11 @@ impl<T> Session<T> {
             }
             FromGateway::Hello { version, .. } => return Err(Goodbye::Version(version).into()),
             FromGateway::History(history) => {
+                // What it had sent may have run in the history that was abandoned.
+                if self.seen != BlockId::default() {
+                    let sent = self.unanswered.values().rfind(|request| request.sent);
+                    self.carries_from = self.carries_from.max(sent.map_or(0, |it| it.seq + 1));
+                }
                 self.history = history;
                 None
             }
@@ -641,6 +646,30 @@ mod tests {
             hear(&mut session, FromGateway::InDoubt { seq, why: Doubt::TooOld });
             assert_eq!(session.withdraw(seq).is_some(), goes_on, "{role:?}");
         }
+    }
+
+    #[test]
+    fn a_request_from_before_a_restore_is_not_sent_again_as_a_new_one() {
+        let (account, key) = (AccountId(1), SigningKey::from_bytes(&[1; 32]));
+        let mut session = Session::new(Identity { account, key }, SessionId(1), Updates::FromNow);
+        let (id, session_floor, last_update) = (KeyId(0), SessionId(0), UpdateSeq(9));
+        let key = Some(KeyInfo { account, id, role: Role::Owner, session_floor, last_update });
+        let head = BlockHead { id: BlockId::FIRST, ..BlockHead::default() };
+        session.carry_from(1);
+        session.handle(FromGateway::Block(head)).unwrap();
+        session.handle(FromGateway::Welcome(key)).unwrap();
+        let old = session.submit(&[], None, ());
+        session.disconnected();
+        session.handle(FromGateway::History(HistoryId::above(0))).unwrap();
+        session.handle(FromGateway::Welcome(key)).unwrap();
+        let new = session.submit(&[], None, ());
+        let is_refused = |seq| {
+            session
+                .handle(FromGateway::Refused { seq, why: Refusal::Superseded })
+                .unwrap()
+                .is_some()
+        };
+        assert_eq!([old, new].map(is_refused), [true, false]);
     }
 
     #[test]
