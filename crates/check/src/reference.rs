@@ -48,6 +48,22 @@ impl Reference {
         }
     }
 
+    /// As [`Model::branch`].
+    pub fn branch(&mut self, history: HistoryId) {
+        match self {
+            Self::Model(model) => model.branch(history),
+            Self::Engine(machine, ..) => _ = machine.apply(&Entry::Branch(history)),
+        }
+    }
+
+    /// As [`Model::amend`].
+    pub fn amend(&mut self, amends: &Amends) {
+        match self {
+            Self::Model(model) => model.amend(amends),
+            Self::Engine(machine, ..) => _ = machine.apply(&Entry::Amend(amends.clone().into())),
+        }
+    }
+
     /// The last block that ended.
     pub fn head(&self) -> BlockHead {
         match self {

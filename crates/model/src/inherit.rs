@@ -48,6 +48,7 @@ impl Model {
         let (slow, keys, moved) = (SlowLane::new(&now), Keys::default(), Vec::new());
         let (updates, last, open) = (BTreeMap::new(), BlockHead::default(), Block::default());
         let mut model = Self {
+            cutoffs: None,
             now,
             slow,
             keys,

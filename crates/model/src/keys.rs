@@ -2,7 +2,7 @@
 
 use crate::exchange::need;
 use kestrel_types::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const PAST_SESSIONS_MAX: usize = 128;
 const SESSIONS_MAX: usize = 1_024;
@@ -41,11 +41,10 @@ impl Key {
         id: RequestId,
         oldest: UpdateSeq,
         next: UpdateSeq,
-        (history, now): (HistoryId, Millis),
+        ([nonces, natives], now): ([SessionId; 2], Millis),
     ) -> Result<(), (UpdateSeq, UpdateSeq)> {
-        let is_restored = history != HistoryId::ORIGINAL;
         let is_nonce = matches!(self.grant.key, PublicKey::Address(_));
-        let predates_restore = is_restored && is_nonce && id.session.0 <= history.time().0;
+        let predates_restore = id.session <= if is_nonce { nonces } else { natives };
         let is_early = |id: SessionId| id.0 > now.0 + EARLY_FROM_MS;
         let early = self.sessions.iter().filter(|session| is_early(session.id)).count();
         let first = match self.sessions.iter().position(|session| session.id == id.session) {
@@ -174,9 +173,9 @@ impl Keys {
         let is_venue_role = matches!(grant.role, Role::Oracle | Role::Operator);
         let fits = grant.role == Role::Reader || is_venue_role == (who == AccountId::VENUE);
         need(fits, Reject::NotPermitted)?;
-        let had = self.0[&who].iter().any(|key| key.grant.key == grant.key);
-        need(!had, Reject::AlreadyInUse)?;
-        let has_room = self.live(who).len() < LIVE_KEYS_MAX && self.0[&who].len() < KEYS_MAX;
+        need(!self.has_had(who, grant.key), Reject::AlreadyInUse)?;
+        let has_room =
+            self.live(who).len() < LIVE_KEYS_MAX && self.0.get(&who).map_or(0, Vec::len) < KEYS_MAX;
         need(has_room, Reject::TableFull)?;
         Ok(self.grant(who, grant))
     }
@@ -189,6 +188,34 @@ impl Keys {
         need(others.iter().any(rules), Reject::LastKey)?;
         self.get(who, id).expect("it is live").revoked = true;
         Ok(())
+    }
+
+    pub fn has_had(&self, who: AccountId, key: PublicKey) -> bool {
+        self.0.get(&who).into_iter().flatten().any(|it| it.grant.key == key)
+    }
+
+    /// Revokes a key without any check, and says whether it was live.
+    pub fn strike(&mut self, who: AccountId, id: KeyId) -> bool {
+        self.get(who, id).is_some_and(|key| !std::mem::replace(&mut key.revoked, true))
+    }
+
+    /// Makes sure that no new key of an account that has any gets this number, or a lower one.
+    pub fn use_up_to(&mut self, who: AccountId, id: KeyId) {
+        while self.0.contains_key(&who) && self.get(who, id).is_none() {
+            let nobody = KeyGrant { key: PublicKey::Address([0; 20]), role: Role::Reader };
+            let next = self.grant(who, nobody);
+            self.strike(who, next);
+        }
+    }
+
+    /// Ends every native session, and raises floors to these sessions.
+    pub fn shut_out(&mut self, sessions: &BTreeSet<(AccountId, KeyId, SessionId)>) {
+        for &(who, id, session) in sessions {
+            self.get(who, id).into_iter().for_each(|key| key.floor = key.floor.max(session));
+        }
+        let is_native = |key: &&mut Key| matches!(key.grant.key, PublicKey::Ed25519(_));
+        let natives = self.0.values_mut().flatten().filter(is_native);
+        natives.flat_map(|key| &mut key.sessions).for_each(|session| session.highest = u64::MAX);
     }
 
     pub fn check_owners(&self, owners: &[PublicKey]) -> Result<(), Reject> {

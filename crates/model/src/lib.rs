@@ -16,6 +16,7 @@ mod keys;
 mod memory;
 mod movements;
 mod queries;
+mod restores;
 mod slow_lane;
 mod viewers;
 
@@ -52,6 +53,8 @@ pub struct Model {
     /// The numbers of each account's first and last update.
     updates: BTreeMap<AccountId, (u64, u64)>,
     held: Held,
+    /// Those of the last restore, unless it was a bare fork.
+    cutoffs: Option<[SessionId; 2]>,
     /// What the open fast block is to tell of the members and rules.
     lineup: Option<Lineup>,
     last: BlockHead,
@@ -78,6 +81,7 @@ impl Model {
             moved: Vec::new(),
             updates,
             held: Held::default(),
+            cutoffs: None,
             lineup: None,
             last,
             open: Block::default(),
@@ -106,11 +110,10 @@ impl Model {
         let Request { account, id, .. } = *request;
         let next = UpdateSeq(self.next_update(account));
         let oldest = self.updates.get(&account).map_or(next, |(first, _)| UpdateSeq(*first));
+        let cutoffs = self.cutoffs();
         let well_formed = request.ops.len() <= REQUEST_OPS_MAX && id.seq > 0;
         let Some(key) = self.keys.get(account, id.key).filter(|_| well_formed) else { return };
-        if let Err((first, last)) =
-            key.admit(id, oldest, next, (self.now.exchange.history, self.now.exchange.now))
-        {
+        if let Err((first, last)) = key.admit(id, oldest, next, (cutoffs, self.now.exchange.now)) {
             let not_run = NotRun { account, id, first, last };
             return match self.held_of(account, id.key, id.session).is_empty() {
                 true => self.open.not_run.push(not_run),
@@ -264,6 +267,9 @@ impl Model {
             Op::Admin(admin) if let Admin::Amend(amendment) = **admin => {
                 let action = Op::Admin(exchange.amended(amendment)?.into());
                 return self.operation(request, &action, None);
+            }
+            Op::Admin(admin) if let Admin::GrantOwner { account, key } = **admin => {
+                self.grant_owner(account, key)?
             }
             Op::Move(movement) => self.movement(request, movement)?,
             Op::Call(call) => {

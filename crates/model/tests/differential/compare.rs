@@ -129,6 +129,16 @@ impl Comparison {
                 self.apply(&Entry::Fork(history));
                 Ok(())
             }
+            Step::Branch(history) => {
+                self.model.branch(history);
+                self.apply(&Entry::Branch(history));
+                Ok(())
+            }
+            Step::Amend(ref amends) => {
+                self.model.amend(amends);
+                self.apply(&Entry::Amend(amends.clone()));
+                Ok(())
+            }
             Step::Activate => {
                 self.activates = true;
                 Ok(())

@@ -119,6 +119,40 @@ fn two_restores_at_any_place() {
 }
 
 #[test]
+fn a_restore_that_makes_amends() {
+    use kestrel_types::*;
+    let history = |seed| {
+        let mut steps = generate::history(seed, Mix { size: 1, admin: 4, extreme: 2, calls: 10 });
+        let (id, middle, account) =
+            (HistoryId(1 << 37), steps.len() / 2, AccountId(1 + seed as u32 % 3));
+        let (venue, floor) = (AccountId::VENUE, SessionId::at(id.time(), u64::MAX).0);
+        let amends = Amends {
+            accounts: seed as u32,
+            unnumbered: seed as u32 % 2,
+            added: [(account, KeyId(6))].into(),
+            revoked: [(account, KeyId(0)), (venue, KeyId(seed as u32 % 8 + 1))].into(),
+            sessions: [(AccountId(4), KeyId(0), SessionId(floor + 2))].into(),
+            operators: [script::key(u8::from(seed % 9 == 8)), script::key(250)].into(),
+        };
+        let mut grantees = (0..).map(AccountId);
+        for (at, step) in steps.iter_mut().enumerate().skip(middle) {
+            if let Step::Request(request) = step {
+                request.id.session.0 =
+                    request.id.session.0.saturating_add(if at % 20 > 0 { floor } else { 0 });
+                if request.account == venue && request.id.key == KeyId(0) && request.ops.len() < 9 {
+                    let (account, key) = (grantees.next().unwrap(), script::key(251));
+                    request.ops.push(Op::Admin(Admin::GrantOwner { account, key }.into()));
+                }
+            }
+        }
+        steps.insert(middle, Step::Amend(amends.into()));
+        steps.insert(middle - middle / 8, Step::Branch(id));
+        steps
+    };
+    agree_on(history, 0..30, "Committed KeyRevoked KeyAdded");
+}
+
+#[test]
 fn earlier_rules_and_then_an_activation() {
     let history = |seed| {
         let mut steps = generate::history(seed, Mix { size: 1, admin: 4, extreme: 2, calls: 10 });

@@ -18,6 +18,9 @@ pub enum Step {
     Activate,
     /// A restore ends the log here.
     Fork(HistoryId),
+    /// Or it goes on after the first of these, until the second.
+    Branch(HistoryId),
+    Amend(Box<Amends>),
 }
 
 pub fn key(number: u8) -> PublicKey {

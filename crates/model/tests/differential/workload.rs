@@ -24,6 +24,8 @@ fn log_of(steps: Vec<Step>) -> Vec<Entry> {
                 log.extend(block.boundary().map(|boundary| Entry::Seal { boundary, calls }));
             }
             Step::Fork(history) => log.push(Entry::Fork(history)),
+            Step::Branch(history) => log.push(Entry::Branch(history)),
+            Step::Amend(amends) => log.push(Entry::Amend(amends)),
             Step::Activate => unreachable!("a history is written under one version"),
         }
     }
