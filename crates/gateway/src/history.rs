@@ -27,13 +27,23 @@ static FURTHEST: Mutex<BTreeMap<NodeId, BlockNumber>> = Mutex::new(BTreeMap::new
 /// A leader has all that was ever committed. One that serves lags by fewer blocks than this.
 const LEADER_LAG_MAX: u64 = 30;
 
-/// Checks a replica's progress. If the venue uses its blocks' numbers again, this does not return.
-pub(crate) fn watch(replica: NodeId, &Pulse { executed, leads, serves, .. }: &Pulse) {
-    let mut all = FURTHEST.lock();
-    let furthest = all.entry(replica).or_default();
-    if leads && serves && executed.number.0 + LEADER_LAG_MAX < furthest.0 {
+/// How far a replica is known to have come.
+pub(crate) fn furthest(replica: NodeId) -> BlockNumber {
+    FURTHEST.lock().get(&replica).copied().unwrap_or_default()
+}
+
+/// Checks a replica's progress against what it had `reached` before the link was dialled. Another link
+/// may be further on since. If the venue uses its blocks' numbers again, this does not return.
+pub(crate) fn watch(
+    replica: NodeId,
+    reached: BlockNumber,
+    &Pulse { executed, leads, serves, .. }: &Pulse,
+) {
+    if leads && serves && executed.number.0 + LEADER_LAG_MAX < reached.0 {
         start_afresh(served(), env::var(LEFT_VARIABLE).unwrap_or_default());
     }
+    let mut all = FURTHEST.lock();
+    let furthest = all.entry(replica).or_default();
     *furthest = executed.number.max(*furthest);
 }
 

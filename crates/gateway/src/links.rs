@@ -6,7 +6,7 @@ use crate::{
 };
 use kestrel_net::{LinkReader, LinkWriter, Linker, ReplicaConfig, complain, expand};
 use kestrel_types::node_wire::{FromReplica, Reach, ToReplica};
-use kestrel_types::{BlockId, LinkVersion, NodeId, QueryError};
+use kestrel_types::{BlockId, BlockNumber, LinkVersion, NodeId, QueryError};
 use std::{io, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -27,13 +27,14 @@ pub(crate) async fn keep_up(
 ) {
     let (node, uplink) = (replica.id, &uplink);
     loop {
+        let reached = crate::history::furthest(node);
         match linker.connect(node, &replica.address).await {
             Ok((reader, writer)) => {
                 tracing::info!(replica = node.0, "link up");
                 let (sender, queue) = mpsc::channel(QUEUE_MAX);
                 _ = uplink.send(UplinkInput::Up(node, sender));
                 let Err(error) = tokio::try_join!(
-                    read(node, reader, &linker, &shared, uplink),
+                    read(node, reached, reader, &linker, &shared, uplink),
                     write(node, writer, queue, uplink)
                 );
                 _ = uplink.send(UplinkInput::Down(node));
@@ -51,6 +52,7 @@ pub(crate) async fn keep_up(
 
 async fn read(
     node: NodeId,
+    reached: BlockNumber,
     mut reader: LinkReader,
     linker: &Linker,
     shared: &Shared,
@@ -61,7 +63,7 @@ async fn read(
         if let FromReplica::History(lineage) = &message {
             crate::history::admit(node, lineage, linker)?;
         } else if let FromReplica::Pulse(pulse) = &message {
-            crate::history::watch(node, pulse);
+            crate::history::watch(node, reached, pulse);
         }
         if let Some(message) = shared.members.screen(node, message, linker) {
             _ = uplink.send(UplinkInput::Replica(node, message));
