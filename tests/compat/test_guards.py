@@ -1,6 +1,8 @@
 """Signatures, nonces, privacy and bad input, and the requests that are Kestrel's own."""
 
 import json
+import os
+import signal
 import ssl
 import subprocess
 import sys
@@ -12,7 +14,7 @@ from typing import Any
 
 import requests
 import websocket
-from conftest import BINARY, ROOT, Venue
+from conftest import BINARY, ROOT, Venue, eventually
 from eth_account import Account
 from hyperliquid.utils.signing import sign_l1_action
 from trading import now
@@ -67,6 +69,30 @@ def test_forged_stale_and_unsupported_actions_do_nothing(venue: Venue) -> None:
     assert "Unsupported" in refusal(venue, signed(key, {"type": "twapOrder"}, now()))
     assert "invalid price" in venue.post("/exchange", signed(key, buy("0.001"), now())).text
     assert venue.info(type="openOrders", user=wallet["address"]) == []
+
+
+def test_a_gateway_that_is_behind_does_not_deny_an_action_that_ran(venue: Venue) -> None:
+    key, gateway = venue.wallets[4]["private_key"], venue.pid("gateway-1")
+    with ThreadPoolExecutor(8) as pool:
+        os.kill(gateway, signal.SIGSTOP)
+        try:
+            time.sleep(3)
+            present = requests.post(
+                venue.urls[1] + "/info", json={"type": "exchangeStatus"}, timeout=30
+            ).json()["time"]
+            request = signed(key, {"type": "noop"}, present + DAY_MS - 1)
+            assert (
+                requests.post(venue.urls[1] + "/exchange", json=request, timeout=30).json()[
+                    "status"
+                ]
+                == "ok"
+            )
+            resends = pool.map(lambda _: venue.post("/exchange", request).json(), range(8))
+            time.sleep(0.5)
+        finally:
+            os.kill(gateway, signal.SIGCONT)
+        assert "err" not in [it.get("status") for it in resends]
+    eventually(lambda: venue.post("/exchange", request).ok)
 
 
 def test_a_revoked_trade_key_stops_working(venue: Venue) -> None:

@@ -13,7 +13,7 @@ from urllib.parse import urljoin
 import ccxt
 import pytest
 import requests
-from conftest import BINARY, Venue, eventually
+from conftest import BINARY, Venue, eventually, running
 from eth_account import Account
 from hyperliquid.exchange import Exchange
 from test_guards import buy, signed
@@ -133,3 +133,27 @@ def test_a_gateway_that_was_frozen_tells_a_revoked_token_nothing_newer(venue: Ve
             finally:
                 os.kill(gateway, signal.SIGCONT)
             assert [it.json() for it in answers if it.ok and it.json()] == []
+
+
+def test_a_token_outlives_its_gateways_feed(tmp_path: Path) -> None:
+    with running(tmp_path) as venue, ThreadPoolExecutor(8) as pool:
+        url, gateway = new_token(venue, 0)["urls"][1] + "info", venue.pid("gateway-2")
+        asked = {"type": "openOrders", "user": venue.wallets[0]["address"]}
+
+        def read(_: int = 0) -> int:
+            return requests.post(url, json=asked, timeout=120).status_code
+
+        eventually(lambda: read() == 200)
+        os.kill(gateway, signal.SIGSTOP)
+        try:
+            # Replicas that restart from a later checkpoint do not have its place in the feed.
+            sleep(22)
+            for number in range(1, 6):
+                os.kill(venue.pid(f"replica-{number}"), signal.SIGKILL)
+            eventually(lambda: venue.output.read_text().count("Started again") == 5, 120)
+            eventually(lambda: venue.post("/info", asked).ok, 120)
+            reads = pool.map(read, range(8))
+            sleep(0.5)
+        finally:
+            os.kill(gateway, signal.SIGCONT)
+        assert set(reads) <= {200, 503}

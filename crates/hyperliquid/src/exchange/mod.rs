@@ -122,7 +122,11 @@ impl Checked {
         if matches!(action, Action::Unsupported) {
             return invalid(format!("Unsupported action {}.", signed.action["type"]));
         }
-        let (now, nonce) = (venue.head().await?.time.0, signed.nonce);
+        let (mut now, nonce) = (venue.head().await?.time.0, signed.nonce);
+        if nonce >= now + DAY_MS {
+            // It may have run through a gateway that is less far behind.
+            now = venue.query(Query::Rules).await?.0.time.0;
+        }
         if nonce >= now + DAY_MS {
             return invalid(NONCE_OUT_OF_RANGE);
         }
