@@ -24,6 +24,8 @@ pub(crate) enum UplinkInput {
     Shard(usize, Vec<ToUplink>),
     /// The cluster file lists these replicas now.
     Replicas(Vec<ReplicaConfig>),
+    /// Either task has seen the first outvote the second.
+    Outvoted([NodeId; 2]),
 }
 
 struct Task {
@@ -99,6 +101,10 @@ impl Task {
                 messages.into_iter().for_each(|message| self.handle(now, shard, message));
             }
             UplinkInput::Replicas(replicas) => self.set_replicas(replicas),
+            UplinkInput::Outvoted(pair) => self.uplink.blame(now, pair),
+        }
+        while let Some(pair) = self.uplink.outvoted.pop_first() {
+            _ = self.shared.to_uplink.send(UplinkInput::Outvoted(pair));
         }
     }
 

@@ -43,6 +43,8 @@ struct Link {
     source: feeds::Source,
     is_sole_voter: bool,
     failed_query_at: Option<Duration>,
+    /// When one of its replies was last shown to be wrong.
+    outvoted_at: Option<Duration>,
     probes: probes::Probes,
     status: Option<ReplicaStatus>,
     status_due: Duration,
@@ -67,6 +69,8 @@ pub struct Uplink {
     pub connections: u64,
     /// How busy the threads are, which the owner measures too.
     pub loads: Vec<(String, u8)>,
+    /// Pairs of a right and a wrong replica, for the owner to take to the uplink that has the status.
+    pub outvoted: std::collections::BTreeSet<[NodeId; 2]>,
     id: u32,
     clock: awake::Awake,
     settings: Settings,
@@ -106,6 +110,7 @@ impl Uplink {
         Self {
             connections: 0,
             loads: Vec::new(),
+            outvoted: <_>::default(),
             id,
             clock: awake::Awake::new(now),
             settings,

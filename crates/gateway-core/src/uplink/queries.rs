@@ -195,6 +195,7 @@ impl Uplink {
                 if agreement::agreed(&inquiry.answers, self.sole_voter(), agree).is_some() {
                     // Only the newest answer can have brought that about.
                     let (_, result) = inquiry.answers.pop().expect("it was just added");
+                    self.note_outvoted(&inquiry, (node, &result));
                     let result = inquiry
                         .answers
                         .iter()
@@ -215,6 +216,32 @@ impl Uplink {
         match self.pursue(now, id, &mut inquiry) {
             Ok(()) => drop(self.inquiries.insert(id, inquiry)),
             Err(error) => self.conclude(&inquiry, Err(error)),
+        }
+    }
+
+    /// Of two replies that differed at one block, one is wrong if the other is what was then agreed on.
+    /// Archives may rightly differ in what they can tell.
+    fn note_outvoted(&mut self, inquiry: &Inquiry, agreed: (NodeId, &QueryResult)) {
+        let Ok((_, reply)) = agreed.1 else { return };
+        if matches!(
+            reply,
+            Reply::History(_) | Reply::Activity(_) | Reply::Stories(_) | Reply::Records(_)
+        ) {
+            return;
+        }
+        let all = || inquiry.answers.iter().map(|(node, it)| (*node, it)).chain([agreed]);
+        for (right, said) in all().filter(|it| it.1.as_ref().is_ok_and(|it| it.1 == *reply)) {
+            let wrong = all().filter(|it| contradict(said, it.1));
+            self.outvoted.extend(wrong.map(|(wrong, _)| [right, wrong]));
+        }
+    }
+
+    /// Has the status name a replica that was [outvoted](Self::outvoted), unless by another build.
+    pub fn blame(&mut self, now: Duration, [right, wrong]: [NodeId; 2]) {
+        let now = { self.clock }.at(now);
+        let build = |node| Some(&self.links.get(&node)?.status.as_ref()?.build);
+        if build(right) == build(wrong) {
+            self.links.entry(wrong).and_modify(|link| link.outvoted_at = Some(now));
         }
     }
 

@@ -4,6 +4,9 @@ use super::Uplink;
 use kestrel_types::{client_wire::ClusterStatus, node_wire::*, *};
 use std::time::Duration;
 
+/// How long a wrong reply stays an alarm, unless its replica restarts.
+const OUTVOTED_FOR: Duration = Duration::from_secs(600);
+
 impl Uplink {
     /// The cluster as it looks from here.
     pub fn status(&self, now: Duration) -> ClusterStatus {
@@ -11,7 +14,13 @@ impl Uplink {
         let newest = self.newest(now).max(self.head.unwrap_or_default().id).number;
         let status_of = |node| {
             let link = self.links.get(node).filter(|link| link.is_alive(now))?;
-            let (status, pulse) = (link.status.clone()?, link.pulse);
+            let (mut status, pulse) = (link.status.clone()?, link.pulse);
+            status.alarms.extend(link.outvoted_at.filter(|at| now < *at + OUTVOTED_FOR).map(
+                |_| Alarm {
+                    name: "wrong_replies".into(),
+                    detail: "others have outvoted its replies to this gateway; restart it".into(),
+                },
+            ));
             // A replica that is cut off cannot know how far the others have come. Two blocks may
             // be on their way.
             let behind_ms = newest.0.saturating_sub(pulse.executed.number.0 + 2) * BLOCK_MS;

@@ -86,6 +86,29 @@ async fn no_wrong_reply_of_one_replica_reaches_a_client() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_replica_whose_replies_alone_are_wrong_is_named_in_the_status() {
+    let venue = Venue::open(&[RICH; 3]).await;
+    let config = venue.cluster.config();
+    let view = async || kestrel_console::ask_gateway(config, 1).await;
+    let key = kestrel_net::KeyFile::load(&config.operator_key()).unwrap();
+    let options = kestrel_client::Options { gateway: Some(1), timeout: PATIENCE };
+    let client = kestrel_client::Client::connect_with(config, Some(&key), options).await.unwrap();
+    let mut were_wrong = Vec::new();
+    let named = async || {
+        // A gateway asks the sources of its feed first.
+        let wrong = *view().await?.feeds.first()?;
+        were_wrong.push(wrong);
+        venue.inject(wrong, Fault::WrongReplies { for_ms: u64::MAX }).await.unwrap();
+        _ = client.query(Query::Account(AccountId(2))).await;
+        venue.inject(wrong, Fault::WrongReplies { for_ms: 0 }).await.unwrap();
+        let mut all = view().await?.replicas.into_iter().filter_map(|(_, status)| status);
+        all.find(|it| it.alarms.iter().any(|it| it.name == "wrong_replies")).map(|it| it.id)
+    };
+    let named = until("the alarm", named).await;
+    assert!(were_wrong.contains(&named));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn with_two_down_a_wrong_third_is_outvoted_and_its_data_set_aside() {
     let mut venue = forgetful_venue(0).await;
     let [_, _, wrong, ref down @ ..] = venue.replicas().await[..] else { panic!() };
