@@ -37,7 +37,7 @@ impl RecordsArgs {
         let own = self.records.clone().map_or_else(|| beside(data), Ok)?;
         let stores = [own].into_iter().chain(self.cold_records.clone());
         let stores = stores.map(Location::absolute).collect::<Result<_>>()?;
-        Ok(Places { version: 1, stores, lost_before: BlockNumber(self.records_lost_before) })
+        Ok(Places { version: 1, stores })
     }
 
     /// Fails if a place is badly named or lacks its keys, but not if it is away.
@@ -60,7 +60,8 @@ impl RecordsArgs {
             let after = Millis(u64::from(self.cold_after) * DAY_MS);
             store = store.with_cold(Cold { store: open(cold)?, after }, owner.replica);
         }
-        let given_up_before = BlockId { number: places.lost_before, ..BlockId::FIRST };
+        let given_up_before =
+            BlockId { number: BlockNumber(self.records_lost_before), ..BlockId::FIRST };
         Ok(RecordsConfig { store, lineage: Lineage::default(), given_up_before })
     }
 
@@ -80,18 +81,13 @@ pub(crate) struct Places {
     version: u32,
     /// Its own store, and the cheaper one if it has one.
     pub stores: Vec<Location>,
-    pub lost_before: BlockNumber,
 }
 
 impl Places {
     /// Version 3 left no word, and had no cheaper store.
     pub fn of(data: &Path) -> Result<Self> {
         let Some(json) = RealDisk::read_only(data).read(PLACES_FILE)? else {
-            return Ok(Self {
-                version: 1,
-                stores: vec![beside(data)?],
-                lost_before: BlockNumber(0),
-            });
+            return Ok(Self { version: 1, stores: vec![beside(data)?] });
         };
         let this: Self =
             serde_json::from_slice(&json).with_context(|| format!("cannot read {PLACES_FILE}"))?;

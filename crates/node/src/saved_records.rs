@@ -23,6 +23,9 @@ pub(crate) struct SavedRecords {
     blocks: Blocks,
     /// Where the rest are. No disk's loss takes those.
     buckets: Vec<Location>,
+    /// The blocks that it needs them for.
+    #[serde(default)]
+    left: Blocks,
 }
 
 /// A backup's folder, and its cluster's id.
@@ -60,7 +63,7 @@ impl SavedRecords {
         [own, place]: [Option<Location>; 2],
         (copied, verified): (&Copied, &Verified),
     ) -> Result<Option<String>> {
-        let Places { mut stores, lost_before, .. } = Places::of(data)?;
+        let Places { mut stores, .. } = Places::of(data)?;
         if let Some(earlier) = Self::of(data)? {
             stores = [vec![earlier.location(data)], earlier.buckets].concat();
         }
@@ -72,22 +75,41 @@ impl SavedRecords {
         let (place, lineage) =
             (place.map(Location::absolute).transpose()?, verified.lineage.clone());
         let extent = verified.extent();
-        let mut this = Self { version: 1, place, lineage, blocks: Blocks::new(), buckets };
-        this.blocks = extent.back_up(&from, &Store::new(&this.location(backup), venue)?)?;
-        RealDisk::new(backup)?.replace(LIST_FILE, &serde_json::to_vec(&this)?)?;
+        let (blocks, left) = Default::default();
+        let mut this = Self { version: 1, place, lineage, blocks, buckets, left };
+        let to = Store::new(&this.location(backup), venue)?.shared_by(rand::random());
+        this.blocks = extent.back_up(&from, &to)?;
 
         let mut due = copied.records_due.clone();
-        due.extend(this.blocks.first().map(|first| first.start..extent.end));
-        let first = BlockId { number: lost_before, ..BlockId::FIRST };
-        let unarchived = (first < copied.archive_from && this.buckets.is_empty())
-            .then_some(first..copied.archive_from);
-        Ok(lack(&(&due & &unarchived.into_iter().collect()), &this.blocks))
+        // Version 3 did not note which gaps were never recorded.
+        due.extend(this.blocks.first().filter(|_| due.is_empty()).map(|it| it.start..extent.end));
+        let unarchived = due.iter().map(|run| run.start..run.end.min(copied.archive_from));
+        let unarchived = unarchived.filter(|run| !run.is_empty());
+        this.left = unarchived.flat_map(|run| Vec::from_iter(this.blocks.gaps(&run))).collect();
+        RealDisk::new(backup)?.replace(LIST_FILE, &serde_json::to_vec(&this)?)?;
+        this.lack_in_buckets(venue)
+    }
+
+    /// Says what neither the backup nor its buckets have. A bucket looks after its own bytes.
+    fn lack_in_buckets(&self, venue: &str) -> Result<Option<String>> {
+        let Some(end) = self.left.last().map(|run| run.end) else { return Ok(None) };
+        let (extent, mut found) = (Extent { lineage: self.lineage.clone(), end }, Blocks::new());
+        for bucket in &self.buckets {
+            match Store::new(bucket, venue).and_then(|store| extent.found_in(&store, false)) {
+                Ok(blocks) => found.extend(blocks),
+                Err(error) => {
+                    return Ok(Some(format!("cannot list its records in {bucket}: {error:#}")));
+                }
+            }
+        }
+        Ok(lack(&self.left, &found))
     }
 
     /// Checks every file, and says what is damaged or gone.
     pub fn verify(&self, Backup(backup, venue): Backup) -> Result<Option<String>> {
         let store = Store::new(&self.location(backup), venue)?;
-        Ok(lack(&self.blocks, &self.extent().found_in(&store, true)?))
+        let own = lack(&self.blocks, &self.extent().found_in(&store, true)?);
+        if own.is_some() { Ok(own) } else { self.lack_in_buckets(venue) }
     }
 
     /// Gives a replica's store the files that it lacks. `[place, own]` say where from and where to.

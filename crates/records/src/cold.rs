@@ -5,9 +5,10 @@
 
 use crate::catalog::{Catalog, Records};
 use crate::part::{Part, Volume};
+use crate::recorder::OWNER;
 use crate::store::{Store, unless_lost};
 use crate::table::TableFile;
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use kestrel_types::{BLOCK_MS, Lineage, Millis};
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -42,6 +43,12 @@ impl Records {
 impl Cold {
     /// Fails unless it is still the store that was listed.
     pub(crate) fn check(&self, records: &Records) -> Result<()> {
+        // A file would be read back from itself, and then removed.
+        ensure!(
+            !self.store.has(OWNER)?,
+            "it is a replica's own folder, perhaps by another path; if it is a copy, delete its \
+             file `{OWNER}`"
+        );
         match crate::tidy::shown(&self.store)? {
             Some(lineage) if lineage == records.lineage => Ok(()),
             Some(other) => {
@@ -78,7 +85,7 @@ impl Cold {
                 return Ok(false);
             }
             self.store.replace(&name, store.read_own(&name)?)?;
-            anyhow::ensure!(!must_read_back || self.has_intact(&name)?, "it damages {name}");
+            ensure!(!must_read_back || self.has_intact(&name)?, "it damages {name}");
         }
         // The copy may have gone under a mount point.
         self.check(records)?;

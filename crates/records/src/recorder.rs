@@ -4,7 +4,7 @@ mod claim;
 mod proof;
 mod usage;
 
-pub(crate) use claim::is_live;
+pub(crate) use claim::{OWNER, is_live};
 pub use usage::Usage;
 
 use crate::batch::{Batch, is_alike, kept_of};

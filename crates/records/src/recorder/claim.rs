@@ -9,7 +9,7 @@ use kestrel_types::NodeId;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// Names the replica that a folder belongs to.
-const OWNER: &str = "_owner";
+pub const OWNER: &str = "_owner";
 /// What version 3 called it.
 const OLD_OWNER: &str = "owner";
 /// Marks a bucket or a cheaper store that replicas use.

@@ -106,3 +106,12 @@ fn an_empty_replica_hides_no_file_of_a_shared_store_that_version_3_left() {
     _ = empty.recorder.work(&empty.source(&[]), <_>::default());
     assert_eq!(rows_in_sight(cold), venue.rows);
 }
+
+#[test]
+fn no_file_moves_to_its_own_folder() {
+    let (venue, folder) = (Venue::new(2).run_to(600, 1), tempdir().unwrap());
+    let mut mover = replica(1, folder.path(), folder.path(), &original()).archiving(&venue.blocks);
+    run(&mut [&mut mover], 0..1);
+    assert_eq!(rows_in_sight(folder.path()), venue.rows);
+    assert!(mover.recorder.stock(&mover.source(&[]), <_>::default()).cold_failure.is_some());
+}

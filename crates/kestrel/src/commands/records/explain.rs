@@ -58,7 +58,12 @@ pub async fn run(args: ExplainArgs) -> Result<()> {
         )
     };
     let (trade, rows) = tokio::task::spawn_blocking(find).await??;
-    let mut explanation = explain(&rows, |fill| (fill.market, fill.trade) == (market, trade))?;
+    let fund = match ask!(client, Query::Rules, Reply::Rules(it) => it) >= Rules(4) {
+        true => ask!(client, Query::Fund, Reply::Fund(it) => it).account,
+        false => None,
+    };
+    let mut explanation =
+        explain(&rows, fund, |fill| (fill.market, fill.trade) == (market, trade))?;
     let marks = latest_marks(&client, market, explanation.block.next(), 2).await?;
     let earlier = marks.iter().find(|(block, _)| *block < explanation.block);
     explanation.marks = [earlier, marks.first()].map(|it| it.map(|(_, marked)| marked.mark));
@@ -90,8 +95,12 @@ fn transfers_around(rows: &[Row], at: usize, fill: &Fill) -> Vec<Event> {
     before.into_iter().chain(after).map(|row| row.record.event.clone()).collect()
 }
 
-/// `rows` are all of one block.
-fn explain(rows: &[Row], is_it: impl Fn(&Fill) -> bool) -> Result<Explanation> {
+/// `rows` are all of one block. The `fund` gets one transfer for all that block's liquidations.
+fn explain(
+    rows: &[Row],
+    fund: Option<AccountId>,
+    is_it: impl Fn(&Fill) -> bool,
+) -> Result<Explanation> {
     let Recorded { place, time, .. } = rows.first().context("the block has no record")?.record;
     let mut found =
         Explanation { block: place.block, time, marks: [None; 2], parties: Vec::new(), call: None };
@@ -99,7 +108,9 @@ fn explain(rows: &[Row], is_it: impl Fn(&Fill) -> bool) -> Result<Explanation> {
         let Subject::Account(account) = row.subject else { continue };
         match &row.record.event {
             Event::Filled(fill) if is_it(fill) => {
-                let transfers = transfers_around(rows, at, fill);
+                let mut transfers = transfers_around(rows, at, fill);
+                let is_sum = |it: &Event| RecordKind::of(it) == Some(RecordKind::Insurance);
+                transfers.retain(|it| Some(account) != fund || !is_sum(it));
                 found.parties.push(Party {
                     account,
                     fill: **fill,
@@ -160,6 +171,10 @@ mod tests {
 
     /// What is listed for a trade among one account's events.
     fn transfers_of(trade: u64, events: Vec<Event>) -> Vec<Event> {
+        transfers_with(None, trade, events)
+    }
+
+    fn transfers_with(fund: Option<AccountId>, trade: u64, events: Vec<Event>) -> Vec<Event> {
         let row = |event| {
             let record = Recorded { place: RecordPlace::default(), time: Millis(0), event };
             Row {
@@ -170,7 +185,7 @@ mod tests {
             }
         };
         let rows = Vec::from_iter(events.into_iter().map(row));
-        explain(&rows, |fill| fill.trade.0 == trade).unwrap().parties.remove(0).transfers
+        explain(&rows, fund, |fill| fill.trade.0 == trade).unwrap().parties.remove(0).transfers
     }
 
     fn fill(trade: u64, kind: FillKind) -> Event {
@@ -192,5 +207,8 @@ mod tests {
         let fills = [1, 2].map(|trade| fill(trade, FillKind::Liquidated));
         let block = [&[transfer(5, Deposit)], &fills[..], &[fee.clone(), transfer(5, Deposit)]];
         assert_eq!(transfers_of(1, block.concat()), [fee]);
+
+        let takeover = vec![fill(1, FillKind::Takeover), transfer(4_950, Insurance)];
+        assert_eq!(transfers_with(Some(AccountId(9)), 1, takeover), []);
     }
 }

@@ -47,6 +47,11 @@ async fn fills_that_have_left_the_archive_come_back_after_every_disk_is_lost() {
         .unwrap();
     let short = site.back_up(&site.data(1), "short", &[]).await.unwrap_err();
     assert_says(short, "records between blocks 1 and ");
+    // With no endpoint in its environment, it reaches no bucket.
+    let mut backup = tokio::process::Command::new(env!("CARGO_BIN_EXE_kestrel"));
+    backup.env_clear().args(["backup", "--records=s3://unchecked", "--data"]).arg(site.data(1));
+    let said = backup.arg("--to").arg(site.path("short")).output().await.unwrap().stderr;
+    assert_says(String::from_utf8_lossy(&said), "cannot list its records in s3://unchecked");
     ALL.iter().for_each(|id| site.venue.cluster.wipe(NodeId(*id)).unwrap());
 
     run(&["verify", text(&site.path("light"))]).await.unwrap();
@@ -59,4 +64,22 @@ async fn fills_that_have_left_the_archive_come_back_after_every_disk_is_lost() {
     site.serving(&ALL).await;
     site.trade(&[5]).await;
     assert_eq!(site.recorded_sizes().await, [3, 4, 5]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_needs_the_records_that_are_due_and_no_others() {
+    let mut site = Site::with_an_old_fill().await;
+    site.next_boundary(1).await;
+    let venue = hex::encode(site.venue.cluster.config().id);
+    let file =
+        |site: &Site, id| site.venue.cluster.records_dir(NodeId(id)).join(&venue).join(FIRST_PART);
+    until("the files", async || ALL.iter().all(|id| file(&site, *id).exists()).then_some(())).await;
+    // Only what no peer has is given up.
+    site.kill(&[1]);
+    site.start_with(&[1], &["--records-lost-before=101"]);
+    site.serving(&[1]).await;
+    site.kill(&[1]);
+    std::fs::remove_file(file(&site, 1)).unwrap();
+    let short = site.back_up(&site.data(1), "short", &[]).await.unwrap_err();
+    assert_says(short, "records between blocks 1 and ");
 }
