@@ -10,6 +10,8 @@ fired over deep bids, and was removed as `margin_short`.
 **Fix.** It counts doubted positions at their best prices seen, as a liquidation does. The stop then waits, and a
 maker's other orders are not doomed.
 
+An order that raises exposure gets `StalePrice` on the same ground, so a stop that turns a position round waits too.
+
 **Test.** `a_wrong_price_in_a_halted_market_only_holds_a_stop_up_too`.
 
 **Cost.** A look at the doubted positions for each fill that cannot be afforded, while any market has a rival price.

@@ -73,7 +73,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0xdf13ea45a510ab4d907a636844f6d250;
+    const OPEN: u128 = 0x293f3265c68728933a72304f5b7b12c9;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {

@@ -95,6 +95,8 @@ impl Engine {
             let adds_risk = order.lots > self.position(id).closable(order.side);
             return check(!(adds_risk && reason == Reject::StalePrice), reason);
         }
+        let at_best = needed + self.doubt_if(Doubts::Favoured, pool);
+        let reason = if self.has_free(pool, at_best) { Reject::StalePrice } else { reason };
         check(self.can_back(id, needed, needed, Doubts::Ignored), reason)?;
         check(self.can_back(id, needed, needed, Doubts::Counted), Reject::StalePrice)
     }

@@ -89,13 +89,18 @@ fn nor_that_if_it_gives_away_less_than_the_backstop_margin_that_it_frees() {
 
 #[test]
 fn a_wrong_price_in_a_halted_market_only_holds_a_stop_up_too() {
-    let mut desk = with_stop(Rules::NEWEST, "reduce ioc", 1_500_000);
-    desk.script("2 sell 10000@1000 m1 #2\n 1 buy 10000@1000 m1\n close");
-    desk.set_status(1, MarketStatus::Halted);
-    desk.script("mark 1 850 0 990\n close\n close");
-    assert_eq!((desk.held(1), desk.account(1).open_orders), (10_000, 1));
-    desk.script("mark 1 1000\n close");
-    assert_eq!(desk.held(1), 0);
+    for (stop, lots) in [("reduce ioc", 10_000), ("ioc", 21_000)] {
+        let mut desk = with_stop(Rules::NEWEST, stop, 1_500_000);
+        desk.script(&format!("1 replace {lots}@950 #7\n 2 replace 30000@980"));
+        desk.script("2 sell 10000@1000 m1 #2\n 1 buy 10000@1000 m1\n close");
+        desk.set_status(1, MarketStatus::Halted);
+        desk.script("mark 1 850 0 990\n close\n close");
+        assert_eq!((desk.held(1), desk.account(1).open_orders), (10_000, 1), "{stop}");
+        desk.script("mark 1 1000\n close");
+        desk.set_status(1, MarketStatus::Open);
+        desk.script("close");
+        assert_eq!(desk.held(1), 10_000 - lots, "{stop}");
+    }
 }
 
 #[test]
