@@ -18,6 +18,8 @@ Where the process has a limit, or the host overcommits strictly, an arena starts
 vector does. Halving each reservation until it fits was rejected: the first arenas would take all the space, and the
 heap would fail later.
 
+An independent test of this fix found that `ulimit -d` counts such reservations too.
+
 ## Test
 
 `replicas_run_in_a_limited_address_space`.

@@ -12,12 +12,13 @@ use std::sync::{Arc, LazyLock};
 /// A huge page. A mapping's first is left as small pages, so that a small venue stays small.
 pub(crate) const PAGE_BYTES: usize = 2 << 20;
 
-/// Whether address space costs nothing until it is touched. It does under `ulimit -v`, or strict
+/// Whether address space costs nothing until it is touched. It does under `ulimit -v` or `-d`, or strict
 /// overcommit, and what was reserved ahead would then be missed elsewhere.
 pub(crate) fn is_space_free() -> bool {
     static IS_FREE: LazyLock<bool> = LazyLock::new(|| {
         let overcommit = std::fs::read("/proc/sys/vm/overcommit_memory").unwrap_or_default();
-        getrlimit(Resource::As).current.is_none() && !overcommit.starts_with(b"2")
+        [Resource::As, Resource::Data].into_iter().all(|it| getrlimit(it).current.is_none())
+            && !overcommit.starts_with(b"2")
     });
     *IS_FREE
 }

@@ -40,9 +40,8 @@ pub(crate) enum ToOrderer {
         term: u64,
         requests: Screened,
     },
-    /// With whether the gateway has given up on finding a leader.
-    Probe(Caller, bool),
-    /// This peer hears a gateway that has.
+    Probe(Caller, Option<Plight>),
+    /// This peer hears a gateway that is [`Plight::Stranded`].
     Stranded(NodeId),
     Written(u64),
     Fetched(NodeId, Vec<LogEntry>),
@@ -219,11 +218,17 @@ impl Orderer {
         }
     }
 
-    fn probed(&mut self, Caller { link, id }: Caller, is_leaderless: bool, world: &mut dyn World) {
+    fn probed(
+        &mut self,
+        Caller { link, id }: Caller,
+        plight: Option<Plight>,
+        world: &mut dyn World,
+    ) {
         world.to_link(link, FromReplica::Logged { id, reach: self.consensus.reach() });
-        if !is_leaderless {
+        if plight.is_none() {
             self.reached_at = world.elapsed();
-        } else if let Some(leader) = self.consensus.status(world.now()).leader
+        } else if plight == Some(Plight::Stranded)
+            && let Some(leader) = self.consensus.status(world.now()).leader
             && leader != self.id
         {
             world.to_peer(leader, PeerMessage(Body::Stranded));
@@ -289,7 +294,7 @@ impl Logic for Orderer {
             ToOrderer::PeerLost(peer) => self.consensus.peer_closed(now, peer),
             ToOrderer::Clock(from, probe) => self.timekeeper.hear(from, probe, world),
             ToOrderer::WrongClock(ahead_ms) => self.timekeeper.error_ms = ahead_ms,
-            ToOrderer::Probe(caller, is_leaderless) => self.probed(caller, is_leaderless, world),
+            ToOrderer::Probe(caller, plight) => self.probed(caller, plight, world),
             ToOrderer::Stranded(peer) => {
                 // Under overload it does not read its gateways' links.
                 let is_unreached =

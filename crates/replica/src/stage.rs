@@ -257,9 +257,7 @@ impl Input {
                 ToExecutor::Query(Caller { link, id }, at_least, Box::new((query, finish_at)))
                     .into()
             }
-            ToReplica::Probe { id, is_leaderless } => {
-                ToOrderer::Probe(Caller { link, id }, is_leaderless).into()
-            }
+            ToReplica::Probe { id, plight } => ToOrderer::Probe(Caller { link, id }, plight).into(),
             ToReplica::Control { id, control } => {
                 ToMonitor::Control(Caller { link, id }, control).into()
             }

@@ -32,9 +32,17 @@ pub enum ToReplica {
     FollowShare { from: Option<BlockId>, share: crate::Share },
     /// As `Vouch`, with [`FromReplica::Parts`] ahead of each. It needs rules 4.
     VouchParts { from: Option<BlockId> },
-    /// Asks for [`FromReplica::Logged`], and says whether the gateway has given up on finding a
-    /// leader. It needs link version 4.
-    Probe { id: u64, is_leaderless: bool },
+    /// Asks for [`FromReplica::Logged`], and says how the gateway fares. It needs link version 4.
+    Probe { id: u64, plight: Option<Plight> },
+}
+
+/// Why a gateway serves nobody.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Plight {
+    /// It reaches a majority of the voters, and none of them leads.
+    Stranded,
+    /// It reaches too few, so another leader would not help it.
+    CutOff,
 }
 
 /// What a replica sends.

@@ -81,6 +81,8 @@ pub struct Uplink {
     target: Option<(NodeId, u64)>,
     /// When a leader was last heard.
     led_at: Duration,
+    /// Since when it has heard a leader, but no majority of the voters.
+    short_since: Option<Duration>,
     merged: Option<merge::Place>,
     /// There while `merged` is, and no further on.
     gate: Option<gate::Gate>,
@@ -119,6 +121,7 @@ impl Uplink {
             route: Route::default(),
             target: None,
             led_at: now,
+            short_since: None,
             merged: None,
             gate: None,
             vouches: vouches::Tally::default(),
@@ -246,9 +249,17 @@ impl Uplink {
         serving.map(|link| link.pulse.executed).max().unwrap_or_default()
     }
 
+    fn is_stalled(&self, now: Duration) -> bool {
+        let reached = self.leader(now).map_or(0, |node| self.links[&node].pulse.executed.number.0);
+        self.settings.feeds > 0
+            && reached > self.released().number.0 + STALL_MAX.as_millis() as u64 / BLOCK_MS
+            && now + self.clock.paused > self.head_at + STALL_MAX
+    }
+
     fn tend_route(&mut self, now: Duration) {
-        let mut route = Route { awaits_second: false, is_stalled: false, ..self.route };
-        if let Some(node) = self.leader(now) {
+        let mut route =
+            Route { awaits_second: false, is_stalled: self.is_stalled(now), ..self.route };
+        if let Some(node) = self.usable_leader(now) {
             let Link { pulse, heard, .. } = self.links[&node];
             if self.target.replace((node, pulse.term)) != Some((node, pulse.term)) {
                 route.epoch += 1;
@@ -256,10 +267,6 @@ impl Uplink {
             self.led_at = heard;
             (route.leadership, route.lag_ms) = (Leadership::Led, pulse.lag_ms / 100 * 100);
             route.awaits_second = self.awaits_second(now, node);
-            route.is_stalled = self.settings.feeds > 0
-                && pulse.executed.number.0
-                    > self.released().number.0 + STALL_MAX.as_millis() as u64 / BLOCK_MS
-                && now + self.clock.paused > self.head_at + STALL_MAX;
         } else if now < self.led_at + self.settings.hold {
             route.leadership = Leadership::Electing;
         } else {

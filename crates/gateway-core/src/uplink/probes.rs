@@ -13,6 +13,8 @@ use std::time::Duration;
 const PROBE_EVERY: Duration = Duration::from_millis(250);
 /// A replica that pulses, and has not answered for this long beyond its lag, does not hear us.
 const DEAF_AFTER: Duration = Duration::from_secs(3);
+/// How long a gateway goes on with a leader and no majority.
+const SHORT_MAX: Duration = Duration::from_secs(2);
 
 /// One link's probes. Each bears the number of the last query before it.
 #[derive(Debug, Default)]
@@ -26,11 +28,26 @@ pub(super) struct Probes {
 impl Uplink {
     /// The furthest block that any client may have heard of when query `id` came, once it is known.
     pub(super) fn present(&self, id: u64) -> Option<BlockId> {
-        let fresh = self.links.values().map(|link| &link.probes).filter(|it| it.answered >= id);
-        let reaches = fresh.filter_map(|it| it.reach);
-        let majority = reaches.clone().map(|it| it.majority).max()?;
-        let is_majority = reaches.clone().count() >= majority.into();
-        reaches.map(|it| it.block).max().filter(|_| is_majority)
+        self.majority_reach(|link| link.probes.answered >= id)
+    }
+
+    fn majority_reach(&self, counts: impl Fn(&Link) -> bool) -> Option<BlockId> {
+        let reaches = self.links.values().filter_map(|link| Some((link, link.probes.reach?)));
+        let majority = reaches.clone().map(|(_, reach)| reach.majority).max()?;
+        let blocks = reaches.filter(|(link, _)| counts(link)).map(|(_, reach)| reach.block);
+        let (count, last) =
+            blocks.fold((0, None), |(count, last), it| (count + 1, last.max(Some(it))));
+        last.filter(|_| count >= majority)
+    }
+
+    fn hears_majority(&self, now: Duration) -> bool {
+        self.majority_reach(|link| link.is_alive(now)).is_some()
+    }
+
+    /// The leader, unless too few others have been heard for a while. No read or logon can be
+    /// answered here then, so clients are better off at another gateway.
+    pub(super) fn usable_leader(&self, now: Duration) -> Option<NodeId> {
+        self.leader(now).filter(|_| self.short_since.is_none_or(|at| now < at + SHORT_MAX))
     }
 
     pub(super) fn logged(&mut self, now: Duration, node: NodeId, id: u64, reach: Option<Reach>) {
@@ -44,18 +61,21 @@ impl Uplink {
     /// Sends the probes that are due, or that a query waits for.
     pub(super) fn probe(&mut self, now: Duration) {
         let wanted = self.unprobed.back().map_or(0, |(id, _)| *id);
-        let is_leaderless = self.route.leadership == Leadership::NoMajority;
+        let plight = (self.route.leadership == Leadership::NoMajority)
+            .then(|| if self.hears_majority(now) { Plight::Stranded } else { Plight::CutOff });
         for (node, Link { probes, .. }) in &mut self.links {
             let is_due = probes.sent_at.is_none_or(|at| now >= at + PROBE_EVERY);
             if !probes.is_awaited && (is_due || probes.answered < wanted) {
                 (probes.sent_at, probes.is_awaited) = (Some(now), true);
-                let probe = ToReplica::Probe { id: self.last_ask, is_leaderless };
+                let probe = ToReplica::Probe { id: self.last_ask, plight };
                 self.effects.push_back(UplinkEffect::Send(*node, probe));
             }
         }
     }
 
     pub(super) fn tend_probes(&mut self, now: Duration) {
+        let is_short = self.leader(now).is_some() && !self.hears_majority(now);
+        self.short_since = is_short.then(|| self.short_since.unwrap_or(now));
         let mut deaf = Vec::new();
         for (node, link) in self.links.iter_mut().filter(|(_, link)| link.probes.is_awaited) {
             let lag = Duration::from_millis(link.pulse.lag_ms.into());

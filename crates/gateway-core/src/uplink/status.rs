@@ -29,7 +29,7 @@ impl Uplink {
             Some(ReplicaStatus { pulse: Pulse { lag_ms, ..pulse }, ..status })
         };
         ClusterStatus {
-            leader: self.leader(now),
+            leader: self.usable_leader(now),
             head: self.head,
             feeds: self.sources().collect(),
             replicas: self.replicas.iter().map(|node| (*node, status_of(node))).collect(),

@@ -3,7 +3,7 @@
 use crate::{rig::*, venue::*};
 use kestrel_client::{Notice, Session};
 use kestrel_gateway_core::Settings;
-use kestrel_types::{client_wire::*, *};
+use kestrel_types::{client_wire::*, node_wire::Plight, *};
 
 fn rig_with_guest() -> (Rig, usize) {
     let mut rig = Rig::new(1, Settings::default());
@@ -104,4 +104,18 @@ fn reads_that_wait_for_far_off_blocks_leave_room_for_others() {
     }
     rig.run_ms(100);
     assert_eq!(read(&mut rig, guest).err(), None);
+}
+
+#[test]
+fn a_gateway_that_reaches_the_leader_but_no_majority_says_that_it_does_not_serve() {
+    let (mut rig, guest) = rig_with_guest();
+    rig.replicas.values_mut().for_each(|replica| replica.is_of_five = true);
+    for serves in [false, true] {
+        replica(&mut rig, NODES[2]).is_frozen = !serves;
+        rig.run_ms(3_500);
+        let pong = ask(&mut rig, guest, &ToGateway::Ping);
+        assert!(matches!(pong, Notice::Pong { serving } if serving == serves));
+        assert_eq!(rig.gateway.uplink.status(rig.now).leader.is_some(), serves);
+        assert_eq!(replica(&mut rig, NODES[0]).plight, (!serves).then_some(Plight::CutOff));
+    }
 }

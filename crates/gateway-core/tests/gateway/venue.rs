@@ -190,6 +190,10 @@ pub struct Replica {
     pub ignores_queries: bool,
     /// Nothing that the gateway sends reaches it.
     pub is_deaf: bool,
+    /// The cluster has two more voters, which the gateway does not reach.
+    pub is_of_five: bool,
+    /// What the gateway's last probe said.
+    pub plight: Option<Plight>,
     /// Its feed waits, as for a gateway that was frozen, while its replies go on.
     pub withholds_feed: bool,
     pub is_sole_voter: bool,
@@ -252,9 +256,10 @@ impl Replica {
                 ToReplica::Query { id, at_least, query, .. } => {
                     self.queries.push((id, at_least, query))
                 }
-                ToReplica::Probe { id, .. } => {
+                ToReplica::Probe { id, plight } => {
+                    self.plight = plight;
                     let block = venue.blocks[..venue.open()].last().map(|it| it.head.id);
-                    let majority = 2 - u8::from(self.is_sole_voter);
+                    let majority = 2 + u8::from(self.is_of_five) - u8::from(self.is_sole_voter);
                     let reach = Some(Reach { block: block.unwrap_or_default(), majority });
                     self.outbox.push_back(FromReplica::Logged { id, reach });
                 }

@@ -48,7 +48,9 @@ async fn replicas_whose_logs_nobody_reads_go_on() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn replicas_run_in_a_limited_address_space() {
-    carry_on(venue_after("ulimit -v 16000000").await).await;
+    for limit in ["ulimit -v 16000000", "ulimit -d 16000000"] {
+        carry_on(venue_after(limit).await).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
