@@ -103,6 +103,7 @@ impl ReplicaArgs {
             records: Some(records.clone()),
             ballast_bytes: BALLAST_BYTES,
             allow_faults: self.allow_faults,
+            refuses_to_wait_in_vain: true,
             clock_error_ms: self.clock_error_ms.unwrap_or(0),
             stopwatch: Some(elapsed),
             ..Config::new(consensus)

@@ -41,6 +41,8 @@ pub struct Config {
     pub build: String,
     /// Whether it obeys injected faults.
     pub allow_faults: bool,
+    /// Whether it stops if `--create` is ignored and every peer is empty too. It waits otherwise.
+    pub refuses_to_wait_in_vain: bool,
     /// An injected fault that holds from the start: how far ahead it reads its wall clock.
     pub clock_error_ms: i64,
     /// Times the calls of slow blocks, for reports only. With one, reading the records starts
@@ -79,6 +81,7 @@ impl Config {
             feed_blocks: 3_300,
             build: String::new(),
             allow_faults: false,
+            refuses_to_wait_in_vain: false,
             clock_error_ms: 0,
             stopwatch: None,
         }

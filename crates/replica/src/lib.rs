@@ -92,6 +92,12 @@ pub enum Error {
          all say this, go back to the last build"
     )]
     Disputed(Dispute),
+    /// It may found no venue, and there is none to join.
+    #[error(
+        "every replica is empty, but this venue has run before, so --create founds none. Restore a \
+         backup. For a new venue, move the records away too, or run `kestrel init` in a new folder"
+    )]
+    NothingToJoin,
 }
 
 /// The result of a stage's step.

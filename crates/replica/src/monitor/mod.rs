@@ -48,6 +48,7 @@ pub(crate) struct Monitor {
     claims: agreement::Claims,
     pace: pace::Pace,
     recovery: Option<Recovery>,
+    vigil: crate::founding::Vigil,
     /// The last block seen executed, and since when.
     progress: (BlockNumber, Duration),
     disk_bytes: Option<(Duration, u64)>,
@@ -68,6 +69,7 @@ impl Monitor {
             claims: agreement::Claims::default(),
             pace: <_>::default(),
             recovery: None,
+            vigil: <_>::default(),
             progress: (BlockNumber(0), now.elapsed),
             disk_bytes: None,
         }
@@ -189,6 +191,7 @@ impl Logic for Monitor {
             self.check_hashes(world)?;
             self.check_level(now);
             self.note_progress(now);
+            self.vigil.keep(&self.config, &self.board, now)?;
             self.send_notes(world);
         }
         Ok(Some(self.next_note))

@@ -149,8 +149,7 @@ async fn empty_data_folders_found_no_venue_beside_its_records() {
         std::fs::remove_dir_all(venue.cluster.data_dir(id)).unwrap();
         venue.cluster.start_with(NodeName::Replica(id), &["--create"]).unwrap();
     }
-    for id in all {
-        let refuses = |it: &ReplicaStatus| it.alarms.iter().any(|it| it.name == "create_ignored");
-        assert_eq!(venue.status_when(id, "the alarm", refuses).await.pulse.term, 0);
-    }
+    let last_words = until("a refusal", async || venue.cluster.check_alive().err()).await;
+    assert!(last_words.to_string().contains("--create founds none"), "{last_words}");
+    assert!(venue.cluster.statuses().await.iter().all(|it| it.pulse.term == 0));
 }
