@@ -185,6 +185,20 @@ fn a_key_forgets_its_least_recent_sessions() {
 }
 
 #[test]
+fn an_address_has_room_for_only_so_many_nonces_from_the_future() {
+    let mut log = venue(1);
+    let grant = KeyGrant { key: PublicKey::Address([7; 20]), role: Role::Trader };
+    log.ops(1, [Op::AddKey(grant.into())]);
+    let (early, past) = ((0..1_100).map(|n| (1 << 60) + n), (1..400).map(|n| n * n % 1_009));
+    for nonce in early.chain(past) {
+        let mut request = log.fresh(AccountId(1), KeyId(1), vec![Op::cancel(ClientOrderId(0))]);
+        request.id = RequestId { session: SessionId(nonce), seq: 1, ..request.id };
+        log.log(request);
+    }
+    assert!((1_024 + 128..1_024 + 400).contains(&log.agree()["Gone"]));
+}
+
+#[test]
 fn the_call_queue_fills_and_its_price_rises() {
     let mut log = venue(30);
     log.ops(1, [Op::Call(probe::deploy(&[]).into())]);
