@@ -73,7 +73,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0x293f3265c68728933a72304f5b7b12c9;
+    const OPEN: u128 = 0x3329e223231bea713eb7b1190dd3dc5f;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {

@@ -61,6 +61,7 @@ impl Lender<'_> {
     }
 
     pub fn release(&self) -> Outcome {
+        require_owner();
         let holder = self.context.sender;
         require(self.all_owed(&self.pool.debt(holder)) == 0, "repay the debt first");
         self.ask_vault(vault::Command::Release { holder });

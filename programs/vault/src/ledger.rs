@@ -91,6 +91,7 @@ impl Ledger {
     }
 
     pub fn unqueue(&mut self, context: &Context, fund: &Fund, skip: u64) -> Outcome {
+        kestrel_program::require_owner();
         let shares = self.queue.leave(context.sender, skip);
         require((shares > 0).into(), "the sender has no shares in that part of the queue");
         holders::credit(context.sender, shares);

@@ -12,6 +12,7 @@
 //! | `0x12` | account | [`AccountRow`] |
 //! | `0x13` | account, market | [`Position`], unless it is the default; its last two fields likewise |
 //! | `0x14` | account, market | [`Doom`]; its last four fields unless they are empty |
+//! | `0x14` | `a`, account, market | What an isolated position has kept of its orders' loans |
 //! | `0x14` | `b`, account, market | What an isolated stake has borrowed |
 //! | `0x14` | `d`, account, market | Until when a stake's orders count in no funding sample |
 //! | `0x14` | `e`, account, market | [`ExitDoom`] |

@@ -85,7 +85,8 @@ impl Engine {
             + self.maker_fee_on(order.market, counted_lots(order))
             + self.cost_of_resting(order);
         let borrowed = self.borrowed.get(&key).copied().unwrap_or_default();
-        let amount = self.spared(stake, lack.min(own).min(need - borrowed), Doubts::Counted);
+        let left = need - borrowed - self.absorbed.get(&key).copied().unwrap_or_default();
+        let amount = self.spared(stake, lack.min(own).min(left), Doubts::Counted);
         if amount > Atoms::ZERO {
             self.isolate(stake, amount);
             self.borrowed.set(key, Some(borrowed + amount));
@@ -113,11 +114,20 @@ impl Engine {
         self.write_off(stake, if has_grown { spare.max(lack) } else { spare }.min(most));
     }
 
-    /// What its owner takes out is the borrowed money first. The rest that its orders do not need is
-    /// the position's from now on, or the next cancel would undo a top-up.
+    /// What its owner takes out is the borrowed money first. It has chosen anew what the position
+    /// may lose.
     pub(super) fn note_adjustment(&mut self, stake: StakeId, amount: Atoms) {
         self.write_off(stake, -amount);
         self.write_off(stake, self.spare_and_need(stake).map_or(Atoms::ZERO, |it| it[0]));
+        self.forget_absorbed(stake);
+    }
+
+    /// Lets a stake's orders borrow all that they need again.
+    pub(super) fn forget_absorbed(&mut self, stake: StakeId) {
+        let key = self.stakes.key(stake);
+        if self.absorbed.get(&key).is_some() {
+            self.absorbed.set(key, None);
+        }
     }
 
     /// Stops counting so much as borrowed.
@@ -136,17 +146,23 @@ impl Engine {
     }
 
     /// Gives back what a stake borrowed for orders that have gone. The position may have lived on
-    /// that, and must not be left to the fund. It then still owes it, or each requote would take more.
+    /// that, and must not be left to the fund. Later orders borrow that much less, or each requote
+    /// would take more.
     pub(super) fn release(&mut self, stake: StakeId) {
         let Some([spare, need]) = self.spare_and_need(stake) else { return };
         let pool = Pool::Isolated(stake);
         let standing = self.standing(pool);
         let safe = standing.equity - self.doubt(pool).loss - standing.backstop - need;
-        let amount = spare.min(safe).min(self.collateral(pool));
+        let amount = spare.min(safe).min(self.collateral(pool)).max(Atoms::ZERO);
         if amount > Atoms::ZERO {
             self.isolate(stake, -amount);
         }
-        self.write_off(stake, if self.position(stake).lots == 0 { spare } else { amount });
+        self.write_off(stake, spare);
+        if amount < spare && self.position(stake).lots != 0 {
+            let key = self.stakes.key(stake);
+            let before = self.absorbed.get(&key).copied().unwrap_or_default();
+            self.absorbed.set(key, Some(before + spare - amount));
+        }
     }
 
     /// Moves collateral from the cross pool to an isolated stake, or back if it is negative.

@@ -232,6 +232,7 @@ impl Engine {
         }
         let (account, mut position) = (self.stakes.key(stake).0, *self.position(stake));
         let grows = lots > position.closable(side);
+        let ends = (Lots(1)..=lots).contains(&position.closable(side));
         self.note_if_ending(party, deal, position.closable(side));
         let proceeds = position.fill(self.market_row(market), side, price, lots);
         self.meter_fill(account, party, deal, fee);
@@ -250,6 +251,9 @@ impl Engine {
                 most -= self.back_fill(stake, margin + loss + fee);
             }
             self.keep_for_fill(stake, most, grows);
+            if ends {
+                self.forget_absorbed(stake);
+            }
         }
         if proceeds.funding != Atoms::ZERO {
             let before = position.lots - math::sign(side) * lots.0 as i64;

@@ -221,6 +221,8 @@ pub struct Engine {
     pub(crate) dooms: Table<Doom>,
     /// What isolated stakes have taken from their cross pools for orders that still rest.
     pub(crate) borrowed: Table<Atoms>,
+    /// What their positions have lived on of that, and so could not give back.
+    pub(crate) absorbed: Table<Atoms>,
     pub(crate) own_limits: Table<AccountLimits>,
     pub(crate) protections: Table<Guard>,
     /// Until when, by programs' time, a stake's orders count in no funding sample.
@@ -287,6 +289,7 @@ impl Engine {
             books: Books::default(),
             extras: BTreeMap::new(),
             dooms: Table::new(None),
+            absorbed: Table::new(Some(b'a')),
             borrowed: Table::new(Some(b'b')),
             discredited: Table::new(Some(b'd')),
             funded: Table::new(Some(b'f')),

@@ -10,7 +10,7 @@ pub type StakeKey = (AccountId, MarketId);
 /// What follows the table byte in a row's key, if anything. No account's number starts with it.
 pub type Letter = Option<u8>;
 
-pub const TABLE_COUNT: usize = 8;
+pub const TABLE_COUNT: usize = 9;
 
 impl Engine {
     /// In the order of their records. A new one needs only its field and a place here.
@@ -18,6 +18,7 @@ impl Engine {
     pub(crate) fn tables(&self) -> [&dyn AnyTable; TABLE_COUNT] {
         [
             &self.dooms,
+            &self.absorbed,
             &self.borrowed,
             &self.discredited,
             &self.exit_dooms,
@@ -32,6 +33,7 @@ impl Engine {
     pub(crate) fn tables_mut(&mut self) -> [&mut dyn AnyTable; TABLE_COUNT] {
         let Self {
             dooms,
+            absorbed,
             borrowed,
             discredited,
             exit_dooms,
@@ -41,7 +43,17 @@ impl Engine {
             protections,
             ..
         } = self;
-        [dooms, borrowed, discredited, exit_dooms, funded, levies, own_limits, protections]
+        [
+            dooms,
+            absorbed,
+            borrowed,
+            discredited,
+            exit_dooms,
+            funded,
+            levies,
+            own_limits,
+            protections,
+        ]
     }
 }
 

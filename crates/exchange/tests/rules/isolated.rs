@@ -134,3 +134,15 @@ fn nor_do_quotes_that_follow_the_mark_down_while_others_rest() {
         assert!(desk.held(1) == 0 && taken(&desk) <= isolated + 100, "{}", taken(&desk));
     }
 }
+
+#[test]
+fn what_an_old_position_has_lived_on_is_not_taken_from_a_new_ones_margin() {
+    for trade in ["2 buy 5000@82\n 1 sell 5000@82", "2 sell 4000@82\n 1 buy 4000@82"] {
+        let mut desk = desk(Rules::NEWEST);
+        desk.script("2 sell 1000@100\n 1 buy 1000@100\n 1 buy 10000@50\n mark 0 80\n 1 cancel");
+        desk.script(&format!("mark 0 82\n {trade}\n 1 buy 1@70\n 1 cancel"));
+        let held = &desk.account(1).positions[0];
+        let equity = held.isolated.unwrap() + held.unrealised;
+        assert!(equity.0 >= 4_000 * 82 / 20, "{held:?}");
+    }
+}

@@ -57,6 +57,7 @@ impl Exchange {
             isolated: is_isolated.then_some(collateral),
             funded: [0; 3],
             borrowed: 0,
+            absorbed: 0,
         };
         self.inherited.totals_counting.insert((who, market), totals_counting);
     }

@@ -83,7 +83,7 @@ impl Exchange {
         let lack = self.own_margin(who, id, stake.lots) + need - equity;
         let own =
             self.own_margin(who, id, lots) + self.maker_fee_at_mark(id, lots) + self.cost(live);
-        let amount = lack.min(own).min(need - stake.borrowed).min(spare).max(0);
+        let amount = lack.min(own).min(need - stake.borrowed - stake.absorbed).min(spare).max(0);
         self.account_mut(who).wallet.stake_mut(id).borrowed += amount;
         self.isolate(who, id, amount);
     }
@@ -103,10 +103,11 @@ impl Exchange {
         let spare = health.equity - self.doubt(who, pool).loss - health.backstop - need;
         let amount = (stake.borrowed - need).min(collateral).min(spare).max(0);
         self.isolate(who, id, -amount);
-        self.account_mut(who).wallet.stake_mut(id).borrowed -= amount;
-        if stake.lots == 0 {
-            self.keep_what_is_spare(who, id);
+        if stake.lots != 0 {
+            let kept = (stake.borrowed - need - amount).max(0);
+            self.account_mut(who).wallet.stake_mut(id).absorbed += kept;
         }
+        self.keep_what_is_spare(who, id);
     }
 
     /// Moves collateral from the cross pool, or back if it is negative.

@@ -24,6 +24,8 @@ pub struct Stake {
     pub funded: [i128; 3],
     /// The part of its isolated collateral that it may give back when orders go.
     pub borrowed: i128,
+    /// What its position has kept of that for want of margin.
+    pub absorbed: i128,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -230,6 +232,7 @@ impl Exchange {
         *wallet.collateral_mut(Pool::Isolated(market)) += amount;
         let borrowed = &mut wallet.stake_mut(market).borrowed;
         *borrowed = (*borrowed + amount.min(0)).max(0);
+        wallet.stake_mut(market).absorbed = 0;
         self.keep_what_is_spare(who, market);
         Ok(())
     }

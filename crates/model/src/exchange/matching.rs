@@ -335,6 +335,9 @@ impl Exchange {
         let open = if party.is_resting() { lots_left } else { Lots::ZERO };
         order.inspect(|live| self.resize(*live, open));
         self.follow_fill(party, deal, deal.lots > closable);
+        if (1..=deal.lots).contains(&closable) {
+            self.account_mut(who).wallet.stake_mut(market).absorbed = 0;
+        }
         if let Some(live) = order.filter(|_| open < lots_left) {
             self.insert(Live { order: Order { lots: lots_left, ..live.order }, ..live });
         }

@@ -167,6 +167,7 @@ fn a_key_that_may_only_trade_can_neither_borrow_nor_give_up_a_supply() {
     for (sender, command) in [
         (world.alice, Command::Borrow { amount: 1_000 }),
         (world.alice, Command::BorrowOrRepay { amount: 1_000 }),
+        (world.alice, Command::Release),
         (world.supplier, Command::Withdraw { shares }),
         (world.supplier, Command::Abandon { shares, min_amount: 1 }),
     ] {

@@ -17,6 +17,7 @@ fn a_key_that_may_only_trade_can_manage_a_vault_but_dispose_of_no_holding() {
     for command in [
         Command::Pledge { lender: other, shares },
         Command::Queue { shares },
+        Command::Unqueue { skip: 0 },
         redeem(shares),
         Command::Release { holder: holder.0 },
         Command::Seize { holder: holder.0, amount: 1_000 },
