@@ -220,6 +220,32 @@ fn a_voter_that_is_being_removed_is_no_copy_of_what_the_others_would_skip() {
     assert_eq!(cluster.process(leader).consensus.log_start().0, 0);
 }
 
+#[test]
+fn a_wiped_voter_backs_one_that_has_forgotten_that_a_promotion_was_committed() {
+    let mut cluster = Cluster::new(17);
+    let [a, b, c, d, e] = cluster.roles();
+    for id in [c, d, e] {
+        commit(&mut cluster, Change::Remove(NodeId(id)));
+        cluster.kill(id);
+        cluster.run(100);
+    }
+    cluster.start(6, Start::Resume);
+    commit(&mut cluster, add_observer(6));
+    cluster.run(1_000);
+    cluster.isolate(&[6]);
+    commit(&mut cluster, Change::Promote(NodeId(6)));
+    cluster.node(a).sync_ms = 1_000;
+    cluster.node(b).disk = SimDisk::new(0);
+    cluster.start(b, Start::Resume);
+    cluster.run(10);
+    cluster.kill(a);
+    cluster.node(a).sync_ms = 2;
+    cluster.start(a, Start::Resume);
+    cluster.heal();
+    cluster.run(3_000);
+    cluster.assert_level([a, b, 6]);
+}
+
 /// A promotion that can never commit puts the observer on the roll.
 #[test]
 fn an_entry_that_only_an_observer_kept_holds_up_no_election() {

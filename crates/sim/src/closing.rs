@@ -58,6 +58,7 @@ impl Closing {
         clients.iter().find_map(Client::waits_for).map_or(Ok(()), Err)?;
         let status = auditor.watches[&leader].status.as_ref().ok_or("the leader has no status")?;
         let members: Vec<_> = status.voters.iter().chain(&status.observers).copied().collect();
+        let rules = status.pulse.rules;
         let boundary = Boundary(status.pulse.executed.number.0 / BLOCKS_PER_BOUNDARY + 1);
         let from = *self.from.get_or_insert(BlockId { number: boundary.block(), lane: Lane::Slow });
         let all: Vec<_> = members.iter().map(|id| read(*id, from, auditor, env)).collect();
@@ -71,9 +72,10 @@ impl Closing {
                 "the readings span blocks"
             }
             [Reply::Venue(venue), ..] if venue.queued_calls > 0 => "calls are still queued",
-            // An account that finds no buyer may stay pending, so look for rest and not for zero.
+            // Before rules 4, an account that finds no buyer may stay pending.
             [Reply::Venue(venue), ..]
-                if venue.liquidations_pending > 0 && !self.is_at_rest(last, first) =>
+                if venue.liquidations_pending > 0
+                    && (rules >= Rules(4) || !self.is_at_rest(last, first)) =>
             {
                 "liquidations go on"
             }

@@ -102,6 +102,26 @@ async fn clients_that_push_each_other_out_all_get_their_orders_placed_in_order()
 }
 
 #[tokio::test]
+async fn a_busy_client_whose_session_was_forgotten_goes_on_under_a_new_one() -> Result<()> {
+    let venue = Venue::start(&[]).await?;
+    let key = venue.open_account().await?;
+    let client = venue.client(Some(&key), None).await?;
+    let cancel = || Op::cancel(ClientOrderId(1));
+    client.run(cancel()).await?;
+    let visit =
+        |_| async { anyhow::Ok(venue.client(Some(&key), None).await?.run(cancel()).await?) };
+    try_join_all((0..130).map(visit)).await?;
+
+    // It always has something under way, so it must pause by itself to change its id.
+    let mut previous = client.submit(vec![cancel()], None);
+    for _ in 0..20 {
+        let next = client.submit(vec![cancel()], None);
+        std::mem::replace(&mut previous, next).wait().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_request_in_doubt_is_told_when_its_session_ends() -> Result<()> {
     let venue = Venue::start(&[]).await?;
     let key = venue.open_account().await?;

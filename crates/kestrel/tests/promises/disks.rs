@@ -92,7 +92,7 @@ async fn after_three_disks_are_lost_the_operator_can_go_on_from_the_survivors() 
     venue.heal().await;
     let trades = venue.trades_at(replicas[0]).await;
     venue.checkpoints_pass(replicas[3], 1).await;
-    venue.stop_recording().await;
+    venue.stop_recording_heads().await;
     replicas[..3].iter().for_each(|id| venue.cluster.wipe(*id).unwrap());
     for id in &replicas[2..] {
         venue.cluster.start_with(NodeName::Replica(*id), &["--trust-disk"]).unwrap();
@@ -102,6 +102,11 @@ async fn after_three_disks_are_lost_the_operator_can_go_on_from_the_survivors() 
         venue.status_when(*id, "it to serve", |it| it.pulse.serves).await;
         assert_eq!(venue.trades_at(*id).await, trades);
     }
+    venue.enter_history_of(replicas[3]).await;
+    // A trade gives every stream an item in the new history.
+    venue.traders[0].run(vec![place(1, Side::Sell, MARK + 1, 1)]).await;
+    venue.traders[1].run(vec![place(1, Side::Buy, MARK + 1, 1)]).await;
+    venue.audit().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

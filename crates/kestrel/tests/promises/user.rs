@@ -27,6 +27,17 @@ impl History {
         self.0.lock().unwrap().splice(..0, records.into_iter().map(|record| (Millis(0), record)));
     }
 
+    /// Strikes the heads and hashes of the blocks after this one.
+    pub fn take_back_heads(&self, last: BlockId) {
+        self.0.lock().unwrap().retain(|(_, record)| match record {
+            Record::Block(head) => head.id <= last,
+            Record::Hash { boundary, .. } => {
+                BlockId { number: boundary.block(), lane: Lane::Slow } <= last
+            }
+            _ => true,
+        });
+    }
+
     pub fn read<T>(&self, reader: impl FnOnce(&[(Millis, Record)]) -> T) -> T {
         reader(&self.0.lock().unwrap())
     }
@@ -44,6 +55,16 @@ impl User {
     pub async fn connect(cluster: &ClusterConfig, key: &KeyFile, history: &History) -> Self {
         let options = Options { timeout: PATIENCE, ..Options::default() };
         let client = Client::connect_with(cluster, Some(key), options).await.unwrap();
+        Self::begin(client, key.account, history).await
+    }
+
+    /// Goes on with the same key, in a new session.
+    pub async fn renew(&mut self) {
+        *self =
+            Self::begin(self.client.sibling().await.unwrap(), self.account, &self.history).await;
+    }
+
+    async fn begin(client: Client, account: AccountId, history: &History) -> Self {
         // The client picks its session, and only an answer names it.
         let ops = vec![Op::cancel(ClientOrderId(0))];
         let ack = loop {
@@ -54,7 +75,7 @@ impl User {
                 answer => break answer.unwrap(),
             }
         };
-        let (account, id) = (key.account, ack.update.head.answer.unwrap().id);
+        let id = ack.update.head.answer.unwrap().id;
         history.add(Record::Sent(Request { account, id, expires: None, ops: ops.into() }));
         history.add(Record::FirstAnswer { block: ack.head, update: ack.update });
         Self { account, client, history: history.clone(), last: Arc::new(Mutex::new(id)) }

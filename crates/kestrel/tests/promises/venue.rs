@@ -6,12 +6,12 @@ use kestrel_check::{Checker, Coverage, Record, Replay};
 use kestrel_examples::probe;
 use kestrel_local::{LocalCluster, Options};
 use kestrel_net::{KeyFile, NodeName};
-use kestrel_types::node_wire::{Control, Fault, ReplicaRole};
+use kestrel_types::node_wire::{Control, Fault, FromReplica, ReplicaRole};
 use kestrel_types::*;
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 
 pub const MARKET: MarketId = MarketId(0);
 pub const MARK: u32 = 10_000;
@@ -24,6 +24,7 @@ static TURN: LazyLock<Semaphore> = LazyLock::new(|| {
 
 pub struct Venue {
     followers: JoinSet<()>,
+    heads: AbortHandle,
     pub cluster: LocalCluster,
     pub history: History,
     pub operator: User,
@@ -65,7 +66,7 @@ impl Venue {
         let (mut followers, mut blocks) = (JoinSet::new(), operator.client.blocks());
         history.add(Record::Block(blocks.next().await.unwrap()));
         let heads = history.clone();
-        followers.spawn(async move {
+        let heads = followers.spawn(async move {
             loop {
                 heads.add(Record::Block(blocks.next().await.unwrap()));
             }
@@ -89,7 +90,7 @@ impl Venue {
 
         let streams = Vec::new();
         let mut venue =
-            Self { followers, cluster, history, operator, oracle, traders, streams, _turn };
+            Self { followers, heads, cluster, history, operator, oracle, traders, streams, _turn };
         let accounts = (0..=deposits.len() as u32).map(|id| Stream::Account(AccountId(id)));
         accounts.for_each(|stream| venue.follow(stream));
         venue.follow(Stream::Trades(MARKET));
@@ -115,6 +116,25 @@ impl Venue {
 
     pub async fn stop_recording(&mut self) {
         self.followers.shutdown().await;
+    }
+
+    /// Unlike a stream, the feed of heads ends for whoever has heard of an abandoned block.
+    pub async fn stop_recording_heads(&mut self) {
+        self.heads.abort();
+        assert!(self.followers.join_next().await.unwrap().unwrap_err().is_cancelled());
+    }
+
+    /// Carries the record over into the history that this replica has begun. Only empty blocks may
+    /// have been abandoned, and the audit takes the new ones' heads from an archive.
+    pub async fn enter_history_of(&mut self, id: NodeId) {
+        let address = &self.cluster.config().replica(id).unwrap().address;
+        let (mut reader, _writer) = self.cluster.linker().connect(id, address).await.unwrap();
+        let FromReplica::History(lineage) = reader.receive().await.unwrap() else { panic!() };
+        let [fork] = lineage.0[..] else { panic!("{lineage:?}") };
+        self.history.take_back_heads(fork.after);
+        self.history.add(Record::Restored(fork));
+        let users = self.traders.iter_mut().chain([&mut self.operator, &mut self.oracle]);
+        join_all(users.map(User::renew)).await;
     }
 
     /// Has the first trader deploy a probe, and funds it.
@@ -237,7 +257,8 @@ impl Venue {
         let Reply::StreamEnd(end) = self.operator.query(Query::StreamEnd(stream)).await.1 else {
             panic!()
         };
-        let caught_up = async || Some(self.items(stream)).filter(|items| items.len() as u64 >= end);
+        let has_end = |items: &BTreeMap<u64, _>| end == 0 || items.range(end..).next().is_some();
+        let caught_up = async || Some(self.items(stream)).filter(has_end);
         until("a stream's end", caught_up).await
     }
 

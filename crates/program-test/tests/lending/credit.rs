@@ -121,8 +121,13 @@ fn a_line_is_judged_by_its_equity_and_not_on_a_halted_mark() {
 
     world.move_mark(900);
     world.venue.admin(Admin::SetStatus { market, status: MarketStatus::Halted });
-    let refusal = world.abort_message(second, Command::Enforce { borrower: alice.0 });
-    assert_eq!(refusal, COVERED);
+    // By the first of these marks, the line would be dead.
+    for mark in [100, 900] {
+        world.move_mark(mark);
+        assert_eq!(world.abort_message(second, Command::Enforce { borrower: alice.0 }), COVERED);
+        let refusal = world.abort_message(second, Command::Supply { amount: 1_000 });
+        assert_eq!(refusal, "a borrower's equity may not cover its credit line");
+    }
     world.venue.admin(Admin::SetStatus { market, status: MarketStatus::Open });
     assert_about(world.value(second), 900_000);
 }

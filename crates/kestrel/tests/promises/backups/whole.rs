@@ -57,6 +57,18 @@ async fn a_backup_has_the_fill_that_was_acknowledged_just_before_its_replica_was
     let (head, StreamItem::Update(update)) = updates.next().await.unwrap() else { panic!() };
     assert_eq!((head, update.head.answer), (told.head, told.update.head.answer));
     assert_eq!(update == told.update, trades[2].0 == 3, "{update:?}");
+    let unnumbered = |event: &Event| match event.clone() {
+        Event::Placed { order, extras, .. } => {
+            Event::Placed { order, extras, order_id: OrderId(0) }
+        }
+        Event::Filled(fill) => {
+            Event::Filled(Fill { order_id: None, trade: TradeSeq(0), ..*fill }.into())
+        }
+        other => other,
+    };
+    let [now, then] =
+        [update, told.update].map(|it| Vec::from_iter(it.events.iter().map(unnumbered)));
+    assert_eq!(now, then);
     site.trade(&[4]).await;
     assert_eq!(site.sizes_after(trades[2].0).await, [4]);
 }

@@ -149,7 +149,9 @@ async fn empty_data_folders_found_no_venue_beside_its_records() {
         std::fs::remove_dir_all(venue.cluster.data_dir(id)).unwrap();
         venue.cluster.start_with(NodeName::Replica(id), &["--create"]).unwrap();
     }
-    let last_words = until("a refusal", async || venue.cluster.check_alive().err()).await;
-    assert!(last_words.to_string().contains("--create founds none"), "{last_words}");
-    assert!(venue.cluster.statuses().await.iter().all(|it| it.pulse.term == 0));
+    for _ in all {
+        let last_words = until("a refusal", async || venue.cluster.check_alive().err()).await;
+        assert!(last_words.to_string().contains("--create founds none"), "{last_words}");
+        assert!(venue.cluster.statuses().await.iter().all(|it| it.pulse.term == 0));
+    }
 }
