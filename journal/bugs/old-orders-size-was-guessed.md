@@ -17,8 +17,12 @@ All orders shared four pages from the oldest on, and one that was not reached co
 Each order's search keeps its progress from one read to the next. Until all are done the answer is a 206. A null size would make clients
 refuse the list.
 
+The search goes by time, so it also missed a fill just after a step back. The state does not know an order's block, so the answer stays a 206
+while an old order from before a step back is live.
+
 ## Test
 
+`test_an_idle_order_does_not_hide_the_fills_of_a_later_one`.
 `test_a_bot_hears_of_its_fills_while_the_records_are_away` has the outage.
 
 ## Cost

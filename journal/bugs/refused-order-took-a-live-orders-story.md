@@ -21,6 +21,9 @@ lists and sockets leave out those that name a real order. Two archives of differ
 
 Having the engine omit the event would not mend stored archives, nor a copy that arrives after its original has filled.
 
+At first the refusals were dropped from a page that had been cut already, and the short rest passed for the whole past. An independent test
+found that. Such a page is now a 206 (`test_a_history_that_refusals_have_thinned_says_that_it_is_short`).
+
 ## Test
 
 `each_story_is_what_a_replay_gives`, whose orders are now refused while live too, and `test_a_refused_order_takes_the_name_of_no_other`.

@@ -47,6 +47,20 @@ def test_a_refused_order_takes_the_name_of_no_other(venue: Venue) -> None:
     assert info.query_order_by_cloid(user, cloid)["order"] == told[-1][-1]
 
 
+def test_a_history_that_refusals_have_thinned_says_that_it_is_short(venue: Venue) -> None:
+    maker = venue.exchange(4)
+    (oid,) = rest(maker, "SOL", True, 1, [140])
+    maker.cancel("SOL", oid)
+    bid = {"coin": "SOL", "is_buy": True, "sz": 1, "limit_px": 140, "order_type": GTC}
+    bid |= {"reduce_only": False, "cloid": Cloid.from_int(1)}
+    maker.bulk_orders([bid])
+    maker.set_expires_after(1)
+    for _ in range(3):
+        maker.bulk_orders([bid] * 999)
+    history = venue.post("/info", {"type": "historicalOrders", "user": maker.wallet.address})
+    assert history.status_code == 206 or oid in [it["order"]["oid"] for it in history.json()]
+
+
 def test_an_id_in_quotes_is_no_cloid(venue: Venue) -> None:
     maker = venue.exchange(1)
     (oid,) = rest(maker, "SOL", True, 1, [140])
@@ -55,13 +69,13 @@ def test_an_id_in_quotes_is_no_cloid(venue: Venue) -> None:
 
 
 def test_ccxt_finds_its_orders_in_markets_whose_names_mean_other_things_to_it(venue: Venue) -> None:
-    for name in ("EUR/USD", "EUR@USD", "X:Y"):
+    for name in ("EUR/USD", "EUR@USD", "X:Y", "XBT"):
         venue.command(
             "admin", "list", name, "--lot-decimals", "0", "--tick", "0.01", "--mark", "20"
         )
     client = connect(venue, 2)
     symbols = [it for it in client.load_markets() if it.startswith(("EUR", "X"))]
-    assert len(symbols) == 3
+    assert len(symbols) == 4
     for symbol in symbols:
         order = client.create_order(symbol, "limit", "buy", 1, 19)
         assert [it["id"] for it in client.fetch_open_orders(symbol)] == [order["id"]]

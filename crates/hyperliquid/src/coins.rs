@@ -9,6 +9,15 @@ pub fn spelled(name: &str) -> String {
     name.replace(['/', '@', ':'], "-")
 }
 
+/// It has one symbol for coins that differ only so.
+fn as_ccxt_reads(coin: &str) -> String {
+    match coin.to_uppercase().as_str() {
+        "XBT" => "BTC".into(),
+        "BCHSV" => "BSV".into(),
+        other => other.into(),
+    }
+}
+
 fn numbered(name: &str, market: &MarketInfo) -> String {
     format!("{name}-{}", market.id)
 }
@@ -18,7 +27,7 @@ pub fn rename<'a>(markets: impl Iterator<Item = &'a mut MarketInfo>) {
     let mut taken = HashSet::new();
     for market in markets {
         let mut name = spelled(&market.spec.name);
-        while !taken.insert(name.clone()) {
+        while !taken.insert(as_ccxt_reads(&name)) {
             name = numbered(&name, market);
         }
         market.spec.name = name;

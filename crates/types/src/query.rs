@@ -172,7 +172,8 @@ pub enum Reply {
     Funded(Vec<(MarketId, Funded)>),
     Records(crate::RecordsPage),
     /// None for one that is not live, and before rules 4.
-    OrderTimes(Vec<Option<Millis>>),
+    /// Then the latest time from which the venue has stepped back.
+    OrderTimes(Vec<Option<Millis>>, Millis),
     Fund(FundInfo),
     Maker(crate::MakerInfo),
     Memory(MemoryInfo),

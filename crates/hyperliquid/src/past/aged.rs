@@ -30,6 +30,12 @@ impl Default for FirstSizes {
     }
 }
 
+/// Whether an order of this time, which is late by up to a ten-thousandth of its age, may be from before
+/// a step back. Its fills may then have earlier times, where the search does not look.
+fn may_predate(time: Millis, stepped_back_from: Millis, now: Millis) -> bool {
+    time.0.saturating_sub(now.0.saturating_sub(time.0) / 10_000) <= stepped_back_from.0
+}
+
 impl Past<'_> {
     /// Tells when each such order among these was placed, and with what size. False if some size
     /// is only the least that it can have been.
@@ -40,10 +46,14 @@ impl Past<'_> {
         if aged.is_empty() || !self.venue.rules().await?.dates_orders() {
             return Ok(true);
         }
+        let mut is_in_order = true;
         for page in aged.chunks_mut(PAGE_MAX as usize) {
             let orders = page.iter().map(|it| it.id).collect();
             let query = Query::OrderTimes { account: self.account, orders };
-            let (_, times) = ask!(self.venue, query, Reply::OrderTimes(it) => it)?;
+            let (head, (times, furthest)) =
+                ask!(self.venue, query, Reply::OrderTimes(it, back) => (it, back))?;
+            is_in_order &=
+                !times.iter().flatten().any(|time| may_predate(*time, furthest, head.time));
             for (story, time) in page.iter_mut().zip(times) {
                 story.stated = time.map(|time| (time, story.lots));
             }
@@ -67,7 +77,7 @@ impl Past<'_> {
             }
             sizes.lock().put((self.account, story.id, *time), search);
         }
-        Ok(is_whole)
+        Ok(is_whole && is_in_order)
     }
 
     /// Notes each order's size before its first fill. True if those that are left have had none.

@@ -78,6 +78,9 @@ impl Past<'_> {
         ended.retain(|it| it.terms.is_some());
         list.stories.splice(..0, ended);
         drop_refused_namesakes(&mut list.stories);
+        // Clients take a short page for the whole past.
+        let is_short = list.stories.iter().filter(|it| !it.fate.is_live()).count() < PAGE_ROWS;
+        let since = since.max(cut.filter(|_| is_short));
         Ok(Partial { value: OrderList { cut, ..list }, since: since.max(sizes_since) })
     }
 
@@ -90,8 +93,7 @@ impl Past<'_> {
             let is_full = orders.len() >= limit;
             let mut ended = Vec::from_iter(orders.into_iter().flatten());
             ended.retain(|it| block_of(it) <= Some(head.id));
-            let is_crowded_out = is_full && ended.len() < PAGE_ROWS;
-            if is_crowded_out && limit < PAGE_MAX as usize {
+            if is_full && ended.len() < PAGE_ROWS && limit < PAGE_MAX as usize {
                 limit = PAGE_MAX as usize;
                 continue;
             }
@@ -99,7 +101,6 @@ impl Past<'_> {
             ended.drain(..ended.len().saturating_sub(PAGE_ROWS));
             let oldest = ended.first().and_then(|it| it.changed).map_or(head.time, |it| it.1);
             let cut = has_more.then_some(oldest + Millis(1));
-            let since = since.max(cut.filter(|_| is_crowded_out));
             return Ok(Partial { value: (ended, cut), since });
         }
     }
