@@ -24,7 +24,7 @@ SCRIPTS = sorted(
     if path.stem not in ("test_known", "venue") and not path.stem.endswith("_tools")
 )
 # These show their bug only if they win a race, so a pass proves nothing.
-RACES = {"expired_order_runs_after_outage"}
+RACES = {"cancelled_orders_block_the_book", "expired_order_runs_after_outage"}
 AT_ONCE = max(1, len(os.sched_getaffinity(0)) // 6)
 # Above the ports of local clusters, and below those of outgoing connections.
 FIRST_PORT, PORTS_EACH = 30_000, 500
