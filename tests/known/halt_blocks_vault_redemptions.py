@@ -1,0 +1,27 @@
+"""A halted market in which the example vault holds more than a speck keeps its holders from their cash.
+
+Trigger: a vault of 100,000 holds 5,000 of one market, which is halted. Its holder redeems a tenth of its shares.
+Right: it is paid, since nearly all of the vault is cash. With CONTROL=1 there is no halt.
+"""
+
+from suspects_tools import *
+from venue import *
+
+
+def case(venue):
+    venue.market("X", 100, tick=0.01)
+    manager, holder, house = (venue.trader(money) for money in (1_000, 100_100, 10**6))
+    vault = Vault(manager, lock_up_ms=0)
+    shares = vault.deposit(holder, 100_000)["shares"]
+    house.cli("order", "sell", 50, "X", 100)
+    vault.trade("X", (50, 100))
+    house.cli("order", "buy", 500, "X", 99.9)
+    if not CONTROL:
+        venue.cli("admin", "halt", "X")
+    text = json.dumps({"redeem": {"shares": shares // 10, "min_amount": 0}})
+    if refused := holder.program("call", vault.id, "--example", "vault", text)["refused"]:
+        raise Wrong(f"redeeming a tenth gets: {refused}")
+    return "the holder was paid"
+
+
+run(case)
