@@ -1,0 +1,42 @@
+"""A file of another run passes for the venue's own once the archive no longer has its blocks.
+
+Trigger: the first file of a trial run is in the store of a venue that was founded again, and whose
+archive has aged past it. Going back to a release without records for that long does the same.
+Right: the custody feed fails, or lacks the trial's deposit. With CONTROL=1 the file is not there.
+"""
+
+from suspects_tools import *
+from venue import *
+
+FIRST = "*/history-0/000000/000000000001-000000000100.parquet"
+
+
+def case(venue):
+    venue.trader(777)
+    stores = [Path(f"{venue.data(n)}.records") for n in range(1, 6)]
+    trial = need(until(lambda: list(stores[0].glob(FIRST)), 120), "no records")[0].read_bytes()
+    venue.kill(*list(venue.processes))
+    for n, store in enumerate(stores, 1):
+        shutil.rmtree(venue.data(n))
+        shutil.rmtree(store)
+    venue.start_all("--create")
+    venue.market("BTC", 100)
+    noise = venue.trader(10_000)
+
+    def has_aged():
+        churn(venue, noise, 40)
+        time.sleep(1)
+        return min(int(it.stem) // 2 for it in venue.dir.glob("data-?/archive/*.pages")) > 100
+
+    need(until(has_aged, 240), "the archives did not age")
+    venue.kill(*list(venue.processes))
+    for store in [] if CONTROL else stores:
+        next(store.glob(FIRST)).write_bytes(trial)
+    venue.start_all()
+    feed = until(lambda: venue.cli("records", "custody", must=False), 60) or []
+    amounts = [money(it["event"]["custody"]["amount"]) for it in feed]
+    expect(f"whether the feed has the trial's deposit ({amounts})", 777 in amounts, False)
+    return "the feed has no deposit of the trial"
+
+
+run(case, archive_mib=1)
