@@ -24,7 +24,10 @@ pub(crate) fn lack(data: &Path, patience: Duration) -> Result<Option<String>> {
 
 /// Whether a replica has written its log.
 fn has_run(kind: &Option<Kind>) -> bool {
-    !matches!(kind, Some(Kind::Backup { .. } | Kind::Data(Standing::Restored(_))))
+    !matches!(
+        kind,
+        Some(Kind::Backup { .. } | Kind::Data(Standing::Restored(_) | Standing::Amending(..)))
+    )
 }
 
 /// The same for a folder whose replica has stopped.

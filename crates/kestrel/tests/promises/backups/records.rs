@@ -83,3 +83,12 @@ async fn a_backup_needs_the_records_that_are_due_and_no_others() {
     let short = site.back_up(&site.data(1), "short", &[]).await.unwrap_err();
     assert_says(short, "records between blocks 1 and ");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_that_is_restored_where_its_replica_ran_verifies() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    site.shelve(&[1], "old");
+    site.restore_to(1, &site.data(1), "backup", &[]).await.unwrap();
+    run(&["verify", text(&site.data(1))]).await.unwrap();
+}
