@@ -22,8 +22,9 @@ while an old order from before a step back is live.
 
 ## Test
 
-`test_an_idle_order_does_not_hide_the_fills_of_a_later_one`.
-`test_a_bot_hears_of_its_fills_while_the_records_are_away` has the outage.
+`test_a_bot_hears_of_its_fills_while_the_records_are_away` has the outage, and
+`a_venue_that_every_clock_took_ahead_steps_back_and_trades_again` what the gateway is told of a step back. The used-up search has no test here:
+the finder's script passes, but a test of the same steps did not fail without the fix, for a reason that was not found.
 
 ## Cost
 
