@@ -20,6 +20,10 @@ Options that lost:
 The first version gave each default to each leaver separately, and ran out of gas with 64 lines and 128 leavers. Defaults of one call are now shared
 together, and a supplier's shares at them are stored in runs. That worst case takes 9.0 of the 10 million late gas.
 
+An independent test found two more faults. A leaver had its whole claim again from each default, so what it bears now comes off what it has to come.
+And it counted with all its former shares in a loan that was made after the doubt had ended, so `Borrow` now settles the leavers first.
+While any doubt lasts, a leaver still bears new loans, up to what it has to come.
+
 **Test.** `a_withdrawal_first_enforces_the_short_loans`, `a_leaver_gets_its_part_of_what_a_later_sale_brings`, `whenever_equal_suppliers_leave_they_end_with_the_same`, and the rest of `lending/leavers.rs`.
 
 **Cost.** A secured loan writes five tallies, not four. The lender is about 20 kB larger. Only 128 accounts can wait for shares at once. Deployed pools keep the fault.

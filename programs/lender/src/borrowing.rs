@@ -2,6 +2,7 @@
 
 use crate::Lender;
 use crate::collateral::NOT_ENOUGH;
+use crate::leavers::Leavers;
 use crate::pool::{Debt, Loan};
 use kestrel_example_messages::lender::{CREDIT_TERM_MS, Outcome};
 use kestrel_example_messages::vault;
@@ -12,6 +13,13 @@ impl Lender<'_> {
     pub fn borrow(&self, debt: &Debt, amount: Atoms) -> Outcome {
         require_owner();
         require(amount > 0, "a loan must be positive");
+        let mut debt = *debt;
+        // Leavers get their shares back first, or the money that they took out would bear this loan.
+        if Leavers::are_waiting() {
+            self.value();
+            debt = self.pool.debt(debt.account);
+        }
+        let debt = &debt;
         require(!debt.loan.defaulted, "this borrower has defaulted");
         let units = debt.loan.units + self.pool.units(amount, Round::Up);
         let (loan, cover) = match self.credit(debt) {

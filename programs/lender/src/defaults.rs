@@ -86,7 +86,7 @@ impl Lender<'_> {
     /// one call. Call it before any shares change.
     pub fn share_defaults(&self) {
         let (new @ 1.., loss) = self.new_defaults.take() else { return };
-        let leavers = Leavers::load().bearing(loss, self.pool.totals().shares.max(1));
+        let leavers = Leavers::load().bear(loss, self.pool.totals().shares.max(1));
         if leavers.is_empty() {
             return;
         }

@@ -31,6 +31,10 @@ impl Leavers {
         Self(LEAVERS.get().unwrap_or_default())
     }
 
+    pub fn are_waiting() -> bool {
+        LEAVERS.get_at_boundary().is_some_and(|it| !it.is_empty())
+    }
+
     /// The price of a share in these assets, once the leavers have what is theirs at that price.
     pub fn price(&self, mut assets: Atoms, mut shares: i128) -> SharePrice {
         // Between two prices a leaver counts as if it had brought its money back.
@@ -80,27 +84,34 @@ impl Leavers {
     }
 
     /// A write-off takes from the leavers too, as far as they had anything to come. Gives the shares
-    /// with which each bears it, beside the pool's.
-    pub fn bearing(&self, loss: Atoms, pool_shares: i128) -> Vec<(AccountId, i128)> {
+    /// with which each bears it, beside the pool's. What it has borne is no longer to come.
+    pub fn bear(&mut self, loss: Atoms, pool_shares: i128) -> Vec<(AccountId, i128)> {
         let to_come =
             |it: &Leaver| mul_div(it.paid, it.shares - it.least, it.least.max(1), Round::Down);
         let mut leavers = Vec::with_capacity(self.0.len());
         for it in &self.0 {
             let most = to_come(it);
-            insert(&mut leavers, rank(most, it.shares), (most, it));
+            insert(&mut leavers, rank(most, it.shares), (most, it.shares));
         }
         let (mut loss, mut shares) = (loss, pool_shares);
         shares += self.0.iter().map(|it| it.shares).sum::<i128>();
-        for (_, (most, it)) in &leavers {
-            if *most < mul_div(loss, it.shares, shares, Round::Down) {
-                (loss, shares) = (loss - most, shares - it.shares);
+        for (_, (most, given)) in leavers {
+            if most < mul_div(loss, given, shares, Round::Down) {
+                (loss, shares) = (loss - most, shares - given);
             }
         }
-        let part = |(_, (most, it)): &(i128, (Atoms, &Leaver))| {
-            let all_to_come = mul_div(*most, shares, loss.max(1), Round::Down);
-            (it.account, all_to_come.min(it.shares))
+        let part = |it: &mut Leaver| {
+            let most = to_come(it);
+            let left = (most - mul_div(loss, it.shares, shares, Round::Up)).max(0);
+            it.least =
+                mul_div(it.paid, it.shares, (it.paid + left).max(1), Round::Up).max(it.least);
+            (it.account, mul_div(most, shares, loss.max(1), Round::Down).min(it.shares))
         };
-        leavers.iter().map(part).collect()
+        let parts: Vec<_> = self.0.iter_mut().map(part).collect();
+        if !parts.is_empty() {
+            LEAVERS.set(&self.0);
+        }
+        parts
     }
 }
 

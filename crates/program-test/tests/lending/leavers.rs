@@ -174,3 +174,44 @@ fn the_most_leavers_get_their_shares_back_in_one_call_after_every_line_has_died(
         assert_about(paid[place] + world.value(leavers[place]), 10_000 - 6_400 / 228);
     }
 }
+
+#[test]
+fn a_leaver_has_its_claim_only_once_however_many_lines_die() {
+    let mut world = World::new();
+    let lines = [(); 2].map(|()| world.venue.open_account(RICH));
+    world.open_secured_pool(&lines);
+    let leaver = world.new_supplier(1_000_000);
+    for line in lines {
+        world.run(line, Command::Borrow { amount: 500_000 });
+        world.drain(line, 300_000);
+    }
+    assert_about(world.withdraw_all(leaver), 800_000);
+    for line in lines {
+        world.drain(line, 0);
+        world.run(world.supplier, Command::Balance { account: world.supplier.0 });
+    }
+    for line in lines {
+        world.venue.admin(Admin::Deposit { account: line, amount: RICH });
+        world.run(line, Command::Repay);
+    }
+    assert_about(world.value(leaver), 200_000);
+    assert_about(world.value(world.supplier), 1_000_000);
+}
+
+#[test]
+fn money_that_has_left_bears_no_loan_that_is_made_after_the_doubt() {
+    let mut world = World::new();
+    let runner = world.venue.open_account(RICH);
+    world.open_secured_pool(&[runner]);
+    world.pledge(world.alice, 100_000);
+    world.run(world.alice, Command::Borrow { amount: 50_000 });
+    let leaver = world.new_supplier(1_000_000);
+    world.pause(true);
+    assert_about(world.withdraw_all(leaver), 975_000);
+    world.pause(false);
+    world.run(world.alice, Command::Repay);
+    world.run(runner, Command::Borrow { amount: 410_000 });
+    world.drain(runner, 0);
+    assert_about(world.value(leaver), 15_000);
+    assert_about(world.value(world.supplier), 600_000);
+}
