@@ -15,6 +15,7 @@ import pytest
 import requests
 import websocket
 from conftest import Venue, eventually
+from eth_account import Account
 from hyperliquid.utils.signing import sign_l1_action
 from trading import connect as connect_ccxt
 from trading import now, rest
@@ -73,6 +74,29 @@ def test_every_post_is_answered_and_actions_run_in_the_order_sent(venue: Venue) 
         if all("code" not in it for it in pair):
             assert pair[1]["response"]["data"]["statuses"] == ["success"], pair
     assert sum(it.get("status") == "ok" for it in answers.values()) > 128
+
+
+def test_look_ups_of_signers_wait_their_turn(venue: Venue) -> None:
+    """Each of these actions takes four queries, and a gateway has 1,024 places for those."""
+    action = {"leverage": 1, "isCross": True, "asset": 0, "type": "updateLeverage"}
+    signature = sign_l1_action(Account.create(), action, None, nonce := now(), None, False)
+    request = {
+        "type": "action",
+        "payload": {"action": action, "nonce": nonce, "signature": signature},
+    }
+    pids = [venue.pid(f"replica-{it}") for it in range(1, 6)]
+    with connect(venue) as socket:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            for number in range(1_000):
+                socket.send(json.dumps({"method": "post", "id": number, "request": request}))
+            time.sleep(0.3)
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+        assert not [it for _ in range(1_000) if "too many queries" in str(it := socket.recv())]
+    eventually(lambda: venue.info(type="exchangeStatus")["specialStatuses"] is None)
 
 
 def test_ccxt_raises_for_a_posted_action_that_is_refused_or_in_doubt(venue: Venue) -> None:

@@ -16,6 +16,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 const LONG_LISTS_MAX: usize = 4;
 /// How long one waits for its turn.
 const TURN_PATIENCE: Duration = Duration::from_secs(10);
+/// Look-ups of signers and listings at once. Thousands of actions could otherwise take all places for queries.
+const LOOK_UPS_MAX: usize = 64;
 /// Levels on each side of a book.
 const BOOK_DEPTH: u32 = 20;
 const PATIENCE: Duration = Duration::from_millis(1_500);
@@ -70,6 +72,7 @@ pub struct Venue {
     pub directory: Directory,
     pub first_sizes: FirstSizes,
     long_lists: Arc<Semaphore>,
+    look_ups: Arc<Semaphore>,
 }
 
 impl Venue {
@@ -83,6 +86,7 @@ impl Venue {
             directory: Directory::default(),
             first_sizes: FirstSizes::default(),
             long_lists: Arc::new(Semaphore::new(LONG_LISTS_MAX)),
+            look_ups: Arc::new(Semaphore::new(LOOK_UPS_MAX)),
         }
     }
 
@@ -145,9 +149,15 @@ impl Venue {
 
     /// The markets, recent enough to include `ids` if those exist.
     pub async fn listings(&self, ids: impl IntoIterator<Item = MarketId>) -> Result<Markets> {
-        let known = self.markets.read().clone();
-        let complete = ids.into_iter().all(|id| known.get(id).is_ok());
-        if complete { Ok(known) } else { self.markets().await }
+        let last = ids.into_iter().max();
+        let known = || {
+            Some(self.markets.read().clone()).filter(|it| last.is_none_or(|id| it.get(id).is_ok()))
+        };
+        if let Some(known) = known() {
+            return Ok(known);
+        }
+        let _turn = self.look_up_turn().await?;
+        if let Some(known) = known() { Ok(known) } else { self.markets().await }
     }
 
     /// A market's listing, by name.
@@ -168,8 +178,12 @@ impl Venue {
 
     /// A turn at the gateway's memory.
     pub async fn long_list_turn(&self) -> Result<OwnedSemaphorePermit> {
-        let waited = tokio::time::timeout(TURN_PATIENCE, self.long_lists.clone().acquire_owned());
-        waited.await.ok().and_then(|it| it.ok()).ok_or(ApiError::Busy)
+        turn_at(&self.long_lists).await
+    }
+
+    /// A turn to look up what no cache has. An earlier turn may have brought it meanwhile.
+    pub async fn look_up_turn(&self) -> Result<OwnedSemaphorePermit> {
+        turn_at(&self.look_ups).await
     }
 
     /// The best bids and asks, each level with its number of orders.
@@ -185,6 +199,11 @@ impl Venue {
     ) -> Result<Vec<(BlockHead, StreamItem)>> {
         Ok(ask!(self, Query::History { stream, after, limit }, Reply::History(it) => it)?.1)
     }
+}
+
+async fn turn_at(places: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit> {
+    let waited = tokio::time::timeout(TURN_PATIENCE, places.clone().acquire_owned());
+    waited.await.ok().and_then(|it| it.ok()).ok_or(ApiError::Busy)
 }
 
 /// Rows that keep a turn until they are dropped.

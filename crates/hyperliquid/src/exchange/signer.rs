@@ -56,6 +56,12 @@ impl Signer {
                 None => strangers.push((hash, address)),
             }
         }
+        let _turn = venue.look_up_turn().await?;
+        for stranger in &strangers {
+            if let Some(key) = venue.directory.known(account, stranger.1.into()) {
+                return Ok(signer(key, *stranger));
+            }
+        }
         let keys = strangers.iter().map(|it| venue.key(account, it.1.into()));
         let keys = futures_util::future::try_join_all(keys).await?;
         match keys.into_iter().zip(&strangers).find_map(|(key, it)| Some((key?, *it))) {
