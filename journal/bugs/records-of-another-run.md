@@ -19,6 +19,9 @@ A listed file that the archive can check does not count until it has been. The f
 millisecond. If that differs the rows decide, since time can step back. One match vouches for all earlier files, so a start reads one footer, and the rest are checked in the background.
 A file that differs is set aside with an alarm, along with the later files of its run. A cheaper store's and a backup's copies are compared in the same way.
 
+The simulator found a circle in our first version: a file waited for its blocks to be confirmed, and those, which peers had aged out, waited for the file.
+Blocks in doubt now count as unable to check it.
+
 Founding beside old records was already ignored, but the replicas then waited for ever. They now stop with the cause, once all are known to be empty.
 
 A digest in the footer would not cover the files that 0.3.0 wrote. Remembering in the data folder which files were checked would trust a store that had been swapped.

@@ -57,13 +57,17 @@ impl Recorder {
     pub(super) fn prove_next(&mut self, source: &Source) -> Result<bool> {
         let (awaited, lineage) = (&self.proof.awaited, &self.records.lineage);
         let Some((part, end)) = newest(awaited, &source.confirmed, lineage) else {
-            // Blocks that have aged out, or that no replica can give, will never check anything.
+            // Blocks that have aged out, or that no replica can give, will never check anything. Nor may
+            // those in doubt, which the archive drops only once their records count.
+            let doubtful = crate::due::gaps(&source.confirmed, source.doubtful_before);
             let passed = source.archive.next().max(Some(source.resumed_at));
             let passed = passed.filter(|_| source.has_all_on_offer);
             let gone = crate::due::gaps(&source.archive.held(), passed.unwrap_or_default());
+            let gone = if passed.is_some() { &gone | &doubtful } else { gone };
             let Some((part, end)) = newest(awaited, &gone, lineage) else { return Ok(false) };
             let first = gone.get(&part.first).map_or(part.first, |run| run.start);
             self.admit(awaited.holder(first, lineage).map_or(first, |it| it.first)..end);
+            self.proof.unchecked_before = self.proof.unchecked_before.max(end);
             return Ok(true);
         };
         match self.judge(part, source)? {

@@ -76,3 +76,15 @@ fn a_cheaper_store_and_a_backups_place_take_the_real_files_for_them() {
     run(&mut [&mut Replica::on(1, store, &original()).archiving(&real.blocks)], 0..1);
     assert_eq!((rows_in_sight(own), rows_in_sight(cold)), (vec![], real.rows));
 }
+
+#[test]
+fn a_file_does_not_wait_for_blocks_in_doubt_that_wait_for_it() {
+    let (venue, folder) = (Venue::new(2).run_to(250, 1), tempdir().unwrap());
+    let mut replica = Replica::new(1, folder.path(), &original()).archiving(&venue.blocks);
+    run(&mut [&mut replica], 0..1);
+    replica.crash();
+    let (confirmed, doubtful_before) = ([fast(201)..fast(251)].into(), fast(201));
+    let source = kestrel_records::Source { confirmed, doubtful_before, ..replica.source(&[]) };
+    while replica.recorder.work(&source, Duration::ZERO).unwrap() {}
+    assert_eq!(replica.records.covered(), [BlockId::FIRST..fast(201)].into());
+}
