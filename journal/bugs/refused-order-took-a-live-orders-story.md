@@ -22,7 +22,8 @@ lists and sockets leave out those that name a real order. Two archives of differ
 Having the engine omit the event would not mend stored archives, nor a copy that arrives after its original has filled.
 
 At first the refusals were dropped from a page that had been cut already, and the short rest passed for the whole past. An independent test
-found that. Such a page is now a 206 (`test_a_history_that_refusals_have_thinned_says_that_it_is_short`).
+found that. Such a page is now a 206 (`test_a_history_that_refusals_have_thinned_says_that_it_is_short`). It also found that sockets knew only the
+live orders' names, and so said `filled` and then `rejected` of one `cloid`.
 
 ## Test
 

@@ -42,8 +42,10 @@ def test_a_refused_order_takes_the_name_of_no_other(venue: Venue) -> None:
         assert info.query_order_by_oid(user, oid)["order"] == before[0]
         venue.exchange(1).order("SOL", False, 1, 149, IOC)
         told = until(socket, lambda rows: rows[-1]["status"] == "filled")
+        refuse_a_copy()
+        later = rest(maker, "SOL", True, 1, [130])
+        assert [it["order"]["oid"] for it in json.loads(socket.recv())["data"]] == later
     assert [it["status"] for rows in told for it in rows] == ["open", "filled"]
-    refuse_a_copy()
     assert info.query_order_by_cloid(user, cloid)["order"] == told[-1][-1]
 
 

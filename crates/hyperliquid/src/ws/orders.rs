@@ -1,13 +1,15 @@
 //! Follows an account's orders from a list of them on, through its events.
 
-use crate::past::OrderList;
+use crate::past::{OrderList, PAGE_ROWS};
 use kestrel_types::*;
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 
 #[derive(Default)]
 pub struct LiveOrders {
     stories: HashMap<ClientOrderId, OrderStory>,
     tags: HashSet<OrderTag>,
+    /// The names of the last page of accepted orders that have ended.
+    ended: VecDeque<(ClientOrderId, Option<OrderTag>)>,
     /// The block of the list.
     listed: BlockId,
     /// Until the events have passed that, the block of the last one in each listed story.
@@ -17,9 +19,11 @@ pub struct LiveOrders {
 impl LiveOrders {
     pub fn new(list: &OrderList) -> Self {
         let mut this = Self { listed: list.head.id, ..Self::default() };
-        for story in list.stories.iter().filter(|it| it.fate.is_live()) {
-            this.told_to.insert(story.id, story.changed.map(|it| it.0));
-            this.keep(*story);
+        for story in list.stories.iter().filter(|it| !it.fate.is_refusal()) {
+            if story.fate.is_live() {
+                this.told_to.insert(story.id, story.changed.map(|it| it.0));
+            }
+            this.note(*story);
         }
         this
     }
@@ -29,9 +33,26 @@ impl LiveOrders {
         block <= self.listed
     }
 
-    fn keep(&mut self, story: OrderStory) {
-        self.tags.extend(story.tag());
-        self.stories.insert(story.id, story);
+    /// Takes an accepted order's latest state.
+    fn note(&mut self, story: OrderStory) {
+        if story.fate.is_live() {
+            self.tags.extend(story.tag());
+            self.stories.insert(story.id, story);
+            return;
+        }
+        if let Some(tag) = self.stories.remove(&story.id).and_then(|it| it.tag()) {
+            self.tags.remove(&tag);
+        }
+        if self.ended.len() == PAGE_ROWS {
+            self.ended.pop_front();
+        }
+        self.ended.push_back((story.id, story.tag()));
+    }
+
+    fn has_namesake(&self, refused: &OrderStory) -> bool {
+        let tag = refused.tag();
+        tag.is_some_and(|tag| self.tags.contains(&tag))
+            || self.ended.iter().any(|it| it.0 == refused.id || (tag.is_some() && it.1 == tag))
     }
 
     /// The order that an event is about, as it is afterwards, unless that is no news.
@@ -44,13 +65,9 @@ impl LiveOrders {
         }
         let story = OrderStory::after(self.stories.get(&id).copied(), *head, event)?;
         if story.fate.is_refusal() {
-            return Some(story).filter(|it| it.tag().is_none_or(|tag| !self.tags.contains(&tag)));
+            return Some(story).filter(|it| !self.has_namesake(it));
         }
-        if story.fate.is_live() {
-            self.keep(story);
-        } else if let Some(tag) = self.stories.remove(&id).and_then(|it| it.tag()) {
-            self.tags.remove(&tag);
-        }
+        self.note(story);
         Some(story)
     }
 }
