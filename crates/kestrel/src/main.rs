@@ -128,3 +128,15 @@ fn run(command: Command) -> Result<()> {
 fn block_on(work: impl Future<Output = Result<()>>) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_new_owner_of_an_account_is_not_taken_for_the_key_that_signs() {
+        let owner = format!("0x{}", "12".repeat(20));
+        let line = ["kestrel", "admin", "grant-owner", "7", &owner, "--key", "operator.key"];
+        assert!(Command::try_parse_from(line).is_ok());
+    }
+}

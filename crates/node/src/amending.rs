@@ -3,29 +3,30 @@
 use crate::wiring::now;
 use anyhow::{Result, ensure};
 use kestrel_net::ClusterConfig;
-use kestrel_records::{Abandoned, Store};
+use kestrel_records::{Abandoned, Store, moved_to};
 use kestrel_replica::{Amended, Verified};
 use kestrel_types::*;
 
 /// What these stores tell of all that came after a block, and whom the cluster file names as operators.
-/// A store that is away tells nothing, since it may be gone for good.
+/// With it comes why any store could not be read.
 pub(crate) fn from_records(
     stores: &[Store],
     (lineage, after): (Lineage, BlockId),
     cluster: &ClusterConfig,
-) -> Abandoned {
-    let mut found = Abandoned::new(lineage, after, now().wall);
+) -> (Abandoned, Vec<String>) {
+    let (mut found, mut failures) = (Abandoned::new(lineage, after, now().wall), Vec::new());
     for store in stores {
-        if let Err(error) = found.read(store) {
-            eprintln!(
-                "cannot read what {} has after block {}: {error:#}",
-                store.location(),
-                after.number
-            );
+        let own = found.read(store);
+        let cheaper = moved_to(store).and_then(|place| {
+            place.map_or(Ok(()), |place| found.read(&Store::new(&place, &hex::encode(cluster.id))?))
+        });
+        if let Err(error) = own.and(cheaper) {
+            let (place, block) = (store.location(), after.number);
+            failures.push(format!("cannot read what {place} has after block {block}: {error:#}"));
         }
     }
     found.amends.operators.extend(cluster.operators().iter().map(|it| PublicKey::Ed25519(it.0)));
-    found
+    (found, failures)
 }
 
 /// The amends that a restored state needs, if any. `later` are states of the abandoned history.

@@ -213,8 +213,10 @@ impl RestoreArgs {
         let open =
             |place| Store::new(place, &venue).inspect_err(|why| eprintln!("{place}: {why:#}"));
         let stores = Vec::from_iter(places.iter().flat_map(open));
-        let found =
+        let (found, failures) =
             amending::from_records(&stores, (restored.lineage.clone(), origin.block()), cluster);
+        // A store that the backup names may be gone for good.
+        failures.iter().for_each(|why| eprintln!("{why}"));
 
         let state_of = |folder: &Path| {
             ensure!(folder::finished(folder)?.0.cluster == venue, "it is of another cluster");

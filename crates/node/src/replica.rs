@@ -46,8 +46,8 @@ pub struct ReplicaArgs {
     /// Acknowledged orders that it lacks are lost. Has no effect while the cluster has a leader
     #[arg(long, conflicts_with = "create")]
     trust_disk: bool,
-    /// After a restore: begin the new history without these voters, which must then start empty.
-    /// Give every restored voter the same ids. Has no effect on any other folder
+    /// After a restore, or with --trust-disk: begin the new history without these voters, which must
+    /// then start empty. Give every other voter the same ids
     #[arg(long, value_name = "IDS", value_delimiter = ',')]
     without: Vec<NodeId>,
     /// How much of the fill and receipt archive to keep, in MiB [default: half the room on the

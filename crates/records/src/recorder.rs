@@ -4,6 +4,7 @@ mod claim;
 mod proof;
 mod usage;
 
+pub use claim::moved_to;
 pub(crate) use claim::{OWNER, is_live};
 pub use usage::Usage;
 

@@ -30,7 +30,7 @@ pub enum AdminCommand {
         account: AccountId,
         /// The owner's public key in hex, or a 0x address
         #[arg(value_parser = parse_public_key)]
-        key: PublicKey,
+        owner: PublicKey,
     },
     /// Credit money that has arrived for an account
     Deposit {
@@ -302,7 +302,9 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
         AdminCommand::Guards(guards) => {
             settings::change(&sender, Amendment::Guards(guards.given())).await
         }
-        AdminCommand::GrantOwner { account, key } => set(Admin::GrantOwner { account, key }).await,
+        AdminCommand::GrantOwner { account, owner: key } => {
+            set(Admin::GrantOwner { account, key }).await
+        }
         AdminCommand::HoldTakers { market, setting: holds } => {
             set(Admin::HoldTakers { market: markets.find(&market)?.id, holds }).await
         }

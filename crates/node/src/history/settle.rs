@@ -18,6 +18,7 @@ use std::{path::Path, sync::Arc};
 const LATECOMER_WAIT: Duration = Duration::from_secs(2);
 /// And after one has gone, which may have decided and be opening its folder.
 const LEAVER_WAIT: Duration = Duration::from_secs(30);
+const REREAD_AFTER: Duration = Duration::from_secs(1);
 
 /// A replica that is starting, and what the operator has said that bears on its history.
 pub(crate) struct Settler<'a> {
@@ -28,7 +29,7 @@ pub(crate) struct Settler<'a> {
     pub create: bool,
     pub trust_disk: bool,
     pub rules: Rules,
-    /// The voters that a restore leaves out.
+    /// The voters that a restore, or trusting disks, leaves out.
     pub without: &'a [NodeId],
     pub clock_error_ms: i64,
 }
@@ -68,9 +69,12 @@ impl Settler<'_> {
         Lobby::new((self.owner.replica, self.rules), self.linker.clone(), claim)
     }
 
+    fn time(&self) -> Millis {
+        Millis(now().wall.0.saturating_add_signed(self.clock_error_ms))
+    }
+
     fn ticket(&self) -> Result<Ticket> {
-        let time = Millis(now().wall.0.saturating_add_signed(self.clock_error_ms));
-        let fresh = Ticket { number: rand::random(), time };
+        let fresh = Ticket { number: rand::random(), time: self.time() };
         Ok(Tickets::own(&*self.disk()?, &Witness::for_folder(self.data)?, fresh)?)
     }
 
@@ -127,9 +131,12 @@ impl Settler<'_> {
     async fn trust(&self, joined: &Begun) -> Result<Option<Running>> {
         let (id, own, outline) = (self.owner.replica, self.ticket()?, Outline::read(self.disk()?)?);
         let mut trusted = Trusted::new(own, joined, &outline);
+        trusted.time = self.time();
         let lobby = self.lobby(Claim::Trusted(trusted.clone().into()));
         let (mut company, mut calm_at) = (BTreeSet::new(), Instant::now());
         let step = lobby.wait(async |mut claims| {
+            trusted.time = self.time();
+            lobby.set_claim(Claim::Trusted(trusted.clone().into()));
             claims.insert(id, Claim::Trusted(trusted.clone().into()));
             let present = claims.iter().filter(|(_, claim)| matches!(claim, Claim::Trusted(_)));
             let before = std::mem::replace(&mut company, present.map(|(id, _)| *id).collect());
@@ -137,15 +144,19 @@ impl Settler<'_> {
                 let wait = if before.is_subset(&company) { LATECOMER_WAIT } else { LEAVER_WAIT };
                 calm_at = calm_at.max(Instant::now() + wait);
             }
-            match trusted.hear((id, &outline), &claims, Instant::now() >= calm_at) {
+            match trusted.hear((id, &outline), &claims, (Instant::now() >= calm_at, self.without)) {
                 Step::Wait(what) => Err(what),
                 Step::ReadRecords(place) => {
                     let (store, at) = (self.records.clone(), place.clone());
                     let cluster = self.linker.credentials().config().clone();
-                    let read = move || amending::from_records(&[store], at, &cluster).amends;
-                    let amends =
+                    let read = move || amending::from_records(&[store], at, &cluster);
+                    let (found, failures) =
                         tokio::task::spawn_blocking(read).await.expect("it does not panic");
-                    trusted.amends = Some((place, amends));
+                    if let Some(why) = failures.first() {
+                        tokio::time::sleep(REREAD_AFTER).await;
+                        return Err(format!("its records, which may tell of revoked keys: {why}"));
+                    }
+                    trusted.amends = Some((place, found.amends));
                     lobby.set_claim(Claim::Trusted(trusted.clone().into()));
                     Err("its records to be read".into())
                 }

@@ -22,6 +22,14 @@ pub fn is_live(store: &Store) -> Result<bool> {
     Ok(store.has(OWNER)? || store.has(OLD_OWNER)? || store.has(SHARED)?)
 }
 
+/// The cheaper store to which a replica has moved files of this one, if any.
+pub fn moved_to(store: &Store) -> Result<Option<crate::Location>> {
+    let place = unless_lost(store.read_own(MOVED_TO))?;
+    place
+        .map(|place| str::from_utf8(&place)?.parse().map_err(|why| anyhow::anyhow!("{why}")))
+        .transpose()
+}
+
 /// The file has the id twice, so that damage cannot name another replica. Version 3 had it once.
 fn owner_in(file: &[u8]) -> Option<NodeId> {
     let mut ids = str::from_utf8(file).ok()?.split_whitespace().map(|id| id.parse().ok());

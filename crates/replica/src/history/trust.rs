@@ -26,6 +26,8 @@ pub struct Trusted {
     /// The entry before its log's first, and then the last of each term.
     log: Vec<EntryId>,
     commit: EntryId,
+    /// What its clock says now. The ticket may be from an earlier try.
+    pub time: Millis,
     /// What its records tell of all that came after a block.
     pub amends: Option<((Lineage, BlockId), Amends)>,
 }
@@ -58,7 +60,16 @@ impl Trusted {
         }
         let (keeps, commit) =
             ((lineage, outline.fork(outline.commit).1), (commit.term, commit.index));
-        Self { ticket, joined: joined.id, keeps, term: outline.term, log, commit, amends: None }
+        Self {
+            ticket,
+            joined: joined.id,
+            keeps,
+            term: outline.term,
+            log,
+            commit,
+            time: ticket.time,
+            amends: None,
+        }
     }
 
     fn last(&self) -> EntryId {
@@ -71,12 +82,13 @@ impl Trusted {
     }
 
     /// Takes the claims of all who answer, its own among them. `is_calm` says that those have not
-    /// changed for a while, so that no other is likely to be starting.
+    /// changed for a while, so that no other is likely to be starting. The operator has given up
+    /// the voters in `without`.
     pub fn hear(
         &self,
         (own, outline): (NodeId, &Outline),
         claims: &BTreeMap<NodeId, Claim>,
-        is_calm: bool,
+        (is_calm, without): (bool, &[NodeId]),
     ) -> Step {
         let running = || claims.values().filter_map(Claim::running);
         if let Some(it) = running().find(|it| it.tickets.contains(&self.ticket)) {
@@ -110,11 +122,20 @@ impl Trusted {
         let has_majority = |it: &kestrel_log::Membership| {
             it.voters.iter().filter(|id| founders.contains_key(id)).count() >= it.majority()
         };
+        // Empty replicas start fastest, and a survivor with a long log slowest.
+        let logs = founders.values().filter(|it| it.last().1 > 0).count();
+        let awaited =
+            list(voters.iter().filter(|id| !founders.contains_key(id) && !without.contains(id)));
         if !untrusted.is_empty() {
             Step::Wait(format!("replicas {untrusted} to stop, or to start with --trust-disk too"))
         } else if !members.iter().all(has_majority) {
             Step::Wait(format!(
                 "a majority of the voters to start with --trust-disk; {absent} have not"
+            ))
+        } else if logs < voters.len() / 2 && !awaited.is_empty() {
+            Step::Wait(format!(
+                "replicas {awaited}, which may have a better log, to start with --trust-disk; if they \
+                 are lost, start this one with --without and their ids"
             ))
         } else if !(is_calm || absent.is_empty()) || !founders.values().all(|it| has_read(it)) {
             Step::Wait("the others with --trust-disk to be ready".into())
@@ -145,7 +166,9 @@ impl Trusted {
             history_min: HistoryId::above(HistoryId(used).floor()),
         };
         let tickets = Vec::from_iter(founders.values().map(|it| it.ticket));
-        let (id, founders) = (name(&origin, &tickets), founders.keys().copied().collect());
+        let dated =
+            Vec::from_iter(founders.values().map(|it| Ticket { time: it.time, ..it.ticket }));
+        let (id, founders) = (name(&origin, &dated), founders.keys().copied().collect());
         Step::Join(
             Begun { id, origin: Some(origin), founders }.into(),
             tickets,

@@ -105,6 +105,26 @@ async fn keys_that_the_records_know_as_revoked_stay_so_and_no_account_number_is_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn revocations_that_moved_to_a_cheaper_store_stay_too() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    let (own, cheaper) = (site.venue.cluster.records_dir(NodeId(2)), site.path("cheaper"));
+    site.replace_key(&site.keys[0], Role::Owner).await;
+    site.await_records(2).await;
+    site.start_with(&[2], &["--cold-records", text(&cheaper), "--cold-after", "0"]);
+    let is_gone = async || (!has_tables(&own) && has_tables(&cheaper)).then_some(());
+    until("the records to move", is_gone).await;
+    site.shelve(&ALL, "old");
+    let said = site.restore_to(2, &site.data(2), "backup", &[]).await.unwrap();
+    assert_says(said, "key 0 of account 1 was revoked later");
+}
+
+fn has_tables(folder: &std::path::Path) -> bool {
+    let mut paths = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+    paths.any(|path| path.extension().is_some_and(|it| it == "parquet") || has_tables(&path))
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_abandoned_folder_tells_of_what_had_yet_to_be_recorded() {
     keeps_revocations_and_numbers(false).await;
 }

@@ -37,6 +37,50 @@ async fn after_three_lost_disks_nothing_that_outlived_them_takes_a_new_block_for
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn empty_replicas_wait_for_the_survivor_that_starts_last_and_date_the_history_then() {
+    let mut site = Site::open().await;
+    site.trade(&[1]).await;
+    site.kill(&[5]);
+    site.trade(&[2]).await;
+    site.next_boundary(4).await;
+    site.kill(&[4]);
+    site.shelve(&[1, 2, 3], "lost");
+
+    site.start_with(&[1, 2, 3, 5], TRUST);
+    site.assert_waits(5, "replicas 4, which may have a better log").await;
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    let last_start = crate::user::now();
+    site.start_with(&[4], TRUST);
+    site.serving(&ALL).await;
+    site.trade(&[3]).await;
+    assert_eq!(site.sizes_after(0).await, [1, 2, 3]);
+    // Signed actions from before the history's date are refused, so it must not be an earlier try's.
+    let log = site.venue.log_of(NodeId(4));
+    let id = log.rsplit_once(r#""joined a restored history","history":"#).unwrap().1;
+    let id: u64 = id.split_once(',').unwrap().0.parse().unwrap();
+    assert!(HistoryId(id) >= HistoryId::at(last_start - Millis(1_500)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_history_begins_while_a_founder_cannot_read_its_records() {
+    let mut site = Site::open().await;
+    site.trade(&[1]).await;
+    site.next_boundary(4).await;
+    site.kill(&ALL);
+    let note = site
+        .venue
+        .cluster
+        .records_dir(NodeId(4))
+        .join(hex::encode(site.venue.cluster.config().id))
+        .join("_moved_to");
+    std::fs::write(&note, "s3://").unwrap();
+    site.start_with(&ALL, TRUST);
+    site.assert_waits(4, "its records, which may tell of revoked keys").await;
+    std::fs::remove_file(note).unwrap();
+    site.serving(&ALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn survivors_of_a_power_loss_keep_every_order_and_a_flag_that_is_left_on_does_nothing() {
     let mut site = Site::open().await;
     site.trade(&[1, 2]).await;

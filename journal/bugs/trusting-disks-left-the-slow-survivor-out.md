@@ -1,0 +1,30 @@
+# Trusting disks dropped what the better survivor held, if it started slowly
+
+## Found by
+
+An independent test of the new recovery from three lost disks, which caused it.
+
+## How it showed
+
+The survivor with the better log took 5 s to start. The other and three empty replicas began a history without it, and a
+confirmed deposit of 700 was gone. In other runs the new history bore the date of an earlier try, so that old signed
+actions ran again, or a date minutes ahead, so that new ones were refused.
+
+## Cause
+
+A pause of 2 s stood in for proof that nobody else was coming, and empty replicas counted towards the majority. The
+history's id came from the times on the founders' tickets, which outlive a try.
+
+## Fix
+
+With fewer logs than two of five, the founders wait for every voter that `--without` does not name. Waiting for all in
+every case was rejected, since two survivors and one empty replica are promised to be enough. The runbook starts the
+empty replicas first, so that their records are read. The id now comes from the founders' clocks at the decision.
+
+## Test
+
+`empty_replicas_wait_for_the_survivor_that_starts_last_and_date_the_history_then`.
+
+## Cost
+
+A lone survivor needs all other voters started, or `--without`.
