@@ -27,12 +27,13 @@ pub(super) struct Probes {
 
 impl Uplink {
     /// The furthest block that any client may have heard of when query `id` came, once it is known.
-    pub(super) fn present(&self, id: u64) -> Option<BlockId> {
-        self.majority_reach(|link| link.probes.answered >= id)
+    pub(super) fn present(&self, now: Duration, id: u64) -> Option<BlockId> {
+        self.majority_reach(now, |link| link.probes.answered >= id)
     }
 
-    fn majority_reach(&self, counts: impl Fn(&Link) -> bool) -> Option<BlockId> {
-        let reaches = self.links.values().filter_map(|link| Some((link, link.probes.reach?)));
+    fn majority_reach(&self, now: Duration, counts: impl Fn(&Link) -> bool) -> Option<BlockId> {
+        let alive = self.links.values().filter(|link| link.is_alive(now));
+        let reaches = alive.filter_map(|link| Some((link, link.probes.reach?)));
         let majority = reaches.clone().map(|(_, reach)| reach.majority).max()?;
         let blocks = reaches.filter(|(link, _)| counts(link)).map(|(_, reach)| reach.block);
         let (count, last) =
@@ -41,7 +42,7 @@ impl Uplink {
     }
 
     fn hears_majority(&self, now: Duration) -> bool {
-        self.majority_reach(|link| link.is_alive(now)).is_some()
+        self.majority_reach(now, |_| true).is_some()
     }
 
     /// The leader, unless too few others have been heard for a while. No read or logon can be

@@ -155,7 +155,7 @@ impl Uplink {
     pub(super) fn put_queries(&mut self, now: Duration) {
         while let Some((id, Inquiry { deadline, .. })) = self.unprobed.front() {
             let is_hopeless = now >= *deadline || self.route.leadership == Leadership::NoMajority;
-            let present = self.present(*id).filter(|_| !is_hopeless);
+            let present = self.present(now, *id).filter(|_| !is_hopeless);
             let Some((id, mut inquiry)) =
                 self.unprobed.pop_front_if(|_| is_hopeless || present.is_some())
             else {

@@ -13,7 +13,7 @@ use std::time::Duration;
 pub struct Tripwire {
     /// A cluster file whose first gateway is the relay.
     pub cluster: PathBuf,
-    caught: mpsc::Receiver<io::Result<Caught>>,
+    caught: mpsc::Receiver<Option<Caught>>,
 }
 
 /// A request that has left its command. No answer to it gets back.
@@ -46,7 +46,9 @@ impl Tripwire {
         let cluster = cluster.with_file_name("relayed.toml");
         std::fs::write(&cluster, text.replace(&gateway.to_string(), &own.to_string())).unwrap();
         let (sender, caught) = mpsc::channel();
-        std::thread::spawn(move || sender.send(relay(&listener, &gateway)));
+        // A command whose logon is slow or turned away connects again.
+        let mut tries = std::iter::repeat_with(move || relay(&listener, &gateway));
+        std::thread::spawn(move || sender.send(tries.find_map(Result::ok)));
         Self { cluster, caught }
     }
 

@@ -5,7 +5,7 @@
 #
 # usage: restore.sh PATH_TO_KESTREL FOLDER
 set -eu
-binary=$(realpath "$1")
+binary=$(realpath "$1") root=$(realpath "$(dirname "$0")/../../../..")
 kestrel() { "$binary" "$@"; }
 as() { kestrel "${@:2}" --key "kestrel-data/keys/account-$1.key"; }
 mkdir -p "$2" && cd "$2"
@@ -14,7 +14,7 @@ trap 'kill $(jobs -p) 2>/dev/null || true' EXIT
 up() {
     "$binary" up >>up.log 2>&1 &
     venue=$!
-    until [ -f kestrel-data/endpoints.json ]; do kill -0 "$venue" && sleep 0.1; done
+    until [ -f kestrel-data/endpoints.json ]; do kill -0 "$venue"; sleep 0.1; done
     sleep 2
 }
 trade() { as 1 order sell "$1" BTC 65000 && as 2 order buy "$1" BTC 65000; }
@@ -29,6 +29,7 @@ restore() {
 }
 
 up
+python3 "$root/scripts/hold_ports.py" kestrel-data/cluster.toml &
 trade 0.001 && back_up early && trade 0.002 && sleep 10
 as 2 withdraw 12.5 --reference wire-1
 trade 0.004 && back_up late && trade 0.008 && down
