@@ -15,13 +15,13 @@ The rolling upgrade had come to share its cores with three other suites. It need
 in fixed waits. A new build's first start also took the fingerprints of four versions of the rules in turn, 0.5 s in
 CI's builds, and `cluster wait` paused 300 ms after its last miss.
 
-Two tests stopped a venue and resumed it without keeping its ports, which another test's cluster then took. The relay
+Three tests stopped a venue and resumed it without keeping its ports, which another test's cluster then took. The relay
 took one connection only, though a command whose logon is slow connects again.
 
 ## Fix
 
 The upgrade runs alone, with the same load and limits. Fingerprints are taken side by side, and `cluster wait` counts
-its pause from its start. Both tests hold a port of their run, and the relay takes connections until one brings a
+its pause from its start. Those tests hold a port of their run, and the relay takes connections until one brings a
 request. CI also lets the builds reach the disk before it starts clusters: with gigabytes still to be written, syncs
 stalled for seconds in every venue at once.
 

@@ -5,10 +5,11 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
@@ -29,6 +30,12 @@ def eventually(look: Callable[[], T | None], seconds: float = 30) -> T:
         assert time.monotonic() < deadline, "it did not happen in time"
         time.sleep(0.05)
     return found
+
+
+def hold_ports(file: Path, stack: ExitStack) -> None:
+    """Keeps other clusters off a venue's ports while it is stopped. Its founder must still run."""
+    for port in re.findall(r"http = .*:(\d+)", file.read_text())[:1]:
+        stack.enter_context(socket.create_server(("127.0.0.1", int(port) + 98)))
 
 
 @dataclass

@@ -6,14 +6,14 @@ import shutil
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
 import duckdb
 import pytest
 from chaos_permanent import breaches, compare, kinds_told
-from conftest import BINARY, ROOT, eventually
+from conftest import BINARY, ROOT, eventually, hold_ports
 
 REPLICAS = range(1, 6)
 
@@ -61,12 +61,17 @@ def run(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Run]:
     run = Run(scratch / "data", [native, http])
     beside = shlex.join([sys.executable, str(ROOT / "tests/compat/beside.py"), "--told", str(http)])
     options: list[str | Path] = ["--history", history, "--keep", run.data, "--beside", beside]
-    subprocess.run([BINARY, "bench", ROOT / "scenarios/chaos-records.toml", *options], check=True)
-    subprocess.run([BINARY, "check", history, "--told", native], check=True)
-    # The benchmark has killed its cluster, with the last blocks in no file yet.
-    last = run.last_block_told()
-    with restarted(run.data):
-        eventually(lambda: all(blocks_in(run.store(it)) >= last for it in REPLICAS), 120)
+    bench: list[str | Path] = [BINARY, "bench", ROOT / "scenarios/chaos-records.toml", *options]
+    with ExitStack() as held:
+        with subprocess.Popen(bench) as process:
+            eventually((run.data / "logs").exists, 120)
+            hold_ports(run.data / "cluster.toml", held)
+        assert process.returncode == 0
+        subprocess.run([BINARY, "check", history, "--told", native], check=True)
+        # The benchmark has killed its cluster, with the last blocks in no file yet.
+        last = run.last_block_told()
+        with restarted(run.data):
+            eventually(lambda: all(blocks_in(run.store(it)) >= last for it in REPLICAS), 120)
     yield run
     shutil.rmtree(scratch)
 

@@ -1,15 +1,13 @@
 """`kestrel up`, and what its gateways show to whom."""
 
 import os
-import re
 import signal
-import socket
 import subprocess
 from contextlib import ExitStack
 from pathlib import Path
 
 import requests
-from conftest import BINARY, eventually, running
+from conftest import BINARY, eventually, hold_ports, running
 
 
 def test_a_first_start_that_is_interrupted_can_be_repeated(tmp_path: Path) -> None:
@@ -18,9 +16,7 @@ def test_a_first_start_that_is_interrupted_can_be_repeated(tmp_path: Path) -> No
         with subprocess.Popen([BINARY, "up", "--dir", tmp_path / "data"]) as first:
             while not file.exists():
                 assert first.poll() is None
-            # While one port of its hundred is held, no other local cluster takes the rest.
-            for port in re.findall(r"http = .*:(\d+)", file.read_text())[:1]:
-                held.enter_context(socket.create_server(("127.0.0.1", int(port) + 98)))
+            hold_ports(file, held)
             first.send_signal(signal.SIGINT)
         venue = held.enter_context(running(tmp_path))
         assert len(venue.info(type="allMids")) == 3
