@@ -12,6 +12,10 @@ maker's other orders are not doomed.
 
 An order that raises exposure gets `StalePrice` on the same ground, so a stop that turns a position round waits too.
 
-**Test.** `a_wrong_price_in_a_halted_market_only_holds_a_stop_up_too`.
+A later test found two more uses of the halted mark. A wrong high price multiplied a short's margin, and so liquidated the pool's other
+positions. And a wrong low one used up a vault's loss limit for good. A liquidation now counts a short's margin at the lowest price seen, and a
+limit follows equity at the best. The cushions of a stop and of a liquidation still weigh positions at their marks.
+
+**Test.** `a_wrong_price_in_a_halted_market_only_holds_a_stop_up_too`, `..._fails_no_pool_by_its_margin` and `..._uses_up_no_limit`.
 
 **Cost.** A look at the doubted positions for each fill that cannot be afforded, while any market has a rival price.

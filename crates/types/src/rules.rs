@@ -168,6 +168,12 @@ impl Rules {
         self >= Self(4)
     }
 
+    /// A doubted price raises no margin that a pool can fail by, and lowers no loss limit. Before, both
+    /// followed the mark.
+    pub fn doubts_margins(self) -> bool {
+        self >= Self(4)
+    }
+
     /// The state knows when each order id was given out.
     pub fn dates_orders(self) -> bool {
         self >= Self(4)

@@ -40,7 +40,11 @@ impl Engine {
     }
 
     fn following_equity(&self, account: AccountId, mut meter: Meter) -> Meter {
-        let equity = self.standing(Pool::Cross(account)).equity;
+        let mut equity = self.standing(Pool::Cross(account)).equity;
+        // What is taken from a limit is never given back, so no doubted price may take it.
+        if self.rules.doubts_margins() {
+            equity += self.doubt_seen(Pool::Cross(account)).gain;
+        }
         meter.follow(equity, self.unpaid_funding(account), |left, is, was| {
             left - math::pro_rata(Atoms(left), Atoms(was - is), Atoms(was)).0
         });

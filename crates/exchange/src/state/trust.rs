@@ -49,15 +49,17 @@ impl Doubt {
 pub struct Judged {
     pub at_marks: Standing,
     gain: Atoms,
+    /// How much less its shorts' maintenance and backstop margins are at the lowest prices seen.
+    relief: [Atoms; 2],
 }
 
 impl Judged {
     pub fn is_below_maintenance(&self) -> bool {
-        self.at_marks.equity + self.gain < self.at_marks.maintenance
+        self.at_marks.equity + self.gain < self.at_marks.maintenance - self.relief[0]
     }
 
     pub fn is_failing(&self) -> bool {
-        self.at_marks.equity + self.gain < self.at_marks.backstop
+        self.at_marks.equity + self.gain < self.at_marks.backstop - self.relief[1]
     }
 
     pub fn is_bankrupt(&self) -> bool {
@@ -338,7 +340,26 @@ impl Engine {
     /// A pool as liquidation sees it.
     pub(crate) fn judge(&self, pool: Pool) -> Judged {
         let at_marks = self.total_of(pool, Stake::for_liquidation);
-        Judged { at_marks, gain: self.doubt_seen(pool).gain }
+        Judged { at_marks, gain: self.doubt_seen(pool).gain, relief: self.margin_in_doubt(pool) }
+    }
+
+    fn margin_in_doubt(&self, pool: Pool) -> [Atoms; 2] {
+        let mut relief = [Atoms::ZERO; 2];
+        if self.doubted.is_empty() || !self.rules.doubts_margins() {
+            return relief;
+        }
+        // A long gains more from a higher price than its margin grows.
+        let shorts = self.doubted_positions(pool).filter(|it| self.position(it.0).lots < 0);
+        for (id, market) in shorts.filter(|it| it.1.status != MarketStatus::Settled) {
+            let seen = market.feed.rivals(false).chain([market.risk.last_fresh]);
+            let (lowest, terms) = (seen.fold(market.mark, Ticks::min), market.terms());
+            for (sum, rate) in relief.iter_mut().zip([terms.maintenance, terms.backstop]) {
+                let lots = self.position(id).lots.abs();
+                let margin = |price| crate::math::share(market.value(lots, price), rate);
+                *sum += margin(market.mark) - margin(lowest);
+            }
+        }
+        relief
     }
 
     /// Whether a pool's free margin is at least `amount`, even at its worst.

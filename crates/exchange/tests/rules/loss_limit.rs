@@ -40,3 +40,23 @@ fn an_order_with_the_venues_closing_id_keeps_no_payer_open() {
     desk.script(&format!("2 buy 1@50 m1 #{}\n close", kestrel_abi::CLOSING_ID));
     assert_eq!((desk.held(2), desk.account(2).open_orders), (0, 0));
 }
+
+#[test]
+fn a_wrong_price_in_a_halted_market_uses_up_no_limit() {
+    let mut desk = Desk::guarded(Rules::NEWEST, &[1_000], &[4_000_000, RICH, RICH]);
+    desk.script("2 sell 10000@1000\n 1 buy 10000@1000\n close");
+    desk.exchange.limit_loss(AccountId(1), Atoms(40_000));
+    desk.script("close\n close");
+    desk.set_status(0, MarketStatus::Halted);
+    for price in [100, 1_000] {
+        for _ in 0..8 {
+            desk.script(&format!("mark 0 {price}"));
+            desk.close(700);
+        }
+        assert_eq!(desk.exchange.market(MarketId(0)).unwrap().mark, Ticks(price));
+    }
+    desk.set_status(0, MarketStatus::Open);
+    desk.script("3 buy 1000000@1005");
+    (0..20).for_each(|_| drop(desk.close(100)));
+    assert_eq!(desk.held(1), 10_000);
+}

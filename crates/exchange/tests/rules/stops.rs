@@ -225,3 +225,16 @@ fn waiting_fill_or_kill_stops_take_turns_and_hold_up_no_other_stop() {
     (0..5).for_each(|_| desk.script("close"));
     assert_eq!(desk.held(1), 9_900);
 }
+
+#[test]
+fn a_wrong_price_in_a_halted_market_fails_no_pool_by_its_margin() {
+    let mut desk = with_stop(Rules::NEWEST, "reduce ioc", 1_500_000);
+    desk.script("2 buy 10000@1000 m1 #2\n 1 sell 10000@1000 m1\n close");
+    desk.set_status(1, MarketStatus::Halted);
+    for _ in 0..8 {
+        desk.script("mark 0 1000 1 20000");
+        desk.close(700);
+    }
+    assert_eq!(desk.exchange.market(MarketId(1)).unwrap().mark, Ticks(20_000));
+    assert_eq!((desk.held(1), desk.account(1).open_orders), (10_000, 1));
+}

@@ -26,9 +26,21 @@ impl Exchange {
         health
     }
 
-    /// The same, with each doubted position at its most favourable price seen.
+    /// The same, with each doubted position at its most favourable price seen, and a short's margin too.
     pub(super) fn judged(&self, who: AccountId, pool: Pool) -> Health {
-        let health = self.backing_open_markets(who, pool);
+        let mut health = self.backing_open_markets(who, pool);
+        for id in self.account(who).wallet.positions(pool) {
+            let (market, lots) = (self.market(id), -self.stake(who, id).lots);
+            if lots < 0 || self.is_trusted(id) || market.status == MarketStatus::Settled {
+                continue;
+            }
+            let lowest = self.lowest_seen(id);
+            let (at_mark, least) = (market.value(lots, market.mark), market.value(lots, lowest));
+            let terms = market.spec.terms;
+            health.maintenance -=
+                share(at_mark, terms.maintenance) - share(least, terms.maintenance);
+            health.backstop -= share(at_mark, terms.backstop) - share(least, terms.backstop);
+        }
         Health { equity: health.equity + self.seen_doubt(who, pool).gain, ..health }
     }
 

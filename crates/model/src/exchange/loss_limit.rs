@@ -50,7 +50,7 @@ impl Exchange {
     pub fn anchor_loss_limits(&mut self) {
         for who in self.account_ids() {
             if let Some(meter @ Meter { low: None, .. }) = self.account(who).meter {
-                let low = Some(self.health(who, Pool::Cross).equity + self.figures(who).lost);
+                let low = Some(self.judged(who, Pool::Cross).equity + self.figures(who).lost);
                 self.account_mut(who).meter = Some(Meter { low, ..meter });
             }
         }
@@ -169,7 +169,7 @@ impl Exchange {
 
     fn review(&mut self, who: AccountId) {
         let owed = self.owes(who, &self.premiums());
-        let (lost, equity) = (self.figures(who).lost, self.health(who, Pool::Cross).equity);
+        let (lost, equity) = (self.figures(who).lost, self.judged(who, Pool::Cross).equity);
         let meter = self.account_mut(who).meter.get_or_insert_default();
         if let Some(low) = meter.low.filter(|low| equity + lost < *low && lost < meter.limit) {
             let (left, is, was) = (meter.limit - lost, equity.max(0), (low - lost).max(1));

@@ -232,6 +232,12 @@ impl Exchange {
         doubt
     }
 
+    pub(super) fn lowest_seen(&self, id: MarketId) -> Ticks {
+        let market = self.market(id);
+        let waiting = market.oracle.jumps.iter().map(|jump| jump.price);
+        waiting.fold(market.last_fresh.min(market.mark), Ord::min)
+    }
+
     /// Checks what is left of a pool's free margin at the marks against its doubt.
     pub(super) fn check_free(&self, who: AccountId, pool: Pool, free: i128) -> Result<(), Reject> {
         need(free >= 0, Reject::MarginShort)?;
