@@ -52,11 +52,15 @@ impl Past<'_> {
         let (mut list, mut next) = (OrderList::default(), Some(OrderId(0)));
         while let Some(after) = next {
             let (head, page) = self.stories(Orders::Open(after)).await?;
-            list.stories.extend(page.orders.into_iter().flatten());
             (list.head, next, since) = (head, page.next, since.max(page.since));
             if next.is_some() && list.turn.is_none() {
                 list.turn = Some(self.venue.long_list_turn().await?);
+                // Growing by halves would leave as much memory behind again.
+                let (_, account) =
+                    ask!(self.venue, Query::Account(self.account), Reply::Account(it) => it)?;
+                list.stories.reserve_exact(account.open_orders as usize + PAGE_ROWS);
             }
+            list.stories.extend(page.orders.into_iter().flatten());
         }
         // One that was replaced between two pages is in both.
         let mut seen = HashSet::new();

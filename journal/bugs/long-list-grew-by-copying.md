@@ -1,0 +1,26 @@
+# A long list of orders took more memory than its test allows
+
+## Found by
+
+`test_a_long_list_of_orders_is_not_held_as_a_tree`, once, on a crowded machine: 149 MB for an answer of 29 MB.
+
+## How it showed
+
+Reading 100,000 orders raised a gateway's peak by 52 to 99 MB, differently in each run.
+
+## Cause
+
+The list doubled as its pages came, and the allocator kept the smaller copies. The rest of the spread is probably the replies of further
+rounds, which a query keeps until two replicas have answered for one block. The run of 149 MB was not reproduced.
+
+## Fix
+
+A list of over a page is given its size at once, from the account's count of orders. In debug builds, ten runs of twelve then took 50 to 59 MB, and two 88 MB.
+
+## Test
+
+The one that found it, unchanged.
+
+## Cost
+
+One small query for a list of over 20,000 orders.
