@@ -63,7 +63,7 @@ impl Recorder {
             let passed = source.archive.next().max(Some(source.resumed_at));
             let passed = passed.filter(|_| source.has_all_on_offer);
             let gone = crate::due::gaps(&source.archive.held(), passed.unwrap_or_default());
-            let gone = if passed.is_some() { &gone | &doubtful } else { gone };
+            let gone = &gone | &doubtful;
             let Some((part, end)) = newest(awaited, &gone, lineage) else { return Ok(false) };
             let first = gone.get(&part.first).map_or(part.first, |run| run.start);
             self.admit(awaited.holder(first, lineage).map_or(first, |it| it.first)..end);

@@ -84,7 +84,13 @@ fn a_file_does_not_wait_for_blocks_in_doubt_that_wait_for_it() {
     run(&mut [&mut replica], 0..1);
     replica.crash();
     let (confirmed, doubtful_before) = ([fast(201)..fast(251)].into(), fast(201));
-    let source = kestrel_records::Source { confirmed, doubtful_before, ..replica.source(&[]) };
+    // A checkpoint that it has fetched waits for them too, so it is not level.
+    let source = kestrel_records::Source {
+        confirmed,
+        doubtful_before,
+        has_all_on_offer: false,
+        ..replica.source(&[])
+    };
     while replica.recorder.work(&source, Duration::ZERO).unwrap() {}
     assert_eq!(replica.records.covered(), [BlockId::FIRST..fast(201)].into());
 }
