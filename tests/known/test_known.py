@@ -24,7 +24,14 @@ SCRIPTS = sorted(
     if path.stem not in ("test_known", "venue") and not path.stem.endswith("_tools")
 )
 # These show their bug only if they win a race, so a pass proves nothing.
-RACES = {"cancelled_orders_block_the_book", "expired_order_runs_after_outage"}
+RACES = {
+    "call_stops_matching_under_old_rules",
+    "cancelled_orders_block_the_book",
+    "expired_order_runs_after_outage",
+    "settings_undo_each_other_under_rules_3",
+    "step_back_repeats_fills_to_pollers",
+    "three_damaged_logs_stop_the_venue",
+}
 AT_ONCE = max(1, len(os.sched_getaffinity(0)) // 6)
 # Above the ports of local clusters, and below those of outgoing connections.
 FIRST_PORT, PORTS_EACH = 30_000, 500
