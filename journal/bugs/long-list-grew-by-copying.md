@@ -16,6 +16,7 @@ rounds, which a query keeps until two replicas have answered for one block. The 
 ## Fix
 
 A list of over a page is given its size at once, from the account's count of orders. In debug builds, ten runs of twelve then took 50 to 59 MB, and two 88 MB.
+Two replies that are equal are also no longer copied to find what they share. With that, six runs took 50 to 57 MB.
 
 ## Test
 

@@ -196,10 +196,9 @@ impl Uplink {
                     // Only the newest answer can have brought that about.
                     let (_, result) = inquiry.answers.pop().expect("it was just added");
                     self.note_outvoted(&inquiry, (node, &result));
-                    let result = inquiry
-                        .answers
-                        .iter()
-                        .fold(result, |it, other| common(&it, &other.1).unwrap_or(it));
+                    let result = inquiry.answers.iter().fold(result, |it, (_, other)| {
+                        if it == *other { it } else { common(&it, other).unwrap_or(it) }
+                    });
                     return self.conclude(&inquiry, result);
                 }
                 let (_, result) = inquiry.answers.last().expect("it was just added");
