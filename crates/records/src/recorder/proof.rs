@@ -59,7 +59,10 @@ impl Recorder {
         let Some((part, end)) = newest(awaited, &source.confirmed, lineage) else {
             // Blocks that have aged out, or that no replica can give, will never check anything. Nor may
             // those in doubt, which the archive drops only once their records count.
-            let doubtful = crate::due::gaps(&source.confirmed, source.doubtful_before);
+            let last =
+                (source.doubtful_before > BlockId::FIRST).then(|| before(source.doubtful_before));
+            let end = last.map_or(BlockId::FIRST, |last| Span::of(last).blocks().end);
+            let doubtful = crate::due::gaps(&source.confirmed, end);
             let passed = source.archive.next().max(Some(source.resumed_at));
             let passed = passed.filter(|_| source.has_all_on_offer);
             let gone = crate::due::gaps(&source.archive.held(), passed.unwrap_or_default());

@@ -83,7 +83,7 @@ fn a_file_does_not_wait_for_blocks_in_doubt_that_wait_for_it() {
     let mut replica = Replica::new(1, folder.path(), &original()).archiving(&venue.blocks);
     run(&mut [&mut replica], 0..1);
     replica.crash();
-    let (confirmed, doubtful_before) = ([fast(201)..fast(251)].into(), fast(201));
+    let (confirmed, doubtful_before) = ([fast(201)..fast(251)].into(), fast(173));
     // A checkpoint that it has fetched waits for them too, so it is not level.
     let source = kestrel_records::Source {
         confirmed,
