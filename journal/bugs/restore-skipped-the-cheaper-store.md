@@ -18,7 +18,8 @@ Both read only the replica's own store.
 They follow that store's note of where its files have moved to.
 
 The same test found that five seconds of errors from a bucket had the same effect on `--trust-disk`, which took a store
-that was away for empty. It now waits for the store.
+that was away for empty. It now waits for the store, and also for a cheaper one that is not mounted,
+which a further test found.
 
 ## Test
 

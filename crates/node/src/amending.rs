@@ -3,7 +3,7 @@
 use crate::wiring::now;
 use anyhow::{Result, ensure};
 use kestrel_net::ClusterConfig;
-use kestrel_records::{Abandoned, Store, moved_to};
+use kestrel_records::{Abandoned, Store, is_live, moved_to};
 use kestrel_replica::{Amended, Verified};
 use kestrel_types::*;
 
@@ -18,7 +18,10 @@ pub(crate) fn from_records(
     for store in stores {
         let own = found.read(store);
         let cheaper = moved_to(store).and_then(|place| {
-            place.map_or(Ok(()), |place| found.read(&Store::new(&place, &hex::encode(cluster.id))?))
+            let Some(place) = place else { return Ok(()) };
+            let cheaper = Store::new(&place, &hex::encode(cluster.id))?;
+            ensure!(is_live(&cheaper)?, "{place} is empty, as if it were not mounted");
+            found.read(&cheaper)
         });
         if let Err(error) = own.and(cheaper) {
             let (place, block) = (store.location(), after.number);

@@ -42,7 +42,7 @@ pub use catalog::Records;
 pub use cold::Cold;
 pub use location::Location;
 pub use peers::Holdings;
-pub use recorder::moved_to;
 pub use recorder::{Recorder, Source, Stock, Usage, Wish};
+pub use recorder::{is_live, moved_to};
 pub use schema::Row;
 pub use store::Store;

@@ -4,8 +4,8 @@ mod claim;
 mod proof;
 mod usage;
 
-pub use claim::moved_to;
-pub(crate) use claim::{OWNER, is_live};
+pub(crate) use claim::OWNER;
+pub use claim::{is_live, moved_to};
 pub use usage::Usage;
 
 use crate::batch::{Batch, is_alike, kept_of};

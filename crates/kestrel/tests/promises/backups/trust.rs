@@ -73,7 +73,7 @@ async fn no_history_begins_while_a_founder_cannot_read_its_records() {
         .records_dir(NodeId(4))
         .join(hex::encode(site.venue.cluster.config().id))
         .join("_moved_to");
-    std::fs::write(&note, "s3://").unwrap();
+    std::fs::write(&note, text(&site.path("not-mounted"))).unwrap();
     site.start_with(&ALL, TRUST);
     site.assert_waits(4, "its records, which may tell of revoked keys").await;
     std::fs::remove_file(note).unwrap();
