@@ -21,6 +21,10 @@ With fewer logs than two of five, the founders wait for every voter that `--with
 every case was rejected, since two survivors and one empty replica are promised to be enough. The runbook starts the
 empty replicas first, so that their records are read. The id now comes from the founders' clocks at the decision.
 
+The first version also waited for a voter that had answered from an earlier history, which a further test met by restarting the
+deciding replica. It also took logs that were half copied in an earlier try for survivors, and so lost the deposit again after a
+restart of all five. Both are mended, and were checked on processes, but have no test here.
+
 ## Test
 
 `empty_replicas_wait_for_the_survivor_that_starts_last_and_date_the_history_then`.

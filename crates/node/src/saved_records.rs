@@ -26,6 +26,9 @@ pub(crate) struct SavedRecords {
     /// The blocks that it needs them for.
     #[serde(default)]
     left: Blocks,
+    /// A cheaper store that is a folder. The backup has its own copy, but later files go there.
+    #[serde(default)]
+    cheaper: Option<Location>,
 }
 
 /// A backup's folder, and its cluster's id.
@@ -47,7 +50,7 @@ impl SavedRecords {
 
     /// The stores outside the backup, which may have gained later files.
     pub fn elsewhere(self) -> impl Iterator<Item = Location> {
-        self.place.into_iter().chain(self.buckets)
+        self.place.into_iter().chain(self.buckets).chain(self.cheaper)
     }
 
     fn extent(&self) -> Extent {
@@ -64,8 +67,10 @@ impl SavedRecords {
         (copied, verified): (&Copied, &Verified),
     ) -> Result<Option<String>> {
         let Places { mut stores, .. } = Places::of(data)?;
+        let mut cheaper = stores.get(1).filter(|it| matches!(it, Location::Folder(_))).cloned();
         if let Some(earlier) = Self::of(data)? {
             stores = [vec![earlier.location(data)], earlier.buckets].concat();
+            cheaper = earlier.cheaper;
         }
         stores.splice(..usize::from(own.is_some()), own);
         let (folders, buckets): (Vec<_>, _) =
@@ -76,7 +81,7 @@ impl SavedRecords {
             (place.map(Location::absolute).transpose()?, verified.lineage.clone());
         let extent = verified.extent();
         let (blocks, left) = Default::default();
-        let mut this = Self { version: 1, place, lineage, blocks, buckets, left };
+        let mut this = Self { version: 1, place, lineage, blocks, buckets, left, cheaper };
         let to = Store::new(&this.location(backup), venue)?.shared_by(rand::random());
         this.blocks = extent.back_up(&from, &to)?;
 

@@ -123,9 +123,11 @@ impl Trusted {
             it.voters.iter().filter(|id| founders.contains_key(id)).count() >= it.majority()
         };
         // Empty replicas start fastest, and a survivor with a long log slowest.
-        let logs = founders.values().filter(|it| it.last().1 > 0).count();
-        let awaited =
-            list(voters.iter().filter(|id| !founders.contains_key(id) && !without.contains(id)));
+        // One that was still copying the log, after an earlier try, is no survivor.
+        let has_log = |it: &Self| it.last().1 > 0 && it.keeps.0.history() == it.joined;
+        let logs = founders.values().filter(|it| has_log(it)).count();
+        let has_come = |id| matches!(claims.get(id), Some(Claim::Trusted(_)));
+        let awaited = list(voters.iter().filter(|id| !has_come(*id) && !without.contains(id)));
         if !untrusted.is_empty() {
             Step::Wait(format!("replicas {untrusted} to stop, or to start with --trust-disk too"))
         } else if !members.iter().all(has_majority) {

@@ -119,6 +119,23 @@ async fn revocations_that_moved_to_a_cheaper_store_stay_too() {
     assert_says(said, "key 0 of account 1 was revoked later");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_knows_the_cheaper_store_that_outlives_its_replicas_disk() {
+    let mut site = Site::open().await;
+    let (own, cheaper) = (site.venue.cluster.records_dir(NodeId(2)), site.path("cheaper"));
+    site.start_with(&[2], &["--cold-records", text(&cheaper)]);
+    site.serving(&[2]).await;
+    site.back_up_running(2, "backup").await;
+    site.replace_key(&site.keys[0], Role::Owner).await;
+    site.await_records(2).await;
+    site.start_with(&[2], &["--cold-records", text(&cheaper), "--cold-after", "0"]);
+    until("the records to move", async || (!has_tables(&own)).then_some(())).await;
+    site.shelve(&ALL, "old");
+    std::fs::remove_dir_all(own).unwrap();
+    let said = site.restore_to(2, &site.data(2), "backup", &[]).await.unwrap();
+    assert_says(said, "key 0 of account 1 was revoked later");
+}
+
 fn has_tables(folder: &std::path::Path) -> bool {
     let mut paths = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
     paths.any(|path| path.extension().is_some_and(|it| it == "parquet") || has_tables(&path))
