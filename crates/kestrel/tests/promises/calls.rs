@@ -1,7 +1,9 @@
 //! A call is all or nothing, reads its boundary, and does not hold up matching.
 
+use crate::user::now;
 use crate::venue::*;
 use futures_util::{FutureExt, StreamExt, future::join_all};
+use kestrel_check::Record;
 use kestrel_examples::probe::{self, Seen, abi};
 use kestrel_net::NodeName;
 use kestrel_types::node_wire::Fault;
@@ -136,6 +138,33 @@ async fn calls_that_outlast_the_window_all_settle_and_orders_run_between_them() 
     assert!(ran.iter().any(is_between), "calls settled after {settled:?}, orders ran in {ran:?}");
     assert_eq!(venue.operator.orders(maker.account).await.len(), sent as usize);
     assert_eq!(venue.audit().await.calls_reverted, CALLS as u64);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it times blocks by the wall clock, so `.ci/run` runs it alone"]
+async fn blocks_keep_coming_during_a_900_ms_slow_block() {
+    let mut venue = Venue::open(&[RICH]).await;
+    let program = venue.deploy_probe().await;
+    let sender = venue.traders[0].clone();
+    // Each call computes for 25 ms from the one before, so more cores do not shorten the block.
+    let rounds = (kestrel_examples::spins_per_microsecond() * 25_000.0) as u32;
+    let script = [probe::get(b"k"), probe::spin(rounds), probe::store_digest(b"k")];
+    let call =
+        Call { gas_limit: Gas(250_000_000), ..probe::call(program, &script, Grant::default()) };
+    let events = sender.run(vec![Op::Call(call.into()); 36]).await;
+    let start = now();
+    for event in events {
+        if let Event::Queued { call, .. } = event {
+            sender.receipt(call).await;
+        }
+    }
+    let arrivals: Vec<u64> = venue.history.read(|all| {
+        let blocks = all.iter().filter(|(at, it)| *at >= start && matches!(it, Record::Block(_)));
+        blocks.map(|(at, _)| at.0).collect()
+    });
+    let gaps: Vec<u64> = arrivals.windows(2).map(|pair| pair[1].saturating_sub(pair[0])).collect();
+    assert!(arrivals.len() >= 10 && gaps.iter().all(|gap| *gap < 800), "{gaps:?}");
+    assert_eq!(venue.audit().await.calls_reverted, 0);
 }
 
 /// Each heavy call computes only in the block of the action before it, so one that slips gets cheap.
