@@ -48,4 +48,4 @@ below its sale value.
 
 **A defaulter who bids alone,** looked at again. Refusing its own bids fails to a second account. Letting a caller widen the band by its part of the pool
 would hold the gain near 2%, but a pool of small suppliers could then not sell into honest bids 3% under the mark. A narrower band
-also refuses more loans on less than a lot. Neither was built.
+also refuses more loans on less than a lot. Neither was built. The band [now widens slowly](bugs/lone-defaulter-buys-its-pledge-cheaply.md).

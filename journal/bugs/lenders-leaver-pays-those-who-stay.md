@@ -22,7 +22,8 @@ together, and a supplier's shares at them are stored in runs. That worst case ta
 
 An independent test found two more faults. A leaver had its whole claim again from each default, so what it bears now comes off what it has to come.
 And it counted with all its former shares in a loan that was made after the doubt had ended, so `Borrow` now settles the leavers first.
-While any doubt lasts, a leaver still bears new loans, up to what it has to come.
+Loans that are made while it lasts were [a third](leaver-bears-a-later-loan.md). And an `Enforce` that lost the race to a withdrawal
+reverted, so the first one after that now succeeds. Letting every idle `Enforce` succeed lost, since callers rely on the refusal.
 
 **Test.** `a_withdrawal_first_enforces_the_short_loans`, `a_leaver_gets_its_part_of_what_a_later_sale_brings`, `whenever_equal_suppliers_leave_they_end_with_the_same`, and the rest of `lending/leavers.rs`.
 

@@ -13,11 +13,11 @@ impl Lender<'_> {
     pub fn borrow(&self, debt: &Debt, amount: Atoms) -> Outcome {
         require_owner();
         require(amount > 0, "a loan must be positive");
-        let mut debt = *debt;
+        let (mut debt, mut drawn) = (*debt, 0);
         // Leavers get their shares back first, or the money that they took out would bear this loan.
         if Leavers::are_waiting() {
             self.value();
-            debt = self.pool.debt(debt.account);
+            (debt, drawn) = (self.pool.debt(debt.account), self.context.time);
         }
         let debt = &debt;
         require(!debt.loan.defaulted, "this borrower has defaulted");
@@ -32,7 +32,7 @@ impl Lender<'_> {
                 (Loan { units, pledged: 0, due, ..debt.loan }, cover)
             }
         };
-        let debt = self.pool.book(debt, loan, -amount, || {
+        let debt = self.pool.book(debt, Loan { drawn, ..loan }, -amount, || {
             act::require_margin(debt.account, cover);
             act::pay(debt.account, amount);
         });

@@ -34,6 +34,16 @@ struct Loss {
     shares: i128,
 }
 
+/// A loss that the books have just taken.
+#[derive(Clone, Copy)]
+pub struct WriteOff {
+    pub amount: Atoms,
+    /// As in its loan.
+    pub drawn: u64,
+    /// Whether it is still owed, and so is among the defaults.
+    pub is_default: bool,
+}
+
 /// One supplier's part in the defaults.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Claims {
@@ -78,24 +88,40 @@ impl Lender<'_> {
         let place = DEFAULTS.update(|it| it.push(Loss { recovered: 0, shares })).len() - 1;
         // Only a pool that lends to everyone can get this far.
         require(place < 2 * CREDIT_LINES_MAX, "too many credit lines are written off already");
-        self.new_defaults.update(|(count, sum)| (count + 1, sum + amount));
         UNPAID.update(&borrower, |it| it.push(Unpaid { place: place as u8, amount, time }));
     }
 
-    /// Gives earlier leavers their part in the defaults just recorded. It takes those together, to fit in
-    /// one call. Call it before any shares change.
-    pub fn share_defaults(&self) {
-        let (new @ 1.., loss) = self.new_defaults.take() else { return };
-        let leavers = Leavers::load().bear(loss, self.pool.totals().shares.max(1));
-        if leavers.is_empty() {
+    /// Gives earlier leavers their part in what was just written off. It takes together what the same
+    /// leavers bear, to fit in one call. Call it before any shares change.
+    pub fn share_write_offs(&self) {
+        let all = self.write_offs.take();
+        if all.is_empty() {
             return;
         }
-        let theirs: i128 = leavers.iter().map(|it| it.1).sum();
-        let add =
-            |all: &mut Vec<Loss>| all.iter_mut().rev().take(new).for_each(|it| it.shares += theirs);
-        let count = DEFAULTS.update(add).len();
-        for (leaver, shares) in leavers {
-            holdings::add_to_defaults(leaver, count - new..count, shares);
+        let (mut leavers, pool_shares) = (Leavers::load(), self.pool.totals().shares.max(1));
+        let mut place = count() - all.iter().filter(|it| it.is_default).count();
+        let mut rest = &all[..];
+        while let [first, ..] = *rest {
+            let spared = leavers.before(first.drawn);
+            let is_alike = |it: &&WriteOff| {
+                it.is_default == first.is_default
+                    && (it.drawn == first.drawn || leavers.before(it.drawn) == spared)
+            };
+            let alike;
+            (alike, rest) = rest.split_at(rest.iter().take_while(is_alike).count());
+            let amount = alike.iter().map(|it| it.amount).sum();
+            let parts = leavers.bear(WriteOff { amount, ..first }, pool_shares);
+            let places = place..place + if first.is_default { alike.len() } else { 0 };
+            place = places.end;
+            if !parts.is_empty() {
+                let theirs: i128 = parts.iter().map(|it| it.1).sum();
+                DEFAULTS.update(|all| {
+                    all[places.clone()].iter_mut().for_each(|it| it.shares += theirs)
+                });
+            }
+            for (leaver, shares) in parts {
+                holdings::add_to_defaults(leaver, places.clone(), shares);
+            }
         }
     }
 

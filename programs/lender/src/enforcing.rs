@@ -3,6 +3,7 @@
 
 use crate::Lender;
 use crate::collateral::{Haircut, Pledge};
+use crate::defaults::WriteOff;
 use crate::pool::{Debt, Loan};
 use kestrel_example_messages::lender::{Outcome, SALE_BAND_PPM, SALE_COST_PPM, WrittenOff};
 use kestrel_example_messages::vault::Recovered;
@@ -10,12 +11,13 @@ use kestrel_program::math::{MILLION, Round, mul_div, ppm};
 use kestrel_program::storage::Map;
 use kestrel_program::{AccountId, Atoms, abort, act, emit, require};
 
-/// When the sale of each borrower's collateral began.
-const SALES: Map<AccountId, u64> = Map::new(b'a');
-/// A sale's band starts here, and widens by 1% a second. So makers can outbid a borrower who bids low
-/// for its own collateral.
-const FIRST_BAND_PPM: u64 = 20_000;
-const BAND_PPM_PER_MS: u64 = 10;
+/// When each borrower's sale first needed more than it could spare, and what [`SOME_SHARES`] were worth then.
+const SALES: Map<AccountId, (u64, Atoms)> = Map::new(b'a');
+const SOME_SHARES: i128 = 1 << 60;
+/// A sale's band starts here, and widens by 1% in ten minutes. So people can outbid a borrower who bids
+/// low for its own collateral.
+const FIRST_BAND_PPM: u32 = 20_000;
+const MS_PER_BAND_PPM: u64 = 60;
 /// After this long, a sale begins afresh.
 const SALE_MS: u64 = 3_600_000;
 /// What the vault's rounding may take off a sale.
@@ -23,13 +25,23 @@ const SALE_ROUNDING: Atoms = 2;
 /// A third of the 0.2% of a vault that its specks may be worth.
 const SPECKS_PPM: u32 = 700;
 
+/// The loans that a withdrawal has enforced. The next `Enforce` finds its work done, which is no failure.
+pub const FORESTALLED: Map<AccountId, ()> = Map::new(b'o');
+
 const COVERED: &str = "that account has no loan that can be enforced";
 
 impl Lender<'_> {
     pub fn enforce(&self, borrower: AccountId) -> Outcome {
-        require(self.enforceable(borrower).contains(&borrower), COVERED);
+        let was_forestalled = FORESTALLED.get(&borrower).is_some();
+        if was_forestalled {
+            FORESTALLED.remove(&borrower);
+        }
+        if !self.enforceable(borrower).contains(&borrower) {
+            require(was_forestalled, COVERED);
+            return Outcome::default();
+        }
         let outcome = self.act_on(&self.pool.debt(borrower)).unwrap_or_else(|| abort(COVERED));
-        self.share_defaults();
+        self.share_write_offs();
         outcome
     }
 
@@ -101,7 +113,7 @@ impl Lender<'_> {
         let spare = (pledge.value - owed).max(0);
         let spare_ppm = mul_div(spare, MILLION, pledge.value, Round::Down) as u32;
         // The vault may also keep a little back for specks that it cannot close.
-        let cost_ppm = spare_ppm.max(haircut.cost_ppm(self.sale_band(debt.account))) - SPECKS_PPM;
+        let cost_ppm = self.sale_cost(debt.account, (pledge, haircut), spare_ppm) - SPECKS_PPM;
         let amount = mul_div(wanted, MILLION, MILLION - i128::from(SALE_COST_PPM), Round::Up);
         let sold = self.redeem(debt.account, pledge, amount, cost_ppm);
         let booked = haircut.after_sale(pledge.value).min(debt.owed);
@@ -110,12 +122,27 @@ impl Lender<'_> {
         sold
     }
 
-    /// How far through the mark a borrower's sale may go by now, at suppliers' cost.
-    fn sale_band(&self, borrower: AccountId) -> u32 {
+    /// What a sale may cost by now. Beyond what the borrower can spare that is the suppliers' money, of which
+    /// it gives up the band and as much as waiting has already cost them.
+    fn sale_cost(
+        &self,
+        borrower: AccountId,
+        (pledge, haircut): (&Pledge, Haircut),
+        spare_ppm: u32,
+    ) -> u32 {
+        let most = haircut.cost_ppm(SALE_BAND_PPM);
+        if spare_ppm >= most {
+            SALES.remove(&borrower);
+            return spare_ppm;
+        }
         let now = self.context.time;
-        let since = SALES.get(&borrower).filter(|since| now < since + SALE_MS).unwrap_or(now);
-        SALES.set(&borrower, &since);
-        SALE_BAND_PPM.min((FIRST_BAND_PPM + (now - since) * BAND_PPM_PER_MS) as u32)
+        let worth = mul_div(pledge.value, SOME_SHARES, pledge.shares, Round::Up);
+        let sale = SALES.get(&borrower).filter(|it| now < it.0 + SALE_MS);
+        let (since, first_worth) = sale.unwrap_or((now, worth));
+        SALES.set(&borrower, &(since, first_worth));
+        let band_ppm = FIRST_BAND_PPM + ((now - since) / MS_PER_BAND_PPM) as u32;
+        let fall_ppm = mul_div((first_worth - worth).clamp(0, worth), MILLION, worth, Round::Down);
+        (haircut.cost_ppm(band_ppm) + fall_ppm as u32).clamp(spare_ppm, most)
     }
 
     /// Takes an amount off a debt, whose loan is otherwise to be `loan`.
@@ -124,6 +151,8 @@ impl Lender<'_> {
             if loan.defaulted {
                 self.record_default(debt.account, amount);
             }
+            let (drawn, is_default) = (loan.drawn, loan.defaulted);
+            self.write_offs.borrow_mut().push(WriteOff { amount, drawn, is_default });
             emit(&WrittenOff { borrower: debt.account, amount });
         }
         self.pool.book(debt, Loan { units: self.pool.units_after(debt, amount), ..loan }, 0, || ())

@@ -2,15 +2,16 @@
 //!
 //! They were paid at the low price, so nobody who stays pays for them. If the price recovers, their
 //! money needed fewer shares, and they get the others back. That ends at the price which counts every
-//! loan in full, so money that has left earns no interest.
+//! loan in full, so money that has left earns no interest. Nor does it bear a loan that is drawn later.
 
+use crate::defaults::WriteOff;
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kestrel_example_messages::lender::LEAVERS_MAX;
 use kestrel_program::math::{Round, checked_mul_div, mul_div};
 use kestrel_program::shares::SharePrice;
 use kestrel_program::storage::Cell;
-use kestrel_program::{AccountId, Atoms};
+use kestrel_program::{AccountId, Atoms, Context};
 
 const LEAVERS: Cell<Vec<Leaver>> = Cell::new(b'e');
 
@@ -22,6 +23,19 @@ struct Leaver {
     shares: i128,
     /// Those that it would have given with every loan counted in full.
     least: i128,
+    /// When it last left.
+    time: u64,
+}
+
+impl Leaver {
+    /// What it gets if every loan counts in full.
+    fn to_come(&self) -> Atoms {
+        mul_div(self.paid, self.shares - self.least, self.least.max(1), Round::Down)
+    }
+
+    fn expect(&mut self, to_come: Atoms) {
+        self.least = mul_div(self.paid, self.shares, (self.paid + to_come).max(1), Round::Up);
+    }
 }
 
 pub struct Leavers(Vec<Leaver>);
@@ -69,9 +83,10 @@ impl Leavers {
         returned
     }
 
-    /// Notes that an account was paid for shares of which it needed only `least` at the full price.
+    /// Notes that the sender was paid for shares of which it needed only `least` at the full price.
     /// Says whether there was room.
-    pub fn admit(&mut self, account: AccountId, paid: Atoms, shares: i128, least: i128) -> bool {
+    pub fn admit(&mut self, context: &Context, paid: Atoms, shares: i128, least: i128) -> bool {
+        let account = context.sender;
         let place = self.0.iter().position(|it| it.account == account).unwrap_or(self.0.len());
         if place == LEAVERS_MAX {
             return false;
@@ -79,39 +94,58 @@ impl Leavers {
         self.0.resize(self.0.len().max(place + 1), Leaver { account, ..Leaver::default() });
         let it = &mut self.0[place];
         (it.paid, it.shares, it.least) = (it.paid + paid, it.shares + shares, it.least + least);
+        it.time = context.time;
         LEAVERS.set(&self.0);
         true
     }
 
-    /// A write-off takes from the leavers too, as far as they had anything to come. Gives the shares
-    /// with which each bears it, beside the pool's. What it has borne is no longer to come.
-    pub fn bear(&mut self, loss: Atoms, pool_shares: i128) -> Vec<(AccountId, i128)> {
-        let to_come =
-            |it: &Leaver| mul_div(it.paid, it.shares - it.least, it.least.max(1), Round::Down);
-        let mut leavers = Vec::with_capacity(self.0.len());
-        for it in &self.0 {
-            let most = to_come(it);
-            insert(&mut leavers, rank(most, it.shares), (most, it.shares));
-        }
-        let (mut loss, mut shares) = (loss, pool_shares);
-        shares += self.0.iter().map(|it| it.shares).sum::<i128>();
-        for (_, (most, given)) in leavers {
-            if most < mul_div(loss, given, shares, Round::Down) {
-                (loss, shares) = (loss - most, shares - given);
+    /// How many left before this time.
+    pub fn before(&self, time: u64) -> usize {
+        self.0.iter().filter(|it| it.time < time).count()
+    }
+
+    /// A default takes from those who left after the loan was drawn, as far as they had anything to come.
+    /// Gives the shares with which each bears it, beside the pool's. What it has borne is no longer to come.
+    pub fn bear(&mut self, write_off: WriteOff, pool_shares: i128) -> Vec<(AccountId, i128)> {
+        let ((loss, shares), mut parts) = (self.fall(write_off, pool_shares), Vec::new());
+        for it in &mut self.0 {
+            let (most, least) = (it.to_come(), it.least);
+            if it.time < write_off.drawn {
+                // The prices between which it gets shares back fall with the pool's.
+                let fall = mul_div(loss, it.shares, shares, Round::Down);
+                it.paid = (it.paid - fall).max(1);
+                it.expect(most);
+            } else if write_off.is_default {
+                it.expect((most - mul_div(loss, it.shares, shares, Round::Up)).max(0));
+                it.least = it.least.max(least);
+                let part = mul_div(most, shares, loss.max(1), Round::Down).min(it.shares);
+                parts.push((it.account, part));
             }
         }
-        let part = |it: &mut Leaver| {
-            let most = to_come(it);
-            let left = (most - mul_div(loss, it.shares, shares, Round::Up)).max(0);
-            it.least =
-                mul_div(it.paid, it.shares, (it.paid + left).max(1), Round::Up).max(it.least);
-            (it.account, mul_div(most, shares, loss.max(1), Round::Down).min(it.shares))
-        };
-        let parts: Vec<_> = self.0.iter_mut().map(part).collect();
-        if !parts.is_empty() {
+        if !self.0.is_empty() {
             LEAVERS.set(&self.0);
         }
         parts
+    }
+
+    /// What a write-off takes off the price: this much money, for so many shares.
+    fn fall(
+        &self,
+        WriteOff { mut amount, drawn, .. }: WriteOff,
+        mut shares: i128,
+    ) -> (Atoms, i128) {
+        let mut bearers = Vec::with_capacity(self.0.len());
+        for it in self.0.iter().filter(|it| it.time >= drawn) {
+            let most = it.to_come();
+            insert(&mut bearers, rank(most, it.shares), (most, it.shares));
+            shares += it.shares;
+        }
+        for (_, (most, given)) in bearers {
+            if most < mul_div(amount, given, shares, Round::Down) {
+                (amount, shares) = (amount - most, shares - given);
+            }
+        }
+        (amount, shares)
     }
 }
 

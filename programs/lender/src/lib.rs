@@ -23,14 +23,16 @@ mod pool;
 mod suppliers;
 mod valuing;
 
+use alloc::vec::Vec;
 use collateral::Haircut;
-use core::cell::Cell;
+use core::cell::{Cell, RefCell};
+use defaults::WriteOff;
 use kestrel_example_messages::Input;
 use kestrel_example_messages::lender::{
     CREDIT_LINES_MAX, Collateral, Command, Credit, Outcome, SALE_COST_PPM, Terms,
 };
 use kestrel_program::storage::Constant;
-use kestrel_program::{Atoms, Context, reply, require};
+use kestrel_program::{Context, reply, require};
 use pool::Pool;
 
 const TERMS: Constant<Terms> = Constant::new(b't');
@@ -93,12 +95,12 @@ struct Lender<'a> {
     pool: Pool,
     /// Found once, and again after a sale. With none found, the vault is asked for no price.
     haircut: Cell<Option<Option<Haircut>>>,
-    /// How many defaults are yet to be shared with earlier leavers, and their sum.
-    new_defaults: Cell<(usize, Atoms)>,
+    /// Those that are yet to be shared with earlier leavers.
+    write_offs: RefCell<Vec<WriteOff>>,
 }
 
 impl<'a> Lender<'a> {
     fn new(context: &'a Context, terms: Terms, pool: Pool) -> Self {
-        Self { context, terms, pool, haircut: Cell::new(None), new_defaults: Cell::default() }
+        Self { context, terms, pool, haircut: Cell::new(None), write_offs: RefCell::default() }
     }
 }

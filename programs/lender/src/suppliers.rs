@@ -38,7 +38,7 @@ impl Lender<'_> {
             let full_price = pool.leavers.price(pool.assets, pool.shares);
             let least = full_price.shares_worth(value, Round::Up).min(shares);
             // A leaver who names its least amount may give up the rest.
-            let is_noted = pool.leavers.admit(supplier, value, shares, least);
+            let is_noted = pool.leavers.admit(self.context, value, shares, least);
             require(is_noted || min_amount > 0, "too many have left while loans are in doubt");
         }
         self.pool.swap(-value, -shares);

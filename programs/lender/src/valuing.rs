@@ -1,6 +1,7 @@
 //! What the pool is worth. Each loan counts for what surely stands behind it now.
 
 use crate::collateral::Haircut;
+use crate::enforcing::FORESTALLED;
 use crate::ladder::{self, Secured};
 use crate::leavers::Leavers;
 use crate::pool::Totals;
@@ -53,7 +54,7 @@ impl Lender<'_> {
     /// any recovery.
     pub fn value(&self) -> Valuation {
         let uncovered = self.review_lines();
-        self.share_defaults();
+        self.share_write_offs();
         let Totals { idle, debt_units, shares, secured } = self.pool.totals();
         let (shortfall, unpriced) = match (secured.shares > 0).then(|| self.try_haircut()) {
             None => (0, 0),
@@ -81,6 +82,7 @@ impl Lender<'_> {
         let (just_covered, _) = self.just_covered(self.pool.totals().secured, self.haircut());
         for borrower in ladder::worst(just_covered, SALES_MAX) {
             let left = self.act_on(&self.pool.debt(borrower)).map_or(0, |it| it.debt);
+            FORESTALLED.set(&borrower, &());
             // A sale that the books cut short may have used up most of the call's gas.
             if left > 0 || self.try_haircut().is_none() {
                 break;

@@ -114,6 +114,7 @@ fn a_defaulter_cannot_buy_its_collateral_cheaply_or_be_forgiven_in_a_dip() {
     world.venue.place(world.alice, world.market, Side::Buy, 200, 531);
     let before = world.value(world.supplier);
     for _ in 0..6 {
+        world.wait_ten_minutes();
         let (outcome, _) = world.enforce(world.alice, world.alice);
         assert_eq!(outcome, Outcome { shares: 0, amount: 0, debt: 50_001 });
     }
@@ -127,9 +128,23 @@ fn makers_get_time_to_outbid_a_defaulter() {
     let mut world = borrowed(50_000);
     world.move_mark(700);
     world.venue.place(world.alice, world.market, Side::Buy, 200, 668);
-    assert_eq!(world.enforce(world.alice, world.alice).0.amount, 0);
+    for _ in 0..60 {
+        assert_eq!(world.enforce(world.alice, world.alice).0.amount, 0);
+    }
     world.bid(200, 698);
     assert_about(world.enforce(world.alice, world.alice).0.amount, 40_000 - 200 * 2);
+}
+
+#[test]
+fn a_sale_goes_further_at_once_by_what_waiting_has_cost() {
+    let mut world = after_a_gap(300, 830);
+    world.bid(10_000, 700);
+    assert_eq!(world.enforce(world.maker, world.alice).0.amount, 0);
+    world.move_mark(820);
+    world.bid(10_000, 790);
+    assert_eq!(world.enforce(world.maker, world.alice).0.amount, 0);
+    world.bid(10_000, 795);
+    assert_about(world.enforce(world.maker, world.alice).0.amount, 100_000 - 300 * 205);
 }
 
 #[test]
@@ -288,10 +303,13 @@ fn after_a_gap(lots: u64, mark: u32) -> World {
     world
 }
 
-/// Gives what suppliers recovered.
+/// Gives what suppliers recovered, with ten minutes between the calls.
 pub fn enforce_six_times(world: &mut World) -> i128 {
     let enforce = Command::Enforce { borrower: world.alice.0 };
-    let receipts = [(); 6].map(|()| world.try_run(world.maker, enforce.clone()));
+    let receipts = [(); 6].map(|()| {
+        world.wait_ten_minutes();
+        world.try_run(world.maker, enforce.clone())
+    });
     receipts.iter().filter_map(kestrel_examples::output).map(|it: Outcome| it.amount).sum()
 }
 

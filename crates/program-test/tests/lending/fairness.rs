@@ -123,15 +123,13 @@ fn a_defaulter_that_bids_alone_waits_for_each_percent_and_takes_nothing_that_was
         world.venue.place(world.alice, world.market, Side::Buy, 200, bid);
         let counted = world.value(world.supplier);
         let enforce = Command::Enforce { borrower: world.alice.0 };
-        let first = world.try_run(world.alice, enforce.clone());
-        let mut last = first.clone();
-        while output::<Outcome>(&last).amount == 0 && last.settled.0 < first.settled.0 + 10 {
-            last = world.try_run(world.alice, enforce.clone());
-        }
-        let (sold, seconds) =
-            (output::<Outcome>(&last).amount > 0, last.settled.0 - first.settled.0);
-        assert_eq!(sold, bid > 532, "a bid of {bid}");
-        assert!(u64::from(560 - bid) * 100 <= (2 + seconds) * 560, "{bid} after {seconds} s");
+        let waits = (0..5).find(|_| {
+            let sold = output::<Outcome>(&world.try_run(world.alice, enforce.clone())).amount > 0;
+            world.wait_ten_minutes();
+            sold
+        });
+        assert_eq!(waits.is_some(), bid > 532, "a bid of {bid}");
+        assert!(waits.is_none_or(|it| (560 - bid) * 100 <= (2 + it) * 560), "{bid}: {waits:?}");
         assert!(world.value(world.supplier) >= counted - 3, "a bid of {bid}");
     }
 }

@@ -215,3 +215,61 @@ fn money_that_has_left_bears_no_loan_that_is_made_after_the_doubt() {
     assert_about(world.value(leaver), 15_000);
     assert_about(world.value(world.supplier), 600_000);
 }
+
+#[test]
+fn nor_one_that_is_made_during_it() {
+    for is_repaid in [true, false] {
+        let mut world = World::new();
+        let [short, runner] = [(); 2].map(|()| world.venue.open_account(RICH));
+        world.open_secured_pool(&[short, runner]);
+        let leaver = world.new_supplier(1_000_000);
+        world.run(short, Command::Borrow { amount: 500_000 });
+        world.drain(short, 300_000);
+        assert_about(world.withdraw_all(leaver), 900_000);
+        world.run(runner, Command::Borrow { amount: 400_000 });
+        world.drain(runner, 0);
+        assert_about(world.value(world.supplier), 500_000);
+        assert_about(world.value(leaver), 0);
+        if !is_repaid {
+            world.drain(short, 0);
+            assert_about(world.value(world.supplier), 200_000);
+        }
+        let payer = if is_repaid { short } else { runner };
+        world.venue.admin(Admin::Deposit { account: payer, amount: RICH });
+        world.run(payer, Command::Repay);
+        assert_about(world.value(leaver), if is_repaid { 100_000 } else { 0 });
+        assert_about(world.value(world.supplier), 600_000);
+    }
+}
+
+#[test]
+fn nor_a_secured_one() {
+    let mut world = World::new();
+    let short = world.venue.open_account(RICH);
+    world.open_secured_pool(&[short]);
+    let leaver = world.new_supplier(1_000_000);
+    world.run(short, Command::Borrow { amount: 500_000 });
+    world.drain(short, 300_000);
+    assert_about(world.withdraw_all(leaver), 900_000);
+    world.pledge(world.alice, 100_000);
+    world.vault_buys(200);
+    world.run(world.alice, Command::Borrow { amount: 50_000 });
+    world.move_mark(600);
+    world.bid(200, 600);
+    world.enforce(world.maker, world.alice);
+    world.venue.admin(Admin::Deposit { account: short, amount: RICH });
+    world.run(short, Command::Repay);
+    assert_about(world.value(leaver), 100_000);
+    assert_about(world.value(world.supplier), 970_000);
+}
+
+#[test]
+fn an_enforcement_that_a_withdrawal_has_forestalled_is_no_failure() {
+    let (mut world, leaver) = secured();
+    world.move_mark(700);
+    world.bid(200, 700);
+    world.withdraw_all(leaver);
+    assert_eq!(world.enforce(world.maker, world.alice), (Default::default(), 0));
+    let again = Command::Enforce { borrower: world.alice.0 };
+    assert_eq!(world.abort_message(world.maker, again), COVERED);
+}

@@ -50,6 +50,7 @@ impl World {
     fn enforce_fairly(&mut self, holder: AccountId, case: &str) -> i128 {
         let mut recovered = 0;
         for _ in 0..6 {
+            self.wait_ten_minutes();
             let (supplied, held) = (self.value(self.supplier), self.holding(holder));
             let receipt = self.try_run(self.maker, Command::Enforce { borrower: self.alice.0 });
             match &receipt.outcome {

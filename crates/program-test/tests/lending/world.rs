@@ -129,6 +129,12 @@ impl World {
         assert_eq!(self.ask_vault(self.alice, vault::Command::Trade(vec![order])).lots, lots);
     }
 
+    /// Lets a sale's band widen by 1%.
+    pub fn wait_ten_minutes(&mut self) {
+        self.venue.skip_time(Millis(600_000));
+        self.venue.next_boundary();
+    }
+
     pub fn move_mark(&mut self, price: u32) {
         self.venue.set_mark(self.market, Ticks(price));
     }
