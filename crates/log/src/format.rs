@@ -1,13 +1,17 @@
 //! The bytes of a segment. Integers are little-endian, and checksums are XXH3-64.
 //!
 //! ```text
-//! segment = magic:8 version:8 node:8 number:8 salt:8 checksum:8 batch*
+//! segment = magic:8 version:8 node:8 number:8 salt:8 checksum:8 batch* end
 //! batch   = salt:8 number:8 length:8 checksum:8 record*
 //! record  = length:4 checksum:8 postcard(Record)
+//! end     = checksum:8
 //! ```
 //!
 //! The salt is random, and seeds every checksum in its segment. So what an earlier use left in a
 //! recycled file is never valid, and no client can write bytes that pass for a batch.
+//!
+//! Each write ends with an [end mark](end_mark), over which the next one begins. Versions up to 3 wrote
+//! none, and pass over it. A segment that has them says so: its first record is a `State`.
 
 use crate::{HardState, LogEntry, Position, version_1};
 use kestrel_types::{NodeId, codec};
@@ -128,6 +132,11 @@ impl Record<'_> {
 pub(crate) fn seal_batch(batch: &mut [u8], salt: u64, number: u64) {
     let (head, records) = batch.split_at_mut(BATCH_HEAD_BYTES);
     head.copy_from_slice(&seal_words(&[salt, number, records.len() as u64], salt));
+}
+
+/// What follows a log's last batch, which ends at `offset`. Zeros there are thus no unused space.
+pub(crate) fn end_mark(salt: u64, offset: usize) -> [u8; 8] {
+    xxh3_64_with_seed(&(offset as u64).to_le_bytes(), salt).to_le_bytes()
 }
 
 /// A whole batch, as found in a segment.

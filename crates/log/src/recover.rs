@@ -64,6 +64,8 @@ pub(crate) struct Scan {
     /// Segments before damage that was bridged.
     pub passed: Vec<u64>,
     pub last_batch: u64,
+    /// Where the last segment's valid batches end.
+    pub end: usize,
     pub tail: Option<Tail>,
 }
 
@@ -81,6 +83,7 @@ struct Replay {
     base: Position,
     entries: Run<(LogEntry, Place)>,
     last_batch: Option<u64>,
+    end: usize,
     tail: Option<Tail>,
     /// Whether a batch was seen that comes after one that is missing.
     hole: bool,
@@ -118,6 +121,7 @@ fn scan_from(
         base: Position::default(),
         entries: Run::after(0),
         last_batch: None,
+        end: 0,
         tail: None,
         hole: false,
         marks: Vec::new(),
@@ -143,8 +147,9 @@ fn scan_from(
     if let Some(checkpoint) = start.and_then(|_| bridge::checkpoint(disk)) {
         replay.start_at(checkpoint);
     }
+    let end = replay.end;
     let (recovered, places) = replay.judge(damaged, mark);
-    Ok(Scan { recovered, places, segments, discarded, passed, last_batch, tail })
+    Ok(Scan { recovered, places, segments, discarded, passed, last_batch, end, tail })
 }
 
 impl Replay {
@@ -184,6 +189,7 @@ impl Replay {
             let (file, bytes) = (segment.file.clone(), bytes[last_at..at].to_vec());
             self.tail = Some(Tail { file, offset: last_at as u64, bytes });
         }
+        self.end = at;
         Ok(Some(segment))
     }
 

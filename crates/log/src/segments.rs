@@ -3,7 +3,7 @@
 //! Syncing a write inside a file is a little cheaper than syncing one that extends it. So one
 //! trimmed segment is kept as the *spare*, and becomes the next new one.
 
-use crate::format::{SegmentHead, VERSION};
+use crate::format::{SegmentHead, VERSION, end_mark};
 use kestrel_disk::{Disk, File};
 use kestrel_types::NodeId;
 use std::{io, sync::Arc};
@@ -14,13 +14,25 @@ const SPARE: &str = "log/spare";
 const ASIDE: &str = ".damaged";
 const DRAFT: &str = "log/next.tmp";
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Segment {
     pub number: u64,
     pub salt: u64,
     pub file: Arc<dyn File>,
     /// No live entry in it has a higher index.
     pub highest: u64,
+}
+
+impl Segment {
+    /// Takes away its end mark once a later segment exists, so that the loss of that one shows.
+    pub fn unmark(&self, offset: usize) -> io::Result<()> {
+        let mut found = [0; 8];
+        let is_read = self.file.read_at(offset as u64, &mut found).is_ok();
+        if is_read && found == end_mark(self.salt, offset) {
+            self.file.write_at(offset as u64, &[0; 8])?;
+        }
+        Ok(())
+    }
 }
 
 pub(crate) fn name(number: u64) -> String {
@@ -40,7 +52,9 @@ pub(crate) fn start(disk: &dyn Disk, node: NodeId, number: u64, salt: u64) -> io
         Err(error) if error.kind() == io::ErrorKind::NotFound => disk.create(DRAFT)?,
         Err(error) => return Err(error),
     };
-    file.write_at(0, &SegmentHead { version: VERSION, node, number, salt }.encode())?;
+    let mut head = SegmentHead { version: VERSION, node, number, salt }.encode();
+    head.extend(end_mark(salt, head.len()));
+    file.write_at(0, &head)?;
     file.sync()?;
     disk.rename(DRAFT, &name(number))?;
     Ok(Segment { number, salt, file, highest: 0 })

@@ -91,6 +91,7 @@ impl Log {
             segments::set_aside(&*disk, *number, options.seed)?;
         }
         let number = scan.segments.last().map_or(1, |segment| segment.number + 1);
+        let before = scan.segments.last().cloned();
         let mut log = Self {
             current: options.start_segment(&*disk, number)?,
             aside: segments::list_aside(&*disk)?,
@@ -109,6 +110,7 @@ impl Log {
         let Recovered { state, base, entries, .. } = &scan.recovered;
         let reset = entries.is_empty().then(|| base.clone().into());
         log.write(&[Write { state: state.clone(), reset, ..Write::default() }])?;
+        before.map_or(Ok(()), |segment| segment.unmark(scan.end))?;
         scan.passed.iter().try_for_each(|number| log.disk.remove(&segments::name(*number)))?;
         Ok((log, scan.recovered))
     }
@@ -134,6 +136,8 @@ impl Log {
         let Some(Write { state, .. }) = writes.last() else { return Ok(()) };
         self.end_segment_past(self.segment_bytes + self.segment_bytes / 8)?;
         let spans = self.encode(writes, state.clone());
+        let end = self.offset + self.buffer.len();
+        self.buffer.extend(format::end_mark(self.current.salt, end));
         self.current.file.write_at(self.offset as u64, &self.buffer)?;
         self.current.file.sync()?;
         self.last_batch += 1;
@@ -143,8 +147,8 @@ impl Log {
         )?;
         self.publish(writes, spans);
 
-        self.offset += self.buffer.len();
-        self.recent_bytes += self.buffer.len() as u64;
+        self.recent_bytes += (end - self.offset) as u64;
+        self.offset = end;
         self.free_one(writes.iter().any(|it| it.trim.is_some()) && state.doubt == Doubt::None)
     }
 
@@ -170,6 +174,7 @@ impl Log {
     fn end_segment_past(&mut self, bytes: u64) -> io::Result<()> {
         if self.offset as u64 >= bytes {
             let next = self.options.start_segment(&*self.disk, self.current.number + 1)?;
+            self.current.unmark(self.offset)?;
             self.older.push_back(std::mem::replace(&mut self.current, next));
             self.offset = SEGMENT_HEAD_BYTES;
         }
@@ -202,6 +207,7 @@ impl Log {
             start..offset + buffer.len()
         };
         if offset == SEGMENT_HEAD_BYTES {
+            put(Record::State { state: state.clone(), last: 0 });
             put(Record::Trim(Cow::Borrowed(&self.base)));
         }
         let (mut spans, mut last) = (Vec::new(), self.reader.places.read().last());

@@ -281,6 +281,40 @@ fn a_damaged_last_batch_is_in_doubt_with_a_witness_or_without() {
         || witnesses.each_ref().map(|it| doubt_about_end(&disk, NodeId(1), it, None).unwrap());
     assert_eq!(doubts(), [None, None]);
     let file = disk.open(&format!("log/{}", disk.list("log").unwrap().pop().unwrap())).unwrap();
-    file.write_at(file.size().unwrap() - 2, &[0xff; 2]).unwrap();
+    file.write_at(file.size().unwrap() - 10, &[0xff; 2]).unwrap();
     assert!(doubts().iter().all(Option::is_some), "{:?}", doubts());
+}
+
+#[test]
+fn without_a_witness_no_loss_of_a_logs_end_passes_for_unused_space() {
+    let is_in_doubt = |disk: &SimDisk| {
+        let rebooted = Witness::on(Arc::new(SimDisk::new(0)));
+        doubt_about_end(disk, NodeId(1), &rebooted, None).unwrap().is_some()
+            || Log::inspect(Arc::new(disk.clone())).unwrap().0.finding == Finding::Damaged
+    };
+    for (steps, restarts) in (3..=30).flat_map(|steps| [(steps, false), (steps, true)]) {
+        let machine = Machine::new(0);
+        let (mut log, _) = machine.open(0).unwrap();
+        for write in script().chunks(1).take(steps) {
+            log.prepare().unwrap();
+            assert!(!is_in_doubt(&machine.disk), "after {steps}");
+            log.write(write).unwrap();
+        }
+        restarts.then(|| machine.open(1).unwrap());
+        assert!(!is_in_doubt(&machine.disk), "after {steps}");
+
+        let names = machine.disk.list("log").unwrap();
+        let name = format!("log/{}", names.iter().rfind(|it| it.ends_with(".seg")).unwrap());
+        let bytes = machine.disk.read(&name).unwrap().unwrap();
+        for at in (48..bytes.len()).filter(|at| bytes[*at..].starts_with(&bytes[32..40])) {
+            for zeros in [0, bytes.len() - at] {
+                let disk = machine.disk.copy();
+                disk.replace(&name, &[&bytes[..at], &vec![0; zeros]].concat()).unwrap();
+                assert!(is_in_doubt(&disk), "after {steps}, {zeros} zeros from {at}");
+            }
+        }
+        machine.disk.remove(&name).unwrap();
+        let is_blank = !machine.disk.list("log").unwrap().iter().any(|it| it.ends_with(".seg"));
+        assert!(is_blank || is_in_doubt(&machine.disk), "after {steps}, without {name}");
+    }
 }
