@@ -24,7 +24,16 @@ Blocks in doubt now count as unable to check it.
 
 Founding beside old records was already ignored, but the replicas then waited for ever. They now stop with the cause, once all are known to be empty.
 
-A digest in the footer would not cover the files that 0.3.0 wrote. Remembering in the data folder which files were checked would trust a store that had been swapped.
+That left files older than the archive. A replica now notes a digest of the times of each file that it has made or checked, and every read compares the footer with that. So does a
+copy from a peer. The notes lie in the archive's folder: whatever puts back, wipes or sets aside the blocks does the same to them, and a stale note could set a real file aside.
+A start on a full disk, which dropped blocks on the word of a name, now goes no further than the notes.
+
+- Remembering only *that* a file was checked would trust a store that had been swapped.
+- A chain from each footer to the one before must be walked from the newest before an old file may be read, and a year has three million.
+- The founding's time in each footer would not tell apart two runs from one copy. Refusing files older than the founding would refuse real ones after a step back of the time.
+
+**Still open:** a file whose blocks aged out before 0.4.0 first ran has no note, and nothing else is left of its run. We thought of setting aside all that a store has when a folder of 0.2.0 is
+upgraded. But that folder may be a replaced disk's or a restore's, whose store is right. `tests/known/records_of_another_run_that_no_replica_noted.py` shows it.
 
 ## Test
 
@@ -32,4 +41,4 @@ A digest in the footer would not cover the files that 0.3.0 wrote. Remembering i
 
 ## Cost
 
-One footer and one block for each file that the archive still has, once for each start. Files older than the archive cannot be checked, and count as before.
+One footer and one block for each file that the archive still has, once for each start. The notes take 25 MB a year, a sync for each new file, and a small read for each file that is opened.

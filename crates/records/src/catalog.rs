@@ -1,9 +1,10 @@
 //! Which files a store has of one history and its ancestors, by their names.
 
 use crate::part::{Part, Span, Volume};
+use crate::register::{Foreign, Register};
 use crate::table::{TableFile, Times};
 use crate::{Store, store::is_foreign, store::is_loss};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use kestrel_archive::Blocks;
 use kestrel_types::{BlockId, Lineage, RecordsQuery};
@@ -137,6 +138,7 @@ pub struct Records {
     pub(crate) must_list: AtomicBool,
     /// Without one, a read starts no thread and takes as long as it needs.
     pub(crate) stopwatch: Option<fn() -> Duration>,
+    register: Option<Register>,
     times: Mutex<FxHashMap<String, Times>>,
 }
 
@@ -155,8 +157,24 @@ impl Records {
             cold_failure,
             must_list,
             stopwatch,
+            register: None,
             times,
         }
+    }
+
+    /// Has every file held against a replica's notes, which its recorder then keeps up.
+    pub fn with_register(self, register: Register) -> Self {
+        Self { register: Some(register), ..self }
+    }
+
+    /// Remembers a file that is known to be the venue's own.
+    pub(crate) fn vouch_for(&self, part: Part, times: Times) {
+        self.register.iter().for_each(|register| register.note(part, times));
+    }
+
+    /// Whether a file with these times is known to be of another run.
+    pub(crate) fn is_denied(&self, part: Part, times: Times) -> bool {
+        self.register.as_ref().is_some_and(|it| it.denies(part, times, &self.lineage))
     }
 
     /// Lets a page be read on several threads, and be given up once nobody waits for it.
@@ -223,7 +241,9 @@ impl Records {
         read: impl FnOnce(&TableFile) -> Result<T>,
     ) -> Result<T> {
         let result = TableFile::open(&self.store, name.into()).and_then(|file| {
-            let (times, mut known) = (file.times()?, self.times.lock());
+            let times = file.times()?;
+            ensure!(!Part::parse(name).is_some_and(|part| self.is_denied(part, times)), Foreign);
+            let mut known = self.times.lock();
             if known.len() == TIMES_KEPT {
                 known.clear();
             }
@@ -251,9 +271,20 @@ impl Records {
         self.read(name, |file| if may_match(file.times()?) { read(file) } else { Ok(Vec::new()) })
     }
 
-    /// A name is about to have other contents.
-    pub(crate) fn forget_times(&self) {
+    /// Sets aside a file of another run, with the index that may have been made of it.
+    pub(crate) fn disown(&self, part: Part) -> Result<()> {
+        let (name, volume) = (part.name(), Span::of(part.first).volume());
+        tracing::error!(name, "setting aside a file of the records that is of another run");
+        self.store.remove_everywhere(&volume.index_name(&self.lineage))?;
+        let aside = self.store.disown(&name)?;
+        self.change(|catalog, lineage| {
+            catalog.remove(part, lineage);
+            catalog.indexed.remove(&volume);
+            catalog.own_indexes.remove(&volume);
+            catalog.foreign = aside.or(catalog.foreign.take());
+        });
         self.times.lock().clear();
+        Ok(())
     }
 
     /// A file's times, if it has been read lately.

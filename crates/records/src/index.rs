@@ -4,7 +4,7 @@
 //! but its name keeps it out of queries over a whole store.
 
 use crate::catalog::{Catalog, Records};
-use crate::part::{Part, Span, Volume};
+use crate::part::{Part, Span, Volume, before};
 use crate::schema::{Cells, KINDS};
 use crate::table::{Damaged, TableFile, TableWriter, Times, Type::*, columns};
 use anyhow::{Context, Result};
@@ -97,7 +97,12 @@ pub fn spans_for(
 ) -> Vec<Span> {
     let search =
         || records.search(&volume.index_name(&records.lineage), query, |it| look_up(it, query));
-    let found = catalog.indexed.contains(&volume).then(search).and_then(Result::ok);
+    // Runs that have parted stay apart, so an index of another run comes with a last file of that run.
+    let is_own = || {
+        let last = catalog.holder(before(volume.blocks().end), &records.lineage);
+        last.is_none_or(|part| records.times(&part.name()).is_ok())
+    };
+    let found = (catalog.indexed.contains(&volume) && is_own()).then(search).and_then(Result::ok);
     found.unwrap_or_else(|| volume.spans().collect())
 }
 

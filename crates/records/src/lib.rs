@@ -8,7 +8,7 @@
 //! peer, and its archive drops nothing that the store lacks. A block is thus on as many disks as
 //! the log put it on.
 //!
-//! - `part` names the files, `store` keeps them, and `catalog` knows which there are.
+//! - `part` names the files, `store` keeps them, `catalog` knows which there are, and `register` of which run.
 //! - `table` is Parquet, `schema` the records' columns, and `batch` makes a file of blocks.
 //! - `recorder` writes and copies, by what `peers` have and what is `due`, and `scrub` finds rot.
 //! - `survey`, `tidy` and `abandoned` serve restores, `cold` moves old files away, and `backup` copies them.
@@ -29,6 +29,7 @@ mod part;
 mod peers;
 mod reader;
 mod recorder;
+mod register;
 mod schema;
 mod scrub;
 mod store;
@@ -44,5 +45,6 @@ pub use location::Location;
 pub use peers::Holdings;
 pub use recorder::{Recorder, Source, Stock, Usage, Wish};
 pub use recorder::{is_live, moved_to};
+pub use register::{REGISTER_FILE, Register};
 pub use schema::Row;
 pub use store::Store;

@@ -4,7 +4,7 @@ mod claim;
 mod proof;
 mod usage;
 
-pub(crate) use claim::OWNER;
+pub(crate) use claim::{OWNER, check_cold_is_there};
 pub use claim::{is_live, moved_to};
 pub use usage::Usage;
 
@@ -13,8 +13,9 @@ use crate::catalog::Records;
 use crate::due::{Due, gaps};
 use crate::part::{Part, Span, before};
 use crate::peers::{Holdings, Peers};
+use crate::register::Foreign;
 use crate::scrub::Upkeep;
-use crate::table::Damaged;
+use crate::table::{Damaged, TableFile};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use kestrel_archive::{ArchiveReader, Blocks};
@@ -192,6 +193,11 @@ impl Recorder {
             // A peer of version 3 still has what a restore abandoned in its files.
             let (part, file) = kept_of(part, file, &self.records.lineage)?;
             ensure!(part.blocks().contains(&wish.block), "it is another part");
+            let times = TableFile::of_bytes(file.clone())?.times()?;
+            match wish.digest {
+                Some(_) => self.records.vouch_for(part, times),
+                None => ensure!(!self.records.is_denied(part, times), Foreign),
+            }
             Ok((part, file))
         };
         match check() {
@@ -424,6 +430,7 @@ impl Recorder {
             }
             file = again;
         }
+        self.records.vouch_for(part, TableFile::of_bytes(file.clone())?.times()?);
         self.add(part, &file);
         tracing::debug!(name, "made a file of the records");
         self.made.insert(0, (part.first, xxh3_64(&file)));

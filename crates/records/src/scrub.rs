@@ -2,6 +2,7 @@
 
 use crate::index::Indexing;
 use crate::part::{Part, Span, Volume, before};
+use crate::register::Foreign;
 use crate::store::{is_absence, is_loss, unless_lost};
 use crate::{Records, catalog::Catalog};
 use anyhow::Result;
@@ -55,6 +56,11 @@ impl Upkeep {
                 Err(error) if is_loss(&error) => error,
                 Err(error) => return Err(error),
             };
+            if let Some(part) = Part::parse(&name).filter(|_| error.is::<Foreign>()) {
+                records.lost.lock().remove(&name);
+                records.disown(part)?;
+                continue;
+            }
             // It is not gone if it has moved, and that store is an empty mount point for now.
             let is_own =
                 |it: &Catalog| Part::parse(&name).is_some_and(|part| it.own.contains(&part.first));

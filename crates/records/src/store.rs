@@ -169,11 +169,17 @@ impl Store {
         at_home!(self.list(&mut each))
     }
 
-    /// Whether it or the cheaper store shows the records of any block.
-    pub fn has_records(&self) -> bool {
+    /// Whether it or the cheaper store shows the records of any block. Fails if either may hide some.
+    pub fn has_records(&self) -> Result<bool> {
         let mut found = false;
-        _ = self.list(|name| found |= Part::parse(name).is_some());
-        found || self.cold.as_ref().is_some_and(|cold| cold.store.has_records())
+        for store in [self].into_iter().chain(self.cold.iter().map(|cold| &cold.store)) {
+            let listed = store.list(|name| found |= Part::parse(name).is_some());
+            if found {
+                return Ok(true);
+            }
+            listed.with_context(|| format!("cannot list {}", store.location))?;
+        }
+        crate::recorder::check_cold_is_there(self).map(|()| false)
     }
 
     /// Renames a file, in place of any of the new name. In a bucket both show for a moment.
@@ -273,6 +279,7 @@ pub fn hidden(name: &str, ending: &str) -> String {
 /// Whether an error says that a file is gone or damaged, and not that the store is away.
 pub fn is_loss(error: &anyhow::Error) -> bool {
     error.is::<crate::table::Damaged>()
+        || error.is::<crate::register::Foreign>()
         || error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::UnexpectedEof)
         || is_absence(error)
 }

@@ -24,7 +24,8 @@ pub(crate) fn consensus_config(
     consensus.history = settings.lineage.history();
     if consensus.start == Start::Create
         && log.state.term == 0
-        && (consensus.history != HistoryId::ORIGINAL || settings.store.has_records())
+        && (consensus.history != HistoryId::ORIGINAL
+            || settings.store.has_records().unwrap_or(false))
     {
         tracing::warn!("ignoring --create, as the venue has run before");
         consensus.start = Start::Resume;

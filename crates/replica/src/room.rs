@@ -19,7 +19,7 @@ use crate::{Config, RecordsConfig, Result, board::*};
 use kestrel_archive::{self as archive, Archive, Blocks};
 use kestrel_checkpoint::{self as checkpoint, Store};
 use kestrel_disk::Disk;
-use kestrel_records::Records;
+use kestrel_records::{Records, Register};
 use records::{Rationing, Volume};
 use std::{io, sync::Arc, time::Duration};
 
@@ -182,7 +182,7 @@ pub fn make_room(disk: &Arc<dyn Disk>, config: &Config) -> Result<()> {
     }
     // Opening removes what no checkpoint names. Any error will come up again, to be handled.
     _ = Store::open(disk.clone(), config.checkpoint_tuning);
-    while is_full()? && cut_archive(&**disk, config)? {}
+    while is_full()? && cut_archive(disk, config)? {}
     Ok(())
 }
 
@@ -190,16 +190,16 @@ pub fn make_room(disk: &Arc<dyn Disk>, config: &Config) -> Result<()> {
 pub(crate) fn open_archive(disk: &Arc<dyn Disk>, config: &Config) -> Result<Archive> {
     loop {
         match Archive::open(disk.clone(), u64::MAX) {
-            Err(e) if e.kind() == io::ErrorKind::StorageFull && cut_archive(&**disk, config)? => {}
+            Err(e) if e.kind() == io::ErrorKind::StorageFull && cut_archive(disk, config)? => {}
             other => return Ok(other?),
         }
     }
 }
 
-fn cut_archive(disk: &dyn Disk, config: &Config) -> Result<bool> {
+fn cut_archive(disk: &Arc<dyn Disk>, config: &Config) -> Result<bool> {
     let bytes = disk.folder_bytes(archive::FOLDER)?;
-    let droppable = config.records.as_ref().map(stored_now);
-    if bytes <= KEPT_BYTES_MIN || !archive::drop_oldest_unopened(disk, droppable.as_ref())? {
+    let droppable = config.records.as_ref().map(|records| stored_now(records, disk));
+    if bytes <= KEPT_BYTES_MIN || !archive::drop_oldest_unopened(&**disk, droppable.as_ref())? {
         return Ok(false);
     }
     if bytes <= retention(config.archive_bytes, bytes) {
@@ -208,10 +208,11 @@ fn cut_archive(disk: &dyn Disk, config: &Config) -> Result<bool> {
     Ok(true)
 }
 
-/// Asks the store itself, since no recorder runs yet.
-fn stored_now(RecordsConfig { store, .. }: &RecordsConfig) -> Blocks {
+/// Asks the store itself, since no recorder runs yet. Files that none has checked may be of another run.
+fn stored_now(RecordsConfig { store, .. }: &RecordsConfig, disk: &Arc<dyn Disk>) -> Blocks {
     let records = store.make_durable().and_then(|()| Records::of_latest_history(store.clone()));
-    records.map(|it| it.covered()).unwrap_or_default()
+    let checked = Blocks::from([<_>::default()..Register(disk.clone()).end()]);
+    &records.map(|it| it.covered()).unwrap_or_default() & &checked
 }
 
 #[cfg(test)]

@@ -30,6 +30,23 @@ pub fn moved_to(store: &Store) -> Result<Option<crate::Location>> {
         .transpose()
 }
 
+fn has_moved(store: &Store, cold: &Store) -> Result<bool> {
+    let place = cold.location().to_string();
+    Ok(unless_lost(store.read_own(MOVED_TO))?.is_some_and(|it| it == place))
+}
+
+/// Fails if a store has used its cheaper one, and that shows no sign of it.
+pub fn check_cold_is_there(store: &Store) -> Result<()> {
+    let Some(Cold { store: cold, .. }) = store.cold.as_deref() else { return Ok(()) };
+    ensure!(
+        !has_moved(store, cold)? || cold.has(SHARED)?,
+        "the cheaper store is empty, as if it were not mounted; if its files are gone for good, \
+         delete `{MOVED_TO}` in {}",
+        store.location()
+    );
+    Ok(())
+}
+
 /// The file has the id twice, so that damage cannot name another replica. Version 3 had it once.
 fn owner_in(file: &[u8]) -> Option<NodeId> {
     let mut ids = str::from_utf8(file).ok()?.split_whitespace().map(|id| id.parse().ok());
@@ -75,20 +92,15 @@ impl Recorder {
                     .unwrap_or(false)
             };
             let prepare = || {
-                let place = cold.location().to_string();
-                let has_moved =
-                    unless_lost(store.read_own(MOVED_TO))?.is_some_and(|it| it == place);
-                ensure!(
-                    !has_moved || cold.has(SHARED)?,
-                    "it is empty, as if it were not mounted; if its files are gone for good, delete \
-                     `{MOVED_TO}` in {}",
-                    store.location()
-                );
+                check_cold_is_there(store)?;
                 self.check_may_change(cold, source)?;
                 tidy(cold, lineage, |part| can_make(part) || is_own(part))?;
                 cold.create(SHARED, "replicas\n".into())?;
                 cold.make_durable()?;
-                if has_moved { Ok(()) } else { store.replace(MOVED_TO, place.into()) }
+                if !has_moved(store, cold)? {
+                    store.replace(MOVED_TO, cold.location().to_string().into())?;
+                }
+                anyhow::Ok(())
             };
             prepare().with_context(|| format!("cannot use {}", cold.location()))?;
         }

@@ -2,7 +2,7 @@
 //!
 //! A name proves nothing: data folders that are put back, or founded again, use block numbers a second
 //! time. So a file that the archive can check counts only once it has been, or once a later file has.
-//! Until then its blocks stay in the archive, and are read there.
+//! Until then its blocks stay in the archive, and are read there. For older files, see `register`.
 
 use super::{Recorder, Source, make};
 use crate::batch::is_alike;
@@ -103,7 +103,14 @@ impl Recorder {
     pub(super) fn accept(&mut self, part: Part, source: &Source) -> Result<bool> {
         match self.judge(part, source)? {
             Verdict::Foreign(_) => self.disown(part).map(|()| false),
-            Verdict::Own | Verdict::Unknown => Ok(true),
+            Verdict::Own => Ok(true),
+            Verdict::Unknown => {
+                let times = || TableFile::open(&self.records.store, part.name())?.times();
+                match unless_lost(times())?.is_some_and(|it| self.records.is_denied(part, it)) {
+                    true => self.disown(part).map(|()| false),
+                    false => Ok(true),
+                }
+            }
         }
     }
 
@@ -124,15 +131,19 @@ impl Recorder {
         };
         let times = unless_lost(TableFile::open(store, name.clone()).and_then(|it| it.times()))?;
         let Some([earliest, latest]) = times else { return Ok(Verdict::Unknown) };
+        let own = || {
+            self.records.vouch_for(part, [earliest, latest]);
+            Verdict::Own
+        };
         if head.time == latest {
-            return Ok(Verdict::Own);
+            return Ok(own());
         }
         // Time may have stepped back, and a file that a restore has cut keeps the times of the whole.
         let is_whole = source.confirmed.gaps(&part.blocks()).next().is_none();
         let made = if is_whole { make(part, source)? } else { None };
         let stored = unless_lost(store.read_whole(&name))?;
         Ok(match made.zip(stored) {
-            Some((made, stored)) if is_alike(stored.clone(), &made) => Verdict::Own,
+            Some((made, stored)) if is_alike(stored.clone(), &made) => own(),
             None if (earliest..latest).contains(&head.time) => Verdict::Unknown,
             _ => Verdict::Foreign(head.time),
         })
@@ -156,19 +167,8 @@ impl Recorder {
     }
 
     fn disown(&mut self, part: Part) -> Result<()> {
-        let (records, name) = (&self.records, part.name());
-        tracing::error!(name, "setting aside a file of the records that is of another run");
-        let volume = Span::of(part.first).volume();
-        records.store.remove_everywhere(&volume.index_name(&records.lineage))?;
-        let aside = records.store.disown(&name)?;
-        records.change(|catalog, lineage| {
-            catalog.remove(part, lineage);
-            catalog.indexed.remove(&volume);
-            catalog.own_indexes.remove(&volume);
-            catalog.foreign = aside.or(catalog.foreign.take());
-        });
-        records.forget_times();
-        self.proof.awaited.remove(part, &records.lineage);
+        self.records.disown(part)?;
+        self.proof.awaited.remove(part, &self.records.lineage);
         Ok(())
     }
 }

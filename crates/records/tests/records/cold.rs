@@ -28,7 +28,8 @@ fn moved_files_are_read_where_they_are_and_never_fetched_back() {
     run(&mut [&mut mover, &mut peer, &mut wiped], 30..40);
     assert_eq!([own, blank].map(parts), [2, 0]);
     let behind = Cold { store: store_in(cold), after: Millis::ZERO };
-    assert!(store_in(blank).with_cold(behind, NodeId(3)).has_records(), "it founds no venue");
+    let store = store_in(blank).with_cold(behind, NodeId(3));
+    assert!(store.has_records().unwrap(), "it founds no venue");
     assert_eq!(rows_in_sight(cold), venue.rows);
     for replica in [&mover, &wiped] {
         assert_eq!(replica.read(all_of(1), venue.head()), (venue.answer(&all_of(1)), None));

@@ -94,3 +94,37 @@ fn a_file_does_not_wait_for_blocks_in_doubt_that_wait_for_it() {
     while replica.recorder.work(&source, Duration::ZERO).unwrap() {}
     assert_eq!(replica.records.covered(), [BlockId::FIRST..fast(201)].into());
 }
+
+#[test]
+fn they_never_count_once_the_archive_has_aged_past_them_either() {
+    let folders = [(); 4].map(|()| tempdir().unwrap());
+    let [old, own, others, trusting] = folders.each_ref().map(|it| it.path());
+    let real = real_run(old);
+    let mut young = Replica::new(1, own, &original()).archiving(&real.blocks);
+    let mut peer = Replica::new(2, others, &original()).archiving(&real.blocks);
+    run(&mut [&mut young, &mut peer], 0..30);
+    let name = "venue/history-0/000000/000000000201-000000000300.parquet";
+    let swap = || std::fs::copy(old.join(name), own.join(name)).unwrap();
+    swap();
+    let mut replica = Replica::new(1, own, &original()).archiving(real.blocks.last());
+    replica.register = young.register;
+    replica.crash();
+    run(&mut [&mut replica], 0..1);
+    let is_refused =
+        |it: &Replica| it.records.page(&all_of(1), real.head(), &it.archive.reader()).is_err();
+    assert!(is_refused(&replica));
+    run(&mut [&mut replica], 1..2);
+    assert!(foreign(&replica).is_some() && !own.join(name).exists());
+
+    // Nor when it is put back, or comes from a peer that cannot tell.
+    swap();
+    let extent = Extent { lineage: original(), end: fast(301) };
+    extent.restore(&store_in(old), &store_in(trusting)).unwrap();
+    let mut misled = Replica::new(3, trusting, &original()).archiving(real.blocks.last());
+    run(&mut [&mut replica, &mut misled], 2..5);
+    assert!(is_refused(&replica) && !own.join(name).exists());
+
+    run(&mut [&mut replica, &mut peer], 30..35);
+    assert_eq!(replica.read(all_of(1), real.head()), (real.answer(&all_of(1)), None));
+    assert_eq!(rows_in_sight(own), real.rows);
+}

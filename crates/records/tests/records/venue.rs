@@ -228,6 +228,7 @@ pub struct Replica {
     pub is_short_of_room: bool,
     store: Store,
     lineage: Lineage,
+    pub register: Register,
 }
 
 impl Replica {
@@ -237,7 +238,8 @@ impl Replica {
 
     pub fn on(id: u64, store: Store, lineage: &Lineage) -> Self {
         let archive = Archive::open(Arc::new(SimDisk::new(0)), u64::MAX).unwrap();
-        let (records, recorder) = Self::start(NodeId(id), &store, lineage);
+        let register = Register(Arc::new(SimDisk::new(0)));
+        let (records, recorder) = Self::start(NodeId(id), &store, lineage, &register);
         Self {
             id: NodeId(id),
             archive,
@@ -247,16 +249,24 @@ impl Replica {
             is_short_of_room: false,
             store,
             lineage: lineage.clone(),
+            register,
         }
     }
 
-    fn start(id: NodeId, store: &Store, lineage: &Lineage) -> (Arc<Records>, Recorder) {
-        let records = Arc::new(Records::new(store.clone(), lineage.clone()));
+    fn start(
+        id: NodeId,
+        store: &Store,
+        lineage: &Lineage,
+        register: &Register,
+    ) -> (Arc<Records>, Recorder) {
+        let records =
+            Arc::new(Records::new(store.clone(), lineage.clone()).with_register(register.clone()));
         (records.clone(), Recorder::new(records, id, 0, &Blocks::new()))
     }
 
     pub fn crash(&mut self) {
-        (self.records, self.recorder) = Self::start(self.id, &self.store, &self.lineage);
+        (self.records, self.recorder) =
+            Self::start(self.id, &self.store, &self.lineage, &self.register);
     }
 
     pub fn archiving<'a>(mut self, blocks: impl IntoIterator<Item = &'a Chunk>) -> Self {

@@ -9,6 +9,7 @@ use kestrel_archive::{Archive, Blocks};
 use kestrel_checkpoint::*;
 use kestrel_disk::{Disk, SimDisk};
 use kestrel_log::{HardState, Log, Options, Position, Witness, Write};
+use kestrel_records::REGISTER_FILE;
 use kestrel_types::{BlockId, Boundary};
 use std::{io, sync::Arc};
 
@@ -67,6 +68,9 @@ impl Copying {
         let archive = archive::read(&self.from, stamp.boundary, |block| copy.append(block))?;
         copy.sync()?;
         copy.set_start(archive.start)?;
+        if let Some(notes) = self.from.read(REGISTER_FILE)? {
+            self.to.replace(REGISTER_FILE, &notes)?;
+        }
         if lacks.is_empty() {
             lacks.extend(check_reach(&self.from, archive.end, &log_end)?);
         }

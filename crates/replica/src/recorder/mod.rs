@@ -22,7 +22,7 @@ use crate::{peer::*, stage::*};
 use kestrel_archive::{ArchiveReader, Blocks};
 use kestrel_checkpoint::Reply;
 use kestrel_disk::Disk;
-use kestrel_records::{Holdings, Records, Source, Stock};
+use kestrel_records::{Holdings, Records, Register, Source, Stock};
 use kestrel_types::{BlockId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -87,7 +87,8 @@ pub(crate) fn stages(
     disk: Arc<dyn Disk>,
     archive: &ArchiveReader,
 ) -> Vec<Stage> {
-    let mut records = Records::new(settings.store.clone(), settings.lineage.clone());
+    let mut records = Records::new(settings.store.clone(), settings.lineage.clone())
+        .with_register(Register(disk.clone()));
     config.stopwatch.into_iter().for_each(|stopwatch| records.read_with_threads(stopwatch));
     let (records, due_file, seed) = (Arc::new(records), DueFile::read(disk), config.consensus.seed);
     let recorder = Recorder {

@@ -1,7 +1,7 @@
-"""A file of another run passes for the venue's own once the archive no longer has its blocks.
+"""A file of another run passes for the venue's own if no replica has its blocks or a note of it.
 
 Trigger: the first file of a trial run is in the store of a venue that was founded again, and whose
-archive has aged past it. Going back to a release without records for that long does the same.
+archive has aged past it under a release before 0.4.0. Those keep no notes, so this deletes them.
 Right: the custody feed fails, or lacks the trial's deposit. With CONTROL=1 the file is not there.
 """
 
@@ -30,6 +30,8 @@ def case(venue):
 
     need(until(has_aged, 240), "the archives did not age")
     venue.kill(*list(venue.processes))
+    for n in range(1, 6):
+        (venue.data(n) / "archive/recorded").unlink()
     for store in [] if CONTROL else stores:
         next(store.glob(FIRST)).write_bytes(trial)
     venue.start_all()
